@@ -5,18 +5,35 @@ use std::sync::Arc;
 
 use embermesh_bundle::{Class, Role};
 use embermesh_lab::sim::{Harness, Mesh, Options};
-use embermesh_lab::{Script, Summary};
+use embermesh_lab::{EventKind, Record, Script, Summary};
 use embermesh_workload::{Radio, Workload};
 
-#[test]
-fn the_heal_storm_keeps_every_promise() {
-    let scenario = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/heal-storm.toml");
-    let script = Arc::new(Script::new(Workload::load(&scenario).unwrap()));
+fn play(scenario: &Path) -> (Record, Summary) {
+    let script = Arc::new(Script::new(Workload::load(scenario).unwrap()));
     let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
     mesh.run_until(script.workload.duration_s).unwrap();
     let (record, inside) = mesh.finish().unwrap();
     let summary = Summary::new(&script, &record, Some(&inside));
+    (record, summary)
+}
+
+#[test]
+fn the_heal_storm_keeps_every_promise() {
+    let (_, summary) = play(Path::new("../../scenarios/heal-storm.toml"));
     assert!(summary.kept(), "{summary}");
+}
+
+/// The post is away for half as long as in the scenario, and the run ends 90 s after it is back.
+#[test]
+fn copies_that_race_for_a_post_on_a_shared_channel_leave_air_to_drain_the_backlog() {
+    let scenario = std::fs::read_to_string("../../scenarios/copy-pressure.toml").unwrap();
+    let shorter = [("= 390", "= 210"), ("until_s = 600", "until_s = 300"), ("= 720", "= 300")];
+    let file = tempfile::NamedTempFile::with_suffix(".toml").unwrap();
+    std::fs::write(&file, shorter.iter().fold(scenario, |text, (from, to)| text.replace(from, to))).unwrap();
+    let (record, _) = play(file.path());
+    let count = |kind| record.events.iter().filter(|event| event.kind == kind && event.t_s >= 210.0).count();
+    let (accepted, delivered) = (count(EventKind::Accepted), count(EventKind::Delivered));
+    assert!(accepted > 3600 && delivered > accepted * 3 / 2, "{delivered} delivered, {accepted} accepted");
 }
 
 #[test]

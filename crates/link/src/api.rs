@@ -38,6 +38,8 @@ pub struct RadioReport {
     pub load: f32,
     /// The share of the time for which the node lets itself send. It is below 1 while answers come late.
     pub pace: f32,
+    /// How many contend for its channel, or none if that is not known to be full.
+    pub contenders: u32,
 }
 
 /// What a link has delivered.

@@ -47,6 +47,8 @@ pub struct Sample {
     pub round_trip: Duration,
     /// The link's shortest so far.
     pub min: Duration,
+    /// No path's own round trip is longer.
+    pub longest_path: Duration,
     pub is_late: bool,
     /// Both ends hear so few that no crowd can be filling their channel.
     pub is_secluded: bool,
@@ -64,7 +66,7 @@ pub struct Lateness {
 impl Lateness {
     /// If the path has turned out to be longer than was thought, returns its new shortest round trip.
     pub fn note(&mut self, now: Instant, sample: Sample) -> Option<Duration> {
-        let Sample { sent_at, round_trip, min, is_late, is_secluded } = sample;
+        let Sample { sent_at, round_trip, min, longest_path, is_late, is_secluded } = sample;
         self.late = self.late.filter(|_| is_late);
         if !is_secluded && round_trip < self.usual / 2 {
             self.usual = Duration::ZERO;
@@ -81,6 +83,7 @@ impl Lateness {
         if is_late {
             let run = Run::extend(self.late, now, round_trip);
             let may_be_path = is_secluded || run.spread() < run.shortest.saturating_sub(min) / STEADINESS;
+            let may_be_path = may_be_path && run.shortest <= longest_path;
             self.late = Some(if may_be_path { run } else { Run::extend(None, now, round_trip) });
         }
         let run = self.late.take_if(|run| run.flights >= FLIGHTS && now >= run.began + LONGEST_QUEUE)?;

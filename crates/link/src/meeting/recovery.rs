@@ -8,6 +8,7 @@ use embermesh_bundle::{Instant, NodeId};
 
 use super::lane::SendLane;
 use super::lateness::{Lateness, Sample};
+use super::liveness::LONGEST_ROUND_TRIP;
 use super::receipts::LEISURE;
 use crate::earshot::FEW;
 use crate::radio::{Channel, LONG_ROUND_TRIP, Radio};
@@ -204,6 +205,14 @@ impl Recovery {
         };
         // A first round trip may have been all queue. Taken for the path's own, it would bring on long leads and echoes.
         let nearest = radio.timed(elapsed);
+        self.peer_crowd = ack.detail.as_ref().map_or(self.peer_crowd, |detail| detail.crowd.get());
+        let is_secluded = radio.crowd <= SECLUDED && self.peer_crowd <= FEW;
+        // A crowd's queues can stay full for good, and then every round trip is long, and all are alike.
+        let longest_path = if is_secluded {
+            LONGEST_SAMPLE
+        } else {
+            LONGEST_ROUND_TRIP + Duration::from_nanos(2 * radio.channel.frame)
+        };
         let estimate = self.round_trip.get_or_insert(RoundTrip {
             min: elapsed,
             smoothed: elapsed,
@@ -225,7 +234,7 @@ impl Recovery {
         if estimate.steady == STEADY_SAMPLES {
             estimate.believed_at = now;
         }
-        estimate.own_min = estimate.own_min.min(elapsed);
+        estimate.own_min = estimate.own_min.min(elapsed).min(longest_path);
         estimate.min = if now >= estimate.believed_at { estimate.own_min } else { estimate.own_min.min(nearest) };
         let [shortest, longest] = [most_held, least_held].map(|held| elapsed.saturating_sub(held).max(estimate.min));
         let net = estimate.smoothed.clamp(shortest, longest);
@@ -237,9 +246,8 @@ impl Recovery {
         let path = if estimate.steady > 1 { estimate.own_min } else { estimate.min };
         let delay = shortest.saturating_sub(path.max(estimate.lateness.usual));
         let queueing = radio.unexplained(now, bytes, delay, ack.detail.as_ref().is_some_and(|detail| detail.full));
-        self.peer_crowd = ack.detail.as_ref().map_or(self.peer_crowd, |detail| detail.crowd.get());
-        let is_secluded = radio.crowd <= SECLUDED && self.peer_crowd <= FEW;
-        let sample = Sample { sent_at, round_trip: shortest, min: path, is_late: queueing > tolerance, is_secluded };
+        let is_late = queueing > tolerance;
+        let sample = Sample { sent_at, round_trip: shortest, min: path, longest_path, is_late, is_secluded };
         if let Some(min) = estimate.lateness.note(now, sample) {
             (estimate.min, estimate.own_min, estimate.believed_at) = (min, min, now);
             radio.answered(now, sent_at, Duration::ZERO);

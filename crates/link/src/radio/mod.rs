@@ -144,6 +144,7 @@ impl Radio {
             frame_price: Duration::from_nanos(self.channel.price),
             load: self.airtime.load(now, Duration::from_secs(10)),
             pace: self.airtime.governor.share(now),
+            contenders: self.contenders(now),
         }
     }
 

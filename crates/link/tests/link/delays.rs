@@ -71,3 +71,17 @@ fn tasks_keep_their_time_while_the_delay_rises() {
         within(&format!("{each_way_ms:?} ms, the longest wait"), wait, ..30.0);
     }
 }
+
+#[test]
+fn in_a_crowd_a_queue_that_is_longer_than_any_path_is_never_taken_for_one() {
+    let mut mesh = Mesh::star(FIELD, [Role::Post, Role::Sensor], 6, 0.0);
+    mesh.flood(0, 1, Lane::Normal);
+    for step in 1..=20 {
+        mesh.run_until(3.0 * step as f64);
+        delay(&mut mesh, 1, 100 * step..=100 * step);
+    }
+    mesh.run_until(240.0);
+    let pace = mesh.nodes[0].link.radio_reports(at(240.0)).next().unwrap().pace;
+    assert!(mesh.nodes[1].bytes_from(0, 200.0..240.0) > 0);
+    within("the pace", pace.into(), ..0.02);
+}

@@ -24,15 +24,17 @@ pub struct SpareAir {
     share: f32,
     /// How long since the radio was busy, or held back by others.
     since_full: Duration,
+    is_uncontested: bool,
 }
 
 impl SpareAir {
-    pub const ALL: Self = Self { share: 1.0, since_full: Duration::MAX };
+    pub const ALL: Self = Self { share: 1.0, since_full: Duration::MAX, is_uncontested: false };
     pub const SAMPLED_EVERY: Duration = Duration::from_secs(1);
 
     pub fn sample(&mut self, radio: &RadioReport, since_last: Duration) {
         let is_full = radio.load > BUSY_FROM || radio.pace < HELD_BACK_BELOW;
         self.since_full = if is_full { Duration::ZERO } else { self.since_full.saturating_add(since_last) };
+        self.is_uncontested = radio.contenders == 0;
         let free = if radio.pace < LEAST_PACE { -1.0 } else { 1.0 - radio.load };
         self.share = free.min(self.share + since_last.div_duration_f32(RECOVERS_IN));
     }
@@ -40,6 +42,11 @@ impl SpareAir {
     /// How long `airtime` takes if it gets only what is spare, or a tenth of the time if that is more.
     pub fn stretch(self, airtime: Duration) -> Duration {
         airtime.div_f32(self.share.max(LEAST_PACE))
+    }
+
+    /// Whether this radio is known to share its channel with no crowd, whatever the node's others do.
+    pub fn is_uncontested(self) -> bool {
+        self.is_uncontested
     }
 
     pub fn was_full_lately(self) -> bool {

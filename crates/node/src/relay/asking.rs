@@ -28,11 +28,16 @@ impl Core {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
+        let is_held = self.is_held_on_a_shared_channel(id);
         let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.cached.is_empty())?;
         let Some(hop) = self.router.route(id.destination) else {
             (flow.still_wanted, flow.asked, flow.cleared) = Default::default();
             return None;
         };
+        if is_held {
+            // The answer would be out of date by the time that the pieces may go.
+            (flow.asked, flow.still_wanted) = Default::default();
+        }
         let ended = flow.asked.take_if(|asked| asked.until <= now || asked.pieces.is_empty());
         if let Some(unanswered) = ended.filter(|asked| !asked.is_overtaken) {
             flow.still_wanted.add(&unanswered.pieces);
@@ -52,7 +57,7 @@ impl Core {
         flow.still_wanted.add(&doubtful.extract(&young.union(&flow.fresh)));
         if hop.via == id.destination {
             flow.still_wanted.add(&doubtful);
-        } else if !doubtful.is_empty() {
+        } else if !doubtful.is_empty() && !is_held {
             let first = OpenQuestion { pieces: Ranges::default(), until: now + PATIENCE, is_overtaken: false };
             flow.asked.get_or_insert(first).pieces.add(&doubtful);
             let mut out = Outgoing::new();

@@ -3,16 +3,20 @@
 //! The backlog then stays near its sources, where it can still take another path, and the relay's radio spends
 //! its time sending. A radio shares its time evenly among senders, so a node that is taking in a backlog of readings
 //! also has files held, down to the share that they would get on a single link.
+//!
+//! On a channel that a crowd shares, whatever moves further out silences the hops that are nearer to the post. There a
+//! relay holds a neighbour as soon as it asks, and the neighbour then takes no detour and asks nothing more.
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, NodeId};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 use embermesh_link::Lane;
 
+use super::send::LEAST_RUN_BYTES;
 use crate::core::{Core, flows_to};
 use crate::flow::Flow;
 use crate::neighbour::Neighbour;
-use crate::wire::{Queue, Record};
+use crate::wire::{Offer, Purpose, Queue, Record};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const REVIEW_AFTER_BYTES: u64 = 8 << 10;
@@ -26,11 +30,18 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const SAME_RADIO_WITHIN: u32 = 3;
 /// Holds begin when a queue is full, and end well below that so that they do not flap.
 const RELEASE_BELOW_PERCENT: u64 = 60;
+/// What a neighbour asks later did not merely cross its hold.
+const HOLD_HEARD_WITHIN: Duration = Duration::from_secs(5);
 const MOST_HOLDS: usize = 1024;
 
 /// How much to queue, as airtime on the next link. A file's queue must outlast the cuts of a flapping link.
 fn queue_airtime(class: Class) -> Duration {
     if class == Class::Bulk { Duration::from_secs(12) } else { Duration::from_millis(600) }
+}
+
+/// Whether readings to or from this neighbour share their channel with a crowd.
+pub(super) fn is_contested(neighbour: &Neighbour, class: Class) -> bool {
+    class == Class::Reading && neighbour.contenders > 0 && !neighbour.spare_air.is_uncontested()
 }
 
 /// What has lately come in that can be held.
@@ -93,17 +104,51 @@ impl Core {
         let review = self.relay.intake.is_review_due(bytes, neighbour);
         let is_full = || self.relay.holding.contains_key(&queue) || (review && self.queue_percent(queue) > 100);
         let must_hold = self.must_yield(from, queue.class) || (!self.trickles_in(from, queue) && is_full());
-        if must_hold && self.relay.holding.entry(queue).or_default().insert(from) {
-            self.tell(from, Lane::Urgent, Record::Hold { queue, held: true });
-            self.relay.review_holds_at.get_or_insert(now + REVIEW_EVERY);
+        if must_hold {
+            self.hold(from, queue);
         }
+    }
+
+    /// Returns since when `peer` has been held.
+    fn hold(&mut self, peer: NodeId, queue: Queue) -> Instant {
+        let (now, peers) = (self.now(), self.relay.holding.entry(queue).or_default());
+        if let Some(&since) = peers.get(&peer) {
+            return since;
+        }
+        peers.insert(peer, now);
+        self.tell(peer, Lane::Urgent, Record::Hold { queue, held: true });
+        self.relay.review_holds_at.get_or_insert(now + REVIEW_EVERY);
+        now
+    }
+
+    /// Holds a neighbour that is about to add to a full queue on a shared channel. Returns whether it has yet to hear that.
+    pub(super) fn forestalls(&mut self, from: NodeId, id: FlowId) -> bool {
+        let queue = Queue::of(id, false);
+        let must_hold = self.neighbours.get(&from).is_some_and(|one| is_contested(one, id.class))
+            && !self.trickles_in(from, queue)
+            && (self.relay.holding.contains_key(&queue) || self.queue_percent(queue) > 100);
+        must_hold && self.now() < self.hold(from, queue) + HOLD_HEARD_WITHIN
+    }
+
+    /// The same for an offer, unless it is so small that it may be of fresh readings.
+    pub(super) fn forestalls_offer(&mut self, from: NodeId, offer: &Offer) -> bool {
+        offer.terms.purpose == Purpose::Forward
+            && self.forestalls(from, offer.terms.flow)
+            && u64::from(offer.bytes) > LEAST_RUN_BYTES
+    }
+
+    pub(super) fn is_held_on_a_shared_channel(&self, id: FlowId) -> bool {
+        self.onward(id.destination)
+            .is_some_and(|next| is_contested(next, id.class) && next.holds.contains(&Queue::of(id, false)))
     }
 
     pub(super) fn review_holds(&mut self) {
         let mut holding = std::mem::take(&mut self.relay.holding);
         holding.retain(|&queue, peers| {
             if self.queue_percent(queue) < RELEASE_BELOW_PERCENT {
-                for peer in peers.extract_if(.., |&peer| !self.must_yield(peer, queue.class)).collect::<Vec<_>>() {
+                for (peer, _) in
+                    peers.extract_if(.., |&peer, _| !self.must_yield(peer, queue.class)).collect::<Vec<_>>()
+                {
                     self.tell(peer, Lane::Urgent, Record::Hold { queue, held: false });
                 }
             }
@@ -150,7 +195,9 @@ impl Core {
         let movable = |flow: &Flow| {
             flow.active().without(&if route.is_some() { flow.blocked(self.now()) } else { flow.spent.pieces.clone() })
         };
-        let most = next.bytes_in(queue_airtime(class) + 2 * next.round_trip);
+        // One of a crowd gets only a small part of its link's rate.
+        let most =
+            if is_contested(next, class) { 0 } else { next.bytes_in(queue_airtime(class) + 2 * next.round_trip) };
         if is_fresh {
             // Its own readings take turns with those of others, and must not shut them out.
             let others = flows.filter(|(id, _)| id.source != self.me);

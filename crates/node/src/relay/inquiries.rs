@@ -34,7 +34,7 @@ impl Core {
         }
         let settled = self.known_outcomes(id).intersection(&query.pieces);
         query.pieces.subtract(&self.answer_with_notice(from, id, settled));
-        if query.pieces.is_empty() {
+        if query.pieces.is_empty() || (!query.is_entrusted && self.forestalls(from, id)) {
             return;
         }
         if self.is_crowded() && !self.flows.contains_key(&id) {

@@ -8,6 +8,7 @@ use embermesh_routing::{Demand, LATE};
 use smallvec::SmallVec;
 
 use super::ROUTES_SETTLE;
+use super::backpressure::is_contested;
 use super::plan::SHARES_REVIEWED_EVERY;
 use crate::core::Core;
 use crate::flow::{DatedRanges, Flow};
@@ -288,15 +289,19 @@ impl<'a> Outlook<'a> {
         if tier == Tier::Bulk && !self.is_route_proven() {
             return None;
         }
-        let best_is_shut = || {
-            !self.may_ask(best, Purpose::Forward) || self.core.neighbours.get(&best).is_some_and(|one| is_held_by(one))
-        };
+        let best_holds = || self.core.neighbours.get(&best).is_some_and(|one| is_held_by(one));
+        let best_refuses = || !self.may_ask(best, Purpose::Forward);
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
             true => self.active.without(&self.flow.only_cached().without(&self.flow.still_wanted)),
             false => self.active.intersection(&self.flow.still_wanted.union(&self.flow.sole_copy)),
         };
-        (neighbour.node == best || is_large || best_is_shut()).then(|| (Purpose::Forward, worth_sending()))
+        let is_worth_a_detour = || match is_contested(neighbour, self.id.class) {
+            // It would take the same air as the best way, and leave one more holder to send them again.
+            true => best_refuses() && !best_holds(),
+            false => is_large || best_refuses() || best_holds(),
+        };
+        (neighbour.node == best || is_worth_a_detour()).then(|| (Purpose::Forward, worth_sending()))
     }
 
     /// The pieces that have used their copies, and may not leave this island.
