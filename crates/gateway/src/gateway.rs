@@ -76,6 +76,7 @@ async fn serve(
         .map_err(|error| if error.may_pass() { Error::Disk(error.to_string()) } else { unopened(settings, error) })?;
     site.remember().unwrap_or_else(|error| tracing::warn!("cannot record where the spool is: {error}"));
     let recorder = Recorder::open(settings.spool.join(RECORD_NAME)).map_err(|error| Error::Disk(error.to_string()))?;
+    let recorder = &tokio::sync::Mutex::new(recorder);
     let listener = match settings.listen {
         Some(address) => Some(TcpListener::bind(address).await.map_err(|source| Error::Listen { address, source })?),
         None => None,
@@ -99,7 +100,7 @@ async fn serve(
         node::serve(&gateway, &client, recorder).await
     };
     tokio::select! {
-        outcome = gateway.serve_peers(listener, stop) => outcome,
+        outcome = gateway.serve_peers_with(listener, stop, |agent| node::save_record(agent, recorder)) => outcome,
         never = application => match never {},
     }
 }
@@ -147,6 +148,15 @@ impl Gateway {
         listener: Option<TcpListener>,
         stop: impl Future<Output = ()>,
     ) -> Result<(), Error> {
+        self.serve_peers_with(listener, stop, |_| ()).await
+    }
+
+    async fn serve_peers_with(
+        &self,
+        listener: Option<TcpListener>,
+        stop: impl Future<Output = ()>,
+        before_commit: impl Fn(&Agent),
+    ) -> Result<(), Error> {
         let serving = async {
             let sessions = connections::serve(self, listener);
             tokio::pin!(sessions);
@@ -162,7 +172,7 @@ impl Gateway {
         };
         tokio::select! {
             () = serving => Ok(()),
-            failed = self.keep_committing() => Err(failed.into()),
+            failed = self.keep_committing(before_commit) => Err(failed.into()),
             never = self.keep_time() => match never {},
         }
     }
@@ -227,7 +237,7 @@ impl Gateway {
     }
 
     /// Whatever arrives during one commit goes into the next, so a burst shares its syncs.
-    async fn keep_committing(&self) -> Failed {
+    async fn keep_committing(&self, before_commit: impl Fn(&Agent)) -> Failed {
         loop {
             tokio::select! {
                 () = self.wants_commit.notified() => {}
@@ -235,7 +245,10 @@ impl Gateway {
             }
             let commit = self.with(|agent| {
                 agent.handle_timeout();
-                agent.wants_commit().then(|| agent.begin_commit())
+                agent.wants_commit().then(|| {
+                    before_commit(agent);
+                    agent.begin_commit()
+                })
             });
             let mut ended = *self.commits.borrow();
             if let Some(commit) = commit {

@@ -29,8 +29,8 @@ struct Application<'a> {
     client: &'a Client,
     /// Held while a batch is with the node, so that a report never comes before its message is known.
     submitting: Mutex<()>,
-    /// What has been spooled, from which a node that loses its disk settles its doubts.
-    recorder: Mutex<Recorder>,
+    /// What has been spooled, from which a node that loses its disk settles its doubts. It is never held across a wait.
+    recorder: &'a Mutex<Recorder>,
     lookouts: Mutex<ahead::Lookouts>,
     spooling: RefCell<Fault>,
     clocks_heard: Cell<Option<Instant>>,
@@ -38,13 +38,13 @@ struct Application<'a> {
     knows_its_past: Cell<Option<bool>>,
 }
 
-pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> Infallible {
+pub async fn serve(gateway: &Gateway, client: &Client, recorder: &Mutex<Recorder>) -> Infallible {
     let client = &client.reading_as(owner());
     let application = Application {
         gateway,
         client,
         submitting: Mutex::default(),
-        recorder: recorder.into(),
+        recorder,
         lookouts: Mutex::default(),
         spooling: Fault::new("spooling the node's messages").into(),
         clocks_heard: Cell::default(),
@@ -55,6 +55,14 @@ pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> In
         never = repeat("reading the node's inbox", || application.read_inbox()) => never,
         never = repeat("reading the node's reports", || application.read_reports()) => never,
         never = repeat("telling issuers of abandoned tasks", || application.tell_issuers()) => never,
+    }
+}
+
+/// Call it before each commit. A position that was stored ahead of the record would leave that a gap after a crash.
+pub fn save_record(agent: &Agent, recorder: &Mutex<Recorder>) {
+    // The next read tries again, and reports a failure.
+    if let (Some(position), Ok(mut recorder)) = (agent.position(Log::Inbox), recorder.try_lock()) {
+        _ = recorder.save(position);
     }
 }
 
@@ -129,10 +137,7 @@ impl Application<'_> {
     async fn read_inbox(&self) -> Result<(), Error> {
         let read = self.next_read(Log::Inbox).await;
         let asked = self.gateway.now();
-        let page = self.recorder.lock().await.read(self.client, read).await?;
-        if page.continuity.wants_record {
-            self.gateway.with(Agent::handle_nodes_lost_disk);
-        }
+        let page = self.read_and_record(read).await?;
         let served = self.served_after(asked, &page).await?;
         let begun = self.gateway.now();
         self.exchange_news().await?;
@@ -167,6 +172,19 @@ impl Application<'_> {
         Ok(())
     }
 
+    async fn read_and_record(&self, read: Read) -> Result<Page<Entry>, Error> {
+        if let Some(from) = read.from {
+            self.recorder.lock().await.save(from).map_err(Error::Local)?;
+        }
+        let page = self.client.inbox(read).await?;
+        let wanted = self.recorder.lock().await.handle_page(read.from, &page);
+        if let Some(record) = wanted {
+            self.gateway.with(Agent::handle_nodes_lost_disk);
+            self.client.present_record(&record).await?;
+        }
+        Ok(page)
+    }
+
     /// The earliest that the node can have made the page, which may have lain unread through a pause.
     async fn served_after(&self, asked: Instant, page: &Page<Entry>) -> Result<Instant, Error> {
         let answered = self.gateway.now();
@@ -193,6 +211,7 @@ impl Application<'_> {
             _ => None,
         });
         let untaken: Vec<_> = untaken.collect();
+        drop(recorder);
         if knows_its_past && !untaken.is_empty() {
             // A refusal leaves them in doubt, and reading on is what frees a full node.
             self.client.call(Request::Disclaim(owner(), untaken)).await?;
