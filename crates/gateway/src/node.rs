@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use embermesh_bundle::{Class, Instant};
 use embermesh_client::{Client, Error, Lookout, Recorder, json};
 use embermesh_daemon::Fault;
-use embermesh_node::api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Reply, Request, TaskResult};
+use embermesh_node::api::{Claim, Delivery, Entry, Page, Read, Reader, Reply, Request, TaskResult};
 use embermesh_node::status::State;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
@@ -146,11 +146,11 @@ impl Application<'_> {
         for (index, (entry, next)) in page.items.into_iter().enumerate() {
             if let Entry::Message(message) = entry
                 && !self.recorder.lock().await.has_had(message.id)
-                && !self.take(&self.aged(message, served), (index == 0).then_some(read.from)).await?
+                && !self.take(&self.aged(message, served)).await?
             {
                 // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
                 if index == 0 {
-                    self.export_ahead(read.from).await?;
+                    self.export_ahead().await?;
                     sleep(RETRY).await;
                 }
                 return Ok(());
@@ -290,10 +290,8 @@ impl Application<'_> {
         Read { from, max_entries: PAGE_ENTRIES, wait: LONG_POLL }
     }
 
-    /// Returns false if the spool has no room yet. The message then stays in the mesh's custody.
-    ///
-    /// One that goes in fragments is taken only if it heads its page, which was then read from `heads_page_from`.
-    async fn take(&self, message: &Delivery, heads_page_from: Option<Option<Position>>) -> Result<bool, Error> {
+    /// Returns whether to go on with the page. If the spool has no room yet, the message stays in the mesh's custody.
+    async fn take(&self, message: &Delivery) -> Result<bool, Error> {
         // The node will show it as skipped.
         if message.id.flow.class == Class::Task && message.age >= message.lifetime {
             return Ok(false);
@@ -306,21 +304,27 @@ impl Application<'_> {
         if !self.may_fit(message, step) {
             return Ok(false);
         }
-        if message.len > step && heads_page_from.is_none() {
-            return Ok(false);
+        if message.len > step && self.gateway.with(|agent| agent.has_taken(message.id)) {
+            return Ok(true);
         }
+        let mut has_waited = false;
         for offset in (0..message.len.max(1)).step_by(step as usize) {
             // Starting again would resend the fragments that have left, so a begun message waits here for room.
             let room = || self.gateway.when(|agent| agent.has_room_for_exports(flow.class).then_some(()));
             while offset > 0 && timeout(RETRY, room()).await.is_err() {
-                self.export_ahead(heads_page_from.flatten()).await?;
+                has_waited = true;
+                self.export_ahead().await?;
             }
             let part = self.body(message, offset, step.min(message.len - offset)).await?;
             if self.gateway.with(|agent| agent.export(message, offset, part)).is_err() {
                 return Ok(false);
             }
         }
-        Ok(true)
+        if has_waited {
+            self.gateway.with(|agent| agent.handle_taken_ahead(message.id));
+            self.acknowledge(vec![message.clone()]).await?;
+        }
+        Ok(!has_waited)
     }
 
     /// `None` if it is not a bundle from another gateway. Any program on that gateway's node can send too.

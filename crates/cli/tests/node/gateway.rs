@@ -13,7 +13,7 @@ use embermesh_node::api::{Entry, Envelope, Outcome, Submission, Watch};
 use embermesh_node::status::State;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually};
+use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually, reading};
 
 const FIRST: Watch = Watch { from: None, max_entries: 1, wait: PATIENCE };
 const SMALL_SPOOL: &str = "spool_bytes = 1000000\nmax_bundle_bytes = 65536";
@@ -160,6 +160,54 @@ async fn a_node_takes_no_batch_after_its_deadline() {
     submit(SystemTime::now() - Duration::from_secs(1)).await.unwrap_err();
     assert_eq!(post.client.status().await.unwrap().counters.accepted, 0);
     assert!(submit(SystemTime::now() + PATIENCE).await.unwrap()[0].is_ok());
+}
+
+#[tokio::test]
+async fn a_gateway_that_waits_with_a_file_settles_its_nodes_doubts() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, SMALL_SPOOL));
+    let with_receipt = |class, body| Submission { envelope: Envelope { receipt: true, ..envelope(1, class) }, body };
+    let is_delivered = async |id| has_report(&sensor.client, id, |outcome| *outcome == Outcome::Delivered).await;
+    let body = [vec![7; 600_000], b"the end".to_vec()].concat();
+    let file = sensor.client.submit(with_receipt(Class::Bulk, body)).await.unwrap().id;
+    eventually(async || post.client.status().await.unwrap().inbox_unread == 1).await;
+    let early = sensor.client.submit(with_receipt(Class::Alert, b"smoke".to_vec())).await.unwrap().id;
+    eventually(async || is_delivered(early).await).await;
+
+    // No call fails, so only the node's answers tell of the loss.
+    kill_process(Pid::from_child(&gateway.0), Signal::STOP).unwrap();
+    drop(post);
+    fs::remove_dir_all(rig.path(1, "data")).unwrap();
+    fs::create_dir(rig.path(1, "data")).unwrap();
+    let fire = sensor.client.submit(with_receipt(Class::Alert, b"fire".to_vec())).await.unwrap().id;
+    let _post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    kill_process(Pid::from_child(&gateway.0), Signal::CONT).unwrap();
+    eventually(async || is_delivered(fire).await).await;
+    let mut session = session_with(&rig).await;
+    take_until(&mut session, b"the end");
+    eventually(async || is_delivered(file).await).await;
+}
+
+#[tokio::test]
+async fn kills_leave_no_gap_in_a_gateways_record() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let settings = settings_with_one_peer(&rig, "");
+    for round in 0..30 {
+        let _gateway = start_gateway(&rig, 1, settings.clone());
+        let (mut session, text) = (session_with(&rig).await, format!("round {round}."));
+        sensor.client.submit(reading(1, text.as_bytes())).await.unwrap();
+        // It leaves as soon as its position is on disk.
+        take_until(&mut session, text.as_bytes());
+    }
+    let _gateway = start_gateway(&rig, 1, settings);
+    eventually(async || post.client.status().await.unwrap().inbox_unread == 0).await;
+    let record = fs::read_to_string(rig.path(1, "spool/inbox.record")).unwrap();
+    let last: serde_json::Value = record.lines().rev().find_map(|line| serde_json::from_str(line).ok()).unwrap();
+    assert!(last["record"].is_object() && last["record"]["covers_s"].is_null(), "{last}");
 }
 
 fn brief_task(body: &[u8]) -> Submission {

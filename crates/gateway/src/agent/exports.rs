@@ -57,7 +57,7 @@ impl Agent {
         self.spool.handle_turn(name_of(message));
     }
 
-    /// The bundle in this message has been received before its turn.
+    /// This message is wholly in the spool, and is to be acknowledged by its id.
     pub fn handle_taken_ahead(&mut self, message: MessageId) {
         if !self.has_taken(message) {
             self.spool.remember_ahead(name_of(message));

@@ -6,7 +6,7 @@ use embermesh_bundle::{Class, Instant};
 use embermesh_client::{Error, Lookout};
 use embermesh_node::api::{Delivery, Position, Read, Reply, Request};
 
-use super::{Agent, Application, Log, PAGE_ENTRIES, owner};
+use super::{Application, Log, PAGE_ENTRIES, owner};
 
 pub type Lookouts = [Lookout; PASSING.len()];
 
@@ -26,11 +26,10 @@ const PASSING: [Passing; 5] = [
 ];
 
 impl Application<'_> {
-    /// `from` is the position that was last presented.
-    ///
-    /// It must acknowledge all that has been spooled in its turn, or the lookout would show that again.
-    pub(super) async fn export_ahead(&self, from: Option<Position>) -> Result<(), Error> {
-        let position = self.client.inbox(Read { from, max_entries: 0, wait: Duration::ZERO }).await?.next;
+    /// The recorder forgets the page in hand, so no position of that may be stored afterwards.
+    pub(super) async fn export_ahead(&self) -> Result<(), Error> {
+        // It acknowledges all that has been spooled in its turn, or the lookouts would show that again.
+        let position = self.renew_position().await?;
         for (passing, lookout) in PASSING.into_iter().zip(&mut *self.lookouts.lock().await) {
             self.let_pass(passing, lookout, position).await?;
         }
@@ -83,28 +82,31 @@ impl Application<'_> {
             }
             taken.extend(is_taken.then_some(message));
         }
-        let ids: Vec<_> = taken.iter().map(|message| message.id).collect();
-        if !ids.is_empty() {
-            self.gateway.committed(self.gateway.with(|agent| agent.commits_needed())).await;
-            self.recorder.lock().await.save_ahead(taken).map_err(Error::Local)?;
-            if let Reply::Refused(refusal) = self.client.call(Request::AcknowledgeAhead(owner(), ids.clone())).await? {
-                return Err(Error::Refused(refusal));
-            }
-            self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged_ahead(id)));
-            self.renew_position().await?;
+        let has_all = taken.len() == found;
+        if !taken.is_empty() {
+            self.acknowledge(taken).await?;
         }
-        Ok(ids.len() == found)
+        Ok(has_all)
     }
 
-    /// Only a position from after an acknowledgement shows a disk from before it to be old.
-    async fn renew_position(&self) -> Result<(), Error> {
-        let read = Read { max_entries: 0, ..self.next_read(Log::Inbox).await };
-        let page = self.recorder.lock().await.read(self.client, read).await?;
-        if page.continuity.wants_record {
-            self.gateway.with(Agent::handle_nodes_lost_disk);
+    /// By their ids, once they are on disk.
+    pub(super) async fn acknowledge(&self, taken: Vec<Delivery>) -> Result<(), Error> {
+        let ids: Vec<_> = taken.iter().map(|message| message.id).collect();
+        self.gateway.committed(self.gateway.with(|agent| agent.commits_needed())).await;
+        self.recorder.lock().await.save_ahead(taken).map_err(Error::Local)?;
+        if let Reply::Refused(refusal) = self.client.call(Request::AcknowledgeAhead(owner(), ids.clone())).await? {
+            return Err(Error::Refused(refusal));
         }
-        self.gateway.with(|agent| agent.set_position(Log::Inbox, page.next));
-        Ok(())
+        self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged_ahead(id)));
+        // Only a position from after an acknowledgement shows a disk from before it to be old.
+        self.renew_position().await.map(drop)
+    }
+
+    async fn renew_position(&self) -> Result<Position, Error> {
+        let read = Read { max_entries: 0, wait: Duration::ZERO, ..self.next_read(Log::Inbox).await };
+        let position = self.read_and_record(read).await?.next;
+        self.gateway.with(|agent| agent.set_position(Log::Inbox, position));
+        Ok(position)
     }
 
     async fn spool_ahead(&self, message: &Delivery) -> Result<bool, Error> {
