@@ -1,6 +1,7 @@
 """The calls that an application makes of its node."""
 
 import json
+import math
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -131,7 +132,13 @@ class Node:
         """
         if recorder and position:
             recorder.save(position)
-        page = self._read("/v1/inbox", position, most, wait_s, self._reader)
+        while True:
+            asked_at = time.monotonic()
+            page = self._read("/v1/inbox", position, most, wait_s, self._reader)
+            # The page may have lain in the socket for all that time, if this program was paused.
+            if time.monotonic() - asked_at < _time_left_s(page):
+                break
+            wait_s = 0
         if recorder and (record := recorder.handle_page(position, page)):
             self.call("POST", "/v1/record", record)
         return Page([entry_from(entry) for entry in page["entries"]], page["next"])
@@ -292,6 +299,12 @@ class Node:
     def _read(self, path: str, position: str | None, most: int, wait_s: float, reader: str | None) -> Json:
         query = {"from": position, "max": most, "wait_s": wait_s, "reader": reader}
         return dict(json.loads(self._transport.call("GET", path, query, b"", wait_s)))
+
+
+def _time_left_s(page: Json) -> float:
+    """That of the task with the least. A node before 0.4.0 does not say."""
+    tasks = (entry for entry in page["entries"] if entry["class"] == "task" and "lifetime_s" in entry)
+    return float(min((task["lifetime_s"] - task["age_s"] for task in tasks), default=math.inf))
 
 
 def _unless_refused(answer: Accepted | Refused) -> Accepted:

@@ -1,8 +1,11 @@
-"""How `follow_inbox` divides a device's inbox into pages."""
+"""How `follow_inbox` divides a device's inbox into pages, and when it asks for one again."""
+
+import time
 
 from rig import eventually
 
-from embermesh import FileBookmark, Outgoing
+from embermesh import FileBookmark, Outgoing, Skipped
+from embermesh.transport import Transport
 
 
 def test_a_device_reads_readings_in_pages_and_each_task_alone(rig, monkeypatch):
@@ -24,3 +27,17 @@ def test_a_device_reads_readings_in_pages_and_each_task_alone(rig, monkeypatch):
     assert [next(entries).class_ for _ in classes] == classes
     assert all(page == ["task"] for page in pages if "task" in page)
     assert len([page for page in pages if page]) <= 6
+
+
+def test_a_task_that_ends_while_its_page_waits_for_a_paused_reader_comes_as_skipped(rig, monkeypatch):
+    def call_and_pause(*args):
+        reply = call(*args)
+        if b'"lifetime_s":10' in reply:
+            time.sleep(11)
+        return reply
+
+    post, drone, call = rig.enrol().start(1), rig.start(3), Transport.call
+    task = post.send(Outgoing(3, "drop", "task", lifetime_s=10))
+    monkeypatch.setattr(Transport, "call", call_and_pause)
+    entry = next(drone.follow_inbox(FileBookmark(rig.folder / "position")))
+    assert (type(entry), entry.id) == (Skipped, task)

@@ -40,3 +40,12 @@ def test_a_task_that_the_broker_took_without_an_answer_ends_in_doubt(rig, broker
     time.sleep(3)
     link.passes, link.is_up = lambda *_: True, True
     assert end_of(post, task) == ["in_doubt"]
+
+
+def test_a_task_that_is_cancelled_while_it_waits_for_a_subscriber_is_reported_expired(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    post, drone = start_device(rig, broker)
+    task = post.send(Outgoing(3, "land", "task"))
+    eventually(lambda: "nobody has subscribed" in troubles(drone))
+    post.cancel(task)
+    assert end_of(post, task) == ["expired"]

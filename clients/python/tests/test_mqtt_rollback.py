@@ -327,3 +327,21 @@ def test_a_copy_of_a_running_post_does_not_send_again_what_came_right_after_it(r
     post = rig.restart(1)
     reply = eventually(lambda: broker.replies("land"))[0]
     assert (reply.get("refused", {}).get("cause"), texts_of_tasks(post)) == ("in_doubt", [])
+
+
+def test_tasks_that_wait_at_the_broker_share_their_round_trips_and_keep_their_order(rig, broker):
+    link = Link(broker, lambda sent, _: sent_by_bridge.append(sent) or True)
+    sent_by_bridge = []
+    broker.start_post(port=link.port)
+    broker.await_subscription()
+    rig.kill(1)
+    steps = [f"step {number}" for number in range(200)]
+    for step in steps:
+        broker.publish(task(step))
+    post = rig.restart(1)
+    eventually(lambda: broker.replies(steps[-1]))
+    replies = [one for one in broker.on("reply") if one["key"] in steps]
+    numbers = [int(one["id"].rpartition("-")[2]) for one in replies]
+    assert ([one["key"] for one in replies], texts_of_tasks(post), numbers) == (steps, steps, sorted(numbers))
+    # A round trip of its own would cost each task six.
+    assert b"".join(sent_by_bridge).count(b"/mark/") < 3 * len(steps)

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use embermesh_client::json::limits::DEFAULT_PAGE_ENTRIES;
+use embermesh_client::json::limits::{DEFAULT_PAGE_ENTRIES, MAX_WAIT};
 use embermesh_client::{Client, Error};
 use embermesh_node::api::{self, Claim, Page, Position, Read, Refusal, Vantage, View, Watch, reader_called};
 
@@ -137,8 +137,16 @@ impl Reader {
         // A node that has just started may answer its first read at once, so the wait begins with the second.
         let mut has_looked = false;
         loop {
-            let (most, waited) = ((*left).min(DEFAULT_PAGE_ENTRIES), if has_looked { wait } else { Duration::ZERO });
-            let (items, next) = self.patiently(async || read(from, most, waited).await).await?;
+            let (most, mut to_wait) =
+                ((*left).min(DEFAULT_PAGE_ENTRIES), if has_looked { wait } else { Duration::ZERO });
+            let (items, next) = loop {
+                let step = to_wait.min(MAX_WAIT);
+                let (items, next) = self.patiently(async || read(from, most, step).await).await?;
+                to_wait -= step;
+                if to_wait.is_zero() || !items.is_empty() {
+                    break (items, next);
+                }
+            };
             let (saved, is_empty, mut outcome) = (from, items.is_empty(), Ok(()));
             for (item, next) in items {
                 outcome = handle(item, next).await;
@@ -183,5 +191,27 @@ impl Reader {
             }
             tokio::time::sleep(RETRY_EVERY).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_wait_may_be_longer_than_the_node_allows_for_one_read() {
+        let given = Reader::augment_args(Command::new("recv")).get_matches_from(["recv", "--wait", "150m"]);
+        let waited = Cell::new(Duration::ZERO);
+        let read = async |_, _, wait: Duration| {
+            waited.set(waited.get() + wait.min(MAX_WAIT));
+            Ok((Vec::<((), ())>::new(), ()))
+        };
+        let reader = Reader::from_arg_matches(&given).unwrap();
+        reader.pages(None, &mut 1, read, async |(), ()| Ok(()), async |()| Ok(())).await.unwrap();
+        assert_eq!(waited.get(), Duration::from_secs(150 * 60));
     }
 }

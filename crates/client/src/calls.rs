@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use embermesh_bundle::{MessageId, NodeId, Wire};
+use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_node::api::{
     Delivery, Entry, Gauges, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View,
     Visit, Watch,
@@ -12,6 +13,7 @@ use embermesh_node::status::{Status, Trace};
 use embermesh_trust::Decree;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::transport::Transport;
 use crate::{Address, Error, json};
@@ -37,8 +39,20 @@ impl Client {
     }
 
     /// Acknowledges everything before `read.from`, and returns what follows.
-    pub async fn inbox(&self, read: Read) -> Result<Page<Entry>, Error> {
-        Ok(self.0.get::<json::Inbox>("/v1/inbox", &json::ReadQuery::from((self.1.clone(), read))).await?.into())
+    pub async fn inbox(&self, mut read: Read) -> Result<Page<Entry>, Error> {
+        loop {
+            let (asked_at, query) = (Instant::now(), json::ReadQuery::from((self.1.clone(), read)));
+            let page: json::Inbox = self.0.get("/v1/inbox", &query).await?;
+            // The page may have lain in the socket for all that time, if this program was paused.
+            let may_be_over = |json::Entry { item, .. }: &json::Entry| {
+                let spans = item.age_s.zip(item.lifetime_s).filter(|_| item.id.flow.class == Class::Task);
+                spans.is_some_and(|(age, lifetime)| age.0 + asked_at.elapsed() >= lifetime.0)
+            };
+            if !page.entries.iter().any(may_be_over) {
+                return Ok(page.into());
+            }
+            read.wait = Duration::ZERO;
+        }
     }
 
     /// Acknowledges everything before `read.from`, and returns what follows.

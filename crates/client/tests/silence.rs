@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_client::Client;
-use embermesh_node::api::{Envelope, Read, Submission};
+use embermesh_node::api::{Entry, Envelope, Read, Submission};
 use tokio::time::{Instant, timeout};
 
 /// From the fixture of 0.3.0.
@@ -64,4 +64,20 @@ async fn a_read_on_a_dead_connection_ends_but_not_before_its_wait() {
     assert!(read.expect("it waited for ever").unwrap_err().is_unanswered());
     assert!(began.elapsed() > wait);
     drop(connecting);
+}
+
+#[tokio::test]
+async fn a_page_is_asked_for_again_if_its_task_may_have_ended_on_the_way() {
+    let page = |kind: &str| {
+        let (id, next) = ("1-3-task-00c0ffee1234-0", "00c0ffee1234.0.1");
+        let entry = format!(r#""id": "{id}", "source": 1, "class": "task", "next": "{next}", "kind": {kind}"#);
+        let rest = r#""follows_on": true, "uptime_s": 1, "wants_record": false"#;
+        (200, format!(r#"{{"entries": [{{{entry}}}], "next": "{next}", {rest}}}"#))
+    };
+    for (age_s, is_skipped) in [(0.0, false), (3_599.999_999, true)] {
+        let task = format!(r#""message", "bytes": 0, "base64": "", "hops": 1, "age_s": {age_s}, "lifetime_s": 3600"#);
+        let (_folder, client) = node(vec![page(&task), page(r#""skipped""#)]);
+        let page = client.inbox(Read { from: None, max_entries: 1, wait: Duration::ZERO }).await.unwrap();
+        assert_eq!(matches!(page.items[0].0, Entry::Skipped(_)), is_skipped);
+    }
 }

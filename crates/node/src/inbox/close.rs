@@ -193,7 +193,8 @@ impl Destination<'_> {
         } else if !self.can_amend(id, served.iter().len()) {
             return false;
         }
-        self.note_may_have_run(id, &served);
+        // They keep their entries, so the owner can still disclaim them.
+        self.edit_may_have_run(id, |pieces| pieces.add(&served));
         let firsts: Vec<Held> = self.flow_mut(id).whole_messages(&served).copied().collect();
         for first in firsts {
             let lifetime_ms = u64::from(first.lifetime_ms);

@@ -18,10 +18,22 @@ impl Destination<'_> {
         if self.inbox.inherited.as_ref().is_some_and(|(name, _)| *name == reader.name) {
             return;
         }
-        let mut served = BTreeMap::<FlowId, Ranges>::new();
+        let mut served = self
+            .inbox
+            .ledgers
+            .iter()
+            .filter_map(|(&id, ledger)| Some((id, ledger.may_have_run()?.clone())))
+            .collect::<BTreeMap<_, _>>();
         self.entries_before(self.inbox.served.end())
             .for_each(|(id, pieces)| served.entry(id).or_default().insert(pieces));
         self.inbox.inherited = Some((reader.name.clone(), served));
+    }
+
+    /// An owner may forget what it did with an entry once it has read past it.
+    pub(super) fn put_beyond_disclaiming(&mut self, id: FlowId, pieces: &Ranges) {
+        if let Some((_, served)) = &mut self.inbox.inherited {
+            served.entry(id).or_default().add(pieces);
+        }
     }
 
     pub fn disclaim(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
@@ -46,6 +58,9 @@ impl Destination<'_> {
                 .has_room_for(3 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes())
             {
                 return Err(self.vault.store().limit().into());
+            }
+            if self.ledger_mut(id).may_have_run().is_some() {
+                self.edit_may_have_run(id, |called_off| called_off.subtract(&pieces));
             }
             if !self.expire(id, &pieces, self.messages_among(id, &pieces).len()) {
                 return Err(self.vault.store().limit().into());

@@ -120,6 +120,10 @@ impl Ledger {
         !self.may_have_run.0.without(&self.tally.closed()).is_empty()
     }
 
+    pub(super) fn may_have_run(&self) -> Option<&Ranges> {
+        Some(&self.may_have_run.0).filter(|pieces| !pieces.is_empty())
+    }
+
     pub(super) fn erase(self, vault: &mut Vault) {
         vault.erase(self.slot);
         vault.erase(self.may_have_run.1);
@@ -169,12 +173,19 @@ impl Destination<'_> {
     /// The caller has checked the room.
     pub(super) fn note_may_have_run(&mut self, id: FlowId, more: &Ranges) {
         if !more.is_empty() {
-            let ledger = self.ledger_mut(id);
-            let pieces = ledger.may_have_run.0.union(more).without(&ledger.tally.closed());
-            let slot = self.vault.write(&Note::MayHaveRun { flow: id, pieces: pieces.clone() });
-            let (_, old) = std::mem::replace(&mut self.ledger_mut(id).may_have_run, (pieces, slot));
-            self.vault.erase(old);
+            self.put_beyond_disclaiming(id, more);
+            self.edit_may_have_run(id, |pieces| pieces.add(more));
         }
+    }
+
+    /// The same holds.
+    pub(super) fn edit_may_have_run(&mut self, id: FlowId, change: impl FnOnce(&mut Ranges)) {
+        let ledger = self.ledger_mut(id);
+        change(&mut ledger.may_have_run.0);
+        let pieces = ledger.may_have_run.0.without(&ledger.tally.closed());
+        let slot = self.vault.write(&Note::MayHaveRun { flow: id, pieces: pieces.clone() });
+        let (_, old) = std::mem::replace(&mut self.ledger_mut(id).may_have_run, (pieces, slot));
+        self.vault.erase(old);
     }
 
     pub(super) fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, slot: NoteSlot) {

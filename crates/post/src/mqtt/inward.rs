@@ -1,20 +1,19 @@
 //! From the broker to the mesh: messages and orders, each answered on the `reply` topic.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::convert::Infallible;
 use std::future::pending;
-use std::pin::pin;
+use std::iter;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use embermesh_client::json::{Message, Problem};
-use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::Submission;
 use futures_util::FutureExt;
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
@@ -23,6 +22,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
+use super::fence::Fence;
 use super::marks::Marks;
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
@@ -36,6 +36,8 @@ use crate::{Post, once};
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
 const KEY_MEMORY: Duration = Duration::from_secs(3600);
+/// They are booked together, so this is well under the unused bookings that the node allows.
+const MOST_PER_BATCH: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
@@ -59,14 +61,23 @@ impl Lasting {
     }
 }
 
-/// Comes between booking a message and sending it. A copy of the post's folder that lacks the booking would send the
-/// broker's repeat as a new message, so this first has the broker forget the marks of every such copy.
-#[derive(Clone)]
-pub struct Fence(Arc<Lasting>, Broker);
+/// What is read of any publication before it is known to be sound.
+#[derive(Default, Deserialize)]
+struct Heading {
+    key: Option<String>,
+    group: Option<IgnoredAny>,
+    members: Option<IgnoredAny>,
+    #[serde(alias = "bookings")]
+    booking: Option<IgnoredAny>,
+}
 
-impl Fence {
-    pub async fn pass(&self) -> Result<(), Unavailable> {
-        self.0.marks.renew(&self.1).await.map_err(|_| Unavailable)
+impl Heading {
+    fn of(publication: &Publish) -> Self {
+        serde_json::from_slice(crate::without_byte_order_mark(&publication.payload)).unwrap_or_default()
+    }
+
+    fn is_order(&self) -> bool {
+        self.group.is_some() || self.members.is_some()
     }
 }
 
@@ -267,8 +278,6 @@ impl Inward {
         }
         self.lasting.is_checked.store(true, Relaxed);
         marks.renew(broker).await?;
-        let mut post = self.post.clone();
-        post.fence = Some(Fence(self.lasting.clone(), broker.clone()));
         let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
@@ -317,19 +326,36 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let mut taking = pin!(self.take(&post, broker, publication));
-                    let reply = loop {
+                    let (fences, turns) = Fence::for_batch(marks, broker);
+                    let batch = self.batch_from(publication, &mut publications).into_iter().zip(fences);
+                    let mut taking: FuturesOrdered<_> =
+                        batch.map(|(one, fence)| self.take(Some(fence), broker, one)).collect();
+                    loop {
                         tokio::select! {
                             biased;
                             Some(sent) = replies.next() => sent?,
-                            reply = &mut taking => break reply,
+                            reply = taking.next() => {
+                                let Some(reply) = reply else { break };
+                                replies.push(reply.boxed());
+                                turns.send_modify(|done| *done += 1);
+                            }
                         }
-                    };
-                    replies.push(reply.boxed());
+                    }
                 }
             }
         };
         tokio::select! { failure = subscribe => failure, failure = answer => failure }
+    }
+
+    /// With the messages that wait right behind `first`. An order goes alone, and so does the repeat of a key.
+    fn batch_from(&self, first: Publish, publications: &mut Publications) -> Vec<Publish> {
+        let mut keys = HashSet::new();
+        let mut may_join = |publication: &Publish| {
+            let (heading, is_own) = (Heading::of(publication), publication.topic == self.send_topic);
+            is_own && !publication.retain && !heading.is_order() && keys.insert(heading.key)
+        };
+        let room = if may_join(&first) { MOST_PER_BATCH - 1 } else { 0 };
+        [first].into_iter().chain(iter::from_fn(|| publications.try_recv_if(&mut may_join)).take(room)).collect()
     }
 
     /// Empties a session that other fleets' posts may share, so it leaves what was published on their topics.
@@ -343,7 +369,7 @@ impl Inward {
                 ended = &mut unsubscribed, if !has_ended => has_ended = ended.map(|_| true)?,
                 Some(sent) = replies.next() => sent?,
                 next = timeout(QUIET, publications.recv()) => match next {
-                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(&self.post, &broker, own).await),
+                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(None, &broker, own).await),
                     // The last acknowledgement arrives before this does.
                     Err(_) if is_answered => return broker.unsubscribe(&self.send_topic).await.map(drop),
                     _ => {}
@@ -355,7 +381,7 @@ impl Inward {
     /// Returns once the node has accepted or refused the publication. The future then waits for the broker.
     async fn take<'a>(
         &'a self,
-        post: &Post,
+        fence: Option<Fence>,
         broker: &'a Broker,
         publication: Publish,
     ) -> impl Future<Output = Result<()>> + use<'a> {
@@ -363,7 +389,12 @@ impl Inward {
             // A lasting session remembers the topics of earlier settings.
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
-        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(post, &publication).await);
+        let mut post = self.post.clone();
+        post.fence = fence;
+        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&post, &publication).await);
+        if let Some(fence) = &post.fence {
+            let _ = fence.await_turn().await;
+        }
         let full = to_json(&reply);
         let short = reply.as_object_mut().and_then(|order| order.remove("members")).map(|_| to_json(&reply));
         let (reply, fallback) = match short {
@@ -406,16 +437,8 @@ impl Inward {
     }
 
     async fn answer(&self, post: &Post, publication: &Publish) -> Value {
-        #[derive(Default, Deserialize)]
-        struct Heading {
-            key: Option<String>,
-            group: Option<IgnoredAny>,
-            members: Option<IgnoredAny>,
-            #[serde(alias = "bookings")]
-            booking: Option<IgnoredAny>,
-        }
-        let payload = crate::without_byte_order_mark(&publication.payload);
-        let Heading { key, group, members, booking } = serde_json::from_slice(payload).unwrap_or_default();
+        let (payload, heading) = (crate::without_byte_order_mark(&publication.payload), Heading::of(publication));
+        let (is_order, Heading { key, booking, .. }) = (heading.is_order(), heading);
         let (caught_up, was_taken) = self.post.with(|picture, now| {
             let caught_up = picture.intake.caught_up();
             // The time in which the broker could not repeat it does not count against its key.
@@ -442,7 +465,6 @@ impl Inward {
         } else {
             self.objection.clone()
         };
-        let is_order = group.or(members).is_some();
         loop {
             let outcome = match &objection {
                 Some(objection) => Err(Failure::bad_request(objection)),

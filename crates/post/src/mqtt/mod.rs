@@ -4,6 +4,7 @@
 
 mod checkpoints;
 mod copies;
+mod fence;
 mod inward;
 mod items;
 mod marks;
@@ -28,7 +29,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 use tracing::info;
 
-pub use self::inward::Fence;
+pub use self::fence::Fence;
 use self::inward::Inward;
 pub use self::items::Kind;
 use self::marks::Marks;

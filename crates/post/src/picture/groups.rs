@@ -104,7 +104,8 @@ impl Groups {
     /// Numbers the order, and forgets the oldest that have ended: they are of no use once their tasks are forgotten.
     pub fn add_order(&mut self, key: String, mut order: Order, tasks: &Tasks) {
         let (newest, mut members) = (self.newest_orders(), order.members.len());
-        order.number = newest.first().map_or(0, |(_, last)| last.number + 1);
+        // Damage can take an order's row and leave its tasks, which must not count towards this one.
+        order.number = newest.first().map(|(_, last)| last.number).max(tasks.last_order()).map_or(0, |last| last + 1);
         let is_too_old = |&(index, (_, old)): &(usize, &(&String, &Order))| {
             members += old.members.len();
             (index + 1 >= MOST_ORDERS || members > MOST_TASKS) && !old.may_still_run(tasks, order.sent)
@@ -183,15 +184,27 @@ mod tests {
     }
 
     #[test]
+    fn an_order_does_not_count_the_tasks_of_one_whose_row_is_lost() {
+        let (mut groups, mut tasks) = (Groups::load(&[]).unwrap(), Tasks::load(&[]).unwrap());
+        let id = "1-2-task-00c0ffee1234-0".parse().unwrap();
+        tasks.accept(id, None, Moment(0));
+        tasks.join_order(id, 0);
+        groups.add_order("next".into(), order_to([(NodeId(3), None)].into(), 0), &tasks);
+        assert_eq!(groups.orders["next"].counts(&tasks), [(Unknown, 1)].into());
+    }
+
+    fn order_to(members: BTreeMap<NodeId, Option<Result<MessageId, Refusal>>>, now: u64) -> Order {
+        let (group, digest, body, sent) = (String::new(), String::new(), Excerpt::of(b""), Moment(now));
+        Order { number: 0, group, sent, ends: Some(Moment(now + 100)), body, digest, cancelled: false, members }
+    }
+
+    #[test]
     fn an_order_is_kept_while_its_tasks_may_run_however_many_follow() {
         let (mut groups, tasks) = (Groups::load(&[]).unwrap(), Tasks::load(&[]).unwrap());
         let mut send = |key: u32, now| {
             let id: MessageId = "1-2-task-00c0ffee1234-0".parse().unwrap();
             let members = (0..MOST_MEMBERS as u32).map(|node| (NodeId(node), Some(Ok(id)))).collect();
-            let (group, digest, body, sent) = (String::new(), String::new(), Excerpt::of(b""), Moment(now));
-            let ends = Some(Moment(now + 100));
-            let order = Order { number: 0, group, sent, ends, body, digest, cancelled: false, members };
-            groups.add_order(key.to_string(), order, &tasks);
+            groups.add_order(key.to_string(), order_to(members, now), &tasks);
             groups.orders.contains_key("0")
         };
         assert!((0..9).all(|key| send(key, 0)));

@@ -125,6 +125,11 @@ impl Tasks {
         own.map(|(&(_, state), &count)| (state, count)).collect()
     }
 
+    /// The highest number of an order that has a task here.
+    pub fn last_order(&self) -> Option<u64> {
+        self.census.0.last_key_value()?.0.0
+    }
+
     pub fn open(&self) -> impl Iterator<Item = MessageId> {
         self.tasks.iter().filter(|(_, task)| task.state.is_open()).map(|(&id, _)| id)
     }
