@@ -20,8 +20,12 @@ Models found all of these, most by reading. "Fixed" names its entry, as bug-NAME
 | `read_inbox(most=0)` in the middle of a page drops the rest from the record | Not a bug, by reading. The record sees the gap at the next read, and vouches for less. |
 | A crash in the middle of an order leaves tasks as `unknown` | Not a bug. The order shows as `incomplete`, and a repeat completes it. |
 | A caller that half-closes gets no reply; a path with a space gets a 400 with no JSON | Open. The first looks like a caller that has left, and the HTTP library gives the second. Nothing is lost. |
-| Damage to the newest order's row lets its number be used again | Open, not reproduced. The next order's counts would include the lost one's tasks. |
+| Damage to the newest order's row lets its number be used again | Fixed: lost-order-lends-its-tasks-to-the-next. |
 | Cancelling an order on a restored disk takes `unknown_message` for success | Open, not reproduced. |
-| After a clock that was ahead, "heard … ago" leaves out time switched off | Open, not reproduced. |
-| `recv --wait` of over an hour ends after one | Open. It acknowledges nothing that it has not printed, and `--follow` has no limit. |
+| After a clock that was ahead, "heard … ago" leaves out time switched off | Fixed: time-off-is-lost-after-a-clock-was-ahead. |
+| `recv --wait` of over an hour ends after one | Fixed: long-wait-ends-after-an-hour. |
 | `post picture` does not flush | Mended earlier: its output has no buffer. |
+| A plain `recv` leaves new tasks in doubt after a lost disk | Unavoidable: plain-recv-settles-no-doubt. |
+| `group set g 1,040` means nodes 1 and 40 | Not a bug. Its help names commas as separators, and it prints how many members the group has. |
+| After a restart or a lost disk, a result is taken for a task that was never served | Open, by design. The node cannot tell then, and refusing would lose true results. |
+| A task that goes as a file has no words at the console; a late alert may get no place after a restart | Open. The console leaves those blank, and says nothing false. |

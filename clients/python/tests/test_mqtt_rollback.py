@@ -11,7 +11,7 @@ import time
 import pytest
 import test_mqtt
 from rig import eventually
-from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks
+from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks, troubles
 from test_mqtt_faults import Link, outcomes, start_device
 
 from embermesh import Outgoing
@@ -345,3 +345,19 @@ def test_tasks_that_wait_at_the_broker_share_their_round_trips_and_keep_their_or
     assert ([one["key"] for one in replies], texts_of_tasks(post), numbers) == (steps, steps, sorted(numbers))
     # A round trip of its own would cost each task six.
     assert b"".join(sent_by_bridge).count(b"/mark/") < 3 * len(steps)
+
+
+def test_an_alert_whose_lifetime_is_over_waits_for_the_subscription_that_a_kill_has_taken(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    have_the_broker_save(rig, broker)
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    broker.client.disconnect()
+    broker.client.loop_stop()
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    send_and_await_receipts(sensor, Outgoing(1, "smoke", "alert", receipt=True))
+    send_and_await_receipts(sensor, Outgoing(1, "fire", "alert", receipt=True, lifetime_s=10))
+    time.sleep(10)
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    eventually(lambda: "/alert/#" in troubles(post))
+    broker.client.subscribe("embermesh/1/alert/#", qos=1)
+    assert texts_once(broker, "alert/2", "fire") == ["smoke", "fire"]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use embermesh_bundle::{MessageId, Ranges};
+use embermesh_bundle::{MessageId, NodeId, Ranges};
 use embermesh_client::Client;
 use embermesh_client::json::limits::MAX_PAGE_ENTRIES;
 use embermesh_client::json::{Base64, Problem};
@@ -73,6 +73,17 @@ struct Record {
 }
 
 impl Record {
+    /// By another node's log, the application would lack everything. An MQTT log may name others too, in its reports.
+    fn ensure_is_of(&self, node: NodeId) -> Result<()> {
+        let ends = || self.served.keys().map(|id| id.flow.destination);
+        match ends().min() {
+            Some(other) if ends().all(|end| end != node) => {
+                bail!("that record has messages for node {other}, and none for node {node}; give this node's own")
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A stray may be in a line about something else, so it matters only if it would count as lacking.
     fn ensure_clear_of(&self, ids: &[MessageId]) -> Result<()> {
         if let Some((id, place)) =
@@ -114,6 +125,7 @@ async fn settle(client: &Client, had: Vec<MessageId>, lacks: Vec<MessageId>) -> 
 }
 
 async fn settle_all(client: &Client, record: &Record) -> Result<(usize, usize)> {
+    record.ensure_is_of(client.status().await?.node)?;
     let mut totals = (0, 0);
     loop {
         let ids = client.in_doubt(MAX_PAGE_ENTRIES).await?;
@@ -238,6 +250,15 @@ mod tests {
             let record = read_record(file.path()).unwrap();
             assert!(record.ensure_clear_of(&[id.parse().unwrap()]).unwrap_err().to_string().contains(":2: "), "{line}");
             record.ensure_clear_of(&[other.parse().unwrap()]).unwrap();
+        }
+    }
+
+    #[test]
+    fn another_nodes_log_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (log, is_taken) in [("", true), ("1-3-task-b9a175d84ce1-0", false), ("1-2-task-b9a175d84ce1-0", true)] {
+            fs::write(&file, log).unwrap();
+            assert_eq!(read_record(file.path()).unwrap().ensure_is_of(NodeId(2)).is_ok(), is_taken, "{log}");
         }
     }
 

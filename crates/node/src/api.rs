@@ -53,8 +53,8 @@ pub enum Request {
     Disclaim(Reader, Vec<MessageId>),
     /// Replies `Tasks` with the first so many that the owner has in hand, and that wait only for others' entries.
     ListTasksInTurn { max_entries: usize },
-    /// Replies `Timer` with one that starts now, ahead by as much as this entry may be older than its `age`.
-    SetTimer(MessageId),
+    /// Replies `Timer` with one that starts now.
+    SetTimer,
     /// Replies `Elapsed`.
     ReadTimer(Timer),
     /// Replies `InboxView` with what follows `from`, and acknowledges nothing.
@@ -415,7 +415,7 @@ pub struct Delivery {
     pub body: Option<Vec<u8>>,
     /// Links crossed by the copy that arrived.
     pub hops: u8,
-    /// At least this long has passed since its source accepted it.
+    /// At most this long has passed since its source accepted it. A watcher gets the least instead if it may be too old.
     pub age: Duration,
     /// From when its source accepted it.
     pub lifetime: Duration,

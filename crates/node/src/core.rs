@@ -143,7 +143,7 @@ impl Core {
             Request::ListTasksInTurn { max_entries } => {
                 at_once(Reply::Tasks(self.destination().tasks_in_turn(max_entries)))
             }
-            Request::SetTimer(message) => at_once(Reply::Timer(self.destination().set_timer(message))),
+            Request::SetTimer => at_once(Reply::Timer(self.destination().set_timer())),
             Request::ReadTimer(timer) => at_once(Reply::Elapsed(self.destination().read_timer(timer))),
             Request::SettleDoubt { had, lacks } => {
                 self.destination().settle_doubt(&had, &lacks).map(|()| self.shared().reply_when_synced(id, Reply::Done))

@@ -3,23 +3,26 @@
 //! A vantage is saved with all that was learnt before it. So after a crash the post sees again what it had not saved.
 //! The node may delete an entry once it is acknowledged, so an acknowledgement waits until alerts and pictures are saved.
 
+use std::collections::VecDeque;
+use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::Class;
 use embermesh_node::api::{Delivery, Entry, Position, Reply, Request, Vantage, Watch};
 use futures_util::future::BoxFuture;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Post;
 use crate::picture::Log;
-use crate::picture::files::{File, Image};
+use crate::picture::files::{File, Image, MOST_FILES};
 use crate::picture::nodes::Heard;
 use crate::troubles::Part;
 
 const PAGE_ITEMS: usize = 1000;
 const LONG_POLL: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A picture is held in memory while it is copied, and a browser must do the same.
 const MAX_PICTURE_BYTES: u64 = 32 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
@@ -52,12 +55,13 @@ pub fn until_kept(post: &Post, position: Position) -> Option<BoxFuture<'static, 
 }
 
 pub async fn follow(post: Post, log: Log) -> Result<()> {
-    let mut has_caught_up = false;
+    let (mut has_caught_up, mut unwritten) = (false, Unwritten::default());
     let note = |progress| _ = (log == Log::Inbox).then(|| post.progress.send_replace(progress));
     loop {
+        unwritten.retry(&post).await;
         let from = post.with(|picture, _| picture.vantages.get(&log).copied());
         // With no vantage, a watch passes over what is acknowledged. So the first is fetched and saved at once.
-        let wait = if has_caught_up { LONG_POLL } else { Duration::ZERO };
+        let wait = if has_caught_up { unwritten.time_to_retry().unwrap_or(LONG_POLL) } else { Duration::ZERO };
         let (watch, mut must_save) = (Watch { from, max_entries: PAGE_ITEMS, wait }, from.is_none());
         let request = if log == Log::Inbox { Request::WatchInbox(watch) } else { Request::WatchReports(watch) };
         let (next, missed) = match post.node.call(request).await {
@@ -75,7 +79,9 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
                 for (message, possible_repeat) in messages.into_iter().filter(|(message, _)| is_file(message)) {
                     // One that was in doubt may have been listed when only part of it had come.
                     if post.with(|picture, _| picture.files.get(message.id).is_none_or(|file| file.image.is_none())) {
-                        let (heard, image) = (Heard::of(message, now), keep_picture(&post, message).await);
+                        let (heard, kept) = (Heard::of(message, now), keep_picture(&post, message).await);
+                        kept.as_ref().is_some_and(Result::is_err).then(|| unwritten.add(message));
+                        let image = kept.and_then(Result::ok);
                         post.with(|picture, _| picture.files.add(File { heard, possible_repeat, image }));
                     }
                 }
@@ -113,7 +119,43 @@ fn is_file(message: &Delivery) -> bool {
     message.id.flow.class == Class::Bulk || message.body.as_deref().is_none_or(|body| Image::of(body).is_some())
 }
 
-async fn keep_picture(post: &Post, message: &Delivery) -> Option<Image> {
+/// The pictures that the post's folder could not take. They are tried again for as long as the node has them.
+#[derive(Default)]
+struct Unwritten {
+    messages: VecDeque<Delivery>,
+    due: Option<Instant>,
+}
+
+impl Unwritten {
+    fn add(&mut self, message: &Delivery) {
+        self.messages.push_back(Delivery { body: None, ..message.clone() });
+        self.messages.drain(..self.messages.len().saturating_sub(MOST_FILES));
+        self.due.get_or_insert_with(|| Instant::now() + WRITE_AGAIN_AFTER);
+    }
+
+    fn time_to_retry(&self) -> Option<Duration> {
+        self.due.map(|due| due.saturating_duration_since(Instant::now()))
+    }
+
+    async fn retry(&mut self, post: &Post) {
+        if self.due.take_if(|due| *due <= Instant::now()).is_none() {
+            return;
+        }
+        while let Some(message) = self.messages.front() {
+            if post.with(|picture, _| picture.files.get(message.id).is_some_and(|file| file.image.is_none())) {
+                match keep_picture(post, message).await {
+                    Some(Ok(image)) => post.with(|picture, _| picture.files.show(message.id, image)),
+                    Some(Err(_)) => return self.due = Some(Instant::now() + WRITE_AGAIN_AFTER),
+                    None => {}
+                }
+            }
+            self.messages.pop_front();
+        }
+    }
+}
+
+/// `None` if it is no picture, is too large or is gone.
+async fn keep_picture(post: &Post, message: &Delivery) -> Option<io::Result<Image>> {
     let room = post.picture_bytes.checked_sub(message.len).filter(|_| message.len <= MAX_PICTURE_BYTES)?;
     let mut body = message.body.clone().unwrap_or_default();
     while (body.len() as u64) < message.len {
@@ -135,5 +177,5 @@ async fn keep_picture(post: &Post, message: &Delivery) -> Option<Image> {
         Ok(()) => post.troubles.end(Part::Pictures),
         Err(failure) => post.troubles.begin(Part::Pictures, failure),
     }
-    kept.ok().map(|()| image)
+    Some(kept.map(|()| image))
 }

@@ -198,3 +198,20 @@ fn a_watcher_sees_a_task_once_though_the_one_before_it_goes_stale_in_the_inbox()
         assert!(late.items.iter().any(|(one, _)| one.entry == Entry::Skipped(tasks[0])));
     }
 }
+
+#[test]
+fn an_age_counts_the_time_that_a_carrier_was_off_among_strangers() {
+    use embermesh_bundle::Role::{Post, Sensor, Truck};
+    let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+    mesh.act(1, [Action::StopApplication]);
+    let id = mesh.reading(2, 1, DAY_S);
+    mesh.meet(2, 3, 60.0);
+    mesh.act(3, [Action::Kill]);
+    mesh.run_for(HOUR_S);
+    mesh.act(3, [Action::Start]);
+    mesh.meet(1, 3, 60.0);
+    let page = read_as(&mut mesh, "", Claim::Own, None).unwrap();
+    let [(Entry::Message(reading), _)] = &page.items[..] else { panic!("{page:?}") };
+    assert_eq!(reading.id, id);
+    assert!((HOUR_S + 119.0..HOUR_S + 130.0).contains(&reading.age.as_secs_f64()), "{:?}", reading.age);
+}

@@ -230,7 +230,7 @@ impl Destination<'_> {
         Ok(body)
     }
 
-    pub(super) fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
+    fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
         self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.retained.get(id, seq)).copied()
     }
 
@@ -253,13 +253,13 @@ impl Destination<'_> {
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
         let (body, (len, hops, health)) = self.read_pieces(id.flow, pieces)?;
-        let later_start = self.inbox.issuers.later_than(id.flow);
+        let (later_start, age) = (self.inbox.issuers.later_than(id.flow), self.clock.age(first.stamp));
         Some(Delivery {
             id,
             len,
             body: is_inline.then_some(body),
             hops,
-            age: self.clock.least_age(first.stamp),
+            age: Duration::from_millis(if age.most < first.lifetime_ms.into() { age.most } else { age.least }),
             lifetime: Duration::from_millis(first.lifetime_ms.into()),
             later_start,
             health,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, MessageId};
+use embermesh_bundle::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Destination;
@@ -13,8 +13,6 @@ pub struct Timer {
     epoch: Epoch,
     start: u64,
     uptime_ms: u64,
-    /// How much older its message may be than the inbox says.
-    lead_ms: u64,
     /// An old copy of the disk may know the start, and has another steady time all the same.
     lost_at: Option<u64>,
 }
@@ -29,11 +27,9 @@ pub enum Elapsed {
 }
 
 impl Destination<'_> {
-    pub fn set_timer(&self, id: MessageId) -> Timer {
-        let (start, age) =
-            (self.clock.start_stamp().at, self.piece_here(id.flow, id.seq).map(|it| self.clock.age(it.stamp)));
-        let (uptime_ms, lead_ms) = (self.clock.steady_ms() - start, age.map_or(0, |age| age.most - age.least));
-        Timer { epoch: self.epoch, start, uptime_ms, lead_ms, lost_at: self.inbox.lost_at.map(|stamp| stamp.at) }
+    pub fn set_timer(&self) -> Timer {
+        let (start, lost_at) = (self.clock.start_stamp().at, self.inbox.lost_at.map(|stamp| stamp.at));
+        Timer { epoch: self.epoch, start, uptime_ms: self.clock.steady_ms() - start, lost_at }
     }
 
     pub fn read_timer(&self, timer: Timer) -> Elapsed {
@@ -45,7 +41,7 @@ impl Destination<'_> {
         } else if self.clock.is_unsure_of(start) {
             Elapsed::Unconfirmed
         } else {
-            let ms = self.clock.age(start).most.saturating_sub(timer.uptime_ms).saturating_add(timer.lead_ms);
+            let ms = self.clock.age(start).most.saturating_sub(timer.uptime_ms);
             Elapsed::AtMost(Duration::from_millis(ms))
         }
     }

@@ -133,7 +133,7 @@ impl Copies {
         let (about, payload) = match &item.content {
             &Content::Message(Delivery { len, hops, lifetime, ref body, .. }, accepted) => {
                 let timer = if item.kind() == Kind::Task
-                    && let Ok(Reply::Timer(timer)) = self.post.node.call(Request::SetTimer(item.id)).await
+                    && let Ok(Reply::Timer(timer)) = self.post.node.call(Request::SetTimer).await
                 {
                     Some(timer)
                 } else {

@@ -184,7 +184,7 @@ impl Publisher {
 
     /// The items that can go now, each with its topic, the most urgent first.
     fn due(&mut self, items: &mut [Item]) -> Vec<(usize, String)> {
-        let now = Instant::now();
+        let (now, moment) = (Instant::now(), self.post.now());
         self.resting_until.retain(|_, until| *until > now);
         let (mut due, mut begun_lines) = (Vec::new(), HashSet::new());
         for (index, item) in items.iter_mut().enumerate().filter(|(_, item)| !item.is_taken) {
@@ -199,7 +199,9 @@ impl Publisher {
                 continue;
             }
             begun_lines.extend(item.line());
-            due.extend((!is_resting).then_some((index, topic)));
+            // The node has not been asked since the item was read, and a slow disk can make that long ago.
+            let is_over = item.kind() == Kind::Task && !item.is_alive(moment);
+            due.extend((!is_resting && !is_over).then_some((index, topic)));
         }
         due.sort_by_key(|(index, topic)| (items[*index].kind(), self.refused_at.get(topic)));
         due

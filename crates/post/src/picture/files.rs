@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::nodes::Heard;
 use crate::shelf::{Row, Table, Which};
 
-const MOST_FILES: usize = 1000;
+pub const MOST_FILES: usize = 1000;
 /// A small file can unpack into more than a tablet's memory.
 const MOST_PIXELS: usize = 64 << 20;
 
@@ -71,10 +71,21 @@ impl Files {
 
     /// It takes the place of a file with the same id.
     pub fn add(&mut self, file: File) {
-        let known = self.0.iter().find(|(_, known)| known.heard.id == file.heard.id).map(|(&number, _)| number);
+        let known = self.number_of(file.heard.id);
         let number = known.unwrap_or(self.0.last_key_value().map_or(0, |(last, _)| last + 1));
         self.0.insert(number, file);
         self.0.remove(&number.wrapping_sub(MOST_FILES as u64));
+    }
+
+    /// The post now has a copy of this file.
+    pub fn show(&mut self, id: MessageId, image: Image) {
+        if let Some(file) = self.number_of(id).and_then(|number| self.0.edit(&number)) {
+            file.image = Some(image);
+        }
+    }
+
+    fn number_of(&self, id: MessageId) -> Option<u64> {
+        self.0.iter().find(|(_, file)| file.heard.id == id).map(|(&number, _)| number)
     }
 
     /// Gives up the oldest pictures until the rest fit in `bytes`, and names the rest.

@@ -18,6 +18,9 @@ use crate::mqtt::session::Broker;
 
 /// A sweep reads all that is owed, so the rest after it is this many times as long as its reading took.
 const REST_PER_READING: u32 = 10;
+/// The broker would have passed a message on however late, and may have lost its subscription too. So one whose lifetime
+/// is over still waits this long for a subscriber.
+const SUBSCRIBER_AWAITED: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Replay {
@@ -29,6 +32,8 @@ pub struct Replay {
     page: Vec<Item>,
     reading_took: Duration,
     rests_until: Option<Instant>,
+    /// When the first sweep of this connection ended.
+    stuck_since: Option<Instant>,
 }
 
 impl Replay {
@@ -61,7 +66,8 @@ impl Reader {
         if self.replay.rests_until.is_some_and(|until| Instant::now() < until) {
             return Ok(Progress::Stuck);
         } else if self.replay.rests_until.is_some() {
-            self.replay = Replay { unread: std::mem::take(&mut self.replay.left), ..Replay::default() };
+            let Replay { left, stuck_since, .. } = std::mem::take(&mut self.replay);
+            self.replay = Replay { unread: left, stuck_since, ..Replay::default() };
         }
         if self.replay.page.is_empty() {
             let began = Instant::now();
@@ -79,8 +85,8 @@ impl Reader {
             return Ok(Progress::Partial);
         }
         for mut item in std::mem::take(&mut self.replay.page).into_iter().filter(|item| !item.is_taken) {
-            // The broker would have passed these on however late, but they wait for no new subscriber.
-            if !item.is_alive(now) || item.kind() == Kind::Skipped {
+            let has_waited = self.replay.stuck_since.is_some_and(|since| since.elapsed() >= SUBSCRIBER_AWAITED);
+            if (has_waited && !item.is_alive(now)) || item.kind() == Kind::Skipped {
                 self.publisher.pass(&mut item);
             } else {
                 self.replay.leave(&item);
@@ -88,6 +94,7 @@ impl Reader {
         }
         if self.replay.unread.is_empty() && self.replay.is_on() {
             self.replay.rests_until = Some(Instant::now() + ROUND + REST_PER_READING * self.replay.reading_took);
+            self.replay.stuck_since.get_or_insert_with(Instant::now);
             return Ok(Progress::Stuck);
         }
         Ok(Progress::Partial)
