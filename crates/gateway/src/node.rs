@@ -238,6 +238,11 @@ impl Application<'_> {
         if self.clocks_heard.get().is_none_or(|at| self.gateway.now() - at > RETRY) {
             let status = self.client.status().await?;
             self.gateway.hear_clocks(&status);
+            let posts = match self.client.call(Request::Posts).await? {
+                Reply::Posts(posts) => posts.all,
+                _ => Vec::new(),
+            };
+            self.gateway.with(|agent| agent.hear_posts(posts));
             if status.inbox_unread == 0 {
                 self.gateway.with(Agent::handle_empty_inbox);
             }

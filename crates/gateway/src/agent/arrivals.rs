@@ -86,7 +86,7 @@ impl Agent {
 
     /// Whether it comes from another gateway's node, in a class that gateways use.
     pub fn may_be_a_bundle(&self, message: MessageId) -> bool {
-        self.is_gateway(message.flow.source) && matches!(message.flow.class, Class::Reading | Class::Bulk)
+        self.is_gateway(message.flow.source) && message.flow.class != Class::Task
     }
 
     pub(super) fn is_gateway(&self, node: NodeId) -> bool {
@@ -102,7 +102,7 @@ impl Agent {
             }
             (hop, _) => Some(hop?),
         };
-        let age = self.age_on_arrival(sender, hop, &bundle);
+        let age = self.age_on_arrival(sender, hop, &bundle)?;
         // An adopted export is renewed, or if it is a task, given up with word to its issuer.
         if age >= bundle.primary.lifetime && !is_adopted(self.origin(sender), &bundle) {
             return Err(expired().into());
@@ -208,12 +208,11 @@ impl Agent {
 
     /// The age block is believed before the date, which is wrong when GPS is jammed. But a node may leave its time off out
     /// of the block, so a task must be alive by both.
-    fn age_on_arrival(&self, sender: Sender, hop: Option<Hop>, bundle: &Bundle) -> Duration {
+    fn age_on_arrival(&self, sender: Sender, hop: Option<Hop>, bundle: &Bundle) -> Result<Duration, Rejection> {
         let is_any_task = class_of(&self.routes, self.origin(sender), bundle) == Some(Class::Task);
         let (transit, least) = match sender {
             Sender::Gateway { transit, left } if is_any_task => (transit, bundle.primary.lifetime.saturating_sub(left)),
             Sender::Gateway { transit, .. } => (transit, Duration::ZERO),
-            Sender::Peer(_) if is_any_task => (self.unread_for(), Duration::ZERO),
             Sender::Peer(_) => Default::default(),
         };
         let is_task = is_any_task && hop == Some(Hop::Application);
@@ -223,7 +222,11 @@ impl Agent {
             .map(|(created, now_ms)| Duration::from_millis(now_ms.saturating_sub(created.millisecs())));
         let by_block = bundle.age().map(|age| age + transit);
         let needs_both = is_task && self.witnesses.settle_the_date(self.now());
-        if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit).max(least)
+        let age = if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit).max(least);
+        let unread = if is_any_task && self.peer(sender).is_some() { self.unread_for() } else { Duration::ZERO };
+        // Only its date can say whether it lay in the socket. With none, its sender is to offer it again.
+        let by_date = by_date.or(unread.is_zero().then_some(age)).ok_or(Rejection::Full)?;
+        Ok(by_date.clamp(age, age + unread))
     }
 
     /// Exports wait for ever, so none may keep out another kind.

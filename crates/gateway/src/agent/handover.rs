@@ -3,16 +3,19 @@
 //! The first keeps each until the mesh reports it delivered, and marks it as an export. The second then *adopts* it: it
 //! renews it as it does its own, or if it is a task that can go no further, has the first tell the issuer.
 
-use embermesh_bundle::{MessageId, Wire};
+use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_node::api::MAX_LIFETIME;
 
 use super::{Agent, Sender};
 use crate::bp::status::Subject;
 use crate::bp::{Bundle, ReasonCode, Type};
 use crate::routes::node_endpoint;
+use crate::spool::{Lane, Ticket};
 
 /// In the range that RFC 9171 leaves for private use. It never leaves the mesh.
 const EXPORT_BLOCK: Type = Type::Unrecognised(229);
+/// A bundle that has waited this long for another gateway shows a backlog.
+const BACKLOG_AFTER_MS: u64 = 10_000;
 
 /// Says that a bundle is an export, or a notice about one.
 #[derive(Clone, Copy)]
@@ -42,6 +45,19 @@ impl Mark {
 }
 
 impl Agent {
+    pub fn hear_posts(&mut self, posts: Vec<NodeId>) {
+        self.posts = Some(posts);
+    }
+
+    /// Whether an urgent bundle is to cross the mesh as an alert, which a node that is full of readings still takes. Only a
+    /// backlog calls for that, since a node sends one alert a second. A post would show a task to its people as an alarm.
+    pub(super) fn must_pass_a_backlog(&self, ticket: Ticket, to: NodeId) -> bool {
+        let oldest = [Class::Reading, Class::Bulk].map(|class| self.queues.oldest_in(Lane::Mesh(to, class)));
+        let mut arrivals_ms = oldest.into_iter().filter_map(|ticket| self.spool.arrived_ms(ticket?));
+        arrivals_ms.any(|arrived_ms| arrived_ms + BACKLOG_AFTER_MS <= self.clock_ms)
+            && !(self.is_task(ticket) && self.posts.as_ref().is_none_or(|posts| posts.contains(&to)))
+    }
+
     /// Only the gateway that a task was addressed to can give its issuer a result.
     pub(super) fn tell_of_failure(&mut self, task: MessageId, bundle: Option<&Bundle>) {
         let first = node_endpoint(task.flow.destination);

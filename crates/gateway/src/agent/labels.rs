@@ -2,6 +2,7 @@
 
 use embermesh_bundle::{Class, Wire};
 use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME};
+use embermesh_node::status::PIECE_BYTES;
 
 use super::handover::Mark;
 use crate::bp::{Bundle, Id, Type, millis};
@@ -33,6 +34,9 @@ pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
         }
         // What another gateway sent must not go back into the mesh.
         _ if parcel.origin == Origin::Mesh && !is_export(parcel.origin, bundle) => (Lane::Stranded, 0),
+        (_, Some(Hop::Gateway(node))) if class.is_some_and(Class::is_urgent) && block_bytes < PIECE_BYTES => {
+            (Lane::Mesh(node, Class::Alert), u64::from(class == Some(Class::Task)))
+        }
         (_, Some(Hop::Gateway(node))) => (Lane::Mesh(node, if small { Class::Reading } else { Class::Bulk }), 0),
         (_, Some(Hop::Application))
             if matches!(parcel.origin, Origin::Peer(_))
@@ -79,7 +83,7 @@ pub fn kind_of(routes: &Routes, origin: Origin, bundle: &Bundle) -> Kind {
 fn largest_of(class: Class) -> u64 {
     match class {
         Class::Task => MAX_INLINE_BYTES,
-        Class::Alert => embermesh_node::status::PIECE_BYTES as u64,
+        Class::Alert => PIECE_BYTES as u64,
         _ => embermesh_node::api::MAX_MESSAGE_BYTES,
     }
 }

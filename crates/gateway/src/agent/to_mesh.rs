@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission};
+use embermesh_node::status::PIECE_BYTES;
 
 use super::handover::Mark;
 use super::labels::is_export;
@@ -18,6 +19,8 @@ const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
 const RESUBMIT_AFTER_MS: u64 = 60_000;
 const SLOWEST_RESUBMIT_MS: u64 = 3_600_000;
+/// More than a bundle gains as it is stamped and marked.
+const STAMPS_BYTES: usize = 128;
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 
 pub type Batch = Vec<(Ticket, Submission)>;
@@ -203,6 +206,18 @@ impl Agent {
         let left =
             bundle.primary.lifetime.checked_sub(age).filter(|&left| left >= SHORTEST_LIFETIME).ok_or_else(expired)?;
         let is_renewable = self.is_renewable(parcel, &bundle);
+        let passes = class == Class::Alert && self.is_gateway(to) && self.must_pass_a_backlog(parcel.ticket, to);
+        let booked_class = self.spool.booked_id(parcel.ticket).map(|id| id.flow.class);
+        // An alert that is caught in a backlog goes again. A task must stay one message, for its report to be true.
+        if passes && is_renewable && booked_class == Some(Class::Reading) && has_room_in_an_alert(&bundle) {
+            self.spool.unbook(parcel.ticket);
+        }
+        let class = match self.spool.booked_id(parcel.ticket) {
+            _ if class != Class::Alert || !self.is_gateway(to) => class,
+            Some(booked) => booked.flow.class,
+            None if passes && has_room_in_an_alert(&bundle) => Class::Alert,
+            None => Class::Reading,
+        };
         let booked = self.spool.booked(parcel.ticket).cloned();
         let envelope = Envelope {
             to,
@@ -230,4 +245,8 @@ impl Agent {
         mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
         Ok(Submission { envelope, body: bundle.encode() })
     }
+}
+
+fn has_room_in_an_alert(bundle: &Bundle) -> bool {
+    bundle.encode().len() + STAMPS_BYTES <= PIECE_BYTES
 }

@@ -175,3 +175,27 @@ fn a_gateway_whose_share_is_full_of_its_own_exports_takes_anothers() {
     carry(&submit(&mut near).unwrap(), SECOND, &mut far);
     assert_eq!(far.sent_to(0).len(), 1);
 }
+
+#[test]
+fn urgent_exports_cross_as_alerts_only_to_pass_a_backlog() {
+    use Class::{Alert, Reading, Task};
+    for (class, waited_s, post, crosses_as) in
+        [(Alert, 1, 1, Reading), (Alert, 20, 20, Alert), (Task, 20, 1, Alert), (Task, 20, 20, Reading)]
+    {
+        let mut near = near();
+        near.agent.hear_posts(vec![NodeId(post)]);
+        exported(&mut near, Reading);
+        near.wait(waited_s * SECOND);
+        assert_eq!(exported(&mut near, class).envelope.class, crosses_as);
+    }
+}
+
+#[test]
+fn an_alert_that_a_backlog_has_caught_goes_again_as_an_alert() {
+    let mut near = near();
+    exported(&mut near, Class::Alert);
+    exported(&mut near, Class::Reading);
+    near.wait(60 * SECOND);
+    let again = near.agent.next_for_mesh();
+    assert!(again.iter().any(|(_, it)| it.envelope.class == Class::Alert && it.envelope.booking.is_none()));
+}

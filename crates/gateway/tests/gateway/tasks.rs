@@ -1,7 +1,7 @@
 //! A task crosses the gateway in order and within its lifetime, whatever the clocks say.
 
 use embermesh_bundle::Class;
-use embermesh_gateway::agent::{Sender, Transferred};
+use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id, Type};
 use embermesh_node::api::{Booking, Outcome, Report};
 use hardy_bpv7::dtn_time::DtnTime;
@@ -94,10 +94,17 @@ fn a_task_that_is_read_just_after_a_pause_may_have_waited_through_it() {
     let mut rig = Rig::new("", TASKS, "");
     rig.now.mono += 2 * HOUR;
     rig.agent.keep_time(rig.now);
-    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 1, b"drop")).unwrap_err();
+    let undated = bundle("ipn:100.1", "ipn:41.1", 1, b"land");
+    assert_eq!(rig.receive(0, &undated), Err(Rejection::Full));
     rig.receive(0, &bundle("ipn:100.1", "ipn:41.3", 2, b"wind")).unwrap();
+    for (number, made_ms_ago) in [(3, 2 * HOUR_MS), (4, 0)] {
+        let mut task = dated("ipn:41.1", number, rig.now.wall_ms - made_ms_ago);
+        task.set_age(std::time::Duration::ZERO);
+        assert_eq!(rig.receive(0, &task).is_ok(), made_ms_ago == 0);
+    }
+    assert_eq!(rig.sent_to_mesh().iter().map(|(_, it)| it.envelope.lifetime).collect::<Vec<_>>(), [HOUR; 2]);
     rig.wait(2 * SECOND);
-    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 3, b"land")).unwrap();
+    rig.receive(0, &undated).unwrap();
 }
 
 #[test]
