@@ -7,4 +7,5 @@
   does so only once it has emptied the inbox.
 - **Test.** In `crates/cli/tests/node/gateway.rs`: `a_task_that_ends_while_it_waits…`.
 - **Cost.** One call for each page with skipped entries.
-- **Left.** As at the bridge, what waits through a restart of the node still ends `in_doubt`.
+- **Left.** As at the bridge, what waits through a restart of the node still ends `in_doubt`, as `tests/bugs` shows.
+  The node does not save which owner it served, and an earlier one may have run the task.
