@@ -46,7 +46,7 @@ fn check(Args { node: args, credentials }: Args) -> anyhow::Result<ExitCode> {
     let post_folder = post.as_ref().map(|post| post.folder(&settings));
     let post_folder = post_folder.iter().flat_map(|folder| folder.ancestors()).find(|folder| folder.exists());
     for folder in socket_folder.into_iter().chain([&*settings.data]).chain(post_folder) {
-        unistd::access(&Path::new(".").join(folder), AccessFlags::W_OK)
+        unistd::access(&folder.join("."), AccessFlags::W_OK)
             .with_context(|| format!("cannot write in {}", folder.display()))?;
     }
     post.iter().try_for_each(|post| post.check(&settings))?;

@@ -18,8 +18,6 @@ pub(crate) struct Troubles {
     by_node: FxHashMap<NodeId, Vec<Trouble>>,
     /// In order of time.
     pub disk_losses: Vec<(f64, NodeId)>,
-    /// How long nodes were off while their clocks were wrong. Nobody can measure that, so ages may be short by it.
-    pub unmeasured_s: f64,
 }
 
 #[derive(Clone)]
@@ -44,7 +42,7 @@ impl Troubles {
     pub fn new(faults: &[Fault]) -> Self {
         let mut faults = faults.to_vec();
         faults.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
-        let mut troubles = Self { by_node: FxHashMap::default(), disk_losses: Vec::new(), unmeasured_s: 0.0 };
+        let mut troubles = Self { by_node: FxHashMap::default(), disk_losses: Vec::new() };
         for &Fault { at_s, node, kind, for_s, value } in &faults {
             let trouble = Trouble {
                 kind,
@@ -54,7 +52,6 @@ impl Troubles {
             troubles.disk_losses.extend(trouble.loses_disk().then_some((at_s, node)));
             troubles.by_node.entry(node).or_default().push(trouble);
         }
-        troubles.unmeasured_s = troubles.unmeasured_within(f64::NEG_INFINITY..f64::INFINITY);
         troubles
     }
 
@@ -100,7 +97,8 @@ impl Troubles {
         touching.filter(move |outage| outage.end.is_finite() && self.clock_was_wrong(node, outage.clone()))
     }
 
-    /// The part of `unmeasured_s` that can have touched a message which was alive `during` this time.
+    /// How long nodes were off on wrong clocks, where that can have touched a message which was alive `during` this time.
+    /// Nobody can measure it, so the message's age may be short by as much.
     pub fn unmeasured_within(&self, during: Span) -> f64 {
         let outages = self.by_node.keys().flat_map(|&node| self.unmeasured_outages(node, during.clone()));
         outages.map(|outage| outage.end - outage.start).sum()
@@ -136,7 +134,7 @@ impl Troubles {
     }
 
     fn back_s(&self, node: NodeId, loss: &Trouble) -> f64 {
-        self.after_peace(node, loss.span.end, RESTART_S) + self.unmeasured_s
+        self.after_peace(node, loss.span.end, RESTART_S) + self.unmeasured_within(loss.span.start..f64::INFINITY)
     }
 
     fn of(&self, node: NodeId) -> impl Iterator<Item = &Trouble> {

@@ -211,3 +211,19 @@ fn one_that_keeps_ending_its_meetings() {
         assert_restarts_do_not_help(&[4, 5, 6, 7], stays_s, 900, || black_hole);
     }
 }
+
+#[test]
+#[should_panic(expected = "lost with its source")]
+fn a_reading_outlives_its_source_though_its_mirror_is_captured() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    mesh.capture(&[3], black_hole);
+    mesh.send(3, 1, Reading, b"fire");
+    mesh.run_for(30);
+    assert_eq!(mesh.status(3).on_one_disk, 0, "the rogue was not believed, so this tests nothing");
+    mesh.connect(2, 3);
+    mesh.run_for(45);
+    mesh.burn(3);
+    mesh.connect(1, 2);
+    mesh.run_for(300);
+    assert_eq!(mesh.bodies(1), ["fire"], "lost with its source");
+}
