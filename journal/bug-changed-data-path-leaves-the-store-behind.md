@@ -4,7 +4,7 @@
 - **How it showed.** With `/card` in place of `/card/data`, the node began a second store. What it accepted there was left behind when the path was
   mended.
 - **Cause.** The record of where a store was goes by its path, so a new path has no history.
-- **Fix.** A folder with no store is refused if a folder directly in it has one. The post's folder and the spool share the code.
+- **Fix.** A data folder with no store is refused if a folder directly in it has one.
 - **Test.** `a_path_that_stops_one_folder_short_of_the_store_is_no_lost_disk`, in `crates/store/src/disk/site.rs`.
 - **Cost.** An old store that was moved aside must go outside the data folder.
 

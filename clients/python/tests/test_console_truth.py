@@ -249,3 +249,16 @@ def test_a_task_has_the_lifetime_of_the_form_or_the_page_says_which_it_has(rig, 
     send_twice("got through")
     expect(page.locator("#sent")).to_contain_text("lifetime of 24 h")
     assert lifetimes("got through") == {86400}
+
+
+def test_the_page_warns_of_any_other_lifetime_that_an_earlier_try_had(rig, page):
+    rig.enrol().start(1, "[post]")
+    log_in(page, rig)
+    for lifetime, lose in ("30", lambda route: route.abort()), ("86400", lambda route: route.fetch() and route.abort()):
+        page.route("**/v1/messages", lose, times=1)
+        page.select_option("#lifetime", lifetime)
+        send(page, "2", "climb")
+        expect(page.locator("#sent")).to_contain_text("No answer")
+    page.select_option("#lifetime", "30")
+    send(page, "2", "climb")
+    expect(page.locator("#sent")).to_contain_text("30 s or 24 h")

@@ -1,15 +1,17 @@
 """Orders and tasks, through the loss of a post and through its crashes."""
 
 import json
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+import pytest
 from playwright.sync_api import expect
 from rig import await_growth, eventually
 from test_console import log_in, send
 
-from embermesh import Node, Outgoing, Unreachable
+from embermesh import Node, Outgoing, Refused, Unreachable
 
 
 def bodies_up_to_a_last_task(post, devices):
@@ -96,3 +98,20 @@ def test_every_task_shows_its_words_whenever_the_post_is_killed(rig):
     eventually(lambda: post.call("GET", "/v1/post/tasks")["counts"] == {"delivered": len(run)})
     shown = post.call("GET", "/v1/post/tasks", max=10_000)["tasks"]
     assert {task["id"]: task["body"] and task["body"]["text"] for task in shown} == run
+
+
+def test_a_post_whose_data_was_restored_can_cancel_what_its_own_folder_remembers(rig):
+    rig.enrol().start(1, "[post]").set_group("wing", [2])
+    rig.kill(1)
+    data, backup = rig.home(1) / "data", rig.home(1) / "backup"
+    shutil.copytree(data, backup)
+    post = rig.start(1, "[post]")
+    post.send_order("wing", "climb", key="one", lifetime_s=600)
+    (task,) = post.call("GET", "/v1/post/tasks")["tasks"]
+    rig.kill(1)
+    shutil.rmtree(data)
+    backup.rename(data)
+    post = rig.start(1, "[post]")
+    with pytest.raises(Refused):
+        post.cancel(task["id"] + "1")
+    post.cancel(task["id"])

@@ -23,7 +23,7 @@ pub struct DataFolder {
 
 impl DataFolder {
     pub fn new(settings: &Settings, credentials: &Credentials) -> Result<Self> {
-        let mut site = Site::new(&settings.data, &settings.credentials)?;
+        let mut site = Site::new(&settings.data, &settings.credentials)?.exclusive();
         if !matches!(site.look(), Err(Away::Unmounted { .. })) {
             ensure_exists(&settings.data)?;
         }

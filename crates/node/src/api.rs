@@ -73,6 +73,9 @@ pub enum Request {
     HangUp(RequestId),
     /// Ends the lifetime of a message from this node now. Replies `Done`; the outcome comes as a report.
     Cancel(MessageId),
+    /// Cancels a task that the caller saw this node accept, if it has lost it. A restored disk may pass for a restart, so
+    /// `Cancel` would take the id for a mistake. Replies `Done`.
+    CancelIfLost(MessageId),
     /// Tells a task's issuer how it went. Replies `Done` once that is synced.
     Finish { task: MessageId, result: TaskResult },
     /// Replies `InDoubt`.

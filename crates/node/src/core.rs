@@ -126,6 +126,7 @@ impl Core {
             Request::Cancel(message) => {
                 self.source().cancel(message).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
+            Request::CancelIfLost(task) => self.source().cancel_if_lost(task).and_then(|()| at_once(Reply::Done)),
             Request::Finish { task, result } => {
                 self.source().finish_task(task, result).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }

@@ -107,7 +107,8 @@ export async function sendTask() {
     }
     const ageS = (Date.now() - attempt.state.at) / 1000;
     const reminder = ageS > RECENT_S ? ` That try was ${ago(ageS)}. If you meant a new task, send it again.` : "";
-    const kept = attempt.state.lifetime_s === attempt.lifetime_s ? "" : ` It has that try's lifetime of ${duration(attempt.state.lifetime_s)}.`;
+    const lifetimes = attempt.earlierLifetimes ?? [attempt.state.lifetime_s];
+    const kept = lifetimes.every((it) => it === attempt.lifetime_s) ? "" : ` It has that try's lifetime of ${lifetimes.map(duration).join(" or ")}.`;
     const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${kept}${reminder}` : `Accepted for ${words}.`;
     say(refusals || (isRepeat && (reminder || kept)) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
     if (byId("text").value === text) byId("text").value = "";
@@ -145,9 +146,12 @@ async function sendToOne(attempt) {
   if (first_try) {
     const { results: [booked] } = await call("POST", "/v1/bookings", { messages: [{ ...task, class: "task" }] });
     if (booked.refused) throw new Refused(booked.refused);
-    Object.assign(state, { booking: booked.booking, lifetime_s });
-    attempt.save();
+    Object.assign(state, { booking: booked.booking, lifetimes: [] });
   }
+  // Any one of the earlier tries may be the one that got through.
+  attempt.earlierLifetimes = state.lifetimes ?? [state.lifetime_s];
+  state.lifetimes = [...new Set([...attempt.earlierLifetimes, lifetime_s])];
+  attempt.save();
   try {
     const { id, repeat } = await call("POST", "/v1/messages", { ...task, class: "task", lifetime_s, booking: state.booking, first_try });
     return { isRepeat: repeat, hasEnded: repeat && ENDED.includes((await call("GET", `/v1/messages/${id}`)).state) };

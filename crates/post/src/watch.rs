@@ -45,6 +45,13 @@ impl Watcher {
     pub fn new(post: Post) -> Self {
         Self { post, calls: Calls::default(), page_end: None }
     }
+
+    /// The post's folder may know a task that the node's disk has lost.
+    fn vouch_for(&self, task: MessageId) -> Option<BoxFuture<'static, ()>> {
+        let is_open = self.post.with(|picture, _| picture.tasks.get(&task).is_some_and(|it| it.state.is_open()));
+        let node = is_open.then(|| self.post.node.clone())?;
+        Some(Box::pin(async move { _ = node.call(Request::CancelIfLost(task)).await }))
+    }
 }
 
 impl Observer for Watcher {
@@ -55,6 +62,7 @@ impl Observer for Watcher {
     fn hold_back(&mut self, request: &Request) -> Option<BoxFuture<'static, ()>> {
         let position = match request {
             Request::ReadInbox(read) | Request::ReadInboxAs(_, read) => read.from,
+            &Request::Cancel(task) => return self.vouch_for(task),
             Request::AcknowledgeAhead(..) => self.page_end,
             _ => None,
         };

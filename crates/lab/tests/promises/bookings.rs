@@ -143,6 +143,18 @@ fn cancelling_a_retry_cancels_the_first_try_too() {
 }
 
 #[test]
+fn a_retry_of_a_task_that_was_cancelled_after_a_lost_disk_is_reported() {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let message = booked(&mut mesh, Class::Task, 300, 600.0);
+    let id = try_once(&mut mesh, &message);
+    mesh.act(1, WIPE);
+    assert!(matches!(mesh.call(1, Request::Cancel(id)), Reply::Done));
+    try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![], vec![Expired]));
+}
+
+#[test]
 fn a_first_try_that_has_come_back_is_a_repeat_and_gets_its_reports() {
     for (class, bytes) in [(Class::Reading, 300), (Class::Bulk, 100_000)] {
         let mut mesh = Harness::new(&[Post, Post, Drone]);

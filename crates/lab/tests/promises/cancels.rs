@@ -77,6 +77,8 @@ fn an_issuer_can_cancel_a_lost_task_though_nothing_has_shown_that_its_disk_is_ol
     let lost = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 3, 40.0);
     mesh.act(1, [Kill, Restore(0), Start]);
+    assert!(matches!(mesh.call(1, Request::Cancel(lost)), Reply::Refused(Refusal::UnknownMessage)));
+    mesh.call(1, Request::CancelIfLost(lost));
     assert!(matches!(mesh.call(1, Request::Cancel(lost)), Reply::Done));
     mesh.meet(1, 2, 30.0);
     mesh.meet(2, 3, 90.0);

@@ -32,8 +32,18 @@ impl Source<'_> {
             (Some(first), _) if first.is_first => self.give_up(id.flow, &first),
             (None, Some(pieces)) => self.cancel_forgotten(id, (pieces.end - pieces.start) as u32),
             // Without its first piece it cannot run.
-            (None, None) if self.may_have_forgotten(id) => self.cancel_forgotten(id, 1),
+            (None, None) if self.knows_of_a_loss() && self.may_have_forgotten(id) => self.cancel_forgotten(id, 1),
             _ => Err(Refusal::UnknownMessage),
+        }
+    }
+
+    pub fn cancel_if_lost(&mut self, id: MessageId) -> Result<(), Refusal> {
+        let is_held = self.flows.get(&id.flow).is_some_and(|flow| flow.get(id.seq).is_some());
+        let is_known = is_held || self.outbox.awaiting(id).is_some() || self.outbox.as_blocker(id).is_some();
+        if id.flow.source == self.me && !is_known && self.may_have_forgotten(id) {
+            self.cancel_forgotten(id, 1)
+        } else {
+            Ok(())
         }
     }
 
@@ -79,7 +89,11 @@ impl Source<'_> {
         }
     }
 
-    /// Whether `id` can be that of a task that a lost disk had accepted. A restored one may pass for a restart.
+    fn knows_of_a_loss(&self) -> bool {
+        self.inbox.lost_at().is_some() || self.outbox.outdated.1.is_written()
+    }
+
+    /// Whether `id` can be that of a task that a lost disk had accepted.
     fn may_have_forgotten(&self, id: MessageId) -> bool {
         let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.me;
         is_possible && self.keyring.me().issuer && id.flow.epoch != self.epoch && !self.outbox.knows_outcome(id)

@@ -205,8 +205,11 @@ impl Source<'_> {
     /// Makes this node the source again of whatever has come back to it of one message. It keeps its age and its seal.
     pub(super) fn adopt(&mut self, id: FlowId, pieces: Range<Seq>, origin: Origin) -> Result<(), Refusal> {
         let first = MessageId { flow: id, seq: pieces.start };
-        let came_back =
-            self.outbox.awaited.get(&first).filter(|(one, _)| [Told::Hearsay, Told::Unknown].contains(&one.told));
+        let came_back = self
+            .outbox
+            .awaited
+            .get(&first)
+            .filter(|(one, _)| [Told::Hearsay, Told::Unknown, Told::Forgotten].contains(&one.told));
         if let Some(awaited) = came_back.map(|(one, _)| one.clone()) {
             self.vault.room_to_note(AWAITED_BYTES)?;
             self.save_awaited(super::Awaited { told: Told::Nothing, ..awaited });

@@ -66,6 +66,8 @@ pub struct Site {
     /// Since when the folder has been empty with no sign of where the store went.
     empty_since: Option<Instant>,
     fstab: PathBuf,
+    /// Nothing else belongs in the folder, so a store within it is this one, and the path is short.
+    is_exclusive: bool,
 }
 
 #[derive(Debug)]
@@ -95,7 +97,22 @@ impl Site {
         let signpost = beside.with_extension("service");
         let record = locate(beside, fs::read_link(&signpost).ok())?;
         let (last_seen, fstab) = (Sighting::read(&record), "/etc/fstab".into());
-        Ok(Self { folder, last_seen, record, signpost, trail: None, is_tagged: false, empty_since: None, fstab })
+        Ok(Self {
+            folder,
+            last_seen,
+            record,
+            signpost,
+            trail: None,
+            is_tagged: false,
+            empty_since: None,
+            fstab,
+            is_exclusive: false,
+        })
+    }
+
+    /// For a folder that should hold nothing but its store.
+    pub fn exclusive(self) -> Self {
+        Self { is_exclusive: true, ..self }
     }
 
     /// For a folder whose path follows from other settings, and so changes unnoticed. `user` names whoever uses it.
@@ -137,7 +154,9 @@ impl Site {
             return Err(Away::LeftBehind(other));
         }
         let inner = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        if let Some(inner) = inner.filter(|_| !has_store).find(|path| fs::read_dir(path).is_ok() && holds_a_store(path))
+        if let Some(inner) = inner
+            .filter(|_| self.is_exclusive && !has_store)
+            .find(|path| fs::read_dir(path).is_ok() && holds_a_store(path))
         {
             return Err(Away::Within(inner));
         }
@@ -382,7 +401,8 @@ mod tests {
     fn a_path_that_stops_one_folder_short_of_the_store_is_no_lost_disk() {
         let root = used_site();
         let mut site = Site::new(root.path(), &root.path().join("credentials")).unwrap();
-        assert!(matches!(site.check(), Err(Away::Within(_))));
+        site.check().unwrap();
+        assert!(matches!(site.exclusive().check(), Err(Away::Within(_))));
     }
 
     #[test]
