@@ -68,6 +68,8 @@ pub struct Neighbour {
     pub may_want_copies: bool,
     /// It had no room for copies, so none of any flow are offered until then.
     pub full_until: Instant,
+    /// The same for mirrors of what waits at this node as its destination: first the ordinary, then the urgent.
+    pub full_of_mine_until: [Instant; 2],
     pub hello_due: bool,
     pub greeted_at: Instant,
     /// How often the pause between hellos that correct its idea of this clock has doubled.
@@ -115,6 +117,7 @@ impl Neighbour {
             last_hello: None,
             may_want_copies: false,
             full_until: now,
+            full_of_mine_until: [now; 2],
             hello_due: true,
             greeted_at: now,
             corrections: 0,

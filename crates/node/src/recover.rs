@@ -191,7 +191,8 @@ impl Core {
         core.destination().finish_recovery();
         core.source().finish_recovery();
         let has_lost = !core.inbox.is_enrolled() || !notes_are_whole;
-        if !is_owned || has_lost {
+        // Only a commit wins back room under the cap, and the first must have these few notes. So they may go beyond it.
+        if (!is_owned || has_lost) && core.vault.store().limit() == Full::Disk {
             core.vault.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
         }
         if !is_owned {

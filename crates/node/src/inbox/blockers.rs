@@ -41,30 +41,33 @@ struct Told {
     repeat_at: Instant,
 }
 
-/// An issuer's task that found no room, as it may never do while those before it are missing.
+/// An issuer's task that found no room, as it may never do while those before it are missing, or if it is in doubt.
 #[derive(Debug)]
 pub struct ShutOut {
     task: MessageId,
+    /// Its pieces, if a lost disk may have run it.
+    doubted: Option<Range<Seq>>,
     after: Vec<Span>,
     ends_at: Instant,
 }
 
 impl Destination<'_> {
-    pub(super) fn note_shut_out(&mut self, task: MessageId, piece: &Piece, age: Age) {
+    pub(super) fn note_shut_out(&mut self, task: MessageId, piece: &Piece, age: Age, is_doubtful: bool) {
         let Some(order) = &piece.head.order else { return };
         let is_earlier = |other: &ShutOut| other.task.flow == task.flow && other.task.seq < task.seq;
         if !self.shut_out(task.flow.source).is_some_and(is_earlier) {
             let left = Duration::from_millis(u64::from(piece.head.lifetime_ms).saturating_sub(age.least));
-            let shut_out = ShutOut { task, after: order.after.to_vec(), ends_at: self.now() + left };
+            let doubted = is_doubtful.then(|| piece.head.message(piece.seq));
+            let shut_out = ShutOut { task, doubted, after: order.after.to_vec(), ends_at: self.now() + left };
             self.inbox.shut_out.insert(task.flow.source, shut_out);
         }
     }
 
     fn shut_out(&self, issuer: NodeId) -> Option<&ShutOut> {
-        self.inbox.shut_out.get(&issuer).filter(|ShutOut { task, after, ends_at }| {
+        self.inbox.shut_out.get(&issuer).filter(|ShutOut { task, doubted, after, ends_at }| {
             let is_placed = self.inbox.ledgers.get(&task.flow).is_some_and(|one| one.placed().contains(task.seq));
             let is_behind = after.iter().any(|span| !self.is_past(span.flow(task.flow), span));
-            self.now() < *ends_at && !is_placed && is_behind
+            self.now() < *ends_at && !is_placed && (is_behind || doubted.is_some())
         })
     }
 
@@ -145,8 +148,9 @@ impl Destination<'_> {
                 name(id, task.onward(), false);
             }
         }
-        if let Some(ShutOut { task, after, .. }) = self.shut_out(id.source) {
+        if let Some(ShutOut { task, doubted, after, .. }) = self.shut_out(id.source) {
             held_up.insert((task.flow.epoch, task.seq));
+            doubted.iter().for_each(|pieces| name(task.flow, pieces.clone(), false));
             for span in after {
                 self.still_to_come(span.flow(task.flow), span).for_each(|one| name(span.flow(task.flow), one, false));
             }

@@ -137,7 +137,7 @@ impl Destination<'_> {
         }
         let placement = need.place(self.room()).inspect_err(|_| {
             self.turn_away(id, message.clone(), need);
-            self.note_shut_out(key, piece, age);
+            self.note_shut_out(key, piece, age, is_doubtful);
         });
         match placement? {
             Placement::Store if pieces > 1 => {

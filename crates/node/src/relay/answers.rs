@@ -10,6 +10,7 @@ use crate::neighbour::lane_of;
 use crate::wire::{Answer, Purpose, Reason, Terms};
 
 const FULL_FOR: Duration = Duration::from_secs(60);
+const FULL_OF_MINE_FOR: Duration = Duration::from_secs(30);
 
 impl Core {
     pub(super) fn hear_answer(&mut self, from: NodeId, answer: Answer) {
@@ -32,6 +33,9 @@ impl Core {
             self.counters.custody_refused_by_neighbours += 1;
             if purpose == Purpose::Copy && id.class == Class::Reading {
                 neighbour.full_until = now + FULL_FOR;
+            } else if purpose == Purpose::Mirror && id.destination == self.me {
+                // Thousands of flows can wait here for weeks, and they all have one share there.
+                neighbour.full_of_mine_until[usize::from(id.class.is_urgent())] = now + FULL_OF_MINE_FOR;
             }
         }
         if let Some((Reason::Needless, pieces)) = refused.as_ref().filter(|_| purpose == Purpose::Mirror) {

@@ -135,7 +135,7 @@ impl Outlook<'_> {
             neighbour.last_hello.is_some()
                 && neighbour.node != self.id.destination
                 && (neighbour.stays_put() || self.has_come(neighbour.met_at + CARRIER_PROVEN_AFTER))
-                && self.may_ask(neighbour.node, Purpose::Mirror)
+                && self.may_have_room(neighbour)
         };
         let merit = |neighbour: &&Neighbour| {
             let lasting = neighbour.stays_put() && !(core.role.is_carrier() && neighbour.role == Role::Sensor);
@@ -158,6 +158,12 @@ impl Outlook<'_> {
             )
         };
         core.neighbours.values().map(Box::as_ref).filter(willing).max_by_key(merit).map(|partner| partner.node)
+    }
+
+    fn may_have_room(&self, neighbour: &Neighbour) -> bool {
+        let full_until = neighbour.full_of_mine_until[usize::from(self.id.class.is_urgent())];
+        (self.id.destination != self.core.me || self.has_come(full_until))
+            && self.may_ask(neighbour.node, Purpose::Mirror)
     }
 
     fn is_unresponsive(&self, peer: NodeId) -> bool {
@@ -193,12 +199,10 @@ impl Core {
         let is_lacking = |outlook: Outlook| {
             let first = outlook.due_for_mirror().and_then(|due| due.first());
             // A carrier that has only just been met may yet stay.
-            let may_do = |&peer: &NodeId| {
-                peer != outlook.id.destination
-                    && outlook.may_ask(peer, Purpose::Mirror)
-                    && !outlook.is_unresponsive(peer)
+            let may_do = |one: &Neighbour| {
+                one.node != outlook.id.destination && outlook.may_have_room(one) && !outlook.is_unresponsive(one.node)
             };
-            first.is_some() && !self.neighbours.keys().any(may_do)
+            first.is_some() && !self.neighbours.values().map(Box::as_ref).any(may_do)
         };
         let mut kept = self.flows.iter().filter(|(_, flow)| !flow.repairable.is_empty());
         self.neighbours.len() < MOST_MIRRORS_TRIED && kept.any(|(&id, flow)| is_lacking(Outlook::new(self, id, flow)))

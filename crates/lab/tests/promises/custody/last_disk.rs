@@ -214,3 +214,23 @@ fn a_doubt_gets_one_mirror_which_is_released_when_it_is_settled() {
     mesh.run_for(10.0);
     assert_eq!(mirrors(&mesh), 0);
 }
+
+#[test]
+fn doubts_in_many_flows_do_not_each_ask_a_full_neighbour_again() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[3]);
+    for _ in 0..200 {
+        mesh.readings(2, 1, 2);
+        mesh.run_for(0.1);
+        mesh.act(2, [Kill, Start]);
+    }
+    mesh.run_for(30.0);
+    mesh.act(1, WIPE);
+    mesh.meet(1, 2, 20.0);
+    mesh.connect(1, 3);
+    mesh.run_for(600.0);
+    assert_eq!(mesh.in_doubt(1).len(), 400);
+    let refused = mesh.status(3).counters.custody_refused;
+    mesh.run_for(600.0);
+    let refused_again = mesh.status(3).counters.custody_refused - refused;
+    assert!((1..1000).contains(&refused_again), "{refused_again}");
+}

@@ -3,6 +3,7 @@
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
 use embermesh_node::api::{Outcome, Read};
+use embermesh_store::Disk;
 
 use super::{all_end_as, batch};
 use crate::*;
@@ -119,6 +120,36 @@ fn read_one_by_one(mesh: &mut Harness, most: usize) -> usize {
         }
     }
     most
+}
+
+#[test]
+fn a_node_starts_when_a_backup_from_before_a_lowered_cap_is_unpacked_over_its_store() {
+    (60..=200).step_by(10).for_each(unpack_a_backup_of);
+}
+
+fn unpack_a_backup_of(readings: usize) {
+    let mut mesh = pair();
+    mesh.readings(2, 1, readings);
+    mesh.run_for(1.0);
+    let backup = mesh.disk(2).snapshot();
+    for _ in 0..3 {
+        mesh.meet(1, 2, 60.0);
+        lower_cap(&mut mesh, 2, 131_072);
+        mesh.readings(2, 1, 80);
+    }
+    mesh.act(2, [StopApplication, Action::Kill]);
+    for file in backup.list().unwrap() {
+        let mut bytes = vec![0; backup.length(file).unwrap() as usize];
+        backup.read(file, 0, &mut bytes).unwrap();
+        mesh.disk(2).create(file).and_then(|()| mesh.disk(2).write(file, 0, &bytes)).unwrap();
+    }
+    mesh.act(2, [Action::Start]);
+    mesh.run_for(5.0);
+    mesh.act(2, [StartApplication]);
+    mesh.meet(1, 2, 60.0);
+    let alert = mesh.send(2, 1, Class::Alert, b"flames", DAY_S).unwrap();
+    mesh.meet(1, 2, 60.0);
+    assert!(mesh.delivered(1).contains(&alert) && mesh.disk(2).size_bytes() <= 131_072);
 }
 
 #[test]
