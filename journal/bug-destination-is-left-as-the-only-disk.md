@@ -16,4 +16,4 @@ A mirror's refusal of a seal deletes nothing at a destination, which has checked
 On a shared channel these mirrors are paced like those that have a route.
 
 **Not done.** Having the source make a mirror anyway is a smaller change. It leaves the first 12 s open, and sends every late reading in a crowd twice.
-A message in doubt is left out: a neighbour that has its notice refuses a copy.
+Messages in doubt were [added later](bug-doubt-has-no-second-disk.md).

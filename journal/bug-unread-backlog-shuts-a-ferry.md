@@ -6,7 +6,7 @@
 
 **Cause.** Those mirrors went to any neighbour, and stopped at 55%, the very level at which a carrier stops lifting. Only offers were judged, so they overshot too.
 
-**Fix.** A roaming carrier takes none. Any other node takes them only while what it keeps for that destination is under 25% of its store, counting urgent messages apart. Runs are judged as offers are (`room_for_unanswered` in `relay/orphans.rs`).
+**Fix.** A carrier takes [only a few](bug-parked-truck-refuses-a-posts-mirror.md). Any other node takes them only while what it keeps for that destination is under 25% of its store, counting urgent messages apart. Runs are judged as offers are (`room_for_unanswered` in `relay/orphans.rs`).
 
 **Test.** `a_drone_that_calls_at_an_unattended_post_goes_on_carrying_for_others` and `a_destination_leaves_a_small_neighbour_room_for_others_only_copies` in `crates/lab/tests/promises/custody/last_disk.rs`.
 

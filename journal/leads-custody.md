@@ -28,6 +28,11 @@ Testers left these untried. "By reading" means that nothing was run.
 | 850009584, 853002484, 853005602, 853019970 | [Fixed](bug-shut-out-task-names-nothing.md). |
 | 851003718, 854002398 | The source is truly full. Readings in doubt take 80% of 128 kB, and an hour's keys take the rest. Both shrunk cases pass once the application uses no keys. |
 | 850005851 | The source seems truly full, of readings in doubt and one task after another for a destroyed node. The checker counts only those that are open at the end. |
-| 850002219 | It passes, by timing alone. |
+| 850002219 | It passes, but one timing of 12 does not. There a reading that is newer than its destination's loss stays in doubt, after 300 s on a link of 20 kbit/s. |
+| 855003731 | [Fixed](bug-doubt-with-no-room-is-not-named.md). |
+| 851000742, 860004625 | Nothing is stuck. A reader that takes 3 s for each entry is still working through its backlog when the case ends. |
+| 860005463 | The search's operator cancels a task for a destroyed device every 20 s, and each time the issuer asks again. |
+| 70242298, 860013896 | Open. While a destination refuses what is in doubt, a relay comes to suspect its honest neighbour, and sends the pieces another way. |
+| 860015503 | Open. Hundreds of starts of one source each offer a piece every 4 s to a destination that is full of doubts. |
 | 417035824 | Open. A question's spare stays on a truck that is off its path, until it is evicted or a week is over. |
 | 71031325, 851006174 | Open, not tried: a thousand starts of one source. |
