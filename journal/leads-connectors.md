@@ -26,7 +26,7 @@ Models found all of these, most by reading. "Fixed" names its entry, as bug-NAME
 | A few reports never reached MQTT after the post lost its disk | Not traced. Reports that have no second copy yet are a known loss. |
 | A spool or a post's folder that is restored over the present one | Open, not tried. |
 | A task that is cancelled just as the broker takes it is `delivered`, and left out of a replay | Fixed: replay-leaves-out-a-task-cancelled-too-late. |
-| A replay sends one task of an issuer in each round trip, and new ones wait | Open, and only late. A replay is now shorter, and begins with alerts and tasks. |
+| A replay sends one task of an issuer in each round trip, and new ones wait | Open, and only late. A replay is now shorter, and new tasks wait only for its alerts and tasks. |
 | An MQTT order that was refused as `unavailable` goes after later tasks if the broker repeats it | Not a bug, by reading. `unavailable` invites a repeat, and tasks run in the order in which the node accepts them. |
 | A damaged record leaves tasks out of a replay; a restart during a stuck replay repeats what was done | Gone with killed-broker-loses-what-the-node-let-go. The replay needs no record, and its progress is saved. |
 | A task is not looked at again between reading and publishing | Mended, with no test of its own. The round trip that came between is gone, and each wave checks the lifetime. |

@@ -361,3 +361,39 @@ def test_an_alert_whose_lifetime_is_over_waits_for_the_subscription_that_a_kill_
     eventually(lambda: "/alert/#" in troubles(post))
     broker.client.subscribe("embermesh/1/alert/#", qos=1)
     assert texts_once(broker, "alert/2", "fire") == ["smoke", "fire"]
+
+
+def test_an_order_that_waits_for_a_silent_broker_holds_up_no_other(rig, broker):
+    link, asked = Link(broker), threading.Event()
+    post = broker.start_post(port=link.port)
+    broker.await_subscription()
+    post.set_group("wing", [3])
+    link.passes = lambda sent, _: b"/mark/" in sent and asked.set()
+    broker.publish({"members": [3], "key": "all", "lifetime_s": 600, "text": "climb"})
+    eventually(asked.is_set)
+    post.send_order("wing", "land", lifetime_s=600)
+    assert "silent" not in troubles(post) and texts_of_tasks(post) == ["land"]
+
+
+def test_an_order_that_has_begun_is_finished_without_the_broker(rig, broker):
+    members = list(range(10, 310))
+    rig.enrol_more("".join(f"{number},sensor,,\n" for number in members))
+    link = Link(broker)
+    post = broker.start_post(port=link.port)
+    broker.await_subscription()
+    link.passes = lambda *_: not texts_of_tasks(post) or link.cut_for_good()
+    broker.publish({"members": members, "key": "all", "lifetime_s": 600, "text": "evacuate"})
+    eventually(lambda: len(texts_of_tasks(post)) == len(members))
+
+
+def test_a_replay_that_waits_for_a_subscriber_withholds_no_expiry_report(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    have_the_broker_save(rig, broker)
+    subscribe_only_to(broker, "embermesh/1/bulk/#")
+    post, drone = start_device(rig, broker)
+    for text in "first", "second":
+        send_and_await_receipts(post, Outgoing(3, text, "bulk", receipt=True))
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    eventually(lambda: "/bulk/#" in troubles(drone))
+    task = post.send(Outgoing(3, "land", "task", lifetime_s=5))
+    eventually(lambda: "expired" in outcomes(post, task))

@@ -60,9 +60,6 @@ impl Desk for Post {
     }
 
     async fn call(&self, request: Request) -> Result<Reply, Unavailable> {
-        if let (Request::Submit(_), Some(fence)) = (&request, &self.fence) {
-            fence.pass().await?;
-        }
         self.node.call(request).await
     }
 

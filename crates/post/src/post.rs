@@ -43,8 +43,6 @@ pub struct Post {
     pub(crate) silent_after: Duration,
     pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
     pub(crate) progress: Sender<Progress>,
-    /// Only on the clone that sends what came from MQTT.
-    pub(crate) fence: Option<mqtt::Fence>,
     clock: Clock,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -86,7 +84,6 @@ impl Post {
             layers: Arc::new(Cupboard::new(folder.join("layers"), |name| name.parse::<blake3::Hash>().is_ok()).into()),
             clock,
             progress: Sender::default(),
-            fence: None,
             picture: Arc::new(Mutex::new(picture)),
             save_requests,
         };

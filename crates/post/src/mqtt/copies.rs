@@ -118,7 +118,7 @@ impl Copies {
     async fn keep_body(&self, id: MessageId, end: u64) -> Option<()> {
         let lacking = move |archive: &mut Archive| {
             let chunks = archive.bodies.get(&id);
-            let all = 0..end.div_ceil(CHUNK_BYTES as u64) as usize;
+            let all = 0..if archive.given_up.contains(&id) { 0 } else { end.div_ceil(CHUNK_BYTES as u64) as usize };
             Ok(all.filter(|index| chunks.is_none_or(|chunks| !chunks.contains_key(index))).collect::<Vec<_>>())
         };
         for index in self.work(lacking).await? {
@@ -197,7 +197,7 @@ impl Copies {
         }
         let done = spawn_blocking(move || {
             let archive = std::mem::replace(&mut *state, Err(Instant::now() + RETRY_AFTER));
-            let mut archive = archive.or_else(|_| Archive::open(&folder))?;
+            let mut archive = archive.or_else(|_| Archive::open(&folder, CAP_BYTES))?;
             let result = work(&mut archive)?;
             let is_short = archive.is_short_of_room;
             *state = Ok(archive);
@@ -226,16 +226,18 @@ struct Archive {
     /// The copies whose bodies are in chunks.
     large: BTreeMap<u64, MessageId>,
     bodies: HashMap<MessageId, BTreeMap<usize, RecordId>>,
+    /// The messages on their way to the broker whose bodies have found no room.
+    given_up: HashSet<MessageId>,
     /// Copies have gone for want of room, and none has gone in its time since.
     is_short_of_room: bool,
 }
 
 impl Archive {
-    fn open(folder: &Path) -> Result<Self> {
-        let store = Box::new(LogStore::open(FolderDisk::open(folder)?, CAP_BYTES)?);
-        let (copies, numbers, large, bodies) = Default::default();
+    fn open(folder: &Path, cap_bytes: u64) -> Result<Self> {
+        let store = Box::new(LogStore::open(FolderDisk::open(folder)?, cap_bytes)?);
+        let (copies, numbers, large, bodies, given_up) = Default::default();
         let (mut archive, mut found) =
-            (Self { store, copies, numbers, large, bodies, is_short_of_room: false }, Vec::new());
+            (Self { store, copies, numbers, large, bodies, given_up, is_short_of_room: false }, Vec::new());
         archive
             .store
             .scan(&mut |record, bytes| found.extend(split(bytes).map(|(heading, _)| (Place::of(&heading), record))));
@@ -258,26 +260,48 @@ impl Archive {
         }
         let needed: HashSet<_> = self.large.values().chain(unfinished).collect();
         let orphans: Vec<_> = self.bodies.keys().filter(|id| !needed.contains(id)).copied().collect();
+        self.given_up.retain(|id| unfinished.contains(id));
         orphans.into_iter().for_each(|id| self.remove_body(id));
         self.commit()
     }
 
     fn put(&mut self, heading: Heading, payload: &[u8]) -> Result<()> {
-        // The node's store may share the disk. The oldest of the least urgent kind go first.
-        while self.store.used_bytes() > self.store.free_bytes()
-            && let Some(last) = self.numbers.last()
-        {
-            let oldest =
-                self.copies.range(last >> KIND_SHIFT << KIND_SHIFT..).next().map_or(last, |(&number, _)| number);
-            self.remove(oldest);
+        let (place, record) = (Place::of(&heading), [&to_json(&heading)[..], b"\n", payload].concat());
+        let (rank, chunk_of) = match place {
+            Place::Copy(number, _) => (number >> KIND_SHIFT, None),
+            Place::Chunk(id, _) => (Kind::of(id) as u64, Some(id)),
+        };
+        if chunk_of.is_some_and(|id| self.given_up.contains(&id)) {
+            return Ok(());
+        }
+        // The node's store may share the disk.
+        let has_room = |store: &dyn Store| store.used_bytes() <= store.free_bytes();
+        while !has_room(&*self.store) && self.evict_for(rank, chunk_of).is_some() {
             self.is_short_of_room = true;
         }
-        let has_room = self.store.used_bytes() <= self.store.free_bytes();
-        match has_room.then(|| self.store.put(&[&to_json(&heading)[..], b"\n", payload].concat())) {
-            Some(Ok(record)) => self.note(Place::of(&heading), record),
-            _ => self.is_short_of_room = true,
+        if let Some(Ok(record)) = has_room(&*self.store).then(|| self.store.put(&record)) {
+            self.note(place, record);
+        } else {
+            self.is_short_of_room = true;
+            chunk_of.into_iter().for_each(|id| self.give_up(id));
         }
         if self.store.wants_commit() { self.commit() } else { Ok(()) }
+    }
+
+    /// Removes the oldest of the least urgent kind, unless that is more urgent than `rank`.
+    fn evict_for(&mut self, rank: u64, chunk_of: Option<MessageId>) -> Option<()> {
+        let least = self.numbers.last().map(|last| last >> KIND_SHIFT).filter(|&least| least >= rank);
+        let is_unfinished = |id: &&MessageId| Some(**id) != chunk_of && !self.large.values().any(|other| other == *id);
+        match self.bodies.keys().filter(is_unfinished).find(|&&id| Kind::of(id) as u64 > least.unwrap_or(rank)) {
+            Some(&id) => self.give_up(id),
+            None => self.remove(*self.copies.range(least? << KIND_SHIFT..).next()?.0),
+        }
+        Some(())
+    }
+
+    fn give_up(&mut self, id: MessageId) {
+        self.remove_body(id);
+        self.given_up.insert(id);
     }
 
     fn commit(&mut self) -> Result<()> {
@@ -355,4 +379,27 @@ impl Place {
 fn split(record: &[u8]) -> Option<(Heading, &[u8])> {
     let (heading, rest) = record.split_at(record.iter().position(|&byte| byte == b'\n')?);
     Some((serde_json::from_slice(heading).ok()?, &rest[1..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_finds_no_room_displaces_only_the_oldest_of_what_is_no_more_urgent() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut archive = Archive::open(folder.path(), 4 << 20).unwrap();
+        let id = "2-1-bulk-00c0ffee1234-0".parse().unwrap();
+        let copy = |number| Heading::Copy { number, id, about: About::Report };
+        let [alert, readings] = [Kind::Alert, Kind::Reading].map(|kind| numbers_of(kind).start);
+        archive.put(copy(alert), b"fire").unwrap();
+        archive.put(copy(readings), b"smoke").unwrap();
+        (0..20).for_each(|index| archive.put(Heading::Chunk { id, index }, &[0; CHUNK_BYTES]).unwrap());
+        assert_eq!(archive.numbers, [alert, readings].into_iter().collect());
+        assert!(archive.is_short_of_room && archive.bodies.is_empty());
+
+        (1..4000).for_each(|later| archive.put(copy(readings + later), &[0; 1000]).unwrap());
+        let kept = [alert, readings, readings + 3999].map(|number| archive.numbers.contains(number));
+        assert_eq!(kept, [true, false, true]);
+    }
 }

@@ -6,17 +6,24 @@
 use std::sync::Arc;
 
 use embermesh_daemon::Unavailable;
+use embermesh_daemon::http::Failure;
+use embermesh_node::api::{Reply, Request};
 use tokio::sync::{Mutex, watch};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::marks::Marks;
 use super::session::Broker;
+use crate::Post;
+use crate::clock::Moment;
+use crate::orders::Desk;
+use crate::picture::Picture;
 
 /// One publication's place at the fence.
 #[derive(Clone)]
 pub struct Fence {
-    marks: Arc<Marks>,
+    post: Post,
+    marks: Marks,
     broker: Broker,
     /// When the last renewal of the marks began.
     renewed_at: Arc<Mutex<Option<Instant>>>,
@@ -27,10 +34,20 @@ pub struct Fence {
 
 impl Fence {
     /// Gives the places in a batch. They end with the sender, which counts the turns.
-    pub fn for_batch(marks: &Marks, broker: &Broker) -> (impl Iterator<Item = Self> + use<>, watch::Sender<usize>) {
+    pub fn for_batch(
+        post: &Post,
+        marks: &Marks,
+        broker: &Broker,
+    ) -> (impl Iterator<Item = Self> + use<>, watch::Sender<usize>) {
         let (turns, done) = watch::channel(0);
-        let first =
-            Self { marks: marks.clone().into(), broker: broker.clone(), renewed_at: Arc::default(), done, place: 0 };
+        let first = Self {
+            post: post.clone(),
+            marks: marks.clone(),
+            broker: broker.clone(),
+            renewed_at: Arc::default(),
+            done,
+            place: 0,
+        };
         ((0..).map(move |place| Self { place, ..first.clone() }), turns)
     }
 
@@ -50,5 +67,22 @@ impl Fence {
 
     pub async fn await_turn(&self) -> Result<(), Unavailable> {
         self.done.clone().wait_for(|&done| done >= self.place).await.map(drop).map_err(|_| Unavailable)
+    }
+}
+
+impl Desk for Fence {
+    fn with<T>(&self, work: impl FnOnce(&mut Picture, Moment) -> T) -> T {
+        self.post.with(work)
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, Unavailable> {
+        if matches!(request, Request::Submit(_)) {
+            self.pass().await?;
+        }
+        self.post.call(request).await
+    }
+
+    async fn save(&self) -> Result<(), Failure> {
+        self.post.save().await
     }
 }

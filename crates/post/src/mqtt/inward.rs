@@ -29,6 +29,7 @@ use super::session::{Broker, Door, Memory, Publications};
 use super::{to_json, unclaimed};
 use crate::clock::Moment;
 use crate::http::groups::{NewOrder, OrderView};
+use crate::orders::Desk;
 use crate::troubles::Part;
 use crate::{Post, once};
 
@@ -326,7 +327,7 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let (fences, turns) = Fence::for_batch(marks, broker);
+                    let (fences, turns) = Fence::for_batch(&self.post, marks, broker);
                     let batch = self.batch_from(publication, &mut publications).into_iter().zip(fences);
                     let mut taking: FuturesOrdered<_> =
                         batch.map(|(one, fence)| self.take(Some(fence), broker, one)).collect();
@@ -389,10 +390,8 @@ impl Inward {
             // A lasting session remembers the topics of earlier settings.
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
-        let mut post = self.post.clone();
-        post.fence = fence;
-        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&post, &publication).await);
-        if let Some(fence) = &post.fence {
+        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(fence.as_ref(), &publication).await);
+        if let Some(fence) = &fence {
             let _ = fence.await_turn().await;
         }
         let full = to_json(&reply);
@@ -436,7 +435,7 @@ impl Inward {
         self.lasting.unconfirmed.lock().expect("nothing panics while it is held")
     }
 
-    async fn answer(&self, post: &Post, publication: &Publish) -> Value {
+    async fn answer(&self, fence: Option<&Fence>, publication: &Publish) -> Value {
         let (payload, heading) = (crate::without_byte_order_mark(&publication.payload), Heading::of(publication));
         let (is_order, Heading { key, booking, .. }) = (heading.is_order(), heading);
         let (caught_up, was_taken) = self.post.with(|picture, now| {
@@ -466,10 +465,11 @@ impl Inward {
             self.objection.clone()
         };
         loop {
-            let outcome = match &objection {
-                Some(objection) => Err(Failure::bad_request(objection)),
-                None if is_order => send_order(post, payload).await,
-                None => send_message(post, payload).await,
+            let outcome = match (&objection, fence) {
+                (Some(objection), _) => Err(Failure::bad_request(objection)),
+                (None, _) if is_order => send_order(&self.post, fence, payload).await,
+                (None, Some(fence)) => send_message(fence, payload).await,
+                (None, None) => send_message(&self.post, payload).await,
             };
             match outcome.map_err(Problem::from) {
                 Ok(reply) => return reply,
@@ -486,7 +486,7 @@ impl Inward {
     }
 }
 
-async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
+async fn send_message(post: &impl Desk, payload: &[u8]) -> Result<Value, Failure> {
     let message: Message = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
     let key =
         message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
@@ -495,9 +495,14 @@ async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
     Ok(json!({ "key": key, "id": id }))
 }
 
-async fn send_order(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
+async fn send_order(post: &Post, fence: Option<&Fence>, payload: &[u8]) -> Result<Value, Failure> {
     let order: NewOrder = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
     let key = order.key.clone();
+    // Once it has begun, an order waits for no broker: it holds up all others, and must not stop half way.
+    if let Some(fence) = fence.filter(|_| order.bookings.is_none()) {
+        post.book_order(order.clone()).await?;
+        fence.pass().await?;
+    }
     post.send_order(order).await?;
     Ok(json!(OrderView::current(post, &key).await?))
 }

@@ -23,6 +23,17 @@ pub enum Kind {
     Bulk,
 }
 
+impl Kind {
+    pub fn of(message: MessageId) -> Self {
+        match message.flow.class {
+            Class::Alert => Self::Alert,
+            Class::Task => Self::Task,
+            Class::Bulk => Self::Bulk,
+            Class::Reading | Class::Control => Self::Reading,
+        }
+    }
+}
+
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&format!("{self:?}").to_lowercase())
@@ -89,13 +100,10 @@ impl Item {
     }
 
     pub fn kind(&self) -> Kind {
-        match (&self.content, self.id.flow.class) {
-            (Content::Report(_), _) => Kind::Report,
-            (Content::Skipped, _) => Kind::Skipped,
-            (_, Class::Alert) => Kind::Alert,
-            (_, Class::Task) => Kind::Task,
-            (_, Class::Bulk) => Kind::Bulk,
-            (_, Class::Reading | Class::Control) => Kind::Reading,
+        match self.content {
+            Content::Report(_) => Kind::Report,
+            Content::Skipped => Kind::Skipped,
+            Content::Message(..) => Kind::of(self.id),
         }
     }
 

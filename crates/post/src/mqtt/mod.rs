@@ -29,7 +29,6 @@ use serde::Serialize;
 use tokio::time::sleep;
 use tracing::info;
 
-pub use self::fence::Fence;
 use self::inward::Inward;
 pub use self::items::Kind;
 use self::marks::Marks;

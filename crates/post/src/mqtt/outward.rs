@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::replay::Replay;
 use super::READER;
-use super::items::{Content, Item, Kind, Line};
+use super::items::{Content, Item, Kind};
 use super::publisher::Publisher;
 use super::session::Broker;
 use crate::Post;
@@ -105,17 +105,16 @@ impl Reader {
                 self.publish_ahead(broker, Passing::Alerts).await?;
                 self.alerts_due = Some(Instant::now() + ROUND);
             }
-            if self.replay.is_on() {
+            self.replay(broker).await?;
+            if self.replay.has_lines_to_sweep() {
                 self.alerts_due.get_or_insert_with(Instant::now);
-                if self.replay(broker).await? == Progress::Stuck {
-                    self.pass_what_is_stuck(broker).await?;
-                }
                 continue;
             }
             let from = self.bookmark();
-            let has_notices = self.publish_notices(broker).await?;
-            let wait = if has_notices { ROUND } else { LONG_POLL };
-            let page = self.read(PAGE_ITEMS, if self.alerts_due.is_some() { Duration::ZERO } else { wait }).await;
+            let has_leftovers = self.publish_notices(broker).await? || self.replay.is_on();
+            let wait = if has_leftovers { ROUND } else { LONG_POLL };
+            let is_busy = self.alerts_due.is_some() || self.replay.is_sweeping();
+            let page = self.read(PAGE_ITEMS, if is_busy { Duration::ZERO } else { wait }).await;
             let now = self.post.now();
             let (items, next): (Vec<_>, _) = match page {
                 Some(Reply::Inbox(page)) => {
@@ -132,7 +131,7 @@ impl Reader {
             self.disclaim(&items).await;
             if items.is_empty() && from == Some(next) {
                 (self.ahead, self.alerts_due, self.lookouts, self.passing_reports) = Default::default();
-                (!has_notices).then(|| self.publisher.handle_drained());
+                (!has_leftovers).then(|| self.publisher.handle_drained());
             } else {
                 self.alerts_due.get_or_insert_with(|| Instant::now() + ROUND);
             }
@@ -174,17 +173,12 @@ impl Reader {
         {
             let now = self.post.now();
             let items = tasks.into_iter().map(|task| Item::of_entry(Entry::Message(task), None, now));
-            let items = items.filter(|task| !self.replay.holds_up(task)).collect();
-            self.offer(broker, items, None).await?;
+            self.offer(broker, items.collect(), None).await?;
         }
         Ok(())
     }
 
     async fn publish_reports_ahead(&mut self, broker: &Broker, until: Instant) -> Result<()> {
-        self.passing_reports.1.extend(self.replay.held_up.iter().filter_map(|line| match line {
-            Line::ReportsOn(id) => Some(id),
-            Line::TasksFrom(_) => None,
-        }));
         while Instant::now() < until {
             let (from, held_up) = &self.passing_reports;
             let Some(view) = self.watch(*from, PAGE_ITEMS).await.filter(|view| !view.items.is_empty()) else {

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::checkpoints::Checkpoints;
 use super::copies::{Copies, discard, numbers_of};
-use super::items::{Content, Item, Kind, part};
+use super::items::{Content, Item, Kind, Line, part};
 use super::packets::Verdict;
 use super::session::Broker;
 use crate::Post;
@@ -44,6 +44,8 @@ pub struct Publisher {
     largest_taken: HashMap<Kind, usize>,
     checkpoints: Checkpoints,
     pub copies: Copies,
+    /// The lines in which a replay has left something, so that nothing later may go.
+    pub held_up: HashSet<Line>,
     /// The numbers that copies have had.
     numbered: Ranges,
     /// The messages of which the broker may have passed on a part or all, though they do not count as taken.
@@ -81,6 +83,7 @@ impl Publisher {
             largest_taken,
             checkpoints,
             copies,
+            held_up: HashSet::new(),
             numbered,
             unsure,
             resting_until,
@@ -192,7 +195,7 @@ impl Publisher {
             let rest = if self.refused_at.contains_key(&topic) { REFUSED_REST } else { KIND_REST };
             let is_resting = self.resting_until.contains_key(&topic)
                 || self.kind_refused_at.get(&item.kind()).is_some_and(|&at| now < at + rest);
-            if item.line().is_some_and(|line| begun_lines.contains(&line)) {
+            if item.line().is_some_and(|line| begun_lines.contains(&line) || self.held_up.contains(&line)) {
                 continue;
             } else if is_resting && item.kind() == Kind::Skipped && item.next.is_some() {
                 self.put_by(item);

@@ -1,9 +1,8 @@
 //! Publishing again, from its [copies](crate::mqtt::copies), what the broker [cannot show](crate::mqtt::checkpoints) that it has.
 //!
-//! A *sweep* goes through all that is owed, and leaves what cannot go yet for the next sweep. Between two sweeps, newer
-//! things pass what was left.
+//! A *sweep* goes through all that is owed, and leaves what cannot go yet for the next sweep. Once a sweep is past the
+//! kinds that keep an order, it takes turns with newer things, which pass what was left unless they are in its line.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,8 +11,9 @@ use embermesh_node::api::{Elapsed, Reply, Request, Timer};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use super::{PAGE_ITEMS, Progress, ROUND, Reader};
-use crate::mqtt::items::{Content, Item, Kind, Line};
+use super::{PAGE_ITEMS, ROUND, Reader};
+use crate::mqtt::copies::numbers_of;
+use crate::mqtt::items::{Content, Item, Kind};
 use crate::mqtt::session::Broker;
 
 /// A sweep reads all that is owed, so the rest after it is this many times as long as its reading took.
@@ -27,8 +27,6 @@ pub struct Replay {
     /// The numbers of the copies that this sweep has yet to read, and of those that it has left.
     unread: Ranges,
     left: Ranges,
-    /// The lines in which the sweep has left something.
-    pub held_up: HashSet<Line>,
     page: Vec<Item>,
     reading_took: Duration,
     rests_until: Option<Instant>,
@@ -38,16 +36,17 @@ pub struct Replay {
 
 impl Replay {
     pub fn is_on(&self) -> bool {
-        !(self.unread.is_empty() && self.page.is_empty() && self.left.is_empty())
+        self.is_sweeping() || !self.left.is_empty()
     }
 
-    pub fn holds_up(&self, item: &Item) -> bool {
-        item.line().is_some_and(|line| self.held_up.contains(&line))
+    pub fn is_sweeping(&self) -> bool {
+        !(self.unread.is_empty() && self.page.is_empty())
     }
 
-    fn leave(&mut self, item: &Item) {
-        item.copy.into_iter().for_each(|number| self.left.insert_one(number));
-        self.held_up.extend(item.line());
+    /// Until it has none, nobody knows which lines are held up.
+    pub fn has_lines_to_sweep(&self) -> bool {
+        let next = self.page.first().and_then(|item| item.copy).or(self.unread.first());
+        next.is_some_and(|number| number < numbers_of(Kind::Reading).start)
     }
 }
 
@@ -57,23 +56,38 @@ impl Reader {
         if !owed.is_empty() {
             warn!("the MQTT broker may have lost {} {} that it took, so they go again", owed.count(), self.log.items());
         }
-        self.replay = Replay { unread: owed, ..Replay::default() };
+        self.begin_sweep(owed, None);
         Ok(())
     }
 
-    /// For a round at most. It is `Stuck` only between sweeps, when all the lines that are held up are known.
-    pub(super) async fn replay(&mut self, broker: &Broker) -> Result<Progress> {
-        if self.replay.rests_until.is_some_and(|until| Instant::now() < until) {
-            return Ok(Progress::Stuck);
-        } else if self.replay.rests_until.is_some() {
-            let Replay { left, stuck_since, .. } = std::mem::take(&mut self.replay);
-            self.replay = Replay { unread: left, stuck_since, ..Replay::default() };
+    /// For a round at most.
+    pub(super) async fn replay(&mut self, broker: &Broker) -> Result<()> {
+        if self.replay.rests_until.is_some_and(|until| until <= Instant::now()) {
+            self.begin_sweep(self.replay.left.clone(), self.replay.stuck_since);
         }
+        let until = Instant::now() + ROUND;
+        while self.replay.is_sweeping() && Instant::now() < until {
+            self.sweep_a_page(broker, until).await?;
+        }
+        Ok(())
+    }
+
+    fn begin_sweep(&mut self, unread: Ranges, stuck_since: Option<Instant>) {
+        self.replay = Replay { unread, stuck_since, ..Replay::default() };
+        self.publisher.held_up.clear();
+    }
+
+    fn leave(&mut self, item: &Item) {
+        item.copy.into_iter().for_each(|number| self.replay.left.insert_one(number));
+        self.publisher.held_up.extend(item.line());
+    }
+
+    async fn sweep_a_page(&mut self, broker: &Broker, until: Instant) -> Result<()> {
         if self.replay.page.is_empty() {
             let began = Instant::now();
             if self.read_page_to_replay().await.is_none() {
                 sleep(ROUND).await;
-                return Ok(Progress::Partial);
+                return Ok(());
             }
             self.replay.reading_took += began.elapsed();
         }
@@ -81,23 +95,22 @@ impl Reader {
         for task in self.replay.page.iter_mut().filter(|item| item.kind() == Kind::Task && !item.is_alive(now)) {
             self.publisher.pass(task);
         }
-        if self.publisher.offer(broker, &mut self.replay.page, Instant::now() + ROUND).await? {
-            return Ok(Progress::Partial);
+        if self.publisher.offer(broker, &mut self.replay.page, until).await? {
+            return Ok(());
         }
         for mut item in std::mem::take(&mut self.replay.page).into_iter().filter(|item| !item.is_taken) {
             let has_waited = self.replay.stuck_since.is_some_and(|since| since.elapsed() >= SUBSCRIBER_AWAITED);
             if (has_waited && !item.is_alive(now)) || item.kind() == Kind::Skipped {
                 self.publisher.pass(&mut item);
             } else {
-                self.replay.leave(&item);
+                self.leave(&item);
             }
         }
         if self.replay.unread.is_empty() && self.replay.is_on() {
             self.replay.rests_until = Some(Instant::now() + ROUND + REST_PER_READING * self.replay.reading_took);
             self.replay.stuck_since.get_or_insert_with(Instant::now);
-            return Ok(Progress::Stuck);
         }
-        Ok(Progress::Partial)
+        Ok(())
     }
 
     /// `None` if the node cannot be asked now.
@@ -118,10 +131,10 @@ impl Reader {
             self.publisher.write_off(&gone);
         }
         for (is_sure, item) in checked {
-            if is_sure && !self.replay.holds_up(&item) {
+            if is_sure && item.line().is_none_or(|line| !self.publisher.held_up.contains(&line)) {
                 self.replay.page.push(item);
             } else {
-                self.replay.leave(&item);
+                self.leave(&item);
             }
         }
         Some(())
