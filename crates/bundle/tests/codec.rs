@@ -18,11 +18,11 @@ proptest! {
     }
 
     #[test]
-    fn a_message_id_survives_bytes_and_text(nodes: (u32, u32), class in prop::sample::select(Class::ALL), epoch: u64, seq in 0..=u64::MAX / 2) {
+    fn a_message_id_survives_bytes_and_text(nodes: (u32, u32), class in prop::sample::select(Class::ALL), epoch: u64, seq: u64) {
         let flow = FlowId { source: NodeId(nodes.0), destination: NodeId(nodes.1), class, epoch: Epoch::new(epoch) };
         let id = MessageId { flow, seq };
         survives_whole_and_only_whole(id);
-        prop_assert_eq!(id.to_string().parse(), Ok(id));
+        prop_assert_eq!(id.to_string().parse().ok(), (seq <= u64::MAX / 2).then_some(id));
     }
 }
 

@@ -444,7 +444,8 @@ impl<Part> Context<'_, Part> {
     /// Gives up the oldest of what is kept for watchers, until the rest is within its share.
     pub fn trim_retained(&mut self) {
         let (inbox, reports) = (self.inbox.log(), self.outbox.reports());
-        if inbox.retained_from() < inbox.acknowledged() || reports.retained_from() < reports.acknowledged() {
+        let has_any = inbox.retained_from() < inbox.acknowledged() || self.inbox.retained_bytes() > 0;
+        if has_any || reports.retained_from() < reports.acknowledged() {
             let quarter = self.room().room_for_watchers() / 4;
             self.inbox.trim_retained(3 * quarter, self.vault);
             self.outbox.trim_retained(quarter, self.vault);

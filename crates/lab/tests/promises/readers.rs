@@ -131,6 +131,35 @@ fn a_watcher_that_falls_behind_takes_no_room_from_the_owner_and_is_told_what_it_
 }
 
 #[test]
+fn what_is_acknowledged_by_id_does_not_fill_the_store_for_a_watcher() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
+    mesh.act(1, [Action::StopApplication]);
+    mesh.connect(1, 2);
+    let from = watch(&mut mesh, None).next;
+    let mut position = read_as(&mut mesh, "", Claim::default(), None).unwrap().next;
+    let head = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(10.0);
+    let (sent, mut had) = (mesh.readings(2, 1, 2000), Vec::new());
+    for _ in 0..120 {
+        mesh.run_for(1.0);
+        let page = read_as(&mut mesh, "", Claim::default(), Some(position)).unwrap();
+        let id = |(entry, _): &(Entry, _)| if let Entry::Message(one) = entry { one.id } else { panic!("{entry:?}") };
+        let others: Vec<_> = page.items.iter().map(id).filter(|&id| id != head).collect();
+        had.extend(&others);
+        mesh.call(1, Request::AcknowledgeAhead(Reader::default(), others));
+        let Reply::Inbox(page) =
+            mesh.call(1, Request::ReadInbox(Read { from: Some(position), max_entries: 0, wait: Duration::ZERO }))
+        else {
+            panic!()
+        };
+        position = page.next;
+    }
+    assert_eq!(had.iter().collect::<std::collections::BTreeSet<&MessageId>>(), sent.iter().collect());
+    let view = watch(&mut mesh, Some(from));
+    assert_eq!(view.missed as usize + seen(&view).len(), 1 + sent.len());
+}
+
+#[test]
 fn a_watcher_needs_no_owner_and_delivers_nothing() {
     let mut mesh = unread_post();
     let sent = mesh.readings(2, 1, 5);

@@ -53,6 +53,14 @@ impl Retained {
             vault.remove(held.record);
         }
     }
+
+    /// A half at a time, since finding the oldest takes a look at all.
+    fn give_up_older_half(&mut self, vault: &mut Vault) {
+        let mut by_age: Vec<_> = self.pieces.iter().map(|(&id, held)| (held.stamp.at, id)).collect();
+        by_age.sort_unstable();
+        by_age.truncate(by_age.len().div_ceil(2));
+        by_age.into_iter().for_each(|(_, id)| self.give_up(id.flow, id.seq..id.seq + 1, vault));
+    }
 }
 
 /// The indexes of live tasks whose entries were taken back with an earlier one's. A watcher may have seen those entries,
@@ -102,6 +110,10 @@ impl Inbox {
             && let Some((run, item)) = self.log.forget_oldest(vault)
         {
             self.retained.give_up(run.flow, run.pieces(item..item + 1), vault);
+        }
+        // What is left was acknowledged by id, and lies beyond an entry that waits.
+        while self.retained.bytes > most_bytes {
+            self.retained.give_up_older_half(vault);
         }
     }
 }
