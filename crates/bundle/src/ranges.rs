@@ -119,9 +119,10 @@ impl Ranges {
 
     #[must_use]
     pub fn intersection(&self, other: &Self) -> Self {
-        let mut both = SmallVec::new();
-        for range in self.iter() {
-            for &(start, end) in other.overlapping(&range) {
+        let (larger, smaller) = if self.0.len() < other.0.len() { (other, self) } else { (self, other) };
+        let (mut both, mut ahead) = (SmallVec::new(), &larger.0[..]);
+        for range in smaller.iter() {
+            for &(start, end) in overlapping(&mut ahead, &range) {
                 both.push((start.max(range.start), end.min(range.end)));
             }
         }
@@ -142,10 +143,10 @@ impl Ranges {
 
     /// What lies between the ranges of `other`, in one pass.
     fn gaps_in(&self, other: &Self) -> Self {
-        let mut left = SmallVec::new();
+        let (mut left, mut ahead) = (SmallVec::new(), &other.0[..]);
         for range in self.iter() {
             let mut from = range.start;
-            for &(start, end) in other.overlapping(&range) {
+            for &(start, end) in overlapping(&mut ahead, &range) {
                 if from < start {
                     left.push((from, start));
                 }
@@ -158,14 +159,20 @@ impl Ranges {
         Self(left)
     }
 
-    fn overlapping(&self, range: &Range<Seq>) -> impl Iterator<Item = &(Seq, Seq)> {
-        self.0[self.index_after(range.start)..].iter().take_while(|&&(start, _)| start < range.end)
-    }
-
     /// The index of the first range that ends after `seq`.
     fn index_after(&self, seq: Seq) -> usize {
         self.0.partition_point(|&(_, end)| end <= seq)
     }
+}
+
+/// Those of the ranges `ahead` that overlap `range`. It moves past those below, so each call must be for a higher range.
+fn overlapping<'a>(ahead: &mut &'a [(Seq, Seq)], range: &Range<Seq>) -> impl Iterator<Item = &'a (Seq, Seq)> + use<'a> {
+    let is_below = |&(_, end): &(Seq, Seq)| end <= range.start;
+    // Two sets of one flow mostly keep in step, and a search for each of 70,000 ranges would starve the link.
+    let near = ahead.iter().take(3).position(|one| !is_below(one));
+    *ahead = &ahead[near.unwrap_or_else(|| ahead.partition_point(is_below))..];
+    let end = range.end;
+    ahead.iter().take_while(move |&&(start, _)| start < end)
 }
 
 /// The derived clone goes item by item and `from_slice` calls `memcpy`. Both show in profiles.
