@@ -101,5 +101,5 @@ fn time_off_on_a_clock_that_nobody_has_checked_delivers_nothing_twice() {
 #[should_panic(expected = "it stays in doubt")]
 fn time_off_on_a_clock_that_nobody_has_checked_leaves_nothing_new_in_doubt() {
     let (mesh, id) = restart_on_a_clock_that_nobody_has_checked(false);
-    assert!(mesh.outcomes(id).pop() == Some(Delivered), "it stays in doubt");
+    assert!(mesh.delivered(2) == [id], "it stays in doubt");
 }

@@ -23,30 +23,34 @@ pub struct OutOfTurn {
     acknowledged: Ranges,
     /// These were served, and are now shown as skipped among live ones. So any position that passes them leaves them in doubt.
     late: Ranges,
+    /// These were served, and have since been shown as skipped on a page of their own.
+    shown: Ranges,
 }
-wire_struct!(OutOfTurn { acknowledged, late });
+wire_struct!(OutOfTurn { acknowledged, late, shown });
+
+impl OutOfTurn {
+    fn sets(&mut self) -> [&mut Ranges; 3] {
+        [&mut self.acknowledged, &mut self.late, &mut self.shown]
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Ahead {
     entries: OutOfTurn,
     slot: NoteSlot,
-    /// An entry before this index may have been shown as skipped, if it is late.
-    shown_end: u64,
     /// The owner's position, when a late entry last cut its page short.
     cut_short_at: Option<u64>,
 }
 
 impl Ahead {
     /// Damage can bring an older version back.
-    pub fn recover(&mut self, entries: &OutOfTurn, slot: NoteSlot, vault: &mut Vault) {
-        self.entries.acknowledged.add(&entries.acknowledged);
-        self.entries.late.add(&entries.late);
+    pub fn recover(&mut self, mut entries: OutOfTurn, slot: NoteSlot, vault: &mut Vault) {
+        self.entries.sets().into_iter().zip(entries.sets()).for_each(|(set, more)| set.add(more));
         vault.erase(std::mem::replace(&mut self.slot, slot));
     }
 
     /// Damage can also shorten the log, whose new entries would then take these indexes.
-    pub fn finish_recovery(&mut self, log_end: u64, served_end: u64, vault: &mut Vault) {
-        self.shown_end = served_end;
+    pub fn finish_recovery(&mut self, log_end: u64, vault: &mut Vault) {
         self.forget(log_end..u64::MAX, vault);
         if self.slot.is_written() && vault.store().damaged_records() > 0 && !self.save(vault) {
             vault.erase(std::mem::take(&mut self.slot));
@@ -54,9 +58,8 @@ impl Ahead {
     }
 
     pub fn forget(&mut self, indexes: Range<u64>, vault: &mut Vault) {
-        self.entries.acknowledged.remove(indexes.clone());
-        self.entries.late.remove(indexes);
-        if self.slot.is_written() && self.entries.acknowledged.is_empty() && self.entries.late.is_empty() {
+        self.entries.sets().into_iter().for_each(|set| set.remove(indexes.clone()));
+        if self.slot.is_written() && self.entries.sets().iter().all(|set| set.is_empty()) {
             vault.erase(std::mem::take(&mut self.slot));
         }
     }
@@ -64,7 +67,7 @@ impl Ahead {
     /// These entries have been moved, and now begin at `first`.
     pub fn handle_move(&mut self, indexes: Range<u64>, first: u64, vault: &mut Vault) {
         let mut has_changed = false;
-        for set in [&mut self.entries.acknowledged, &mut self.entries.late] {
+        for set in self.entries.sets() {
             for moved in set.extract(&indexes.clone().into()).iter() {
                 set.insert(moved.start - indexes.start + first..moved.end - indexes.start + first);
                 has_changed = true;
@@ -75,8 +78,11 @@ impl Ahead {
         }
     }
 
-    pub fn handle_shown_late(&mut self, index: u64) {
-        self.shown_end = self.shown_end.max(index + 1);
+    /// Returns whether the page must wait for a sync. Reading is what frees a full store, so it does not wait for room.
+    pub fn note_shown(&mut self, late: &Ranges, vault: &mut Vault) -> bool {
+        let is_news = !late.without(&self.entries.shown).is_empty();
+        self.entries.shown.add(late);
+        is_news && self.save(vault)
     }
 
     pub fn is_late(&self, index: u64) -> bool {
@@ -126,10 +132,8 @@ impl Destination<'_> {
             return Ok(());
         }
         // An id does not say which serving of its message is meant.
-        let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|(index, id, pieces)| {
-            self.inbox.ahead.is_late(*index)
-                || (*index < self.inbox.ahead.shown_end && self.is_late_entry(*index, *id, pieces.start))
-        });
+        let skipped = self.inbox.ahead.entries.late.union(&self.inbox.ahead.entries.shown);
+        let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|&(index, ..)| skipped.contains(index));
         self.settle_entries(&pieces_of(late), Self::mark_late)?;
         self.settle_entries(&pieces_of(had), Self::mark_delivered)?;
         self.vault.room_to_acknowledge()?;

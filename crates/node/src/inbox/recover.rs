@@ -39,7 +39,7 @@ impl Destination<'_> {
                 self.inbox.log.watchers.recover(history, slot, self.vault)
             }
             Note::Pack(pack) => self.inbox.ledgers.shelve(pack, slot),
-            Note::OutOfTurn(entries) => self.inbox.ahead.recover(&entries, slot, self.vault),
+            Note::OutOfTurn(entries) => self.inbox.ahead.recover(entries, slot, self.vault),
             Note::Served(index) => self.inbox.served.recover(index, slot, self.vault),
             Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, slot),
             note => return Some((note, slot)),

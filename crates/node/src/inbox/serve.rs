@@ -139,7 +139,7 @@ impl Destination<'_> {
         let end = self.inbox.log.readable(self.vault).map(|_| self.inbox.log.synced_end(self.vault))?;
         let entries: Vec<_> = self.inbox.waiting().take_while(|&(index, ..)| index < end).take(most).collect();
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
-        let first = self.inbox.log.acknowledged();
+        let (first, mut late) = (self.inbox.log.acknowledged(), Ranges::default());
         let mut passed_end = Some(self.inbox.ahead.end_of_page(first, 1) - 1)
             .filter(|&passed| most > 0 && passed > first && passed <= end);
         for (index, id, pieces) in entries.iter().cloned() {
@@ -152,7 +152,7 @@ impl Destination<'_> {
                 }
                 EntryState::Late if served_end == 0 => {
                     is_late = true;
-                    self.inbox.ahead.handle_shown_late(index);
+                    late.insert_one(index);
                     skipped
                 }
                 EntryState::Late if self.show_late_among_live(&entries) => return None,
@@ -181,6 +181,10 @@ impl Destination<'_> {
             if bytes >= MOST_PAGE_BYTES {
                 break;
             }
+        }
+        if self.inbox.ahead.note_shown(&late, self.vault) {
+            self.inbox.log.hold_until_synced(self.vault);
+            return None;
         }
         // Or a page's worth of them would hide all that follows.
         if let Some(end) = passed_end.filter(|_| items.is_empty()) {
@@ -320,7 +324,7 @@ impl Destination<'_> {
         let log = &self.inbox.log;
         self.inbox.served.finish_recovery(log.end(), log.awaits_its_reader());
         self.inbox.served.settle(self.vault);
-        self.inbox.ahead.finish_recovery(log.end(), self.inbox.served.end(), self.vault);
+        self.inbox.ahead.finish_recovery(log.end(), self.vault);
         let entries = log.items_from(0).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
             let closed = self.ledger_mut(id).tally.closed().intersection(&pieces.into());

@@ -99,8 +99,8 @@ fn an_entry_that_has_ended_as_it_waited_hides_nothing_and_is_not_called_delivere
 }
 
 #[test]
-fn a_late_entry_is_delivered_only_if_it_cannot_have_been_shown_as_skipped() {
-    for (is_shown, restarts, end) in [(false, false, Delivered), (true, false, InDoubt), (true, true, InDoubt)] {
+fn a_late_entry_is_delivered_unless_it_has_been_shown_as_skipped() {
+    for (is_shown, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut owner = Owner::new();
         owner.position = owner.read(5).next;
         let task = owner.mesh.task(1, 2, 20.0);
@@ -112,7 +112,7 @@ fn a_late_entry_is_delivered_only_if_it_cannot_have_been_shown_as_skipped() {
         owner.position = owner.read(5).next;
         owner.read(5);
         owner.mesh.run_for(120.0);
-        assert_eq!(owner.mesh.outcomes(task).pop(), Some(end));
+        assert_eq!(owner.mesh.outcomes(task).pop(), Some(if is_shown { InDoubt } else { Delivered }));
     }
 }
 
