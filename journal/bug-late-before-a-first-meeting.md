@@ -14,6 +14,9 @@ The date is that of the credentials file, and at least 2025. A date inside the f
 The first version believed any clock about the gap. The tester of these fixes, a model, then showed a board that boots in 1970, gets a fix and reboots: its neighbour's date
 made 57 years of time off. `first_meetings::a_clock_that_starts_behind_each_time_and_is_then_set_ages_nothing` plays that.
 
+The search then found a clock that was far ahead across two starts and came back before a third (312004027). Its gap stood, though its first neighbour agreed with the corrected clock.
+That now takes the gap back, as on a node that has met others (`first_meetings::a_long_gap_is_taken_back_with_the_clock_that_showed_it`).
+
 One test also failed: a neighbour's unconfirmed calendar that was years ahead had become believable, and hid its wall clock, which had been put right. The wall clock is preferred there, as before.
 
 **Tests.** `first_meetings::a_source_that_was_off_for_long_before_its_first_meeting_delivers_only_what_is_alive`. The twin,

@@ -12,4 +12,7 @@ For the same reason of size, a position cannot name every disk that its reader h
 
 **A message from just after the restore** is caught too, if the node crashes again before its first read and the position is from a start that the copy never knew
 (`experiments/open-cases/no-overdue-after-a-restore-and-a-crash.jsonl`). A copy that was made just after that message was accepted looks the same. Trusting a position that is no further on than
-the disk was weighed, but after two restores such a position can follow a final report.
+the disk was weighed, but after two restores such a position can follow a final report. Seed 140011842 is the same case.
+
+A counter of starts in each position, raised past any that is presented, would settle it where the restore has taken just one start: that start cannot descend from the one that accepted the message.
+With two lost starts the histories look alike again. It needs a new form of position for a part of one case, and was not built.

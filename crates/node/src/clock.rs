@@ -592,7 +592,9 @@ impl Clock {
         } else if agree(theirs, wall) && (is_believed || own.is_none() || self.is_credible(wall)) {
             let readings = [wall, wall.saturating_sub(self.lasting_lead_ms())];
             let is_plain = self.is_credible(wall) || self.calendar.wall_lead_ms.unsigned_abs() <= CREDIBLE_GAP_MS;
-            let as_it_reads = self.settled(wall).filter(|_| self.calendar.is_attested && is_plain);
+            // A clock that has gone far back takes with it the long gap that it had shown.
+            let has_come_back = self.lasting_lead_ms() < -CREDIBLE_GAP_MS.cast_signed();
+            let as_it_reads = self.settled(wall).filter(|_| (self.calendar.is_attested || has_come_back) && is_plain);
             self.confirm(wall, as_it_reads.or(self.choose(readings.into_iter().filter_map(|ms| self.settled(ms)))));
         } else if said.is_confirmed && (self.settled(theirs).is_some() || !self.calendar.is_attested) {
             let rivals = self.own_totals().filter(|_| !self.calendar.is_attested);

@@ -62,6 +62,25 @@ fn a_clock_that_starts_behind_each_time_and_is_then_set_ages_nothing() {
     }
 }
 
+#[test]
+fn a_long_gap_is_taken_back_with_the_clock_that_showed_it() {
+    for (ahead_s, restarts) in
+        [DAY_S, 7000.0 * DAY_S].into_iter().flat_map(|s| (0..4).map(move |n| (s, [n / 2, n % 2])))
+    {
+        let mut mesh = pair();
+        let id = mesh.task(1, 2, HOUR_S);
+        mesh.act(1, [Kill, SetClock { offset_s: ahead_s }, Start]);
+        for (count, offset_s) in restarts.into_iter().zip([ahead_s, 0.0]) {
+            mesh.act(1, [SetClock { offset_s }]);
+            mesh.run_for(10.0);
+            mesh.act(1, [Kill, Start].repeat(count));
+            mesh.run_for(10.0);
+        }
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(mesh.delivered(2), [id], "{ahead_s} {restarts:?}");
+    }
+}
+
 /// Node 1 starts on a new disk with its clock an hour ahead, accepts a reading, and restarts. Its clock then shows a second
 /// more, and is put right. In one history that was a power cut. In the other its clock stood still while the reading was
 /// delivered, node 2 lost its disk, and node 1 went back to a copy.

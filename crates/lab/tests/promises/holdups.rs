@@ -487,15 +487,19 @@ fn a_retry_waits_for_a_task_that_was_listed_by_one_from_its_own_start_or_a_later
 
 #[test]
 fn word_of_a_wait_does_not_pile_up_while_its_issuer_signs_for_none() {
-    let (mut mesh, [old, _]) = behind_a_doubt(DAY_S);
-    mesh.cut(1, 2);
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let old = mesh.task(1, 2, DAY_S);
+    mesh.act(2, WIPE);
+    mesh.connect(2, 3);
+    mesh.meet(1, 2, 30.0);
     for _ in 0..40 {
         mesh.act(2, POWER_CUT);
         mesh.run_for(15.0);
     }
     let controls = mesh.holdings(2).into_iter().filter(|holding| holding.flow.class == Class::Control);
     let held: u64 = controls.map(|holding| holding.held.count()).sum();
-    assert!(held < 16, "{held}");
+    // Each start also asks its issuer one question, which every release answers.
+    assert!(held < 40 + 16, "{held}");
     mesh.meet(1, 2, 60.0);
     release(&mut mesh, &[old]);
 }
