@@ -32,7 +32,7 @@ Testers left these untried. "By reading" means that nothing was run.
 | 855003731 | [Fixed](bug-doubt-with-no-room-is-not-named.md). |
 | 851000742, 860004625 | Nothing is stuck. A reader that takes 3 s for each entry is still working through its backlog when the case ends. |
 | 860005463 | The search's operator cancels a task for a destroyed device every 20 s, and each time the issuer asks again. |
-| 70242298, 860013896 | Open. While a destination refuses what is in doubt, a relay comes to suspect its honest neighbour, and sends the pieces another way. |
+| 70242298, 860013896 | [Fixed](bug-readings-in-doubt-stay-on-air.md). |
 | 860015503 | Open. Hundreds of starts of one source each offer a piece every 4 s to a destination that is full of doubts. |
 | 417035824 | Open. A question's spare stays on a truck that is off its path, until it is evicted or a week is over. |
 | 71031325, 851006174 | Open, not tried: a thousand starts of one source. |

@@ -46,6 +46,7 @@ cases! {
     a_task_that_is_refused_does_not_keep_its_predecessor_from_being_offered: [860_002_286],
     an_issuer_that_relays_a_stale_copy_says_that_its_task_is_over: [860_000_569],
     a_task_in_doubt_that_finds_no_room_is_named: [855_003_731],
+    relays_are_not_suspected_for_doubts_that_wait_behind_refused_ones: [70_242_298],
     two_bad_bytes_in_a_small_store_do_not_count_as_a_lost_disk: [3_002_001_309],
     a_retry_waits_for_a_task_of_its_own_flow_that_its_issuer_has_lost: [120_016_314],
     a_failed_sync_leaves_no_doubt_about_the_page_that_it_held_back: [120_020_867],

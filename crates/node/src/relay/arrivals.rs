@@ -27,7 +27,8 @@ impl Flow {
 
     /// Takes in a verified notice of what is `pending`.
     pub(super) fn handle_pending(&mut self, from: NodeId, notice: &SharedNotice, pending: &Pending, now: Instant) {
-        let named = pending.stored.union(&pending.no_room);
+        // Those that wait behind the refused ones are never offered, so nothing else would be signed for them.
+        let named = pending.stored.union(&pending.no_room).union(&(0..pending.blocked_below.unwrap_or(0)).into());
         self.attested = DatedRanges { pieces: named.intersection(self.held()), at: now };
         if let Some((exchange, below)) = self.exchange_mut(from).zip(pending.blocked_below) {
             exchange.refusals.handle_blocked(below, now);
