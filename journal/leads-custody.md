@@ -35,4 +35,5 @@ Testers left these untried. "By reading" means that nothing was run.
 | 70242298, 860013896 | [Fixed](bug-readings-in-doubt-stay-on-air.md). |
 | 860015503 | Open. Hundreds of starts of one source each offer a piece every 4 s to a destination that is full of doubts. |
 | 417035824 | Open. A question's spare stays on a truck that is off its path, until it is evicted or a week is over. |
-| 71031325, 851006174 | Open, not tried: a thousand starts of one source. |
+| 71031325 | [Fixed](bug-thousand-starts-never-settle.md). |
+| 851006174 | Open, not traced: a thousand starts of one source. |

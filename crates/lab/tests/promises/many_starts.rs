@@ -158,3 +158,25 @@ fn what_expired_in_each_of_a_thousand_starts_is_asked_about_once_over_a_slow_lin
     let pieces = [1, 2].map(|node| mesh.status(node).counters.pieces_sent);
     assert!(pieces.iter().all(|&sent| sent < 1200), "{pieces:?}");
 }
+
+#[test]
+fn questions_are_not_repeated_while_their_answers_queue_on_a_slow_path() {
+    const STARTS: usize = 400;
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
+    workload.radios[0] = embermesh_workload::Radio::ideal("field", 20_000, 300.0, 240);
+    let mut mesh = Harness::of(workload, Options::default());
+    let mut ids = Vec::new();
+    for _ in 0..STARTS {
+        ids.push(mesh.reading(4, 1, 60.0));
+        mesh.run_for(1.0);
+        mesh.act(4, POWER_CUT);
+    }
+    mesh.run_for(120.0);
+    (1..4).for_each(|node| mesh.connect_with_loss(node, node + 1, 0.1));
+    let is_settled = |mesh: &mut Harness| {
+        mesh.reports(4).iter().filter(|report| report.outcome == Outcome::Expired).count() == ids.len()
+    };
+    assert!(mesh.run_until(HOUR_S, is_settled));
+    let sent = mesh.status(4).counters.pieces_sent as usize;
+    assert!(sent < STARTS * 7 / 6, "{sent}");
+}

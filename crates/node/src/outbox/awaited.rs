@@ -26,6 +26,8 @@ const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
 const MOST_DOUBLINGS: u32 = 6;
 /// Each start has its own question, and each answer is signed. Thousands at once would time out in the queue and repeat.
 const MOST_QUESTIONS_OPEN: usize = 32;
+/// The longest that a queue of answers on a slow path stands still.
+const ANSWERS_APART: Duration = Duration::from_secs(20);
 /// Room for a report and the note that stands in for its message.
 pub const AWAITED_BYTES: usize = 128;
 /// Each takes memory while its answer is reported.
@@ -166,9 +168,23 @@ impl Source<'_> {
 
     /// An answer may leave some messages open, and asking the same again at once would never end.
     pub fn note_answered(&mut self, id: FlowId, settles_any: bool) {
+        self.await_later_answers(id);
         match self.outbox.inquiries.get_mut(&id) {
             Some(inquiry) if !(inquiry.is_outdated || (inquiry.has_more && settles_any)) => inquiry.is_answered = true,
             _ => self.inquire_afresh(id),
+        }
+    }
+
+    /// Answers come in the order of their questions, so those behind this one are queued and need not be asked for again.
+    fn await_later_answers(&mut self, id: FlowId) {
+        let Some(answered) = self.outbox.inquiries.get(&id).and_then(|inquiry| inquiry.question) else { return };
+        let until = self.now() + ANSWERS_APART;
+        for (_, other) in self.outbox.inquiries.range_mut(flows_to(id.destination)) {
+            if other.question.is_some_and(|one| one.flow == answered.flow && one.seq > answered.seq)
+                && !other.is_answered
+            {
+                other.repeat_at = other.repeat_at.max(until);
+            }
         }
     }
 
