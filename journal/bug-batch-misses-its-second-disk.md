@@ -22,4 +22,4 @@ A file is the same case with no way to accept a part, and an overload is the sam
 
 Between 30 and 60 s a node could refuse in time only if it knew the link's real rate beforehand. Radios carry less than their settings say, and others share the channel. Refusing on a guess [shut out readings on idle air](bug-air-full-on-idle-air.md).
 
-Three tests in `full_air.rs` are expected to fail, for a batch, an overload's first readings and a file.
+The promise allows a batch its time to send. Two tests in `full_air.rs` are expected to fail, for an overload's first readings and for a file that waits behind them.

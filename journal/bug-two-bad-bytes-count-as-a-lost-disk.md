@@ -17,5 +17,5 @@ A note that has lost one copy gets another at the next start (`NoteSlot::mend`),
 **Cost.** About 20 bytes more in a full store's commits. The format is unchanged.
 
 **What is left.** Damage that takes both copies of a ledger: over 4 KiB in a row, or less where the store [cannot afford that distance](bug-one-sector-takes-both-copies.md). Some length of damage takes any number of copies.
-The node then no longer knows what it delivered, so it may neither deliver nor report `expired`, and doubt is the only true answer. `damage_of_any_length_causes_no_doubt` is expected to fail.
+The node then no longer knows what it delivered, so it may neither deliver nor report `expired`, and doubt is the only true answer. `damage_that_takes_both_copies_of_a_ledger_never_delivers_a_message_twice` shows that limit.
 A full store that removes more than about 30 scattered records in one commit still writes their tombstones once.

@@ -100,13 +100,6 @@ fn a_note_that_has_lost_one_copy_gets_another() {
 }
 
 #[test]
-#[should_panic(expected = "damage counted as a lost disk")]
-fn damage_of_any_length_causes_no_doubt() {
-    let is_doubted = |place| !with_a_damaged_destination(place, 2048).in_doubt(1).is_empty();
-    assert!(!(0..PLACES).any(is_doubted), "damage counted as a lost disk");
-}
-
-#[test]
 fn damage_that_takes_both_copies_of_a_ledger_never_delivers_a_message_twice() {
     let doubts = (0..PLACES).filter(|&place| !with_a_damaged_destination(place, 2048).in_doubt(1).is_empty()).count();
     assert!(doubts > 0, "no ledger was lost");

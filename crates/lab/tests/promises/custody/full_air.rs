@@ -132,25 +132,14 @@ fn a_source_with_no_route_takes_all_again_once_a_burst_has_gone() {
     assert!(last.is_none_or(|turn| turn < 160), "{last:?}");
 }
 
-/// Sensor 2 accepts `count` readings at once, with only sensor 3 in earshot. Returns how many that lacks after 30 s.
-fn left_of_a_batch(count: usize) -> usize {
+#[test]
+fn a_batch_that_the_air_can_just_copy_in_time_does_not_wait_for_a_route() {
     let mut mesh = channel(50_000, 2);
     (2..=3).for_each(|sensor| mesh.cut(1, sensor));
     mesh.run_for(120.0);
-    let ids = mesh.readings(2, 1, count);
+    let ids = mesh.readings(2, 1, 320);
     mesh.run_for(30.0);
-    ids.into_iter().filter(|&id| !mesh.holds(3, id)).count()
-}
-
-#[test]
-fn a_batch_that_the_air_can_just_copy_in_time_does_not_wait_for_a_route() {
-    assert_eq!(left_of_a_batch(320), 0);
-}
-
-#[test]
-#[should_panic(expected = "some are on one disk")]
-fn a_batch_of_any_size_is_on_two_disks_in_time() {
-    assert!(left_of_a_batch(2000) == 0, "some are on one disk");
+    assert_eq!(ids.into_iter().filter(|&id| !mesh.holds(3, id)).count(), 0);
 }
 
 #[test]
