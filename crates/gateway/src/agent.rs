@@ -92,6 +92,7 @@ pub struct Agent {
     first_ticket: Ticket,
     last_mesh_lane: Option<Lane>,
     batch_made_ms: u64,
+    alerts_paid_by_ms: u64,
     /// `None` until the node has named them.
     posts: Option<Vec<NodeId>>,
     /// As of when each bundle was stamped, in the batch that is with the node.
@@ -132,6 +133,7 @@ impl Agent {
             first_ticket: spool.next_ticket(),
             last_mesh_lane: None,
             batch_made_ms: 0,
+            alerts_paid_by_ms: 0,
             posts: None,
             stamped: HashMap::new(),
             next_sequence_number: seed >> 2,

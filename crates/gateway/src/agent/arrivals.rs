@@ -224,7 +224,8 @@ impl Agent {
         let needs_both = is_task && self.witnesses.settle_the_date(self.now());
         let age = if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit).max(least);
         let unread = if is_any_task && self.peer(sender).is_some() { self.unread_for() } else { Duration::ZERO };
-        // Only its date can say whether it lay in the socket. With none, its sender is to offer it again.
+        // Only its date can say whether it lay in the socket. If that may have ended it, its sender is to offer it again.
+        let by_date = by_date.filter(|_| age + unread < bundle.primary.lifetime);
         let by_date = by_date.or(unread.is_zero().then_some(age)).ok_or(Rejection::Full)?;
         Ok(by_date.clamp(age, age + unread))
     }

@@ -10,12 +10,15 @@ use super::{Agent, Sender};
 use crate::bp::status::Subject;
 use crate::bp::{Bundle, ReasonCode, Type};
 use crate::routes::node_endpoint;
-use crate::spool::{Lane, Ticket};
+use crate::spool::Lane;
 
 /// In the range that RFC 9171 leaves for private use. It never leaves the mesh.
 const EXPORT_BLOCK: Type = Type::Unrecognised(229);
 /// A bundle that has waited this long for another gateway shows a backlog.
 const BACKLOG_AFTER_MS: u64 = 10_000;
+/// Within a node's limit on alerts. The rest cross as readings.
+const ALERTS_APART_MS: u64 = 1_250;
+const ALERTS_IN_A_BURST: u64 = 20;
 
 /// Says that a bundle is an export, or a notice about one.
 #[derive(Clone, Copy)]
@@ -49,13 +52,18 @@ impl Agent {
         self.posts = Some(posts);
     }
 
-    /// Whether an urgent bundle is to cross the mesh as an alert, which a node that is full of readings still takes. Only a
-    /// backlog calls for that, since a node sends one alert a second. A post would show a task to its people as an alarm.
-    pub(super) fn must_pass_a_backlog(&self, ticket: Ticket, to: NodeId) -> bool {
+    /// Whether the next urgent bundle is to cross the mesh as an alert, which a node that is full of readings still takes.
+    /// A post would show it to its people as an alarm.
+    pub(super) fn passes_a_backlog(&mut self, to: NodeId) -> bool {
         let oldest = [Class::Reading, Class::Bulk].map(|class| self.queues.oldest_in(Lane::Mesh(to, class)));
         let mut arrivals_ms = oldest.into_iter().filter_map(|ticket| self.spool.arrived_ms(ticket?));
-        arrivals_ms.any(|arrived_ms| arrived_ms + BACKLOG_AFTER_MS <= self.clock_ms)
-            && !(self.is_task(ticket) && self.posts.as_ref().is_none_or(|posts| posts.contains(&to)))
+        let passes = arrivals_ms.any(|arrived_ms| arrived_ms + BACKLOG_AFTER_MS <= self.clock_ms)
+            && self.posts.as_ref().is_some_and(|posts| !posts.contains(&to))
+            && self.alerts_paid_by_ms < self.clock_ms + ALERTS_IN_A_BURST * ALERTS_APART_MS;
+        if passes {
+            self.alerts_paid_by_ms = self.alerts_paid_by_ms.max(self.clock_ms) + ALERTS_APART_MS;
+        }
+        passes
     }
 
     /// Only the gateway that a task was addressed to can give its issuer a result.

@@ -121,6 +121,10 @@ impl Agent {
     /// `stopped` has the lanes that were refused earlier in the batch.
     fn refused(&mut self, ticket: Ticket, refusal: Refusal, stopped: &mut HashSet<Lane>) {
         let Some(lane) = self.queues.slot(ticket).map(|slot| slot.lane) else { return };
+        // Those behind it may cross in another class.
+        if refusal.is_temporary() && matches!(lane, Lane::Mesh(to, Class::Alert) if self.is_gateway(to)) {
+            return self.queues.release_at(ticket, self.clock_ms + NODE_REST_MS);
+        }
         let is_first = stopped.insert(lane);
         match refusal {
             // The key names this bundle, which was submitted when its age block read otherwise.
@@ -195,6 +199,17 @@ impl Agent {
         }
     }
 
+    fn class_to_cross_as(&mut self, ticket: Ticket, urgent: &Bundle, to: NodeId, is_renewable: bool) -> Class {
+        let booked = self.spool.booked_id(ticket).map(|id| id.flow.class);
+        // An alert that is caught in a backlog goes again. A task must stay one message, for its report to be true.
+        let may_change = booked.is_none_or(|class| is_renewable && class == Class::Reading);
+        if may_change && urgent.encode().len() + STAMPS_BYTES <= PIECE_BYTES && self.passes_a_backlog(to) {
+            self.spool.unbook(ticket);
+            return Class::Alert;
+        }
+        booked.unwrap_or(Class::Reading)
+    }
+
     fn submission(
         &mut self,
         parcel: &Parcel,
@@ -206,18 +221,8 @@ impl Agent {
         let left =
             bundle.primary.lifetime.checked_sub(age).filter(|&left| left >= SHORTEST_LIFETIME).ok_or_else(expired)?;
         let is_renewable = self.is_renewable(parcel, &bundle);
-        let passes = class == Class::Alert && self.is_gateway(to) && self.must_pass_a_backlog(parcel.ticket, to);
-        let booked_class = self.spool.booked_id(parcel.ticket).map(|id| id.flow.class);
-        // An alert that is caught in a backlog goes again. A task must stay one message, for its report to be true.
-        if passes && is_renewable && booked_class == Some(Class::Reading) && has_room_in_an_alert(&bundle) {
-            self.spool.unbook(parcel.ticket);
-        }
-        let class = match self.spool.booked_id(parcel.ticket) {
-            _ if class != Class::Alert || !self.is_gateway(to) => class,
-            Some(booked) => booked.flow.class,
-            None if passes && has_room_in_an_alert(&bundle) => Class::Alert,
-            None => Class::Reading,
-        };
+        let is_urgent = class == Class::Alert && self.is_gateway(to);
+        let class = if is_urgent { self.class_to_cross_as(parcel.ticket, &bundle, to, is_renewable) } else { class };
         let booked = self.spool.booked(parcel.ticket).cloned();
         let envelope = Envelope {
             to,
@@ -245,8 +250,4 @@ impl Agent {
         mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
         Ok(Submission { envelope, body: bundle.encode() })
     }
-}
-
-fn has_room_in_an_alert(bundle: &Bundle) -> bool {
-    bundle.encode().len() + STAMPS_BYTES <= PIECE_BYTES
 }

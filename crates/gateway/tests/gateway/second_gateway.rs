@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, NodeId};
 use embermesh_gateway::agent::{Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
-use embermesh_node::api::{Booking, Delivery, Outcome, Report, Submission};
+use embermesh_node::api::{Booking, Delivery, Outcome, Refusal, Report, Submission};
 
 use crate::rig::*;
 
@@ -179,9 +179,13 @@ fn a_gateway_whose_share_is_full_of_its_own_exports_takes_anothers() {
 #[test]
 fn urgent_exports_cross_as_alerts_only_to_pass_a_backlog() {
     use Class::{Alert, Reading, Task};
-    for (class, waited_s, post, crosses_as) in
-        [(Alert, 1, 1, Reading), (Alert, 20, 20, Alert), (Task, 20, 1, Alert), (Task, 20, 20, Reading)]
-    {
+    for (class, waited_s, post, crosses_as) in [
+        (Alert, 1, 1, Reading),
+        (Alert, 20, 1, Alert),
+        (Alert, 20, 20, Reading),
+        (Task, 20, 1, Alert),
+        (Task, 20, 20, Reading),
+    ] {
         let mut near = near();
         near.agent.hear_posts(vec![NodeId(post)]);
         exported(&mut near, Reading);
@@ -193,9 +197,38 @@ fn urgent_exports_cross_as_alerts_only_to_pass_a_backlog() {
 #[test]
 fn an_alert_that_a_backlog_has_caught_goes_again_as_an_alert() {
     let mut near = near();
+    near.agent.hear_posts(vec![]);
     exported(&mut near, Class::Alert);
     exported(&mut near, Class::Reading);
     near.wait(60 * SECOND);
     let again = near.agent.next_for_mesh();
     assert!(again.iter().any(|(_, it)| it.envelope.class == Class::Alert && it.envelope.booking.is_none()));
+}
+
+fn behind_a_backlog() -> Rig {
+    let mut near = near();
+    near.agent.hear_posts(vec![]);
+    exported(&mut near, Class::Reading);
+    near.wait(20 * SECOND);
+    near
+}
+
+#[test]
+fn alerts_beyond_the_nodes_limit_cross_as_readings() {
+    let mut near = behind_a_backlog();
+    (0..200).for_each(|seq| near.agent.export(&delivery(Class::Alert, seq, 4), 0, b"fire".to_vec()).unwrap());
+    let sent = near.sent_to_mesh();
+    assert_eq!(sent.len(), 200);
+    assert!((1..30).contains(&sent.iter().filter(|(id, _)| id.flow.class == Class::Alert).count()));
+}
+
+#[test]
+fn an_alert_that_must_cross_as_a_reading_holds_up_no_other() {
+    let mut near = behind_a_backlog();
+    for (seq, len) in [(0, 1950), (1, 4)] {
+        near.agent.export(&delivery(Class::Alert, seq, len), 0, payload(len)).unwrap();
+    }
+    near.wait(SECOND);
+    let batch = near.agent.next_for_mesh();
+    assert_eq!(near.agent.booked(batch, [Err(Refusal::StoreFull), Ok(booking())]).len(), 1);
 }

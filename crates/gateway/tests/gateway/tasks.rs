@@ -92,17 +92,19 @@ fn a_restart_within_one_boot_is_timed_whatever_becomes_of_the_date() {
 #[test]
 fn a_task_that_is_read_just_after_a_pause_may_have_waited_through_it() {
     let mut rig = Rig::new("", TASKS, "");
-    rig.now.mono += 2 * HOUR;
+    rig.now.mono += HOUR / 2;
     rig.agent.keep_time(rig.now);
     let undated = bundle("ipn:100.1", "ipn:41.1", 1, b"land");
     assert_eq!(rig.receive(0, &undated), Err(Rejection::Full));
     rig.receive(0, &bundle("ipn:100.1", "ipn:41.3", 2, b"wind")).unwrap();
-    for (number, made_ms_ago) in [(3, 2 * HOUR_MS), (4, 0)] {
-        let mut task = dated("ipn:41.1", number, rig.now.wall_ms - made_ms_ago);
+    for (number, made_ms_ago, lifetime) in [(3, HOUR_MS / 4, HOUR), (4, 0, HOUR), (5, -HOUR_MS, HOUR / 4)] {
+        let mut task = dated("ipn:42.1", number, rig.now.wall_ms - made_ms_ago);
+        task.primary.readdress(eid("ipn:42.1"), lifetime);
         task.set_age(std::time::Duration::ZERO);
-        assert_eq!(rig.receive(0, &task).is_ok(), made_ms_ago == 0);
+        assert_eq!(rig.receive(0, &task).is_ok(), lifetime == HOUR);
     }
-    assert_eq!(rig.sent_to_mesh().iter().map(|(_, it)| it.envelope.lifetime).collect::<Vec<_>>(), [HOUR; 2]);
+    let lifetimes: Vec<_> = rig.sent_to_mesh().iter().map(|(_, it)| it.envelope.lifetime).collect();
+    assert_eq!(lifetimes, [HOUR, 3 * HOUR / 4, HOUR]);
     rig.wait(2 * SECOND);
     rig.receive(0, &undated).unwrap();
 }
