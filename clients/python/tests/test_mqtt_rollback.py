@@ -86,6 +86,10 @@ def test_a_post_that_is_restored_whole_does_not_send_again_what_it_had_not_ackno
     rig.restart(1)
     drone = rig.start(3)
     broker.publish(task("land"))
+    assert_the_backup_refuses_what_the_drone_has(rig, broker, link, drone)
+
+
+def assert_the_backup_refuses_what_the_drone_has(rig, broker, link, drone):
     eventually(lambda: drone.read_inbox(None).items and not link.is_up)
     rig.kill(1)
     shutil.rmtree(rig.home(1))
@@ -319,14 +323,7 @@ def test_a_copy_of_a_running_post_does_not_send_again_what_came_right_after_it(r
     shutil.copytree(rig.home(1), rig.folder / "backup", ignore=shutil.ignore_patterns("*.sock"))
     rig.nodes[1].send_signal(signal.SIGCONT)
     broker.publish({"lifetime_s": 600, "key": "land", "text": "land", **to})
-    eventually(lambda: drone.read_inbox(None).items and not link.is_up)
-    rig.kill(1)
-    shutil.rmtree(rig.home(1))
-    shutil.copytree(rig.folder / "backup", rig.home(1))
-    link.passes, link.is_up = lambda *_: True, True
-    post = rig.restart(1)
-    reply = eventually(lambda: broker.replies("land"))[0]
-    assert (reply.get("refused", {}).get("cause"), texts_of_tasks(post)) == ("in_doubt", [])
+    assert_the_backup_refuses_what_the_drone_has(rig, broker, link, drone)
 
 
 def test_tasks_that_wait_at_the_broker_share_their_round_trips_and_keep_their_order(rig, broker):
