@@ -1,14 +1,15 @@
-# A fresh copy of a post sent an MQTT task twice
+# Open: a fresh copy of a post can send an MQTT task twice
 
 - **Found by** the developer of [the earlier fix](bug-restored-post-sends-a-task-twice.md), a model.
 - **How it showed.** A running post was copied. Within 5 s it sent a task, and was lost before the broker had its acknowledgement. The copy was given
   the task again, and the drone ran it twice.
-- **Cause.** The mark that tells a folder from its old copies was replaced by a timer.
-- **Fix.** It is replaced between booking a message and submitting it, for orders too, and the timer is gone. So a copy either has the booking, and
-  sends the same message, or lacks the marks, and refuses the repeat as `in_doubt`.
-- **Test.** `test_a_copy_of_a_running_post…` in `clients/python/tests/test_mqtt_rollback.py`.
-- **Cost.** One or two round trips to the broker and a sync for each order, and for each batch of up to 64 messages that wait together. A link that has died towards the broker
-  holds back what has already come, until the next connection. No design avoids both: a post that sends without a word to the broker leaves a copy
-  no way to tell itself from a folder that crashed just before.
-- **First try.** A round trip for each message. With 0.6 s to the broker that is under two tasks a second, and a tester's older script, which
-  publishes ten, timed out. `test_tasks_that_wait_at_the_broker_share…` covers the batches.
+- **Cause.** The marks that tell a folder from its old copies are replaced by a timer.
+- **Tried, and undone** (`experiments/mqtt-fence.patch`). A *fence* replaced the marks between booking a message and submitting it. A copy then either
+  has the booking or lacks the marks, and the script passed. But it put a round trip into every task's way, and testers found four faults of plain use:
+  [slow tasks](bug-fence-sends-one-task-per-round-trip.md), [half a group tasked](bug-cut-leaves-half-a-group-tasked.md),
+  [a held-up console](bug-silent-broker-holds-up-the-consoles-orders.md) and [refused tasks](bug-mqtt-task-is-refused-as-lapsed.md). The first three were
+  mended. The last comes from the wait itself, and is worse than this bug.
+- **Why nothing cheaper works.** A post that sends without an answer from the broker leaves a copy no way to tell itself from a folder that crashed just
+  before. So it must wait, or refuse the broker's repeats after every crash. Waiting before the booking has the same choice for a crash during the wait.
+- **What avoids it.** A publisher that gives a `booking`, or a copy that is made while the post is stopped.
+- **Test.** `tests/bugs/scripts/connectors/fresh-copy-of-a-post-sends-a-task-twice.py`, expected to fail.

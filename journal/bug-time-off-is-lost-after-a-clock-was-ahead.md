@@ -1,9 +1,9 @@
-# After one start with a clock that was ahead, the console's ages left out time off
+# Open: after a start with a clock that was ahead, the console's ages leave out time off
 
 - **Found by** the tester of the clients and connectors, a model.
 - **How it showed.** For two hours after a start that was two hours ahead, each restart began from the last saved moment, so ages stood still.
 - **Cause.** The cost of [an earlier fix](bug-post-is-frozen-after-a-clock-correction.md).
-- **Fix.** The post saves how far its clock leads the wall clock, and keeps that lead while the wall clock is behind what was saved.
-- **Test.** `test_time_off_counts_in_the_starts…` in `clients/python/tests/test_post_keeps.py`.
-- **Left.** The wall clock alone cannot tell a jump from time off. So the wrong start ages older news by its error, and time off is missed at the start
-  that corrects it, and in part at the one where the wall clock catches up.
+- **Tried, and undone** (`experiments/post-clock-lead.patch`). The post saved how far its clock led the wall clock, and kept that lead. But a wall clock
+  that was behind gives a lead too, and [the clock then leapt](bug-post-clock-leaps-by-an-old-lead.md). Saving the lead more often would only narrow
+  that, since a wall clock that is set while the post is off looks just like time off.
+- **Test.** `tests/bugs/scripts/connectors/time-off-is-lost-after-a-clock-was-ahead.py`, expected to fail.

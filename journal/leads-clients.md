@@ -22,7 +22,7 @@ Models found all of these, most by reading. "Fixed" names its entry, as bug-NAME
 | A caller that half-closes gets no reply; a path with a space gets a 400 with no JSON | Open. The first looks like a caller that has left, and the HTTP library gives the second. Nothing is lost. |
 | Damage to the newest order's row lets its number be used again | Fixed: lost-order-lends-its-tasks-to-the-next. |
 | Cancelling an order on a restored disk takes `unknown_message` for success | Open, not reproduced. |
-| After a clock that was ahead, "heard … ago" leaves out time switched off | Fixed: time-off-is-lost-after-a-clock-was-ahead. |
+| After a clock that was ahead, "heard … ago" leaves out time switched off | Open, after a fix that failed: time-off-is-lost-after-a-clock-was-ahead. |
 | `recv --wait` of over an hour ends after one | Fixed: long-wait-ends-after-an-hour. |
 | `post picture` does not flush | Mended earlier: its output has no buffer. |
 | A plain `recv` leaves new tasks in doubt after a lost disk | Unavoidable: plain-recv-settles-no-doubt. |

@@ -86,10 +86,6 @@ def test_a_post_that_is_restored_whole_does_not_send_again_what_it_had_not_ackno
     rig.restart(1)
     drone = rig.start(3)
     broker.publish(task("land"))
-    assert_the_backup_refuses_what_the_drone_has(rig, broker, link, drone)
-
-
-def assert_the_backup_refuses_what_the_drone_has(rig, broker, link, drone):
     eventually(lambda: drone.read_inbox(None).items and not link.is_up)
     rig.kill(1)
     shutil.rmtree(rig.home(1))
@@ -313,37 +309,6 @@ def test_what_came_between_a_save_and_a_kill_is_published_again_however_close_th
     assert texts_once(broker, "task/1", "land") == ["climb", "land"]
 
 
-@pytest.mark.parametrize("to", [{"to": 3, "class": "task"}, {"members": [3]}])
-def test_a_copy_of_a_running_post_does_not_send_again_what_came_right_after_it(rig, broker, to):
-    link = Link(broker, lambda sent, _: b'"key":"land"' not in sent or link.cut_for_good())
-    broker.start_post(port=link.port)
-    drone = rig.start(3)
-    broker.await_subscription()
-    rig.nodes[1].send_signal(signal.SIGSTOP)
-    shutil.copytree(rig.home(1), rig.folder / "backup", ignore=shutil.ignore_patterns("*.sock"))
-    rig.nodes[1].send_signal(signal.SIGCONT)
-    broker.publish({"lifetime_s": 600, "key": "land", "text": "land", **to})
-    assert_the_backup_refuses_what_the_drone_has(rig, broker, link, drone)
-
-
-def test_tasks_that_wait_at_the_broker_share_their_round_trips_and_keep_their_order(rig, broker):
-    link = Link(broker, lambda sent, _: sent_by_bridge.append(sent) or True)
-    sent_by_bridge = []
-    broker.start_post(port=link.port)
-    broker.await_subscription()
-    rig.kill(1)
-    steps = [f"step {number}" for number in range(200)]
-    for step in steps:
-        broker.publish(task(step))
-    post = rig.restart(1)
-    eventually(lambda: broker.replies(steps[-1]))
-    replies = [one for one in broker.on("reply") if one["key"] in steps]
-    numbers = [int(one["id"].rpartition("-")[2]) for one in replies]
-    assert ([one["key"] for one in replies], texts_of_tasks(post), numbers) == (steps, steps, sorted(numbers))
-    # A round trip of its own would cost each task six.
-    assert b"".join(sent_by_bridge).count(b"/mark/") < 3 * len(steps)
-
-
 def test_an_alert_whose_lifetime_is_over_waits_for_the_subscription_that_a_kill_has_taken(rig, broker):
     subscribe_only_to(broker, "nothing")
     have_the_broker_save(rig, broker)
@@ -358,18 +323,6 @@ def test_an_alert_whose_lifetime_is_over_waits_for_the_subscription_that_a_kill_
     eventually(lambda: "/alert/#" in troubles(post))
     broker.client.subscribe("embermesh/1/alert/#", qos=1)
     assert texts_once(broker, "alert/2", "fire") == ["smoke", "fire"]
-
-
-def test_an_order_that_waits_for_a_silent_broker_holds_up_no_other(rig, broker):
-    link, asked = Link(broker), threading.Event()
-    post = broker.start_post(port=link.port)
-    broker.await_subscription()
-    post.set_group("wing", [3])
-    link.passes = lambda sent, _: b"/mark/" in sent and asked.set()
-    broker.publish({"members": [3], "key": "all", "lifetime_s": 600, "text": "climb"})
-    eventually(asked.is_set)
-    post.send_order("wing", "land", lifetime_s=600)
-    assert "silent" not in troubles(post) and texts_of_tasks(post) == ["land"]
 
 
 def test_an_order_that_has_begun_is_finished_without_the_broker(rig, broker):
@@ -394,3 +347,13 @@ def test_a_replay_that_waits_for_a_subscriber_withholds_no_expiry_report(rig, br
     eventually(lambda: "/bulk/#" in troubles(drone))
     task = post.send(Outgoing(3, "land", "task", lifetime_s=5))
     eventually(lambda: "expired" in outcomes(post, task))
+
+
+def test_tasks_and_orders_that_have_come_wait_for_no_answer_from_the_broker(rig, broker):
+    link = Link(broker)
+    post = broker.start_post(port=link.port)
+    broker.await_subscription()
+    link.passes = lambda *_: False
+    broker.publish(task("climb"))
+    broker.publish({"members": [3], "key": "all", "lifetime_s": 600, "text": "land"})
+    eventually(lambda: texts_of_tasks(post) == ["climb", "land"])

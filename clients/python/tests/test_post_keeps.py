@@ -69,21 +69,6 @@ def test_the_node_works_while_the_posts_folder_is_away_and_the_console_returns_w
     eventually(lambda: [entry.body for entry in drone.read_inbox(None).items] == [b"climb", b"land"])
 
 
-def test_time_off_counts_in_the_starts_that_follow_a_clock_that_was_ahead(rig):
-    rig.enrol()
-    (rig.home(1) / "offset").write_text("7200")
-    post = rig.start(1, "[post]\n[faults]\nclock_offset_file = 'offset'")
-    rig.start(2).send(Outgoing(1, "fire", "alert"))
-    eventually(post.alerts)
-    rig.kill(2)
-    for offset_s in 0, 1800:
-        post.set_group("saved", [3])
-        rig.kill(1)
-        (rig.home(1) / "offset").write_text(str(offset_s))
-        post = rig.restart(1)
-    assert 1700 < post.alerts()[0]["raised_s_ago"] < 2100
-
-
 def test_a_picture_that_the_folder_could_not_take_is_kept_once_it_can(rig):
     post, obstacle = rig.enrol().start(1, "[post]"), rig.home(1) / "post" / "pictures"
     obstacle.touch()
@@ -92,3 +77,15 @@ def test_a_picture_that_the_folder_could_not_take_is_kept_once_it_can(rig):
     obstacle.unlink()
     eventually(lambda: post.files()[0]["picture"] and not post.status()["faults"])
     assert post.picture(sent)
+
+
+def test_a_clock_that_was_far_behind_and_then_a_little_ages_no_alert(rig):
+    post = rig.enrol().start(1, "[post]\n[faults]\nclock_offset_file = 'offset'")
+    rig.start(2).send(Outgoing(1, "fire", "alert"))
+    eventually(post.alerts)
+    for offset_s in -864_000, -300:
+        post.set_group("saved", [3])
+        rig.kill(1)
+        (rig.home(1) / "offset").write_text(str(offset_s))
+        post = rig.restart(1)
+    assert post.alerts()[0]["raised_s_ago"] < 600

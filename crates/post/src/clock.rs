@@ -3,7 +3,6 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use embermesh_bundle::Now;
-use embermesh_node::api::MAX_LIFETIME;
 use serde::{Deserialize, Serialize};
 
 /// Milliseconds since 1970, by the wall clock as it was when the process started, or later if moments were saved.
@@ -38,15 +37,9 @@ pub struct Clock {
 
 impl Clock {
     /// It never starts before `saved`. A moment that a wrong clock left in the future would outrank all news.
-    ///
-    /// It then leads the wall clock, and keeps its `last_lead` so that time off still counts. Also returns its lead now.
-    pub fn start(node: embermesh_daemon::Clock, saved: Option<Moment>, last_lead: Duration) -> (Self, Duration) {
+    pub fn start(node: embermesh_daemon::Clock, saved: Option<Moment>) -> Self {
         let now = node.now();
-        let (wall, saved) = (Moment(now.wall_ms.max(0) as u64), saved.unwrap_or(Moment(0)));
-        // A longer time off is less likely than a wall clock that was far behind, and has been set.
-        let led = Some(wall.plus(last_lead)).filter(|led| wall < saved && led.since(saved) < MAX_LIFETIME);
-        let start = led.unwrap_or(wall).max(saved);
-        (Self { started: Now { wall_ms: start.0 as i64, ..now }, node }, start.since(wall))
+        Self { started: Now { wall_ms: now.wall_ms.max(saved.map_or(0, |last| last.0 as i64)), ..now }, node }
     }
 
     pub fn now(&self) -> Moment {

@@ -65,12 +65,7 @@ impl Post {
             remember(&mut site);
             anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?))
         };
-        let (shelf, mut picture) =
-            open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
-        let saved = picture.nodes.all().filter_map(|known| known.alive).max();
-        let (clock, lead) =
-            Clock::start(daemon.clock(), saved, picture.clock_lead.get(&()).copied().unwrap_or_default());
-        picture.clock_lead.insert((), lead);
+        let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         let (save_requests, requests) = mpsc::unbounded_channel();
         let post = Self {
             me,
@@ -82,7 +77,7 @@ impl Post {
             picture_bytes: settings.picture_bytes.unwrap_or(DEFAULT_PICTURE_BYTES),
             silent_after: settings.silent_after_s.map_or(DEFAULT_SILENT_AFTER, |after| after.0),
             layers: Arc::new(Cupboard::new(folder.join("layers"), |name| name.parse::<blake3::Hash>().is_ok()).into()),
-            clock,
+            clock: Clock::start(daemon.clock(), picture.nodes.all().filter_map(|known| known.alive).max()),
             progress: Sender::default(),
             picture: Arc::new(Mutex::new(picture)),
             save_requests,

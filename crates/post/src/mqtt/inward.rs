@@ -1,9 +1,9 @@
 //! From the broker to the mesh: messages and orders, each answered on the `reply` topic.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
-use std::iter;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::Submission;
 use futures_util::FutureExt;
-use futures_util::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
@@ -22,14 +22,12 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
-use super::fence::Fence;
 use super::marks::Marks;
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
 use super::{to_json, unclaimed};
 use crate::clock::Moment;
 use crate::http::groups::{NewOrder, OrderView};
-use crate::orders::Desk;
 use crate::troubles::Part;
 use crate::{Post, once};
 
@@ -37,8 +35,8 @@ use crate::{Post, once};
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
 const KEY_MEMORY: Duration = Duration::from_secs(3600);
-/// They are booked together, so this is well under the unused bookings that the node allows.
-const MOST_PER_BATCH: usize = 64;
+/// A copy of the folder that is made within this of its last contact with the broker may pass for the folder itself.
+const MARK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
@@ -59,26 +57,6 @@ pub struct Lasting {
 impl Lasting {
     pub fn new(marks: Marks) -> Self {
         Self { unconfirmed: Mutex::default(), marks, is_checked: false.into() }
-    }
-}
-
-/// What is read of any publication before it is known to be sound.
-#[derive(Default, Deserialize)]
-struct Heading {
-    key: Option<String>,
-    group: Option<IgnoredAny>,
-    members: Option<IgnoredAny>,
-    #[serde(alias = "bookings")]
-    booking: Option<IgnoredAny>,
-}
-
-impl Heading {
-    fn of(publication: &Publish) -> Self {
-        serde_json::from_slice(crate::without_byte_order_mark(&publication.payload)).unwrap_or_default()
-    }
-
-    fn is_order(&self) -> bool {
-        self.group.is_some() || self.members.is_some()
     }
 }
 
@@ -279,6 +257,13 @@ impl Inward {
         }
         self.lasting.is_checked.store(true, Relaxed);
         marks.renew(broker).await?;
+        let mark = async {
+            while self.objection.is_none() {
+                sleep(MARK_EVERY).await;
+                marks.renew(broker).await?;
+            }
+            pending().await
+        };
         let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
@@ -327,36 +312,19 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let (fences, turns) = Fence::for_batch(&self.post, marks, broker);
-                    let batch = self.batch_from(publication, &mut publications).into_iter().zip(fences);
-                    let mut taking: FuturesOrdered<_> =
-                        batch.map(|(one, fence)| self.take(Some(fence), broker, one)).collect();
-                    loop {
+                    let mut taking = pin!(self.take(broker, publication));
+                    let reply = loop {
                         tokio::select! {
                             biased;
                             Some(sent) = replies.next() => sent?,
-                            reply = taking.next() => {
-                                let Some(reply) = reply else { break };
-                                replies.push(reply.boxed());
-                                turns.send_modify(|done| *done += 1);
-                            }
+                            reply = &mut taking => break reply,
                         }
-                    }
+                    };
+                    replies.push(reply.boxed());
                 }
             }
         };
-        tokio::select! { failure = subscribe => failure, failure = answer => failure }
-    }
-
-    /// With the messages that wait right behind `first`. An order goes alone, and so does the repeat of a key.
-    fn batch_from(&self, first: Publish, publications: &mut Publications) -> Vec<Publish> {
-        let mut keys = HashSet::new();
-        let mut may_join = |publication: &Publish| {
-            let (heading, is_own) = (Heading::of(publication), publication.topic == self.send_topic);
-            is_own && !publication.retain && !heading.is_order() && keys.insert(heading.key)
-        };
-        let room = if may_join(&first) { MOST_PER_BATCH - 1 } else { 0 };
-        [first].into_iter().chain(iter::from_fn(|| publications.try_recv_if(&mut may_join)).take(room)).collect()
+        tokio::select! { failure = subscribe => failure, failure = answer => failure, failure = mark => failure }
     }
 
     /// Empties a session that other fleets' posts may share, so it leaves what was published on their topics.
@@ -370,7 +338,7 @@ impl Inward {
                 ended = &mut unsubscribed, if !has_ended => has_ended = ended.map(|_| true)?,
                 Some(sent) = replies.next() => sent?,
                 next = timeout(QUIET, publications.recv()) => match next {
-                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(None, &broker, own).await),
+                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(&broker, own).await),
                     // The last acknowledgement arrives before this does.
                     Err(_) if is_answered => return broker.unsubscribe(&self.send_topic).await.map(drop),
                     _ => {}
@@ -380,20 +348,12 @@ impl Inward {
     }
 
     /// Returns once the node has accepted or refused the publication. The future then waits for the broker.
-    async fn take<'a>(
-        &'a self,
-        fence: Option<Fence>,
-        broker: &'a Broker,
-        publication: Publish,
-    ) -> impl Future<Output = Result<()>> + use<'a> {
+    async fn take<'a>(&'a self, broker: &'a Broker, publication: Publish) -> impl Future<Output = Result<()>> + 'a {
         if publication.topic != self.send_topic {
             // A lasting session remembers the topics of earlier settings.
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
-        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(fence.as_ref(), &publication).await);
-        if let Some(fence) = &fence {
-            let _ = fence.await_turn().await;
-        }
+        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
         let full = to_json(&reply);
         let short = reply.as_object_mut().and_then(|order| order.remove("members")).map(|_| to_json(&reply));
         let (reply, fallback) = match short {
@@ -435,9 +395,17 @@ impl Inward {
         self.lasting.unconfirmed.lock().expect("nothing panics while it is held")
     }
 
-    async fn answer(&self, fence: Option<&Fence>, publication: &Publish) -> Value {
-        let (payload, heading) = (crate::without_byte_order_mark(&publication.payload), Heading::of(publication));
-        let (is_order, Heading { key, booking, .. }) = (heading.is_order(), heading);
+    async fn answer(&self, publication: &Publish) -> Value {
+        #[derive(Default, Deserialize)]
+        struct Heading {
+            key: Option<String>,
+            group: Option<IgnoredAny>,
+            members: Option<IgnoredAny>,
+            #[serde(alias = "bookings")]
+            booking: Option<IgnoredAny>,
+        }
+        let payload = crate::without_byte_order_mark(&publication.payload);
+        let Heading { key, group, members, booking } = serde_json::from_slice(payload).unwrap_or_default();
         let (caught_up, was_taken) = self.post.with(|picture, now| {
             let caught_up = picture.intake.caught_up();
             // The time in which the broker could not repeat it does not count against its key.
@@ -464,12 +432,12 @@ impl Inward {
         } else {
             self.objection.clone()
         };
+        let is_order = group.or(members).is_some();
         loop {
-            let outcome = match (&objection, fence) {
-                (Some(objection), _) => Err(Failure::bad_request(objection)),
-                (None, _) if is_order => send_order(&self.post, fence, payload).await,
-                (None, Some(fence)) => send_message(fence, payload).await,
-                (None, None) => send_message(&self.post, payload).await,
+            let outcome = match &objection {
+                Some(objection) => Err(Failure::bad_request(objection)),
+                None if is_order => send_order(&self.post, payload).await,
+                None => send_message(&self.post, payload).await,
             };
             match outcome.map_err(Problem::from) {
                 Ok(reply) => return reply,
@@ -486,7 +454,7 @@ impl Inward {
     }
 }
 
-async fn send_message(post: &impl Desk, payload: &[u8]) -> Result<Value, Failure> {
+async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
     let message: Message = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
     let key =
         message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
@@ -495,14 +463,9 @@ async fn send_message(post: &impl Desk, payload: &[u8]) -> Result<Value, Failure
     Ok(json!({ "key": key, "id": id }))
 }
 
-async fn send_order(post: &Post, fence: Option<&Fence>, payload: &[u8]) -> Result<Value, Failure> {
+async fn send_order(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
     let order: NewOrder = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
     let key = order.key.clone();
-    // Once it has begun, an order waits for no broker: it holds up all others, and must not stop half way.
-    if let Some(fence) = fence.filter(|_| order.bookings.is_none()) {
-        post.book_order(order.clone()).await?;
-        fence.pass().await?;
-    }
     post.send_order(order).await?;
     Ok(json!(OrderView::current(post, &key).await?))
 }

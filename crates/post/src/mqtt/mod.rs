@@ -4,7 +4,6 @@
 
 mod checkpoints;
 mod copies;
-mod fence;
 mod inward;
 mod items;
 mod marks;

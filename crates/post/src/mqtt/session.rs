@@ -84,7 +84,6 @@ pub struct Session {
 }
 
 /// Sends on a session, in the order of the calls. Callers bound the queue, by waiting for their acknowledgements.
-#[derive(Clone)]
 pub struct Broker {
     packets: mpsc::UnboundedSender<(Packet, Option<oneshot::Sender<Verdict>>)>,
     max_packet_bytes: usize,
@@ -93,26 +92,15 @@ pub struct Broker {
 }
 
 /// What the broker sends. Each holds some of the room for such things.
-pub struct Publications {
-    queue: mpsc::UnboundedReceiver<(Publish, OwnedSemaphorePermit)>,
-    peeked: Option<Publish>,
-}
+pub struct Publications(mpsc::UnboundedReceiver<(Publish, OwnedSemaphorePermit)>);
 
 impl Publications {
     pub async fn recv(&mut self) -> Option<Publish> {
-        match self.peeked.take() {
-            None => self.queue.recv().await.map(|(publication, _)| publication),
-            peeked => peeked,
-        }
+        self.0.recv().await.map(|(publication, _)| publication)
     }
 
     pub fn try_recv(&mut self) -> Option<Publish> {
-        self.peeked.take().or_else(|| self.queue.try_recv().ok().map(|(publication, _)| publication))
-    }
-
-    pub fn try_recv_if(&mut self, is_wanted: impl FnOnce(&Publish) -> bool) -> Option<Publish> {
-        self.peeked = self.try_recv();
-        self.peeked.take_if(|publication| is_wanted(publication))
+        self.0.try_recv().ok().map(|(publication, _)| publication)
     }
 }
 
@@ -180,8 +168,7 @@ impl Session {
         let can_retain = terms.and_then(|it| it.retain_available) != Some(0);
         let (packets, mut to_send) = mpsc::unbounded_channel();
         let (publications, received) = mpsc::unbounded_channel();
-        let (received, room) =
-            (Publications { queue: received, peeked: None }, Arc::new(Semaphore::new(MOST_WAITING_BYTES)));
+        let (received, room) = (Publications(received), Arc::new(Semaphore::new(MOST_WAITING_BYTES)));
         let awaited = Mutex::new(HashMap::<u16, (usize, oneshot::Sender<Verdict>)>::new());
         let awaited = || awaited.lock().expect("nothing panics while it is held");
         let read = async {

@@ -10,8 +10,6 @@ pub mod marks;
 pub mod nodes;
 pub mod tasks;
 
-use std::time::Duration;
-
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::Member;
@@ -36,8 +34,6 @@ pub struct Picture {
     pub history: history::History,
     /// Each layer's name, with the digest that names its file.
     pub layers: Table<String, String>,
-    /// Its one row says how far the post's clock was ahead of the wall clock at the last start.
-    pub clock_lead: Table<(), Duration>,
     /// How far the post has watched.
     pub vantages: Table<Log, Vantage>,
     /// Messages and reports that the node gave up, since this start, before the post came to watch them.
@@ -84,7 +80,6 @@ impl Picture {
             intake: intake::Intake::load(saved)?,
             history: history::History::default(),
             layers: Table::load("layers", saved)?,
-            clock_lead: Table::load("clock_lead", saved)?,
             vantages: Table::load("vantages", saved)?,
             missed: 0,
             bookmarks: Table::load("bookmarks", saved)?,
@@ -105,7 +100,6 @@ impl Picture {
         self.bookings.take_rows(which, &mut rows);
         self.intake.take_rows(which, &mut rows);
         self.layers.take_rows(which, &mut rows);
-        self.clock_lead.take_rows(which, &mut rows);
         self.vantages.take_rows(which, &mut rows);
         self.notices.take_rows(which, &mut rows);
         self.bookmarks.take_rows(which, &mut rows);
