@@ -5,7 +5,7 @@
 use embermesh_bundle::MessageId;
 use embermesh_node::api::MAX_LIFETIME;
 
-use super::{Agent, expired};
+use super::{Agent, describe, expired};
 use crate::bp::millis;
 use crate::spool::Ticket;
 
@@ -66,7 +66,10 @@ impl Agent {
 
     /// The task's time is over, but the other gateway may have had it. With no report, nothing can be said of it.
     pub(super) fn await_last_report(&mut self, ticket: Ticket) {
-        let end_ms = self.load(ticket).map(|(parcel, bundle)| self.slot(&parcel, &bundle).expires_ms);
+        let end_ms = self.load(ticket).map(|(parcel, bundle)| {
+            tracing::warn!("{} is over, and another gateway may have it", describe(&bundle));
+            self.slot(&parcel, &bundle).expires_ms
+        });
         match end_ms.map(|end_ms| end_ms + millis(MAX_LIFETIME)).filter(|&until_ms| until_ms > self.clock_ms) {
             Some(until_ms) => {
                 self.queues.hold_until(ticket, until_ms);
