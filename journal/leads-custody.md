@@ -37,3 +37,15 @@ Testers left these untried. "By reading" means that nothing was run.
 | 417035824 | Open. A question's spare stays on a truck that is off its path, until it is evicted or a week is over. |
 | 71031325 | [Fixed](bug-thousand-starts-never-settle.md). |
 | 851006174 | Open, not traced: a thousand starts of one source. |
+
+Of 20,000 unused seeds from 863,000,000, eleven fail.
+
+| seeds | what they show |
+| --- | --- |
+| 863013487 | A loss. A source takes 90 kB in 14 s, its link moves 1.1 kB a second, and it burns after 76 s. That is [the start of an overload](bug-batch-misses-its-second-disk.md). |
+| 863001006 | A full relay refuses the last third of a file for ever. Not traced further. |
+| 863009470, 863009950 | A reading is never settled after a clock's jump across two restarts, and a doubt is newer than the loss. |
+| 863015786 | A slow reader is still at work. |
+| 863016730 | A radio is 90.6% busy. |
+| 863002245, 863004705, 863009111 | A source never accepts a message. Not traced. |
+| 863001355, 863003208 | Pieces are still on air. Not traced. |
