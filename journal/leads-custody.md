@@ -43,7 +43,7 @@ Of 20,000 unused seeds from 863,000,000, eleven fail.
 | seeds | what they show |
 | --- | --- |
 | 863013487 | A loss. A source takes 90 kB in 14 s, its link moves 1.1 kB a second, and it burns after 76 s. That is [the start of an overload](bug-batch-misses-its-second-disk.md). |
-| 863001006 | A full relay refuses the last third of a file for ever. Not traced further. |
+| 863001006 | A full relay refuses the last third of a file for ever. By the trace, the earlier pieces are in the next relay's memory and get no signal, so the rest never counts as the front. No fix was tried. |
 | 863009470, 863009950 | A reading is never settled after a clock's jump across two restarts, and a doubt is newer than the loss. |
 | 863015786 | A slow reader is still at work. |
 | 863016730 | A radio is 90.6% busy. |
