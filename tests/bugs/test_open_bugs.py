@@ -16,7 +16,13 @@ FINDS = Path(os.environ.get("FINDS", ROOT.parent / "shared/finds"))
 PATIENCE_S = 420
 TIMINGS = 20
 
-pytestmark = pytest.mark.xfail(reason="an open bug")
+
+
+class BugShows(Exception):
+    """Any other failure, such as a script that is missing or crashes, fails the run."""
+
+
+pytestmark = pytest.mark.xfail(reason="an open bug", raises=BugShows)
 
 
 def build(commit):
@@ -35,14 +41,19 @@ def assert_succeeds(*command, **settings):
         text=True,
         check=False,
     )
-    if done.returncode:
-        last_words = (done.stdout or done.stderr).strip().rpartition("\n")[2]
-        pytest.xfail(f"exit status {done.returncode}: {last_words[:200]}")
+    last_words = (done.stdout or done.stderr).strip().rpartition("\n")[2][:200]
+    if done.returncode == 1 and "Traceback" not in done.stderr:
+        raise BugShows(last_words)
+    # On a loaded machine a run can time out, or say with 2 that it proves nothing.
+    if done.returncode == 124 or (done.returncode == 2 and done.stdout):
+        pytest.skip(f"exit status {done.returncode}: {last_words}")
+    assert done.returncode == 0, done.stdout + done.stderr
 
 
 @pytest.mark.parametrize("path", listed("scenarios.txt"))
 def test_a_scenario_keeps_every_promise(path, tmp_path):
     folder = ROOT if path.startswith("scenarios/") else FINDS
+    assert (folder / path).exists()
     assert_succeeds(BINARY, "sim", folder / path, "--out", tmp_path)
 
 

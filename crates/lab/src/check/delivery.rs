@@ -123,8 +123,8 @@ fn expired_early(case: &Case, story: &Story) -> bool {
 
 fn expiry_unreported(case: &Case, story: &Story) -> bool {
     let troubles = &case.troubles;
-    let unmeasured_s = troubles.unmeasured_within(story.life.offered_s..f64::INFINITY);
-    let limit_s = troubles.after_peace(story.sent.from, story.latest_end_s() + unmeasured_s, OVERDUE_WITHIN_S);
+    let end_s = troubles.put_off(story.life.offered_s, story.latest_end_s());
+    let limit_s = troubles.after_peace(story.sent.from, end_s, OVERDUE_WITHIN_S);
     let source_remembers = limit_s < troubles.source_lost_s(story).min(case.script.workload.duration_s);
     source_remembers && story.life.overdue_s.min(story.life.expired_s) > limit_s
 }

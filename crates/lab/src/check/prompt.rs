@@ -166,7 +166,7 @@ fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Du
         return;
     }
     if !story.delivered() && life.expired_s.is_infinite() && !(life.in_doubt && lost_its_page(case, story)) {
-        let over_s = story.latest_end_s() + WITHIN_S + case.troubles.unmeasured_within(life.offered_s..f64::INFINITY);
+        let over_s = case.troubles.put_off(life.offered_s, story.latest_end_s() + WITHIN_S);
         owe("no final expiry report on a connected path", over_s, f64::INFINITY);
     } else if story.delivered() && story.sent.kind == Class::Task {
         let what = if life.receipt_s.is_finite() {
@@ -231,7 +231,7 @@ fn last_loss_s(case: &Case, task: &Story) -> Option<f64> {
 fn stops_blocking_s(case: &Case, task: &Story) -> f64 {
     let (life, last_loss_s) = (task.life, last_loss_s(case, task).unwrap_or(f64::NEG_INFINITY));
     let lasting = [life.delivered_s, life.skipped_s, life.cancelled_s].into_iter().filter(|&at_s| at_s > last_loss_s);
-    lasting.fold(task.latest_end_s() + case.troubles.unmeasured_within(task.life.offered_s..f64::INFINITY), f64::min)
+    lasting.fold(case.troubles.put_off(task.life.offered_s, task.latest_end_s()), f64::min)
 }
 
 /// From when a lost disk at either end may hold the message up.
@@ -291,7 +291,7 @@ fn lasting_paths(
     least_bps: u64,
 ) -> FxHashMap<Route, Vec<Span>> {
     let mut paths: FxHashMap<Route, Vec<Span>> = routes.map(|route| (route, Vec::new())).collect();
-    let counts = |it: &Contact| it.loss < HOPELESS_LOSS && script.workload.radios[it.radio].rate_bps >= least_bps;
+    let counts = |it: &Contact| it.loss <= HOPELESS_LOSS && script.workload.radios[it.radio].rate_bps >= least_bps;
     let nodes = &script.workload.nodes;
     let survives = |&index: &usize| troubles.outages(nodes[index].id).all(|outage| outage.end.is_finite());
     let survivors: Vec<usize> = (0..nodes.len()).filter(survives).collect();

@@ -104,6 +104,12 @@ impl Troubles {
         outages.map(|outage| outage.end - outage.start).sum()
     }
 
+    /// `limit_s`, put off by the outages on wrong clocks from `since_s` that begin before it has come.
+    pub fn put_off(&self, since_s: f64, limit_s: f64) -> f64 {
+        let next = |&at_s: &f64| Some(limit_s + self.unmeasured_within(since_s..at_s)).filter(|&next_s| next_s > at_s);
+        std::iter::successors(Some(limit_s), next).last().unwrap_or(limit_s)
+    }
+
     /// When the source first lost a disk that may have held the message; infinite if it never did.
     pub(super) fn source_lost_s(&self, story: &Story) -> f64 {
         let mut losses = self.of(story.sent.from).filter(|trouble| trouble.loses_disk());
@@ -134,7 +140,7 @@ impl Troubles {
     }
 
     fn back_s(&self, node: NodeId, loss: &Trouble) -> f64 {
-        self.after_peace(node, loss.span.end, RESTART_S) + self.unmeasured_within(loss.span.start..f64::INFINITY)
+        self.put_off(loss.span.start, self.after_peace(node, loss.span.end, RESTART_S))
     }
 
     fn of(&self, node: NodeId) -> impl Iterator<Item = &Trouble> {

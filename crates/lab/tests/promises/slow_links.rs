@@ -22,9 +22,8 @@ fn pieces_on(mesh: &Harness, node: u32, id: MessageId) -> u64 {
     holdings.map(|holding| holding.held.intersection(&(id.seq..id.seq + 32).into()).count()).sum()
 }
 
-/// The task needs 34 s of the radio, or 49 s if every frame that is late is sent again. Its source burns after 97 s.
-#[test]
-fn a_large_task_is_mirrored_over_a_link_that_delays_a_third_of_its_frames() {
+/// The task needs 34 s of the radio, or 49 s if every frame that is late is sent again.
+fn seconds_to_mirror_a_large_task() -> Vec<u32> {
     let took_s = |seed| {
         let mut mesh = slow_mesh(&[Post; 3], seed, 1000.0, 1400);
         let mischief = Mischief { duplicate: 0.05, reorder: 0.3, most_lateness: Duration::from_secs(20) };
@@ -34,8 +33,21 @@ fn a_large_task_is_mirrored_over_a_link_that_delays_a_third_of_its_frames() {
         let id = mesh.send(2, 1, Class::Task, &LARGE, DAY_S).unwrap();
         (0..300).find(|_| mesh.run_until(1.0, |_| false) || pieces_on(&mesh, 3, id) == 32).unwrap_or(300)
     };
-    let took_s: Vec<_> = (0..40).map(took_s).collect();
+    (0..40).map(took_s).collect()
+}
+
+/// Its source burns after 97 s.
+#[test]
+fn a_large_task_is_mirrored_over_a_link_that_delays_a_third_of_its_frames() {
+    let took_s = seconds_to_mirror_a_large_task();
     assert!(took_s.iter().all(|&seconds| seconds < 96), "{took_s:?}");
+}
+
+#[test]
+#[should_panic(expected = "a second disk came late")]
+fn that_takes_no_more_than_thirty_seconds_and_the_time_to_send_it() {
+    let took_s = seconds_to_mirror_a_large_task();
+    assert!(took_s.iter().all(|&seconds| seconds < 30 + 49), "a second disk came late: {took_s:?}");
 }
 
 fn overloaded_both_ways(seed: u64) -> (Harness, [MessageId; 4], Vec<MessageId>) {
