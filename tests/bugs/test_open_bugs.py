@@ -17,7 +17,6 @@ PATIENCE_S = 420
 TIMINGS = 20
 
 
-
 class BugShows(Exception):
     """Any other failure, such as a script that is missing or crashes, fails the run."""
 
@@ -74,7 +73,7 @@ def test_real_processes_do_right(line):
     )
 
 
-@pytest.mark.parametrize("seed", listed("seeds.txt"))
+@pytest.mark.parametrize("seed", [line.split()[0] for line in listed("seeds.txt")])
 def test_a_seed_of_the_fault_search_passes(seed):
     assert_succeeds(BINARY, "sim", "--replay", seed)
 

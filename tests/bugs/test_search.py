@@ -1,4 +1,4 @@
-"""Plays fixed ranges of the fault search. Only the seeds that are listed as open bugs may fail."""
+"""Plays fixed ranges of the fault search. Only the seeds that are listed as open bugs may fail, and only as listed."""
 
 import re
 import subprocess
@@ -20,6 +20,10 @@ RANGES = {
 def test_no_other_seed_fails(first, count):
     search = [BINARY, "sim", "--explore", f"--first-seed={first}", f"--seeds={count}"]
     said = subprocess.run(search, capture_output=True, text=True, check=False).stdout
-    named = re.findall(r"\d+", " ".join(re.findall("the first seeds: (.*)", said)))
-    assert f"{len(set(named))} of {count} seeds failed" in said, said
-    assert set(named) <= set(listed("seeds.txt")), said
+    kinds = re.findall(
+        r"^(.*): \d+ seeds, such as (?s:.*?)the first seeds: (.*)", said, re.MULTILINE
+    )
+    named = [(seed, how) for how, seeds in kinds for seed in re.findall(r"\d+", seeds)]
+    assert f"{len(dict(named))} of {count} seeds failed" in said, said
+    known = dict(line.partition(" ")[::2] for line in listed("seeds.txt"))
+    assert all(how in known.get(seed, "").split("; ") for seed, how in named), said
