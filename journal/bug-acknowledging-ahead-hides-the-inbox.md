@@ -1,6 +1,6 @@
 # Acknowledging by id hid the inbox, and gave wrong answers
 
-**Found by** the tester of the core, a model. The last row was found by a tester of this round's fixes.
+**Found by** the tester of the core, a model. The last three rows were found by a tester of this round's fixes.
 
 The call changed only the ledger. The log, the pages and the positions knew nothing of it.
 
@@ -12,6 +12,8 @@ The call changed only the ledger. The log, the pages and the positions knew noth
 | A cancelled task that never ran was `delivered`. | An id does not say which serving is meant. | The id of an entry that has been shown as late leaves it in doubt. |
 | After a restore a task ran again, or was reported `expired`. | No position had changed, so none could show the disk to be old. | The call revises the log. The owner then reads with `max=0` and stores that position, as the bridge and the gateway now do. |
 | After a plain restart, a late task that had run was `in_doubt`. | My first fix kept what had been shown in memory, and assumed the worst after a start. | It is synced before the page goes. |
+| A cancelled task got no report while the head waited. | An early end is told only once a position has passed its entry. | A position from after the acknowledgement counts too. The call alone does not, since an older disk could then still run the task. |
+| Half a million gaps failed the store. | A ledger outgrew a record. | The call is refused if it would leave over 50,000. |
 
 **Weighed and not built.** Taking the entries out of the log would hide them from watchers. Ending a late entry at once would take from the bridge its chance to disclaim it.
 An application that stores no new position shows the node just what it would after a plain restart. Only asking for the record after every start could tell the two apart, and would cost every reader its first page.

@@ -9,10 +9,13 @@ use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
 
 use super::Inbox;
 use super::serve::by_flow;
-use crate::api::{Read, Reader, Refusal};
+use crate::api::{Position, Read, Reader, Refusal};
 use crate::context::Destination;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
+
+/// Each may be a gap in a ledger, which must fit in one record.
+const MOST_GAPS: usize = 50_000;
 
 /// An entry's index, its flow and its pieces.
 pub(super) type Listed = (u64, FlowId, Range<Seq>);
@@ -25,8 +28,10 @@ pub struct OutOfTurn {
     late: Ranges,
     /// These were served, and have since been shown as skipped on a page of their own.
     shown: Ranges,
+    /// The log's, after the last acknowledgement.
+    revision: u64,
 }
-wire_struct!(OutOfTurn { acknowledged, late, shown });
+wire_struct!(OutOfTurn { acknowledged, late, shown, revision });
 
 impl OutOfTurn {
     fn sets(&mut self) -> [&mut Ranges; 3] {
@@ -38,6 +43,8 @@ impl OutOfTurn {
 pub struct Ahead {
     entries: OutOfTurn,
     slot: NoteSlot,
+    /// Those of the acknowledged since which the owner has presented a new position. An older disk would show as old.
+    confirmed: Ranges,
     /// The owner's position, when a late entry last cut its page short.
     cut_short_at: Option<u64>,
 }
@@ -46,6 +53,7 @@ impl Ahead {
     /// Damage can bring an older version back.
     pub fn recover(&mut self, mut entries: OutOfTurn, slot: NoteSlot, vault: &mut Vault) {
         self.entries.sets().into_iter().zip(entries.sets()).for_each(|(set, more)| set.add(more));
+        self.entries.revision = self.entries.revision.max(entries.revision);
         vault.erase(std::mem::replace(&mut self.slot, slot));
     }
 
@@ -58,7 +66,7 @@ impl Ahead {
     }
 
     pub fn forget(&mut self, indexes: Range<u64>, vault: &mut Vault) {
-        self.entries.sets().into_iter().for_each(|set| set.remove(indexes.clone()));
+        self.entries.sets().into_iter().chain([&mut self.confirmed]).for_each(|set| set.remove(indexes.clone()));
         if self.slot.is_written() && self.entries.sets().iter().all(|set| set.is_empty()) {
             vault.erase(std::mem::take(&mut self.slot));
         }
@@ -109,6 +117,19 @@ impl Ahead {
 }
 
 impl Inbox {
+    /// The runs of entries that the owner's position does not show to have been dealt with.
+    pub(super) fn unconfirmed(&self) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
+        self.runs_at(Ranges::from(self.log.acknowledged()..self.log.end()).without(&self.ahead.confirmed))
+    }
+
+    fn runs_at(&self, indexes: Ranges) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
+        indexes.iter().collect::<Vec<_>>().into_iter().flat_map(|Range { start, end }| {
+            self.log.items_from(start).take_while(move |(stored, _)| stored.index < end).map(move |(stored, items)| {
+                (stored.batch.flow, stored.batch.pieces(items.start..items.end.min(end - stored.index)))
+            })
+        })
+    }
+
     /// The entries that the owner has acknowledged in neither way.
     pub(super) fn waiting(&self) -> impl Iterator<Item = Listed> {
         let waiting = Ranges::from(self.log.acknowledged()..self.log.end()).without(&self.ahead.entries.acknowledged);
@@ -131,18 +152,34 @@ impl Destination<'_> {
         if entries.is_empty() {
             return Ok(());
         }
+        let before = &self.inbox.ahead.entries.acknowledged;
+        let acknowledged = before.union(&entries.iter().map(|&(index, ..)| index).collect());
+        if acknowledged.iter().len() > before.iter().len().max(MOST_GAPS) {
+            return Err(Refusal::StoreFull);
+        }
         // An id does not say which serving of its message is meant.
         let skipped = self.inbox.ahead.entries.late.union(&self.inbox.ahead.entries.shown);
         let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|&(index, ..)| skipped.contains(index));
         self.settle_entries(&pieces_of(late), Self::mark_late)?;
         self.settle_entries(&pieces_of(had), Self::mark_delivered)?;
         self.vault.room_to_acknowledge()?;
-        entries.iter().for_each(|&(index, ..)| self.inbox.ahead.entries.acknowledged.insert_one(index));
-        // With no room, a later start knows most of them by their ledgers.
-        self.inbox.ahead.save(self.vault);
         // The owner's next position then shows a disk from before this to be old, though it has not moved.
         self.inbox.log.revise(self.vault);
+        let Inbox { ahead, log, .. } = &mut *self.inbox;
+        (ahead.entries.acknowledged, ahead.entries.revision) = (acknowledged, log.position(0).place.revision);
+        // With no room, a later start knows most of them by their ledgers.
+        ahead.save(self.vault);
         Ok(())
+    }
+
+    /// Has sources told of early ends that were acknowledged by id, once the owner's `position` rules out an older disk.
+    pub(super) fn confirm_acknowledged(&mut self, position: Position) {
+        let ahead = &mut self.inbox.ahead;
+        if position.place.revision >= ahead.entries.revision {
+            let news = ahead.entries.acknowledged.without(&ahead.confirmed);
+            ahead.confirmed.add(&news);
+            by_flow(self.inbox.runs_at(news)).iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
+        }
     }
 
     /// A late entry has cut a page short. If that has happened before at this position, the owner is letting an entry wait, and

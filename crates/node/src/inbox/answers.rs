@@ -59,7 +59,6 @@ impl Destination<'_> {
     }
 
     fn unacknowledged_in(&self, id: FlowId) -> Ranges {
-        let entries = self.inbox.log.unacknowledged().filter(|(stored, _)| stored.batch.flow == id);
-        entries.map(|(stored, items)| stored.batch.pieces(items)).collect()
+        self.inbox.unconfirmed().filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
     }
 }

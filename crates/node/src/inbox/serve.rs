@@ -72,6 +72,7 @@ impl Destination<'_> {
         self.note_inheritance(reader);
         self.pass_late_among_live(index)?;
         self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
+        read.from.into_iter().for_each(|position| self.confirm_acknowledged(position));
         if !was_open {
             for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
                 if flow.has_lapsed_entries {

@@ -138,3 +138,40 @@ fn a_disk_from_before_an_acknowledgement_is_known_for_old() {
         assert!(!owner.work().contains(&(task, false)) && !owner.mesh.outcomes(task).contains(&Expired));
     }
 }
+
+#[test]
+fn a_cancelled_task_is_reported_once_the_owner_has_presented_its_new_position() {
+    for (is_served, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut owner = Owner::new();
+        let task = owner.mesh.task(1, 2, DAY_S);
+        owner.read(if is_served { 5 } else { 1 });
+        owner.mesh.call(1, Request::Cancel(task));
+        owner.read(5);
+        assert_eq!(owner.entries(5), [(owner.file, false), (task, true)]);
+        owner.acknowledge(vec![task]);
+        owner.mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        owner.mesh.run_for(60.0);
+        assert!(!owner.mesh.outcomes(task).contains(&Expired));
+        owner.read(5);
+        owner.mesh.run_for(30.0);
+        assert_eq!(owner.mesh.outcomes(task), [if is_served { InDoubt } else { Expired }], "{restarts}");
+    }
+}
+
+#[test]
+fn an_owner_cannot_leave_more_gaps_than_a_ledger_holds() {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor]);
+    workload.radios[0].rate_bps = 100_000_000;
+    workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 1 << 30);
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.act(2, [StopApplication]);
+    mesh.call(2, Request::ReadInbox(Read { from: None, max_entries: 0, wait: Duration::ZERO }));
+    let reading = Submission { envelope: envelope(2, Class::Reading, None), body: vec![7] };
+    let Reply::Submitted(results) = mesh.call(1, Request::Submit(vec![reading; 104_000])) else { panic!() };
+    let ids: Vec<_> = results.into_iter().map(|result| result.unwrap().id).collect();
+    mesh.meet(1, 2, 600.0);
+    assert_eq!(mesh.status(2).inbox_unread, 104_000);
+    let mut acknowledge = |ids| mesh.call(2, Request::AcknowledgeAhead(Reader::default(), ids));
+    assert!(matches!(acknowledge(ids.iter().copied().step_by(2).collect()), Reply::Refused(Refusal::StoreFull)));
+    assert!(matches!(acknowledge(ids), Reply::Done));
+}
