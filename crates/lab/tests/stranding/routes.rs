@@ -1,7 +1,9 @@
 //! Paths that are whole, and must be found.
 
 use embermesh_bundle::Role;
+use embermesh_lab::explore::Case;
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
+use embermesh_node::Tuning;
 
 use crate::*;
 
@@ -75,4 +77,11 @@ fn the_receipt_of_a_file_comes_though_the_file_was_also_lifted_away_from_the_pos
         mesh.run_for(90.0);
         assert_eq!(outstanding(&mesh, &[file]), NOTHING);
     }
+}
+
+/// A beacon from before a restart comes late, just as the meeting has ended at one end only.
+#[test]
+fn two_nodes_meet_again_after_an_offer_that_nobody_answers() {
+    let case = Case::from_script(include_str!("stale-beacon.jsonl"), Tuning::default()).unwrap();
+    assert_eq!(case.symptoms(), []);
 }

@@ -138,7 +138,10 @@ impl Link {
         if !(is_replying || peer.is_called(&self.earshots) || peer.is_untold) {
             return;
         }
+        let has_session = peer.session_with(incarnation).is_some();
         match peer.greeting.as_mut().filter(|greeting| greeting.incarnation == incarnation) {
+            // The peer may have asked by mistake, and still be in their last meeting. Once the offer lapses, `Open` tells it.
+            Some(greeting) if matches!(greeting.step, Step::Offering(_)) && has_session => {}
             // Only a repeated offer keeps an answer alive. After offers have crossed, both ends may hold one.
             Some(greeting) if matches!(greeting.step, Step::Answering(_)) => {}
             Some(greeting) if greeting.route == route || !greeting.is_failing(self.now) => greeting.prompt(self.now),
