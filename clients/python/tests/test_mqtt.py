@@ -312,7 +312,9 @@ def test_a_post_whose_claim_was_cleared_gives_way_to_the_next(broker, other_flee
 def subscribe_only_to(broker, topic):
     broker.client.unsubscribe("#")
     broker.client.subscribe([(topic, 1), ("ping", 1)])
-    eventually(lambda: broker.client.publish("ping").rc == 0 and ("ping", b"") in broker.seen)
+    # An earlier call's ping says nothing of this subscription.
+    ping = os.urandom(8).hex().encode()
+    eventually(lambda: broker.client.publish("ping", ping).rc == 0 and ("ping", ping) in broker.seen)
 
 
 def test_a_message_waits_for_a_subscriber_and_those_behind_it_reach_theirs_once(rig, broker):

@@ -102,8 +102,6 @@ def test_tasks_stay_in_order_when_their_consumer_subscribes_while_they_are_offer
     def subscribe_before_a_later_task(sent, _):
         if (at := sent.find(b"step 5")) >= 0:
             link.ends[-1].sendall(sent[:at])
-            while ("ping", b"") in broker.seen:
-                broker.seen.remove(("ping", b""))
             subscribe_only_to(broker, "embermesh/1/#")
             link.ends[-1].sendall(sent[at:])
         return at < 0
