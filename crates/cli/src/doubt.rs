@@ -73,9 +73,11 @@ struct Record {
 }
 
 impl Record {
-    /// By another node's log, the application would lack everything. An MQTT log may name others too, in its reports.
+    /// By another node's log, the application would lack everything. An MQTT log's reports show nothing of whose it is.
     fn ensure_is_of(&self, node: NodeId) -> Result<()> {
-        let ends = || self.served.keys().map(|id| id.flow.destination);
+        let has_whole = self.served.values().any(|served| *served == Served::Whole);
+        let telling = || self.served.iter().filter(|(_, served)| !has_whole || **served == Served::Whole);
+        let ends = || telling().map(|(id, _)| id.flow.destination);
         match ends().min() {
             Some(other) if ends().all(|end| end != node) => {
                 bail!("that record has messages for node {other}, and none for node {node}; give this node's own")
@@ -256,7 +258,10 @@ mod tests {
     #[test]
     fn another_nodes_log_is_refused() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        for (log, is_taken) in [("", true), ("1-3-task-b9a175d84ce1-0", false), ("1-2-task-b9a175d84ce1-0", true)] {
+        let issuers = "2-1-reading-b9a175d84ce1-0\n{\"id\": \"1-2-task-b9a175d84ce1-0\", \"outcome\": \"delivered\"}";
+        for (log, is_taken) in
+            [("", true), (issuers, false), ("1-3-task-b9a175d84ce1-0", false), ("1-2-task-b9a175d84ce1-0", true)]
+        {
             fs::write(&file, log).unwrap();
             assert_eq!(read_record(file.path()).unwrap().ensure_is_of(NodeId(2)).is_ok(), is_taken, "{log}");
         }

@@ -418,7 +418,7 @@ pub struct Delivery {
     pub body: Option<Vec<u8>>,
     /// Links crossed by the copy that arrived.
     pub hops: u8,
-    /// At most this long has passed since its source accepted it. A watcher gets the least instead if it may be too old.
+    /// At most this long has passed since its source accepted it. It is its lifetime or more if it may be too old.
     pub age: Duration,
     /// From when its source accepted it.
     pub lifetime: Duration,

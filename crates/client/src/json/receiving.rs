@@ -83,7 +83,7 @@ pub struct Item {
     /// Links crossed by the copy that arrived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hops: Option<u8>,
-    /// At most this long has passed since its source accepted it. A watcher gets the least instead if it may be too old.
+    /// At most this long has passed since its source accepted it. It is its lifetime or more if it may be too old.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub age_s: Option<Seconds>,
     /// Counted from when its source accepted it.

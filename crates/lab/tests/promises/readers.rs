@@ -244,3 +244,21 @@ fn an_age_counts_the_time_that_a_carrier_was_off_among_strangers() {
     assert_eq!(reading.id, id);
     assert!((HOUR_S + 119.0..HOUR_S + 130.0).contains(&reading.age.as_secs_f64()), "{:?}", reading.age);
 }
+
+#[test]
+fn a_watcher_is_not_shown_an_age_within_the_lifetime_of_what_may_be_too_old() {
+    use embermesh_bundle::Role::{Post, Sensor, Truck};
+    let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+    mesh.act(1, [Action::StopApplication]);
+    mesh.reading(2, 1, HOUR_S + 300.0);
+    mesh.meet(2, 3, 60.0);
+    mesh.act(3, [Action::Kill]);
+    mesh.run_for(HOUR_S);
+    mesh.act(3, [Action::Start]);
+    mesh.meet(1, 3, 60.0);
+    assert_eq!(read_as(&mut mesh, "", Claim::Own, None).unwrap().items.len(), 1);
+    mesh.run_for(300.0);
+    let view = watch(&mut mesh, None);
+    let [(Sighting { entry: Entry::Message(reading), .. }, _)] = &view.items[..] else { panic!("{view:?}") };
+    assert!(reading.age >= reading.lifetime, "{:?}", reading.age);
+}

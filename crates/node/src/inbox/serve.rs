@@ -264,7 +264,7 @@ impl Destination<'_> {
             len,
             body: is_inline.then_some(body),
             hops,
-            age: Duration::from_millis(if age.most < first.lifetime_ms.into() { age.most } else { age.least }),
+            age: Duration::from_millis(age.most.min(first.lifetime_ms.into()).max(age.least)),
             lifetime: Duration::from_millis(first.lifetime_ms.into()),
             later_start,
             health,
