@@ -130,6 +130,29 @@ fn a_retry_on_a_clock_that_is_ahead_is_dated_again_however_often_its_source_rest
 }
 
 #[test]
+fn a_retry_from_an_empty_disk_on_a_clock_that_is_behind_is_dated_again() {
+    for was_delivered in [false, true] {
+        let mut mesh = pair();
+        mesh.act(2, WIPE);
+        mesh.meet(1, 2, 60.0);
+        let message = booked(&mut mesh, Class::Reading, 300, DAY_S);
+        if was_delivered {
+            try_once(&mut mesh, &message);
+            mesh.meet(1, 2, 30.0);
+            mesh.act(2, WIPE);
+            mesh.run_for(60.0);
+        }
+        mesh.act(1, [SetClock { offset_s: -HOUR_S }]);
+        mesh.act(1, WIPE);
+        let id = try_once(&mut mesh, &message);
+        mesh.run_for(10.0);
+        mesh.act(1, [SetClock { offset_s: 0.0 }]);
+        mesh.meet(1, 2, 200.0);
+        assert_eq!(mesh.delivered(2), [id]);
+    }
+}
+
+#[test]
 fn a_retry_of_what_came_back_raises_no_floor_over_what_another_mirror_has() {
     for lifetime_s in [DAY_S, 200.0] {
         let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
