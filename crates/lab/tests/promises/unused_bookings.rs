@@ -172,3 +172,44 @@ fn a_retry_of_what_came_back_raises_no_floor_over_what_another_mirror_has() {
         assert!(early.iter().all(|id| mesh.delivered(2).contains(id)));
     }
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it is never reported")]
+fn the_retry_of_a_cancelled_task_is_reported_though_its_device_has_forgotten_it() {
+    let mut mesh = pair();
+    let message = booked(&mut mesh, Class::Task, 300, 20.0);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 10.0);
+    for _ in 0..7 {
+        let called_off = mesh.task(1, 2, DAY_S);
+        mesh.call(1, Request::Cancel(called_off));
+        mesh.task(1, 2, DAY_S);
+    }
+    for _ in 0..2 {
+        mesh.meet(1, 2, 30.0);
+        mesh.task(1, 2, DAY_S);
+    }
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    assert!(matches!(mesh.call(1, Request::Cancel(id)), Reply::Done));
+    try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 120.0);
+    assert!(mesh.outcomes(id).len() > 1, "it is never reported");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "its rest is still owed")]
+fn cancelling_a_large_task_by_its_id_alone_frees_all_of_it() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    let id = mesh.send(1, 2, Class::Task, &[7; 40_000], DAY_S).unwrap();
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, WIPE);
+    assert!(matches!(mesh.call(1, Request::Cancel(id)), Reply::Done));
+    mesh.meet(1, 2, 30.0);
+    assert!(mesh.was_skipped(id));
+    [(1, 2), (1, 3), (2, 3)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(300.0);
+    assert!(!mesh.holds(3, MessageId { seq: id.seq + 1, ..id }), "its rest is still owed");
+}
