@@ -8,4 +8,4 @@
 - **Cost.** After a backup, a node whose dead card is still listed waits at its next start, and says why.
 
 With `noatime` nothing shows the copy, and what lies under the mount point is the same whether or not a new card exists. Ending the word at every
-start there would stop an unattended sensor at its second boot.
+start there would stop an unattended sensor at its second boot. A test in the same file shows it, and is expected to fail.

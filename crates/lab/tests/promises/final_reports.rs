@@ -166,6 +166,17 @@ fn refused_messages_that_are_abandoned_do_not_stop_later_ones() {
 }
 
 #[test]
+#[should_panic(expected = "it was never served")]
+fn a_result_for_a_task_that_never_came_is_refused_before_the_first_read_too() {
+    let mut mesh = pair();
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.act(2, [Action::StopApplication]);
+    mesh.act(2, POWER_CUT);
+    let result = TaskResult { succeeded: true, text: String::new() };
+    assert!(matches!(mesh.call(2, Request::Finish { task, result }), Reply::Refused(_)), "it was never served");
+}
+
+#[test]
 fn a_result_is_taken_only_for_a_task_that_may_have_run() {
     let mut mesh = pair();
     let (ran, cancelled) = (mesh.task(1, 2, HOUR_S), mesh.task(1, 2, HOUR_S));

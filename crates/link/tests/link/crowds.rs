@@ -42,6 +42,19 @@ fn a_crowd_neither_saturates_nor_silences_a_quiet_hub() {
 }
 
 #[test]
+#[should_panic(expected = "as the crowd appears")]
+fn a_loaded_hub_is_not_saturated_in_the_first_twenty_seconds_of_a_crowd() {
+    for (seed, crowd @ (profile, ..)) in (0..20).flat_map(|seed| CROWDS.map(|crowd| (seed, crowd))) {
+        let mut mesh = hub_and_neighbour(seed, profile);
+        mesh.flood(0, 1, Lane::Normal);
+        mesh.flood(1, 0, Lane::Normal);
+        add_crowd(&mut mesh, crowd, 40.0, 0.3);
+        mesh.run_until(60.0);
+        within("busiest as the crowd appears", busiest(&mesh.usage()), ..0.9);
+    }
+}
+
+#[test]
 fn a_loaded_hub_recovers_from_a_crowd_within_twenty_seconds() {
     for (seed, crowd @ (profile, role, count)) in (0..).zip(CROWDS) {
         let mut mesh = hub_and_neighbour(seed, profile);

@@ -398,6 +398,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it runs under the mount point")]
+    fn a_card_that_was_given_up_does_not_excuse_the_next_on_a_disk_that_notes_no_reads() {
+        let root = used_site();
+        let (root, data) = (root.path(), root.path().join("data"));
+        list_card(root, "card", &data);
+        fs::write(data.join(LOST_NAME), "").unwrap();
+        site_in(root).remember().unwrap();
+        // This is how the tag looks there after it has been copied.
+        let unchanged = FileTimes::new().set_accessed(UNIX_EPOCH + Duration::from_secs(READS_ARE_NOT_NOTED as u64));
+        File::open(site_in(root).link()).unwrap().set_times(unchanged).unwrap();
+        assert!(site_in(root).look().is_err(), "it runs under the mount point");
+    }
+
+    #[test]
     fn a_path_that_stops_one_folder_short_of_the_store_is_no_lost_disk() {
         let root = used_site();
         let mut site = Site::new(root.path(), &root.path().join("credentials")).unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embermesh_store::{Disk, FolderDisk, Full, LogStore, RECORD_OVERHEAD, Reserve, SimDisk, Store};
 
-use crate::{LARGE_CAP, commit, contents, fill, open, record, settle};
+use crate::{LARGE_CAP, SMALL_CAP, commit, contents, fill, open, record, settle};
 
 fn assert_disk_is_full(store: &mut dyn Store) {
     assert_eq!((store.put(&record(0, 350)), store.limit()), (Err(Full::Disk), Full::Disk));
@@ -155,5 +155,22 @@ fn a_note_that_is_rewritten_for_each_removal_never_uses_up_the_reserve() {
             [id, std::mem::replace(&mut note, new)].into_iter().for_each(|id| store.remove(id));
             settle(&mut store);
         }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for room")]
+fn a_small_store_frees_room_while_another_program_takes_every_free_byte() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, SMALL_CAP);
+    let (ids, mut notes) = (fill(&mut store, 40, 10), Vec::new());
+    for &id in ids.iter().step_by(2) {
+        disk.set_size_limit(Some(0));
+        assert!(store.free_bytes_for(Reserve::Settling) > 100, "it waits for room");
+        store.remove(id);
+        notes.push(store.put_reserved(&record(0, 20)));
+        notes.drain(..notes.len() - 1).for_each(|note| store.remove(note));
+        let done = store.begin_commit().run();
+        assert!(store.end_commit(done).is_ok(), "it waits for room");
     }
 }
