@@ -5,7 +5,7 @@
 //! also has files held, down to the share that they would get on a single link.
 //!
 //! On a channel that a crowd shares, whatever moves further out silences the hops that are nearer to the post. There a
-//! relay holds a neighbour as soon as it asks, and the neighbour then takes no detour and asks nothing more.
+//! relay holds a neighbour as soon as it asks, and one that is held on every way asks nothing more.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ fn queue_airtime(class: Class) -> Duration {
 }
 
 /// Whether readings to or from this neighbour share their channel with a crowd.
-pub(super) fn is_contested(neighbour: &Neighbour, class: Class) -> bool {
+fn is_contested(neighbour: &Neighbour, class: Class) -> bool {
     class == Class::Reading && neighbour.contenders > 0 && !neighbour.spare_air.is_uncontested()
 }
 
@@ -121,10 +121,12 @@ impl Core {
         now
     }
 
-    /// Holds a neighbour that is about to add to a full queue on a shared channel. Returns whether it has yet to hear that.
+    /// Holds a neighbour that is about to add to a full queue, if both share the channel that it leaves by.
+    /// Returns whether it has yet to hear that.
     pub(super) fn forestalls(&mut self, from: NodeId, id: FlowId) -> bool {
         let queue = Queue::of(id, false);
         let must_hold = self.neighbours.get(&from).is_some_and(|one| is_contested(one, id.class))
+            && self.onward(id.destination).is_some_and(|next| is_contested(next, id.class))
             && !self.trickles_in(from, queue)
             && (self.relay.holding.contains_key(&queue) || self.queue_percent(queue) > 100);
         must_hold && self.now() < self.hold(from, queue) + HOLD_HEARD_WITHIN
@@ -137,9 +139,16 @@ impl Core {
             && u64::from(offer.bytes) > LEAST_RUN_BYTES
     }
 
+    /// Whether every way onward holds a flow's backlog, on a shared channel.
     pub(super) fn is_held_on_a_shared_channel(&self, id: FlowId) -> bool {
-        self.onward(id.destination)
-            .is_some_and(|next| is_contested(next, id.class) && next.holds.contains(&Queue::of(id, false)))
+        let holds = |next: &Neighbour| is_contested(next, id.class) && next.holds.contains(&Queue::of(id, false));
+        self.onward(id.destination).is_some_and(holds)
+            && self
+                .router
+                .downhill(id.destination)
+                .iter()
+                .filter_map(|hop| self.neighbours.get(hop))
+                .all(|one| holds(one))
     }
 
     pub(super) fn review_holds(&mut self) {

@@ -8,7 +8,6 @@ use embermesh_routing::{Demand, LATE};
 use smallvec::SmallVec;
 
 use super::ROUTES_SETTLE;
-use super::backpressure::is_contested;
 use super::plan::SHARES_REVIEWED_EVERY;
 use crate::core::Core;
 use crate::flow::{DatedRanges, Flow};
@@ -296,12 +295,8 @@ impl<'a> Outlook<'a> {
             true => self.active.without(&self.flow.only_cached().without(&self.flow.still_wanted)),
             false => self.active.intersection(&self.flow.still_wanted.union(&self.flow.sole_copy)),
         };
-        let is_worth_a_detour = || match is_contested(neighbour, self.id.class) {
-            // It would take the same air as the best way, and leave one more holder to send them again.
-            true => best_refuses() && !best_holds(),
-            false => is_large || best_refuses() || best_holds(),
-        };
-        (neighbour.node == best || is_worth_a_detour()).then(|| (Purpose::Forward, worth_sending()))
+        (neighbour.node == best || is_large || best_refuses() || best_holds())
+            .then(|| (Purpose::Forward, worth_sending()))
     }
 
     /// The pieces that have used their copies, and may not leave this island.
