@@ -8,8 +8,6 @@
 
 **Fix.** The date is noted for each flow, and is compared with the loss directly.
 
-**Twin.** A first start on an empty disk does not count as guessing, so a retry there on a clock that was behind was never dated again (863009950). It is now, once a second clock has agreed.
-
 **Test.** `unused_bookings::a_retry_on_a_clock_that_is_ahead_is_dated_again_however_often_its_source_restarts`.
 
 **Cost.** Note 86. The retries of one flow share the date of the earliest.

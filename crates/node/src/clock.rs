@@ -288,7 +288,7 @@ impl Clock {
         let date_ms = total_ms.map_or(self.last_wall_ms, |ms| self.calendar.offset_ms.saturating_add_unsigned(ms));
         let wall_lead_ms =
             Some(self.last_wall_ms.saturating_sub(date_ms)).filter(|ms| ms.unsigned_abs() >= 1000).unwrap_or(0);
-        let is_confirmed = self.knows_the_date();
+        let is_confirmed = self.calendar.is_attested && !self.is_guessing();
         TimeReport {
             unix_ms: date_ms.saturating_add_unsigned(self.steady_ms()),
             is_confirmed,
@@ -386,11 +386,6 @@ impl Clock {
         self.calendar.starts.present().basis == Basis::Guessed
     }
 
-    /// Whether a second clock has agreed with its calendar, and with its time off.
-    pub fn knows_the_date(&self) -> bool {
-        self.calendar.is_attested && !self.is_guessing()
-    }
-
     pub fn stamp(&self, age: Age) -> Stamp {
         Stamp { at: self.steady_ms(), least: u32::try_from(age.least).unwrap_or(u32::MAX), slack: age.slack() }
     }
@@ -459,7 +454,7 @@ impl Clock {
     pub fn date_ms(&self) -> RangeInclusive<i64> {
         let total_ms = self.calendar.starts.confirmed_floor_ms().saturating_add(self.steady_ms());
         let unix_ms = self.calendar.offset_ms.saturating_add_unsigned(total_ms);
-        let rival_ms = if self.knows_the_date() { unix_ms } else { self.now.wall_ms };
+        let rival_ms = if self.calendar.is_attested && !self.is_guessing() { unix_ms } else { self.now.wall_ms };
         unix_ms.min(rival_ms)..=unix_ms.max(rival_ms)
     }
 

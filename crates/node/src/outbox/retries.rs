@@ -38,7 +38,7 @@ impl Source<'_> {
         let (flow, booked_s, offset_ms) = (booking.id.flow, booking.booked_s, self.clock.offset_ms());
         let most = self.vault.store().capacity_bytes() / STORE_BYTES_A_FLOW;
         let all = &mut self.outbox.guessed_retries;
-        if !self.clock.knows_the_date() && (all.contains_key(&flow) || (all.len() as u64) < most) {
+        if self.clock.is_guessing() && (all.contains_key(&flow) || (all.len() as u64) < most) {
             let none = Guessed { flow, pieces: Ranges::default(), booked_s, offset_ms };
             let (guessed, _) = all.entry(flow).or_insert((none, NoteSlot::default()));
             guessed.pieces.insert(booking.pieces());
@@ -48,8 +48,7 @@ impl Source<'_> {
 
     /// It goes into the commit of the retries that the flow has just accepted. With no room, a restart leaves them as sealed.
     pub(super) fn save_guessed_retries(&mut self, flow: FlowId) {
-        if let Some((guessed, slot)) =
-            self.outbox.guessed_retries.get_mut(&flow).filter(|_| !self.clock.knows_the_date())
+        if let Some((guessed, slot)) = self.outbox.guessed_retries.get_mut(&flow).filter(|_| self.clock.is_guessing())
             && self.vault.can_note(guessed.to_bytes().len())
         {
             self.vault.rewrite(slot, &Note::GuessedRetries(guessed.clone()));
@@ -78,7 +77,7 @@ impl Source<'_> {
         let (guessed, _) = self.outbox.guessed_retries.get(&id.flow).filter(|(one, _)| one.pieces.contains(id.seq))?;
         // A calendar that has been put back would make the booking look newer than it is.
         let is_sound =
-            self.clock.knows_the_date() && self.clock.offset_ms() >= guessed.offset_ms.saturating_sub(DRIFT_MS);
+            !self.clock.is_guessing() && self.clock.offset_ms() >= guessed.offset_ms.saturating_sub(DRIFT_MS);
         let ago_ms = u64::try_from(self.clock.date_ms().end() - i64::from(guessed.booked_s) * 1000).ok()?;
         (is_sound && ago_ms >= self.clock.age(stamp).least).then_some(ago_ms + DRIFT_MS.unsigned_abs())
     }

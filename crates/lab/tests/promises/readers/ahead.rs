@@ -175,3 +175,18 @@ fn an_owner_cannot_leave_more_gaps_than_a_ledger_holds() {
     assert!(matches!(acknowledge(ids.iter().copied().step_by(2).collect()), Reply::Refused(Refusal::StoreFull)));
     assert!(matches!(acknowledge(ids), Reply::Done));
 }
+
+#[test]
+#[should_panic(expected = "an acknowledgement was refused")]
+fn any_number_of_entries_may_wait_between_those_that_are_acknowledged() {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor]);
+    workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 1 << 30);
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.act(1, [StopApplication]);
+    read_as(&mut mesh, "", Claim::default(), None).unwrap();
+    let ids: Vec<_> = (0..102).flat_map(|_| mesh.readings(2, 1, 1000)).collect();
+    mesh.meet(1, 2, 900.0);
+    assert_eq!(mesh.status(1).inbox_unread, 102_000);
+    let reply = mesh.call(1, Request::AcknowledgeAhead(Reader::default(), ids.into_iter().step_by(2).collect()));
+    assert!(matches!(reply, Reply::Done), "an acknowledgement was refused");
+}
