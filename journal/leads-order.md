@@ -23,3 +23,9 @@ Testers left these untried. "By reading" means that the code was read again, and
 | An old disk that nobody has noticed calls its own earlier starts later than one that it lost. | Open, by reading. The application must have read no report in the lost start, and the task must not name the start that last ran. |
 | A cancellation waits up to 10 s after a lone reboot; results fill a device; one unused booking pins a floor. | Not tried. Each is a delay. |
 | The post showed `expired` for `in_doubt`, `overdue`. | Not traced. |
+
+## Not traced
+
+- A relay that restarts after a served alert was cancelled still owes it a minute after its source has heard `in_doubt`. The tester of the last fixes, a model, saw it repeat.
+- Seeds 150034430 and 150071972 are in doubt with no disk lost. Both have many crashes and commits of 400 ms, so they look like [the crash at hand-over](bug-known-crash-at-hand-over.md). The checker does not excuse them as that.
+- Seed 150016866 stays in doubt though it is newer than the loss. It passed on 754d5b1, which may be only its timing.
