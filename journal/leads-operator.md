@@ -29,7 +29,7 @@ Testers left these untried. "By reading" means that the code was read again, and
 | An MQTT post drops what comes before its claim; a lost fragment's repeat; an ended order is called a live repeat. | Fixed: [MQTT](bug-mqtt-drops-tasks-before-its-own-claim.md), [fragment](bug-lost-fragments-repeat-is-dropped.md), [order](bug-ended-order-is-called-a-live-repeat.md). |
 | A gateway's payload just under 64,000 bytes is never split; its `Ahead` records stay; a flapping chain; `settles_any`. | Not tried here. Each is a delay or some room, if it is anything. |
 | A key that "lasts for an hour" is still known after a night switched off. | The manual now says an hour of running time. A node cannot trust its clock for time off, and forgetting a key early would repeat a message. No test shows it. |
-| A stale `adopting` lets a second run of `embermesh-adopt` copy over a store that has run since. | Open, by reading. It takes a power cut during an adoption onto a machine that already has credentials. |
+| A stale `adopting` lets a second run of `embermesh-adopt` copy over a store that has run since. | [Fixed](bug-adoption-resumes-over-a-used-store.md). |
 | A stale `lost` is copied with a store, and waives a new card. | Open, not tried. |
 | A kill of `init` between its two files leaves a folder that `init` and `enrol` refuse. | Open, by reading. Nothing is enrolled yet, so delete it. |
 | A rotation's revocation that comes after a new flight plan drops that plan. | Open, by reading. A plan is only a hint. |

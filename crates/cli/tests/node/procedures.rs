@@ -222,6 +222,20 @@ async fn adopting_the_wrong_folder_leaves_the_credentials_alone() {
 }
 
 #[tokio::test]
+async fn an_adoption_that_was_cut_short_is_not_resumed_over_a_store_that_has_run_since() {
+    if !is_inside("procedures::an_adoption_that_was_cut_short_is_not_resumed_over_a_store_that_has_run_since") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    sh(rig.root(), "cp -a nodes/2 original; touch nodes/2/data/adopting");
+    rig.start(2, "").await.client.submit(reading(1, b"kept")).await.unwrap();
+    let script = "mkdir -p /var/lib/embermesh; cp -a nodes/2/data /var/lib/embermesh
+        embermesh-adopt original && exit 1
+        diff -r nodes/2/data /var/lib/embermesh/data";
+    on_a_machine(rig.root(), script);
+}
+
+#[tokio::test]
 async fn a_folder_that_is_adopted_before_its_card_is_mounted_stays_whole() {
     if !is_inside("procedures::a_folder_that_is_adopted_before_its_card_is_mounted_stays_whole") {
         return;

@@ -20,6 +20,8 @@ use super::mounts::{is_missing, is_mount, missing_mounts, mount_of};
 pub const LOST_NAME: &str = "lost";
 /// What enrolment writes in that file. It cannot know whether the successor's own disk is mounted.
 pub const SUCCESSOR: &str = "This node succeeds a lost one.\n";
+/// A file of this name lets `embermesh-adopt` copy over the folder, which it had not finished filling.
+const ADOPTING_NAME: &str = "adopting";
 /// The `StateDirectory` of the package's services.
 const PACKAGE_STATE: &str = "/var/lib/embermesh";
 /// How long an empty folder that may be a mount point waits for its disk.
@@ -207,6 +209,7 @@ impl Site {
             return Ok(());
         }
         self.is_tagged = true;
+        let _ = fs::remove_file(self.folder.join(ADOPTING_NAME));
         let tagged = self.tag();
         // Until the record is written, the next start needs this word too.
         let _ = fs::remove_file(self.folder.join(LOST_NAME));
