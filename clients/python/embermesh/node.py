@@ -139,8 +139,10 @@ class Node:
             if time.monotonic() - asked_at < _time_left_s(page):
                 break
             wait_s = 0
-        if recorder and (record := recorder.handle_page(position, page)):
-            self.call("POST", "/v1/record", record)
+        if recorder:
+            if record := recorder.handle_page(position, page):
+                self.call("POST", "/v1/record", record)
+            recorder.save_unsure()
         return Page([entry_from(entry) for entry in page["entries"]], page["next"])
 
     def read_reports(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Report]:

@@ -8,6 +8,7 @@ import json
 import os
 from collections import deque
 from dataclasses import dataclass, field, replace
+from itertools import chain
 from pathlib import Path
 
 from .bookmark import write_durably
@@ -30,6 +31,15 @@ class Runs:
             flow, number = first_id.rsplit("-", 1)
             self._by_flow.setdefault(flow, []).append((int(number), int(number) + count))
 
+    def remove(self, runs: dict[str, int]) -> None:
+        for first_id, count in runs.items():
+            flow, number = first_id.rsplit("-", 1)
+            low, high = int(number), int(number) + count
+            if flow in self._by_flow:
+                parts = (((start, min(end, low)), (max(start, high), end)) for start, end in self._by_flow.pop(flow))
+                if left := [(start, end) for start, end in chain.from_iterable(parts) if start < end]:
+                    self._by_flow[flow] = left
+
     def to_json(self) -> dict[str, int]:
         for flow, runs in self._by_flow.items():
             joined: list[tuple[int, int]] = []
@@ -49,13 +59,15 @@ class Half:
     covers_s: float | None = 0.0
     had: Runs = field(default_factory=Runs)
     skipped: Runs = field(default_factory=Runs)
+    # Messages that the application was handed, and may have acted on, but that are not in `had` yet.
+    unsure: Runs = field(default_factory=Runs)
     last_tasks: dict[str, str] = field(default_factory=dict)
 
     def note(self, entry: Json) -> None:
         if entry["kind"] == "skipped":
             self.skipped.add({entry["id"]: 1})
             return
-        self.had.add({entry["id"]: max(1, -(-entry["bytes"] // PIECE_BYTES))})
+        self.had.add(_run_of(entry))
         if entry["class"] == "task":
             *ends, start, number = entry["id"].split("-")
             self.last_tasks[str(entry["source"])] = "-".join([*ends, entry.get("later_start", start), number])
@@ -64,10 +76,14 @@ class Half:
         self.covers_s = later["covers_s"]
         self.had.add(later["had"])
         self.skipped.add(later["skipped"])
+        self.unsure.add(later.get("unsure", {}))
+        self.unsure.remove(later["had"])
         self.last_tasks |= {task.split("-")[0]: task for task in later["last_tasks"]}
 
     def to_json(self) -> Json:
         runs = {"had": self.had.to_json(), "skipped": self.skipped.to_json()}
+        if unsure := self.unsure.to_json():
+            runs["unsure"] = unsure
         return {"covers_s": self.covers_s, **runs, "last_tasks": list(self.last_tasks.values())}
 
 
@@ -122,7 +138,19 @@ class Recorder:
             self._place |= {"from": self._place["next"], "next": position}
         for _ in range(positions.index(position) + 1 if position in positions else len(positions)):
             self._last_save.note(self._served.popleft())
-        line = self._line_of_last_save()
+        self._append(self._line_of_last_save())
+
+    def save_unsure(self) -> None:
+        """Call it before the last page is acted on, so that after a crash no node calls its messages expired."""
+        if messages := [entry for entry in self._served if entry["kind"] != "skipped"]:
+            for entry in messages:
+                self._last_save.unsure.add(_run_of(entry))
+            line = self._line_of_last_save()
+            # They count whatever position the application presents, as a line does once another follows it.
+            self._confirm_last_save()
+            self._append(line + self._line_of_last_save())
+
+    def _append(self, line: str) -> None:
         # After a failure the file may end in part of a line.
         bytes_left, self._file_bytes_left = self._file_bytes_left - len(line), 0
         if bytes_left > 0 and self._path.exists():
@@ -164,7 +192,7 @@ class Recorder:
 
     def _rewrite(self) -> None:
         newer = self._halves[1]
-        if len(newer.had.to_json()) + len(newer.skipped.to_json()) > MOST_RUNS:
+        if sum(len(runs.to_json()) for runs in (newer.had, newer.skipped, newer.unsure)) > MOST_RUNS:
             newer.last_tasks = self._whole().last_tasks
             self._halves = [newer, Half()]
         before = self._place | {"next": self._place["from"]}
@@ -173,6 +201,10 @@ class Recorder:
 
     def _line_of_last_save(self) -> str:
         return _line(1, self._place, replace(self._last_save, covers_s=self._halves[1].covers_s))
+
+
+def _run_of(message: Json) -> dict[str, int]:
+    return {message["id"]: max(1, -(-message["bytes"] // PIECE_BYTES))}
 
 
 def _line(index: int, place: Json, half: Half) -> str:

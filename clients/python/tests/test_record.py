@@ -1,6 +1,8 @@
 import json
+import subprocess
 
-from rig import eventually
+import pytest
+from rig import BINARY, eventually
 
 from embermesh import FileBookmark, Outgoing, Recorder
 
@@ -45,6 +47,39 @@ def test_recv_and_the_client_keep_the_same_record(rig):
         "skipped": {},
         "last_tasks": [sent[2]],
     }
+
+
+@pytest.mark.parametrize("reader", ["client", "recv"])
+def test_a_task_that_was_in_hand_when_its_disk_was_lost_is_not_reported_expired(rig, reader):
+    post, device = rig.enrol().start(1), rig.start(2)
+    bookmark = FileBookmark(rig.folder / "position")
+    recv = ["recv", "-s", rig.home(2) / "api.sock", "--position", bookmark.path, "--reader", "", "-n1", "-w2m"]
+    post.send(Outgoing(2, b"climb", class_="task"))
+    rig.run(*recv)
+    task = post.send(Outgoing(2, b"drop", class_="task"))
+    if reader == "client":
+        assert next(device.follow_inbox(bookmark)).id == task
+    else:
+        # It cannot know how much of the task it has printed.
+        before = bookmark.load()
+        with open("/dev/full", "wb") as full:
+            assert subprocess.run([BINARY, *map(str, recv)], stdout=full, check=False).returncode != 0
+        assert bookmark.load() == before
+    assert presented(f"{bookmark.path}.record", bookmark.load())["unsure"] == {task: 1}
+    rig.kill(2)
+    for file in (rig.home(2) / "data").iterdir():
+        file.unlink()
+
+    post.cancel(task)
+    device, recorder, position = rig.restart(2), Recorder(f"{bookmark.path}.record"), bookmark.load()
+
+    def outcomes():
+        nonlocal position
+        position = device.read_inbox(position, wait_s=1, recorder=recorder).next
+        return [report.outcome for report in post.read_reports(None).items if report.id == task]
+
+    eventually(outcomes)
+    assert outcomes() == ["in_doubt"]
 
 
 def page(uptime_s, numbers, end, start="a", **more):

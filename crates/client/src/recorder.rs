@@ -3,13 +3,13 @@
 //! The file is a line of JSON for each save, so that a busy post appends a few bytes and does not rewrite it all. The
 //! Python client keeps the same file.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use embermesh_bundle::{MessageId, Ranges};
+use embermesh_bundle::MessageId;
 use embermesh_node::api::{Delivery, Entry, Page, Position, Read, Record};
 use embermesh_trust::Draft;
 use serde::{Deserialize, Serialize};
@@ -121,13 +121,25 @@ impl Recorder {
     }
 
     /// Reads the inbox. It first saves what `read.from` acknowledges, and presents the record if the node wants it.
+    /// The page's messages are on record as unsure before it returns.
     pub async fn read(&mut self, client: &Client, read: Read) -> Result<Page<Entry>, Error> {
         read.from.map_or(Ok(()), |from| self.save(from)).map_err(Error::Local)?;
         let page = client.inbox(read).await?;
         if let Some(record) = self.handle_page(read.from, &page) {
             client.present_record(&record).await?;
         }
+        self.save_unsure().map_err(Error::Local)?;
         Ok(page)
+    }
+
+    /// The application may act on a message and then crash, so no node may call it expired from here on.
+    fn save_unsure(&mut self) -> io::Result<()> {
+        for (entry, _) in &self.served {
+            if let Entry::Message(message) = entry {
+                self.last_save.note_unsure(message.id, message.len);
+            }
+        }
+        if self.last_save.unsure.is_empty() { Ok(()) } else { self.append_for_good() }
     }
 
     /// For a caller that reads by other means: takes in the page that followed `from`. Returns the record if the node
@@ -182,8 +194,12 @@ impl Recorder {
     /// Adds messages that the application has taken before their turn. Call it between a read and the next save.
     pub fn save_ahead(&mut self, messages: Vec<Delivery>) -> io::Result<()> {
         messages.into_iter().for_each(|message| self.last_save.note(&Entry::Message(message)));
+        self.append_for_good()
+    }
+
+    /// Has the last save count whatever position the application presents, as a line does once another follows it.
+    fn append_for_good(&mut self) -> io::Result<()> {
         let line = self.line_of_last_save();
-        // They count whatever position the application presents, as a line does once another follows it.
         self.confirm_last_save();
         self.append(line + &self.line_of_last_save())
     }
@@ -213,9 +229,8 @@ impl Recorder {
 
     fn rewrite(&mut self) -> io::Result<()> {
         let newer = &self.halves[1];
-        if newer.had.values().chain(newer.skipped.values()).map(|runs: &Ranges| runs.iter().len()).sum::<usize>()
-            > MOST_RUNS
-        {
+        let flows = [&newer.had, &newer.skipped, &newer.unsure].into_iter().flat_map(BTreeMap::values);
+        if flows.map(|runs| runs.iter().len()).sum::<usize>() > MOST_RUNS {
             let last_tasks = self.record().last_tasks;
             self.halves = [Record { last_tasks, ..std::mem::take(&mut self.halves[1]) }, begun_now()];
         }
@@ -252,7 +267,13 @@ fn begun_now() -> Record {
 fn merge(record: &mut Record, later: Record) {
     record.covers = later.covers;
     record.last_tasks.extend(later.last_tasks);
-    for (runs, more) in [(&mut record.had, later.had), (&mut record.skipped, later.skipped)] {
+    for (runs, more) in
+        [(&mut record.had, later.had), (&mut record.skipped, later.skipped), (&mut record.unsure, later.unsure)]
+    {
         more.into_iter().for_each(|(flow, ranges)| runs.entry(flow).or_default().add(&ranges));
     }
+    record.unsure.retain(|flow, unsure| {
+        record.had.get(flow).inspect(|had| *unsure = unsure.without(had));
+        !unsure.is_empty()
+    });
 }

@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 
 use super::Seconds;
 
-/// What the application has been served. In `had` and `skipped`, each id stands for a run of that many numbers, its own
-/// being the first. A message takes one number for each 2,048 bytes, and only its first need be there.
+/// What the application has been served. In `had`, `skipped` and `unsure`, each id stands for a run of that many numbers,
+/// its own being the first. A message takes one number for each 2,048 bytes, and only its first need be there.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Record {
@@ -22,12 +22,22 @@ pub struct Record {
     pub had: Runs,
     #[schema(value_type = BTreeMap<String, u64>)]
     pub skipped: Runs,
+    /// It may have acted on these before a crash. They are served again while they live, and never reported `expired`.
+    #[serde(default, skip_serializing_if = "Runs::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub unsure: Runs,
     /// The last task that it had from each issuer.
     pub last_tasks: Vec<MessageId>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Runs(BTreeMap<MessageId, u64>);
+
+impl Runs {
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
 
 impl From<&BTreeMap<FlowId, Ranges>> for Runs {
     fn from(flows: &BTreeMap<FlowId, Ranges>) -> Self {
@@ -52,6 +62,7 @@ impl From<&api::Record> for Record {
             covers_s: record.covers.map(Seconds),
             had: (&record.had).into(),
             skipped: (&record.skipped).into(),
+            unsure: (&record.unsure).into(),
             last_tasks: record.last_tasks.values().copied().collect(),
         }
     }
@@ -63,7 +74,7 @@ impl From<Record> for api::Record {
             covers: json.covers_s.map(|seconds| seconds.0),
             had: json.had.into(),
             skipped: json.skipped.into(),
-            unsure: BTreeMap::new(),
+            unsure: json.unsure.into(),
             last_tasks: json.last_tasks.into_iter().map(|id| (id.flow.source, id)).collect(),
         }
     }
