@@ -14,7 +14,7 @@ const BLOCKED_FOR: Duration = Duration::from_secs(90);
 
 #[derive(Debug, Default)]
 pub struct Refusals {
-    /// It had no room to take custody of these, and has not asked for them since.
+    /// It had no room to take custody of these, and has neither asked for them nor been sent them since.
     no_room: Ranges,
     pub aside: Aside,
     /// See [`Reason::Blocked`].
@@ -35,6 +35,11 @@ impl Refusals {
     pub(super) fn handle_wanted(&mut self, pieces: &Ranges) {
         self.no_room.subtract(pieces);
         self.aside.remove(pieces);
+    }
+
+    /// If it has only its memory for them, no answer will say that it found room.
+    pub fn handle_sent(&mut self, pieces: &Ranges) {
+        self.no_room.subtract(pieces);
     }
 
     pub(super) fn handle_no_room(&mut self, pieces: &Ranges, held: &Ranges) {
