@@ -40,6 +40,7 @@ macro_rules! cases {
 cases! {
     Timings::Many,
     a_full_relay_takes_the_rest_of_a_file_whose_start_is_in_the_next_ones_memory: [863_001_006],
+    cancelling_again_for_a_device_that_is_gone_stores_nothing_more: [863_001_355],
     a_mirror_that_asks_for_pieces_and_never_signals_is_passed_over: [11],
     spares_of_a_large_task_do_not_keep_a_small_neighbour_from_mirroring_it: [860_000_929],
     a_source_that_has_lost_its_disk_mirrors_what_its_destination_has_in_doubt: [4_000_701_199],

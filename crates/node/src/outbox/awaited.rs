@@ -279,6 +279,13 @@ impl Source<'_> {
         }
     }
 
+    /// Whether a question about all of an awaited message waits for a route. Another would only wait beside it.
+    pub(super) fn has_question_waiting(&mut self, id: MessageId) -> bool {
+        let pieces = self.outbox.awaiting(id).map(|one| one.pieces());
+        self.router.route(id.flow.destination).is_none()
+            && pieces.is_some_and(|pieces| self.questions_about(id.flow).1.covers(pieces))
+    }
+
     /// Of the questions about a flow that have yet to arrive, from any start: the latest, and all that they ask about.
     fn questions_about(&mut self, id: FlowId) -> (Option<(Duration, MessageId)>, Ranges) {
         let (mut questions, mut covered) = (Vec::new(), Ranges::default());

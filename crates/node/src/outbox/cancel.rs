@@ -24,7 +24,9 @@ impl Source<'_> {
             .as_blocker(id)
             .filter(|_| id.flow.epoch != self.epoch || id.seq < self.outbox.next_seq(id.flow));
         if self.is_given_up(id) {
-            named.into_iter().for_each(|_| self.inquire_about(id));
+            if named.is_some() && !self.has_question_waiting(id) {
+                self.inquire_about(id);
+            }
             return Ok(());
         }
         let flow = self.flows.get(&id.flow).filter(|flow| !flow.embargoed().contains(id.seq));
