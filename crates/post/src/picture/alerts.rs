@@ -81,9 +81,9 @@ impl Alerts {
     pub fn learn_place(&mut self, node: NodeId, moves: bool, place: Place) {
         for number in self.by_node.get(&node).into_iter().flatten() {
             let Heard { id, at, place: known, .. } = self.table[number].heard;
-            // Neither the alert's own place gives way, nor that of enrolment.
+            // The alert's own place never gives way.
             let is_borrowed = |known: Place| {
-                known.reported.is_some_and(|when| when != at || known.given_by.is_some_and(|by| by != id))
+                known.reported.is_none_or(|when| when != at || known.given_by.is_some_and(|by| by != id))
             };
             let is_better = match known {
                 Some(known) => is_borrowed(known) && place.suits_better(known, at),
@@ -129,6 +129,7 @@ mod tests {
     use std::time::Duration;
 
     use embermesh_bundle::Role;
+    use embermesh_daemon::fleet::{Member, Position};
     use embermesh_node::api::Delivery;
 
     use super::*;
@@ -193,6 +194,20 @@ mod tests {
         let (alert, fix) =
             (message(2, "alert", 0, 600, "fire"), message(2, "reading", 0, 0, r#"{"lat": 1, "lon": 5}"#));
         assert_eq!(after([&alert, &fix]).get(0).unwrap().heard.place.unwrap().latitude, 1.0);
+    }
+
+    #[test]
+    fn the_place_of_enrolment_gives_way_to_a_fix_from_before_the_alert_and_to_no_later_one() {
+        let position = Some(Position { latitude: 9.0, longitude: 5.0 });
+        let members = [Member { position, ..Member::new(NodeId(2), Role::Sensor) }];
+        for (age_s, latitude) in [(900, 1.0), (0, 9.0)] {
+            let mut picture = Picture::load(std::iter::empty(), &members, &[]).unwrap();
+            let fix = message(2, "reading", 0, age_s, r#"{"lat": 1, "lon": 5}"#);
+            for message in [message(2, "alert", 0, 600, "fire"), fix] {
+                picture.hear(&message, false, Moment(1_000_000));
+            }
+            assert_eq!(picture.alerts.get(0).unwrap().heard.place.unwrap().latitude, latitude);
+        }
     }
 
     #[test]
