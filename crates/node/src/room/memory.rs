@@ -31,6 +31,11 @@ impl Room<'_> {
             || used_bytes + self.open_messages() * OPEN_MESSAGE_BYTES <= most_bytes
     }
 
+    /// The largest message whose pieces an empty node has the memory for.
+    pub(super) fn largest_in_memory(&self) -> u64 {
+        (self.memory_bytes / 100 * super::OWN / RECORD_BYTES).saturating_mul(PIECE_BYTES as u64)
+    }
+
     /// Names the cause when an application's message of `bytes` has no room.
     pub fn refusal_for(&self, full: Full, bytes: u64) -> Refusal {
         if self.fits_in_memory(super::OWN, bytes) { full.into() } else { Refusal::MemoryFull }

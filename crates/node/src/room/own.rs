@@ -31,7 +31,7 @@ const RECENT_MS: u64 = 30_000;
 impl Room<'_> {
     pub fn largest_message(&self) -> u64 {
         // Each piece of 2 KiB is stored with up to 10% more.
-        self.share(OWN) * 9 / 10
+        (self.share(OWN) * 9 / 10).min(self.largest_in_memory())
     }
 
     /// Whether a reading of this size would fit, with no allowance for a trickle.

@@ -301,3 +301,21 @@ fn a_device_on_a_full_disk_takes_a_backlog_of_tasks_without_pausing() {
     let ran = mesh.delivered(2);
     assert!(ran == tasks, "{} ran", ran.len());
 }
+
+#[test]
+fn a_file_that_can_never_fit_the_memory_is_refused_for_good() {
+    let mut mesh = sensors_apart_from_their_post(100_000_000, 1_000_000);
+    let mut begin = |len| mesh.call(2, Request::BeginUpload { envelope: envelope(1, Class::Bulk, None), len });
+    let Reply::Submitted(results) = begin(20_000_000) else { panic!("it was begun") };
+    let Err(Refusal::TooLarge { limit_bytes }) = results[0] else { panic!("{results:?}") };
+    assert!(limit_bytes > 10_000_000 && matches!(begin(limit_bytes), Reply::Uploading(_)));
+}
+
+/// The room that is kept back for recovery does not shrink with the disk. A real disk needs 256 KiB more than this one.
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn a_disk_that_is_far_smaller_than_the_cap_takes_a_reading() {
+    let mut mesh = pair();
+    mesh.disk(2).set_size_limit(Some(60_000));
+    mesh.reading(2, 1, DAY_S);
+}
