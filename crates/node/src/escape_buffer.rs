@@ -66,6 +66,11 @@ impl EscapeBuffer {
         self.messages.remove(&id);
     }
 
+    /// Each comes once for each of its messages.
+    pub fn flows(&self) -> impl Iterator<Item = FlowId> {
+        self.messages.keys().map(|id| id.flow)
+    }
+
     pub fn messages_of(&self, flow: FlowId) -> impl Iterator<Item = (MessageId, Ranges)> {
         self.messages.range(messages_of(flow)).map(|(&id, (pieces, _))| (id, pieces.clone()))
     }

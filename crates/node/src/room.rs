@@ -8,6 +8,8 @@ mod memory;
 mod own;
 mod usage;
 
+use std::collections::BTreeSet;
+
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
 use embermesh_routing::Router;
 use embermesh_store::Full;
@@ -169,6 +171,16 @@ impl Room<'_> {
             && self.has_room_for_placeholder(id)
             && ((escape_buffer.has_room_for_front(bytes) && is_the_front())
                 || (escape_buffer.has_room_for_followers(bytes) && may_follow()))
+    }
+
+    /// The flows that have lost their route, if `refused` has not and they may be taking its room in the escape buffer.
+    pub fn stranded_in_the_way_of(&self, refused: FlowId) -> BTreeSet<FlowId> {
+        let can_move = |id: &FlowId| id.destination == self.me || self.router.route(id.destination).is_some();
+        let buffer = &self.vault.escape_buffer;
+        if !can_move(&refused) || buffer.has_room_for_followers(WINDOW_PIECES * PIECE_BYTES as u64) {
+            return BTreeSet::new();
+        }
+        buffer.flows().filter(|id| !can_move(id)).collect()
     }
 
     /// The node itself reads its control messages. Any other needs a reader that is waiting.

@@ -202,3 +202,29 @@ fn a_node_whose_calendar_is_missing_delivers_only_what_is_alive() {
         assert_eq!(mesh.delivered(2), [alive], "{class}");
     }
 }
+
+#[test]
+fn a_damaged_task_in_the_inbox_with_a_later_starts_behind_it_holds_up_no_other_issuer() {
+    for restarts in [false, true] {
+        let (mut mesh, body) = (Harness::new(&[Post, Sensor, Post]), damage::numbered(1000));
+        [1, 3].into_iter().for_each(|post| mesh.connect(post, 2));
+        mesh.run_for(10.0);
+        mesh.act(2, [StopApplication]);
+        let damaged = mesh.send(1, 2, Class::Task, &body, DAY_S).unwrap();
+        mesh.run_for(10.0);
+        mesh.act(1, POWER_CUT);
+        let later = mesh.task(1, 2, DAY_S);
+        mesh.run_for(10.0);
+        mesh.cut(1, 2);
+        damage::spoil_bytes(&mesh, 2, &body[500..516]);
+        if restarts {
+            mesh.act(2, [Kill, Start]);
+        }
+        mesh.act(2, [StartApplication]);
+        let other = mesh.task(3, 2, DAY_S);
+        mesh.run_for(30.0);
+        assert_eq!((mesh.status(2).damaged_records, mesh.delivered(2)), (1, vec![other]), "{restarts}");
+        mesh.meet(1, 2, 90.0);
+        assert_eq!(mesh.delivered(2), [other, damaged, later], "{restarts}");
+    }
+}

@@ -101,3 +101,28 @@ fn a_task_that_finds_no_room_names_the_one_that_it_waits_for() {
     mesh.meet(1, 2, 30.0);
     assert_eq!(mesh.delivered(2), [next]);
 }
+
+/// Each device goes out of reach as its task begins to cross the full relay.
+#[test]
+fn tasks_that_have_lost_their_route_in_a_relays_memory_hold_up_nothing_else() {
+    let roles = [[Post, Truck, Post, Sensor].as_slice(), &[Sensor; 12]].concat();
+    let mut mesh = with_caps(&roles, &[4_000_000, 128_000]);
+    mesh.fill(2, 3);
+    [1, 4].into_iter().for_each(|end| mesh.connect(2, end));
+    let mut stuck = Vec::new();
+    for device in 5..=roles.len() as u32 {
+        mesh.connect(2, device);
+        mesh.run_for(20.0);
+        let task = mesh.send(1, device, Class::Task, &[1; 65_536], DAY_S).unwrap();
+        mesh.run_until(20.0, |mesh| mesh.holds(device, task));
+        mesh.cut(2, device);
+        stuck.push(task);
+    }
+    mesh.run_for(60.0);
+    let (readings, task) = (mesh.readings(4, 1, 100), mesh.send(1, 4, Class::Task, &[2; 65_536], DAY_S).unwrap());
+    mesh.run_for(30.0);
+    assert_eq!((mesh.received(1).len(), mesh.delivered(4)), (readings.len(), vec![task]));
+    stuck.iter().for_each(|task| mesh.connect(2, task.flow.destination.0));
+    mesh.run_for(90.0);
+    assert!(stuck.iter().all(|&task| mesh.delivered(task.flow.destination.0) == [task]));
+}
