@@ -8,7 +8,10 @@ use super::entry::{self, Address, HEADER_BYTES, Kind, Mark, Tombstone};
 use super::index::{Place, Slot};
 use super::segments::{Segments, merge_tombstones};
 use crate::disk::trim_zeros;
-use crate::{Disk, Synced};
+use crate::{Disk, OpenError, Synced};
+
+/// Each log starts at a random one of 2^36 segments, and would have to write terabytes to leave such a gap in itself.
+const UNRELATED_FROM_SEGMENTS: u64 = 1 << 24;
 
 #[derive(Debug)]
 pub struct Recovered {
@@ -44,7 +47,7 @@ struct Survey {
     bad_sectors: BadSectors,
 }
 
-pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
+pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let mut survey = Survey::default();
     let mut bytes = Vec::new();
     for file in disk.list()?.into_iter().filter(|&file| file < Address::MAX_SEGMENT) {
@@ -74,6 +77,13 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
         survey.gaps.push(end);
     }
     let was_overlaid = was_overlaid || has_other_segments;
+    let is_noted_elsewhere = synced.end > 0 && are_unrelated(Address(synced.end).segment(), end.segment());
+    // Their records mean nothing together: times in one would be read by the other's clock.
+    if let Some(pair) = survey.files.windows(2).find(|pair| are_unrelated(pair[0].0, pair[1].0))
+        && (was_overlaid || is_noted_elsewhere)
+    {
+        return Err(OpenError::TwoStores(pair[0].0, pair[1].0));
+    }
     // The sign stays until the first commit, which has whatever is done about it.
     if !was_overlaid {
         disk.note_synced(Synced { end: end.0, bytes });
@@ -240,6 +250,10 @@ impl Survey {
     fn position_of(&self, segment: u64) -> Option<usize> {
         self.files.binary_search_by_key(&segment, |file| file.0).ok()
     }
+}
+
+fn are_unrelated(segment: u64, other: u64) -> bool {
+    segment.abs_diff(other) >= UNRELATED_FROM_SEGMENTS
 }
 
 /// The start of the part of a commit that is in the same file as its mark.

@@ -133,3 +133,35 @@ fn a_path_that_cannot_be_a_folder_is_named_in_the_error() {
     let message = FolderDisk::open(file.path()).unwrap_err().to_string();
     assert!(message.contains(file.path().to_str().unwrap()), "{message}");
 }
+
+#[test]
+fn a_backup_that_is_unpacked_over_another_store_is_refused_until_one_is_moved_out() {
+    let files_of =
+        |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>();
+    let is_segment = |name: &&std::ffi::OsString| name.to_string_lossy().ends_with(".log");
+    let root = tempfile::tempdir().unwrap();
+    let first_segment = |folder: &Path| FolderDisk::open(folder).unwrap().list().unwrap()[0];
+    let mut stores: Vec<_> = (0..4).map(|number| root.path().join(number.to_string())).collect();
+    for folder in &stores {
+        fill(&mut open(folder), 350, 10);
+    }
+    stores.sort_by_key(|folder| first_segment(folder));
+    // These two are the furthest apart, and either may be the backup. One from 0.3.0 has no `synced`.
+    for (case, (old, new, has_note)) in
+        [(0, 3, true), (3, 0, true), (0, 3, false), (3, 0, false)].into_iter().enumerate()
+    {
+        let (backup, mixed) = (&stores[old], root.path().join(format!("mixed-{case}")));
+        fs::create_dir(&mixed).unwrap();
+        for (folder, has_note) in [(&stores[new], true), (backup, has_note)] {
+            for name in files_of(folder).iter().filter(|name| is_segment(name) || (has_note && *name == "synced")) {
+                fs::copy(folder.join(name), mixed.join(name)).unwrap();
+            }
+        }
+        for _ in 0..2 {
+            let opened = LogStore::open(FolderDisk::open(&mixed).unwrap(), SMALL_CAP);
+            assert!(matches!(opened, Err(OpenError::TwoStores(..))), "{case}");
+        }
+        files_of(&stores[new]).iter().filter(is_segment).for_each(|name| fs::remove_file(mixed.join(name)).unwrap());
+        assert_eq!(contents(&mut open(&mixed)), contents(&mut open(backup)), "{case}");
+    }
+}
