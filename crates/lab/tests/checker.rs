@@ -196,6 +196,22 @@ fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
 }
 
 #[test]
+fn a_message_from_after_a_loss_is_in_doubt_for_a_while_only_if_some_node_has_restarted() {
+    let doubted = || faultless().add(103.0, ReportInDoubt, NEXT_TASK).fault(1.0, SENSOR, FaultKind::Wipe, 1.0);
+    assert_eq!(doubted().broken(), ["in doubt for a while though newer than the loss"]);
+    assert_eq!(doubted().fault(50.0, RELAY, FaultKind::Kill, 1.0).broken(), NOTHING);
+}
+
+#[test]
+fn only_its_sources_time_off_on_a_wrong_clock_excuses_a_late_overdue() {
+    let off = |node| {
+        let run = faultless().without(ReportOverdue, SHORT_TASK).fault(14.0, node, FaultKind::Clock, 30.0);
+        run.fault(14.0, node, FaultKind::Kill, 16.0).broken()
+    };
+    assert_eq!((off(POST), off(RELAY)), (vec![], vec!["no expiry report"]));
+}
+
+#[test]
 fn a_skipped_task_is_in_doubt_with_no_disk_lost_only_after_a_crash_that_could_take_its_page() {
     let doubted = || faultless().edit(ReportExpired, Some(SHORT_TASK), |event| event.kind = ReportInDoubt);
     let reachable = || {
@@ -241,6 +257,8 @@ fn a_message_on_no_disk_is_lost() {
 fn a_burnt_source_excuses_a_loss_only_before_the_second_copy_was_due() {
     assert_eq!(stranded_reading().fault(35.0, SENSOR, FaultKind::Wipe, 1.0).broken(), NOTHING);
     assert_eq!(stranded_reading().fault(45.0, SENSOR, FaultKind::Wipe, 1.0).broken(), ["lost"]);
+    let lossy = stranded_reading().with(|run| run.workload.contacts[0].loss = 0.3);
+    assert_eq!(lossy.fault(45.0, SENSOR, FaultKind::Wipe, 1.0).broken(), ["lost"]);
     let neighbour_was_off = stranded_reading().fault(20.0, RELAY, FaultKind::Kill, 5.0);
     assert_eq!(neighbour_was_off.fault(45.0, SENSOR, FaultKind::Wipe, 1.0).broken(), NOTHING);
 }

@@ -94,7 +94,7 @@ fn last_chance_s(case: &Case, node: NodeId, lost_s: f64, bytes: u64) -> f64 {
     };
 
     let mut latest_s = f64::NEG_INFINITY;
-    let own = workload.contacts.iter().filter(|it| it.loss < HOPELESS_LOSS && [it.a, it.b].contains(&node));
+    let own = workload.contacts.iter().filter(|it| it.loss <= HOPELESS_LOSS && [it.a, it.b].contains(&node));
     // One row may be cleaner than the whole that it is part of.
     for contact in own.clone().chain(&joined(own)) {
         if (contact.a == node && has_room(contact.b)) || (contact.b == node && has_room(contact.a)) {

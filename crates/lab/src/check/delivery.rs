@@ -70,6 +70,9 @@ fn check_warnings(case: &Case, findings: &mut Findings) {
             EventKind::ReportInDoubt if stays_in_needless_doubt(case, &case.story(msg)) => {
                 "stays in doubt though newer than the loss"
             }
+            EventKind::ReportInDoubt if is_plainly_newer(case, &case.story(msg), event.t_s) => {
+                "in doubt for a while though newer than the loss"
+            }
             _ => continue,
         };
         findings.add(Promise::TrueReports, what, || format!("at {:.2} s, {}", event.t_s, case.story(msg).describe()));
@@ -80,6 +83,14 @@ fn check_warnings(case: &Case, findings: &mut Findings) {
 fn stays_in_needless_doubt(case: &Case, story: &Story) -> bool {
     let is_cleared = story.delivered() || story.life.expired_s.is_finite();
     !(is_cleared || case.troubles.destination_lost_s(story).is_finite() || lost_its_page(case, story))
+}
+
+/// Its age, and the time since the loss, are guesses only once some node has restarted.
+fn is_plainly_newer(case: &Case, story: &Story, at_s: f64) -> bool {
+    let troubles = &case.troubles;
+    let may_be_older =
+        troubles.destination_lost_s(story).is_finite() || troubles.restarts_since_loss(story.sent.to, at_s);
+    !(may_be_older || lost_its_page(case, story))
 }
 
 fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 6] {
@@ -123,7 +134,10 @@ fn expired_early(case: &Case, story: &Story) -> bool {
 
 fn expiry_unreported(case: &Case, story: &Story) -> bool {
     let troubles = &case.troubles;
-    let end_s = troubles.put_off(story.life.offered_s, story.latest_end_s());
+    // `overdue` needs no other node, so no other's time off can excuse it.
+    let outages = troubles.unmeasured_outages(story.sent.from, story.life.offered_s..f64::INFINITY);
+    let end_s = outages
+        .fold(story.latest_end_s(), |end_s, off| if off.start <= end_s { end_s + off.end - off.start } else { end_s });
     let limit_s = troubles.after_peace(story.sent.from, end_s, OVERDUE_WITHIN_S);
     let source_remembers = limit_s < troubles.source_lost_s(story).min(case.script.workload.duration_s);
     source_remembers && story.life.overdue_s.min(story.life.expired_s) > limit_s

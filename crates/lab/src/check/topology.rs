@@ -8,7 +8,7 @@ use super::troubles::{Span, Troubles, without};
 use crate::Script;
 use crate::islands::label;
 
-/// Links that lose this much are not counted as paths.
+/// Links that lose more than this are not counted as paths.
 pub(crate) const HOPELESS_LOSS: f64 = 0.3;
 /// About what a message costs beyond its body, on air and on disk.
 pub(super) const OVERHEAD_BYTES: u64 = 100;

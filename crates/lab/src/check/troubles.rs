@@ -139,6 +139,14 @@ impl Troubles {
         self.of(node).filter(|trouble| trouble.loses_disk()).all(|loss| self.back_s(node, loss) < at_s)
     }
 
+    /// Whether any node restarted between this one's latest loss of a disk and `at_s`.
+    pub(super) fn restarts_since_loss(&self, node: NodeId, at_s: f64) -> bool {
+        let loss = self.of(node).filter(|one| one.loses_disk() && one.span.start <= at_s).last();
+        let restarts = self.by_node.values().flatten().filter(|one| one.stops_node() && one.kind != FaultKind::Pause);
+        let mut begun = restarts.filter(|one| one.span.start <= at_s);
+        loss.is_some_and(|loss| begun.any(|one| !std::ptr::eq(one, loss) && one.span.end >= loss.span.start))
+    }
+
     fn back_s(&self, node: NodeId, loss: &Trouble) -> f64 {
         self.put_off(loss.span.start, self.after_peace(node, loss.span.end, RESTART_S))
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{Reply, Request};
-use embermesh_node::status::PIECE_BYTES;
+use embermesh_node::status::{Holding, PIECE_BYTES};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};
@@ -236,7 +236,6 @@ impl Case {
         Ok(())
     }
 
-    /// What goes to or comes from a node that lost its disk may stay for good: in doubt, or with nobody to take it.
     pub(super) fn kept_its_disk(&self, node: NodeId) -> bool {
         keeps_its_disk(&self.workload, node)
     }
@@ -280,10 +279,23 @@ impl Case {
     fn check_stores(&self, mesh: &mut Mesh, operator: &mut Operator, findings: &mut Findings) -> Result<(), Stuck> {
         operator.run_until(mesh, self.settled_s)?;
         operator.check_release(mesh, findings);
+        let script = self.with_crashes(mesh);
+        let troubles = Troubles::new(&script.workload.faults);
+        // What is from before a lost disk may stay for good: in doubt, with nobody to take it, or as a part whose rest is gone.
+        let may_stay = |holder: NodeId, Holding { flow, held, .. }: &Holding| {
+            let is_newer = |(_, msg)| {
+                let at_s = script.message(msg).at_s;
+                troubles.has_recovered(flow.source, at_s) && troubles.has_recovered(flow.destination, at_s)
+            };
+            let has_pieces =
+                |row: &Traffic| (row.from, row.kind) == (flow.source, flow.class) && row.bytes > PIECE_BYTES as u64;
+            let may_lack_the_rest = holder == flow.destination || self.workload.traffic.iter().any(has_pieces);
+            ((may_lack_the_rest && !self.kept_its_disk(flow.source)) || !self.kept_its_disk(flow.destination))
+                && !held.iter().flat_map(|range| mesh.log().ids_in(*flow, range)).any(is_newer)
+        };
         for node in self.workload.nodes.iter().map(|node| node.id) {
             for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default() {
-                let flow = holding.flow;
-                if !holding.held.is_empty() && self.kept_its_disk(flow.source) && self.kept_its_disk(flow.destination) {
+                if !holding.held.is_empty() && !may_stay(node, &holding) {
                     let what =
                         if holding.owed.is_empty() { "a spare is never dropped" } else { "still owed at the end" };
                     findings.add(Promise::Settles, what, || format!("node {node}: {holding:?}"));
