@@ -5,6 +5,8 @@ A pass does not fail the run, since any change moves the timing of a simulation,
 
 import json
 import os
+import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -51,9 +53,20 @@ def assert_succeeds(*command, **settings):
 
 @pytest.mark.parametrize("path", listed("scenarios.txt"))
 def test_a_scenario_keeps_every_promise(path, tmp_path):
-    folder = ROOT if path.startswith("scenarios/") else FINDS
-    assert (folder / path).exists()
-    assert_succeeds(BINARY, "sim", folder / path, "--out", tmp_path)
+    if path.startswith("scenarios/"):
+        assert (ROOT / path).exists()
+        assert_succeeds(BINARY, "sim", ROOT / path, "--out", tmp_path)
+        return
+    workload = tmp_path / "workload"
+    workload.mkdir()
+    for file in (FINDS / path).iterdir():
+        shutil.copyfile(file, workload / file.name)
+    settings = (workload / "workload.toml").read_text()
+    [own] = re.findall(r"^seed = (\d+)$", settings, re.MULTILINE)
+    for seed in range(int(own), int(own) + TIMINGS):
+        varied = settings.replace(f"seed = {own}", f"seed = {seed}")
+        (workload / "workload.toml").write_text(varied)
+        assert_succeeds(BINARY, "sim", workload, "--out", tmp_path / "record")
 
 
 @pytest.mark.parametrize("line", listed("scripts.txt"))

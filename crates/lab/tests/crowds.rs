@@ -268,3 +268,21 @@ fn bring_a_post_late_to_a_slow_crowd(seed: u64) -> usize {
     assert_eq!(sent.len(), 710);
     sent.iter().filter(|id| !mesh.delivered(id.flow.destination.0).contains(id)).count()
 }
+
+#[test]
+#[should_panic(expected = "a receipt is late")]
+fn a_slow_post_that_is_busy_with_a_crowd_sends_a_receipt_within_thirty_seconds() {
+    let mut mesh = fleet(50_000, &[(Role::Post, 1), (Role::Sensor, 60)]);
+    gather(&mut mesh, 2..=61);
+    let sent: Vec<_> = (0..600).map(|turn| reading(&mut mesh, 2 + turn % 60, 1)).collect();
+    mesh.run_for(60.0);
+    (2..=61).for_each(|node| mesh.connect_with_loss(1, node, LOSS));
+    mesh.run_for(60.0);
+    let mut delivered = Vec::new();
+    while delivered.len() < sent.len() {
+        assert!(mesh.mesh().now_s() < 900.0);
+        delivered = mesh.delivered(1);
+        mesh.run_for(30.0);
+        assert_eq!(delivered.iter().filter(|&&id| mesh.outcomes(id).is_empty()).count(), 0, "a receipt is late");
+    }
+}

@@ -217,6 +217,16 @@ fn the_answer_to_a_lookup_on_a_beat_comes_back_from_as_far_as_it_goes() {
 }
 
 #[test]
+#[should_panic(expected = "it is never found")]
+fn a_lookup_finds_a_device_well_over_300_hops_away() {
+    let trucks = 400;
+    let (mut mesh, furthest) = (convoy(trucks), 2 * trucks - 1);
+    mesh.look_up(0, furthest, true);
+    mesh.run_for(180);
+    assert!(mesh.leads(0, furthest), "it is never found");
+}
+
+#[test]
 fn a_lookup_crosses_a_link_that_comes_just_after_it() {
     let mut mesh = convoy(6);
     mesh.toggle(2, 3, 400);

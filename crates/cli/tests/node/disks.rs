@@ -192,6 +192,29 @@ async fn a_card_that_comes_after_its_store_was_given_up_hides_nothing_in_silence
     sh(&home, "umount --lazy data card");
 }
 
+#[tokio::test]
+#[should_panic(expected = "it waits for an operator")]
+async fn a_card_that_comes_after_its_store_was_given_up_needs_no_operator() {
+    // The run inside passes by panicking, so this one must panic too.
+    let is_the_run = is_inside("disks::a_card_that_comes_after_its_store_was_given_up_needs_no_operator");
+    assert!(is_the_run, "it waits for an operator");
+    let rig = Rig::new(&[Post, Sensor]);
+    let mut accepted = Vec::new();
+    submit_when_able(&rig.start(2, "").await.client, &mut accepted).await;
+    move_to_card(&rig, 2);
+    submit_when_able(&rig.start(2, "").await.client, &mut accepted).await;
+    sh(&rig.path(2, ""), MOUNT);
+    let sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    let post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    let is_refused = run(&rig.path(2, ""), "status").contains("under a mount");
+    if !is_refused {
+        assert_arrive(&post.client, &accepted).await;
+    }
+    drop(sensor);
+    sh(&rig.path(2, ""), "umount --lazy data card");
+    assert!(!is_refused, "it waits for an operator");
+}
+
 /// The store is copied to a card, the node runs once more without it, and then the card is mounted over the store.
 #[tokio::test]
 async fn an_older_copy_that_covers_the_store_is_not_used() {

@@ -46,3 +46,10 @@ async fn an_operator_who_once_looked_is_not_handed_what_the_application_has_had_
     let (_, printed, in_doubt) = after_a_loss(&["recv", "recv --position mine"], "recv --position mine", "recv").await;
     assert_eq!((printed.as_str(), in_doubt), ("", 2));
 }
+
+#[tokio::test]
+#[should_panic(expected = "it stays in doubt")]
+async fn a_device_that_is_only_ever_read_with_a_plain_recv_gets_what_it_lacks() {
+    let (ids, printed, _) = after_a_loss(&["recv"], "recv", "recv").await;
+    assert_eq!(printed, format!("{} \"drop\"", ids[1]), "it stays in doubt");
+}

@@ -60,10 +60,13 @@ fn a_damaged_entry_of_the_inbox_is_fetched_again() {
     }
 }
 
-/// Post 1 has had some messages, been damaged, and been offered them again. It has delivered each once.
 fn with_a_damaged_destination(place: u64, length: usize) -> Harness {
-    let mut mesh = Harness::new(&[Post, Sensor, Drone, Sensor]);
-    if length == PAGE_BYTES {
+    damage_the_destination(Harness::new(&[Post, Sensor, Drone, Sensor]), place, length)
+}
+
+/// Post 1 has had some messages, been damaged, and been offered them again. It has delivered each once.
+fn damage_the_destination(mut mesh: Harness, place: u64, length: usize) -> Harness {
+    if length >= PAGE_BYTES {
         move_to_a_card(&mut mesh, 1);
     }
     let ids = mesh.readings(2, 1, 3);
@@ -83,6 +86,23 @@ fn with_a_damaged_destination(place: u64, length: usize) -> Harness {
 fn a_bad_sector_or_page_anywhere_on_a_destination_causes_no_doubt_and_no_second_delivery() {
     for (place, length) in (0..PLACES).flat_map(|place| [(place, 512), (place, PAGE_BYTES)]) {
         assert_eq!(with_a_damaged_destination(place, length).in_doubt(1), [], "{place} {length}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it counts as a lost disk")]
+fn two_bad_pages_in_a_row_cause_no_doubt() {
+    for place in 0..PLACES {
+        assert_eq!(with_a_damaged_destination(place, 2 * PAGE_BYTES).in_doubt(1), [], "it counts as a lost disk");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it counts as a lost disk")]
+fn a_bad_page_in_a_small_store_causes_no_doubt() {
+    for place in 0..PLACES {
+        let mesh = with_small_stores(&[Post, Sensor, Drone, Sensor], &[1]);
+        assert_eq!(damage_the_destination(mesh, place, PAGE_BYTES).in_doubt(1), [], "it counts as a lost disk");
     }
 }
 

@@ -159,24 +159,37 @@ fn what_expired_in_each_of_a_thousand_starts_is_asked_about_once_over_a_slow_lin
     assert!(pieces.iter().all(|&sent| sent < 1200), "{pieces:?}");
 }
 
-#[test]
-fn questions_are_not_repeated_while_their_answers_queue_on_a_slow_path() {
-    const STARTS: usize = 400;
+const EXPIRED: usize = 400;
+
+/// Sensor 4 has so many expired readings when a slow path of three hops appears. Returns whether all are reported in time.
+fn are_reported_within(most_s: f64, after_each: &[Action]) -> (bool, Harness) {
     let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
     workload.radios[0] = embermesh_workload::Radio::ideal("field", 20_000, 300.0, 240);
     let mut mesh = Harness::of(workload, Options::default());
-    let mut ids = Vec::new();
-    for _ in 0..STARTS {
-        ids.push(mesh.reading(4, 1, 60.0));
+    for _ in 0..EXPIRED {
+        mesh.reading(4, 1, 60.0);
         mesh.run_for(1.0);
-        mesh.act(4, POWER_CUT);
+        mesh.act(4, after_each.to_vec());
     }
     mesh.run_for(120.0);
     (1..4).for_each(|node| mesh.connect_with_loss(node, node + 1, 0.1));
     let is_settled = |mesh: &mut Harness| {
-        mesh.reports(4).iter().filter(|report| report.outcome == Outcome::Expired).count() == ids.len()
+        mesh.reports(4).iter().filter(|report| report.outcome == Outcome::Expired).count() == EXPIRED
     };
-    assert!(mesh.run_until(HOUR_S, is_settled));
+    (mesh.run_until(most_s, is_settled), mesh)
+}
+
+#[test]
+fn questions_are_not_repeated_while_their_answers_queue_on_a_slow_path() {
+    let (are_reported, mut mesh) = are_reported_within(HOUR_S, &POWER_CUT);
+    assert!(are_reported);
     let sent = mesh.status(4).counters.pieces_sent as usize;
-    assert!(sent < STARTS * 7 / 6, "{sent}");
+    assert!(sent < EXPIRED * 7 / 6, "{sent}");
+}
+
+#[test]
+#[should_panic(expected = "each start has its own question")]
+fn the_reports_of_hundreds_of_starts_come_as_promptly_as_those_of_one() {
+    assert!(are_reported_within(90.0, &[]).0);
+    assert!(are_reported_within(90.0, &POWER_CUT).0, "each start has its own question");
 }

@@ -41,10 +41,8 @@ fn a_crowd_neither_saturates_nor_silences_a_quiet_hub() {
     }
 }
 
-#[test]
-#[should_panic(expected = "as the crowd appears")]
-fn a_loaded_hub_is_not_saturated_in_the_first_twenty_seconds_of_a_crowd() {
-    for (seed, crowd @ (profile, ..)) in (0..20).flat_map(|seed| CROWDS.map(|crowd| (seed, crowd))) {
+fn assert_no_saturation_at_first(crowds: &[(Profile, Role, usize)]) {
+    for (seed, crowd @ (profile, ..)) in (0..20).flat_map(|seed| crowds.iter().map(move |&crowd| (seed, crowd))) {
         let mut mesh = hub_and_neighbour(seed, profile);
         mesh.flood(0, 1, Lane::Normal);
         mesh.flood(1, 0, Lane::Normal);
@@ -52,6 +50,18 @@ fn a_loaded_hub_is_not_saturated_in_the_first_twenty_seconds_of_a_crowd() {
         mesh.run_until(60.0);
         within("busiest as the crowd appears", busiest(&mesh.usage()), ..0.9);
     }
+}
+
+#[test]
+#[should_panic(expected = "as the crowd appears")]
+fn a_loaded_hub_is_not_saturated_in_the_first_twenty_seconds_of_a_crowd() {
+    assert_no_saturation_at_first(&CROWDS);
+}
+
+#[test]
+#[should_panic(expected = "as the crowd appears")]
+fn nor_is_it_on_a_slow_channel_with_a_delay_of_a_second() {
+    assert_no_saturation_at_first(&[(profile(20_000, 1000, 240), Role::Sensor, 200)]);
 }
 
 #[test]
@@ -99,4 +109,25 @@ fn a_hub_gets_through_to_a_crowd_whose_beacons_alone_fill_its_radio() {
         assert_eq!(mesh.nodes[0].met.len(), count + 1, "{case}");
         within(&format!("{case}, busiest"), busiest(&mesh.usage()), ..0.9);
     }
+}
+
+/// How many of the crowd have not met the hub after so long.
+fn strangers_after(seconds: f64, crowd: (Profile, Role, usize)) -> usize {
+    let mut mesh = hub_and_neighbour(0, crowd.0);
+    add_crowd(&mut mesh, crowd, 0.0, 0.02);
+    mesh.run_until(seconds);
+    mesh.nodes.iter().filter(|node| node.ups.is_empty()).count()
+}
+
+/// Their handshakes need 47 s of the radio.
+#[test]
+#[should_panic(expected = "they are still strangers")]
+fn hundreds_on_one_slow_channel_meet_their_hub_within_two_minutes() {
+    assert_eq!(strangers_after(120.0, (SLOWEST, Role::Drone, 260)), 0, "they are still strangers");
+}
+
+#[test]
+#[should_panic(expected = "they are still strangers")]
+fn over_800_on_one_slow_channel_meet_their_hub_within_an_hour() {
+    assert_eq!(strangers_after(3600.0, (SLOWEST, Role::Drone, 900)), 0, "they are still strangers");
 }

@@ -53,6 +53,16 @@ fn one_that_takes_custody_from_a_relay_and_discards() {
 }
 
 #[test]
+#[should_panic(expected = "the rogue delays it")]
+fn a_reading_beside_an_honest_path_arrives_within_thirty_seconds() {
+    let mut mesh = line(&[4], black_hole);
+    mesh.run_for(30);
+    mesh.send(4, 1, Reading, b"fire");
+    mesh.run_for(30);
+    assert_eq!(mesh.bodies(1), ["fire"], "the rogue delays it");
+}
+
+#[test]
 fn one_that_claims_a_route_and_never_answers() {
     delays_a_reading_and_is_suspected(4, only_claims);
 }

@@ -85,6 +85,30 @@ fn a_destination_leaves_a_small_neighbour_room_for_others_only_copies() {
     assert!((20..=32).contains(&percent_full), "{percent_full}");
 }
 
+/// Post 1 is left alone with readings that would take under half of its only neighbour's store.
+fn assert_all_get_a_new_mirror(neighbour: Role, count: usize) {
+    let mut mesh = with_small_stores(&[Post, Sensor, neighbour], &[3]);
+    mesh.act(1, [StopApplication]);
+    let ids = mesh.readings(2, 1, count);
+    mesh.meet(1, 2, 20.0);
+    mesh.meet(1, 3, 300.0);
+    let mirrored = ids.iter().filter(|&&id| mesh.holds(3, id)).count();
+    assert!(mirrored > 0);
+    assert_eq!(mirrored, count, "some have no second disk");
+}
+
+#[test]
+#[should_panic(expected = "some have no second disk")]
+fn unread_messages_are_mirrored_beyond_a_quarter_of_a_neighbours_store() {
+    assert_all_get_a_new_mirror(Sensor, 100);
+}
+
+#[test]
+#[should_panic(expected = "some have no second disk")]
+fn unread_messages_are_mirrored_beyond_15_percent_of_a_carriers_store() {
+    assert_all_get_a_new_mirror(Truck, 60);
+}
+
 /// Post 1 has 400 unread readings from sensors that are gone. Drone 2 and sensor 3 are small, and sensor 4 has a post 5.
 fn with_a_backlog_alone() -> Harness {
     let mut mesh = with_small_stores(&[Post, Drone, Sensor, Sensor, Post, Sensor, Sensor, Sensor, Sensor], &[2, 3]);

@@ -148,3 +148,32 @@ fn a_cancellation_does_not_wait_for_a_record_on_a_device_that_lost_a_disk_long_a
     }
     assert_eq!(served, [Entry::Skipped(id)]);
 }
+
+/// The application keeps the position that it had before it acknowledged by id.
+#[test]
+#[should_panic(expected = "it comes again")]
+fn what_was_acknowledged_by_id_does_not_come_again_after_a_restore() {
+    let mut mesh = unread_post();
+    let position = Some(read_as(&mut mesh, "", Claim::Own, None).unwrap().next);
+    let ids = mesh.readings(2, 1, 2);
+    mesh.run_for(20.0);
+    mesh.act(1, [Action::Snapshot(0)]);
+    assert_eq!(read_as(&mut mesh, "", Claim::Own, position).unwrap().items.len(), 2);
+    assert!(matches!(mesh.call(1, Request::AcknowledgeAhead(Reader::default(), vec![ids[1]])), Reply::Done));
+    mesh.act(1, [Action::Kill, Action::Restore(0), Action::Start]);
+    mesh.run_for(20.0);
+    let page = read_as(&mut mesh, "", Claim::Own, position).unwrap();
+    let is_it = |(entry, _): &(Entry, _)| matches!(entry, Entry::Message(one) if one.id == ids[1]);
+    assert!(!page.items.iter().any(is_it), "it comes again");
+}
+
+/// 0.2.0 takes nothing but a number for the third field.
+#[test]
+#[should_panic(expected = "0.2.0 refuses")]
+fn a_position_from_the_middle_of_a_page_can_be_taken_back_to_0_2_0() {
+    let mut mesh = unread_post();
+    mesh.readings(2, 1, 2);
+    mesh.run_for(20.0);
+    let position = read_as(&mut mesh, "", Claim::Own, None).unwrap().items[0].1.to_string();
+    assert!(position.split('.').nth(2).unwrap().parse::<u64>().is_ok(), "0.2.0 refuses {position}");
+}
