@@ -1,6 +1,8 @@
-"""Where the binary is, and what the lists of open bugs say."""
+"""Where the binary is, what the lists of open bugs say, and how a kept case is varied."""
 
+import json
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
@@ -10,3 +12,13 @@ BINARY = os.environ.get("EMBERMESH_BINARY", str(ROOT / "target/debug/embermesh")
 def listed(name: str) -> list[str]:
     lines = (Path(__file__).parent / name).read_text().splitlines()
     return [entry for line in lines if (entry := line.partition("#")[0].strip())]
+
+
+def at_timings(case: Path, timings: range, folder: Path) -> Iterator[Path]:
+    """Writes the case again for each timing, which counts from its own seed."""
+    head, *rest = case.read_text().splitlines()
+    run, varied = json.loads(head)["run"], folder / case.name
+    for timing in timings:
+        head = json.dumps({"run": run | {"seed": run["seed"] + timing}})
+        varied.write_text("\n".join([head, *rest]))
+        yield varied

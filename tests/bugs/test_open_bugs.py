@@ -3,16 +3,17 @@
 A pass does not fail the run, since any change moves the timing of a simulation, and real processes vary by themselves.
 """
 
-import json
+import csv
 import os
 import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from statistics import mean
 
 import pytest
-from listing import BINARY, ROOT, listed
+from listing import BINARY, ROOT, at_timings, listed
 
 FINDS = Path(os.environ.get("FINDS", ROOT.parent / "shared/finds"))
 PATIENCE_S = 420
@@ -95,9 +96,23 @@ def test_a_seed_of_the_fault_search_passes(seed):
     "case", sorted(ROOT.glob("experiments/open-cases/*.jsonl")), ids=lambda it: it.stem
 )
 def test_a_kept_case_passes_at_every_timing(case, tmp_path):
-    head, *rest = case.read_text().splitlines()
-    run = json.loads(head)["run"]
-    for seed in range(run["seed"], run["seed"] + TIMINGS):
-        varied = tmp_path / case.name
-        varied.write_text("\n".join([json.dumps({"run": run | {"seed": seed}}), *rest]))
+    for varied in at_timings(case, range(TIMINGS), tmp_path):
         assert_succeeds(BINARY, "sim", "--replay", varied)
+
+
+def test_a_sensors_heap_does_not_grow_in_a_day(tmp_path):
+    scenario = Path(__file__).parent / "a-day-of-patrols.toml"
+    subprocess.run(
+        [BINARY, "sim", scenario, "--footprint", "--jobs=1", "--out", tmp_path],
+        capture_output=True,
+        check=False,
+    )
+    with (tmp_path / "footprint.csv").open() as file:
+        rows = [row for row in csv.DictReader(file) if row["role"] == "sensor"]
+    assert int(rows[-1]["t_s"]) == 86_400
+    heap = [int(row["memory_mean"]) for row in rows]
+    # Hours 4 to 8, and 20 to 24.
+    sixth = len(heap) // 6
+    early, late = mean(heap[sixth : 2 * sixth]), mean(heap[-sixth:])
+    if late > 1.01 * early:
+        raise BugShows(f"from {early:.0f} to {late:.0f} bytes")

@@ -4,7 +4,7 @@ import re
 import subprocess
 
 import pytest
-from listing import BINARY, listed
+from listing import BINARY, ROOT, at_timings, listed
 
 RANGES = {
     "ordinary": (0, 4000),
@@ -27,3 +27,16 @@ def test_no_other_seed_fails(first, count):
     assert f"{len(dict(named))} of {count} seeds failed" in said, said
     known = dict(line.partition(" ")[::2] for line in listed("seeds.txt"))
     assert all(how in known.get(seed, "").split("; ") for seed, how in named), said
+
+
+@pytest.mark.parametrize(
+    "case",
+    sorted(ROOT.glob("crates/lab/tests/promises/cases/*.jsonl")),
+    ids=lambda it: it.stem,
+)
+def test_a_mended_case_passes_at_two_more_timings(case, tmp_path):
+    """`cargo test` plays a long or heavy one only at its own."""
+    for varied in at_timings(case, range(1, 3), tmp_path):
+        replay = [BINARY, "sim", "--replay", varied]
+        done = subprocess.run(replay, capture_output=True, text=True, check=False)
+        assert done.returncode == 0, done.stdout + done.stderr
