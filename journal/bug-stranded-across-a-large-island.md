@@ -1,4 +1,4 @@
-# Partly open: messages did not cross a large island, or between carriers that each meet others
+# Messages did not cross a large island, or between carriers that each meet others
 
 **Found by** the developer of [the last stranding fixes](bug-stranded-beside-carriers.md), a model, who left both as limits.
 
@@ -19,8 +19,18 @@
 
 **Cost.** Spare copies along one path, and up to 1,024 tracks in memory. Bytes on air in the reference workloads are within 3% of what they were.
 
-**Still open: a device that sends nothing.** Two tests are expected to fail, one in `crossings` and one in `chains`.
-Such a device looks the same from the holder's island as one that has burnt, so only a search of everything can reach it. That would put each task for a burnt device on all 4,000 sensors,
+## A device that sends nothing
+
+**What failed.** Such a device looked the same from the holder's island as one that has burnt, so we thought that only a search of everything could reach it. That would put each task for a burnt device on all 4,000 sensors,
 and two hours of tasks for a cut-off valley on every sensor outside it, which is the copy explosion that the brief forbids. We tried it, in `experiments/flood-every-island.patch`. With 100 tasks of 200 bytes for absent drones, and a post among 300 sensors, the air went from 9 MB to 36: 270 kB for each task.
-A bounded search needs sensors to advertise where links come and go, which is a new kind of route.
-A sensor that sends its readings is never such a device.
+We also thought of letting checkups leave tracks. But a checkup is moved and not copied, so one that followed both carriers and news would pass to and fro.
+
+**Fix.** The device speaks. After 20 minutes with no post in reach and nothing sent, it lays a bare track: a `Track` record, which leaves the same mark as a reading would.
+It goes to the next hop toward each post, to the uplink, to the sensor that brought a post's news, and from a carrier to sensors that know of a post that it does not.
+A node that has a track for that device passes on no other. The first version passed tracks on only at hellos and chores, and so missed a route that was up for 15 s in each 150.
+
+**Test.** `chains::a_task_crosses_a_large_island_between_links_that_are_never_both_up` and `crossings::messages_pass_between_such_carriers_to_a_device_that_sends_nothing` were expected failures.
+`crossings::messages_cross_a_large_island_to_a_device_that_sends_nothing` adds files and a parked truck.
+
+**Cost.** A record of tag 141, which 0.3.0 skips. Nothing is stored. A run of under 20 minutes is unchanged.
+The reference `real-day` went from 793.7 MB on air to 794.9. Its readings' p99 over the floor went from 492 s to 491, and its tasks' stayed at 11.1 s.

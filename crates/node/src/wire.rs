@@ -71,6 +71,11 @@ pub enum Record {
     Abridged,
     /// Passed toward any post.
     Checkup(Box<Checkup>),
+    /// Passed toward the posts: this device, which sends nothing, lies the sender's way.
+    Track {
+        device: NodeId,
+        hops: u8,
+    },
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -90,6 +95,7 @@ wire_enum!(Record {
     24 => Abridged,
     25 => Checkup(checkup),
     140 => DecreeSums(sums),
+    141 => Track { device, hops },
 });
 
 impl Record {

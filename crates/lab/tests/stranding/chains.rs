@@ -79,9 +79,7 @@ fn a_large_file_for_a_device_that_is_briefly_away_floods_no_island() {
     assert_eq!(after_rounds(&mut mesh, &[file], 1, |mesh| contact(mesh, &[(4, 5)], 90.0, 0.0)), NOTHING);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "stranded")]
 fn a_task_crosses_a_large_island_between_links_that_are_never_both_up() {
     let (device, mut mesh) = (43, Harness::new(&[vec![Role::Post], vec![Role::Sensor; 42]].concat()));
     connect(&mut mesh, &line(2..=41));

@@ -47,6 +47,13 @@ fn messages_cross_a_large_island_to_a_device_that_sends_readings() {
     }
 }
 
+#[test]
+fn messages_cross_a_large_island_to_a_device_that_sends_nothing() {
+    for has_truck in [false, true] {
+        assert_eq!(across_a_large_island(has_truck, false, &outward(BEYOND_THE_ISLAND)), NOTHING);
+    }
+}
+
 const BEYOND_THE_CARRIERS: u32 = 8;
 
 /// Drones 2 and 3 call at the two ends of one island, and each also meets a drone that goes nowhere else.
@@ -67,9 +74,7 @@ fn messages_pass_between_such_carriers_to_a_device_that_sends_readings() {
     assert_eq!(between_carriers(true, &outward(BEYOND_THE_CARRIERS)), NOTHING);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "stranded")]
 fn messages_pass_between_such_carriers_to_a_device_that_sends_nothing() {
     assert_eq!(between_carriers(false, &outward(BEYOND_THE_CARRIERS)), NOTHING, "stranded");
 }

@@ -102,6 +102,7 @@ impl Core {
             .iter()
             .filter(|(id, flow)| concerns_all || !flow.kept().is_empty() || crossings.contains(&id.destination));
         self.dirty.extend(concerned.map(|(&id, _)| id));
+        self.extend_tracks();
     }
 
     fn stands_where_it_began(&self) -> bool {

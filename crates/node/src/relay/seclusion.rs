@@ -109,7 +109,7 @@ impl Core {
         (heard_at >= counts_from).then_some((informant, heard_at + ADVERT_WITHIN))
     }
 
-    fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
+    pub(super) fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
         let (informant, heard_at) = self.scheme.informant(post)?;
         // Since an earlier meeting it may have restarted, and have this node's own news for its best. That would be a loop.
         (heard_at >= self.neighbours.get(&informant)?.opened_at).then_some((informant, heard_at))
