@@ -89,9 +89,7 @@ fn a_crowd_that_one_truck_holds_drains_through_another() {
     assert_eq!(missing_beside_a_full_truck(2, 40, 40), 0);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "starved")]
 fn sensors_take_turns_with_the_backlog_of_their_only_truck() {
     assert_eq!(missing_beside_a_full_truck(1, 4, 100), 0, "starved");
 }

@@ -32,6 +32,8 @@ const SAME_RADIO_WITHIN: u32 = 3;
 const RELEASE_BELOW_PERCENT: u64 = 60;
 /// What a neighbour asks later did not merely cross its hold.
 const HOLD_HEARD_WITHIN: Duration = Duration::from_secs(5);
+/// A relay's own backlog takes turns with those behind it if it needs more airtime than this.
+const OWN_GOES_FIRST_FOR: Duration = Duration::from_secs(10);
 const MOST_HOLDS: usize = 1024;
 
 /// How much to queue, as airtime on the next link. A file's queue must outlast the cuts of a flapping link.
@@ -213,6 +215,11 @@ impl Core {
             let queued: u64 = others.map(|(_, flow)| flow.bytes_of(&movable(flow).intersection(&flow.fresh))).sum();
             return queued * 100 / most.max(LEAST_FRESH_BYTES);
         }
-        flows.map(|(_, flow)| flow.bytes_of(&movable(flow))).sum::<u64>() * 100 / most.max(LEAST_QUEUE_BYTES)
+        let (mut own, mut others) = (0, 0);
+        for (id, flow) in flows {
+            *(if id.source == self.me { &mut own } else { &mut others }) += flow.bytes_of(&movable(flow));
+        }
+        let takes_turns = class == Class::Reading && own > next.bytes_in(OWN_GOES_FIRST_FOR);
+        (others + if takes_turns { 0 } else { own }) * 100 / most.max(LEAST_QUEUE_BYTES)
     }
 }
