@@ -93,3 +93,33 @@ fn messages_leave_a_ring_of_sensors_whose_link_comes_and_goes() {
     let round = |mesh: &mut Harness| [POST, 4].into_iter().for_each(|end| contact(mesh, &[(3, end)], 15.0, 20.0));
     assert_eq!(after_rounds(&mut mesh, &ids, 20, round), NOTHING);
 }
+
+/// Sensor 5 is the mirror of the post, and sensor 6 that of the truck, so that the drone is not.
+fn with_a_small_drone() -> Harness {
+    let mut workload =
+        Harness::workload(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 4], &[Role::Truck]].concat());
+    workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 64_000_000);
+    workload.nodes[DRONE as usize - 1].storage_bytes = 1_000_000;
+    let mut mesh = Harness::of(workload, Default::default());
+    connect(&mut mesh, &[(3, 4), (POST, 5), (7, 6)]);
+    mesh
+}
+
+#[test]
+fn more_tasks_than_a_carrier_has_room_for_board_it_in_parts_and_leave_room_for_others() {
+    let mut mesh = with_a_small_drone();
+    let many: Vec<_> = (0..400).map(|_| mesh.send(POST, 3, Class::Task, &[7; 2000], DAY_S).unwrap()).collect();
+    let other = send(&mut mesh, POST, 4, Class::Task);
+    mesh.run_for(60.0);
+    fly([POST, 3])(&mut mesh);
+    assert!(has_arrived(&mesh, many[0]) && has_arrived(&mesh, other));
+    assert_eq!(after_rounds(&mut mesh, &many, 30, fly([POST, 3])).len(), 0);
+}
+
+#[test]
+fn more_of_a_trucks_readings_than_a_carrier_has_room_for_board_it_in_parts() {
+    let mut mesh = with_a_small_drone();
+    let many: Vec<_> = (0..400).map(|_| mesh.send(7, POST, Class::Reading, &[7; 2000], DAY_S).unwrap()).collect();
+    mesh.run_for(60.0);
+    assert_eq!(after_rounds(&mut mesh, &many, 30, fly([7, POST])).len(), 0);
+}

@@ -110,17 +110,23 @@ impl Wants {
     ) -> Want {
         let (mut want, mut bytes) = (Want { serial: missing.serial, cargo: missing.cargo, ..Want::default() }, 0);
         let others = self.0.iter().filter(|&(&key, &(_, until))| key != (giver, missing.cargo) && until > now);
+        let bytes_of = |(_, pieces): &Lot| pieces.count().min(u32::MAX.into()) * u64::from(missing.bytes_each);
         for (id, pieces) in &missing.pieces.0 {
             let mut wanted = pieces.without(&(0..bulletins.mark(id)).into()).split_lowest(MOST_RANGES_LISTED);
             others.clone().filter_map(|(_, (all, _))| all.get(id)).for_each(|coming| wanted.subtract(coming));
             // What is coming may have cut it up again.
-            let lot = (*id, wanted.split_lowest(MOST_RANGES_LISTED));
-            if lot.1.is_empty() {
-                continue;
+            let mut lot = (*id, wanted.split_lowest(MOST_RANGES_LISTED));
+            let Some(first) = lot.1.first() else { continue };
+            if want.pieces.0.is_empty() && !fits(&lot, bytes_of(&lot)) {
+                // It may never fit whole. Its front takes half of the room at most, so the flows behind it get some too.
+                want.is_full = true;
+                while lot.1.count() > 1 && !fits(&lot, 2 * bytes_of(&lot)) {
+                    lot.1.remove(first + lot.1.count() / 2..u64::MAX);
+                }
             }
-            bytes += lot.1.count().min(u32::MAX.into()) * u64::from(missing.bytes_each);
-            want.is_full = want.pieces.0.len() >= most_flows || !fits(&lot, bytes);
-            if want.is_full {
+            bytes += bytes_of(&lot);
+            if want.pieces.0.len() >= most_flows || !fits(&lot, bytes) {
+                want.is_full = true;
                 break;
             }
             want.pieces.0.push(lot);
