@@ -12,3 +12,23 @@ That alone took the worst of 20 seeds from 32 to 26 s with up to 500 ms, and fro
 
 **Still open.** A node that hears more than three others is throttled as before. Its round trips look just like those of a full shared channel, and believing them made
 the heal storm collapse. An untried sign is that jitter brings datagrams closer together than their airtime, which no queue at a radio can. A loaded host does that too.
+
+## Still late in one run of six
+
+On real processes the tester's script takes 3 to 37 s, and over 30 s in 4 of 24 runs. A log of each round trip showed two causes, and either is enough.
+
+1. **The gauge.** One or two badly timed pairs make a radio of 1 Mbit/s read 30 to 130 kbit/s. It then sends so little that better pairs take 20 s to come.
+2. **The governor.** An idle link gives too few round trips to learn its jitter from, and each one that is short by chance ends the run of late ones. So the pace is cut to 1 to 5% when the backlog comes, at each hop in turn.
+
+| change | runs | median, s | over 30 s | longest, s |
+| --- | --- | --- | --- | --- |
+| none | 24 | 16 | 4 | 37 |
+| A: a run outlasts two timely answers | 12 | 11 | 2 | 38 |
+| B: the cuts are undone once the delay is believed | 12 | 22 | 2 | 58 |
+| A and B | 12 | 10 | 1 | 32 |
+| A and B, and belief after 3 s | 16 | 10 | 1 | 36 |
+| C: the gauge takes its fastest pair, if one was too fast for the radio | 16 | 18 | 2 | 32 |
+| all | 16 | 6 | 1 | 50 |
+
+None ends it, and all of them weaken the guard against a radio that is set too fast, so none was kept. They are in `experiments/uneven-delay-knobs.patch`.
+It needs [the measure of a long train of frames](bug-uneven-delay-fools-the-gauge.md) that the link lacks.

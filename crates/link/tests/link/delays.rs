@@ -85,3 +85,28 @@ fn in_a_crowd_a_queue_that_is_longer_than_any_path_is_never_taken_for_one() {
     assert!(mesh.nodes[1].bytes_from(0, 200.0..240.0) > 0);
     within("the pace", pace.into(), ..0.02);
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "three hops")]
+fn a_backlog_crosses_three_hops_whose_delay_is_uneven() {
+    let wait = worst(|seed, _| {
+        let mut mesh = Mesh::new(seed);
+        [Role::Sensor, Role::Sensor, Role::Sensor, Role::Post]
+            .into_iter()
+            .for_each(|role| _ = mesh.add(role, &[FIELD]));
+        (0..3).for_each(|node| mesh.connect(node, node + 1, 0.0..FOREVER, 0.0));
+        (1..3).for_each(|node| _ = mesh.nodes[node].relays.insert(node - 1, node + 1));
+        delay(&mut mesh, seed, 10..=500);
+        for at in [20.0, 40.0, 60.0] {
+            mesh.run_until(at);
+            mesh.send(0, 1, Lane::Normal, 315, 1);
+        }
+        mesh.run_until(80.0);
+        mesh.send(0, 1, Lane::Normal, 315, 240);
+        mesh.run_until(280.0);
+        let last = mesh.nodes[3].received.get(242).expect("all arrive in the end");
+        last.at - 80.0
+    });
+    within("over three hops, the longest wait", wait, ..30.0);
+}
