@@ -13,4 +13,4 @@ But on seed 1 of `scenarios/copy-pressure.toml` it took them from 10,021 to 14,2
 
 **Test.** `storms::sensors_take_turns_with_the_backlog_of_their_only_truck`, which was expected to fail.
 
-**Cost.** A relay's large backlog ends later. Seed 1 of `scenarios/heal-storm.toml` and `copy-pressure.toml` plays exactly as before. Of ten other workloads only `real-storm` changed: it drains in 84.9 s, not 84.4.
+**Cost.** A relay's large backlog ends later. Seed 1 of `scenarios/heal-storm.toml` and `copy-pressure.toml` plays exactly as before. Of the other workloads that we compared, only `real-storm` changed: it drains in 84.9 s, not 84.4.

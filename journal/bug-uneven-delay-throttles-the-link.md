@@ -32,3 +32,5 @@ On real processes the tester's script takes 3 to 37 s, and over 30 s in 4 of 24 
 
 None ends it, and all of them weaken the guard against a radio that is set too fast, so none was kept. They are in `experiments/uneven-delay-knobs.patch`.
 It needs [the measure of a long train of frames](bug-uneven-delay-fools-the-gauge.md) that the link lacks.
+
+`delays::a_backlog_crosses_three_hops_whose_delay_is_uneven` is expected to fail. Its worst of 20 seeds takes 34 s.
