@@ -378,3 +378,24 @@ fn a_device_that_restarts_between_a_carriers_visits_takes_its_replaced_issuers_w
     }
     assert_eq!(mesh.delivered(2), [first, second]);
 }
+
+#[test]
+fn a_task_that_the_record_is_unsure_of_does_not_shut_out_an_earlier_one_of_which_it_is_too() {
+    for is_unsure in [true, false] {
+        let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+        let (live, brief) = (mesh.task(1, 2, DAY_S), mesh.task(1, 2, 20.0));
+        mesh.meet(1, 3, 15.0);
+        mesh.act(1, WIPE);
+        mesh.act(2, WIPE);
+        mesh.run_for(30.0);
+        let mut record = embermesh_node::api::Record::default();
+        [brief].into_iter().chain(is_unsure.then_some(live)).for_each(|id| record.note_unsure(id, 1));
+        mesh.call(2, Request::PresentRecord(Box::new(record)));
+        mesh.call(1, Request::Cancel(brief));
+        mesh.meet(1, 2, 30.0);
+        assert!(mesh.was_skipped(brief));
+        [(1, 2), (1, 3), (2, 3)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(120.0);
+        assert_eq!((mesh.delivered(2) == [live], mesh.was_skipped(live)), (is_unsure, !is_unsure));
+    }
+}

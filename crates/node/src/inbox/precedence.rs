@@ -61,8 +61,9 @@ impl Destination<'_> {
     }
 
     pub(super) fn leave_for(&mut self, id: FlowId, task: &Held, claim: &Claim) -> Leave {
-        if self.has_run(id).last() > Some(task.seq) {
-            return Leave::Refused;
+        if self.is_overtaken(id, task.seq) {
+            // The record may yet be unsure of both.
+            return if self.awaits_a_record() { Leave::AwaitsReader } else { Leave::Refused };
         } else if self.ledger_mut(id).queued.last() > Some(task.seq) {
             return Leave::AwaitsReader;
         }
@@ -87,6 +88,16 @@ impl Destination<'_> {
             },
             _ => Leave::AwaitsIssuer,
         }
+    }
+
+    /// Whether a later task of its flow has run, or may have. If the record is unsure of both, that is no proof: the later
+    /// can only have run after this one, which the application is ready to be served again.
+    fn is_overtaken(&mut self, id: FlowId, task: Seq) -> bool {
+        let (mut later, unsure) = (self.has_run(id), self.inbox.recall.unsure(id));
+        if unsure.contains(task) {
+            later.subtract(&unsure.without(&self.inbox.recall.had(id)).without(&self.ledger_mut(id).tally.delivered));
+        }
+        later.last() > Some(task)
     }
 
     /// A task of the `later` start has had an entry, which is not yet to have run.
