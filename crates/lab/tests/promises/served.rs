@@ -249,3 +249,58 @@ fn a_late_task_expires_if_the_only_reader_that_was_served_it_in_this_start_discl
         assert_eq!(tasks.map(|task| mesh.outcomes(task)), expected);
     }
 }
+
+#[test]
+fn a_withheld_task_beside_an_entry_that_was_acknowledged_by_id_is_not_moved_for_ever() {
+    let (mut mesh, _) = two_tasks();
+    let reading = mesh.reading(1, 2, DAY_S);
+    mesh.run_for(5.0);
+    let mut from = Some(read(&mut mesh, None, 0).next);
+    assert_eq!(read(&mut mesh, from, 10).items.len(), 3);
+    mesh.call(2, Request::AcknowledgeAhead(Reader::default(), vec![reading]));
+    mesh.cut(1, 2);
+    mesh.act(2, POWER_CUT);
+    let before = mesh.disk(2).stats().writes;
+    for _ in 0..3 {
+        let page = read(&mut mesh, from, 10);
+        assert!(page.items.is_empty(), "{page:?}");
+        from = Some(page.next);
+    }
+    assert!(mesh.disk(2).stats().writes < before + 100);
+}
+
+#[test]
+fn a_restored_disk_lists_no_task_before_its_first_read() {
+    let (mut mesh, tasks) = two_tasks();
+    let listed = |mesh: &mut Harness| match mesh.call(2, Request::ListTasksInTurn { max_entries: 10 }) {
+        Reply::Tasks(tasks) => tasks.len(),
+        other => panic!("{other:?}"),
+    };
+    let page = read(&mut mesh, None, 10);
+    mesh.run_for(1.0);
+    assert_eq!(listed(&mut mesh), 2);
+    mesh.act(2, [Action::Snapshot(0)]);
+    let next = read(&mut mesh, Some(page.next), 0).next;
+    mesh.act(2, [Action::Kill, Action::Restore(0), Action::Start]);
+    mesh.run_for(10.0);
+    assert_eq!((listed(&mut mesh), mesh.outcomes(tasks[0])), (0, vec![Outcome::Delivered]));
+    read(&mut mesh, Some(next), 0);
+    assert_eq!(listed(&mut mesh), 0);
+}
+
+#[test]
+fn what_the_owner_has_seen_by_watching_does_not_expire_after_a_crash() {
+    let (mut mesh, tasks) = two_tasks();
+    let from = read(&mut mesh, None, 0).next;
+    let watch = embermesh_node::api::Watch { from: None, max_entries: 10, wait: Duration::ZERO };
+    let Reply::InboxView(view) = mesh.call(2, Request::WatchInbox(watch)) else { panic!() };
+    assert_eq!(view.items.len(), 2);
+    mesh.run_for(1.0);
+    let seen = Read { from: from.having_seen(view.next), max_entries: 0, wait: Duration::ZERO };
+    assert!(matches!(mesh.call(2, Request::ReadInbox(seen)), Reply::Inbox(_)));
+    mesh.act(2, POWER_CUT);
+    mesh.run_for(60.0);
+    mesh.act(2, [Action::StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!(tasks.map(|task| mesh.outcomes(task).pop()), [(); 2].map(|()| Some(Outcome::InDoubt)));
+}

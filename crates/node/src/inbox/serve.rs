@@ -67,7 +67,10 @@ impl Destination<'_> {
         self.inbox.served.is_disowned = is_late;
         let is_own = |position: &Position| !is_late && self.inbox.log.lost_position() != Some(position.reach());
         if let Some(position) = read.from.filter(is_own).filter(|position| position.page_end > index) {
-            self.inbox.served.handle_page_in_hand(position.page_end, self.vault);
+            // The owner may act on what it has only watched as soon as it has the reply.
+            if self.inbox.served.handle_page_in_hand(position.page_end, self.vault) {
+                self.inbox.log.hold_until_synced(self.vault);
+            }
         }
         self.note_inheritance(reader);
         self.pass_late_among_live(index)?;
@@ -90,6 +93,10 @@ impl Destination<'_> {
 
     /// The limits are for each issuer, so that one's backlog hides no other's tasks.
     pub fn tasks_in_turn(&mut self, most: usize) -> Vec<Delivery> {
+        if !self.inbox.log.is_open() {
+            // Only the owner's position can show that this disk is not an old one.
+            return Vec::new();
+        }
         let (end, mut held_up, mut tasks) = (self.inbox.served.end(), BTreeSet::new(), Vec::new());
         let mut listed: BTreeMap<_, (usize, u64)> = BTreeMap::new();
         let runs = self.inbox.log.unacknowledged().filter(|(stored, _)| stored.batch.flow.class == Class::Task);

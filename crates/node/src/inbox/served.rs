@@ -101,11 +101,14 @@ impl Served {
     }
 
     /// The owner is part of the way through a page that ends here. A disk from just before that page would not know.
-    pub fn handle_page_in_hand(&mut self, end: u64, vault: &mut Vault) {
-        if end > self.end && self.allow(end, vault) {
+    /// Returns whether the mark has moved.
+    pub fn handle_page_in_hand(&mut self, end: u64, vault: &mut Vault) -> bool {
+        let moves = end > self.end && self.allow(end, vault);
+        if moves {
             self.handle_page(end);
             self.settle(vault);
         }
+        moves
     }
 
     pub fn may_be_in_hand(&self, index: u64) -> bool {

@@ -59,13 +59,12 @@ impl Destination<'_> {
     /// Whether any entry is held up by nothing but its place in the log.
     fn has_an_entry_to_serve(&self) -> bool {
         let mut issuers = BTreeSet::new();
-        let mut entries = self
-            .inbox
-            .log
-            .unacknowledged()
-            .flat_map(|(stored, items)| items.map(|item| (stored.batch.flow, stored.batch.pieces(item..item + 1))));
-        entries
-            .any(|(id, pieces)| (id.class != Class::Task || issuers.insert(id.source)) && !self.is_withheld(id, pieces))
+        // With no room, an acknowledgement by id shows only in the ledger.
+        let is_delivered = |id, seq| self.inbox.ledgers.get(&id).is_some_and(|one| one.tally.delivered.contains(seq));
+        let mut entries = self.inbox.waiting().filter(|(_, id, pieces)| !is_delivered(*id, pieces.start));
+        entries.any(|(_, id, pieces)| {
+            (id.class != Class::Task || issuers.insert(id.source)) && !self.is_withheld(id, pieces)
+        })
     }
 
     /// Whether an entry is open, and its message is damaged or may be stale.
