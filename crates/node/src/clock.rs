@@ -386,6 +386,12 @@ impl Clock {
         self.calendar.starts.present().basis == Basis::Guessed
     }
 
+    /// Whether its calendar begins before the node was enrolled, and has yet to be put right.
+    pub fn began_too_early(&self) -> bool {
+        !self.calendar.is_attested
+            && self.calendar.offset_ms < self.enrolled_ms.saturating_sub_unsigned(CREDIBLE_GAP_MS)
+    }
+
     pub fn stamp(&self, age: Age) -> Stamp {
         Stamp { at: self.steady_ms(), least: u32::try_from(age.least).unwrap_or(u32::MAX), slack: age.slack() }
     }

@@ -34,6 +34,8 @@ pub enum Note {
     Owner(NodeId),
     Calendar(Calendar),
     MergedStarts(Totals),
+    /// The date of the credentials that this disk first ran with, if its clock then showed an earlier one.
+    Enrolled(i64),
     /// This node is a mirror of what it holds of this flow.
     Keeping(FlowId),
     Keys(KeyBatch),
@@ -172,6 +174,7 @@ wire_enum!(Note {
     61 => MergedStarts(totals),
     62 => Warned { flow, pieces },
     63 => UnreadSince(at),
+    64 => Enrolled(unix_ms),
     71 => Unbroken(starts),
     72 => Unsent(unsent),
     73 => Outline(outline),

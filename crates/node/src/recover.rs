@@ -162,7 +162,12 @@ impl Core {
             // Releases up to 0.3.0 wrote copies side by side, and each tombstone once.
             store.renew();
         }
-        let past = Past { dates, enrolled_ms: config.enrolled_ms, ..past_of(&pieces, &notes) };
+        let past = past_of(&pieces, &notes);
+        // Credentials are written anew as the fleet changes, so only those of the first start can show it to be too early.
+        let enrolled = notes.iter().find_map(|(note, _)| if let Note::Enrolled(ms) = note { Some(*ms) } else { None });
+        let began_ms = past.calendar.as_ref().filter(|_| version == FORMAT_VERSION).map(|one| one.offset_ms);
+        let enrolled_ms = enrolled.or(began_ms).unwrap_or(i64::MAX).min(config.enrolled_ms);
+        let past = Past { dates, enrolled_ms, ..past };
         let is_spent = |note: &Note| matches!(note, Note::MergedStarts(totals) if !totals.holds_any(&past.stamps));
         let (spent, notes): (Vec<_>, Vec<_>) = notes.into_iter().partition(|(note, _)| is_spent(note));
         let notes_checksum = notes.iter().fold(0, |sum: u32, (_, slot)| sum.wrapping_add(slot.fingerprint));
@@ -208,6 +213,9 @@ impl Core {
             core.inbox.save_enrolment(&mut core.vault);
         }
         core.save_calendar();
+        if enrolled.is_none() && core.clock.began_too_early() && core.vault.can_note(size_of::<i64>()) {
+            core.vault.write(&Note::Enrolled(enrolled_ms));
+        }
         // Without room for these, the bounds on some ages are only wider.
         if let Some(totals) = totals.filter(|totals| core.vault.can_note(totals.to_bytes().len())) {
             core.vault.write(&Note::MergedStarts(totals));
@@ -302,7 +310,7 @@ impl Core {
         match note {
             Note::NotesChecksum(sum) => self.vault.recover_notes_checksum(sum, slot),
             Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),
-            Note::Owner(_) | Note::MergedStarts(_) => {}
+            Note::Owner(_) | Note::MergedStarts(_) | Note::Enrolled(_) => {}
             Note::Calendar(_) => self.vault.erase(std::mem::replace(&mut self.calendar_slot, slot)),
             Note::Keeping(id) => match self.flows.get_mut(&id) {
                 Some(flow) => {

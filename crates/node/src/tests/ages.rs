@@ -93,3 +93,25 @@ fn a_task_that_is_made_to_look_old_does_not_have_its_predecessor_skipped() {
     mesh.run_for(200);
     assert_eq!((mesh.bodies(2), mesh.outcomes(first)), (vec!["photograph", "land"], vec![Delivered]));
 }
+
+/// Post 1 accepts a task of a day before it has met anybody. It restarts on a clock that shows two days more, with
+/// credentials of that date. Returns whether the task runs.
+fn runs_after_new_credentials(was_behind: bool) -> bool {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    mesh.enrolled_ms = mesh.began_ms + if was_behind { 2 * DAY_MS as i64 } else { 0 };
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.send(1, 2, Task, b"fire");
+    mesh.began_ms += 2 * DAY_MS as i64;
+    mesh.enrolled_ms = mesh.began_ms;
+    mesh.start(1);
+    mesh.start(2);
+    mesh.connect(1, 2);
+    mesh.run_for(60);
+    mesh.bodies(2) == ["fire"]
+}
+
+#[test]
+fn only_the_credentials_of_a_first_start_can_show_that_its_clock_was_behind() {
+    assert_eq!([false, true].map(runs_after_new_credentials), [false, true]);
+}

@@ -48,6 +48,8 @@ pub struct Mesh {
     now: Instant,
     /// The Unix time at which it began.
     pub began_ms: i64,
+    /// The date of the credentials that a node is started with.
+    pub enrolled_ms: i64,
     starts: u8,
     pub authority: Authority,
     pub roster: Roster,
@@ -80,6 +82,7 @@ impl Mesh {
         let mut mesh = Self {
             now,
             began_ms: 1_800_000_000_000,
+            enrolled_ms: 0,
             starts,
             authority,
             roster,
@@ -125,7 +128,7 @@ impl Mesh {
             radios: vec![RADIO],
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
-            enrolled_ms: 0,
+            enrolled_ms: self.enrolled_ms,
         };
         let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));
