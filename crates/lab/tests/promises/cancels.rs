@@ -94,3 +94,24 @@ fn a_cancelled_task_is_overdue_on_time_though_its_issuer_has_just_rebooted_alone
     mesh.run_for(9.0);
     assert_eq!(mesh.outcomes(id), [Overdue]);
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "its mirror still owes it")]
+fn a_mirror_that_restarts_lets_go_of_an_alert_that_was_cancelled_once_served() {
+    use embermesh_node::api::{Outcome::InDoubt, Read};
+    let mut mesh = Harness::new(&[Post, Post, Sensor]);
+    [1, 2].into_iter().for_each(|post| mesh.connect(post, 3));
+    mesh.run_for(70.0);
+    mesh.act(2, [StopApplication]);
+    let id = mesh.send(1, 2, Class::Alert, &READING, DAY_S).unwrap();
+    mesh.run_for(20.0);
+    mesh.call(2, Request::ReadInbox(Read { from: None, max_entries: 5, wait: Duration::from_secs(5) }));
+    mesh.call(1, Request::Cancel(id));
+    mesh.run_for(1.0);
+    mesh.act(3, POWER_CUT);
+    mesh.act(2, [Action::StartApplication]);
+    mesh.run_for(600.0);
+    assert_eq!(mesh.outcomes(id), [InDoubt]);
+    assert!(!mesh.holds(3, id), "its mirror still owes it");
+}

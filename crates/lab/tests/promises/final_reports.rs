@@ -166,6 +166,20 @@ fn refused_messages_that_are_abandoned_do_not_stop_later_ones() {
 }
 
 #[test]
+fn a_result_for_a_task_that_ran_is_taken_by_an_old_disk_before_the_first_read() {
+    let mut mesh = pair();
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.act(2, [Snapshot(0)]);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, [StopApplication, Kill, Restore(0), Start]);
+    let result = TaskResult { succeeded: true, text: String::new() };
+    assert!(matches!(mesh.call(2, Request::Finish { task, result: result.clone() }), Reply::Done));
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.outcomes(task), [Delivered, Finished(result)]);
+}
+
+/// An open bug. The device has the same disk and gets the same call as in the test above.
+#[test]
 #[should_panic(expected = "it was never served")]
 fn a_result_for_a_task_that_never_came_is_refused_before_the_first_read_too() {
     let mut mesh = pair();

@@ -122,3 +122,66 @@ fn time_off_on_a_clock_that_nobody_has_checked_leaves_nothing_new_in_doubt() {
     let (mesh, id) = restart_on_a_clock_that_nobody_has_checked(false);
     assert!(mesh.delivered(2) == [id], "it stays in doubt");
 }
+
+/// Node 1 accepts a reading of a day on a new disk, and is switched off. By the time it meets node 2 its clock shows two
+/// days more, because it was that much behind or off for that long.
+fn reading_of_a_first_start(was_behind: bool, is_set_while_off: bool) -> Vec<embermesh_node::api::Outcome> {
+    let mut mesh = pair();
+    mesh.act(1, [Kill, SetClock { offset_s: if was_behind { -2.0 * DAY_S } else { 0.0 } }]);
+    mesh.run_for(if was_behind { 2.0 * DAY_S } else { 0.0 });
+    mesh.act(1, WIPE);
+    let id = mesh.reading(1, 2, DAY_S);
+    mesh.act(1, [Kill]);
+    mesh.run_for(if was_behind { 0.0 } else { 2.0 * DAY_S });
+    let mut steps = [SetClock { offset_s: 0.0 }, Start];
+    steps.rotate_left(usize::from(!is_set_while_off));
+    mesh.act(1, steps);
+    mesh.meet(1, 2, 120.0);
+    mesh.outcomes(id)
+}
+
+#[test]
+fn a_clock_that_is_behind_through_a_restart_and_is_then_set_ages_nothing() {
+    assert_eq!(reading_of_a_first_start(true, false), [Delivered]);
+}
+
+#[test]
+fn a_right_clock_that_shows_two_days_more_after_a_first_start_delivers_nothing_late() {
+    assert_eq!(reading_of_a_first_start(false, true), [Overdue]);
+}
+
+/// An open bug. Both nodes see just what they do in the test above.
+#[test]
+#[should_panic(expected = "it is withheld")]
+fn a_clock_that_is_behind_in_a_first_start_and_is_set_while_off_ages_nothing() {
+    assert!(reading_of_a_first_start(true, true).contains(&Delivered), "it is withheld");
+}
+
+/// Post 1 accepts a task of 20 s in its first start, and reboots. Its clock shows no time off, and then steps 30 s on. It
+/// was that much behind all along, or it stood still while off.
+fn task_before_a_step(was_behind: bool) -> bool {
+    let mut mesh = pair();
+    mesh.act(1, [Kill, SetClock { offset_s: if was_behind { -30.0 } else { 0.0 } }]);
+    mesh.run_for(if was_behind { 30.0 } else { 0.0 });
+    mesh.act(1, WIPE);
+    let id = mesh.task(1, 2, 20.0);
+    mesh.act(1, [Kill]);
+    mesh.run_for(if was_behind { 0.0 } else { 30.0 });
+    mesh.act(1, [SetClock { offset_s: -30.0 }, Start]);
+    mesh.run_for(1.0);
+    mesh.act(1, [SetClock { offset_s: 0.0 }]);
+    mesh.meet(1, 2, 60.0);
+    mesh.delivered(2) == [id]
+}
+
+#[test]
+fn a_clock_that_stood_still_after_a_first_start_runs_no_stale_task() {
+    assert!(!task_before_a_step(false));
+}
+
+/// An open bug. Both nodes see just what they do in the test above.
+#[test]
+#[should_panic(expected = "it never runs")]
+fn a_clock_that_was_a_little_behind_from_a_first_start_withholds_no_task() {
+    assert!(task_before_a_step(true), "it never runs");
+}

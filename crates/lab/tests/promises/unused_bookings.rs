@@ -178,9 +178,7 @@ fn a_retry_of_what_came_back_raises_no_floor_over_what_another_mirror_has() {
     }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it is never reported")]
 fn the_retry_of_a_cancelled_task_is_reported_though_its_device_has_forgotten_it() {
     let mut mesh = pair();
     let message = booked(&mut mesh, Class::Task, 300, 20.0);
@@ -203,9 +201,7 @@ fn the_retry_of_a_cancelled_task_is_reported_though_its_device_has_forgotten_it(
     assert!(mesh.outcomes(id).len() > 1, "it is never reported");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "its rest is still owed")]
 fn cancelling_a_large_task_by_its_id_alone_frees_all_of_it() {
     let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
     let id = mesh.send(1, 2, Class::Task, &[7; 40_000], DAY_S).unwrap();

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
+use super::doubt::parts_in;
 use crate::clock::{Age, Stamp};
 use crate::context::Destination;
 use crate::core::every_epoch_of;
@@ -94,6 +95,24 @@ impl Destination<'_> {
         let ledger = self.ledger_mut(id);
         ledger.untold.add(&ledger.queued.intersection(&asked));
         is_told
+    }
+
+    /// An issuer that has lost a task does not know its length, and closes only its first piece. With no room, the rest
+    /// stays until the flow next changes.
+    pub(super) fn expire_rest_of_skipped(&mut self, id: FlowId) {
+        let has_skipped = self.inbox.ledgers.get(&id).is_some_and(|ledger| !ledger.tally.expired.is_empty());
+        let Some(flow) = self.flows.get(&id).filter(|_| has_skipped) else { return };
+        let parts: Vec<Held> = parts_in(flow).iter().filter_map(|part| flow.get(part.start)).copied().collect();
+        for held in parts.into_iter().filter(|held| !held.is_first) {
+            let Some(task) = self.vault.get_piece(held.record).map(|one| one.piece.head.message(held.seq)) else {
+                continue;
+            };
+            let ledger = self.ledger_mut(id);
+            if ledger.tally.expired.contains(task.start) {
+                let rest = Ranges::from(task).without(&ledger.placed());
+                self.expire(id, &rest, 0);
+            }
+        }
     }
 
     /// Enters in the ledger those of `span` that the application's record says it was handed.

@@ -34,6 +34,7 @@ impl Destination<'_> {
             }
             self.wake_other_epochs(id);
         }
+        self.expire_rest_of_skipped(id);
         self.tidy_lacked(id);
         self.tidy_listed(id.source);
         let wake_at = [waits.flatten(), self.review_tasks_in_doubt(id), self.name_blockers(id, waits.is_some())];

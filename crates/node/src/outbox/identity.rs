@@ -14,7 +14,7 @@ use crate::context::Source;
 use crate::flow::Held;
 use crate::keys::{Digest, digest};
 use crate::notes::{Origin, StoredPiece};
-use crate::piece::{Piece, Retry, pieces_in};
+use crate::piece::{Piece, Retried, Retry, pieces_in};
 
 /// Where a message that is to be written gets its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -212,7 +212,10 @@ impl Source<'_> {
             .filter(|(one, _)| [Told::Hearsay, Told::Unknown, Told::Forgotten].contains(&one.told));
         if let Some(awaited) = came_back.map(|(one, _)| one.clone()) {
             self.vault.room_to_note(AWAITED_BYTES)?;
-            self.save_awaited(super::Awaited { told: Told::Nothing, ..awaited });
+            // A retry is owed a report even if its destination has forgotten the outcome.
+            let retry = Retried::of(Some(Retry { start: id.epoch, booked_s_ago: 0 }));
+            let retried = if awaited.retried.is_one() { awaited.retried } else { retry };
+            self.save_awaited(super::Awaited { told: Told::Nothing, retried, ..awaited });
         }
         // Only the first piece of a message decides what is reported.
         let held = self.flows.get(&id).and_then(|flow| flow.get(first.seq)).copied();
