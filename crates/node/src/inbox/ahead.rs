@@ -14,7 +14,7 @@ use crate::context::Destination;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
-/// Each may be a gap in a ledger, which must fit in one record.
+/// In one flow, whose ledger must fit in one record.
 const MOST_GAPS: usize = 50_000;
 
 /// An entry's index, its flow and its pieces.
@@ -152,11 +152,14 @@ impl Destination<'_> {
         if entries.is_empty() {
             return Ok(());
         }
-        let before = &self.inbox.ahead.entries.acknowledged;
-        let acknowledged = before.union(&entries.iter().map(|&(index, ..)| index).collect());
-        if acknowledged.iter().len() > before.iter().len().max(MOST_GAPS) {
+        let leaves_too_many_gaps = |(id, pieces): (&FlowId, &Ranges)| {
+            let before = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.arrived()).unwrap_or_default();
+            before.union(pieces).iter().len() > before.iter().len().max(MOST_GAPS)
+        };
+        if pieces_of(entries.clone()).iter().any(leaves_too_many_gaps) {
             return Err(Refusal::StoreFull);
         }
+        let acknowledged = self.inbox.ahead.entries.acknowledged.union(&entries.iter().map(|it| it.0).collect());
         // An id does not say which serving of its message is meant.
         let skipped = self.inbox.ahead.entries.late.union(&self.inbox.ahead.entries.shown);
         let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|&(index, ..)| skipped.contains(index));

@@ -177,16 +177,22 @@ fn an_owner_cannot_leave_more_gaps_than_a_ledger_holds() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledgement was refused")]
-fn any_number_of_entries_may_wait_between_those_that_are_acknowledged() {
-    let mut workload = Harness::workload(&[Role::Post, Role::Sensor]);
+fn the_gaps_of_one_flow_do_not_count_against_another() {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor]);
     workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 1 << 30);
     let mut mesh = Harness::of(workload, Options::default());
     mesh.act(1, [StopApplication]);
     read_as(&mut mesh, "", Claim::default(), None).unwrap();
-    let ids: Vec<_> = (0..102).flat_map(|_| mesh.readings(2, 1, 1000)).collect();
+    let ids: Vec<_> = (0..102).flat_map(|batch| mesh.readings(2 + batch % 2, 1, 1000)).collect();
+    [2, 3].into_iter().for_each(|sensor| mesh.meet(1, sensor, 450.0));
+    let alert = mesh.send(2, 1, Class::Alert, b"fire", 600.0).unwrap();
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.status(1).inbox_unread, 102_001);
+    for ids in [ids.into_iter().step_by(2).collect(), vec![alert]] {
+        let reply = mesh.call(1, Request::AcknowledgeAhead(Reader::default(), ids));
+        assert!(matches!(reply, Reply::Done), "an acknowledgement was refused");
+    }
+    mesh.act(1, POWER_CUT);
     mesh.meet(1, 2, 900.0);
-    assert_eq!(mesh.status(1).inbox_unread, 102_000);
-    let reply = mesh.call(1, Request::AcknowledgeAhead(Reader::default(), ids.into_iter().step_by(2).collect()));
-    assert!(matches!(reply, Reply::Done), "an acknowledgement was refused");
+    assert_eq!(mesh.outcomes(alert), [Delivered]);
 }
