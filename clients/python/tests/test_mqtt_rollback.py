@@ -1,6 +1,7 @@
 """The MQTT bridge when the broker, or the whole post, goes back to an older state."""
 
 import base64
+import json
 import os
 import shutil
 import signal
@@ -10,6 +11,7 @@ import time
 
 import pytest
 import test_mqtt
+from paho.mqtt.publish import single
 from rig import eventually
 from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks, troubles
 from test_mqtt_faults import Link, outcomes, start_device
@@ -209,6 +211,52 @@ def test_a_task_that_a_killed_broker_gives_again_hours_later_is_sent_once(rig, b
     lose_the_nodes_disk(rig)
     restart_later(rig, 1, 7200)
     assert eventually(lambda: broker.replies("drop"))[0]["id"] == first["id"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "power cut", "stop"])
+def test_an_acceptance_is_given_again_only_if_the_broker_has_lost_it(rig, broker, fault):
+    post = broker.start_post()
+    broker.await_subscription()
+    leave_and_have_the_broker_save(rig, broker)
+    order = {"members": [3], "key": "all", "lifetime_s": 600, "text": "land"}
+    for payload in task("climb"), task("bad", lifetime_s=0), order:
+        publish_as_another(broker, payload)
+    eventually(lambda: texts_of_tasks(post) == ["climb", "land"])
+    if fault != "kill":
+        time.sleep(3)
+    if fault == "power cut":
+        cut_the_power(rig, broker, 1)
+    restart_the_broker_and_return(broker, signal.SIGTERM if fault == "stop" else signal.SIGKILL)
+    if fault == "power cut":
+        post = rig.restart(1)
+    eventually(lambda: broker.replies("all"))
+    broker.publish(task("last"))
+    eventually(lambda: broker.replies("last"))
+    keys = [reply["key"] for reply in broker.on("reply") if reply["key"] != "probe"]
+    assert [key for key in keys if key != "last"] == (["climb", "bad", "all"] if fault == "stop" else ["climb", "all"])
+    assert texts_of_tasks(post) == ["climb", "land", "last"]
+    assert broker.replies("climb")[0]["id"] == post.call("GET", "/v1/post/tasks")["tasks"][-1]["id"]
+
+
+def publish_as_another(broker, payload):
+    login = {"username": "post", "password": "two words"}
+    single("embermesh/1/send", json.dumps(payload), qos=1, hostname="127.0.0.1", port=broker.port, auth=login)
+
+
+def test_an_acceptance_waits_for_the_subscription_that_a_kill_has_taken(rig, broker):
+    post = broker.start_post()
+    broker.await_subscription()
+    subscribe_only_to(broker, "nothing")
+    have_the_broker_save(rig, broker)
+    subscribe_only_to(broker, "embermesh/1/reply")
+    broker.client.disconnect()
+    broker.client.loop_stop()
+    publish_as_another(broker, task("climb"))
+    eventually(lambda: texts_of_tasks(post))
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    time.sleep(4)
+    broker.client.subscribe("embermesh/1/reply", qos=1)
+    assert "id" in eventually(lambda: broker.replies("climb"))[0]
 
 
 def test_a_killed_broker_is_sent_more_than_the_node_keeps_though_that_has_lost_its_disk(rig, broker):

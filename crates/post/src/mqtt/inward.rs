@@ -1,11 +1,10 @@
 //! From the broker to the mesh: messages and orders, each answered on the `reply` topic.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -22,6 +21,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
+use super::acceptances::Acceptances;
 use super::marks::Marks;
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
@@ -34,7 +34,7 @@ use crate::{Post, once};
 /// Well under what the session reads, so a payload within it was not cut short.
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
-const KEY_MEMORY: Duration = Duration::from_secs(3600);
+pub const KEY_MEMORY: Duration = Duration::from_secs(3600);
 /// A copy of the folder that is made within this of its last contact with the broker may pass for the folder itself.
 const MARK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -46,9 +46,6 @@ const DROPPED_TOPIC: &str = "$SYS/broker/publish/messages/dropped";
 
 /// What outlasts a connection.
 pub struct Lasting {
-    /// The short forms of the replies to orders that the broker has not yet taken. It may refuse a long one and hang up,
-    /// and yet have taken the acknowledgement behind it, so the order does not come again.
-    unconfirmed: Mutex<BTreeSet<Vec<u8>>>,
     marks: Marks,
     /// Whether this start has asked the broker if its folder is an old copy.
     is_checked: AtomicBool,
@@ -56,7 +53,7 @@ pub struct Lasting {
 
 impl Lasting {
     pub fn new(marks: Marks) -> Self {
-        Self { unconfirmed: Mutex::default(), marks, is_checked: false.into() }
+        Self { marks, is_checked: false.into() }
     }
 }
 
@@ -71,11 +68,13 @@ pub struct Inward {
     objection: Option<String>,
     is_outclaimed: bool,
     lasting: Arc<Lasting>,
+    acceptances: Acceptances,
 }
 
 impl Inward {
     pub fn new(post: Post, topic: &str, client_id: &str, may_send: bool, lasting: Arc<Lasting>) -> Self {
         Self {
+            acceptances: Acceptances::new(post.clone(), format!("{topic}/reply")),
             post,
             client_id: client_id.to_owned(),
             topic: topic.to_owned(),
@@ -247,8 +246,10 @@ impl Inward {
     }
 
     pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
-        let (left_over, marks) = (self.unconfirmed().clone(), &self.lasting.marks);
-        if marks.have_parted(broker).await? {
+        let (acceptances, marks) = (&self.acceptances, &self.lasting.marks);
+        let have_parted = marks.have_parted(broker).await?;
+        let owed = acceptances.owed(have_parted);
+        if have_parted {
             self.post.with(|picture, now| {
                 // A broker that has gone back gives what it had queued then as if for the first time.
                 picture.intake.caught_up().inspect(|&since| picture.bookings.renew_all(since, now));
@@ -256,23 +257,25 @@ impl Inward {
             });
         }
         self.lasting.is_checked.store(true, Relaxed);
-        marks.renew(broker).await?;
+        acceptances.renew(broker, marks).await?;
         let mark = async {
-            while self.objection.is_none() {
-                sleep(MARK_EVERY).await;
-                marks.renew(broker).await?;
+            loop {
+                tokio::select! {
+                    () = sleep(MARK_EVERY), if self.objection.is_none() => {}
+                    () = acceptances.news.notified() => {}
+                }
+                acceptances.renew(broker, marks).await?;
             }
-            pending().await
         };
         let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
             is_subscribed.store(true, Relaxed);
             broker.overhear(DROPPED_TOPIC).await?;
-            for reply in left_over {
-                self.reply_briefly(broker, reply).await?;
-            }
-            unclaimed::answer_the_rest(&self.post, broker, &self.topic).await?;
+            tokio::try_join!(
+                acceptances.send_again(broker, &owed),
+                unclaimed::answer_the_rest(&self.post, broker, &self.topic)
+            )?;
             pending().await
         };
         let answer = async {
@@ -356,11 +359,13 @@ impl Inward {
         let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
         let full = to_json(&reply);
         let short = reply.as_object_mut().and_then(|order| order.remove("members")).map(|_| to_json(&reply));
+        let key = reply["key"].as_str().unwrap_or_default().to_owned();
+        // A broker may refuse a long one and hang up, and yet have taken the acknowledgement behind it.
+        self.acceptances.replace(&key, reply.get("refused").is_none().then(|| reply.to_string()));
         let (reply, fallback) = match short {
             Some(short) if !broker.may_fit(&topic, &full) => (short, None),
             short => (full, short),
         };
-        self.unconfirmed().extend(fallback.clone());
         // The reply goes first, so a broker that has the acknowledgement has the reply too. But one that refuses replies
         // may hang up on them, and would bring the same publication back for ever.
         let is_refusing = self.post.troubles.has(Part::Replies);
@@ -368,31 +373,16 @@ impl Inward {
         let sent = broker.publish(&topic, reply);
         (!is_refusing).then(|| broker.acknowledge(&publication));
         async move {
-            let verdict = sent.await?;
-            match verdict {
-                Verdict::Taken | Verdict::Unheard => self.post.troubles.end(Part::Replies),
-                _ => self.post.troubles.begin(Part::Replies, format!("the broker refuses {topic}: {verdict}")),
-            }
-            match fallback {
-                Some(short) if verdict == Verdict::TooLarge => self.reply_briefly(broker, short).await?,
-                Some(short) => _ = self.unconfirmed().remove(&short),
-                None => {}
-            }
+            let verdict = match (sent.await?, fallback) {
+                (Verdict::TooLarge, Some(short)) => {
+                    self.acceptances.show_in_status(Verdict::TooLarge);
+                    broker.publish(&topic, short).await?
+                }
+                (verdict, _) => verdict,
+            };
+            self.acceptances.handle_verdict(&key, verdict);
             Ok(())
         }
-    }
-
-    async fn reply_briefly(&self, broker: &Broker, reply: Vec<u8>) -> Result<()> {
-        let verdict = broker.publish(&format!("{}/reply", self.topic), reply.clone()).await?;
-        self.unconfirmed().remove(&reply);
-        if verdict.is_taken() {
-            self.post.troubles.end(Part::Replies);
-        }
-        Ok(())
-    }
-
-    fn unconfirmed(&self) -> MutexGuard<'_, BTreeSet<Vec<u8>>> {
-        self.lasting.unconfirmed.lock().expect("nothing panics while it is held")
     }
 
     async fn answer(&self, publication: &Publish) -> Value {

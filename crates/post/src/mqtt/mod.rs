@@ -2,6 +2,7 @@
 //! only after the broker has, and a publication only after the node has. So it needs no queue of its own,
 //! only copies of what the broker may not have saved.
 
+mod acceptances;
 mod checkpoints;
 mod copies;
 mod inward;

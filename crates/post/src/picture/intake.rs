@@ -1,6 +1,7 @@
 //! What the MQTT bridge must remember of the publications that it has taken, since a broker repeats them.
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
@@ -14,6 +15,17 @@ pub struct Intake {
     pub unclaimed: Table<String, ()>,
     /// The keys of what came on those, and has had no reply so far, with when it came.
     pub left: Table<String, Moment>,
+    /// The latest reply under each key, unless that was a refusal.
+    pub acceptances: Table<String, Acceptance>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Acceptance {
+    /// An order's is in its short form.
+    pub payload: String,
+    pub at: Moment,
+    /// A broker that has any of the present marks has had it.
+    pub is_marked: bool,
 }
 
 impl Intake {
@@ -23,6 +35,7 @@ impl Intake {
             is_ceded: Table::load("is_ceded", saved)?,
             unclaimed: Table::load("unclaimed", saved)?,
             left: Table::load("left", saved)?,
+            acceptances: Table::load("acceptances", saved)?,
         })
     }
 
@@ -31,6 +44,7 @@ impl Intake {
         self.is_ceded.take_rows(which, out);
         self.unclaimed.take_rows(which, out);
         self.left.take_rows(which, out);
+        self.acceptances.take_rows(which, out);
     }
 
     /// Releases before 0.4.0 kept no row. If one `has_bridged` from this folder, it is taken to have caught up.
