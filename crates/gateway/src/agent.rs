@@ -17,7 +17,7 @@ mod reassembly;
 mod to_mesh;
 mod to_peers;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::fmt::Display;
 use std::mem;
 use std::ops::Range;
@@ -52,6 +52,7 @@ const CLOCK_SAVED_EVERY_MS: u64 = 10_000;
 const FIRST_RETRY_MS: u64 = 2_000;
 const SLOWEST_RETRY_MS: u64 = 60_000;
 const DATE_AWAITED_MS: u64 = 1_000;
+const MOST_UNSPOOLED: usize = 20_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -83,6 +84,8 @@ pub struct Agent {
     custodians: Vec<Custodian>,
     paces: Vec<Pace>,
     unsent_signals: BTreeMap<Eid, Signal>,
+    /// The gateway's own records that wait for room in the spool.
+    unspooled: VecDeque<Bundle>,
     /// How long each bundle that was set aside last waited.
     set_aside_ms: HashMap<Ticket, u64>,
     offers: HashMap<Ticket, Offers>,
@@ -90,6 +93,8 @@ pub struct Agent {
     unconfirmed: BTreeSet<Ticket>,
     /// Bundles before this one have been through a time when the gateway was off.
     first_ticket: Ticket,
+    /// The node has yet to say whether the spool is an old copy.
+    may_be_old: bool,
     last_mesh_lane: Option<Lane>,
     batch_made_ms: u64,
     alerts_paid_by_ms: u64,
@@ -126,11 +131,13 @@ impl Agent {
             queues: Queues::default(),
             joining: HashMap::new(),
             unsent_signals: BTreeMap::new(),
+            unspooled: VecDeque::new(),
             overrunning: HashMap::new(),
             set_aside_ms: HashMap::new(),
             offers: offered.map(|ticket| (ticket, Offers::UNANSWERED)).collect(),
             unconfirmed: BTreeSet::new(),
             first_ticket: spool.next_ticket(),
+            may_be_old: false,
             last_mesh_lane: None,
             batch_made_ms: 0,
             alerts_paid_by_ms: 0,
@@ -194,6 +201,7 @@ impl Agent {
         for (custodian, signal) in mem::take(&mut self.unsent_signals) {
             self.originate(custodian, signal.encode());
         }
+        self.spool_records();
         self.spool.forget_old(self.clock_ms);
         if !self.spool.is_empty() && self.clock_ms >= self.spool.state.clock_ms + CLOCK_SAVED_EVERY_MS {
             self.spool.touch();
@@ -379,6 +387,9 @@ impl Agent {
 
     /// Gives the bundle up, unless it can be renewed or may have reached another gateway.
     fn delete(&mut self, ticket: Ticket, cause: &Unacceptable) {
+        if self.may_be_old && self.spool.task(self.whole_of(ticket)).is_some() {
+            return self.queues.hold_until(ticket, self.clock_ms + DATE_AWAITED_MS);
+        }
         let ticket = self.whole_of(ticket);
         if self.is_task(ticket) && self.awaits_receipt(ticket) && self.spool.booked(ticket).is_some() {
             return self.await_last_report(ticket);
@@ -446,7 +457,7 @@ impl Agent {
         }
     }
 
-    /// Sends an administrative record if there is room and a route. A custodian that hears nothing asks again.
+    /// Sends an administrative record if there is a route.
     fn originate(&mut self, to: Eid, record: Vec<u8>) {
         self.record_for(to, record, REPORT_LIFETIME).into_iter().for_each(|bundle| self.send_record(bundle));
     }
@@ -464,11 +475,28 @@ impl Agent {
         Some(bundle)
     }
 
-    fn send_record(&mut self, mut bundle: Bundle) {
-        let age =
-            if self.trusts_its_date() { Duration::ZERO } else { dating::leave_undated(&mut bundle, Duration::ZERO) };
-        if !self.spool.has_room_for(Origin::Gateway) || self.hold(Origin::Gateway, &bundle, age, None).is_err() {
+    fn send_record(&mut self, bundle: Bundle) {
+        if self.unspooled.len() < MOST_UNSPOOLED {
+            self.unspooled.push_back(bundle);
+        } else {
             tracing::warn!("no room in the spool for {}", describe(&bundle));
+        }
+        self.spool_records();
+    }
+
+    fn spool_records(&mut self) {
+        while self.spool.has_room_for(Origin::Gateway)
+            && let Some(mut bundle) = self.unspooled.front().cloned()
+        {
+            let age = if self.trusts_its_date() {
+                Duration::ZERO
+            } else {
+                dating::leave_undated(&mut bundle, Duration::ZERO)
+            };
+            if self.hold(Origin::Gateway, &bundle, age, None).is_err() {
+                return;
+            }
+            self.unspooled.pop_front();
         }
     }
 }

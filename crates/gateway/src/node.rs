@@ -135,7 +135,11 @@ impl Application<'_> {
     }
 
     async fn read_inbox(&self) -> Result<(), Error> {
-        let read = self.next_read(Log::Inbox).await;
+        let mut read = self.next_read(Log::Inbox).await;
+        if self.knows_its_past.get().is_none() {
+            // The agent waits for what the first page says of the spool, and for the posts.
+            read.wait = Duration::ZERO;
+        }
         let asked = self.gateway.now();
         let page = self.read_and_record(read).await?;
         let served = self.served_after(asked, &page).await?;
@@ -177,6 +181,7 @@ impl Application<'_> {
             self.recorder.lock().await.save(from).map_err(Error::Local)?;
         }
         let page = self.client.inbox(read).await?;
+        self.gateway.with(|agent| agent.handle_continuity(page.continuity.follows_on));
         let wanted = self.recorder.lock().await.handle_page(read.from, &page);
         if let Some(record) = wanted {
             self.gateway.with(Agent::handle_nodes_lost_disk);

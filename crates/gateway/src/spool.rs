@@ -236,10 +236,6 @@ impl Spool {
         Ok(())
     }
 
-    pub fn arrived_ms(&self, ticket: Ticket) -> Option<u64> {
-        Some(self.held.get(&ticket)?.parcel.arrived_ms)
-    }
-
     pub fn since_boot(&self, ticket: Ticket) -> Option<SinceBoot> {
         self.held.get(&ticket)?.since_boot
     }

@@ -3,22 +3,22 @@
 //! The first keeps each until the mesh reports it delivered, and marks it as an export. The second then *adopts* it: it
 //! renews it as it does its own, or if it is a task that can go no further, has the first tell the issuer.
 
-use embermesh_bundle::{Class, MessageId, NodeId, Wire};
+use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_node::api::MAX_LIFETIME;
 
 use super::{Agent, Sender};
 use crate::bp::status::Subject;
 use crate::bp::{Bundle, ReasonCode, Type};
 use crate::routes::node_endpoint;
-use crate::spool::Lane;
+use crate::spool::Ticket;
 
 /// In the range that RFC 9171 leaves for private use. It never leaves the mesh.
 const EXPORT_BLOCK: Type = Type::Unrecognised(229);
-/// A bundle that has waited this long for another gateway shows a backlog.
-const BACKLOG_AFTER_MS: u64 = 10_000;
 /// Within a node's limit on alerts. The rest cross as readings.
 const ALERTS_APART_MS: u64 = 1_250;
 const ALERTS_IN_A_BURST: u64 = 20;
+/// A task that crosses as a reading cannot go again, so alerts leave it some of the limit.
+const TASKS_IN_A_BURST: u64 = 28;
 
 /// Says that a bundle is an export, or a notice about one.
 #[derive(Clone, Copy)]
@@ -52,14 +52,12 @@ impl Agent {
         self.posts = Some(posts);
     }
 
-    /// Whether the next urgent bundle is to cross the mesh as an alert, which a node that is full of readings still takes.
+    /// Whether an urgent bundle is to cross the mesh as an alert, which a node that is full of readings still takes.
     /// A post would show it to its people as an alarm.
-    pub(super) fn passes_a_backlog(&mut self, to: NodeId) -> bool {
-        let oldest = [Class::Reading, Class::Bulk].map(|class| self.queues.oldest_in(Lane::Mesh(to, class)));
-        let mut arrivals_ms = oldest.into_iter().filter_map(|ticket| self.spool.arrived_ms(ticket?));
-        let passes = arrivals_ms.any(|arrived_ms| arrived_ms + BACKLOG_AFTER_MS <= self.clock_ms)
-            && self.posts.as_ref().is_some_and(|posts| !posts.contains(&to))
-            && self.alerts_paid_by_ms < self.clock_ms + ALERTS_IN_A_BURST * ALERTS_APART_MS;
+    pub(super) fn crosses_as_an_alert(&mut self, ticket: Ticket, to: NodeId) -> bool {
+        let burst = if self.is_task(ticket) { TASKS_IN_A_BURST } else { ALERTS_IN_A_BURST };
+        let passes = self.posts.as_ref().is_some_and(|posts| !posts.contains(&to))
+            && self.alerts_paid_by_ms < self.clock_ms + burst * ALERTS_APART_MS;
         if passes {
             self.alerts_paid_by_ms = self.alerts_paid_by_ms.max(self.clock_ms) + ALERTS_APART_MS;
         }

@@ -96,6 +96,19 @@ impl Agent {
         }
     }
 
+    /// Gives up no exported task until [`Self::handle_continuity`].
+    pub fn await_continuity(&mut self) {
+        self.may_be_old = true;
+    }
+
+    /// Unless the stored position `follows_on`, the spool may be an old copy, and a later state may have passed on any task.
+    pub fn handle_continuity(&mut self, follows_on: bool) {
+        if std::mem::take(&mut self.may_be_old) && !follows_on {
+            let tasks = self.spool.tickets().into_iter().filter(|&ticket| self.spool.task(ticket).is_some());
+            tasks.collect::<Vec<_>>().into_iter().for_each(|ticket| self.note_submitted(ticket));
+        }
+    }
+
     /// The disk may have accepted anything that is booked.
     pub fn handle_nodes_lost_disk(&mut self) {
         self.spool.booked_tickets().into_iter().for_each(|ticket| self.note_submitted(ticket));

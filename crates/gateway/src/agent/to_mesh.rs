@@ -42,8 +42,8 @@ impl Agent {
         let (mut answers, mut stopped) = (answers.into_iter(), HashSet::new());
         batch.retain_mut(|(ticket, Submission { envelope, .. })| {
             let (ticket, at) = (*ticket, self.stamped.get(ticket).copied().unwrap_or(self.now()));
-            // The key is only to find what 0.2.0 submitted. With a booking, it would just take the node's room.
-            envelope.key = None;
+            // The key finds what 0.2.0 submitted. Only a task's is worth the node's room, in case the spool is restored.
+            envelope.key.take_if(|_| envelope.class != Class::Task);
             if envelope.booking.is_none() {
                 let kept = answers.next().expect("each has an answer").and_then(|booking| {
                     self.spool
@@ -201,9 +201,9 @@ impl Agent {
 
     fn class_to_cross_as(&mut self, ticket: Ticket, urgent: &Bundle, to: NodeId, is_renewable: bool) -> Class {
         let booked = self.spool.booked_id(ticket).map(|id| id.flow.class);
-        // An alert that is caught in a backlog goes again. A task must stay one message, for its report to be true.
+        // An alert may be caught in a backlog, so it goes again. A task must stay one message, for its report to be true.
         let may_change = booked.is_none_or(|class| is_renewable && class == Class::Reading);
-        if may_change && urgent.encode().len() + STAMPS_BYTES <= PIECE_BYTES && self.passes_a_backlog(to) {
+        if may_change && urgent.encode().len() + STAMPS_BYTES <= PIECE_BYTES && self.crosses_as_an_alert(ticket, to) {
             self.spool.unbook(ticket);
             return Class::Alert;
         }

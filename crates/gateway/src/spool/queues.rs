@@ -51,7 +51,6 @@ pub struct Queues {
     waiting: BTreeSet<(u64, Ticket)>,
     expiring: BTreeSet<(u64, Ticket)>,
     lines: BTreeSet<(Digest, Ticket)>,
-    by_lane: BTreeSet<(Lane, Ticket)>,
     paused_until_ms: HashMap<Lane, u64>,
 }
 
@@ -59,7 +58,6 @@ impl Queues {
     /// The bundle goes nowhere until it is released. Insert those of a line in their order.
     pub fn insert(&mut self, ticket: Ticket, slot: Slot) {
         self.slots.insert(ticket, (slot, Stage::Busy));
-        self.by_lane.insert((slot.lane, ticket));
         self.lines.extend(slot.line.map(|line| (line, ticket)));
     }
 
@@ -118,12 +116,7 @@ impl Queues {
     pub fn remove(&mut self, ticket: Ticket) {
         self.set_stage(ticket, Stage::Busy);
         self.leave_line(ticket);
-        self.slots.remove(&ticket).map(|(slot, _)| self.by_lane.remove(&(slot.lane, ticket)));
-    }
-
-    /// Whatever it waits for.
-    pub fn oldest_in(&self, lane: Lane) -> Option<Ticket> {
-        self.by_lane.range((lane, Ticket(0))..=(lane, Ticket(u64::MAX))).next().map(|&(_, ticket)| ticket)
+        self.slots.remove(&ticket);
     }
 
     /// The lane's next bundle, which is busy until it is released or removed.

@@ -203,6 +203,24 @@ fn an_exported_task_that_expires_is_counted_and_remembered_until_its_issuer_is_t
 }
 
 #[test]
+fn a_task_in_an_old_copy_of_the_spool_is_not_called_lost() {
+    for (follows_on, was_stopped_again) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut rig = Rig::new("", "", "");
+        export(&mut rig, Class::Task, b"land");
+        rig.wait(SECOND);
+        rig.lose_power();
+        rig.agent.await_continuity();
+        rig.wait(HOUR);
+        assert_eq!((rig.sent_to(0), rig.agent.abandoned_tasks()), (vec![], vec![]));
+        rig.agent.handle_continuity(follows_on);
+        rig.wait(std::time::Duration::ZERO);
+        was_stopped_again.then(|| rig.lose_power());
+        rig.wait(SECOND);
+        assert_eq!((rig.agent.abandoned_tasks().len(), rig.agent.expired_exports()), (follows_on.into(), 1));
+    }
+}
+
+#[test]
 fn an_exported_task_that_its_peer_has_is_not_called_lost() {
     let mut rig = Rig::new("", "", "");
     export(&mut rig, Class::Task, b"land");

@@ -247,6 +247,24 @@ fn status_reports_are_off_by_default() {
 }
 
 #[test]
+fn status_reports_wait_for_room_on_the_spools_disk() {
+    let mut rig = Rig::new("status_reports = true", "", "");
+    rig.disk.set_size_limit(Some(3_000_000));
+    let reading = |number| asking_for_reports(bundle("ipn:100.1", "ipn:41.3", number, &payload(300)));
+    let taken = (0..).take_while(|&number| rig.receive(0, &reading(number)).is_ok()).count();
+    let mut seqs = 0..;
+    for _ in 0..100 {
+        rig.wait(SECOND);
+        let batch = rig.agent.next_for_mesh().into_iter().zip(&mut seqs);
+        let sent: Vec<_> = batch.map(|((ticket, _), seq)| (ticket, message_id(9, 41, Class::Reading, seq))).collect();
+        rig.agent.submitted(sent.iter().map(|&(ticket, id)| (ticket, Ok(id))));
+        sent.iter().for_each(|&(_, id)| rig.agent.handle_report(&Report { id, outcome: Outcome::Delivered }));
+    }
+    let reports: usize = (0..100).map(|_| rig.sent_to(0).len()).sum();
+    assert_eq!(reports, 3 * taken);
+}
+
+#[test]
 fn status_reports_follow_a_bundle_to_its_end_in_the_mesh_or_the_spool() {
     let mut rig = Rig::new("status_reports = true", "", "");
     for (number, to) in [(1, "ipn:41.3"), (2, "ipn:42.3"), (3, "ipn:200.1")] {

@@ -177,19 +177,11 @@ fn a_gateway_whose_share_is_full_of_its_own_exports_takes_anothers() {
 }
 
 #[test]
-fn urgent_exports_cross_as_alerts_only_to_pass_a_backlog() {
+fn urgent_exports_cross_as_alerts_unless_that_would_alarm_a_post() {
     use Class::{Alert, Reading, Task};
-    for (class, waited_s, post, crosses_as) in [
-        (Alert, 1, 1, Reading),
-        (Alert, 20, 1, Alert),
-        (Alert, 20, 20, Reading),
-        (Task, 20, 1, Alert),
-        (Task, 20, 20, Reading),
-    ] {
+    for (class, post, crosses_as) in [(Alert, 1, Alert), (Alert, 20, Reading), (Task, 1, Alert), (Task, 20, Reading)] {
         let mut near = near();
         near.agent.hear_posts(vec![NodeId(post)]);
-        exported(&mut near, Reading);
-        near.wait(waited_s * SECOND);
         assert_eq!(exported(&mut near, class).envelope.class, crosses_as);
     }
 }
@@ -197,8 +189,8 @@ fn urgent_exports_cross_as_alerts_only_to_pass_a_backlog() {
 #[test]
 fn an_alert_that_a_backlog_has_caught_goes_again_as_an_alert() {
     let mut near = near();
+    assert_eq!(exported(&mut near, Class::Alert).envelope.class, Class::Reading);
     near.agent.hear_posts(vec![]);
-    exported(&mut near, Class::Alert);
     exported(&mut near, Class::Reading);
     near.wait(60 * SECOND);
     let again = near.agent.next_for_mesh();
@@ -211,6 +203,15 @@ fn behind_a_backlog() -> Rig {
     exported(&mut near, Class::Reading);
     near.wait(20 * SECOND);
     near
+}
+
+#[test]
+fn a_task_crosses_as_an_alert_though_alerts_have_used_their_share() {
+    let mut near = behind_a_backlog();
+    (0..200).for_each(|seq| near.agent.export(&delivery(Class::Alert, seq, 4), 0, b"fire".to_vec()).unwrap());
+    near.agent.export(&delivery(Class::Task, 0, 4), 0, b"land".to_vec()).unwrap();
+    let (_, task) = near.sent_to_mesh().pop().unwrap();
+    assert_eq!((task.envelope.class, Bundle::decode(&task.body).unwrap().payload.data), (Class::Alert, b"land".into()));
 }
 
 #[test]

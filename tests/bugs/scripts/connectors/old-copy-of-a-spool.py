@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""A gateway's spool is restored from a copy, and its node keeps its disk. CONTROL=1 only restarts the gateway.
+
+HOW=waiting: a peer's task was in the copy, and has run since. It must not run again.
+HOW=repeat: a peer's task has run since the copy, and the peer repeats it. It must not run again.
+HOW=busy: an exported task was in the copy, and the peer has had it since. Its issuer must not hear that it failed.
+HOW=quiet: the same, and nothing else came for the gateway in between."""
+
+from kit import *
+
+HOW = os.environ.get("HOW", "quiet")
+other, edge = fleet("post", "post")
+other.start(settings(1, 2))
+edge.start(settings(2, 1))
+gateway = Gateway("gateway", edge, listens(peer='classes = ["task"]'))
+inbox, reports = Follower(other), Follower(other, "reports")
+
+
+def copy():
+    stop(gateway.process)
+    shutil.copytree("gateway/spool", "copy")
+
+
+def restore():
+    stop(gateway.process)
+    if not CONTROL:
+        shutil.rmtree("gateway/spool")
+        shutil.copytree("copy", "gateway/spool")
+
+
+if HOW in ("waiting", "repeat"):
+    task = bundle((1, 1), b"drop", 0)
+    stop(edge.process)
+    HOW == "repeat" or Peer().send(task) == "ack" or unproven("refused")
+    copy()
+    edge.start(settings(2, 1))
+    gateway.start()
+    Peer().send(task)
+    need(inbox.bodies, 30, "the task")
+    time.sleep(1)
+    restore()
+    gateway.start()
+    peer = Peer()
+    HOW == "repeat" and peer.send(task)
+    peer.send(bundle((1, 1), b"land", 1))
+    need(lambda: b"land" in inbox.bodies(), 30, "the next task")
+    finish(inbox.bodies() == [b"drop", b"land"], f"the device ran {inbox.bodies()}")
+
+task = submit(other, 2, "task", "drop", lifetime_s=15)
+need(lambda: reports.outcomes(task), 10, "the receipt")
+copy()
+gateway.start()
+peer = Peer()
+need(lambda: peer.got, 10, "the export")
+if HOW == "busy":
+    reading = submit(other, 2, "reading", "wind", receipt=True)
+    need(lambda: reports.outcomes(reading), 10, "the reading")
+time.sleep(1)
+restore()
+gateway.start()
+until(lambda: reports.outcomes(task)[1:], 25)
+finish(reports.outcomes(task) == ["delivered"], f"the peer had the task, and its issuer heard {reports.outcomes(task)}")
