@@ -11,7 +11,7 @@ mod watchers;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, Instant, NodeId, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_enum, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
 
 use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
@@ -427,6 +427,18 @@ impl<B: Batch> Log<B> {
         }
         vault.erase(old.slot);
         self.revise(vault);
+    }
+
+    /// Gives up the batches that lie wholly within `indexes`, and returns them. No position reads differently for it.
+    pub fn forget_within(&mut self, indexes: &Ranges, vault: &mut Vault) -> Vec<(u64, B)> {
+        let is_within = |stored: &Stored<B>| indexes.covers(stored.index..stored.end());
+        let (gone, kept): (VecDeque<_>, _) = std::mem::take(&mut self.batches).into_iter().partition(is_within);
+        self.batches = kept;
+        let erase = |stored: Stored<B>| {
+            vault.erase(stored.slot);
+            (stored.index, stored.batch)
+        };
+        gone.into_iter().map(erase).collect()
     }
 
     fn recognises(&self, position: Place) -> bool {

@@ -160,6 +160,39 @@ fn what_is_acknowledged_by_id_does_not_fill_the_store_for_a_watcher() {
 }
 
 #[test]
+fn the_entries_of_what_is_acknowledged_by_id_do_not_fill_the_store() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
+    mesh.act(1, [Action::StopApplication]);
+    mesh.connect(1, 2);
+    let from = watch(&mut mesh, None).next;
+    let mut position = read_as(&mut mesh, "", Claim::default(), None).unwrap().next;
+    let head = mesh.send(2, 1, Class::Bulk, &READING, DAY_S).unwrap();
+    mesh.run_for(20.0);
+    for count in 1..=6000 {
+        let reading = mesh.reading(2, 1, DAY_S);
+        mesh.run_for(if count == 3001 { 60.0 } else { 2.0 });
+        let page = read_as(&mut mesh, "", Claim::default(), Some(position)).unwrap();
+        let id = |(entry, _): &(Entry, _)| if let Entry::Message(one) = entry { one.id } else { panic!("{entry:?}") };
+        assert_eq!(Vec::from_iter(page.items.iter().map(id)), [head, reading], "{count}");
+        assert!(matches!(mesh.call(1, Request::AcknowledgeAhead(Reader::default(), vec![reading])), Reply::Done));
+        let renewal = Read { from: Some(position), max_entries: 0, wait: Duration::ZERO };
+        let Reply::Inbox(page) = mesh.call(1, Request::ReadInbox(renewal)) else { panic!() };
+        position = page.next;
+        if count == 3000 {
+            let view = watch(&mut mesh, Some(from));
+            assert_eq!(view.missed as usize + seen(&view).len(), 1 + count);
+            mesh.act(1, POWER_CUT);
+            read_as(&mut mesh, "", Claim::default(), Some(position)).unwrap();
+        }
+    }
+    for _ in 0..3 {
+        position = read_as(&mut mesh, "", Claim::default(), Some(position)).unwrap().next;
+    }
+    mesh.run_for(30.0);
+    assert_eq!((mesh.status(1).inbox_unread, mesh.outcomes(head)), (0, vec![Outcome::Delivered]));
+}
+
+#[test]
 fn a_watcher_needs_no_owner_and_delivers_nothing() {
     let mut mesh = unread_post();
     let sent = mesh.readings(2, 1, 5);

@@ -1,5 +1,5 @@
-//! An owner may let an entry wait, and acknowledge later ones by id. Their entries stay in the log for watchers, and its
-//! own reads pass over them.
+//! An owner may let an entry wait, and acknowledge later ones by id. The latest of those stay in the log for watchers,
+//! and its own reads pass over them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,11 +11,15 @@ use super::Inbox;
 use super::serve::by_flow;
 use crate::api::{Position, Read, Reader, Refusal};
 use crate::context::Destination;
+use crate::flow::Held;
+use crate::log::Batch;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
 /// In one flow, whose ledger must fit in one record.
 const MOST_GAPS: usize = 50_000;
+/// About what an entry takes in the store, if it shares no note.
+const ENTRY_BYTES: u64 = 32;
 
 /// An entry's index, its flow and its pieces.
 pub(super) type Listed = (u64, FlowId, Range<Seq>);
@@ -45,6 +49,9 @@ pub struct Ahead {
     slot: NoteSlot,
     /// Those of the acknowledged since which the owner has presented a new position. An older disk would show as old.
     confirmed: Ranges,
+    /// Those of the confirmed that this start has taken out of the log, and how far it has looked for them.
+    erased: Ranges,
+    swept_below: u64,
     /// The owner's position, when a late entry last cut its page short.
     cut_short_at: Option<u64>,
 }
@@ -91,6 +98,10 @@ impl Ahead {
         let is_news = !late.without(&self.entries.shown).is_empty();
         self.entries.shown.add(late);
         is_news && self.save(vault)
+    }
+
+    pub fn erased_among(&self, indexes: Range<u64>) -> u64 {
+        self.erased.intersection(&indexes.into()).count()
     }
 
     pub fn is_late(&self, index: u64) -> bool {
@@ -149,7 +160,8 @@ impl Destination<'_> {
         let named = by_flow(messages.iter().map(|id| (id.flow, id.seq..id.seq.saturating_add(1))));
         let is_named = |(_, id, pieces): &Listed| named.get(id).is_some_and(|seqs| seqs.contains(pieces.start));
         let entries: Vec<Listed> = self.inbox.waiting().filter(is_named).collect();
-        if entries.is_empty() {
+        let withdrawn: Vec<_> = named.iter().map(|(&id, seqs)| (id, self.served_and_withdrawn(id, seqs))).collect();
+        if entries.is_empty() && withdrawn.iter().all(|(_, pieces)| pieces.is_empty()) {
             return Ok(());
         }
         let leaves_too_many_gaps = |(id, pieces): (&FlowId, &Ranges)| {
@@ -165,6 +177,9 @@ impl Destination<'_> {
         let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|&(index, ..)| skipped.contains(index));
         self.settle_entries(&pieces_of(late), Self::mark_late)?;
         self.settle_entries(&pieces_of(had), Self::mark_delivered)?;
+        if !withdrawn.iter().all(|(id, pieces)| self.mark_delivered(*id, pieces)) {
+            return Err(self.vault.store().limit().into());
+        }
         self.vault.room_to_acknowledge()?;
         // The owner's next position then shows a disk from before this to be old, though it has not moved.
         self.inbox.log.revise(self.vault);
@@ -175,14 +190,44 @@ impl Destination<'_> {
         Ok(())
     }
 
+    /// The open messages that begin at `seqs`, and lost their entries after they were served.
+    fn served_and_withdrawn(&mut self, id: FlowId, seqs: &Ranges) -> Ranges {
+        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else {
+            return Ranges::default();
+        };
+        let open = ledger.may_have_run().map(|served| served.without(&ledger.placed())).unwrap_or_default();
+        let firsts: Vec<Held> = flow.among(&open.intersection(seqs)).filter(|held| held.is_first).copied().collect();
+        // One that is too late may have been shown as skipped.
+        firsts.iter().filter(|first| !self.is_too_late(id, first)).map(Held::onward).collect()
+    }
+
     /// Has sources told of early ends that were acknowledged by id, once the owner's `position` rules out an older disk.
     pub(super) fn confirm_acknowledged(&mut self, position: Position) {
         let ahead = &mut self.inbox.ahead;
         if position.place.revision >= ahead.entries.revision {
             let news = ahead.entries.acknowledged.without(&ahead.confirmed);
             ahead.confirmed.add(&news);
+            let has_news = !news.is_empty();
             by_flow(self.inbox.runs_at(news)).iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
+            if has_news {
+                self.trim_confirmed();
+            }
         }
+    }
+
+    /// One entry that waits must not keep all later ones in the store. A half goes at a time, since it takes a look at all.
+    fn trim_confirmed(&mut self) -> Option<()> {
+        let most = self.room().room_for_watchers() / ENTRY_BYTES;
+        let Inbox { ahead, log, retained, .. } = &mut *self.inbox;
+        let unswept = Some(ahead.confirmed.without(&(0..ahead.swept_below).into())).filter(|it| it.count() > most)?;
+        ahead.swept_below = unswept.first()?.midpoint(unswept.last()?);
+        ahead.erased.remove(0..log.retained_from());
+        for (index, run) in log.forget_within(&ahead.confirmed.intersection(&(0..ahead.swept_below).into()), self.vault)
+        {
+            ahead.erased.insert(index..index + run.len());
+            retained.give_up(run.flow, run.pieces(0..run.len()), self.vault);
+        }
+        Some(())
     }
 
     /// A late entry has cut a page short. If that has happened before at this position, the owner is letting an entry wait, and

@@ -46,7 +46,7 @@ impl Retained {
         });
     }
 
-    fn give_up(&mut self, flow: FlowId, pieces: Range<Seq>, vault: &mut Vault) {
+    pub(super) fn give_up(&mut self, flow: FlowId, pieces: Range<Seq>, vault: &mut Vault) {
         let keys = MessageId { flow, seq: pieces.start }..MessageId { flow, seq: pieces.end };
         for (_, held) in self.pieces.extract_if(keys, |_, _| true) {
             self.bytes -= u64::from(held.bytes);
@@ -161,6 +161,7 @@ impl Destination<'_> {
 
     fn view_of_inbox(&mut self, watcher: &Watcher) -> View<Sighting> {
         let (mut view, mut bytes) = (watcher.empty_view(self.inbox.log.retained_from()), 0);
+        let first = view.next.index;
         let is_listed = |(_, id): &(u64, MessageId)| {
             let flow = self.flows.get(&id.flow).filter(|flow| flow.in_doubt.contains(id.seq));
             flow.and_then(|flow| flow.get(id.seq)).is_some_and(|held| held.is_first)
@@ -208,6 +209,7 @@ impl Destination<'_> {
                 break;
             }
         }
+        view.missed += self.inbox.ahead.erased_among(first..view.next.index);
         view
     }
 }

@@ -1,6 +1,6 @@
 //! An owner lets the head of its inbox wait, and acknowledges what follows by id.
 
-use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
+use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt};
 use embermesh_node::api::Record;
 
@@ -156,6 +156,24 @@ fn a_cancelled_task_is_reported_once_the_owner_has_presented_its_new_position() 
         owner.mesh.run_for(30.0);
         assert_eq!(owner.mesh.outcomes(task), [if is_served { InDoubt } else { Expired }], "{restarts}");
     }
+}
+
+#[test]
+fn what_is_acknowledged_while_a_wrong_clock_withholds_it_does_not_come_again() {
+    let mut owner = Owner::new();
+    assert_eq!(owner.entries(5), [(owner.file, false)]);
+    owner.mesh.cut(1, 2);
+    owner.mesh.act(2, [Kill, SetClock { offset_s: 2.0 * DAY_S }, Start]);
+    for _ in 0..3 {
+        let page = owner.read(5);
+        assert!(page.items.is_empty());
+        owner.position = page.next;
+    }
+    owner.acknowledge(vec![owner.file]);
+    owner.mesh.act(2, [SetClock { offset_s: 0.0 }]);
+    owner.mesh.meet(1, 2, 120.0);
+    assert_eq!(owner.entries(5), []);
+    assert_eq!(owner.mesh.outcomes(owner.file), [Delivered]);
 }
 
 #[test]
