@@ -379,7 +379,8 @@ impl Agent {
             if parcel.origin != Origin::Gateway && !is_export(parcel.origin, &bundle) {
                 let awaits = message.filter(|_| self.settings.status_reports && subject.wants_outcome());
                 let seen = Seen { digest: parcel.digest, until_ms: slot.expires_ms, awaits: awaits.zip(Some(subject)) };
-                self.spool.remember(seen, matches!(slot.lane, Lane::Mesh(_, Class::Task)));
+                let is_in_transit = slot.is_task && self.spool.has_room_to_remember_a_task_in_transit();
+                self.spool.remember(seen, is_in_transit || matches!(slot.lane, Lane::Mesh(_, Class::Task)));
             }
         }
         self.discard(ticket);

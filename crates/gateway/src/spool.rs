@@ -159,6 +159,10 @@ impl Spool {
         self.seen.has_room_for_a_task()
     }
 
+    pub fn has_room_to_remember_a_task_in_transit(&self) -> bool {
+        self.seen.has_room_for_a_task_in_transit()
+    }
+
     pub fn next_ticket(&self) -> Ticket {
         self.next_ticket
     }

@@ -101,10 +101,9 @@ impl Agent {
         }
         match how {
             Transferred::Acknowledged => match self.finish_part(ticket) {
-                // Only a signal or the end of its lifetime releases custody.
+                // Only a signal or the end of its lifetime releases custody, and with it a task's place in line.
                 Some(whole) if self.custodians[peer].has_claimed(whole) => {
                     self.queues.release_at(whole, self.clock_ms + self.settings.peers[peer].custody_retry_s * 1000);
-                    self.queues.leave_line(whole);
                 }
                 Some(whole) => self.complete(whole, None),
                 None => {}

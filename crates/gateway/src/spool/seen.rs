@@ -87,6 +87,11 @@ impl SeenIndex {
         self.tasks.bytes < self.pool_bytes
     }
 
+    /// Any bundle for service 1 may be one, and those must not keep out the tasks for the mesh.
+    pub fn has_room_for_a_task_in_transit(&self) -> bool {
+        self.tasks.bytes < self.pool_bytes / 2
+    }
+
     pub fn take_awaited(&mut self, message: MessageId) -> Option<RecordId> {
         let (number, record) = self.awaited.remove(&message)?;
         if let Some(entry) = self.awaiting.remove((0, number)) {

@@ -41,6 +41,20 @@ fn one_signal_answers_many_claims_in_the_layout_of_the_standard() {
 }
 
 #[test]
+fn a_task_keeps_its_place_in_line_until_the_peer_has_custody() {
+    let mut rig = Rig::new("", "custody = true", "");
+    for (seq, body) in [(0, b"open"), (1, b"shut")] {
+        rig.agent.export(&delivery(Class::Task, seq, 4), 0, body.to_vec()).unwrap();
+    }
+    for (body, is_accepted) in [(b"open", false), (b"open", true), (b"shut", true)] {
+        let [sent] = &rig.sent_to(0)[..] else { panic!("one task at a time") };
+        assert_eq!(sent.payload.data, body);
+        rig.receive(0, &answer(sent, is_accepted)).unwrap();
+        rig.wait(if is_accepted { Duration::ZERO } else { RETRY });
+    }
+}
+
+#[test]
 fn a_copy_is_accepted_again_and_then_discarded() {
     let mut rig = Rig::new("", "", "");
     for expected in [1, 0] {

@@ -95,6 +95,16 @@ fn the_newest_bundles_and_every_live_task_are_remembered_whatever_their_lifetime
 }
 
 #[test]
+fn a_task_for_another_peer_is_remembered_through_any_number_of_readings() {
+    let mut rig = Rig::new(SMALL_SPOOL, "", "");
+    for expected in [1, 0] {
+        rig.receive(0, &bundle("ipn:100.2", "ipn:200.1", 1, b"land")).unwrap();
+        assert_eq!(rig.sent_to(1).len(), expected);
+        pass_on_readings(&mut rig, 0..10_000);
+    }
+}
+
+#[test]
 fn memories_never_fill_a_small_spool() {
     let mut rig = Rig::new(SMALL_SPOOL, "", "");
     pass_on_readings(&mut rig, 0..40_000);
