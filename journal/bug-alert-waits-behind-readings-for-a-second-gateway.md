@@ -7,5 +7,4 @@
 - **Not chosen.** Always crossing as alerts, of which a node sends one a second. Limiting the readings that are under way, which would starve a path of carriers.
 - **Test.** In `crates/gateway/tests/gateway/second_gateway.rs`: `urgent_exports_cross…` and `an_alert_that_a_backlog_has_caught…`.
 - **Cost.** Its first form [slowed alerts](bug-alerts-trickle-after-a-backlog-has-gone.md), and [raised false alarms](bug-second-gateway-on-a-post-raises-false-alarms.md).
-- **Left.** A backlog of a peer's readings is not seen, which `tests/bugs` shows. A task also waits if it is too large for an alert, is beyond the limit on alerts,
-  left just before the backlog showed, or goes to a post, which would show it as an alarm.
+- **Left.** It missed some backlogs, so [it now looks for none](bug-urgent-bundles-miss-an-unseen-backlog.md).

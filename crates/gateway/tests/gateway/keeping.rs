@@ -127,6 +127,18 @@ fn a_task_that_could_not_be_remembered_is_refused() {
 }
 
 #[test]
+fn only_a_task_takes_a_key_with_its_booking() {
+    for (to, has_a_key) in [("ipn:41.1", true), ("ipn:41.3", false)] {
+        let mut rig = Rig::new("", EVERY_CLASS, "");
+        rig.receive(0, &bundle("ipn:100.1", to, 1, b"land")).unwrap();
+        rig.wait(SECOND);
+        let batch = rig.agent.next_for_mesh();
+        let booked = rig.agent.booked(batch, [Ok(BOOKING.parse().unwrap())]);
+        assert_eq!(booked[0].1.envelope.key.is_some(), has_a_key);
+    }
+}
+
+#[test]
 fn a_spool_that_is_over_its_cap_drains_into_the_mesh() {
     let booking: Booking = BOOKING.parse().unwrap();
     let mut rig = Rig::new("", "", "");
