@@ -7,6 +7,7 @@ import test_mqtt
 from rig import eventually
 from test_mqtt import subscribe_only_to, troubles
 from test_mqtt_faults import Link, await_published, outcomes, start_device
+from test_mqtt_rollback import leave_and_have_the_broker_save
 
 from embermesh import Outgoing
 
@@ -49,3 +50,21 @@ def test_a_task_that_is_cancelled_while_it_waits_for_a_subscriber_is_reported_ex
     eventually(lambda: "nobody has subscribed" in troubles(drone))
     post.cancel(task)
     assert end_of(post, task) == ["expired"]
+
+
+def test_a_broker_does_not_hold_the_repeat_of_a_task_past_its_lifetime(rig, broker):
+    post, _ = start_device(rig, broker)
+    post.send(Outgoing(3, "before"))
+    eventually(lambda: broker.on("reading/1"))
+    leave_and_have_the_broker_save(rig, broker)
+    _, long = post.send_batch([Outgoing(3, "land", "task", lifetime_s=seconds) for seconds in (20, 3600)])
+    ends_at = time.monotonic() + 20
+    eventually(lambda: outcomes(post, long))
+    broker.process.kill()
+    broker.process.wait()
+    broker.start()
+    time.sleep(max(0, ends_at + 2 - time.monotonic()))
+    broker.client.reconnect()
+    broker.client.loop_start()
+    first = eventually(lambda: broker.on("task/1"))[0]
+    assert first["id"] == long and round(first["lifetime_s"], -1) == 3600

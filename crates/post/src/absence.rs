@@ -34,9 +34,9 @@ pub fn await_folder(settings: &Settings, daemon: &mut Daemon) -> Result<Option<B
     })))
 }
 
-/// The same, if `failure` says that the folder is there but its disk does not work. Any other failure is returned.
+/// The same, if `failure` says that the folder is there but does not open. Any other failure is returned.
 pub fn await_repair(failure: Error, settings: &Settings, daemon: &mut Daemon) -> Result<BoxFuture<'static, ()>> {
-    let Some(cause) = failure.downcast_ref().filter(|&cause| OpenError::may_pass(cause)) else { return Err(failure) };
+    let Some(cause) = failure.downcast_ref::<OpenError>() else { return Err(failure) };
     let (folder, mut site) = (settings.folder(daemon.settings()), settings.site(daemon.settings())?);
     tell_of(&folder, cause, daemon);
     Ok(Box::pin(async move {

@@ -15,6 +15,8 @@ use serde::{Deserialize, Deserializer, de};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 
+use crate::shelf::Shelf;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
@@ -111,7 +113,7 @@ impl Settings {
     pub fn check(&self, node: &NodeSettings) -> Result<()> {
         self.check_all_but_the_folder(node)?;
         let folder = self.folder(node);
-        let found = self.site(node)?.check();
+        let found = self.site(node)?.check().map_err(Into::into).and_then(|()| Shelf::check(&folder));
         found.with_context(|| format!("cannot open the post's folder {}", folder.display()))
     }
 

@@ -6,7 +6,7 @@ use std::ops::Deref;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use embermesh_store::{FolderDisk, LogStore, RecordId, Store};
+use embermesh_store::{FolderDisk, LogStore, PeekDisk, RecordId, Store};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -98,14 +98,24 @@ pub struct Shelf {
 impl Shelf {
     pub fn open(folder: &Path) -> Result<(Self, Vec<Row>)> {
         let mut store = Box::new(LogStore::open(FolderDisk::open(folder)?, CAP_BYTES)?);
-        let (mut records, mut rows) = (HashMap::new(), Vec::new());
+        let (mut records, mut rows, mut outdated) = (HashMap::new(), Vec::new(), Vec::new());
         store.scan(&mut |id, record| {
             if let Some((name, value)) = String::from_utf8_lossy(record).split_once('\n') {
-                records.insert(name.to_owned(), id);
+                outdated.extend(records.insert(name.to_owned(), id));
                 rows.push(Row { name: name.to_owned(), value: Some(value.to_owned()) });
             }
         });
+        // A backup that was unpacked over the folder brings these back, and each would outlast its row's removal.
+        outdated.into_iter().for_each(|id| store.remove(id));
         Ok((Self { store, records }, rows))
+    }
+
+    /// Takes no lock and changes nothing.
+    pub fn check(folder: &Path) -> Result<()> {
+        if folder.exists() {
+            LogStore::open(PeekDisk::open(folder)?, CAP_BYTES)?;
+        }
+        Ok(())
     }
 
     /// Takes effect with the next write.
@@ -133,6 +143,17 @@ impl Shelf {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_row_that_an_unpacked_backup_has_doubled_stays_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut shelf, _) = Shelf::open(folder.path()).unwrap();
+        shelf.store.put(b"north\nold").unwrap();
+        drop(shelf.write(vec![Row { name: "north".into(), value: Some("new".into()) }]).unwrap());
+        let (shelf, _) = Shelf::open(folder.path()).unwrap();
+        drop(shelf.write(vec![Row { name: "north".into(), value: None }]).unwrap());
+        assert!(Shelf::open(folder.path()).unwrap().1.is_empty());
+    }
 
     #[test]
     fn a_table_comes_back_with_its_edits_and_removals() {

@@ -86,6 +86,22 @@ async fn a_post_whose_folder_has_gone_read_only_runs_without_it_until_it_is_mend
 }
 
 #[tokio::test]
+async fn a_post_whose_folder_is_restored_wrongly_fails_its_check_and_runs_without_it_until_it_is_mended() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let home = rig.path(1, "");
+    let post = rig.start(1, "[post]").await;
+    run(&home, "group set wing 2");
+    drop(post);
+    sh(&home, "touch post/v99-0000000001.log");
+    fails(&home, "check --settings node.toml", "store format 99");
+    let _post = rig.start(1, "[post]").await;
+    assert!(run(&home, "status").contains("store format 99"));
+    sh(&home, "rm post/v99-0000000001.log");
+    eventually(async || attempt(&home, "group list").status.success()).await;
+    assert!(run(&home, "group list").contains("wing"));
+}
+
+#[tokio::test]
 async fn a_running_nodes_store_is_not_adopted() {
     if !is_inside("cards::a_running_nodes_store_is_not_adopted") {
         return;

@@ -1,6 +1,7 @@
 //! What the bridge publishes: the entries of the inbox, and the reports.
 
 use std::fmt;
+use std::time::Duration;
 
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::json::{self, Base64};
@@ -96,7 +97,13 @@ impl Item {
     }
 
     pub fn is_alive(&self, now: Moment) -> bool {
-        !matches!(&self.content, Content::Message(message, accepted) if now.since(*accepted) >= message.lifetime)
+        self.time_left(now) != Some(Duration::ZERO)
+    }
+
+    /// Only a message has a lifetime.
+    pub fn time_left(&self, now: Moment) -> Option<Duration> {
+        let Content::Message(message, accepted) = &self.content else { return None };
+        Some(message.lifetime.saturating_sub(now.since(*accepted)))
     }
 
     pub fn kind(&self) -> Kind {
@@ -140,6 +147,8 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         source: NodeId,
         class: Class,
         observed_at: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        lifetime_s: Option<json::Seconds>,
         hops: u8,
         bytes: u64,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -155,6 +164,7 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         source: message.id.flow.source,
         class: message.id.flow.class,
         observed_at: rfc3339(date(now.since(accepted))),
+        lifetime_s: (message.id.flow.class == Class::Task).then_some(json::Seconds(message.lifetime)),
         hops: message.hops,
         bytes: message.len,
         offset,

@@ -10,7 +10,7 @@ use super::nodes::{Heard, Place};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
-/// More than a fleet has nodes, so each keeps its latest.
+/// More than a fleet has nodes, so each keeps its latest until that is acknowledged.
 const MOST_ALERTS: usize = 10_000;
 
 pub struct Alerts {
@@ -110,15 +110,18 @@ impl Alerts {
         }
     }
 
-    /// The node with the most loses its oldest, so one noisy sensor cannot push out another's fire.
+    /// An acknowledged one goes first. Then the node with the most loses its oldest, so one noisy sensor cannot push out
+    /// another's fire.
     fn forget_one(&mut self) {
-        let by_load =
-            |(_, numbers): &(_, &mut BTreeSet<u64>)| (numbers.len(), std::cmp::Reverse(numbers.first().copied()));
-        let Some((&node, numbers)) = self.by_node.iter_mut().max_by_key(by_load) else { return };
-        if let Some(alert) = numbers.pop_first().and_then(|number| self.table.remove(&number)) {
-            self.numbers.remove(&alert.heard.id);
-        }
-        if numbers.is_empty() {
+        let acknowledged = self.table.iter().find_map(|(&number, alert)| alert.acknowledged.then_some(number));
+        let by_load = |numbers: &&BTreeSet<u64>| (numbers.len(), std::cmp::Reverse(numbers.first().copied()));
+        let number = acknowledged.or_else(|| self.by_node.values().max_by_key(by_load)?.first().copied());
+        let Some((number, alert)) = number.and_then(|number| Some((number, self.table.remove(&number)?))) else {
+            return;
+        };
+        let node = alert.heard.id.flow.source;
+        self.numbers.remove(&alert.heard.id);
+        if self.by_node.get_mut(&node).is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty()) {
             self.by_node.remove(&node);
         }
     }
@@ -165,6 +168,16 @@ mod tests {
         let alerts = after([&fire].into_iter().chain(&flood));
         assert_eq!((alerts.table.len(), alerts.numbers.len()), (MOST_ALERTS, MOST_ALERTS));
         assert_eq!(alerts.get(0).unwrap().heard.id, fire.id);
+    }
+
+    #[test]
+    fn no_alert_is_pushed_out_unseen_while_an_acknowledged_one_is_kept() {
+        let mut alerts = after(&(0..4000).map(|seq| message(2, "alert", seq, 0, "old")).collect::<Vec<_>>());
+        alerts.acknowledge(u64::MAX, None);
+        for seq in 0..7000 {
+            alerts.raise(Heard::of(&message(3, "alert", seq, 0, "new"), Moment(0)), false, Moment(0));
+        }
+        assert_eq!(alerts.table.values().filter(|alert| !alert.acknowledged).count(), 7000);
     }
 
     #[test]
