@@ -399,3 +399,22 @@ fn a_task_that_the_record_is_unsure_of_does_not_shut_out_an_earlier_one_of_which
         assert_eq!((mesh.delivered(2) == [live], mesh.was_skipped(live)), (is_unsure, !is_unsure));
     }
 }
+
+#[test]
+fn a_task_that_was_lacked_and_has_ended_in_doubt_is_skipped_once() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Drone]);
+    let brief = mesh.task(1, 2, 100.0);
+    mesh.run_for(5.0);
+    mesh.act(2, WIPE);
+    mesh.run_for(20.0);
+    let later = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 20.0);
+    mesh.meet(2, 3, 20.0);
+    let mut record = embermesh_node::api::Record { covers: Some(Duration::ZERO), ..Default::default() };
+    record.note_unsure(brief, 1);
+    mesh.call(2, Request::PresentRecord(Box::new(record)));
+    mesh.call(2, Request::SettleDoubt { had: vec![], lacks: vec![brief] });
+    mesh.run_for(200.0);
+    assert_eq!(mesh.inbox(2).iter().filter(|&entry| *entry == Entry::Skipped(brief)).count(), 1);
+    assert_eq!(mesh.delivered(2), [later]);
+}

@@ -218,7 +218,7 @@ impl Destination<'_> {
         ledger.tally.in_doubt.add(&unsure);
         let closed = ledger.tally.closed();
         ledger.once_in_doubt.add(&ledger.tally.in_doubt.extract(&closed).intersection(&awaited));
-        ledger.lacked = ledger.lacked.intersection(&ledger.tally.in_doubt);
+        ledger.lacked = ledger.lacked.intersection(&ledger.tally.in_doubt).without(&unsure);
         ledger.withdrawn.subtract(&closed);
         ledger.queued.subtract(&ledger.tally.arrived());
         ledger.touched = touched;
