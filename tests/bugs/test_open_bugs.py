@@ -44,7 +44,9 @@ def assert_succeeds(*command, **settings):
         check=False,
     )
     last_words = (done.stdout or done.stderr).strip().rpartition("\n")[2][:200]
-    if done.returncode == 1 and "Traceback" not in done.stderr:
+    # The binary also exits with 1 if it cannot read a case, or if a node gets stuck.
+    has_verdict = command[0] != BINARY or "BROKEN" in done.stdout
+    if done.returncode == 1 and has_verdict and "Traceback" not in done.stderr:
         raise BugShows(last_words)
     # On a loaded machine a run can time out, or say with 2 that it proves nothing.
     if done.returncode == 124 or (done.returncode == 2 and done.stdout):

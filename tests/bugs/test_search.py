@@ -24,7 +24,7 @@ def test_no_other_seed_fails(first, count):
         r"^(.*): \d+ seeds, such as (?s:.*?)the first seeds: (.*)", said, re.MULTILINE
     )
     named = [(seed, how) for how, seeds in kinds for seed in re.findall(r"\d+", seeds)]
-    assert f"{len(dict(named))} of {count} seeds failed" in said, said
+    assert re.search(rf"\b{len(dict(named))} of {count} seeds failed", said), said
     known = dict(line.partition(" ")[::2] for line in listed("seeds.txt"))
     assert all(how in known.get(seed, "").split("; ") for seed, how in named), said
 
