@@ -1,0 +1,45 @@
+# The tests that had been loosened, read a second time
+
+A model that had written none of them listed eleven places where tests of 0.3.0 had been loosened or were off. Another, which had written none of the changes since, read each again, and
+tried to narrow what was still excused. The result passes CI's 7,020 seeds. A stricter form was played on 13,000 others, and the result fails none of those that the old checker passed.
+
+| | what was loose | verdict |
+| --- | --- | --- |
+| T1 | CI's fault search was off. | **Put back, with fixed seeds.** CI plays six ranges, full stores and overloads among them. Fresh seeds stay off, since about one in 10,000 ordinary ones fails. So did 2 of 3,000 with full stores, and 5 of 2,000 with jitter. |
+| T2 | The exhaustive check excused `in_doubt` for whatever a disk counted as served, and tried no keys. | **Put back.** Only a reply that was given and lost excuses it, keys are tried, and CI plays two upsets. |
+| T3 | `lost_its_page` trusted the node's own mark. | **Narrowed.** The simulator notes the replies itself. It reads the mark only if the node died in a commit with a read waiting. That is the known issue of a crash at hand-over, which has tests of its own. |
+| T4 | Any skip was excused after an issuer's lost disk, or 55 s after a device's. | **Put back.** A later task must have run first, and the timer is gone. |
+| T5 | Wrong clocks and old losses excused every message. | **Narrowed again.** Only the source's own time off now puts off `overdue`. Even a passing `in_doubt` for what is newer than the loss needs a restart since. Left: any node's time off on a wrong clock within a message's life excuses as much lateness, since a record does not show who carried it. |
+| T6 | Nothing was demanded of leftovers after a lost disk, `eventually` cases have no 30 s verdict, and no store was damaged. | **Narrowed again.** Stores must now empty of all that is newer than the loss. If only the source lost its disk, no message of one piece may stay short of its destination. Stores are damaged. Left: `eventually` cases, whose radios, disks or readers are too slow for the 30 s. |
+| T7 | The 30 s check was narrower than the brief. | **Narrowed again.** Files and links of 30% loss were already judged, and a second copy is now due over such a link too. Left as they always were: links under 5 s, readings beyond capacity, 120 s for a takeover, and 5 s of slack. The room for notes, which was loosened, stays: no store holds bodies alone. |
+| T8 | Heavy found cases played at one timing, and the open cases in no test. | **Put back.** CI plays every mended case at two more timings, and all pass. The open cases play at up to 20. |
+| T9 | `slow_links.rs` did not assert that a large task gets its second disk in time. | **Put back, and the product fails.** Both strict forms are tests that are expected to fail. The looser ones stay beside them, to catch a worsening. |
+| T10 | Smaller changes. | **Rightly changed,** as far as read: a flood of starts is forgotten where it was refused, and its bound of 50,667 bytes is the limit that the manual states. A case's 600 s only tell an endless loop. Scripted tests check invariants at each step only on small disks, and the search whatever their size. |
+| T11 | CI never played a real full disk, the audit's options or the fuzzers. | **Put back in part.** It plays the full disk, reboots and an upgrade. It does not play long outages, several rounds, one channel or the fuzzers. Release builds still do not assert a deletion proof. |
+
+## Two changes that no second reader had seen
+
+- **`9ff4740` is stricter.** `put_off` sums a subset of the outages that the old rule did, so every limit is as early or earlier, and counting links of 30% loss only adds paths. It had left those links out of the check on second copies.
+  It also took any exit status of 1 for an open bug, though the binary gives that for a case that it cannot read. Both are mended.
+- **`a767240` is stricter.** A listed seed is excused only for its listed symptoms. The seed that it dropped must now pass in the search, and its bug has an open case.
+
+## What failed
+
+- Demanding that only a destination keeps leftovers of a source that lost its disk failed 15 seeds of 20,000. In those that were read, a relay had part of a large message whose rest was gone, which is a known limit.
+- Excusing late delivery only by nodes that had a contact in time changed no verdict in 7,000 seeds, and was left out.
+
+## Expected failures that had begun to pass
+
+| case | outcome |
+| --- | --- |
+| `lossy-grid` | Still there. Readings are late on 12 seeds of 24, and 66 of them at worst. A listed workload now plays at up to 20 timings. |
+| 850002219 | Still there, at 3 timings of 24. It is kept as `reading-in-doubt-behind-a-slow-backlog.jsonl`. |
+| 851000742 | No bug. A reader that takes 3 s for each entry is still at work when the case ends. Given 2,400 s, all of 24 timings fall quiet. |
+| 130082867, 130087173 | The hour is gone: at eight more timings each, every report comes. So do those of 2,000 starts over five slow hops of 29% loss. They are still slow: 400 starts take 204 s, where one start's 400 readings take under 90. That has a test in `many_starts.rs`. |
+
+## Known issues that had no test
+
+Each now has one that is expected to fail. Two findings came of writing them.
+
+- A quiet hub with a delay of 1 s stayed under 90% in all of 40 runs with 200 strangers. Only a loaded one passes it, and only as the crowd appears.
+- A sensor's heap does not level off. With 20 sensors it is 82 kB in hours 4 to 8, 86 kB after a day and 90 kB after four.
