@@ -204,7 +204,7 @@ impl Core {
             core.vault.write(&Note::Owner(core.me));
         }
         if has_lost {
-            core.destination().note_loss();
+            core.destination().recover_from_loss();
             if !is_owned && core.flows.is_empty() {
                 core.source().note_empty_disk();
             }

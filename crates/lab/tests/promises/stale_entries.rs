@@ -228,3 +228,31 @@ fn a_damaged_task_in_the_inbox_with_a_later_starts_behind_it_holds_up_no_other_i
         assert_eq!(mesh.delivered(2), [other, damaged, later], "{restarts}");
     }
 }
+
+/// Device 2 has run 5 tasks, holds 40 unread from each of two starts of its issuer, and loses 3 kB of its store.
+#[test]
+fn no_task_passes_those_that_damage_has_taken_from_the_inbox() {
+    for (place, has_record) in (0..40).flat_map(|place| [(place, true), (place, false)]) {
+        let mut mesh = pair();
+        mesh.connect(1, 2);
+        let mut tasks: Vec<_> = (0..5).map(|_| mesh.task(1, 2, DAY_S)).collect();
+        mesh.run_for(10.0);
+        mesh.act(2, [StopApplication]);
+        for _ in 0..2 {
+            tasks.extend((0..40).map(|_| (mesh.task(1, 2, DAY_S), mesh.run_for(0.1)).0));
+            mesh.act(1, POWER_CUT);
+            mesh.run_for(20.0);
+        }
+        mesh.act(2, [Kill]);
+        mesh.disk(2).scramble_at(mesh.disk(2).data_bytes() * place / 40, 3000);
+        mesh.act(2, [Start, StartApplication]);
+        mesh.run_for(1.0);
+        if has_record {
+            records::present(&mut mesh, 2, None);
+        }
+        mesh.run_for(120.0);
+        let ran = mesh.delivered(2);
+        assert!(tasks.starts_with(&ran) && ran.len() == mesh.inbox(2).len(), "{place} {has_record}: one was passed");
+        assert_eq!(ran.len() + if has_record { 0 } else { mesh.in_doubt(2).len() }, tasks.len(), "{place}");
+    }
+}

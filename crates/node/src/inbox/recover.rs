@@ -1,8 +1,9 @@
 //! Rebuilding the inbox from its notes.
 
-use embermesh_bundle::Ranges;
+use embermesh_bundle::{Class, Ranges};
 
 use super::Ledger;
+use super::serve::by_flow;
 use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
@@ -68,6 +69,17 @@ impl Destination<'_> {
         }
         self.recover_lacked();
         self.recover_questions();
+    }
+
+    /// The disk is empty, or some notes are gone. Entries may be among them, and the order of issuers' starts is forgotten.
+    /// So no task keeps its entry: each is in doubt, and takes its turn afresh.
+    pub fn recover_from_loss(&mut self) {
+        self.note_loss();
+        for (id, pieces) in by_flow(self.entries_before(u64::MAX).filter(|(id, _)| id.class == Class::Task)) {
+            self.withdraw(id, pieces);
+            // That they had entries does not show that they never ran.
+            self.ledger_mut(id).withdrawn = Ranges::default();
+        }
     }
 
     /// A source may have asked about what the application has in hand, and asks ever more rarely. So it is told
