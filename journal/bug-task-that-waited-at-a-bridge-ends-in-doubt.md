@@ -9,3 +9,4 @@
 - **Cost.** One call and a sync for each page that has skipped entries. No format changes.
 - **Left.** The node takes an owner's word only for what no other reader and no earlier start was served. So a message that waits through a restart
   still ends `in_doubt`. The post's folder could say more, but it may be an old copy or have failed to save, and a false `expired` is far worse.
+  [An attempt at the gateway](bug-task-that-waited-at-a-gateway-ends-in-doubt.md) gave just that.

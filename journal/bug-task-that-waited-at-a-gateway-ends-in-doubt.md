@@ -9,3 +9,7 @@
 - **Cost.** One call for each page with skipped entries.
 - **Left.** As at the bridge, what waits through a restart of the node still ends `in_doubt`, as `tests/bugs` shows.
   The node does not save which owner it served, and an earlier one may have run the task.
+- **Tried, and not kept** (`experiments/disclaim-across-starts.patch`). The owner that the disk names may disclaim what earlier starts served. The script above then passes. But the patch's own
+  script gets `expired` for a task that the peer has: the power fails before the node has the acknowledgement, and the spool is restored from an idle copy. Without the patch that is `in_doubt`.
+- **Why no rule at the start can do it.** After that power cut, both disks hold what they would if the task had only waited. So `in_doubt` is the one answer that is true of both.
+  The connector would have to hand a waiting entry back to the node, on disk, and fetch it again before each try. That is a new call, and two syncs a second at a bridge.

@@ -215,6 +215,14 @@ fn a_task_crosses_as_an_alert_though_alerts_have_used_their_share() {
 }
 
 #[test]
+#[should_panic(expected = "it waits among the readings")]
+fn an_alert_passes_a_backlog_for_a_gateway_on_a_post() {
+    let mut near = behind_a_backlog();
+    near.agent.hear_posts(vec![NodeId(20)]);
+    assert_ne!(exported(&mut near, Class::Alert).envelope.class, Class::Reading, "it waits among the readings");
+}
+
+#[test]
 fn alerts_beyond_the_nodes_limit_cross_as_readings() {
     let mut near = behind_a_backlog();
     (0..200).for_each(|seq| near.agent.export(&delivery(Class::Alert, seq, 4), 0, b"fire".to_vec()).unwrap());

@@ -110,6 +110,19 @@ fn a_task_that_is_read_just_after_a_pause_may_have_waited_through_it() {
 }
 
 #[test]
+#[should_panic(expected = "it has gained the pause")]
+fn a_task_from_a_peer_whose_clock_is_ahead_ages_through_a_pause() {
+    let mut rig = Rig::new("", TASKS, "");
+    let mut task = dated("ipn:42.1", 1, rig.now.wall_ms + HOUR_MS);
+    task.set_age(std::time::Duration::ZERO);
+    rig.now.mono += HOUR / 2;
+    rig.now.wall_ms += HOUR_MS / 2;
+    rig.agent.keep_time(rig.now);
+    rig.receive(0, &task).unwrap();
+    assert!(rig.sent_to_mesh()[0].1.envelope.lifetime <= task.primary.lifetime - HOUR / 2, "it has gained the pause");
+}
+
+#[test]
 fn a_task_ages_while_the_node_is_slow_to_book_it() {
     for (waited, left) in [(HOUR / 4, Some(3 * HOUR / 4)), (HOUR, None)] {
         let mut rig = Rig::new("", TASKS, "");
