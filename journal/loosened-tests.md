@@ -14,7 +14,7 @@ tried to narrow what was still excused. The result passes CI's 7,020 seeds. A st
 | T7 | The 30 s check was narrower than the brief. | **Narrowed again.** Files and links of 30% loss were already judged, and a second copy is now due over such a link too. Left as they always were: links under 5 s, readings beyond capacity, 120 s for a takeover, and 5 s of slack. The room for notes, which was loosened, stays: no store holds bodies alone. |
 | T8 | Heavy found cases played at one timing, and the open cases in no test. | **Put back.** CI plays every mended case at two more timings, and all pass. The open cases play at up to 20. |
 | T9 | `slow_links.rs` did not assert that a large task gets its second disk in time. | **Put back, and the product fails.** Both strict forms are tests that are expected to fail. The looser ones stay beside them, to catch a worsening. |
-| T10 | Smaller changes. | **Rightly changed,** as far as read: a flood of starts is forgotten where it was refused, and its bound of 50,667 bytes is the limit that the manual states. A case's 600 s only tell an endless loop. Scripted tests check invariants at each step only on small disks, and the search whatever their size. |
+| T10 | Smaller changes. | **Rightly changed,** as far as read: a flood of starts is forgotten where it was refused, and an earlier reader found its higher bound on the store to be the stated limit. A case's 600 s only tell an endless loop. Scripted tests check invariants at each step only on small disks, and the search whatever their size. |
 | T11 | CI never played a real full disk, the audit's options or the fuzzers. | **Put back in part.** It plays the full disk, reboots and an upgrade. It does not play long outages, several rounds, one channel or the fuzzers. Release builds still do not assert a deletion proof. |
 
 ## Two changes that no second reader had seen

@@ -274,7 +274,7 @@ fn bring_a_post_late_to_a_slow_crowd(seed: u64) -> usize {
 fn a_slow_post_that_is_busy_with_a_crowd_sends_a_receipt_within_thirty_seconds() {
     let mut mesh = fleet(50_000, &[(Role::Post, 1), (Role::Sensor, 60)]);
     gather(&mut mesh, 2..=61);
-    let sent: Vec<_> = (0..600).map(|turn| reading(&mut mesh, 2 + turn % 60, 1)).collect();
+    let sent: Vec<_> = (0..1200).map(|turn| reading(&mut mesh, 2 + turn % 60, 1)).collect();
     mesh.run_for(60.0);
     (2..=61).for_each(|node| mesh.connect_with_loss(1, node, LOSS));
     mesh.run_for(60.0);
