@@ -6,11 +6,14 @@
 
 **Cause.** Each store numbers its segments from a random start, so neither replaced the other's, and recovery read both as one log. The backup's stamps were read by the other store's calendar, and the entries of two inboxes shared their indexes.
 
-**Fix.** The store refuses to open if its segments are over 2^24 apart and `synced` shows that files have been put there (`OpenError::TwoStores`). Nothing is deleted, and the error says how to tell the two apart.
+**Fix.** The store refuses to open if its records lie over 2^24 segments apart, and `synced` does not account for both sets (`OpenError::TwoStores`). Nothing is deleted, and the error says how to tell the two apart.
 A folder that an earlier release has already mixed still opens.
 
-**Test.** `a_backup_that_is_unpacked_over_another_store_is_refused_until_one_is_moved_out`, in `crates/store/tests/store/folder.rs`.
+**Test.** `a_folder_that_mixes_two_stores_is_refused_until_one_is_moved_out`, and the test after it, in `crates/store/tests/store/folder.rs`.
 
 **Cost.** The node is down until the operator, who is there to restore it, has chosen one store. Once in 2,000 two stores start too close together to be told apart.
+
+**What failed.** The tester of the fixes, a model, broke the first version twice. It went by the signs of an overlaid store, which the backup of a running node does not give. And after one set had been moved out, the other
+store's `synced` made the log go on at that store's address, which left a gap in a single store. Such a note is now ignored. Looking for the gap among the files took a stray file for a store.
 
 **Not built.** Merging them. Every note that exists once would need its own rule, and the node cannot know which of the two the operator wants.

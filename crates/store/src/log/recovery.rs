@@ -62,7 +62,8 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
 
     // Addresses salt the checksums. A secret start keeps a record's contents from passing for entries after a tear.
     let start = || Address::start_of(disk.salt() % (Address::MAX_SEGMENT / 8));
-    let synced = disk.synced();
+    let synced = Some(disk.synced()).filter(|&synced| survey.is_own(synced)).unwrap_or_default();
+    survey.check_one_store(synced)?;
     let was_overlaid = survey.is_overlaid(Address(synced.end));
     let damaged_end = survey.damaged_end(Address(synced.end));
     let is_as_noted = survey.committed_end() == Some(Address(synced.end));
@@ -77,13 +78,6 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
         survey.gaps.push(end);
     }
     let was_overlaid = was_overlaid || has_other_segments;
-    let is_noted_elsewhere = synced.end > 0 && are_unrelated(Address(synced.end).segment(), end.segment());
-    // Their records mean nothing together: times in one would be read by the other's clock.
-    if let Some(pair) = survey.files.windows(2).find(|pair| are_unrelated(pair[0].0, pair[1].0))
-        && (was_overlaid || is_noted_elsewhere)
-    {
-        return Err(OpenError::TwoStores(pair[0].0, pair[1].0));
-    }
     // The sign stays until the first commit, which has whatever is done about it.
     if !was_overlaid {
         disk.note_synced(Synced { end: end.0, bytes });
@@ -150,6 +144,26 @@ impl Survey {
         } else {
             end
         })
+    }
+
+    /// A note can outlast the segments of the store that wrote it.
+    fn is_own(&self, synced: Synced) -> bool {
+        self.files.iter().any(|file| !are_unrelated(file.0, Address(synced.end).segment()))
+    }
+
+    /// The records of two stores mean nothing together: times in one would be read by the other's clock. But an earlier
+    /// release may have joined two, and then there is no note, or one that accounts for both.
+    fn check_one_store(&self, synced: Synced) -> Result<(), OpenError> {
+        let segments = || self.records.iter().filter_map(|record| Some(record.address()?.segment()));
+        let gap = segments().zip(segments().skip(1)).find(|&(low, high)| are_unrelated(low, high));
+        let Some((low, high)) = gap.filter(|_| synced.end > 0) else { return Ok(()) };
+        let end = Address(synced.end);
+        let earlier_bytes: u64 = self.files.iter().filter(|file| file.0 < end.segment()).map(|file| file.1).sum();
+        let is_of_the_lower = !are_unrelated(end.segment(), low);
+        if is_of_the_lower || earlier_bytes + end.offset() > synced.bytes {
+            return Err(OpenError::TwoStores(low, high));
+        }
+        Ok(())
     }
 
     /// The end of the last commit that was synced, if damage has made that look torn or has taken its mark.

@@ -134,34 +134,66 @@ fn a_path_that_cannot_be_a_folder_is_named_in_the_error() {
     assert!(message.contains(file.path().to_str().unwrap()), "{message}");
 }
 
-#[test]
-fn a_backup_that_is_unpacked_over_another_store_is_refused_until_one_is_moved_out() {
-    let files_of =
-        |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>();
-    let is_segment = |name: &&std::ffi::OsString| name.to_string_lossy().ends_with(".log");
-    let root = tempfile::tempdir().unwrap();
-    let first_segment = |folder: &Path| FolderDisk::open(folder).unwrap().list().unwrap()[0];
-    let mut stores: Vec<_> = (0..4).map(|number| root.path().join(number.to_string())).collect();
+/// The folders of two stores, the one with the lower segments first. Each has an older `synced` too, as `early`.
+fn two_stores(root: &Path) -> [PathBuf; 2] {
+    let mut stores: Vec<_> = (0..4).map(|number| root.join(number.to_string())).collect();
     for folder in &stores {
-        fill(&mut open(folder), 350, 10);
+        let mut store = open(folder);
+        fill(&mut store, 350, 10);
+        fs::copy(folder.join("synced"), folder.join("early")).unwrap();
+        store.put_reserved(&record(0, 100));
+        commit(&mut store);
     }
-    stores.sort_by_key(|folder| first_segment(folder));
-    // These two are the furthest apart, and either may be the backup. One from 0.3.0 has no `synced`.
-    for (case, (old, new, has_note)) in
-        [(0, 3, true), (3, 0, true), (0, 3, false), (3, 0, false)].into_iter().enumerate()
-    {
-        let (backup, mixed) = (&stores[old], root.path().join(format!("mixed-{case}")));
-        fs::create_dir(&mixed).unwrap();
-        for (folder, has_note) in [(&stores[new], true), (backup, has_note)] {
-            for name in files_of(folder).iter().filter(|name| is_segment(name) || (has_note && *name == "synced")) {
-                fs::copy(folder.join(name), mixed.join(name)).unwrap();
-            }
-        }
-        for _ in 0..2 {
-            let opened = LogStore::open(FolderDisk::open(&mixed).unwrap(), SMALL_CAP);
-            assert!(matches!(opened, Err(OpenError::TwoStores(..))), "{case}");
-        }
-        files_of(&stores[new]).iter().filter(is_segment).for_each(|name| fs::remove_file(mixed.join(name)).unwrap());
-        assert_eq!(contents(&mut open(&mixed)), contents(&mut open(backup)), "{case}");
+    // The furthest apart, since two may start close together.
+    stores.sort_by_key(|folder| segments(folder)[0].clone());
+    [stores[0].clone(), stores[3].clone()]
+}
+
+fn segments(folder: &Path) -> Vec<String> {
+    let names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.ends_with(".log")).collect()
+}
+
+fn mix(stores: &[PathBuf; 2], mixed: &Path) {
+    fs::create_dir(mixed).unwrap();
+    for folder in stores {
+        segments(folder).iter().for_each(|name| _ = fs::copy(folder.join(name), mixed.join(name)).unwrap());
     }
+}
+
+#[test]
+fn a_folder_that_mixes_two_stores_is_refused_until_one_is_moved_out() {
+    let root = tempfile::tempdir().unwrap();
+    let stores = two_stores(root.path());
+    for case in 0..8 {
+        // The backup of a running node has the early note.
+        let (noted, kept, note) = (case % 2, case / 2 % 2, ["synced", "early"][case / 4]);
+        let mixed = root.path().join(format!("mixed-{case}"));
+        mix(&stores, &mixed);
+        fs::copy(stores[noted].join(note), mixed.join("synced")).unwrap();
+        let opened = LogStore::open(FolderDisk::open(&mixed).unwrap(), SMALL_CAP);
+        assert!(matches!(opened, Err(OpenError::TwoStores(..))), "{case}");
+
+        segments(&stores[1 - kept]).iter().for_each(|name| fs::remove_file(mixed.join(name)).unwrap());
+        let mut store = open(&mixed);
+        assert_eq!((contents(&mut store), store.damaged_records()), (contents(&mut open(&stores[kept])), 0), "{case}");
+    }
+}
+
+#[test]
+fn two_stores_that_an_earlier_release_has_joined_still_open_after_a_power_cut() {
+    let root = tempfile::tempdir().unwrap();
+    let mixed = root.path().join("mixed");
+    mix(&two_stores(root.path()), &mixed);
+    let open = || LogStore::open(FolderDisk::open(&mixed).unwrap(), 10 * SMALL_CAP).unwrap();
+    let mut store = open();
+    for serial in 0..100 {
+        let note = fs::read(mixed.join("synced")).unwrap();
+        store.put(&record(serial, 3000)).unwrap();
+        commit(&mut store);
+        drop(store);
+        fs::write(mixed.join("synced"), note).unwrap();
+        store = open();
+    }
+    assert_eq!(store.damaged_records(), 0);
 }
