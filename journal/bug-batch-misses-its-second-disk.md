@@ -22,4 +22,8 @@ A file is the same case with no way to accept a part, and an overload is the sam
 
 Between 30 and 60 s a node could refuse in time only if it knew the link's real rate beforehand. Radios carry less than their settings say, and others share the channel. Refusing on a guess [shut out readings on idle air](bug-air-full-on-idle-air.md).
 
+**Tried: refusing by the link's price.** `experiments/refuse-a-burst.patch` refuses readings at once when those on one disk need 30 s of the best link, and leaves the rest to the rule above after 20 s. Seed 863013487 then loses
+a reading in 13 timings of 100, where it did in 67, and 3,000 other seeds end as before. It is not in: it does not close the bug, and a shorter span would refuse the batch of 320. It also refuses most of the 3,000 readings of
+`a_source_that_floods_a_looped_mesh_leaves_the_others_their_share`. A refused reading burns with its source just the same, and is also lost in a mere power cut, which an accepted one survives.
+
 The promise allows a batch its time to send. Two tests in `full_air.rs` are expected to fail, for an overload's first readings and for a file that waits behind them.

@@ -14,11 +14,13 @@ Testers left these untried. "By reading" means that nothing was run.
 | A floor is never told twice, and its message may expire | Not a bug now, by reading: that message lives a week, and so do `Vouch` and `Vouched`. |
 | A ledger of 512 KiB cannot be amended on a full card | Open, by reading. Over about 45 kB, which is 20,000 gaps, a ledger outgrows what the least reserve allows. If another program then fills the disk, that flow waits until it has room. A lower limit would stop a burnt source's backlog, which is worse. |
 | A source over a lowered cap refused one read of its reports | Open. It came back in one test under heavier padding, and not without. The refusal is temporary. |
-| A file that can never fit the memory or disk is refused with `retry` | Open, not tried. |
-| The escape buffer can fill with pieces whose route has gone | Open, not tried. |
+| A file that can never fit the memory or disk is refused with `retry` | [Fixed](bug-file-too-large-for-memory-is-retried.md) for the memory. A disk may be freed. |
+| The escape buffer can fill with pieces whose route has gone | [Fixed](bug-stranded-pieces-fill-the-escape-buffer.md). |
+| A piece in a relay's memory that is replaced by one with a newer seal is signed for, though still in memory | Open, by reading `store_received`. Its keepers still have it. |
 | A relay's flows, and bytes that wait for a hung disk, are outside the memory budget | Open, not tried. |
-| A damaged task in the inbox, with a later start's behind it, blocks other sources | Open, not tried. |
-| Notes of merged starts stay until the next start; a tiny disk stays `disk_full`; an overdraft passes for a lowered cap; disks that copy on write | Open, not tried. |
+| A damaged task in the inbox, with a later start's behind it, blocks other sources | [Fixed earlier](bug-stale-task-blocks-other-issuers.md); `stale_entries.rs` now tests it with damage too. |
+| A tiny disk stays `disk_full` | Open, and expected to fail in `draining.rs`. Under a large cap, the reserve and the room for recovery take the first 350 kB or so. Nothing is stranded: simulated disks of 80 to 400 kB drained and filled again. |
+| Notes of merged starts stay until the next start; an overdraft passes for a lowered cap; disks that copy on write | Open, not tried. |
 | A file crawls through a small relay; receipts for a backlog with gaps come at 256 a second | Open, not tried. Both are only slow. |
 
 ## Seeds of the fault search
@@ -31,21 +33,27 @@ Testers left these untried. "By reading" means that nothing was run.
 | 850002219 | It passes, but one timing of 12 does not. There a reading that is newer than its destination's loss stays in doubt, after 300 s on a link of 20 kbit/s. |
 | 855003731 | [Fixed](bug-doubt-with-no-room-is-not-named.md). |
 | 851000742, 860004625 | Nothing is stuck. A reader that takes 3 s for each entry is still working through its backlog when the case ends. |
-| 860005463 | The search's operator cancels a task for a destroyed device every 20 s, and each time the issuer asks again. |
+| 860005463, 613001453 | [Fixed](bug-repeated-cancel-fills-the-store.md). |
 | 70242298, 860013896 | [Fixed](bug-readings-in-doubt-stay-on-air.md). |
 | 860015503 | Open. Hundreds of starts of one source each offer a piece every 4 s to a destination that is full of doubts. |
 | 417035824 | Open. A question's spare stays on a truck that is off its path, until it is evicted or a week is over. |
 | 71031325 | [Fixed](bug-thousand-starts-never-settle.md). |
-| 851006174 | Open, not traced: a thousand starts of one source. |
+| 851006174 | It passes now, at its own timing. Not traced. |
+| 130007257 | Open. A cancellation's spare stays on a drone that is off its path, as in 417035824. |
+| 130076401, 150038215 | Open. The only neighbour is behind 60% loss and a delay of 1 s. The source refuses for 33 to 36 s, and its radio is too idle for the checker to excuse that. What it holds is truly on one disk meanwhile. |
+| 860005579, 873000368, 313001194, 311004900 | Open: radios of 20 or 50 kbit/s that are 90 to 92% busy for 10 s. Two are set to twice their rate, one has a delay of 1 s, and one has three links with 29% loss. Nothing is lost. Only shrunk, not traced. |
 
 Of 20,000 unused seeds from 863,000,000, eleven fail.
 
 | seeds | what they show |
 | --- | --- |
 | 863013487 | A loss. A source takes 90 kB in 14 s, its link moves 1.1 kB a second, and it burns after 76 s. That is [the start of an overload](bug-batch-misses-its-second-disk.md). |
-| 863001006 | A full relay refuses the last third of a file for ever. By the trace, the earlier pieces are in the next relay's memory and get no signal, so the rest never counts as the front. No fix was tried. |
-| 863009470, 863009950 | A reading is never settled after a clock's jump across two restarts, and a doubt is newer than the loss. |
+| 863001006 | [Fixed](bug-file-stops-at-a-full-relay.md). |
+| 863001355 | [Fixed](bug-repeated-cancel-fills-the-store.md). |
+| 863009470 | It passes now, in 40 timings of 40. Not traced. |
+| 863009950 | A doubt is newer than the loss. |
 | 863015786 | A slow reader is still at work. |
 | 863016730 | A radio is 90.6% busy. |
-| 863002245, 863004705, 863009111 | A source never accepts a message. Not traced. |
-| 863001355, 863003208 | Pieces are still on air. Not traced. |
+| 863002245, 863009111 | Open. A source of 128 kB owes 26 or 28 kB for a burnt node, as a mirror or custodian. A task of 64 KiB does not fit beside that and the room for a trickle, so it is refused until those expire. The checker counts only a source's own messages and doubts. To take it, a mirror would have to hand its duty on. |
+| 863004705 | Open, as 130030953. The keys of 1,408 readings take their third of the store, so more are refused until those are an hour old. |
+| 863003208 | Nothing is stuck. A source that is full of doubts takes one reading at a time, and still has a backlog at the end. Its destination is full and reads slowly, so it refuses every other first try, which the checker does not allow for. |
