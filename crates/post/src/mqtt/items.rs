@@ -1,7 +1,6 @@
 //! What the bridge publishes: the entries of the inbox, and the reports.
 
 use std::fmt;
-use std::time::Duration;
 
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::json::{self, Base64};
@@ -97,13 +96,7 @@ impl Item {
     }
 
     pub fn is_alive(&self, now: Moment) -> bool {
-        self.time_left(now) != Some(Duration::ZERO)
-    }
-
-    /// Only a message has a lifetime.
-    pub fn time_left(&self, now: Moment) -> Option<Duration> {
-        let Content::Message(message, accepted) = &self.content else { return None };
-        Some(message.lifetime.saturating_sub(now.since(*accepted)))
+        !matches!(&self.content, Content::Message(message, accepted) if now.since(*accepted) >= message.lifetime)
     }
 
     pub fn kind(&self) -> Kind {

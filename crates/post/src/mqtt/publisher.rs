@@ -150,12 +150,7 @@ impl Publisher {
                 bytes += payload.len();
                 let is_first_try =
                     matches!(items[index].content, Content::Message(..)) && self.unsure.insert(items[index].id);
-                // A consumer may forget a task once it is over, so a repeat must not wait in the broker beyond that.
-                let is_repeat = items[index].copy.is_some() || !is_first_try;
-                let time_left = items[index].time_left(self.post.now());
-                let time_left = time_left.filter(|_| is_repeat && items[index].kind() == Kind::Task);
-                let (len, sent) = (payload.len(), broker.publish_for(time_left, &topic, payload));
-                wave.push((index, more_from, is_first_try, len, sent, topic));
+                wave.push((index, more_from, is_first_try, payload.len(), broker.publish(&topic, payload), topic));
                 if is_untried {
                     break;
                 }

@@ -13,7 +13,7 @@ use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
     Codec, ConnAckProperties, Connect, ConnectProperties, ConnectReturnCode, Filter, Login, Packet, PingReq, PubAck,
-    Publish, PublishProperties, RetainForwardRule, Subscribe, SubscribeReasonCode, UnsubAckReason, Unsubscribe,
+    Publish, RetainForwardRule, Subscribe, SubscribeReasonCode, UnsubAckReason, Unsubscribe,
 };
 use socket2::Socket;
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf, split};
@@ -35,7 +35,7 @@ const MOST_WAITING: u16 = 256;
 const MOST_WAITING_BYTES: usize = 128 << 20;
 const WAITING_OVERHEAD_BYTES: usize = 512;
 /// The most that a publication adds to its topic and payload.
-const FRAMING_BYTES: usize = 15;
+const FRAMING_BYTES: usize = 10;
 
 /// Where the broker is, and how to be let in.
 pub struct Door {
@@ -276,22 +276,9 @@ impl Broker {
     }
 
     pub fn publish(&self, topic: &str, payload: Vec<u8>) -> impl Future<Output = Result<Verdict>> + use<> {
-        self.publish_for(None, topic, payload)
-    }
-
-    /// The broker gives it to no consumer after `time_left`.
-    pub fn publish_for(
-        &self,
-        time_left: Option<Duration>,
-        topic: &str,
-        payload: Vec<u8>,
-    ) -> impl Future<Output = Result<Verdict>> + use<> {
-        // Mosquitto takes zero for no limit.
-        let expiry = time_left.map(|left| u32::try_from(left.as_secs()).unwrap_or(u32::MAX).max(1));
-        let properties = expiry.map(|_| PublishProperties { message_expiry_interval: expiry, ..Default::default() });
         let asked = self
             .may_fit(topic, &payload)
-            .then(|| self.ask(Packet::Publish(Publish::new(topic, QoS::AtLeastOnce, payload, properties))));
+            .then(|| self.ask(Packet::Publish(Publish::new(topic, QoS::AtLeastOnce, payload, None))));
         async { if let Some(asked) = asked { asked.await } else { Ok(Verdict::TooLarge) } }
     }
 
