@@ -14,3 +14,6 @@ Found by the tester of the clients, a model, with real processes.
 **Test.** `clients/python/tests/test_record.py`: `test_a_task_that_was_in_hand_when_its_disk_was_lost…`, for the Python client and for `recv`. Both fail on the build before.
 
 **Cost.** One more sync of the record for each page that has messages. A node of 0.3.0 refuses a record with `unsure`, so upgrade a node no later than its clients.
+
+**What it broke.** The tester of this fix, a model, froze the record's disk for 12 s, and a task of 4 s started after that. The new sync came after the check of the page's age.
+Both clients now check after it. The test is `test_a_task_that_ends_while_the_record_is_saved…`, which failed without that; the Rust client was tried only with the tester's script.

@@ -135,14 +135,14 @@ class Node:
         while True:
             asked_at = time.monotonic()
             page = self._read("/v1/inbox", position, most, wait_s, self._reader)
-            # The page may have lain in the socket for all that time, if this program was paused.
+            if recorder:
+                if record := recorder.handle_page(position, page):
+                    self.call("POST", "/v1/record", record)
+                recorder.save_unsure()
+            # The page may be that old, if this program was paused or its disk is slow.
             if time.monotonic() - asked_at < _time_left_s(page):
                 break
             wait_s = 0
-        if recorder:
-            if record := recorder.handle_page(position, page):
-                self.call("POST", "/v1/record", record)
-            recorder.save_unsure()
         return Page([entry_from(entry) for entry in page["entries"]], page["next"])
 
     def read_reports(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Report]:

@@ -1,10 +1,11 @@
 import json
 import subprocess
+import time
 
 import pytest
 from rig import BINARY, eventually
 
-from embermesh import FileBookmark, Outgoing, Recorder
+from embermesh import FileBookmark, Outgoing, Recorder, Skipped
 
 
 def test_a_device_on_an_empty_disk_gets_what_it_lacks_and_nothing_twice(rig):
@@ -80,6 +81,19 @@ def test_a_task_that_was_in_hand_when_its_disk_was_lost_is_not_reported_expired(
 
     eventually(outcomes)
     assert outcomes() == ["in_doubt"]
+
+
+def test_a_task_that_ends_while_the_record_is_saved_comes_as_skipped(rig):
+    class Slow(Recorder):
+        def save_unsure(self):
+            super().save_unsure()
+            time.sleep(max(0, ends_at - time.monotonic()))
+
+    post, device = rig.enrol().start(1), rig.start(2)
+    eventually(lambda: post.status()["neighbours"])
+    task, ends_at = post.send(Outgoing(2, b"climb", class_="task", lifetime_s=5)), time.monotonic() + 6
+    page = device.read_inbox(None, wait_s=5, recorder=Slow(rig.folder / "record"))
+    assert all(isinstance(entry, Skipped) and entry.id == task for entry in page.items)
 
 
 def page(uptime_s, numbers, end, start="a", **more):

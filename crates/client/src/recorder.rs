@@ -9,11 +9,12 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{Class, MessageId};
 use embermesh_node::api::{Delivery, Entry, Page, Position, Read, Record};
 use embermesh_trust::Draft;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::time::Instant;
 
 use crate::{Client, Error, json};
 
@@ -122,14 +123,21 @@ impl Recorder {
 
     /// Reads the inbox. It first saves what `read.from` acknowledges, and presents the record if the node wants it.
     /// The page's messages are on record as unsure before it returns.
-    pub async fn read(&mut self, client: &Client, read: Read) -> Result<Page<Entry>, Error> {
+    pub async fn read(&mut self, client: &Client, mut read: Read) -> Result<Page<Entry>, Error> {
         read.from.map_or(Ok(()), |from| self.save(from)).map_err(Error::Local)?;
-        let page = client.inbox(read).await?;
-        if let Some(record) = self.handle_page(read.from, &page) {
-            client.present_record(&record).await?;
+        loop {
+            let (page, came_at) = (client.inbox(read).await?, Instant::now());
+            if let Some(record) = self.handle_page(read.from, &page) {
+                client.present_record(&record).await?;
+            }
+            self.save_unsure().map_err(Error::Local)?;
+            // A slow disk can outlast a task.
+            let is_over = |it: &Delivery| it.id.flow.class == Class::Task && it.age + came_at.elapsed() >= it.lifetime;
+            if !page.items.iter().any(|(entry, _)| matches!(entry, Entry::Message(message) if is_over(message))) {
+                return Ok(page);
+            }
+            read.wait = Duration::ZERO;
         }
-        self.save_unsure().map_err(Error::Local)?;
-        Ok(page)
     }
 
     /// The application may act on a message and then crash, so no node may call it expired from here on.
