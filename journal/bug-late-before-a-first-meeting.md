@@ -23,4 +23,4 @@ One test also failed: a neighbour's unconfirmed calendar that was years ahead ha
 `clocks::a_clock_that_was_wrong_from_the_first_start_and_is_then_set_deletes_nothing`, is unchanged.
 
 **Cost.** A first start on a clock that is behind, yet later than the credentials, ages its messages by that error if the clock is set while the node is off. They may then be withheld, and truthfully reported `expired`.
-A node whose credentials file is written anew before its first meeting behaves as before.
+[That has no fix](bug-clock-set-while-off-ages-a-first-start.md). A credentials file that is written anew [once hid the gap](bug-new-credentials-hide-time-off.md).

@@ -481,8 +481,12 @@ impl Clock {
         self.report_time().unix_ms
     }
 
-    /// The same, or earlier if the wall clock has given a choice of dates since this start.
+    /// The same, without time off that no second clock has confirmed. A node that has met nobody has only its wall clock,
+    /// and takes the earliest date that this has given since the start.
     pub fn earliest_likely_date_ms(&self) -> i64 {
+        if self.calendar.is_attested {
+            return *self.date_ms().start();
+        }
         let total_ms = self.own_totals().min().filter(|_| self.is_guessing());
         let date_ms = |ms: u64| self.calendar.offset_ms.saturating_add_unsigned(ms.saturating_add(self.steady_ms()));
         total_ms.map_or_else(|| self.likely_date_ms(), date_ms)

@@ -214,3 +214,27 @@ fn cancelling_a_large_task_by_its_id_alone_frees_all_of_it() {
     mesh.run_for(300.0);
     assert!(!mesh.holds(3, MessageId { seq: id.seq + 1, ..id }), "its rest is still owed");
 }
+
+/// A reading with no receipt is booked after a restart on a clock `ahead_s` fast, and delivered. Then its destination loses
+/// its disk, and its source only restarts.
+fn deliveries_of_a_retry_after_one_disk_is_lost(ahead_s: f64) -> usize {
+    let mut mesh = pair();
+    mesh.meet(1, 2, 20.0);
+    mesh.act(1, [Kill, SetClock { offset_s: ahead_s }, Start]);
+    let mut message = booked(&mut mesh, Class::Reading, 300, DAY_S);
+    message.envelope.receipt = false;
+    try_once(&mut mesh, &message);
+    mesh.act(1, [SetClock { offset_s: 0.0 }]);
+    mesh.meet(1, 2, 20.0);
+    mesh.act(2, WIPE);
+    mesh.run_for(400.0);
+    mesh.act(1, POWER_CUT);
+    try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 200.0);
+    mesh.delivered(2).len()
+}
+
+#[test]
+fn a_retry_that_was_booked_just_after_a_restart_is_delivered_once() {
+    assert_eq!([0.0, 300.0].map(deliveries_of_a_retry_after_one_disk_is_lost), [1, 1]);
+}
