@@ -23,9 +23,11 @@ Testers left these untried. "By reading" means that the code was read again, and
 | An old disk that nobody has noticed calls its own earlier starts later than one that it lost. | Open, by reading. The application must have read no report in the lost start, and the task must not name the start that last ran. |
 | A cancellation waits up to 10 s after a lone reboot; results fill a device; one unused booking pins a floor. | Not tried. Each is a delay. |
 | The post showed `expired` for `in_doubt`, `overdue`. | Not traced. |
+| A relay that restarts after a served alert was cancelled still owes it. | [Open, with a test](bug-mirror-keeps-a-cancelled-alert.md). |
 
-## Not traced
+## Seeds
 
-- A relay that restarts after a served alert was cancelled still owes it a minute after its source has heard `in_doubt`. The tester of the last fixes, a model, saw it repeat.
-- Seeds 150034430 and 150071972 are in doubt with no disk lost. Both have many crashes and commits of 400 ms, so they look like [the crash at hand-over](bug-known-crash-at-hand-over.md). The checker does not excuse them as that.
-- Seed 150016866 stays in doubt though it is newer than the loss. It passed on 754d5b1, which may be only its timing.
+- 150034430 and 150071972 are [the crash at hand-over](bug-known-crash-at-hand-over.md), so their `in_doubt` is true: the simulator saw the device die in the commit of a page that had these readings. The checker also
+  demands a `skipped` entry, and the application got none. By reading, the entries were withdrawn as stale, and a restart forgets which were.
+- 150016866 shrinks to [a restart on a clock that nobody has checked](bug-doubt-on-a-clock-that-nobody-has-checked.md): a source that has met nobody reopens its store as its clock steps 40 days back.
+- 150041679 has [a twin in which the task is stale](bug-clock-set-while-off-ages-a-first-start.md).
