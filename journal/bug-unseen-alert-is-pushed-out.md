@@ -6,7 +6,7 @@ Found by the tester of the clients and connectors, a model, by reading.
 
 **Cause.** At 10,000 alerts the node with the most lost its oldest, whether or not anybody had seen it.
 
-**Fix.** The oldest acknowledged alert goes first.
+**Fix.** The oldest acknowledged alert goes first, unless it is its node's latest. The first fix lacked that exception, and its tester, a model, saw noise take an acknowledged fire off the map.
 
 **Test.** `crates/post/src/picture/alerts.rs`: `no_alert_is_pushed_out_unseen…`. It failed without the fix.
 

@@ -10,7 +10,7 @@ use super::nodes::{Heard, Place};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
-/// More than a fleet has nodes, so each keeps its latest until that is acknowledged.
+/// More than a fleet has nodes, so each keeps its latest.
 const MOST_ALERTS: usize = 10_000;
 
 pub struct Alerts {
@@ -110,10 +110,12 @@ impl Alerts {
         }
     }
 
-    /// An acknowledged one goes first. Then the node with the most loses its oldest, so one noisy sensor cannot push out
-    /// another's fire.
+    /// An acknowledged one goes first, unless it is its node's latest. Then the node with the most loses its oldest, so
+    /// one noisy sensor cannot push out another's fire.
     fn forget_one(&mut self) {
-        let acknowledged = self.table.iter().find_map(|(&number, alert)| alert.acknowledged.then_some(number));
+        let is_latest = |number, alert: &Alert| self.by_node[&alert.heard.id.flow.source].last() == Some(number);
+        let acknowledged = self.table.iter().find(|(number, alert)| alert.acknowledged && !is_latest(number, alert));
+        let acknowledged = acknowledged.map(|(&number, _)| number);
         let by_load = |numbers: &&BTreeSet<u64>| (numbers.len(), std::cmp::Reverse(numbers.first().copied()));
         let number = acknowledged.or_else(|| self.by_node.values().max_by_key(by_load)?.first().copied());
         let Some((number, alert)) = number.and_then(|number| Some((number, self.table.remove(&number)?))) else {
@@ -178,6 +180,10 @@ mod tests {
             alerts.raise(Heard::of(&message(3, "alert", seq, 0, "new"), Moment(0)), false, Moment(0));
         }
         assert_eq!(alerts.table.values().filter(|alert| !alert.acknowledged).count(), 7000);
+        for seq in 7000..11_000 {
+            alerts.raise(Heard::of(&message(3, "alert", seq, 0, "noise"), Moment(0)), false, Moment(0));
+        }
+        assert!(alerts.get(3999).is_some(), "a node's latest stays on the map");
     }
 
     #[test]
