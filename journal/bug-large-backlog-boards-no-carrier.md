@@ -6,11 +6,14 @@
 
 **Cause.** A manifest lists all of a flow that the taker lacks. `Wants::choose` asked for all of that or none, and stopped at the first flow that did not fit.
 
-**Fix.** If the first flow that is wanted does not fit, the taker asks for its front, up to half of its room, and goes on to the others.
+**Fix.** If a flow does not fit by itself, the taker asks for its front, and goes on to the others. It leaves as much room as that flow will then have.
+
+**What failed.** The first version cut only the first flow that was wanted, so a short task ahead of a backlog still kept that off. It also took half of the remaining room at each manifest,
+so tasks for a burnt device filled a parked drone. A tester of the fixes, a model, found both. Their tests begin with `such_a_backlog`.
 
 **Test.** The two in `stranding::ferries` whose names have `board_it_in_parts`. Both failed before.
 
-**Cost.** A taker that is nearly full now takes a few more pieces. Tasks for a device that has burnt can fill a carrier's room for spares, as they could before when they came a few at a time.
+**Cost.** A taker that is nearly full now takes a few more pieces. Tasks for a burnt device can take half of a carrier's room for spares. Those that come a few at a time can fill it, as before.
 Of the workloads that we compared, only `scenarios/copy-pressure.toml` plays differently with this fix and [the one for a failing link](bug-failing-link-keeps-the-route.md). The difference is within chance:
 
 | seeds 1 to 3 | MB on air | readings late on a connected path |

@@ -123,3 +123,24 @@ fn more_of_a_trucks_readings_than_a_carrier_has_room_for_board_it_in_parts() {
     mesh.run_for(60.0);
     assert_eq!(after_rounds(&mut mesh, &many, 30, fly([7, POST])).len(), 0);
 }
+
+#[test]
+fn such_a_backlog_boards_behind_a_short_task() {
+    let mut mesh = with_a_small_drone();
+    let many: Vec<_> = (0..400).map(|_| mesh.send(POST, 4, Class::Task, &[7; 2000], DAY_S).unwrap()).collect();
+    send(&mut mesh, POST, 3, Class::Task);
+    mesh.run_for(60.0);
+    fly([POST, 3])(&mut mesh);
+    assert!(has_arrived(&mesh, many[0]));
+}
+
+#[test]
+fn such_a_backlog_for_a_burnt_device_does_not_fill_a_carrier() {
+    let mut mesh = with_a_small_drone();
+    (0..400).for_each(|_| _ = mesh.send(POST, 6, Class::Task, &[7; 2000], DAY_S).unwrap());
+    mesh.run_for(60.0);
+    contact(&mut mesh, &[(DRONE, POST)], 900.0, 20.0);
+    let task = mesh.send(POST, 3, Class::Task, &[7; 60_000], DAY_S).unwrap();
+    mesh.run_for(60.0);
+    assert_eq!(after_rounds(&mut mesh, &[task], 10, fly([POST, 3])), NOTHING);
+}

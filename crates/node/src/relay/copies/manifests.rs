@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, Malformed, NodeId, Ranges, Reader, Wire, wire_enum, wire_struct};
 
-use super::Bulletins;
+use super::{Bulletins, View};
 
 pub const MOST_FLOWS_LISTED: usize = 64;
 pub const MOST_RANGES_LISTED: usize = 8;
@@ -101,7 +101,7 @@ impl Wants {
     /// What to ask for of `missing`. `fits` says whether a lot can be taken, given the bytes asked for with it.
     pub fn choose(
         &self,
-        now: Instant,
+        view: &View,
         giver: NodeId,
         missing: &Manifest,
         bulletins: &Bulletins,
@@ -109,7 +109,7 @@ impl Wants {
         fits: impl Fn(&Lot, u64) -> bool,
     ) -> Want {
         let (mut want, mut bytes) = (Want { serial: missing.serial, cargo: missing.cargo, ..Want::default() }, 0);
-        let others = self.0.iter().filter(|&(&key, &(_, until))| key != (giver, missing.cargo) && until > now);
+        let others = self.0.iter().filter(|&(&key, &(_, until))| key != (giver, missing.cargo) && until > view.now);
         let bytes_of = |(_, pieces): &Lot| pieces.count().min(u32::MAX.into()) * u64::from(missing.bytes_each);
         for (id, pieces) in &missing.pieces.0 {
             let mut wanted = pieces.without(&(0..bulletins.mark(id)).into()).split_lowest(MOST_RANGES_LISTED);
@@ -117,11 +117,16 @@ impl Wants {
             // What is coming may have cut it up again.
             let mut lot = (*id, wanted.split_lowest(MOST_RANGES_LISTED));
             let Some(first) = lot.1.first() else { continue };
-            if want.pieces.0.is_empty() && !fits(&lot, bytes_of(&lot)) {
-                // It may never fit whole. Its front takes half of the room at most, so the flows behind it get some too.
+            if !fits(&lot, bytes_of(&lot)) {
+                // It may never fit whole. Its destination may also have burnt, so it leaves as much room as it takes.
                 want.is_full = true;
-                while lot.1.count() > 1 && !fits(&lot, 2 * bytes_of(&lot)) {
-                    lot.1.remove(first + lot.1.count() / 2..u64::MAX);
+                let held_bytes = view.flows.get(id).map_or(0, |flow| flow.bytes());
+                let leaves_room = |lot: &Lot| fits(lot, bytes + 2 * bytes_of(lot) + held_bytes);
+                while !lot.1.is_empty() && !leaves_room(&lot) {
+                    lot.1 = lot.1.intersection(&(first..first + lot.1.count() / 2).into());
+                }
+                if lot.1.is_empty() {
+                    continue;
                 }
             }
             bytes += bytes_of(&lot);

@@ -225,7 +225,7 @@ impl Copies {
             _ if !(is_hub || view.neighbours.contains_key(&giver) || view.scheme.is_roaming(view.now)) => 0,
             _ => usize::MAX,
         };
-        self.wants.choose(view.now, giver, missing, &self.bulletins, most_flows, fits)
+        self.wants.choose(view, giver, missing, &self.bulletins, most_flows, fits)
     }
 
     /// Sends a want list back along the way that its manifest came.
