@@ -1,4 +1,4 @@
-# A link that passed answers but no data held up tasks
+# Open: a link that passes answers but no data holds up tasks
 
 **Found by** the tester of the core, a model, on real processes.
 
@@ -6,9 +6,14 @@
 
 **Cause.** Probes were still answered, so the meeting never ended. The route moved, but the relay kept the one task that it had begun to send, and later tasks waited for that.
 
-**Fix.** A meeting ends when the oldest byte of a lane has been lost 16 times, and 20 s later has still not arrived. The time starts again while the radio is congested, since a full queue drops long frames too.
-It goes by the lane and not by frames, because a short frame with later bytes can arrive while the lane stays blocked.
+It ends when the post suspects the relay, after two minutes.
 
-**Test.** `cuts::a_meeting_ends_if_its_link_passes_answers_but_no_data`, which failed before.
+**What failed.** Both tries are in `experiments/end-a-blocked-meeting.patch`.
 
-**Cost.** Such a link no longer carries records that fit in a very short frame. They would have waited behind the first longer one.
+1. End a meeting once the oldest byte of a lane has been lost 16 times, and has not arrived 20 s later. No task was late then. But a tester of the fixes, a model, blocked one direction of a sole link.
+   No hello could cross in the next meeting, so the sound direction stopped too: 11 of 35 tasks came, where all had before. A stall is worse than two minutes, so we undid it.
+2. End it only if the router can do without that neighbour. That mended the sole link, but 56 of 70 tasks were late again. Our guess is that the relay is never told of the post's other way.
+
+Next we would have the relay return what it cannot send, and keep the meeting.
+
+**Test.** `tests/bugs/scripts/links/failing-link-keeps-the-route.py`, expected to fail.

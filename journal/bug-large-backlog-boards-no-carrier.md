@@ -14,7 +14,7 @@ so tasks for a burnt device filled a parked drone. A tester of the fixes, a mode
 **Test.** The two in `stranding::ferries` whose names have `board_it_in_parts`. Both failed before.
 
 **Cost.** A taker that is nearly full now takes a few more pieces. Tasks for a burnt device can take half of a carrier's room for spares. Those that come a few at a time can fill it, as before.
-Of the workloads that we compared, only `scenarios/copy-pressure.toml` plays differently with this fix and [the one for a failing link](bug-failing-link-keeps-the-route.md). The difference is within chance:
+Of the workloads that we compared, only `scenarios/copy-pressure.toml` plays differently. These figures are of the first version, and differ by no more than chance:
 
 | seeds 1 to 3 | MB on air | readings late on a connected path |
 | --- | --- | --- |

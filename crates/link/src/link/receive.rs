@@ -95,9 +95,6 @@ impl Link {
             Ok(false) => return,
             Err(_) => return self.end_meeting(id),
         }
-        if meeting.poll_blocked(self.now, &self.radios) {
-            return self.end_meeting(id);
-        }
         if let Some(pair) = pair {
             meeting.report_pair(self.now, route.radio, pair);
             self.radios[route.radio].measure(self.now, pair);

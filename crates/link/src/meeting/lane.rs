@@ -25,8 +25,6 @@ pub struct SendLane {
     again: Ranges,
     /// Acknowledged beyond `base`.
     acked: Ranges,
-    /// How many times the byte at `base` has been lost.
-    pub setbacks: u8,
 }
 
 impl SendLane {
@@ -98,7 +96,6 @@ impl SendLane {
     }
 
     pub fn lose(&mut self, range: Range<u64>) {
-        self.setbacks = self.setbacks.saturating_add(range.contains(&self.base).into());
         self.lost.add(&Ranges::from(self.beyond_base(range)).without(&self.acked));
     }
 
@@ -117,7 +114,7 @@ impl SendLane {
         };
         self.acked.remove(self.base..end);
         self.buffer.drain(..(end - self.base) as usize);
-        (self.base, self.setbacks) = (end, 0);
+        self.base = end;
         if self.buffer.is_empty() {
             // Most lanes are idle most of the time.
             self.buffer = VecDeque::new();

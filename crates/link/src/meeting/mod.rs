@@ -36,9 +36,6 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(4);
 const OPENING_SPACING: Duration = Duration::from_secs(1);
 /// Across a round trip this long, even a rare loss would decide how long the slowest tasks take.
 const URGENT_ECHO_FROM: Duration = Duration::from_millis(500);
-/// A lane is blocked once the same bytes have been lost so many times in a row, and for so long after that.
-const SETBACKS: u8 = 16;
-const BLOCKED_FOR: Duration = Duration::from_secs(20);
 
 pub struct Meeting {
     /// The cost last reported. `None` until the first acknowledgement, which is when the caller learns of the meeting.
@@ -65,7 +62,6 @@ pub struct Meeting {
     heard_bare: bool,
     /// Whether the radio wants to know if full frames cross this link.
     surveys: bool,
-    stuck_since: [Option<Instant>; 2],
     receipts: Receipts,
     recovery: Recovery,
     credit: Credit,
@@ -98,7 +94,6 @@ impl Meeting {
             urgent_streak: 0,
             heard_bare: false,
             surveys: false,
-            stuck_since: [None; 2],
             receipts: Receipts::default(),
             recovery,
             credit: Credit::new(peer_crowd),
@@ -111,15 +106,6 @@ impl Meeting {
 
     pub fn is_up(&self) -> bool {
         self.cost.is_some()
-    }
-
-    /// Whether the link answers probes but has long passed nothing of a lane. A full queue does that too, and is waited out.
-    pub fn poll_blocked(&mut self, now: Instant, radios: &[Radio]) -> bool {
-        for (lane, since) in self.sending.iter().zip(&mut self.stuck_since) {
-            let is_stuck = lane.setbacks >= SETBACKS && !radios[self.send_radio].is_congested(now);
-            *since = is_stuck.then(|| since.unwrap_or(now));
-        }
-        self.stuck_since.into_iter().flatten().any(|since| now >= since + BLOCKED_FOR)
     }
 
     /// How long a full frame and its answer take when nothing is in their way.

@@ -220,18 +220,3 @@ fn a_socket_full_of_old_datagrams_does_not_silence_a_node_for_long() {
     mesh.run_until(11.1);
     assert_eq!(mesh.nodes[0].received.len(), 1);
 }
-
-#[test]
-fn a_meeting_ends_if_its_link_passes_answers_but_no_data() {
-    for (profile, lane) in [(FIELD, Lane::Urgent), (FIELD, Lane::Normal), (SLOW, Lane::Urgent)] {
-        let mut mesh = Mesh::pair(profile, 0.0);
-        mesh.run_until(20.0);
-        mesh.detour = Some(Box::new(|_, bytes| (bytes <= 80).then_some(std::time::Duration::ZERO)));
-        mesh.send(0, 1, lane, 300, 1);
-        mesh.run_until(70.0);
-        assert_eq!(mesh.nodes[0].downs.len(), 1);
-        mesh.detour = None;
-        mesh.run_until(130.0);
-        assert!(mesh.nodes[0].met.contains(&1));
-    }
-}
