@@ -1,7 +1,9 @@
-# Open: behind 500 waiting messages, one that ends at a bridge is reported late
+# Behind 500 waiting messages, one that ended at a bridge was reported late
 
 - **Found by** the tester of the connectors, a model.
-- **How it shows.** 600 readings have no subscriber. The source of one more hears `overdue`, and no `expired` until those have gone.
-- **Cause.** The search for what can pass has it served, and the bridge disclaims only what is in its first page.
-- **Fix.** None has been tried. The search would have to show what has ended, for the bridge to disclaim it and acknowledge it by id.
-- **Test.** `tests/bugs/scripts/connectors/mqtt-backlog-holds-back-expiry-reports.py`, expected to fail.
+- **How it showed.** 600 readings had no subscriber. The source of one more heard `overdue`, and no `expired` until those had gone.
+- **Cause.** The search for what can pass has it served, and the bridge disclaimed only what was in its first page.
+- **Fix.** It also disclaims what that search finds ended, by the same rule.
+- **Test.** `test_what_ends_behind_a_page…` in `clients/python/tests/test_mqtt_faults.py`, and `mqtt-backlog-holds-back-expiry-reports.py`.
+- **Cost.** One call for each look that finds any.
+- **Left.** A cancelled message still gets its report only in its turn. By reading, so does one that ends behind 256 at a gateway.

@@ -75,6 +75,15 @@ def start_device(rig, broker, port=None):
     return rig.start(1), rig.start(3, f"[post.mqtt]\nbroker = '127.0.0.1:{port or broker.port}'\n{login}")
 
 
+def test_what_ends_behind_a_page_of_waiting_messages_is_reported_expired(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    post, drone = start_device(rig, broker)
+    post.send_batch([Outgoing(3, f"smoke={number}") for number in range(600)])
+    eventually(lambda: drone.status()["inbox_unread"] == 600)
+    last = post.send(Outgoing(3, "wind=4", lifetime_s=10))
+    eventually(lambda: "expired" in outcomes(post, last))
+
+
 def test_a_report_and_the_notice_of_a_skipped_task_wait_for_a_subscriber(rig, broker):
     subscribe_only_to(broker, "nothing")
     post, drone = start_device(rig, broker)

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use embermesh_bundle::MessageId;
 use embermesh_node::api::{
     Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reader, Reply, Request, Sighting, Vantage, View, Watch,
 };
@@ -17,6 +18,7 @@ pub struct Lookout {
     vantage: Option<Vantage>,
     is_at_end: bool,
     look_again_at: Option<Instant>,
+    ended: Vec<MessageId>,
 }
 
 impl Lookout {
@@ -28,6 +30,11 @@ impl Lookout {
     /// Whether it has looked, and `position` acknowledges all that it saw.
     pub fn is_passed_by(&self, position: Position) -> bool {
         self.is_at_end && self.vantage.is_some_and(|vantage| position.having_seen(vantage) == Some(position))
+    }
+
+    /// The messages of the last look whose lifetimes may be over.
+    pub fn ended(&self) -> &[MessageId] {
+        &self.ended
     }
 
     /// The owner could not take some of what it was shown, so the search will begin again.
@@ -60,6 +67,11 @@ impl Lookout {
 
         let Reply::InboxView(view) = watch(VIEW_ENTRIES, wait).await? else { return None };
         let (next, is_at_end) = (view.next, is_short(&view));
+        let ended = view.items.iter().filter_map(|(seen, _)| match &seen.entry {
+            Entry::Message(message) if !seen.in_doubt && message.age >= message.lifetime => Some(message.id),
+            _ => None,
+        });
+        self.ended = ended.collect();
         let mut messages = wanted(view);
         if !messages.is_empty() {
             let read = Read { from: Some(position.having_seen(next)?), max_entries: 0, wait: Duration::ZERO };

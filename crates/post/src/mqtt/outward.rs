@@ -73,8 +73,12 @@ impl Ahead {
     fn has(&self, Item { id, content, .. }: &Item) -> bool {
         match content {
             Content::Report(payload) => self.reports.contains(payload),
-            _ => self.entries.get(&id.flow).is_some_and(|had| had.contains(id.seq)),
+            _ => self.has_entry(*id),
         }
+    }
+
+    fn has_entry(&self, id: MessageId) -> bool {
+        self.entries.get(&id.flow).is_some_and(|had| had.contains(id.seq))
     }
 
     fn insert(&mut self, Item { id, content, .. }: &Item) {
@@ -128,7 +132,7 @@ impl Reader {
                     continue;
                 }
             };
-            self.disclaim(&items).await;
+            self.disclaim(items.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect()).await;
             if items.is_empty() && from == Some(next) {
                 (self.ahead, self.alerts_due, self.lookouts, self.passing_reports) = Default::default();
                 (!has_leftovers).then(|| self.publisher.handle_drained());
@@ -142,10 +146,8 @@ impl Reader {
     }
 
     /// Has what waited here until it was too late, and never went to a subscriber, end as expired and not in doubt.
-    async fn disclaim(&self, page: &[Item]) {
-        let is_unpublished = |item: &&Item| !self.ahead.has(item) && !self.publisher.may_have_published(item.id);
-        let skipped = page.iter().filter(|item| item.kind() == Kind::Skipped);
-        let ids: Vec<_> = skipped.filter(is_unpublished).map(|item| item.id).collect();
+    async fn disclaim(&self, mut ids: Vec<MessageId>) {
+        ids.retain(|&id| !self.ahead.has_entry(id) && !self.publisher.may_have_published(id));
         if !ids.is_empty() {
             // Should this fail, `in_doubt` is true as well.
             let _ = self.post.node.call(Request::Disclaim(self.owner(), ids)).await;
@@ -306,6 +308,7 @@ impl Reader {
             let before = lookout.clone();
             let Some(messages) = lookout.next(call, (owner, page.next), wait, is_wanted).await else { break };
             let after = std::mem::replace(lookout, before);
+            self.disclaim(after.ended().to_vec()).await;
             let now = self.post.now();
             let items = messages
                 .into_iter()
