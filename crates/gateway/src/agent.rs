@@ -98,6 +98,8 @@ pub struct Agent {
     last_mesh_lane: Option<Lane>,
     batch_made_ms: u64,
     alerts_paid_by_ms: u64,
+    /// The node has had no room for more keys.
+    keyless_until_ms: u64,
     /// `None` until the node has named them.
     posts: Option<Vec<NodeId>>,
     /// As of when each bundle was stamped, in the batch that is with the node.
@@ -141,6 +143,7 @@ impl Agent {
             last_mesh_lane: None,
             batch_made_ms: 0,
             alerts_paid_by_ms: 0,
+            keyless_until_ms: 0,
             posts: None,
             stamped: HashMap::new(),
             next_sequence_number: seed >> 2,

@@ -17,6 +17,7 @@ use crate::spool::{Booked, Lane, Moment, Parcel, Ticket};
 const MOST_IN_A_BATCH: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
+const KEYLESS_FOR_MS: u64 = 600_000;
 const RESUBMIT_AFTER_MS: u64 = 60_000;
 const SLOWEST_RESUBMIT_MS: u64 = 3_600_000;
 /// More than a bundle gains as it is stamped and marked.
@@ -43,7 +44,7 @@ impl Agent {
         batch.retain_mut(|(ticket, Submission { envelope, .. })| {
             let (ticket, at) = (*ticket, self.stamped.get(ticket).copied().unwrap_or(self.now()));
             // The key finds what 0.2.0 submitted. Only a task's is worth the node's room, in case the spool is restored.
-            envelope.key.take_if(|_| envelope.class != Class::Task);
+            envelope.key.take_if(|_| envelope.class != Class::Task || self.clock_ms < self.keyless_until_ms);
             if envelope.booking.is_none() {
                 let kept = answers.next().expect("each has an answer").and_then(|booking| {
                     self.spool
@@ -124,6 +125,9 @@ impl Agent {
         // Those behind it may cross in another class.
         if refusal.is_temporary() && matches!(lane, Lane::Mesh(to, Class::Alert) if self.is_gateway(to)) {
             return self.queues.release_at(ticket, self.clock_ms + NODE_REST_MS);
+        }
+        if refusal == Refusal::TooManyKeys {
+            self.keyless_until_ms = self.clock_ms + KEYLESS_FOR_MS;
         }
         let is_first = stopped.insert(lane);
         match refusal {

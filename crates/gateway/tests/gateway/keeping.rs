@@ -127,7 +127,7 @@ fn a_task_that_could_not_be_remembered_is_refused() {
 }
 
 #[test]
-fn only_a_task_takes_a_key_with_its_booking() {
+fn only_a_task_takes_a_key_and_only_while_the_node_has_room() {
     for (to, has_a_key) in [("ipn:41.1", true), ("ipn:41.3", false)] {
         let mut rig = Rig::new("", EVERY_CLASS, "");
         rig.receive(0, &bundle("ipn:100.1", to, 1, b"land")).unwrap();
@@ -135,6 +135,10 @@ fn only_a_task_takes_a_key_with_its_booking() {
         let batch = rig.agent.next_for_mesh();
         let booked = rig.agent.booked(batch, [Ok(BOOKING.parse().unwrap())]);
         assert_eq!(booked[0].1.envelope.key.is_some(), has_a_key);
+        rig.agent.submitted([(booked[0].0, Err(Refusal::TooManyKeys))]);
+        rig.wait(SECOND);
+        let batch = rig.agent.next_for_mesh();
+        assert_eq!(rig.agent.booked(batch, [])[0].1.envelope.key, None);
     }
 }
 

@@ -168,6 +168,14 @@ fn the_entries_of_what_is_acknowledged_by_id_do_not_fill_the_store() {
     let mut position = read_as(&mut mesh, "", Claim::default(), None).unwrap().next;
     let head = mesh.send(2, 1, Class::Bulk, &READING, DAY_S).unwrap();
     mesh.run_for(20.0);
+    let seen_or_missed_across_a_power_cut = |mesh: &mut Harness, position| {
+        [false, true].map(|restarts| {
+            mesh.act(1, POWER_CUT.into_iter().filter(|_| restarts));
+            read_as(mesh, "", Claim::default(), Some(position)).unwrap();
+            let view = watch(mesh, Some(from));
+            view.missed as usize + seen(&view).len()
+        })
+    };
     for count in 1..=6000 {
         let reading = mesh.reading(2, 1, DAY_S);
         mesh.run_for(if count == 3001 { 60.0 } else { 2.0 });
@@ -179,10 +187,7 @@ fn the_entries_of_what_is_acknowledged_by_id_do_not_fill_the_store() {
         let Reply::Inbox(page) = mesh.call(1, Request::ReadInbox(renewal)) else { panic!() };
         position = page.next;
         if count == 3000 {
-            let view = watch(&mut mesh, Some(from));
-            assert_eq!(view.missed as usize + seen(&view).len(), 1 + count);
-            mesh.act(1, POWER_CUT);
-            read_as(&mut mesh, "", Claim::default(), Some(position)).unwrap();
+            assert_eq!(seen_or_missed_across_a_power_cut(&mut mesh, position), [1 + count; 2]);
         }
     }
     for _ in 0..3 {
@@ -190,6 +195,7 @@ fn the_entries_of_what_is_acknowledged_by_id_do_not_fill_the_store() {
     }
     mesh.run_for(30.0);
     assert_eq!((mesh.status(1).inbox_unread, mesh.outcomes(head)), (0, vec![Outcome::Delivered]));
+    assert_eq!(seen_or_missed_across_a_power_cut(&mut mesh, position), [6001; 2]);
 }
 
 #[test]

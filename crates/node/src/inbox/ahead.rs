@@ -49,7 +49,7 @@ pub struct Ahead {
     slot: NoteSlot,
     /// Those of the acknowledged since which the owner has presented a new position. An older disk would show as old.
     confirmed: Ranges,
-    /// Those of the confirmed that this start has taken out of the log, and how far it has looked for them.
+    /// Those of the acknowledged that are no longer in the log, and how far this start has looked for more.
     erased: Ranges,
     swept_below: u64,
     /// The owner's position, when a late entry last cut its page short.
@@ -141,6 +141,22 @@ impl Inbox {
         })
     }
 
+    pub(super) fn recover_erased(&mut self) {
+        let listed = self.log.items_from(0).map(|(stored, _)| stored.index..stored.index + stored.batch.len());
+        self.ahead.erased = self.ahead.entries.acknowledged.without(&listed.collect());
+    }
+
+    /// Behind the owner's position, a later start can tell watchers of erased entries only if none is kept before them.
+    fn forget_before_erased(&mut self, vault: &mut Vault) -> Option<()> {
+        self.ahead.erased.remove(0..self.log.retained_from());
+        let last = self.ahead.erased.intersection(&(0..self.log.acknowledged()).into()).last()?;
+        while self.log.items_from(self.log.retained_from()).next()?.0.index < last {
+            let (run, item) = self.log.forget_oldest(vault)?;
+            self.retained.give_up(run.flow, run.pieces(item..item + 1), vault);
+        }
+        Some(())
+    }
+
     /// The entries that the owner has acknowledged in neither way.
     pub(super) fn waiting(&self) -> impl Iterator<Item = Listed> {
         let waiting = Ranges::from(self.log.acknowledged()..self.log.end()).without(&self.ahead.entries.acknowledged);
@@ -203,6 +219,7 @@ impl Destination<'_> {
 
     /// Has sources told of early ends that were acknowledged by id, once the owner's `position` rules out an older disk.
     pub(super) fn confirm_acknowledged(&mut self, position: Position) {
+        self.inbox.forget_before_erased(self.vault);
         let ahead = &mut self.inbox.ahead;
         if position.place.revision >= ahead.entries.revision {
             let news = ahead.entries.acknowledged.without(&ahead.confirmed);
@@ -221,7 +238,6 @@ impl Destination<'_> {
         let Inbox { ahead, log, retained, .. } = &mut *self.inbox;
         let unswept = Some(ahead.confirmed.without(&(0..ahead.swept_below).into())).filter(|it| it.count() > most)?;
         ahead.swept_below = unswept.first()?.midpoint(unswept.last()?);
-        ahead.erased.remove(0..log.retained_from());
         for (index, run) in log.forget_within(&ahead.confirmed.intersection(&(0..ahead.swept_below).into()), self.vault)
         {
             ahead.erased.insert(index..index + run.len());

@@ -54,6 +54,7 @@ impl Destination<'_> {
             self.ledger_mut(id);
         }
         self.recover_readers();
+        self.inbox.recover_erased();
         let entries =
             self.inbox.log.unacknowledged().map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
