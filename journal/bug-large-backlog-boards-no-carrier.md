@@ -14,9 +14,11 @@ so tasks for a burnt device filled a parked drone. A tester of the fixes, a mode
 **Test.** The two in `stranding::ferries` whose names have `board_it_in_parts`. Both failed before.
 
 **Cost.** A taker that is nearly full now takes a few more pieces. Tasks for a burnt device can take half of a carrier's room for spares. Those that come a few at a time can fill it, as before.
-Of the workloads that we compared, only `scenarios/copy-pressure.toml` plays differently. These figures are of the first version, and differ by no more than chance:
+Of the workloads that we compared, only `scenarios/copy-pressure.toml` plays differently. Its runs differ by about 1,500 late readings by chance, so four seeds cannot tell whether the mean's rise of 900 is real.
+One task is late on seed 4, where none was.
 
-| seeds 1 to 3 | MB on air | readings late on a connected path |
+| seeds 1 to 4 | MB on air | readings late on a connected path |
 | --- | --- | --- |
-| before | 196, 207, 186 | 10,021, 11,063, 11,761 |
-| after | 198, 194, 181 | 11,925, 9,450, 9,256 |
+| before | 196, 207, 186, 204 | 10,021, 11,063, 11,761, 11,193 |
+| the first version | 198, 194, 181 | 11,925, 9,450, 9,256 |
+| as kept | 201, 203, 191, 196 | 12,615, 11,912, 10,738, 12,478 |
