@@ -57,3 +57,14 @@ Of 20,000 unused seeds from 863,000,000, eleven fail.
 | 863002245, 863009111 | Open. A source of 128 kB owes 26 or 28 kB for a burnt node, as a mirror or custodian. A task of 64 KiB does not fit beside that and the room for a trickle, so it is refused until those expire. The checker counts only a source's own messages and doubts. To take it, a mirror would have to hand its duty on. |
 | 863004705 | Open, as 130030953. The keys of 1,408 readings take their third of the store, so more are refused until those are an hour old. |
 | 863003208 | Nothing is stuck. A source that is full of doubts takes one reading at a time, and still has a backlog at the end. Its destination is full and reads slowly, so it refuses every other first try, which the checker does not allow for. |
+
+Of 6,000 unused seeds from 866,000,000, with their drills, seven fail and none loses a message. The two marked * passed before these fixes.
+
+| seeds | what they show |
+| --- | --- |
+| 866001932 | A task ends in doubt though it is newer than the loss, with its issuer's clock an hour behind. Shrunk, not traced. |
+| 866000471, 866005396 | A source of 128 kB refuses, after its neighbour's or its own destination has lost a disk. Shrunk, they look like 863002245. |
+| 866005437 | A source takes readings again in the last minute, once its keys are an hour old. |
+| 866000681 * | Four pieces in doubt are sent again in the last minute, after 35 quiet ones. It is one timing of 40. |
+| 866004075 * | A radio is 90.4% busy. |
+| 1866004741 | An order has to be cancelled though its device has a record. |
