@@ -248,6 +248,16 @@ fn status_reports_are_off_by_default() {
 
 #[test]
 fn status_reports_wait_for_room_on_the_spools_disk() {
+    no_status_report_is_lost_on_a_full_disk(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "reports were lost")]
+fn status_reports_that_wait_for_room_outlast_a_restart() {
+    no_status_report_is_lost_on_a_full_disk(Rig::lose_power);
+}
+
+fn no_status_report_is_lost_on_a_full_disk(between_batches: fn(&mut Rig)) {
     let mut rig = Rig::new("status_reports = true", "", "");
     rig.disk.set_size_limit(Some(3_000_000));
     let reading = |number| asking_for_reports(bundle("ipn:100.1", "ipn:41.3", number, &payload(300)));
@@ -255,13 +265,14 @@ fn status_reports_wait_for_room_on_the_spools_disk() {
     let mut seqs = 0..;
     for _ in 0..100 {
         rig.wait(SECOND);
+        between_batches(&mut rig);
         let batch = rig.agent.next_for_mesh().into_iter().zip(&mut seqs);
         let sent: Vec<_> = batch.map(|((ticket, _), seq)| (ticket, message_id(9, 41, Class::Reading, seq))).collect();
         rig.agent.submitted(sent.iter().map(|&(ticket, id)| (ticket, Ok(id))));
         sent.iter().for_each(|&(_, id)| rig.agent.handle_report(&Report { id, outcome: Outcome::Delivered }));
     }
     let reports: usize = (0..100).map(|_| rig.sent_to(0).len()).sum();
-    assert_eq!(reports, 3 * taken);
+    assert_eq!(reports, 3 * taken, "reports were lost");
 }
 
 #[test]

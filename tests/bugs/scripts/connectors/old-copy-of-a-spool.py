@@ -2,6 +2,7 @@
 """A gateway's spool is restored from a copy, and its node keeps its disk. CONTROL=1 only restarts the gateway.
 
 HOW=waiting: a peer's task was in the copy, and has run since. It must not run again.
+HOW=keyless: the same, and the node has no key for it, as after an hour. Here that is for want of room.
 HOW=repeat: a peer's task has run since the copy, and the peer repeats it. It must not run again.
 HOW=busy: an exported task was in the copy, and the peer has had it since. Its issuer must not hear that it failed.
 HOW=quiet: the same, and nothing else came for the gateway in between."""
@@ -10,8 +11,9 @@ from kit import *
 
 HOW = os.environ.get("HOW", "quiet")
 other, edge = fleet("post", "post")
+own = settings(2, 1, top="storage_bytes = 200000" * (HOW == "keyless"))
 other.start(settings(1, 2))
-edge.start(settings(2, 1))
+edge.start(own)
 gateway = Gateway("gateway", edge, listens(peer='classes = ["task"]'))
 inbox, reports = Follower(other), Follower(other, "reports")
 
@@ -28,15 +30,23 @@ def restore():
         shutil.copytree("copy", "gateway/spool")
 
 
-if HOW in ("waiting", "repeat"):
+def has_no_room_for_keys():
+    fillers = [{"to": 1, "class": "task", "lifetime_s": 600, "text": "", "key": os.urandom(8).hex()} for _ in range(50)]
+    return "too_many_keys" in str(api(edge, "/v1/batches", {"messages": fillers}))
+
+
+if HOW == "keyless":
+    need(has_no_room_for_keys, 100, "the node's last key")
+
+if HOW in ("waiting", "keyless", "repeat"):
     task = bundle((1, 1), b"drop", 0)
     stop(edge.process)
     HOW == "repeat" or Peer().send(task) == "ack" or unproven("refused")
     copy()
-    edge.start(settings(2, 1))
+    edge.start(own)
     gateway.start()
     Peer().send(task)
-    need(inbox.bodies, 30, "the task")
+    need(lambda: b"drop" in inbox.bodies(), 30, "the task")
     time.sleep(1)
     restore()
     gateway.start()
@@ -44,7 +54,8 @@ if HOW in ("waiting", "repeat"):
     HOW == "repeat" and peer.send(task)
     peer.send(bundle((1, 1), b"land", 1))
     need(lambda: b"land" in inbox.bodies(), 30, "the next task")
-    finish(inbox.bodies() == [b"drop", b"land"], f"the device ran {inbox.bodies()}")
+    ran = [body for body in inbox.bodies() if body]
+    finish(ran == [b"drop", b"land"], f"the device ran {ran}")
 
 task = submit(other, 2, "task", "drop", lifetime_s=15)
 need(lambda: reports.outcomes(task), 10, "the receipt")
