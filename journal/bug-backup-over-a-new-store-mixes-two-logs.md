@@ -16,4 +16,6 @@ A folder that an earlier release has already mixed still opens.
 **What failed.** The tester of the fixes, a model, broke the first version twice. It went by the signs of an overlaid store, which the backup of a running node does not give. And after one set had been moved out, the other
 store's `synced` made the log go on at that store's address, which left a gap in a single store. Such a note is now ignored. Looking for the gap among the files took a stray file for a store.
 
+A second tester, a model, broke the next version. A folder that 0.3.0 had joined was refused for good after a crash that left retired segments behind, since the note does not count those. Neither does the check now. `two_joined_stores_still_open_after_a_crash…` failed without that.
+
 **Not built.** Merging them. Every note that exists once would need its own rule, and the node cannot know which of the two the operator wants.

@@ -14,6 +14,8 @@ so tasks for a burnt device filled a parked drone. A tester of the fixes, a mode
 **Test.** The two in `stranding::ferries` whose names have `board_it_in_parts`. Both failed before.
 
 **Cost.** A taker that is nearly full now takes a few more pieces. Tasks for a burnt device can take half of a carrier's room for spares. Those that come a few at a time can fill it, as before.
+
+**Open, and caused by this fix.** Each such backlog takes half of what is left, so four or five burnt devices shut out a live task of 60 kB. One of 10 kB still boards. The tester of the later fixes, a model, found it, and `nor_do_those_for_five_burnt_devices` is expected to fail. One half for all of them together should mend it, and was not tried. The fix stays, since without it one backlog shut out every task.
 Of the workloads that we compared, only `scenarios/copy-pressure.toml` plays differently. Its runs differ by about 1,500 late readings by chance, so four seeds cannot tell whether the mean's rise of 900 is real.
 One task is late on seed 4, where none was.
 

@@ -96,8 +96,12 @@ fn messages_leave_a_ring_of_sensors_whose_link_comes_and_goes() {
 
 /// Sensor 5 is the mirror of the post, and sensor 6 that of the truck, so that the drone is not.
 fn with_a_small_drone() -> Harness {
+    with_a_small_drone_and(&[])
+}
+
+fn with_a_small_drone_and(more: &[Role]) -> Harness {
     let mut workload =
-        Harness::workload(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 4], &[Role::Truck]].concat());
+        Harness::workload(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 4], &[Role::Truck], more].concat());
     workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 64_000_000);
     workload.nodes[DRONE as usize - 1].storage_bytes = 1_000_000;
     let mut mesh = Harness::of(workload, Default::default());
@@ -143,4 +147,18 @@ fn such_a_backlog_for_a_burnt_device_does_not_fill_a_carrier() {
     let task = mesh.send(POST, 3, Class::Task, &[7; 60_000], DAY_S).unwrap();
     mesh.run_for(60.0);
     assert_eq!(after_rounds(&mut mesh, &[task], 10, fly([POST, 3])), NOTHING);
+}
+
+#[test]
+#[should_panic(expected = "the live task stayed behind")]
+fn nor_do_those_for_five_burnt_devices() {
+    let mut mesh = with_a_small_drone_and(&[Role::Sensor; 5]);
+    for burnt in 8..13 {
+        (0..250).for_each(|_| _ = mesh.send(POST, burnt, Class::Task, &[7; 2000], DAY_S).unwrap());
+    }
+    mesh.run_for(60.0);
+    contact(&mut mesh, &[(DRONE, POST)], 900.0, 20.0);
+    let task = mesh.send(POST, 3, Class::Task, &[7; 60_000], DAY_S).unwrap();
+    mesh.run_for(60.0);
+    assert_eq!(after_rounds(&mut mesh, &[task], 3, fly([POST, 3])), NOTHING, "the live task stayed behind");
 }

@@ -197,3 +197,28 @@ fn two_stores_that_an_earlier_release_has_joined_still_open_after_a_power_cut() 
     }
     assert_eq!(store.damaged_records(), 0);
 }
+
+#[test]
+fn two_joined_stores_still_open_after_a_crash_that_leaves_their_retired_segments() {
+    let root = tempfile::tempdir().unwrap();
+    let mixed = root.path().join("mixed");
+    mix(&two_stores(root.path()), &mixed);
+    let open = || LogStore::open(FolderDisk::open(&mixed).unwrap(), 10 * SMALL_CAP).unwrap();
+    let (mut store, mut left_behind) = (open(), 0);
+    let mut ids = Vec::new();
+    store.scan(&mut |id, _| ids.push(id));
+    ids.into_iter().for_each(|id| store.remove(id));
+    for serial in 0..100 {
+        let before: Vec<_> = segments(&mixed).into_iter().map(|name| mixed.join(name)).collect();
+        let before: Vec<_> = before.into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
+        store.put(&record(serial, 3000)).unwrap();
+        commit(&mut store);
+        drop(store);
+        for (bytes, path) in before.into_iter().filter(|(_, path)| !path.exists()) {
+            fs::write(path, bytes).unwrap();
+            left_behind += 1;
+        }
+        store = open();
+    }
+    assert!(left_behind > 0 && store.damaged_records() == 0);
+}
