@@ -10,6 +10,7 @@ If no receipt was asked for, a plain restart of the source is enough.
 **Fix, for a restart.** A node that has ever met another leaves out of the date any time off that no second clock has confirmed.
 
 **Cost.** A booking that is made between a restart and the next meeting looks older by the time off. If its destination lost its disk in that time, and the source restarts again before it has accepted the message, that is in doubt.
+The tester of the final code, a model, met that in seeds 170095299 and 170036863, which passed before. A needless doubt is the lesser fault, so the fix stays.
 
 **Still open** for a node that has met nobody since its disk was new. It has no earlier date to fall back on.
 
