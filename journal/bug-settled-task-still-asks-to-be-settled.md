@@ -1,13 +1,13 @@
-# Open: `trace` asks for a task to be settled that has been
+# `trace` asked for a task to be settled that had been
 
 Found by the tester of the final code, a model, with real processes.
 
 **How it showed.** An issuer and its device both lost their disks, and a mirror brought the task. The application said that it lacked it. The task did not run, and the device's `trace` still said that it waited for the application.
 
-**Cause.** A task in doubt runs only once its issuer confirms it, which this one cannot. `state_of_held` in `inspect.rs` has one wording for every doubt.
+**Cause.** A task in doubt runs only once its issuer confirms it, which this one cannot, so the issuer asks for a cancellation. The device had one wording for every doubt.
 
-**Fix.** None was tried, for lack of time. `trace` could name the issuer once the ledger has the task as lacked.
+**Fix.** A task that the application lacks is said to wait for its turn and its issuer's word, or for a cancellation.
 
-**Test.** `tests/bugs/scripts/order/settled-task-still-asks-to-be-settled.py`, which is expected to fail.
+**Test.** `crates/lab/tests/promises/holdups.rs`: `a_task_that_is_settled_but_lacks_its_issuers_word…`. The tester's script failed before and passes now.
 
 **Cost.** None.

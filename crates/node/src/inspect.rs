@@ -168,7 +168,11 @@ impl Core {
     fn state_of_held(&self, id: MessageId, flow: &Flow) -> (State, Option<String>) {
         let (seq, destination) = (id.seq, id.flow.destination);
         if flow.in_doubt.contains(seq) {
-            return (State::InDoubt, Some(format!("the application on node {destination} to settle it")));
+            let reason = match self.inbox.ledgers().get(&id.flow).is_some_and(|ledger| ledger.lacked.contains(seq)) {
+                true => format!("its turn and the word of node {}, or else a cancellation", id.flow.source),
+                false => format!("the application on node {destination} to settle it"),
+            };
+            return (State::InDoubt, Some(reason));
         }
         if let Some(held) = flow.get(seq).filter(|held| !held.is_in_time(id.flow.class, &self.clock)) {
             let reason = match self.clock.is_unsure_of(held.stamp) {

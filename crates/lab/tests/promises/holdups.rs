@@ -503,3 +503,17 @@ fn word_of_a_wait_does_not_pile_up_while_its_issuer_signs_for_none() {
     mesh.meet(1, 2, 60.0);
     release(&mut mesh, &[old]);
 }
+
+#[test]
+fn a_task_that_is_settled_but_lacks_its_issuers_word_does_not_ask_to_be_settled() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.act(2, WIPE);
+    mesh.meet(2, 3, 90.0);
+    assert_eq!(mesh.in_doubt(2), [task]);
+    lacks(&mut mesh, task);
+    mesh.run_for(10.0);
+    let Reply::Trace(trace) = mesh.call(2, Request::Trace(task)) else { panic!("no trace") };
+    assert!(trace.waiting_for.unwrap().contains("the word of node 1"));
+}

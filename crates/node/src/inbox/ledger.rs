@@ -48,7 +48,7 @@ pub struct Ledger {
     /// Pieces that were in doubt. No custody chain leads back from them, so their outcome must be posted.
     pub(super) once_in_doubt: Ranges,
     /// Tasks in doubt that the application says it lacks, and that wait for their turn. A restart lists them again.
-    pub(super) lacked: Ranges,
+    pub lacked: Ranges,
     /// Pieces whose entries were taken back. The application is told of those that then expire.
     pub(super) withdrawn: Ranges,
     /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
