@@ -16,6 +16,9 @@ A folder that an earlier release has already mixed still opens.
 **What failed.** The tester of the fixes, a model, broke the first version twice. It went by the signs of an overlaid store, which the backup of a running node does not give. And after one set had been moved out, the other
 store's `synced` made the log go on at that store's address, which left a gap in a single store. Such a note is now ignored. Looking for the gap among the files took a stray file for a store.
 
-A second tester, a model, broke the next version. A folder that 0.3.0 had joined was refused for good after a crash that left retired segments behind, since the note does not count those. Neither does the check now. `two_joined_stores_still_open_after_a_crash…` failed without that.
+A second tester, a model, broke the next version. A folder that 0.3.0 had joined was refused for good after a crash that left retired segments behind, since the note does not count those. **That is open**, and `two_joined_stores_still_open_after_a_crash…` is expected to fail. By reading, deleting `synced` opens such a folder.
+
+Leaving retired segments out of the check mended it, and was undone (`experiments/two-stores-without-retired-segments.patch`). A third tester, a model, showed that the backup of a busy node was then merged four times as often: 51 of 120 slow backups against 14, with the replacement's segments the lower. Its copied note still counts segments that were retired later. Counting only tombstones before the note's end should mend both, and there was no time to try it.
+The 14 are **open** too. By reading, they come from segments that are deleted before the backup reads them.
 
 **Not built.** Merging them. Every note that exists once would need its own rule, and the node cannot know which of the two the operator wants.

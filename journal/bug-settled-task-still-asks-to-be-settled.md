@@ -11,3 +11,5 @@ Found by the tester of the final code, a model, with real processes.
 **Test.** `crates/lab/tests/promises/holdups.rs`: `a_task_that_is_settled_but_lacks_its_issuers_word…`. The tester's script failed before and passes now.
 
 **Cost.** None.
+
+**Left.** The tester of this fix, a model, saw the old wording once at the issuer, for a settled task behind an unsettled one.

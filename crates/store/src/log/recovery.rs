@@ -1,6 +1,5 @@
 //! Opening: reads the whole log, finds its last complete commit, and erases what follows.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use super::bad_sectors::BadSectors;
@@ -155,15 +154,11 @@ impl Survey {
     /// The records of two stores mean nothing together: times in one would be read by the other's clock. But an earlier
     /// release may have joined two, and then there is no note, or one that accounts for both.
     fn check_one_store(&self, synced: Synced) -> Result<(), OpenError> {
-        // The note leaves out retired segments, which a crash may have kept.
-        let retired: BTreeSet<u64> = self.retired().collect();
         let segments = || self.records.iter().filter_map(|record| Some(record.address()?.segment()));
-        let segments = || segments().filter(|segment| !retired.contains(segment));
         let gap = segments().zip(segments().skip(1)).find(|&(low, high)| are_unrelated(low, high));
         let Some((low, high)) = gap.filter(|_| synced.end > 0) else { return Ok(()) };
         let end = Address(synced.end);
-        let earlier = self.files.iter().filter(|file| file.0 < end.segment() && !retired.contains(&file.0));
-        let earlier_bytes: u64 = earlier.map(|file| file.1).sum();
+        let earlier_bytes: u64 = self.files.iter().filter(|file| file.0 < end.segment()).map(|file| file.1).sum();
         let is_of_the_lower = !are_unrelated(end.segment(), low);
         if is_of_the_lower || earlier_bytes + end.offset() > synced.bytes {
             return Err(OpenError::TwoStores(low, high));
@@ -228,18 +223,14 @@ impl Survey {
 
     /// Deletes the segments that a crash left behind, whose copies are using the room that the next compaction needs.
     fn finish_retiring(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        for segment in self.retired().collect::<Vec<_>>() {
-            if let Some(position) = self.position_of(segment) {
+        for (_, dead) in self.tombstones.iter().filter(|(_, dead)| *dead == entry::whole_segment(dead.start.segment()))
+        {
+            if let Some(position) = self.position_of(dead.start.segment()) {
                 disk.remove(self.files.remove(position).0)?;
                 disk.sync_folder()?;
             }
         }
         Ok(())
-    }
-
-    fn retired(&self) -> impl Iterator<Item = u64> {
-        let whole = self.tombstones.iter().filter(|(_, dead)| *dead == entry::whole_segment(dead.start.segment()));
-        whole.map(|(_, dead)| dead.start.segment())
     }
 
     fn replay(mut self, end: Address, was_overlaid: bool) -> Recovered {

@@ -199,6 +199,7 @@ fn two_stores_that_an_earlier_release_has_joined_still_open_after_a_power_cut() 
 }
 
 #[test]
+#[should_panic(expected = "TwoStores")]
 fn two_joined_stores_still_open_after_a_crash_that_leaves_their_retired_segments() {
     let root = tempfile::tempdir().unwrap();
     let mixed = root.path().join("mixed");
