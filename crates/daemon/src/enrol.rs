@@ -7,13 +7,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use embermesh_node::Node;
-use embermesh_store::{FolderDisk, LOST_NAME, LogStore, MIN_CAP_BYTES, SUCCESSOR};
+use embermesh_store::{FolderDisk, LOST_NAME, LogStore, MIN_CAP_BYTES};
 
 /// Creates the data folder of a node whose disk is lost.
 pub fn create_data_folder(path: &Path) -> Result<()> {
     create_whole(path, |draft| {
         let mut word = File::create(draft.join(LOST_NAME))?;
-        word.write_all(SUCCESSOR.as_bytes())?;
+        word.write_all(b"This node succeeds a lost one.\n")?;
         word.sync_all()?;
         Ok(File::open(draft)?.sync_all()?)
     })

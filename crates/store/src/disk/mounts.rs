@@ -19,17 +19,17 @@ pub fn is_missing(mount: &Path, folder: &Path) -> bool {
     folder.starts_with(mount) && !is_mount(mount)
 }
 
-/// The whole file systems that should hold `folder` and are not mounted. Each is its device and place, and its mount point.
-pub fn missing_mounts(fstab: &Path, folder: &Path) -> Vec<(String, PathBuf)> {
+/// The mount point of a whole file system that should hold `folder` and is not mounted.
+pub fn missing_mount(fstab: &Path, folder: &Path) -> Option<PathBuf> {
     let missing = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
         [device, ..] if device.starts_with('#') => None,
         [_, _, _, options, ..] if options.split(',').any(|option| option.ends_with("bind")) => None,
-        [device, place, ..] if place.starts_with('/') => {
+        [_, place, ..] if place.starts_with('/') => {
             let mount = PathBuf::from(place.replace("\\040", " "));
             let mount = mount.canonicalize().unwrap_or(mount);
-            is_missing(&mount, folder).then(|| (format!("{device} {place}"), mount))
+            is_missing(&mount, folder).then_some(mount)
         }
         _ => None,
     };
-    String::from_utf8_lossy(&fs::read(fstab).unwrap_or_default()).lines().filter_map(missing).collect()
+    String::from_utf8_lossy(&fs::read(fstab).unwrap_or_default()).lines().find_map(missing)
 }

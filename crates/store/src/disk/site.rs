@@ -14,12 +14,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use super::folder::{create_private, holds_a_store};
-use super::mounts::{is_missing, is_mount, missing_mounts, mount_of};
+use super::mounts::{is_missing, is_mount, missing_mount, mount_of};
 
 /// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
 pub const LOST_NAME: &str = "lost";
-/// What enrolment writes in that file. It cannot know whether the successor's own disk is mounted.
-pub const SUCCESSOR: &str = "This node succeeds a lost one.\n";
 /// A file of this name lets `embermesh-adopt` copy over the folder, which it had not finished filling.
 const ADOPTING_NAME: &str = "adopting";
 /// The `StateDirectory` of the package's services.
@@ -27,7 +25,7 @@ const PACKAGE_STATE: &str = "/var/lib/embermesh";
 /// How long an empty folder that may be a mount point waits for its disk.
 const LATE_MOUNT: Duration = Duration::from_secs(15);
 /// A tag's time of access, in seconds, on a file system that keeps none.
-const READS_ARE_NOT_NOTED: i64 = 1;
+const READS_ARE_NOT_NOTED: u64 = 1;
 const TAG_PREFIX: &str = "tag-";
 /// Not empty, since programs copy an empty file without reading it.
 pub(crate) const TAG_CONTENT: &[u8] = b"\n";
@@ -137,15 +135,8 @@ impl Site {
         let written_at = |path: &Path| path.metadata().and_then(|facts| facts.modified()).ok();
         let (lost_at, opened_at) = (written_at(&folder.join(LOST_NAME)), written_at(&self.record));
         let is_given_up = lost_at.is_some() && lost_at >= opened_at;
-        let is_successor = || fs::read(folder.join(LOST_NAME)).is_ok_and(|word| word == SUCCESSOR.as_bytes());
-        // Whatever lies under the mount point may be a copy of the store and of the record, so neither excuses a mount.
-        // If the store has been read since, it may have been copied to a new card, which fstab can name as it did the old.
-        let may_be_copied = self.link().metadata().is_ok_and(|tag| tag.atime() > READS_ARE_NOT_NOTED);
-        let waived = fs::read_to_string(self.waivers()).ok().filter(|_| !may_be_copied).unwrap_or_default();
-        let mut missing = missing_mounts(&self.fstab, &folder).into_iter();
-        if let Some((_, mount)) = missing.find(|(line, _)| !waived.lines().any(|one| one == line))
-            && (!is_given_up || is_successor())
-        {
+        // Whatever lies under the mount point may be a copy of the store and of the record, so nothing there excuses a mount.
+        if let Some(mount) = missing_mount(&self.fstab, &folder) {
             return Err(Away::Unmounted { mount, witness: self.fstab.clone() });
         }
         if is_given_up {
@@ -222,7 +213,7 @@ impl Site {
         let tag = format!("{TAG_PREFIX}{:016x}", RandomState::new().hash_one(SystemTime::now()));
         let (path, seen) = (folder.join(&tag), Sighting { tag, mount: mount_of(&folder) });
         make_tag(&path).and_then(|()| File::open(&folder)?.sync_all()).inspect_err(|_| _ = fs::remove_file(&path))?;
-        let written = self.waive_missing_mounts(&folder).and(self.write_record(&seen, &path));
+        let written = self.write_record(&seen, &path);
         let in_use = [Some(&seen), Sighting::read(&self.record).as_ref()].map(|it| it.map(|it| it.tag.clone()));
         self.last_seen = Some(seen);
         for name in fs::read_dir(&folder)?.flatten().filter_map(|entry| entry.file_name().into_string().ok()) {
@@ -251,16 +242,6 @@ impl Site {
             let _ = symlink(&self.record, &self.signpost);
         }
         written
-    }
-
-    /// A store is opened without a disk only once that is given up. This holds until it is mounted, or its line changes.
-    fn waive_missing_mounts(&self, folder: &Path) -> io::Result<()> {
-        let lines: String = missing_mounts(&self.fstab, folder).into_iter().map(|(line, _)| line + "\n").collect();
-        if lines.is_empty() && !self.waivers().exists() { Ok(()) } else { replace(&self.waivers(), lines.as_bytes()) }
-    }
-
-    fn waivers(&self) -> PathBuf {
-        self.record.with_extension("waived")
     }
 
     fn is_linked_in(&self, folder: &Path) -> bool {
@@ -307,7 +288,7 @@ fn make_tag(path: &Path) -> io::Result<()> {
     if accessed_at(UNIX_EPOCH).is_ok() {
         fs::read(path)?;
         let notes_reads = tag.metadata()?.atime() != 0;
-        accessed_at(UNIX_EPOCH + Duration::from_secs(if notes_reads { 0 } else { READS_ARE_NOT_NOTED as u64 }))?;
+        accessed_at(UNIX_EPOCH + Duration::from_secs(if notes_reads { 0 } else { READS_ARE_NOT_NOTED }))?;
     }
     Ok(())
 }
@@ -378,30 +359,25 @@ mod tests {
     }
 
     #[test]
-    fn a_card_that_the_operator_gave_up_is_not_waited_for_again_but_the_next_one_is() {
+    fn a_listed_card_is_given_up_only_by_removing_its_line_and_the_next_one_is_waited_for() {
         let root = used_site();
         let (root, data) = (root.path(), root.path().join("data"));
         list_card(root, "dead", &data);
-        fs::write(data.join(LOST_NAME), SUCCESSOR).unwrap();
-        assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
         fs::write(data.join(LOST_NAME), "").unwrap();
+        assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
+        fs::write(root.join("fstab"), "").unwrap();
         for _ in 0..3 {
             let mut site = site_in(root);
             site.look().unwrap();
             site.remember().unwrap();
         }
-        list_card(root, "new", &data);
-        assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
-
-        // The next card may have the same name. To copy the store to it is to read the tag.
-        list_card(root, "dead", &data);
-        let tag = File::open(site_in(root).link()).unwrap();
-        tag.set_times(FileTimes::new().set_accessed(SystemTime::now())).unwrap();
-        assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
+        for label in ["new", "dead"] {
+            list_card(root, label, &data);
+            assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
+        }
     }
 
     #[test]
-    #[should_panic(expected = "it runs under the mount point")]
     fn a_card_that_was_given_up_does_not_excuse_the_next_on_a_disk_that_notes_no_reads() {
         let root = used_site();
         let (root, data) = (root.path(), root.path().join("data"));
@@ -409,7 +385,7 @@ mod tests {
         fs::write(data.join(LOST_NAME), "").unwrap();
         site_in(root).remember().unwrap();
         // This is how the tag looks there after it has been copied.
-        let unchanged = FileTimes::new().set_accessed(UNIX_EPOCH + Duration::from_secs(READS_ARE_NOT_NOTED as u64));
+        let unchanged = FileTimes::new().set_accessed(UNIX_EPOCH + Duration::from_secs(READS_ARE_NOT_NOTED));
         File::open(site_in(root).link()).unwrap().set_times(unchanged).unwrap();
         assert!(site_in(root).look().is_err(), "it runs under the mount point");
     }

@@ -10,6 +10,7 @@ mod budget;
 mod commit;
 mod entry;
 mod index;
+mod origin;
 mod reader;
 mod recovery;
 mod segments;

@@ -2,6 +2,7 @@
 
 use super::LogStore;
 use super::entry::HEADER_BYTES;
+use super::origin::MOST_SEGMENTS_BEHIND;
 use super::segments::Goal;
 use crate::disk::SECTOR_BYTES;
 use crate::{Full, RECORD_OVERHEAD, Reserve};
@@ -117,7 +118,8 @@ impl LogStore {
     }
 
     pub(super) fn compaction_goal(&self) -> Goal {
-        let available = self.disk.available_bytes();
+        let (available, head) = (self.disk.available_bytes(), self.head.address.segment());
+        let renew_below = if self.is_renewing(available) { self.renew_below } else { 0 };
         Goal {
             garbage_bytes: self.garbage_goal_bytes(available),
             copy_bytes: self.budget.max_segment_bytes(),
@@ -125,8 +127,8 @@ impl LogStore {
                 .saturating_add(self.disk.reserve_bytes() / 4 * 3)
                 .saturating_sub(self.pending.entry_bytes + self.pending.removed_records * PREPAID_BYTES),
             floor_bytes: self.budget.floor_bytes,
-            renew_below: if self.is_renewing(available) { self.renew_below } else { 0 },
-            head: self.head.address.segment(),
+            renew_below: renew_below.max(head.saturating_sub(MOST_SEGMENTS_BEHIND)),
+            head,
         }
     }
 }
