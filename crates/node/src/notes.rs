@@ -22,7 +22,7 @@ pub use outline::{OUTLINE_BYTES, Outline};
 
 /// Raised in each release that adds a tag, so that the one before refuses the store by name. [`v1`] says how to change
 /// a note.
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
 
 #[derive(Clone, Debug)]
 pub enum Note {

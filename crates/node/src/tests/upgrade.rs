@@ -92,6 +92,7 @@ fn contents(mut node: Node, now: Now) -> String {
 fn a_power_cut_at_any_write_of_the_first_start_loses_nothing() {
     cut_power_at_every_write("0.2.0", &[1, 2, 3, 4]);
     cut_power_at_every_write("0.3.0", &[1, 2, 3, 4, 8]);
+    cut_power_at_every_write("0.4.0", &[1, 2, 3, 4, 8]);
 }
 
 fn stored_by(release: &str, node: u32) -> (SimDisk, Credentials, Now) {
@@ -103,7 +104,7 @@ fn stored_by(release: &str, node: u32) -> (SimDisk, Credentials, Now) {
 
 #[test]
 fn after_the_first_start_one_bad_sector_takes_no_note_and_no_trace_of_an_own_message() {
-    for (release, node) in [("0.2.0", 1), ("0.2.0", 3), ("0.3.0", 1), ("0.3.0", 3)] {
+    for (release, node) in [("0.2.0", 1), ("0.2.0", 3), ("0.3.0", 1), ("0.3.0", 3), ("0.4.0", 1), ("0.4.0", 3)] {
         let (disk, credentials, now) = stored_by(release, node);
         let own_messages = |node: &Node| -> Vec<_> {
             let own = node.core.flows.iter().filter(|(id, _)| id.source == node.core.me && id.class != Class::Control);
