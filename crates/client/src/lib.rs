@@ -21,6 +21,7 @@ mod error;
 mod files;
 pub mod json;
 mod lookout;
+pub mod net;
 mod recorder;
 mod sending;
 pub mod tls;

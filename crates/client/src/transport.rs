@@ -14,7 +14,7 @@ use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::UnixStream;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -24,6 +24,7 @@ use tokio_util::io::{InspectReader, InspectWriter};
 use crate::Error;
 use crate::json::limits::{IDLE_CONNECTION, MAX_WAIT};
 use crate::json::{Problem, Seconds};
+use crate::net::dial;
 
 /// Well inside the node's own limit, so that it never closes a connection just as we reuse it.
 const REUSE_WITHIN: Duration = Duration::from_secs(IDLE_CONNECTION.as_secs() / 2);
@@ -187,11 +188,6 @@ impl Transport {
     fn idle(&self) -> MutexGuard<'_, Vec<(Connection, Instant)>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-async fn dial(host_and_port: &str) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(host_and_port).await?;
-    stream.set_nodelay(true).map(|()| stream)
 }
 
 async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Connection, Error> {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embermesh_client::net;
 use embermesh_daemon::Fault;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore};
@@ -41,7 +42,7 @@ async fn dial(gateway: Gateway, peer: PeerIndex, address: String) {
     let (mut pause, mut fault) = (FIRST_REDIAL, Fault::new(format!("dialling {address}")));
     loop {
         let attempt = async {
-            let stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(&address)).await??;
+            let stream = timeout(HANDSHAKE_TIMEOUT, net::dial(&address)).await??;
             greet(&gateway, stream, Role::Active(peer)).await
         };
         if let Some(session) = fault.note(attempt.await) {
