@@ -91,6 +91,9 @@ pub async fn handshake(gateway: &Gateway, mut stream: TcpStream, role: Role) -> 
         Some((_, peer)) if !peer.tls_name.as_deref().is_none_or(is_proven) => {
             Err("has no certificate for its tls_name")
         }
+        Some((_, peer)) if proof.as_ref().is_some_and(|proof| !proof.admits(&peer.id)) => {
+            Err("shows the certificate of another node")
+        }
         Some(_) if theirs.needs_extension => Err("requires an unknown extension"),
         Some(_) if theirs.segment_limit_bytes < LEAST_SEGMENT_BYTES => Err("takes only tiny segments"),
         Some(&(index, _)) => Ok(index),

@@ -20,6 +20,7 @@ pub mod refusal {
     pub const NO_RESOURCES: u8 = 2;
     pub const NOT_ACCEPTABLE: u8 = 4;
     pub const EXTENSION_FAILURE: u8 = 5;
+    pub const SESSION_ENDING: u8 = 6;
 }
 
 /// Reasons to end a session.

@@ -4,14 +4,19 @@ use std::path::Path;
 use std::{fmt, io};
 
 use embermesh_client::tls::{self, Authorities, Identity, Unusable};
+use hardy_bpv7::eid;
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use x509_parser::asn1_rs::{FromDer, Ia5String, TaggedExplicit};
+use x509_parser::extensions::GeneralName;
 
 /// `id-kp-bundleSecurity`, 1.3.6.1.5.5.7.3.35: the only key usage that RFC 9174 asks a certificate to have.
 const BUNDLE_SECURITY: &[u8] = &[0x2b, 6, 1, 5, 5, 7, 3, 35];
+/// `id-on-bundleEID`, 1.3.6.1.5.5.7.8.11: the kind of name by which a certificate gives its node's id.
+const BUNDLE_EID: &[u8] = &[0x2b, 6, 1, 5, 5, 7, 8, 11];
 
 pub struct Tls {
     connector: TlsConnector,
@@ -59,5 +64,29 @@ impl Proof {
     pub fn is_for(&self, name: &str) -> bool {
         let parsed = ParsedCertificate::try_from(&self.0).ok().zip(ServerName::try_from(name).ok());
         parsed.is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
+    }
+
+    /// RFC 9174, 4.4.4.3: a certificate need name no node, but one that names only others proves nothing for this one.
+    pub fn admits(&self, node: &eid::NodeId) -> bool {
+        self.nodes().is_some_and(|nodes| nodes.is_empty() || nodes.contains(node))
+    }
+
+    /// `None` if its names cannot be read.
+    fn nodes(&self) -> Option<Vec<eid::NodeId>> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(&self.0).ok()?;
+        let names = certificate.subject_alternative_name().ok()?;
+        Some(names.iter().flat_map(|it| &it.value.general_names).filter_map(node_named).collect())
+    }
+}
+
+fn node_named(name: &GeneralName) -> Option<eid::NodeId> {
+    match name {
+        GeneralName::OtherName(kind, value) if kind.as_bytes() == BUNDLE_EID => {
+            let (_, text) = TaggedExplicit::<Ia5String, _, 0>::from_der(value).ok()?;
+            text.into_inner().as_ref().parse().ok()
+        }
+        // The RFC's drafts put it here.
+        GeneralName::URI(uri) => uri.parse().ok(),
+        _ => None,
     }
 }

@@ -10,7 +10,10 @@ use embermesh_gateway::tcpcl::message::{Codec, END, Init, Message, START, Segmen
 use embermesh_gateway::{Gateway, Settings};
 use embermesh_store::SimDisk;
 use futures_util::{SinkExt, StreamExt};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, ExtendedKeyUsagePurpose, IsCa, KeyPair};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, CustomExtension, ExtendedKeyUsagePurpose, IsCa, KeyPair,
+    SanType,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -162,6 +165,31 @@ async fn a_bad_transfer_is_refused_and_the_session_goes_on() {
 }
 
 #[tokio::test]
+async fn transfers_that_are_under_way_finish_after_the_peer_has_asked_to_end() {
+    let address = start_plain("").await;
+    let (first, second) = (bundle("ipn:100.1", "ipn:200.1", 1, b"first"), bundle("ipn:100.1", "ipn:200.1", 2, b"2"));
+    let (ending, agreed) = [false, true].map(|reply| Message::Terminate { reply, reason: 3 }).into();
+    let (mut sender, bytes) = (Peer::join(address, "ipn:100.0").await, first.encode());
+    sender.segment(START, 1, &bytes[..10]).await.unwrap();
+    sender.0.send(ending.clone()).await.unwrap();
+    assert_eq!(sender.next().await, Some(agreed.clone()));
+    let whole = Message::Ack { flags: END, transfer: 1, len: bytes.len() as u64 };
+    assert_eq!((sender.segment(END, 1, &bytes[10..]).await, sender.next().await), (Some(whole), None));
+
+    let mut receiver = Peer::join(address, "ipn:200.0").await;
+    let Some(Message::Segment(Segment { transfer, data, .. })) = receiver.next().await else { panic!("no segment") };
+    receiver.0.send(ending).await.unwrap();
+    assert_eq!(receiver.next().await, Some(agreed));
+    let too_late = Message::Refuse { reason: refusal::SESSION_ENDING, transfer: 9 };
+    assert_eq!(receiver.segment(START | END, 9, &second.encode()).await, Some(too_late));
+    receiver.0.send(Message::Ack { flags: START | END, transfer, len: data.len() as u64 }).await.unwrap();
+    assert_eq!(receiver.next().await, None);
+
+    Peer::join(address, "ipn:100.0").await.hand_over(&second).await;
+    assert_eq!(Peer::join(address, "ipn:200.0").await.collect().await.payload.data, b"2", "the first is not repeated");
+}
+
+#[tokio::test]
 async fn a_broken_stream_ends_the_session_with_a_reason() {
     let address = start_plain("").await;
     let endless_segment = [&[1, 0][..], &[0; 8], &[0xff; 8]].concat();
@@ -176,14 +204,19 @@ async fn a_broken_stream_ends_the_session_with_a_reason() {
     }
 }
 
-/// With the key usages of the certificates that it issues.
-struct Authority(CertifiedIssuer<'static, KeyPair>, Vec<ExtendedKeyUsagePurpose>);
+/// With what it puts in the certificates that it issues: key usages, further names, and a list that replaces all names.
+struct Authority(
+    CertifiedIssuer<'static, KeyPair>,
+    Vec<ExtendedKeyUsagePurpose>,
+    Vec<SanType>,
+    Option<CustomExtension>,
+);
 
 impl Authority {
     fn new() -> Self {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        Self(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap(), Vec::new())
+        Self(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap(), Vec::new(), Vec::new(), None)
     }
 
     /// A gateway that the scripted peer `local` and a gateway of node `other` can reach, the latter only over TLS.
@@ -191,6 +224,10 @@ impl Authority {
         let key = KeyPair::generate().unwrap();
         let mut params = CertificateParams::new([name.to_owned()]).unwrap();
         params.extended_key_usages = self.1.clone();
+        params.subject_alt_names.extend(self.2.clone());
+        if let Some(names) = self.3.clone() {
+            (params.subject_alt_names, params.custom_extensions) = (Vec::new(), vec![names]);
+        }
         let certificate = params.signed_by(&key, &self.0).unwrap();
         let text = format!(
             r#"
@@ -254,6 +291,31 @@ async fn a_certificate_for_bundle_security_alone_is_enough_and_one_for_email_is_
         sender.hand_over(&bundle("ipn:100.1", "ipn:200.1", number, b"x")).await;
     }
     assert_eq!(Peer::join(east, "ipn:200.0").await.collect().await.primary.id.timestamp.sequence_number(), 1);
+}
+
+#[tokio::test]
+async fn a_certificate_that_names_another_node_is_refused_though_its_host_name_fits() {
+    let mut fleet = Authority::new();
+    let east = fleet.settings(&fleet, "node2.example", 200, 1, "accept_from = ['127.0.0.1']");
+    let east = start(east, 2, &SimDisk::new()).await;
+    // rcgen can write another name only as UTF-8, so the RFC's IA5 form is laid out here.
+    let by_rfc = |id: &str| {
+        let host = [&[0x82, 13][..], b"node1.example"].concat();
+        let id = [&[0xa0, 21, 6, 8, 0x2b, 6, 1, 5, 5, 7, 8, 11, 0xa0, 9, 0x16, 7][..], id.as_bytes()].concat();
+        CustomExtension::from_oid_content(&[2, 5, 29, 17], [&[0x30, 38][..], &host, &id].concat())
+    };
+    let by_draft = |id: &str| SanType::URI(id.try_into().unwrap());
+    let (issued, mut senders) = (
+        [(None, Some(by_draft("ipn:3.0"))), (Some(by_rfc("ipn:3.0")), None), (Some(by_rfc("ipn:1.0")), None)],
+        Vec::new(),
+    );
+    for (number, (names, uri)) in (0..).zip(issued) {
+        (fleet.2, fleet.3) = (Vec::from_iter(uri), names);
+        let west = fleet.settings(&fleet, "node1.example", 100, 2, &format!("connect = '{east}'"));
+        senders.push(Peer::join(start(west, 1, &SimDisk::new()).await, "ipn:100.0").await);
+        senders.last_mut().unwrap().hand_over(&bundle("ipn:100.1", "ipn:200.1", number, b"x")).await;
+    }
+    assert_eq!(Peer::join(east, "ipn:200.0").await.collect().await.primary.id.timestamp.sequence_number(), 2);
 }
 
 #[tokio::test]

@@ -41,12 +41,21 @@ impl Session<'_> {
     ) -> Result<(), Error> {
         let mut incoming = Incoming::Nothing;
         let (last_word, outcome) = loop {
+            // RFC 9174, 6.1: after SESS_TERM, the transfers that are under way may finish.
+            if self.window(|it| it.is_closing && it.is_empty()) && !matches!(incoming, Incoming::Receiving { .. }) {
+                return Ok(());
+            }
             match self.next_message(&mut input).await.and_then(|message| self.handle(message, &mut incoming)) {
                 Ok(None) => {}
                 // With the writer gone the peer gets no answer, and will send again.
                 Ok(Some(answer)) => drop(answers.send(answer).await),
                 Err(Error::Terminated(_)) if answers.is_closed() => return Ok(()),
-                Err(Error::Terminated(reason)) => break (Message::Terminate { reply: true, reason }, Ok(())),
+                Err(Error::Terminated(reason)) => {
+                    if !self.window(|it| std::mem::replace(&mut it.is_closing, true)) {
+                        answers.send(at_once(Message::Terminate { reply: true, reason })).await.ok();
+                    }
+                }
+                Err(Error::Closed) if self.window(|it| it.is_closing) => return Ok(()),
                 Err(error @ Error::UnknownType(message_type)) => {
                     break (Message::Reject { reason: rejection::UNKNOWN_TYPE, message_type }, Err(error));
                 }
@@ -129,6 +138,9 @@ impl Session<'_> {
             _ => return Err(Error::Violation("its segments are out of order")),
         };
         let len = (bytes.len() + data.len()) as u64;
+        if flags & START != 0 && self.window(|it| it.is_closing) {
+            return refuse(incoming, refusal::SESSION_ENDING);
+        }
         if needs_extension {
             return refuse(incoming, refusal::EXTENSION_FAILURE);
         }

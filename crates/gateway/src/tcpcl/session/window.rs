@@ -40,6 +40,8 @@ pub struct Window {
     lately: VecDeque<(Instant, u64)>,
     lately_bytes: u64,
     in_the_way: Option<Ticket>,
+    /// The peer has asked to end the session, so no transfer begins in either direction.
+    pub is_closing: bool,
 }
 
 impl Window {
@@ -53,7 +55,7 @@ impl Window {
             Waiting::Other if has_line => 0,
             _ => most_bytes,
         };
-        self.unanswered.len() < MOST_TRANSFERS && bytes < most_bytes
+        !self.is_closing && self.unanswered.len() < MOST_TRANSFERS && bytes < most_bytes
     }
 
     /// Looks for a transfer that will take much longer yet, and could go as fragments. If there is one, the caller
@@ -75,6 +77,10 @@ impl Window {
     /// The peer's answers may be behind the data that it is sending.
     pub fn handle_progress(&mut self) {
         self.last_progress = Some(Instant::now());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unanswered.is_empty()
     }
 
     /// For how long the peer has owed an answer and given none.
