@@ -22,3 +22,4 @@ pub use clock::Clock;
 pub use daemon::Daemon;
 pub use fault::Fault;
 pub use handle::{Handle, Observer, Unavailable};
+pub use radio::addresses_by_interface;

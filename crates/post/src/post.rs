@@ -94,7 +94,7 @@ impl Post {
             None => daemon.spawn(mqtt::resign(post.clone(), folder)),
         }
         if let Some(cot) = &settings.cot {
-            daemon.spawn(cot::feed(post.clone(), cot.clone()));
+            daemon.spawn(cot::feed(post.clone(), cot.clone(), daemon.credentials().fleet_name()));
         }
         match &daemon.settings().api.tcp {
             Some(tcp) => info!("the console is at http://{}/console", tcp.listen),

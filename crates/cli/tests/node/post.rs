@@ -193,7 +193,7 @@ async fn cursor_on_target_goes_out_as_one_event_a_datagram() {
         assert!(datagram[..len].ends_with(b"</event>"));
         events += str::from_utf8(&datagram[..len]).unwrap();
     }
-    for expected in ["ALERT drone 2", "&lt;fire&gt;", "uid=\"embermesh-2\"", "lat=\"38.25\" lon=\"-122.5\""] {
+    for expected in ["ALERT drone 2", "&lt;fire&gt;", "-2\" type=\"a-f-A", "lat=\"38.25\" lon=\"-122.5\""] {
         assert!(events.contains(expected), "{events}");
     }
 }
@@ -204,7 +204,7 @@ async fn a_tak_server_that_hangs_up_is_given_the_whole_picture_again() {
     let _post = alerted_post(&rig, tak.local_addr().unwrap(), "transport = 'tcp'").await;
     for _ in 0..2 {
         let (mut stream, mut events) = (timeout(PATIENCE, tak.accept()).await.unwrap().unwrap().0, Vec::new());
-        while !["ALERT drone 2", "embermesh-2\""].iter().all(|it| String::from_utf8_lossy(&events).contains(it)) {
+        while !["ALERT drone 2", "-2\" type=\"a-f-A"].iter().all(|it| String::from_utf8_lossy(&events).contains(it)) {
             assert_ne!(timeout(PATIENCE, stream.read_buf(&mut events)).await.unwrap().unwrap(), 0);
         }
     }

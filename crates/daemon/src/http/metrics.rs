@@ -59,6 +59,8 @@ fn add_families(registry: &mut Registry, status: &Status) {
     let mut add = |name: &str, help: &str, label: &'static str, values: Vec<(String, f64)>| {
         let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
         for (key, value) in values {
+            // The library leaves this to its caller.
+            let key = key.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
             family.get_or_create(&[(label, key)]).set(value);
         }
         registry.register(name, help, family);

@@ -1,5 +1,6 @@
 //! Where on this machine a radio is now. Interfaces come and go, and their addresses change.
 
+use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use anyhow::{Result, bail};
@@ -48,7 +49,7 @@ impl Locator {
         if !self.can_move() {
             return Ok(as_set);
         }
-        let all = if_addrs::get_if_addrs().ok();
+        let all = addresses_by_interface().ok();
         // A sandbox may hide the interfaces, and then the settings are all that there is to go by.
         let Some(mut all) = all.or(self.interface.as_ref().map(|_| Vec::new())) else { return Ok(as_set) };
         all.retain(|it| it.ip().is_ipv4() == self.bind.is_ipv4());
@@ -83,6 +84,13 @@ impl Locator {
         let free = || all.iter().filter(is_free);
         free().find(is_new).or_else(|| free().find(|it| network_holds(it, self.bind.ip())))
     }
+}
+
+/// This machine's addresses. Linux lists one that has a label, such as `wlan0:avahi`, under that and not its interface.
+pub fn addresses_by_interface() -> io::Result<Vec<Interface>> {
+    let mut all = if_addrs::get_if_addrs()?;
+    all.iter_mut().for_each(|it| it.name.truncate(it.name.find(':').unwrap_or(it.name.len())));
+    Ok(all)
 }
 
 /// Gives an IPv6 address its interface, without which a link-local one means nothing.

@@ -6,6 +6,8 @@ mod attachment;
 mod audience;
 mod sockets;
 
+pub use attachment::addresses_by_interface;
+
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::task::Context;

@@ -7,11 +7,12 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow};
 use embermesh_bundle::{NodeId, Role};
+use embermesh_client::net::dial;
 use quick_xml::escape::escape;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, copy, sink};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
 
 use self::udp::Outlet;
@@ -32,8 +33,8 @@ const SEARCH_EVERY: Duration = Duration::from_millis(250);
 /// CoT's way to say that a height or an error is not known.
 const NOT_KNOWN: &str = "9999999.0";
 
-pub async fn feed(post: Post, settings: Cot) -> Result<()> {
-    let mut schedule = Schedule::new(&settings);
+pub async fn feed(post: Post, settings: Cot, fleet: String) -> Result<()> {
+    let mut schedule = Schedule::new(&settings, fleet);
     loop {
         let Err(failure) = connect_and_send(&post, &settings, &mut schedule).await;
         post.troubles.begin(Part::Tak, format!("cannot send to {}: {failure:#}", settings.address));
@@ -61,7 +62,12 @@ async fn connect_and_send(post: &Post, settings: &Cot, schedule: &mut Schedule) 
             }
         },
         Transport::Tcp => {
-            let (mut read, mut write) = timeout(PATIENCE, TcpStream::connect(&settings.address)).await??.into_split();
+            let stream = timeout(PATIENCE, dial(&settings.address)).await??;
+            // CoT has no answers, so only the kernel can tell that a connection has died without a reset.
+            let probes = TcpKeepalive::new().with_time(PATIENCE / 2).with_interval(PATIENCE / 6);
+            SockRef::from(&stream).set_tcp_keepalive(&probes)?;
+            SockRef::from(&stream).set_tcp_user_timeout(Some(PATIENCE))?;
+            let (mut read, mut write) = stream.into_split();
             post.troubles.end(Part::Tak);
             let send = async {
                 loop {
@@ -72,7 +78,7 @@ async fn connect_and_send(post: &Post, settings: &Cot, schedule: &mut Schedule) 
             let mut nowhere = sink();
             tokio::select! {
                 failure = send => failure,
-                _ = copy(&mut read, &mut nowhere) => bail!("it closed the connection"),
+                ended = copy(&mut read, &mut nowhere) => Err(ended.map_or_else(Into::into, |_| anyhow!("it closed the connection"))),
             }
         }
     }
@@ -95,6 +101,8 @@ struct Sent {
 
 /// Holds subjects and not events, so what goes out is the latest state however long it waited for its turn.
 struct Schedule {
+    /// TAK keeps one marker for each uid, and every fleet has a node 1.
+    fleet: String,
     node_every: Duration,
     stale_after: Duration,
     sent: HashMap<Subject, Sent>,
@@ -107,11 +115,11 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn new(settings: &Cot) -> Self {
+    fn new(settings: &Cot, fleet: String) -> Self {
         let [node_every, stale_after] =
             [settings.node_every_s, settings.stale_after_s].map(|seconds| Duration::from_secs(seconds.get().into()));
         let (sent, nodes_due, alerts_due, last_was_alert) = Default::default();
-        Self { node_every, stale_after, sent, nodes_due, alerts_due, searched: Moment(0), last_was_alert }
+        Self { fleet, node_every, stale_after, sent, nodes_due, alerts_due, searched: Moment(0), last_was_alert }
     }
 
     fn next(&mut self, picture: &Picture, now: Moment) -> Option<String> {
@@ -130,7 +138,7 @@ impl Schedule {
         let last = self.sent.get(&subject).filter(|last| last.observed == event.observed);
         let corrections = last.map_or(0, |last| last.corrections + u32::from(last.point != event.point()));
         self.sent.insert(subject, Sent { at: now, observed: event.observed, point: event.point(), corrections });
-        Some(event.to_xml(now, corrections, fresh_for))
+        Some(event.to_xml(&self.fleet, now, corrections, fresh_for))
     }
 
     /// For how long from its observation an event is not stale. `None` once that is over.
@@ -200,7 +208,7 @@ impl<'a> Event<'a> {
         (self.place.latitude, self.place.longitude)
     }
 
-    fn to_xml(&self, now: Moment, corrections: u32, fresh_for: Duration) -> String {
+    fn to_xml(&self, fleet: &str, now: Moment, corrections: u32, fresh_for: Duration) -> String {
         let Known { node, name, role, reading, .. } = self.source;
         let name = name.map_or_else(|| format!("{} {node}", role.map_or("node", Role::name)), xml_text);
         let (uid, callsign, kind) = match (self.alert, role) {
@@ -218,7 +226,7 @@ impl<'a> Event<'a> {
         let remarks = self.alert.or(reading).map(|heard| remarks(&heard.body)).unwrap_or_default();
         format!(
             "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
-             <event version=\"2.0\" uid=\"embermesh-{uid}\" type=\"{kind}\" how=\"m-r\" \
+             <event version=\"2.0\" uid=\"embermesh-{fleet}-{uid}\" type=\"{kind}\" how=\"m-r\" \
              time=\"{time}\" start=\"{start}\" stale=\"{stale}\">\
              <point lat=\"{latitude}\" lon=\"{longitude}\" hae=\"{NOT_KNOWN}\" ce=\"{NOT_KNOWN}\" le=\"{NOT_KNOWN}\"/>\
              <detail><contact callsign=\"{callsign}\"/><remarks>{remarks}</remarks></detail></event>"
@@ -250,7 +258,7 @@ mod tests {
             ..Member::new(NodeId(node), if node == 10 { Role::Drone } else { Role::Sensor })
         };
         let picture = Picture::load([].into_iter(), &(1..=10).map(member).collect::<Vec<_>>(), &[]).unwrap();
-        let schedule = Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap());
+        let schedule = Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap(), "f".into());
         (picture, schedule)
     }
 
