@@ -10,7 +10,7 @@ use std::{fs, io, panic};
 use anyhow::Context;
 use embermesh_bundle::Class;
 use embermesh_heap::Mode;
-use embermesh_lab::explore::{Case, Search, Trial, search};
+use embermesh_lab::explore::{Case, Harm, Search, Trial, search};
 use embermesh_lab::sim::{Footprint, Mesh, Options, Spotlight, Whereabouts};
 use embermesh_lab::{Progress, Record, Script, Summary};
 use embermesh_node::Tuning;
@@ -162,7 +162,7 @@ fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
     let seeds = args.first_seed..args.first_seed.saturating_add(args.seeds);
     let (began, mut progress) = (Instant::now(), Progress::default());
     let show = move |so_far: &Search| {
-        progress.show(|| format!("{} of {} seeds, {} failed", so_far.tried, args.seeds, so_far.failed));
+        progress.show(|| format!("{} of {} seeds, {} failed", so_far.tried, args.seeds, so_far.failed()));
     };
     let found = with_quiet_panics(|| search(seeds, tuning, show));
 
@@ -170,12 +170,17 @@ fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
         println!("{name}: {} seeds, such as {}\n    {}", failures.count, failures.seed, failures.detail);
         println!("    the first seeds: {:?}", failures.lowest);
     }
-    println!("{} of {} seeds failed, in {:.0} s.", found.failed, found.tried, began.elapsed().as_secs_f64());
+    println!("{} of {} seeds failed, in {:.0} s.", found.failed(), found.tried, began.elapsed().as_secs_f64());
     eprintln!("Digest: {:016x}", found.digest);
-    if found.failed > 0 {
+    if found.failed() > 0 {
+        let [wrong, doubt, late] =
+            [Harm::Wrong, Harm::NeedlessDoubt, Harm::Delay].map(|harm| found.failed.get(&harm).unwrap_or(&0));
+        println!(
+            "The worst in each: a loss or a wrong answer in {wrong}, needless doubt in {doubt}, a delay in {late}."
+        );
         println!("To see one: embermesh sim --replay SEED --shrink");
     }
-    Ok(found.failures.values().all(|failures| failures.is_delay && args.allow_delays))
+    Ok(found.failed.keys().all(|&harm| harm == Harm::Delay && args.allow_delays))
 }
 
 fn find_case(seed_or_file: &str, tuning: Tuning) -> anyhow::Result<Case> {
@@ -218,7 +223,11 @@ fn replay(case: Case, out: Option<&Path>, log_nodes: Vec<u32>) -> anyhow::Result
         save(&script, &record, &summary, out)?;
     }
     println!("{summary}");
-    Ok(summary.kept())
+    let symptoms: Vec<_> = summary.failings().map(|finding| finding.what).collect();
+    if !symptoms.is_empty() {
+        println!("The case fails: {}", symptoms.join("; "));
+    }
+    Ok(symptoms.is_empty())
 }
 
 /// Stamps log lines and panics with the node that was running, and its time.

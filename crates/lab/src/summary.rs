@@ -77,7 +77,7 @@ impl Summary {
         let verdict = |promise: Promise| {
             let findings: Vec<Finding> =
                 findings.0.iter().filter(|finding| finding.promise == promise).cloned().collect();
-            let kept = findings.iter().all(|finding| finding.over_capacity);
+            let kept = findings.iter().all(Finding::is_excused);
             Verdict { promise, statement: promise.statement(), kept, findings }
         };
 
@@ -111,8 +111,8 @@ impl Summary {
         self.kept() && self.targets.iter().all(|target| target.met)
     }
 
-    /// The findings that break a promise.
-    pub fn broken(&self) -> impl Iterator<Item = &Finding> {
+    /// What fails a case of the search: the findings that break a promise, and needless doubt.
+    pub fn failings(&self) -> impl Iterator<Item = &Finding> {
         self.verdicts.iter().flat_map(|verdict| &verdict.findings).filter(|finding| !finding.over_capacity)
     }
 
@@ -215,11 +215,12 @@ impl fmt::Display for AirFigures {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{:8}{}", if self.kept { "kept" } else { "BROKEN" }, self.statement)?;
-        for Finding { what, count, examples, over_capacity, .. } in &self.findings {
+        for Finding { what, count, examples, over_capacity, needless_doubt, .. } in &self.findings {
             if *over_capacity {
                 writeln!(f, "{:10}{what}: {count}, which the workload excuses as over capacity", "")?;
             } else {
-                writeln!(f, "{:10}{what}: {count}", "")?;
+                let remark = if *needless_doubt { ", which is needless doubt and no false answer" } else { "" };
+                writeln!(f, "{:10}{what}: {count}{remark}", "")?;
                 examples.iter().take(3).try_for_each(|example| writeln!(f, "{:12}{example}", ""))?;
             }
         }

@@ -122,8 +122,8 @@ impl Run {
 
     fn broken(self) -> Vec<&'static str> {
         let summary = self.summary();
-        assert_eq!(summary.kept(), summary.broken().count() == 0);
-        summary.broken().map(|finding| finding.what).collect()
+        assert_eq!(summary.kept(), summary.failings().all(|finding| finding.needless_doubt));
+        summary.failings().map(|finding| finding.what).collect()
     }
 }
 
@@ -193,6 +193,22 @@ fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
     assert!(late().fault(5.0, POST, FaultKind::Rollback, 1.0).broken().contains(&"in doubt after a final report"));
     let again = faultless().add(300.0, ReportOverdue, SHORT_TASK).fault(200.0, POST, FaultKind::Rollback, 1.0);
     assert_eq!(again.broken(), ["overdue after a final report"]);
+}
+
+#[test]
+fn needless_doubt_breaks_no_promise_only_if_its_destination_has_restarted() {
+    let is_needless = |summary: &Summary| summary.failings().map(|finding| finding.needless_doubt).collect::<Vec<_>>();
+    let doubted = |at_s| faultless().add(at_s, ReportInDoubt, NEXT_TASK);
+    let wiped = doubted(103.0).fault(1.0, SENSOR, FaultKind::Wipe, 1.0).summary();
+    assert!(is_needless(&wiped) == [true] && wiped.kept());
+    for run in [
+        doubted(103.0).fault(1.0, SENSOR, FaultKind::Pause, 1.0),
+        doubted(103.0).fault(1.0, RELAY, FaultKind::Kill, 1.0),
+        doubted(300.0).fault(1.0, SENSOR, FaultKind::Kill, 1.0),
+    ] {
+        let summary = run.summary();
+        assert!(is_needless(&summary) == [false] && !summary.kept());
+    }
 }
 
 #[test]

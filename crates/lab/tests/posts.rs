@@ -263,13 +263,13 @@ fn a_scenario_sends_readings_to_the_best_post_and_they_follow_an_evacuation() {
 #[test]
 fn the_first_seeds_with_alerts_for_all_posts_find_nothing() {
     let found = search(FIRST_ALARM..FIRST_ALARM + 40, Tuning::default(), |_| {});
-    assert_eq!((found.tried, found.failed), (40, 0), "{:#?}", found.failures);
+    assert_eq!((found.tried, found.failed()), (40, 0), "{:#?}", found.failures);
 }
 
 #[test]
 fn the_first_seeds_with_readings_for_the_best_post_find_nothing() {
     let found = search(FIRST_BEST_POST..FIRST_BEST_POST + 40, Tuning::default(), |_| {});
-    assert_eq!((found.tried, found.failed), (40, 0), "{:#?}", found.failures);
+    assert_eq!((found.tried, found.failed()), (40, 0), "{:#?}", found.failures);
 }
 
 #[test]

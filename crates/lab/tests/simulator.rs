@@ -106,7 +106,7 @@ fn everything_arrives_through_each_fault_of_a_relay() {
 #[test]
 fn a_disk_that_ignores_syncs_is_seen_without_any_power_loss() {
     let (_, summary) = play(line(1), |mesh| mesh.disk(POST).ignore_syncs(true));
-    assert!(summary.broken().any(|finding| finding.what == "owed by no synced disk"), "{summary}");
+    assert!(summary.failings().any(|finding| finding.what == "owed by no synced disk"), "{summary}");
 }
 
 #[test]
@@ -126,5 +126,5 @@ fn an_accepted_reading_survives_a_power_loss_only_because_it_was_synced() {
 #[test]
 fn the_first_seeds_of_the_fault_search_find_nothing() {
     let found = search(0..400, Tuning::default(), |_| {});
-    assert_eq!((found.tried, found.failed), (400, 0), "{:#?}", found.failures);
+    assert_eq!((found.tried, found.failed()), (400, 0), "{:#?}", found.failures);
 }

@@ -215,6 +215,7 @@ fn verdict(Verdict { statement, kept, findings, .. }: &Verdict) -> Markup {
                         summary {
                             (finding.what) ": " (count(finding.count))
                             @if finding.over_capacity { ", excused as over capacity" }
+                            @if finding.needless_doubt { ", which is needless doubt and no false answer" }
                         }
                         @for example in &finding.examples { p { (example) } }
                     }

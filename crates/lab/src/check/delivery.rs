@@ -75,7 +75,12 @@ fn check_warnings(case: &Case, findings: &mut Findings) {
             }
             _ => continue,
         };
-        findings.add(Promise::TrueReports, what, || format!("at {:.2} s, {}", event.t_s, case.story(msg).describe()));
+        // A destination that has never stopped can always tell.
+        let may_be_true = event.kind == EventKind::ReportInDoubt
+            && final_s.is_infinite()
+            && case.troubles.restarts(case.story(msg).sent.to).any(|at_s| at_s <= event.t_s);
+        let example = || format!("at {:.2} s, {}", event.t_s, case.story(msg).describe());
+        findings.add_with(Promise::TrueReports, what, may_be_true, example);
     }
 }
 

@@ -72,6 +72,14 @@ pub struct Finding {
     pub examples: Vec<String>,
     /// The workload says that its links cannot carry the readings in time, so this breaks no promise.
     pub over_capacity: bool,
+    /// After a crash or a lost disk, a node said that it could not tell. That is true, so this breaks no promise.
+    pub needless_doubt: bool,
+}
+
+impl Finding {
+    pub fn is_excused(&self) -> bool {
+        self.over_capacity || self.needless_doubt
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -82,17 +90,13 @@ impl Findings {
         self.add_with(promise, what, false, example);
     }
 
-    /// What is over capacity is counted apart from what is not.
-    fn add_with(
-        &mut self,
-        promise: Promise,
-        what: &'static str,
-        over_capacity: bool,
-        example: impl FnOnce() -> String,
-    ) {
-        let known = self.0.iter().position(|finding| (finding.what, finding.over_capacity) == (what, over_capacity));
+    /// What is `excused` is counted apart: a late message as over capacity, and a report as needless doubt.
+    fn add_with(&mut self, promise: Promise, what: &'static str, excused: bool, example: impl FnOnce() -> String) {
+        let (over_capacity, needless_doubt) =
+            (excused && promise == Promise::Prompt, excused && promise == Promise::TrueReports);
+        let known = self.0.iter().position(|finding| (finding.what, finding.is_excused()) == (what, excused));
         let index = known.unwrap_or_else(|| {
-            self.0.push(Finding { promise, what, count: 0, examples: Vec::new(), over_capacity });
+            self.0.push(Finding { promise, what, count: 0, examples: Vec::new(), over_capacity, needless_doubt });
             self.0.len() - 1
         });
         let finding = &mut self.0[index];

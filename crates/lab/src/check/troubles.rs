@@ -71,6 +71,11 @@ impl Troubles {
         self.of(node).filter(is_crash).map(|trouble| trouble.span.start)
     }
 
+    /// When its process ended.
+    pub fn restarts(&self, node: NodeId) -> impl Iterator<Item = f64> {
+        self.of(node).filter(|one| one.stops_node() && one.kind != FaultKind::Pause).map(|one| one.span.start)
+    }
+
     /// The first time at which the node and its application have had `span_s` in peace, counted from `since_s`.
     pub fn after_peace(&self, node: NodeId, since_s: f64, span_s: f64) -> f64 {
         let restart =

@@ -104,8 +104,17 @@ pub struct Symptom {
     /// The same for every case that fails in this way.
     pub name: String,
     pub detail: String,
-    /// Nothing was lost or untrue: something was slow, or would not stop.
-    pub is_delay: bool,
+    pub harm: Harm,
+}
+
+/// Worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    /// Something was lost, untrue, out of order or wrongly refused, or a node failed.
+    Wrong,
+    NeedlessDoubt,
+    /// Something was slow, or would not stop.
+    Delay,
 }
 
 impl Case {
@@ -132,10 +141,14 @@ impl Case {
     pub(super) fn symptoms_and_digest(&self) -> (Vec<Symptom>, u64) {
         let stuck = match catch_unwind(AssertUnwindSafe(|| self.play())) {
             Ok(Ok(trial)) => {
-                let symptoms = trial.summary.broken().map(|one| Symptom {
+                let symptoms = trial.summary.failings().map(|one| Symptom {
                     name: one.what.to_owned(),
                     detail: one.examples[0].clone(),
-                    is_delay: matches!(one.promise, Promise::Prompt | Promise::Settles | Promise::Airtime),
+                    harm: match one.promise {
+                        _ if one.needless_doubt => Harm::NeedlessDoubt,
+                        Promise::Prompt | Promise::Settles | Promise::Airtime => Harm::Delay,
+                        _ => Harm::Wrong,
+                    },
                 });
                 return (symptoms.collect(), trial.digest);
             }
@@ -149,7 +162,7 @@ impl Case {
             vec![Symptom {
                 name: stuck.cause.replace(|c: char| c.is_ascii_digit(), ""),
                 detail: stuck.to_string(),
-                is_delay: false,
+                harm: Harm::Wrong,
             }],
             0,
         )

@@ -18,7 +18,7 @@ use std::time::Duration;
 use embermesh_node::Tuning;
 use rayon::prelude::*;
 
-pub use self::case::{Case, Symptom, Trial};
+pub use self::case::{Case, Harm, Symptom, Trial};
 
 /// From this seed on, small stores are given more than they hold.
 pub const FIRST_FULL: u64 = 850_000_000;
@@ -46,7 +46,8 @@ pub struct Search {
     pub tried: u64,
     /// Those that were added to the seeds asked for.
     pub drills: u64,
-    pub failed: u64,
+    /// How many seeds failed, by the worst that each showed.
+    pub failed: BTreeMap<Harm, u64>,
     /// The sum of the cases' digests.
     pub digest: u64,
     /// By the symptom's name.
@@ -56,8 +57,6 @@ pub struct Search {
 #[derive(Debug)]
 pub struct Failures {
     pub count: u64,
-    /// See [`Symptom::is_delay`].
-    pub is_delay: bool,
     /// The seed of the smallest case that showed it.
     pub seed: u64,
     pub detail: String,
@@ -98,7 +97,7 @@ pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search))
     for seed in running {
         let detail = "a node is in an endless loop; the last line logged by a replay shows where".to_owned();
         search.tried += u64::from(asked.contains(&seed));
-        search.note(seed, 0, vec![Symptom { name: "never ends".to_owned(), detail, is_delay: false }]);
+        search.note(seed, 0, vec![Symptom { name: "never ends".to_owned(), detail, harm: Harm::Wrong }]);
     }
     search
 }
@@ -109,11 +108,17 @@ enum Report {
 }
 
 impl Search {
+    pub fn failed(&self) -> u64 {
+        self.failed.values().sum()
+    }
+
     fn note(&mut self, seed: u64, size: usize, symptoms: Vec<Symptom>) {
-        self.failed += u64::from(!symptoms.is_empty());
-        for Symptom { name, detail, is_delay } in symptoms {
+        if let Some(worst) = symptoms.iter().map(|symptom| symptom.harm).min() {
+            *self.failed.entry(worst).or_default() += 1;
+        }
+        for Symptom { name, detail, .. } in symptoms {
             let none_yet =
-                Failures { count: 0, is_delay, seed, detail: String::new(), size: usize::MAX, lowest: BTreeSet::new() };
+                Failures { count: 0, seed, detail: String::new(), size: usize::MAX, lowest: BTreeSet::new() };
             let failures = self.failures.entry(name).or_insert(none_yet);
             failures.count += 1;
             failures.lowest.insert(seed);
