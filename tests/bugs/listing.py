@@ -14,6 +14,12 @@ def listed(name: str) -> list[str]:
     return [entry for line in lines if (entry := line.partition("#")[0].strip())]
 
 
+def allowed(name: str) -> dict[str, set[str]]:
+    """For each open bug in the list, the symptoms that it may show."""
+    entries = (line.partition(" ") for line in listed(name))
+    return {bug: set(symptoms.split("; ")) for bug, _, symptoms in entries}
+
+
 def at_timings(case: Path, timings: range, folder: Path) -> Iterator[Path]:
     """Writes the case again for each timing, which counts from its own seed."""
     head, *rest = case.read_text().splitlines()

@@ -4,7 +4,7 @@ import re
 import subprocess
 
 import pytest
-from listing import BINARY, ROOT, at_timings, listed
+from listing import BINARY, ROOT, allowed, at_timings
 
 RANGES = {
     "ordinary": (0, 4000),
@@ -25,8 +25,8 @@ def test_no_other_seed_fails(first, count):
     )
     named = [(seed, how) for how, seeds in kinds for seed in re.findall(r"\d+", seeds)]
     assert re.search(rf"\b{len(dict(named))} of {count} seeds failed", said), said
-    known = dict(line.partition(" ")[::2] for line in listed("seeds.txt"))
-    assert all(how in known.get(seed, "").split("; ") for seed, how in named), said
+    known = allowed("seeds.txt")
+    assert all(how in known.get(seed, ()) for seed, how in named), said
 
 
 @pytest.mark.parametrize(
