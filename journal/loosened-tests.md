@@ -43,3 +43,14 @@ Each now has one that is expected to fail. Two findings came of writing them.
 
 - A quiet hub with a delay of 1 s stayed under 90% in all of 40 runs with 200 strangers. Only a loaded one passes it, and only as the crowd appears.
 - A sensor's heap does not level off. With 20 sensors it is 82 kB in hours 4 to 8, 86 kB after a day and 90 kB after four.
+
+## Tests that could not fail, in 0.4.0
+
+| what was loose | now |
+| --- | --- |
+| A script of an open bug that crashed or hung was skipped. With `/bin/false` as the binary, ten of ten were. | Either fails the run, and a test plays each script with that binary. A script that says it missed its moment gets three tries. |
+| A listed seed or kept case could fail in any way, so one that began to lose data still counted as expected. | Each lists its symptoms, and any other fails the run. A listed scenario may only be late. |
+| The late post in `crowds.rs` went from no late message to 20, with nothing as strict in its place. | The strict test is back as an expected failure, beside the looser one. |
+
+Needless doubt is now counted apart. `sim` and `run` no longer call it a broken promise, but only if the destination had restarted and no final report came first.
+It still fails a case of the search and every test that plays one, so nothing that CI demanded before is let through.

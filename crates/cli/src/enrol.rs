@@ -94,7 +94,10 @@ fn report(Changes { enrolled, updated, announcements }: &Changes, fleet: &Fleet)
     }
     if !updated.is_empty() {
         println!("updated {}", name(updated));
-        println!("  If one is deployed, copy its credentials (and a post's members.csv) to it and restart it.");
+        println!(
+            "  A deployed node needs no new credentials and no restart. It learns of newcomers when they are announced."
+        );
+        println!("  For names and positions to show at a post, copy its members.csv to it and restart it.");
     }
     if let Some(first) = announcements.first() {
         println!("Announce each newcomer at any node: embermesh publish {}", first.display());

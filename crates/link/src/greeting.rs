@@ -23,6 +23,8 @@ const LIFE: Duration = Duration::from_secs(12);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(150);
 /// Pauses grow to this, unless a crowd calls for longer ones.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// Longer than a meeting takes on the worst radio that works.
+const IN_VAIN_AFTER: Duration = Duration::from_secs(60);
 /// A later answer was to a later try, or followed a cut.
 const LATEST_ANSWER: Duration = Duration::from_secs(8);
 
@@ -116,6 +118,10 @@ impl Greeting {
     /// Whether it has gone unanswered for longer than any round trip, so that another way is worth a try.
     pub fn is_failing(&self, now: Instant) -> bool {
         self.tries > 0 && now - self.began > PATIENCE
+    }
+
+    pub fn is_in_vain(&self, now: Instant) -> bool {
+        self.tries >= TRIES && self.age(now) > IN_VAIN_AFTER
     }
 
     pub fn sent(&mut self, now: Instant, earshot: &Earshot) {

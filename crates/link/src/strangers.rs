@@ -28,6 +28,10 @@ pub enum Oddity {
     Clone {
         node: NodeId,
     },
+    /// Its beacons come, and it has long been called in vain.
+    Unanswering {
+        node: NodeId,
+    },
 }
 
 impl fmt::Display for Oddity {
@@ -39,6 +43,9 @@ impl fmt::Display for Oddity {
                 write!(f, "node {node} speaks wire version {version}, not {VERSION}: upgrade {older}")
             }
             Self::Clone { node } => write!(f, "two machines are running as node {node}: stop one"),
+            Self::Unanswering { node } => {
+                write!(f, "node {node} is heard and does not answer: check addresses, routes, firewalls and signal")
+            }
         }
     }
 }
@@ -69,6 +76,10 @@ impl Strangers {
         {
             self.0.push(Stranger { oddity, address, heard_at: now, calls: 1 });
         }
+    }
+
+    pub fn forget(&mut self, oddity: Oddity) {
+        self.0.retain(|one| one.oddity != oddity);
     }
 
     pub fn recent(&self, now: Instant) -> impl Iterator<Item = &Stranger> {

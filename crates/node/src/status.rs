@@ -220,6 +220,8 @@ pub enum StrangerKind {
     OtherVersion,
     /// Two machines run as this node.
     Clone,
+    /// Its beacons are heard, but calls to it get no answer.
+    Unanswering,
 }
 
 impl StrangerStatus {
@@ -228,6 +230,7 @@ impl StrangerStatus {
             Oddity::OtherFleet => (StrangerKind::OtherFleet, None, None),
             Oddity::OtherVersion { node, version } => (StrangerKind::OtherVersion, Some(node), Some(version)),
             Oddity::Clone { node } => (StrangerKind::Clone, Some(node), None),
+            Oddity::Unanswering { node } => (StrangerKind::Unanswering, Some(node), None),
         };
         let (address, problem) = (stranger.address.to_string(), stranger.oddity.to_string());
         Self { kind, node, version, address, heard_s_ago: (now - stranger.heard_at).as_secs_f64(), problem }

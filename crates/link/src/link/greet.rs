@@ -138,6 +138,9 @@ impl Link {
         if !(is_replying || peer.is_called(&self.earshots) || peer.is_untold) {
             return;
         }
+        if peer.greeting.as_ref().is_some_and(|greeting| greeting.is_in_vain(self.now)) {
+            self.strangers.note(self.now, route, Oddity::Unanswering { node: id });
+        }
         let has_session = peer.session_with(incarnation).is_some();
         match peer.greeting.as_mut().filter(|greeting| greeting.incarnation == incarnation) {
             // The peer may have asked by mistake, and still be in their last meeting. Once the offer lapses, `Open` tells it.

@@ -428,6 +428,7 @@ impl Link {
         let greeted_for = self.peers.get(&id).and_then(|peer| Some(peer.greeting.as_ref()?.age(now)));
         self.note_answer(id);
         self.end_greeting(id);
+        self.strangers.forget(crate::Oddity::Unanswering { node: id });
         if let Some(peer) = self.peers.get_mut(&id) {
             // If the ends gave up just before late answers came, each new meeting would end the other's for ever.
             let patience = (3 * greeted_for.unwrap_or_default()).max(OPENING_PATIENCE * (1 << peer.failed_openings));

@@ -59,6 +59,8 @@ impl Loss {
 
 pub struct Quality {
     data: Loss,
+    /// The same with no first guess, for the operator.
+    measured: Loss,
     short: Loss,
     /// How many of the peer's frames follow a loss. A cut or a full queue counts once, however many frames it takes.
     gaps: Loss,
@@ -87,6 +89,7 @@ impl Quality {
     fn untried(now: Instant, short_loss: f32) -> Self {
         Self {
             data: Loss { share: 0.1, frames: 16.0 },
+            measured: Loss { share: 0.0, frames: 0.0 },
             short: Loss { share: short_loss, frames: 8.0 },
             gaps: UNHEARD,
             patchy: None,
@@ -120,7 +123,7 @@ impl Quality {
     }
 
     pub fn loss(&self) -> f32 {
-        self.data.share
+        self.measured.share
     }
 
     pub fn limit(&self) -> Option<usize> {
@@ -176,6 +179,7 @@ impl Quality {
             return self.note_trial(bytes, lost, channel);
         }
         self.data.note(lost, (2.0 * bytes as f32 / usual as f32).min(1.0), 128.0);
+        self.measured.note(lost, 1.0, 128.0);
         if bytes <= SHORT_BYTES {
             return;
         }

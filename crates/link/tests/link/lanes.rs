@@ -42,6 +42,13 @@ fn a_record_that_is_too_long_is_left_out_and_the_rest_arrive() {
 }
 
 #[test]
+fn a_quiet_link_that_has_lost_nothing_reports_no_loss() {
+    let mut mesh = Mesh::pair(FIELD, 0.0);
+    mesh.run_until(30.0);
+    assert_eq!(mesh.nodes[0].link.link_report(id(1)).unwrap().loss, 0.0);
+}
+
+#[test]
 fn reordering_is_not_mistaken_for_loss() {
     let mut mesh = Mesh::pair(TRUNK, 0.0);
     mesh.air.set_mischief(Mischief { duplicate: 0.0, reorder: 0.2, most_lateness: Duration::from_millis(5) });

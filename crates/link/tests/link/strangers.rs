@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role;
 use embermesh_link::Oddity;
-use embermesh_radio::RadioId;
+use embermesh_radio::{Contact, RadioId};
 
 use crate::mesh::*;
 
@@ -20,6 +20,18 @@ fn a_neighbour_of_another_fleet_is_listed_while_it_is_heard() {
     assert_eq!(oddities(&mesh, ours), [Oddity::OtherFleet]);
     mesh.run_until(400.0);
     assert_eq!(oddities(&mesh, ours), []);
+}
+
+#[test]
+fn a_neighbour_that_is_heard_and_never_answers_is_listed_until_it_does() {
+    let mut mesh = Mesh::new(1);
+    let (speaker, hearer) = (mesh.add(Role::Post, &[FIELD]), mesh.add(Role::Sensor, &[FIELD]));
+    mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(speaker, hearer, 0, 0.0..90.0, 0.0) });
+    mesh.connect(speaker, hearer, 90.0..FOREVER, 0.0);
+    mesh.run_until(85.0);
+    assert_eq!(oddities(&mesh, hearer), [Oddity::Unanswering { node: id(speaker) }]);
+    mesh.run_until(120.0);
+    assert_eq!(oddities(&mesh, hearer), []);
 }
 
 /// A call as any version writes it: its first byte, its seal, and the node number at its start.
