@@ -482,6 +482,7 @@ def outlive_the_nodes_disk(bench: Bench) -> None:
 
 
 def main() -> None:
+    os.environ["EMBERMESH_VOLATILE"] = "1"  # The temporary folder may be a tmpfs.
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )

@@ -186,7 +186,13 @@ class Machine:
             boot_id.write_text(f"{uuid.uuid4()}\n")
             command = [*AFTER_REBOOT, boot_id, *command]
         with (self._fleet.folder.parent / f"node-{self._node}.log").open("ab") as log:
-            return subprocess.Popen(command, stdout=log, stderr=log)
+            # The fleet's folder may be on a tmpfs, which outlasts the reboots that are played here.
+            return subprocess.Popen(
+                command,
+                stdout=log,
+                stderr=log,
+                env=os.environ | {"EMBERMESH_VOLATILE": "1"},
+            )
 
 
 def watch_sizes(fleet: Fleet, recorder: Recorder) -> None:

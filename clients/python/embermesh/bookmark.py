@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from typing import Protocol
 
+from .volatile import ensure_lasting
+
 
 class Bookmark(Protocol):
     def load(self) -> str | None:
@@ -14,10 +16,11 @@ class Bookmark(Protocol):
 
 
 class FileBookmark:
-    """A position in a small file. A crash leaves the old one or the new one."""
+    """A position in a small file. A crash leaves the old one or the new one. A place in memory is refused."""
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path)
+        ensure_lasting(self.path)
 
     def load(self) -> str | None:
         try:

@@ -1,3 +1,4 @@
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -8,6 +9,7 @@ from rig import PATIENCE_S, Rig
 
 QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 
+os.environ["EMBERMESH_VOLATILE"] = "1"  # The temporary folder may be a tmpfs.
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 

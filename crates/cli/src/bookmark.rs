@@ -20,6 +20,7 @@ pub struct Bookmark(PathBuf);
 impl Bookmark {
     pub fn at(path: &Path) -> Result<Self> {
         let find = || {
+            embermesh_client::ensure_lasting(path)?;
             // A folder that is full or cannot be written must show now, not after messages have been printed.
             Draft::holding(path, PRIVATE, b"\n")?;
             let name = path.file_name().context("this is not the name of a file")?;

@@ -28,6 +28,7 @@ pub mod tls;
 mod transport;
 
 pub use calls::Client;
+pub use embermesh_store::ensure_lasting;
 pub use error::Error;
 pub use lookout::Lookout;
 pub use recorder::Recorder;

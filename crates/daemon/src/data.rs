@@ -23,7 +23,7 @@ pub struct DataFolder {
 
 impl DataFolder {
     pub fn new(settings: &Settings, credentials: &Credentials) -> Result<Self> {
-        let mut site = Site::new(&settings.data, &settings.credentials)?.exclusive();
+        let mut site = Site::new(&settings.data, &settings.credentials)?.exclusive().volatile(settings.volatile);
         if !matches!(site.look(), Err(Away::Unmounted { .. })) {
             ensure_exists(&settings.data)?;
         }
@@ -90,7 +90,7 @@ fn ensure_exists(folder: &Path) -> Result<()> {
 
 /// Whether the disk is at fault, and so worth waiting for. Anything else is a mistake, and stops a starting node.
 pub fn may_pass(failure: &anyhow::Error) -> bool {
-    failure.is::<Away>()
+    failure.downcast_ref().is_some_and(|away| !matches!(away, Away::InMemory(_)))
         || failure.downcast_ref().is_some_and(embermesh_store::OpenError::may_pass)
         || matches!(failure.downcast_ref(), Some(OpenError::NoRoom | OpenError::Store(_)))
 }

@@ -125,7 +125,7 @@ impl Settings {
 
     /// The folder follows `data` by default. A node's socket tells it from any other on its machine.
     pub(crate) fn site(&self, node: &NodeSettings) -> std::io::Result<Site> {
-        Site::new(&self.folder(node), &node.credentials)?.followed_for(&node.api.socket)
+        Site::new(&self.folder(node), &node.credentials)?.volatile(node.volatile).followed_for(&node.api.socket)
     }
 
     pub fn folder(&self, node: &NodeSettings) -> PathBuf {

@@ -27,5 +27,8 @@ mod log;
 pub use api::{
     Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve, Store,
 };
-pub use disk::{Away, Disk, DiskStats, FolderDisk, LOST_NAME, Loss, Origin, PeekDisk, SimDisk, Site, Synced};
+pub use disk::{
+    Away, Disk, DiskStats, FolderDisk, LOST_NAME, Loss, Origin, PeekDisk, SimDisk, Site, Synced, VOLATILE_VARIABLE,
+    ensure_lasting,
+};
 pub use log::{FORMAT_VERSION, LogStore, MIN_CAP_BYTES};

@@ -253,7 +253,7 @@ async fn a_gateway_waits_for_a_spool_that_was_moved_to_a_card() {
     let first = start();
     logs("is open").await;
     drop(first);
-    sh(&home, "mkdir card; mount -t tmpfs card card; mv spool/* card");
+    sh(&home, "mkdir card; mount -t tmpfs card card; find spool -mindepth 1 -maxdepth 1 -exec mv -t card {} +");
     let _second = start();
     logs("it holds no store").await;
     assert_eq!(fs::read_dir(home.join("spool")).unwrap().count(), 0, "it wrote in the bare mount point");

@@ -22,6 +22,11 @@ pub struct Settings {
     pub data: PathBuf,
     #[serde(deserialize_with = "storage_bytes")]
     pub storage_bytes: u64,
+    /// Allows a data folder and a post's folder in memory, such as a tmpfs, which spares a trial the need for a disk. It is off
+    /// because a reboot then loses accepted messages with no report. Turn it on only where they may be lost. See
+    /// journal/disk-that-forgets.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub volatile: bool,
     /// The fleet's list of members with their positions, which enrolment gives to posts.
     pub members: PathBuf,
     pub api: Api,
@@ -37,6 +42,7 @@ impl Default for Settings {
             credentials: "credentials".into(),
             data: "data".into(),
             storage_bytes: 1 << 30,
+            volatile: false,
             members: "members.csv".into(),
             api: Api::default(),
             radios: BTreeMap::new(),

@@ -122,6 +122,8 @@ impl Host {
         let log = File::options().create(true).append(true).open(self.home.join(LOG_FILE))?;
         let mut command = Command::new(&self.program);
         command.args(["node", "--settings"]).arg(self.home.join(SETTINGS_FILE)).stdout(log.try_clone()?).stderr(log);
+        // A run's nodes need not outlive the machine's next reboot.
+        command.env(embermesh_store::VOLATILE_VARIABLE, "1");
         self.process = Some(Process { child: self.nest.spawn(&mut command)?, paused: false, clock_is_stale: false });
         Ok(())
     }

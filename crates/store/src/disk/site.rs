@@ -15,6 +15,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use super::folder::{create_private, holds_a_store};
 use super::mounts::{is_missing, is_mount, missing_mount, mount_of};
+use super::volatile::unpermitted_memory;
 
 /// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
 pub const LOST_NAME: &str = "lost";
@@ -26,7 +27,7 @@ const PACKAGE_STATE: &str = "/var/lib/embermesh";
 const LATE_MOUNT: Duration = Duration::from_secs(15);
 /// A tag's time of access, in seconds, on a file system that keeps none.
 const READS_ARE_NOT_NOTED: u64 = 1;
-const TAG_PREFIX: &str = "tag-";
+pub(super) const TAG_PREFIX: &str = "tag-";
 /// Not empty, since programs copy an empty file without reading it.
 pub(crate) const TAG_CONTENT: &[u8] = b"\n";
 
@@ -48,6 +49,11 @@ pub enum Away {
     LeftBehind(PathBuf),
     #[error("it holds no store, but {} does; name that folder, or move it away", .0.display())]
     Within(PathBuf),
+    #[error(
+        "it is on {0}, so a reboot would lose what it holds with no report; use a folder on a disk, or if that loss \
+         is acceptable, set `volatile = true`"
+    )]
+    InMemory(&'static str),
 }
 
 /// Where a store is kept.
@@ -68,6 +74,7 @@ pub struct Site {
     fstab: PathBuf,
     /// Nothing else belongs in the folder, so a store within it is this one, and the path is short.
     is_exclusive: bool,
+    may_be_volatile: bool,
 }
 
 #[derive(Debug)]
@@ -107,12 +114,18 @@ impl Site {
             empty_since: None,
             fstab,
             is_exclusive: false,
+            may_be_volatile: false,
         })
     }
 
     /// For a folder that should hold nothing but its store.
     pub fn exclusive(self) -> Self {
         Self { is_exclusive: true, ..self }
+    }
+
+    /// Says whether the settings allow a folder that is kept in memory.
+    pub fn volatile(self, may_be_volatile: bool) -> Self {
+        Self { may_be_volatile, ..self }
     }
 
     /// For a folder whose path follows from other settings, and so changes unnoticed. `user` names whoever uses it.
@@ -123,6 +136,16 @@ impl Site {
 
     /// Succeeds if the folder holds the store, or if that is shown to be lost. It changes nothing in the folder.
     pub fn look(&mut self) -> Result<(), Away> {
+        self.find().and_then(|()| self.ensure_on_a_disk())
+    }
+
+    /// This comes last, since the bare mount point of a late disk may be in memory too.
+    fn ensure_on_a_disk(&self) -> Result<(), Away> {
+        let memory = if self.may_be_volatile { None } else { unpermitted_memory(&self.folder) };
+        memory.map_or(Ok(()), |kind| Err(Away::InMemory(kind)))
+    }
+
+    fn find(&mut self) -> Result<(), Away> {
         let folder = self.folder.canonicalize().unwrap_or_else(|_| self.folder.clone());
         let has_store = holds_a_store(&folder);
         let is_own = self.last_seen.as_ref().map_or(has_store, |seen| folder.join(&seen.tag).exists());
@@ -181,7 +204,7 @@ impl Site {
     /// Like [`Site::look`], for a store that is made when it is first needed.
     pub fn look_or_begin(&mut self) -> Result<(), Away> {
         match self.look() {
-            Err(Away::Empty) if self.last_seen.is_none() => Ok(()),
+            Err(Away::Empty) if self.last_seen.is_none() => self.ensure_on_a_disk(),
             found => found,
         }
     }
@@ -189,7 +212,7 @@ impl Site {
     /// Fails as [`Site::look`] would after any wait.
     pub fn check(&mut self) -> Result<(), Away> {
         match self.look() {
-            Err(Away::Empty) => Ok(()),
+            Err(Away::Empty) => self.ensure_on_a_disk(),
             found => found,
         }
     }
