@@ -58,19 +58,22 @@ impl Lookout {
         let from = self.vantage.filter(is_ahead).filter(|_| !begins_again);
         let watch = |max_entries, wait| node(Request::WatchInbox(Watch { from, max_entries, wait }));
         let wanted = |view: View<Sighting>| -> Vec<_> {
-            let messages = view.items.into_iter().filter_map(|(seen, _)| match seen.entry {
-                Entry::Message(message) if !seen.in_doubt && message.age < message.lifetime => Some(message),
-                _ => None,
+            let messages = view.items.into_iter().filter(|(seen, _)| !seen.is_acknowledged).filter_map(|(seen, _)| {
+                match seen.entry {
+                    Entry::Message(message) if !seen.in_doubt && message.age < message.lifetime => Some(message),
+                    _ => None,
+                }
             });
             messages.filter(&is_wanted).collect()
         };
 
         let Reply::InboxView(view) = watch(VIEW_ENTRIES, wait).await? else { return None };
         let (next, is_at_end) = (view.next, is_short(&view));
-        let ended = view.items.iter().filter_map(|(seen, _)| match &seen.entry {
-            Entry::Message(message) if !seen.in_doubt && message.age >= message.lifetime => Some(message.id),
-            _ => None,
-        });
+        let ended =
+            view.items.iter().filter(|(seen, _)| !seen.is_acknowledged).filter_map(|(seen, _)| match &seen.entry {
+                Entry::Message(message) if !seen.in_doubt && message.age >= message.lifetime => Some(message.id),
+                _ => None,
+            });
         self.ended = ended.collect();
         let mut messages = wanted(view);
         if !messages.is_empty() {

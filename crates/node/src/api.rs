@@ -400,6 +400,8 @@ pub struct Sighting {
     pub entry: Entry,
     /// A lost disk may have delivered it, so it may be a repeat. It is shown again after each restart until settled.
     pub in_doubt: bool,
+    /// The owner has it, and it is only kept for watchers.
+    pub is_acknowledged: bool,
 }
 
 /// One item of the inbox.
@@ -426,6 +428,20 @@ pub struct Delivery {
     pub later_start: Option<Epoch>,
     /// Its source's, on a few of the readings that come to a post.
     pub health: Option<Box<Health>>,
+}
+
+impl Delivery {
+    /// A gateway puts this into each bundle that it sends to another as an alert.
+    pub const IN_TRANSIT: &[u8] = b"embermesh bundle in transit";
+
+    /// Whether it is an alert for a post's people, and not a bundle that two gateways hurry through the mesh.
+    pub fn is_an_alarm(&self) -> bool {
+        // Every bundle begins with this byte, and no text does.
+        let is_bundle = |body: &[u8]| {
+            body.starts_with(&[0x9f]) && body.windows(Self::IN_TRANSIT.len()).any(|bytes| bytes == Self::IN_TRANSIT)
+        };
+        self.id.flow.class == Class::Alert && !self.body.as_deref().is_some_and(is_bundle)
+    }
 }
 
 /// What an application has been handed. It outlives the node's disk, and so can stand in for the node's own ledger.

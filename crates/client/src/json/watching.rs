@@ -54,6 +54,9 @@ pub struct SeenEntry {
     pub item: Item,
     /// A lost disk may have delivered it, so it may be a repeat.
     pub in_doubt: bool,
+    /// The owner has it, and it is only kept for watchers.
+    #[serde(default)]
+    pub acknowledged: bool,
     #[schema(value_type = String)]
     pub next: Vantage,
 }
@@ -69,13 +72,16 @@ pub struct SeenReport {
 
 impl From<(api::Sighting, Vantage)> for SeenEntry {
     fn from((sighting, next): (api::Sighting, Vantage)) -> Self {
-        Self { item: sighting.entry.into(), in_doubt: sighting.in_doubt, next }
+        Self { item: sighting.entry.into(), in_doubt: sighting.in_doubt, acknowledged: sighting.is_acknowledged, next }
     }
 }
 
 impl From<SeenEntry> for (api::Sighting, Vantage) {
     fn from(json: SeenEntry) -> Self {
-        (api::Sighting { entry: json.item.into(), in_doubt: json.in_doubt }, json.next)
+        (
+            api::Sighting { entry: json.item.into(), in_doubt: json.in_doubt, is_acknowledged: json.acknowledged },
+            json.next,
+        )
     }
 }
 

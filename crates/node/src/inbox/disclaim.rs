@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges};
 
-use crate::api::{Read, Reader, Refusal};
+use crate::api::{Claim, Read, Reader, Refusal};
 use crate::context::Destination;
 
 /// The owner's name, and the pieces that may have been served before its first read in this start.
@@ -15,7 +15,13 @@ pub type Inherited = (String, BTreeMap<FlowId, Ranges>);
 
 impl Destination<'_> {
     pub(super) fn note_inheritance(&mut self, reader: &Reader) {
-        if self.inbox.inherited.as_ref().is_some_and(|(name, _)| *name == reader.name) {
+        // An owner whose own memory may be an old copy takes over from itself.
+        if self
+            .inbox
+            .inherited
+            .as_ref()
+            .is_some_and(|(name, _)| *name == reader.name && reader.claim != Claim::TakeOver)
+        {
             return;
         }
         let mut served = self

@@ -190,6 +190,7 @@ impl Destination<'_> {
             }
             let tally = self.inbox.ledgers.get(&id.flow).map(|ledger| &ledger.tally);
             let is_skipped = tally.is_some_and(|one| one.expired.contains(id.seq) || one.in_doubt.contains(id.seq));
+            let is_acknowledged = tally.is_some_and(|one| one.delivered.contains(id.seq));
             let is_first_entry = self.inbox.requeued.get(&id).filter(|_| !in_doubt).map(|index| index + 1 == next);
             let entry = match self.delivery_of(id) {
                 Some(_) if is_first_entry == Some(false) => continue,
@@ -204,7 +205,7 @@ impl Destination<'_> {
                     continue;
                 }
             };
-            view.items.push((Sighting { entry, in_doubt }, view.next));
+            view.items.push((Sighting { entry, in_doubt, is_acknowledged }, view.next));
             if bytes >= MOST_PAGE_BYTES {
                 break;
             }
