@@ -36,6 +36,7 @@ from .transport import Transport
 
 USUAL_SOCKET = "/run/embermesh/api.sock"
 LONG_POLL_S = 30.0
+FIRST_WAIT_S = 0.01  # Not zero, since a nameless read with no position and no wait is only a look.
 STALE_PAGE_S = 1.0
 DOWNLOAD_STEP_BYTES = 1 << 20
 
@@ -129,9 +130,12 @@ class Node:
         """Acknowledges everything before `position`, and returns what follows. With `most=0` it only acknowledges.
 
         With a `recorder`, a node that has lost its disk settles its doubts. Save it just before you store a position.
+        A record begins with its first page, so the read that begins one hardly waits.
         """
         if recorder and position:
             recorder.save(position)
+        if recorder and not recorder.has_begun(position):
+            wait_s = min(wait_s, FIRST_WAIT_S)
         while True:
             asked_at = time.monotonic()
             page = self._read("/v1/inbox", position, most, wait_s, self._reader)
@@ -176,7 +180,8 @@ class Node:
 
         def read(position: str | None) -> Page[Message | Skipped]:
             nonlocal in_hand
-            size = page_size() if most is None else most
+            # Only a position shows a lost disk, so one is stored before anything is acted on.
+            size = 0 if position is None else page_size() if most is None else most
             page = self.read_inbox(position, most=size, wait_s=LONG_POLL_S, recorder=recorder)
             in_hand = len(page.items)
             return page

@@ -40,6 +40,10 @@ class Runs:
                 if left := [(start, end) for start, end in chain.from_iterable(parts) if start < end]:
                     self._by_flow[flow] = left
 
+    def __contains__(self, message_id: str) -> bool:
+        flow, _, number = message_id.rpartition("-")
+        return number.isdecimal() and any(start <= int(number) < end for start, end in self._by_flow.get(flow, ()))
+
     def to_json(self) -> dict[str, int]:
         for flow, runs in self._by_flow.items():
             joined: list[tuple[int, int]] = []
@@ -104,6 +108,14 @@ class Recorder:
         self._last_of_page: str | None = None
         self._file_bytes_left = self._load()
 
+    def has_begun(self, position: str | None) -> bool:
+        """Whether a read from `position` continues the record. Otherwise that begins with the read's page."""
+        return position is not None and position in (self._place["from"], self._place["next"])
+
+    def was_handed(self, message_id: str) -> bool:
+        """Whether it shows that the application was handed this message, whatever became of it."""
+        return any(message_id in part.had or message_id in part.unsure for part in (*self._halves, self._last_save))
+
     def handle_page(self, position: str | None, page: Json) -> Json | None:
         """Takes in the page that followed `position`. Returns the record if the node wants it presented."""
         if position == self._place["next"]:
@@ -114,7 +126,7 @@ class Recorder:
         start, newer = page["next"].split(".")[0], self._halves[1]
         last_uptime_s = self._place["uptime_s"] if start == self._place["start"] else 0.0
         follows_on = page["follows_on"] or (not page["entries"] and position == page["next"])
-        if not (follows_on and position is not None and position in (self._place["from"], self._place["next"])):
+        if not (follows_on and self.has_begun(position)):
             # What the record has is still true, but it may have missed entries, unless there have never been any.
             for half in self._halves:
                 half.covers_s, half.last_tasks = 0.0, {}

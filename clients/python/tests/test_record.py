@@ -1,5 +1,6 @@
 import json
 import subprocess
+import threading
 import time
 
 import pytest
@@ -149,3 +150,17 @@ def test_a_record_claims_only_what_the_stored_position_passes_and_believes_no_fl
             path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :])
             record = presented(path, position)
             assert record["had"] in [{"1-2-task-0a-0": 9}] + [{}, {"1-2-task-0a-0": 7}] * (record["covers_s"] == 0)
+
+
+def test_the_record_of_a_new_device_begins_before_anything_has_come(rig):
+    post, device = rig.enrol().start(1), rig.start(2)
+    bookmark, ran = FileBookmark(rig.folder / "position"), []
+    follower = threading.Thread(target=lambda: ran.append(next(device.follow_inbox(bookmark))), daemon=True)
+    follower.start()
+    time.sleep(3)
+    rig.kill(2)
+    task = post.send(Outgoing(2, b"climb", class_="task"))
+    for file in (rig.home(2) / "data").iterdir():
+        file.unlink()
+    rig.restart(2)
+    eventually(lambda: [entry.id for entry in ran] == [task])

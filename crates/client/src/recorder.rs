@@ -20,6 +20,8 @@ use crate::{Client, Error, json};
 
 /// When the newer half of the record has more runs of ids than this, the older half is forgotten.
 const MOST_RUNS: usize = 16_384;
+/// Not zero, since a nameless read with no position and no wait is only a look.
+const FIRST_WAIT: Duration = Duration::from_millis(10);
 const REWRITE_AFTER_BYTES: usize = 256 << 10;
 /// Begins the last field of a line, which is a checksum of all before it. The lines of 0.3.0 have none.
 const SUM_FIELD: &str = ",\"sum\":";
@@ -121,10 +123,21 @@ impl Recorder {
         parts.any(|part| part.had.get(&id.flow).is_some_and(|had| had.contains(id.seq)))
     }
 
+    /// Whether it shows that the application was handed this message, whatever became of it.
+    pub fn was_handed(&self, id: MessageId) -> bool {
+        let mut parts = self.halves.iter().chain([&self.last_save]);
+        self.has_had(id) || parts.any(|part| part.unsure.get(&id.flow).is_some_and(|unsure| unsure.contains(id.seq)))
+    }
+
     /// Reads the inbox. It first saves what `read.from` acknowledges, and presents the record if the node wants it.
     /// The page's messages are on record as unsure before it returns.
+    ///
+    /// A record begins with its first page, so the read that begins one hardly waits.
     pub async fn read(&mut self, client: &Client, mut read: Read) -> Result<Page<Entry>, Error> {
         read.from.map_or(Ok(()), |from| self.save(from)).map_err(Error::Local)?;
+        if read.from.is_none() || ![self.place.from, self.place.next].contains(&read.from) {
+            read.wait = read.wait.min(FIRST_WAIT);
+        }
         loop {
             let (page, came_at) = (client.inbox(read).await?, Instant::now());
             if let Some(record) = self.handle_page(read.from, &page) {
@@ -202,6 +215,12 @@ impl Recorder {
     /// Adds messages that the application has taken before their turn. Call it between a read and the next save.
     pub fn save_ahead(&mut self, messages: Vec<Delivery>) -> io::Result<()> {
         messages.into_iter().for_each(|message| self.last_save.note(&Entry::Message(message)));
+        self.append_for_good()
+    }
+
+    /// Adds messages, each with its length, that the application may have acted on, and would take again.
+    pub fn save_unsure_of(&mut self, messages: Vec<(MessageId, u64)>) -> io::Result<()> {
+        messages.into_iter().for_each(|(id, len)| self.last_save.note_unsure(id, len));
         self.append_for_good()
     }
 

@@ -396,7 +396,16 @@ fn a_task_that_the_record_is_unsure_of_does_not_shut_out_an_earlier_one_of_which
         assert!(mesh.was_skipped(brief));
         [(1, 2), (1, 3), (2, 3)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
         mesh.run_for(120.0);
-        assert_eq!((mesh.delivered(2) == [live], mesh.was_skipped(live)), (is_unsure, !is_unsure));
+        assert_eq!((mesh.delivered(2), mesh.was_skipped(live)), (Vec::from_iter(is_unsure.then_some(live)), false));
+        if !is_unsure {
+            // Nobody can tell whether the later one ran, so it neither runs nor is given up, and its issuer is told.
+            let next = mesh.task(1, 2, DAY_S);
+            mesh.run_for(HOUR_S);
+            assert!(mesh.delivered(2).is_empty() && mesh.status(1).blocking_tasks.contains(&live));
+            mesh.call(1, Request::Cancel(live));
+            mesh.run_for(30.0);
+            assert_eq!((mesh.delivered(2), mesh.was_skipped(live)), (vec![next], true));
+        }
     }
 }
 

@@ -23,6 +23,7 @@ mod questions;
 mod readers;
 mod records;
 mod reports;
+mod restores;
 mod served;
 mod shuffled_retries;
 mod slow_links;

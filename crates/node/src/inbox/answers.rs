@@ -21,11 +21,13 @@ impl Destination<'_> {
     /// The lifetimes of those of `pieces` that are `alive` may not be over.
     pub(super) fn tell_outcomes(&mut self, id: FlowId, pieces: &Ranges, alive: &Ranges) -> Result<(), Refusal> {
         let unread = if alive.is_empty() { Ranges::default() } else { self.unacknowledged_in(id).intersection(alive) };
+        let open = self.open_doubts(id);
         let ledger = self.ledger_mut(id);
         let mut tally = ledger.tally.about(pieces);
         ledger.untold.subtract(pieces);
+        // An answer calls a message in doubt only once it has been skipped for good, since its keepers then let go.
+        ledger.untold.add(&tally.in_doubt.extract(&open));
         ledger.untold.add(&tally.expired.extract(&unread).union(&tally.in_doubt.extract(&unread)));
-        // An answer calls a task in doubt only once it has been skipped for good.
         let end = tally.in_doubt.last().map_or(0, |last| last + 1);
         let notice = self.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD), end);
         self.source().send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
@@ -40,7 +42,7 @@ impl Destination<'_> {
 
     /// If this finds no room, the source asks again.
     pub(super) fn tell_acknowledged(&mut self, id: FlowId, pieces: &Ranges) {
-        let due = self.ledger_mut(id).untold.intersection(pieces);
+        let due = self.ledger_mut(id).untold.intersection(pieces).without(&self.open_doubts(id));
         if !due.is_empty() {
             _ = self.tell_outcomes(id, &due, &Ranges::default());
         }
@@ -56,6 +58,11 @@ impl Destination<'_> {
         let over = ledger.tally.in_doubt.without(&held).without(&self.unacknowledged_in(id));
         let doubted = &ledger.published.in_doubt;
         doubted.intersection(&(0..doubted.without(&over).first().unwrap_or(Seq::MAX)).into())
+    }
+
+    /// The pieces in doubt that can still be settled.
+    fn open_doubts(&self, id: FlowId) -> Ranges {
+        self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default()
     }
 
     fn unacknowledged_in(&self, id: FlowId) -> Ranges {

@@ -3,7 +3,7 @@
 //! A live task is refused only on proof: a later one has run, or its issuer knows how it ended. Without proof either
 //! way, it waits.
 
-use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
+use embermesh_bundle::{Class, Epoch, FlowId, Ranges, Seq};
 
 use super::issuers::{Descent, Precedence};
 use crate::context::Destination;
@@ -62,8 +62,11 @@ impl Destination<'_> {
 
     pub(super) fn leave_for(&mut self, id: FlowId, task: &Held, claim: &Claim) -> Leave {
         if self.is_overtaken(id, task.seq) {
-            // The record may yet be unsure of both.
+            // The record may yet be unsure of it.
             return if self.awaits_a_record() { Leave::AwaitsReader } else { Leave::Refused };
+        } else if self.may_be_overtaken(id, task.seq) {
+            let is_over = self.ledger_mut(id).vouching.over().contains(task.seq);
+            return if is_over { Leave::Refused } else { Leave::AwaitsIssuer };
         } else if self.ledger_mut(id).queued.last() > Some(task.seq) {
             return Leave::AwaitsReader;
         }
@@ -90,14 +93,34 @@ impl Destination<'_> {
         }
     }
 
-    /// Whether a later task of its flow has run, or may have. If the record is unsure of both, that is no proof: the later
-    /// can only have run after this one, which the application is ready to be served again.
+    /// Whether a later task of its flow has run.
     fn is_overtaken(&mut self, id: FlowId, task: Seq) -> bool {
-        let (mut later, unsure) = (self.has_run(id), self.inbox.recall.unsure(id));
-        if unsure.contains(task) {
-            later.subtract(&unsure.without(&self.inbox.recall.had(id)).without(&self.ledger_mut(id).tally.delivered));
+        self.ledger_mut(id).tally.delivered.last().max(self.inbox.recall.had(id).last()) > Some(task)
+    }
+
+    /// Whether a later task of its flow may have run without it. None can have if this one was served too, or if its issuer
+    /// has listed it in every later one.
+    fn may_be_overtaken(&mut self, id: FlowId, task: Seq) -> bool {
+        let (unsure, later) = (self.inbox.recall.unsure(id), self.has_run(id));
+        let ledger = self.ledger_mut(id);
+        let was_served = unsure.contains(task) || ledger.may_have_run().is_some_and(|served| served.contains(task));
+        later.without(&ledger.lacked.without(&unsure)).last() > Some(task)
+            && !was_served
+            && ledger.vouching.may_run(task, None) != Some(true)
+    }
+
+    /// The entries of an old disk are about to go, and with them the proof that these tasks were served ahead of one that
+    /// may have run. With no room to note that, they need their issuer's word.
+    pub(super) fn note_served_ahead(&mut self) {
+        let tasks = self.inbox.ledgers.iter().filter(|(id, _)| id.class == Class::Task);
+        let ahead = tasks.filter_map(|(&id, ledger)| {
+            Some((id, ledger.queued.intersection(&(0..ledger.may_have_run()?.last()?).into())))
+        });
+        for (id, pieces) in ahead.collect::<Vec<_>>() {
+            if self.can_amend(id, pieces.iter().len()) {
+                self.note_may_have_run(id, &pieces.intersection(&self.served_in(id)));
+            }
         }
-        later.last() > Some(task)
     }
 
     /// A task of the `later` start has had an entry, which is not yet to have run.

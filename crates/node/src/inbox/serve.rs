@@ -57,6 +57,7 @@ impl Destination<'_> {
             self.outbox.learn_of_start(start, self.inbox.log.last_served_in().is_some(), self.vault);
             self.drop_old_parts();
             self.unqueue_since_loss();
+            self.note_served_ahead();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
         }
         // A read that this one displaces is told of itself, and not of this one.
@@ -169,6 +170,7 @@ impl Destination<'_> {
                     passed_end = Some(index + 1);
                     continue;
                 }
+                EntryState::Stale if self.is_about_to_be_late(index, id, pieces.start) => break,
                 // This read may be a mere look, and the page that served the entry may yet be acknowledged.
                 EntryState::Stale | EntryState::Damaged
                     if items.is_empty() && self.inbox.served.may_be_in_hand(index) =>

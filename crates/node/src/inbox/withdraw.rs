@@ -12,7 +12,20 @@ use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::log::Batch;
 
+/// The bounds on an age are closer than this, unless a clock is in doubt.
+const ENDS_SOON_MS: u64 = 10_000;
+
 impl Destination<'_> {
+    /// Whether an entry has been served, and will be late in a moment. It then keeps its place: once moved, it could not be
+    /// disclaimed, since its owner may forget what it did with an entry that it has read past.
+    pub(super) fn is_about_to_be_late(&self, index: u64, id: FlowId, seq: Seq) -> bool {
+        let ends_soon = |first: &Held| {
+            let left_ms = u64::from(first.lifetime_ms).saturating_sub(self.clock.age(first.stamp).least);
+            (1..=ENDS_SOON_MS).contains(&left_ms) && !self.clock.is_unsure_of(first.stamp)
+        };
+        index < self.inbox.served.end() && self.flows.get(&id).and_then(|flow| flow.get(seq)).is_some_and(ends_soon)
+    }
+
     /// The first entry, which is of flow `first`, may be stale. This gets it out of the way, and withdraws all others that
     /// only a relay's word or a wall clock makes too old. Returns whether the log has changed.
     pub(super) fn withdraw_stale(&mut self, first: FlowId) -> bool {

@@ -24,7 +24,9 @@ impl Source<'_> {
             .as_blocker(id)
             .filter(|_| id.flow.epoch != self.epoch || id.seq < self.outbox.next_seq(id.flow));
         if self.is_given_up(id) {
-            if named.is_some() && !self.has_question_waiting(id) {
+            // A device of release 0.4.0 can say that it has given up a task, and still run it.
+            let may_be_alive = named.is_some() || self.outbox.awaiting(id).is_some_and(|one| one.told == Told::GivenUp);
+            if may_be_alive && !self.has_question_waiting(id) {
                 self.inquire_about(id);
             }
             return Ok(());

@@ -1,0 +1,149 @@
+//! A device goes back to a copy of its disk while its application has tasks in hand.
+
+use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
+use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_node::api::{Page, Position, Read, Reader, Record};
+
+use super::*;
+
+/// The application of device 2, which is in reach of post 1.
+struct Device {
+    mesh: Harness,
+    position: Option<Position>,
+    /// It presents this whenever it is asked.
+    record: Option<Record>,
+}
+
+impl Device {
+    fn new(record: Option<Record>) -> Self {
+        let mut mesh = pair();
+        mesh.act(2, [StopApplication]);
+        mesh.connect(1, 2);
+        mesh.run_for(10.0);
+        let mut device = Self { mesh, position: None, record };
+        device.take(0);
+        device
+    }
+
+    fn send<const N: usize>(&mut self, class: Class, lifetimes_s: [f64; N]) -> [MessageId; N] {
+        let ids = lifetimes_s.map(|lifetime_s| self.mesh.send(1, 2, class, &READING, lifetime_s).unwrap());
+        self.mesh.run_for(3.0);
+        ids
+    }
+
+    fn read(&mut self, max_entries: usize) -> Page<Entry> {
+        let read = Read { from: self.position, max_entries, wait: Duration::from_secs(1) };
+        let Reply::Inbox(page) = self.mesh.call(2, Request::ReadInbox(read)) else { panic!() };
+        if let Some(record) = self.record.clone().filter(|_| page.continuity.wants_record) {
+            self.mesh.run_for(1.0);
+            self.mesh.call(2, Request::PresentRecord(Box::new(record)));
+        }
+        page
+    }
+
+    /// Reads a page and moves past it. Returns each entry, and whether it is to be acted on.
+    fn take(&mut self, max_entries: usize) -> Vec<(MessageId, bool)> {
+        let page = self.read(max_entries);
+        self.position = Some(page.next);
+        self.record.iter_mut().for_each(|record| page.items.iter().for_each(|(entry, _)| record.note(entry)));
+        let named = |(entry, _)| match entry {
+            Entry::Message(message) => (message.id, true),
+            Entry::Skipped(id) => (id, false),
+        };
+        page.items.into_iter().map(named).collect()
+    }
+
+    fn work(&mut self) -> Vec<(MessageId, bool)> {
+        (0..40).flat_map(|_| self.take(10)).collect()
+    }
+
+    /// The application reads from a later start than the copy knows, so the restore shows.
+    fn back_up_and_restore(&mut self) {
+        self.mesh.run_for(1.0);
+        self.mesh.act(2, [Snapshot(0), Kill, Start]);
+        self.take(0);
+        self.mesh.act(2, [Kill, Restore(0), Start]);
+    }
+
+    fn say_it_lacks(&mut self, ids: &[MessageId]) {
+        self.take(0);
+        self.mesh.run_for(5.0);
+        self.mesh.call(2, Request::SettleDoubt { had: vec![], lacks: ids.to_vec() });
+    }
+}
+
+#[test]
+fn what_was_served_and_not_acknowledged_stays_in_doubt_until_it_is_settled() {
+    for class in [Class::Task, Class::Reading] {
+        let mut device = Device::new(None);
+        let served = device.send(class, [DAY_S; 2]);
+        assert_eq!(device.read(10).items.len(), 2);
+        device.back_up_and_restore();
+        device.take(0);
+        device.mesh.run_for(10.0);
+        let later = device.mesh.task(1, 2, DAY_S);
+        let passes = device.work() == [(later, true)];
+        assert_eq!((device.mesh.in_doubt(2), passes), (served.to_vec(), class != Class::Task));
+        assert!(served.iter().all(|&id| device.mesh.holds(1, id)), "its source has let go");
+        device.say_it_lacks(&served);
+        let expected = served.into_iter().chain([later].into_iter().filter(|_| !passes));
+        assert_eq!(device.work(), Vec::from_iter(expected.map(|id| (id, true))));
+        assert!(served.iter().all(|&id| device.mesh.outcomes(id).last() == Some(&Delivered)));
+    }
+}
+
+#[test]
+fn a_task_that_was_served_before_a_restore_can_be_cancelled_after_it() {
+    let mut device = Device::new(Some(Record::default()));
+    let [first, second] = device.send(Class::Task, [DAY_S; 2]);
+    assert_eq!(device.read(10).items.len(), 2);
+    device.back_up_and_restore();
+    assert_eq!((0..20).map(|_| device.take(1)).find(|page| !page.is_empty()), Some(vec![(first, true)]));
+    device.mesh.run_for(5.0);
+    assert!(matches!(device.mesh.call(1, Request::Cancel(second)), Reply::Done));
+    device.mesh.run_for(20.0);
+    assert_eq!(device.work(), [(second, false)]);
+    assert_eq!(device.mesh.outcomes(second).last(), Some(&Expired));
+}
+
+#[test]
+fn a_cancelled_task_that_may_have_run_does_not_overtake_the_one_that_was_served_before_it() {
+    for (record, is_in_reach) in [(None, true), (Some(Record::default()), true), (Some(Record::default()), false)] {
+        let mut device = Device::new(record);
+        let [first, second] = device.send(Class::Task, [DAY_S; 2]);
+        assert_eq!(device.read(10).items.len(), 2);
+        device.mesh.call(1, Request::Cancel(second));
+        device.mesh.run_for(10.0);
+        if !is_in_reach {
+            device.mesh.cut(1, 2);
+        }
+        device.back_up_and_restore();
+        if device.record.is_none() {
+            device.work();
+            device.say_it_lacks(&[first]);
+        } else if !is_in_reach {
+            // A neighbour must confirm the time, and the issuer is gone again before anything is in doubt.
+            device.mesh.meet(1, 2, 5.0);
+        }
+        assert!(device.work().contains(&(first, true)), "{:?} {is_in_reach}", device.record);
+        device.mesh.meet(1, 2, 60.0);
+        assert_eq!(device.mesh.outcomes(first).last(), Some(&Delivered));
+    }
+}
+
+#[test]
+fn a_task_that_ends_while_it_waits_before_a_reading_can_be_disclaimed() {
+    let mut device = Device::new(None);
+    let [task] = device.send(Class::Task, [8.0]);
+    device.send(Class::Reading, [DAY_S]);
+    let mut page = device.read(10);
+    while !page.items.iter().any(|(entry, _)| *entry == Entry::Skipped(task)) {
+        device.mesh.run_for(0.001);
+        device.position = if page.items.is_empty() { Some(page.next) } else { device.position };
+        page = device.read(10);
+    }
+    device.mesh.call(2, Request::Disclaim(Reader::default(), vec![task]));
+    device.position = Some(page.next);
+    device.work();
+    assert_eq!(device.mesh.outcomes(task), [Overdue, Expired]);
+}
