@@ -59,6 +59,11 @@ class Owner:
         self._application.reads_reports.wait()
         page = client.page("reports", self._positions.get("reports"), **self._name)
         for report in page["reports"]:
+            if (
+                report.get("may_be_outdated")
+                and report["id"] in self._application.ended
+            ):
+                continue
             text = (report.get("result") or {}).get("text")
             self._note("report", id=report["id"], outcome=report["outcome"], text=text)
             if report["outcome"] in ("delivered", "expired", "finished"):

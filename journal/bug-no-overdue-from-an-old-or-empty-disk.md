@@ -1,6 +1,6 @@
 # A source on an old or empty disk gives no `overdue`
 
-**Still open.** The final report still comes when a path allows, for any message that the source has or gets back.
+**Mended in 0.5.0**, as the last section says. Before that, the final report came only when a path allowed.
 
 **Found by** the developers.
 
@@ -16,3 +16,21 @@ the disk was weighed, but after two restores such a position can follow a final 
 
 A counter of starts in each position, raised past any that is presented, would settle it where the restore has taken just one start: that start cannot descend from the one that accepted the message.
 With two lost starts the histories look alike again. It needs a new form of position for a part of one case, and was not built.
+
+## 0.5.0: say it, and say that it may be outdated
+
+The proof above shows only that a *plain* `overdue` cannot be said. It assumed that the node must decide for the application. The application knows what it has read, so the node now raises every warning, and marks those that it used to
+withhold as `may_be_outdated`. The mark is added as a report is served, and is neither stored nor lodged, since a neighbour of 0.4.0 decodes what is lodged with it. The brands and starts that decided what to withhold now decide what to mark,
+so a mistake in them costs a needless mark, not a report.
+
+| option | verdict |
+| --- | --- |
+| Mark every warning about an earlier start | It would delete the brands, but every crash would mark warnings, and a program could no longer take an unmarked one at its word. The same notes also order an issuer's tasks, so they stay anyway. |
+| Work the mark out at each read | Tried first. A retry that had ended was marked for a late watcher and not for the owner (`a_late_watcher_sees_the_overdue_of_a_retry_on_an_old_disk`). |
+| **Decide once for each index** | chosen |
+
+**Tests changed.** `an_old_disk_at_the_source_still_reports_what_was_open` demanded the missing `overdue`. It now demands the marked one, and an unmarked one for a newer message. The applications of `sim`, of the harness (`Harness::outcomes`) and of
+the audit ignore a *marked* warning that follows a final report, as the manual tells programs to. The checker's rules are unchanged, so an unmarked one still fails. Seed 140011842 is now in `found.rs`.
+
+**A forgotten message still gets no `overdue`, and cannot.** Take a source that accepts a message while it is alone and then loses its disk, and one that accepts nothing and loses its disk. The successor's disk, its neighbours and the application's position
+are the same in both, and a report needs an id. Only the application has the id. If it retries under its booking, the message and its reports are owed afresh. A copy that a mirror brings back is not this case: the node then knows the id.

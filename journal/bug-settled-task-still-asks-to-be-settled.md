@@ -13,3 +13,5 @@ Found by the tester of the final code, a model, with real processes.
 **Cost.** None.
 
 **Left.** The tester of this fix, a model, saw the old wording once at the issuer, for a settled task behind an unsettled one.
+
+**0.5.0.** The issuer cannot know whether a doubt has been settled, so every node but the destination now says only where the task waits (`an_issuer_does_not_ask_for_a_task_to_be_settled_that_has_been`).

@@ -14,3 +14,6 @@ Found by the tester of the operator's tools, a model, with real processes.
 
 **What cannot be mended.** Once the message has been delivered, the disk is the same whatever its body was. For the rest of that key's hour, any body is taken for a retry, as 0.2.0 promised. Refusing it would fail honest retries.
 `another_message_under_a_key_of_0_2_0_is_not_taken_for_a_retry_of_one_that_was_delivered`, beside the other test, shows it, and is expected to fail.
+
+**0.5.0.** That was a guess. With no fingerprint the node now answers `key_in_use`, which names the first id, so an honest retry learns that its message was accepted and a different message is not swallowed. The test is a plain one,
+and demands that refusal.

@@ -122,11 +122,13 @@ class Report:
     outcome: Literal["delivered", "overdue", "expired", "in_doubt", "finished"]
     result: Result | None
     next: str
+    may_be_outdated: bool = False
+    """The node is on an old disk. Keep any final report that you have of this message."""
 
     @classmethod
     def from_json(cls, json: Json) -> Self:
         result = Result(json["result"]["succeeded"], json["result"]["text"]) if "result" in json else None
-        return cls(json["id"], json["outcome"], result, json["next"])
+        return cls(json["id"], json["outcome"], result, json["next"], json.get("may_be_outdated", False))
 
 
 @dataclass(frozen=True)

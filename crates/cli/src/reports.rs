@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use embermesh_client::json::{self, Outcome};
+use embermesh_client::json::{self, Outcome, OutcomeKind};
 use embermesh_client::{Client, Error};
 use embermesh_node::api::{Page, Position, Read, Report, Vantage, View, Watch};
 
@@ -48,11 +48,17 @@ impl Feed for Args {
 }
 
 fn describe(outcome: &Outcome) -> String {
-    match outcome {
-        Outcome::Delivered => "delivered".into(),
-        Outcome::Overdue => "overdue: no receipt yet, and it cannot start now".into(),
-        Outcome::Expired => "expired: not delivered, and never will be".into(),
-        Outcome::InDoubt => "in doubt: its destination cannot tell whether it was delivered".into(),
-        Outcome::Finished(result) => format!("{}: {:?}", if result.succeeded { "done" } else { "failed" }, result.text),
+    let text = match &outcome.kind {
+        OutcomeKind::Delivered => "delivered".into(),
+        OutcomeKind::Overdue => "overdue: no receipt yet, and it cannot start now".into(),
+        OutcomeKind::Expired => "expired: not delivered, and never will be".into(),
+        OutcomeKind::InDoubt => "in doubt: its destination cannot tell whether it was delivered".into(),
+        OutcomeKind::Finished(result) => {
+            format!("{}: {:?}", if result.succeeded { "done" } else { "failed" }, result.text)
+        }
+    };
+    match outcome.may_be_outdated {
+        true => text + " (may be outdated: this disk is old, so keep any final report that you have)",
+        false => text,
     }
 }

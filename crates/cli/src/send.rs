@@ -12,7 +12,9 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::{Class, NodeId};
 use embermesh_client::{Client, Error, intent_of_file, json};
-use embermesh_node::api::{Accepted, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission};
+use embermesh_node::api::{
+    Accepted, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission, Warning,
+};
 use embermesh_node::status::PIECE_BYTES;
 
 use crate::target::Target;
@@ -181,9 +183,9 @@ fn warn_of_repeat(accepted: &Accepted) {
         _ if !accepted.is_repeat => return,
         None => "",
         Some(Outcome::Delivered | Outcome::Finished(_)) => ", and was delivered",
-        Some(Outcome::Overdue) => ", and is overdue",
+        Some(Outcome::Overdue | Outcome::MayBeOutdated(Warning::Overdue)) => ", and is overdue",
         Some(Outcome::Expired) => ", and has expired",
-        Some(Outcome::InDoubt) => ", and is in doubt",
+        Some(Outcome::InDoubt | Outcome::MayBeOutdated(Warning::InDoubt)) => ", and is in doubt",
     };
     eprintln!("A repeat: this message was accepted before{news}. Nothing new was sent.");
 }

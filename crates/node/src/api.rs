@@ -249,7 +249,7 @@ pub enum Refusal {
         "too many ids were booked for this destination and left unused, and the messages among them are still open"
     )]
     TooManyUnused,
-    #[error("that key belongs to message {id}, which has another destination, class or body")]
+    #[error("that key belongs to message {id}, which is not known to have this destination, class and body")]
     KeyInUse { id: MessageId },
     #[error("that booking was made for another source, destination, class or body")]
     WrongBooking,
@@ -478,8 +478,35 @@ pub enum Outcome {
     InDoubt,
     /// The device's application has finished this task.
     Finished(TaskResult),
+    /// A warning from a disk that has turned out to be old. A final report that the application already has still stands.
+    /// The mark is added as a report is served, so it is never stored or sent.
+    MayBeOutdated(Warning),
 }
-wire_enum!(Outcome { 0 => Delivered, 1 => Overdue, 2 => Expired, 3 => InDoubt, 4 => Finished(result) });
+wire_enum!(Outcome {
+    0 => Delivered,
+    1 => Overdue,
+    2 => Expired,
+    3 => InDoubt,
+    4 => Finished(result),
+    5 => MayBeOutdated(warning),
+});
+
+/// The outcomes that are true only until a final one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Warning {
+    Overdue,
+    InDoubt,
+}
+wire_enum!(Warning { 1 => Overdue, 3 => InDoubt });
+
+impl From<Warning> for Outcome {
+    fn from(warning: Warning) -> Self {
+        match warning {
+            Warning::Overdue => Self::Overdue,
+            Warning::InDoubt => Self::InDoubt,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskResult {

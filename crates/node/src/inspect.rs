@@ -168,9 +168,13 @@ impl Core {
     fn state_of_held(&self, id: MessageId, flow: &Flow) -> (State, Option<String>) {
         let (seq, destination) = (id.seq, id.flow.destination);
         if flow.in_doubt.contains(seq) {
-            let reason = match self.inbox.ledgers().get(&id.flow).is_some_and(|ledger| ledger.lacked.contains(seq)) {
-                true => format!("its turn and the word of node {}, or else a cancellation", id.flow.source),
-                false => format!("the application on node {destination} to settle it"),
+            let reason = match self.inbox.ledgers().get(&id.flow) {
+                // Only the destination knows whether its application has settled it.
+                _ if destination != self.me => format!("node {destination}, where `trace` says why"),
+                Some(ledger) if ledger.lacked.contains(seq) => {
+                    format!("its turn and the word of node {}, or else a cancellation", id.flow.source)
+                }
+                _ => format!("the application on node {destination} to settle it"),
             };
             return (State::InDoubt, Some(reason));
         }

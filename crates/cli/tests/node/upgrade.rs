@@ -10,7 +10,7 @@ use embermesh_store::{FolderDisk, LogStore, Store};
 use serde_json::Value;
 
 use crate::rig::{Rig, Running, eventually};
-use crate::shell::{attempt, fails, json, run};
+use crate::shell::{fails, json, run};
 
 fn unpack(release: &str) -> Rig {
     let rig = Rig::empty();
@@ -102,13 +102,10 @@ async fn another_message_under_a_key_of_0_2_0_is_not_taken_for_a_retry() {
     fails(&fleet.at(3), "send --to 1 --lifetime 30d --key waiting-1 other", &fleet.id("waiting-1"));
 }
 
-/// A known failure: journal/bug-upgrade-key-takes-other-message.md.
 #[tokio::test]
-#[should_panic(expected = "taken for a retry")]
 async fn another_message_under_a_key_of_0_2_0_is_not_taken_for_a_retry_of_one_that_was_delivered() {
     let fleet = Upgraded::start("0.2.0", &[3]).await;
-    let other = attempt(&fleet.at(3), "send --to 1 --lifetime 30d --receipt --key read-1 other");
-    assert!(!String::from_utf8_lossy(&other.stdout).contains(&fleet.id("read-1")), "taken for a retry");
+    fails(&fleet.at(3), "send --to 1 --lifetime 30d --receipt --key read-1 other", &fleet.id("read-1"));
 }
 
 /// `booked` is what the post gets besides the messages of every fixture.

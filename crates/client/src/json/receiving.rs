@@ -1,7 +1,7 @@
 //! The inbox, the reports, and messages in doubt.
 
 use embermesh_bundle::{Class, Epoch, MessageId, NodeId};
-use embermesh_node::api::{self, Claim, Continuity, Delivery, Health, Page, Position, Read, Reader};
+use embermesh_node::api::{self, Claim, Continuity, Delivery, Health, Page, Position, Read, Reader, Warning};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -219,8 +219,17 @@ pub struct Report {
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Outcome {
+    #[serde(flatten)]
+    pub kind: OutcomeKind,
+    /// Only with `overdue` and `in_doubt`, from a node on an old disk. Keep any final report that you have of this message.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_outdated: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "outcome", content = "result", rename_all = "snake_case")]
-pub enum Outcome {
+pub enum OutcomeKind {
     /// Final: the destination's application has it.
     Delivered,
     /// Its lifetime is over and no receipt has come. One of the others follows when a path allows.
@@ -235,13 +244,15 @@ pub enum Outcome {
 
 impl From<api::Outcome> for Outcome {
     fn from(outcome: api::Outcome) -> Self {
-        match outcome {
-            api::Outcome::Delivered => Outcome::Delivered,
-            api::Outcome::Overdue => Outcome::Overdue,
-            api::Outcome::Expired => Outcome::Expired,
-            api::Outcome::InDoubt => Outcome::InDoubt,
-            api::Outcome::Finished(result) => Outcome::Finished(result.into()),
-        }
+        let may_be_outdated = matches!(outcome, api::Outcome::MayBeOutdated(_));
+        let kind = match outcome {
+            api::Outcome::Delivered => OutcomeKind::Delivered,
+            api::Outcome::Overdue | api::Outcome::MayBeOutdated(Warning::Overdue) => OutcomeKind::Overdue,
+            api::Outcome::Expired => OutcomeKind::Expired,
+            api::Outcome::InDoubt | api::Outcome::MayBeOutdated(Warning::InDoubt) => OutcomeKind::InDoubt,
+            api::Outcome::Finished(result) => OutcomeKind::Finished(result.into()),
+        };
+        Self { kind, may_be_outdated }
     }
 }
 
@@ -252,13 +263,14 @@ impl From<(api::Report, Position)> for Report {
 }
 
 impl From<Outcome> for api::Outcome {
-    fn from(outcome: Outcome) -> Self {
-        match outcome {
-            Outcome::Delivered => api::Outcome::Delivered,
-            Outcome::Overdue => api::Outcome::Overdue,
-            Outcome::Expired => api::Outcome::Expired,
-            Outcome::InDoubt => api::Outcome::InDoubt,
-            Outcome::Finished(result) => api::Outcome::Finished(result.into()),
+    fn from(Outcome { kind, may_be_outdated }: Outcome) -> Self {
+        let warn = |warning| if may_be_outdated { Self::MayBeOutdated(warning) } else { warning.into() };
+        match kind {
+            OutcomeKind::Delivered => Self::Delivered,
+            OutcomeKind::Overdue => warn(Warning::Overdue),
+            OutcomeKind::Expired => Self::Expired,
+            OutcomeKind::InDoubt => warn(Warning::InDoubt),
+            OutcomeKind::Finished(result) => Self::Finished(result.into()),
         }
     }
 }

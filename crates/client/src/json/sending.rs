@@ -139,9 +139,9 @@ impl From<api::Accepted> for Accepted {
     fn from(api::Accepted { id, is_repeat, outcome }: api::Accepted) -> Self {
         let outcome = outcome.map(|outcome| match outcome {
             Outcome::Delivered | Outcome::Finished(_) => News::Delivered,
-            Outcome::Overdue => News::Overdue,
+            Outcome::Overdue | Outcome::MayBeOutdated(api::Warning::Overdue) => News::Overdue,
             Outcome::Expired => News::Expired,
-            Outcome::InDoubt => News::InDoubt,
+            Outcome::InDoubt | Outcome::MayBeOutdated(api::Warning::InDoubt) => News::InDoubt,
         });
         Self { id, repeat: is_repeat, outcome }
     }

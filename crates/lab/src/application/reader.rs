@@ -1,11 +1,11 @@
 //! Follows the inbox and the reports by position, with a read always waiting on each.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId};
-use embermesh_node::api::{Delivery, Entry, Outcome, Position, Read, Reply, Request, RequestId};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_node::api::{Delivery, Entry, Outcome, Position, Read, Reply, Request, RequestId, Warning};
 
 use super::CHUNK_BYTES;
 use super::meddling::Meddling;
@@ -42,11 +42,13 @@ impl Cursor {
 pub struct Reports {
     node: NodeId,
     cursor: Cursor,
+    /// The messages that have had a final report.
+    ended: BTreeMap<FlowId, Ranges>,
 }
 
 impl Reports {
     pub fn new(node: NodeId) -> Self {
-        Self { node, cursor: Cursor::default() }
+        Self { node, cursor: Cursor::default(), ended: BTreeMap::new() }
     }
 
     pub fn poll(&mut self, now: Instant, id: RequestId) -> Option<Request> {
@@ -61,11 +63,16 @@ impl Reports {
         let Reply::Reports(page) = reply else { return self.retry_later(now) };
         (self.cursor.call, self.cursor.position) = (None, Some(page.next));
         for (report, _) in page.items {
+            let (ended, seq) = (self.ended.entry(report.id.flow).or_default(), report.id.seq);
+            if matches!(report.outcome, Outcome::Delivered | Outcome::Expired) {
+                ended.insert_one(seq);
+            }
             let kind = match report.outcome {
+                Outcome::MayBeOutdated(_) if ended.contains(seq) => continue,
                 Outcome::Delivered => EventKind::ReportDelivered,
-                Outcome::Overdue => EventKind::ReportOverdue,
+                Outcome::Overdue | Outcome::MayBeOutdated(Warning::Overdue) => EventKind::ReportOverdue,
                 Outcome::Expired => EventKind::ReportExpired,
-                Outcome::InDoubt => EventKind::ReportInDoubt,
+                Outcome::InDoubt | Outcome::MayBeOutdated(Warning::InDoubt) => EventKind::ReportInDoubt,
                 Outcome::Finished(_) => continue,
             };
             log.note_by_id(now, kind, self.node, report.id);

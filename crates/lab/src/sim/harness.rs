@@ -188,10 +188,18 @@ impl Harness {
         &self.readers[&node].reports
     }
 
-    /// What the source has been told about a message, in order.
+    /// What the source has been told about a message, in order. As the manual says, a warning that may be outdated counts
+    /// only if there has been no final report.
     pub fn outcomes(&self, id: MessageId) -> Vec<Outcome> {
         let reports = self.reports(id.flow.source.0).iter();
-        reports.filter(|report| report.id == id).map(|report| report.outcome.clone()).collect()
+        reports.filter(|report| report.id == id).fold(Vec::new(), |mut told, report| {
+            let has_ended = told.iter().any(|one| matches!(one, Outcome::Delivered | Outcome::Expired));
+            told.extend(match report.outcome {
+                Outcome::MayBeOutdated(warning) => (!has_ended).then(|| warning.into()),
+                ref outcome => Some(outcome.clone()),
+            });
+            told
+        })
     }
 
     pub fn holdings(&self, node: u32) -> Vec<Holding> {

@@ -58,6 +58,7 @@ cases! {
     a_retry_on_a_wrong_clock_is_dated_again_once_that_is_put_right: [74_041_918, 74_054_960],
     a_jump_that_is_taken_back_after_a_restart_is_no_time_off: [71_608_083, 960_002_784],
     a_crash_while_a_stale_task_holds_up_a_page_leaves_no_doubt: [71_459_489],
+    overdue_is_raised_after_a_restore_and_a_crash: [140_011_842],
     a_copy_of_a_new_disk_is_known_for_old_after_another_loss: [70_263_041],
     a_retry_after_a_receipt_and_a_restart_is_not_overdue: [70_063_465],
     a_restart_on_a_wrong_clock_does_not_forget_the_time_since_a_loss: [70_077_567],

@@ -3,7 +3,8 @@
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, MayBeOutdated, Overdue};
+use embermesh_node::api::Warning;
 use embermesh_store::Disk;
 
 use crate::*;
@@ -60,9 +61,15 @@ fn an_old_disk_at_the_source_still_reports_what_was_open() {
     mesh.reading(2, 1, 5.0);
     mesh.run_for(10.0);
     mesh.act(2, [Kill, Restore(0), Start]);
-    mesh.run_for(100.0);
+    let new = mesh.reading(2, 1, 100.0);
+    mesh.run_for(1.0);
+    mesh.act(2, POWER_CUT);
+    mesh.run_for(160.0);
+    let told =
+        |id| mesh.reports(2).iter().filter(|one| one.id == id).map(|one| one.outcome.clone()).collect::<Vec<_>>();
+    assert_eq!([told(open), told(new)], [[MayBeOutdated(Warning::Overdue)], [Overdue]]);
     mesh.meet(1, 2, 30.0);
-    assert_eq!(mesh.outcomes(open), [Expired]);
+    assert_eq!(mesh.outcomes(open), [Overdue, Expired]);
 }
 
 #[test]

@@ -34,3 +34,18 @@ fn both_holders_of_a_mirrored_message_know_of_the_other() {
     mesh.run_for(40.0);
     assert_eq!([2, 3].map(|node| state(&mut mesh, node, id)), [State::HandedOn; 2]);
 }
+
+#[test]
+fn an_issuer_does_not_ask_for_a_task_to_be_settled_that_has_been() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    let [_, second] = [(); 2].map(|()| mesh.task(1, 2, DAY_S));
+    mesh.meet(1, 3, 40.0);
+    mesh.act(2, WIPE);
+    mesh.connect(2, 3);
+    mesh.run_for(90.0);
+    mesh.call(2, Request::SettleDoubt { had: vec![], lacks: vec![second] });
+    mesh.meet(1, 2, 60.0);
+    let Reply::Trace(trace) = mesh.call(1, Request::Trace(second)) else { panic!() };
+    assert_eq!(trace.state, State::InDoubt);
+    assert!(trace.waiting_for.as_ref().unwrap().starts_with("node 2, where"), "{trace:?}");
+}

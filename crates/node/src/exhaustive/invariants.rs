@@ -5,7 +5,7 @@ use embermesh_store::LogStore;
 
 use super::application::Accepted;
 use super::world::{CAP_BYTES, World};
-use crate::api::{Entry, Outcome};
+use crate::api::{Entry, Outcome, Warning};
 use crate::recover::holdings_on;
 use crate::wire::Record;
 
@@ -46,8 +46,10 @@ impl World<'_> {
                 let is_true = match report.outcome {
                     Outcome::Delivered => !delivered.is_empty(),
                     Outcome::Expired => delivered.is_empty() && *at >= message.ends_at,
-                    Outcome::InDoubt => destination_was_wiped || self.ended_in_a_lost_reply(message),
-                    Outcome::Overdue => *at >= message.ends_at,
+                    Outcome::InDoubt | Outcome::MayBeOutdated(Warning::InDoubt) => {
+                        destination_was_wiped || self.ended_in_a_lost_reply(message)
+                    }
+                    Outcome::Overdue | Outcome::MayBeOutdated(Warning::Overdue) => *at >= message.ends_at,
                     Outcome::Finished(_) => false,
                 };
                 assert!(is_true, "{report:?} is false");

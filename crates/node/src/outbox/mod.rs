@@ -116,8 +116,8 @@ pub struct Outbox {
     unused: UnusedBookings,
     ended: EndedFlows,
     reports: Log<Vec<Report>>,
-    /// The indexes of the warnings that were in that log before they were known to be outdated.
-    withheld: Ranges,
+    /// The indexes in that log at which a warning may be outdated.
+    marked: Ranges,
     safekeeping: Safekeeping,
     /// The starts whose messages a lost disk may already have reported, or issued tasks past.
     outdated: (Vec<Epoch>, NoteSlot),
@@ -160,8 +160,8 @@ impl Outbox {
             unused: UnusedBookings::default(),
             ended: EndedFlows::default(),
             reports: Log::new(me, epoch),
-            withheld: Ranges::default(),
             safekeeping: Safekeeping::default(),
+            marked: Ranges::default(),
             outdated: Default::default(),
             unread_since: None,
             warned: BTreeMap::new(),

@@ -79,7 +79,7 @@ impl Source<'_> {
             self.outbox.lineage.handle_old_disk(&[], self.vault);
         }
         self.outbox.remember_reported_outcomes();
-        self.withhold_outdated();
+        self.mark_outdated();
         self.forget_warnings();
         self.recover_uploaded();
     }

@@ -9,8 +9,7 @@ use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire};
 use super::Awaited;
 use super::alike::as_ranges;
 use super::numbering::BookingState;
-use super::safekeeping::is_warning;
-use crate::api::{Page, Read, Reader, Refusal, Reply, Report, RequestId, Watch};
+use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
 use crate::context::Source;
 use crate::flow::Held;
 use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
@@ -48,12 +47,17 @@ pub(super) fn one_by_one<'a>(
 impl Source<'_> {
     /// Appends at most [`PER_BATCH`] reports, if there is room. It alone decides which may be made.
     pub fn report(&mut self, mut reports: Vec<Report>) -> bool {
-        reports.retain(|one| !(self.outbox.ended.rules_out(one) || self.is_outdated(one) || self.is_unused(one.id)));
+        reports.retain(|one| !(self.outbox.ended.rules_out(one) || self.is_unused(one.id)));
         if reports.is_empty() {
             return true;
         }
         let fits = self.vault.can_settle(reports.to_bytes().len());
         if fits {
+            let indexed = (self.outbox.reports.end()..).zip(&reports);
+            self.outbox
+                .marked
+                .add(&indexed.filter(|(_, one)| self.may_be_outdated(one.id)).map(|(at, _)| at).collect());
+            self.outbox.marked.remove(0..self.outbox.reports.retained_from());
             self.outbox.reports.append(reports.clone(), self.vault);
             self.outbox.reports.pack_if_due(self.vault);
             self.outbox.safekeeping.handle_unread(self.clock.now());
@@ -96,7 +100,7 @@ impl Source<'_> {
                 self.note_outdated(Some(position.place.epoch));
             }
             self.outbox.reports.brand(position.place.revision, self.vault);
-            self.withhold_outdated();
+            self.mark_outdated();
             self.outbox.lineage.learn(position.place.epoch);
         }
         self.outbox.unread_since.take().into_iter().for_each(|(_, slot)| self.vault.erase(slot));
@@ -118,12 +122,10 @@ impl Source<'_> {
     }
 
     pub fn serve_reports(&mut self) -> Option<()> {
-        self.outbox.reports.waiter.as_ref()?;
-        self.drop_withheld();
         let log = &self.outbox.reports;
         let waiter = log.waiter.as_ref()?;
-        let items = self.readable_reports()?.filter(|&(_, after)| !self.outbox.withheld.contains(after - 1));
-        let items = items.map(|(report, after)| (report.clone(), log.position(after)));
+        let items = one_by_one(log.readable(self.vault)?);
+        let items = items.map(|(report, after)| (self.as_served(report, after - 1), log.position(after)));
         let page: Page<Report> = log.page(items.take(waiter.max_entries).collect(), self.clock.now())?;
         self.replies.push_back((self.outbox.reports.waiter.take()?.request, Reply::Reports(page)));
         Some(())
@@ -142,7 +144,7 @@ impl Source<'_> {
             let mut view = watcher.empty_view(log.retained_from());
             for (report, after) in one_by_one(log.synced_from(view.next.index, self.vault)).take(watcher.most) {
                 view.next.index = after;
-                view.items.extend((!self.outbox.withheld.contains(after - 1)).then(|| (report.clone(), view.next)));
+                view.items.push((self.as_served(report, after - 1), view.next));
             }
             if let Some((request, view)) = self.outbox.reports.watchers.answer(watcher, view, self.clock.now()) {
                 self.replies.push_back((request, Reply::ReportsView(view)));
@@ -150,23 +152,28 @@ impl Source<'_> {
         }
     }
 
-    fn readable_reports(&self) -> Option<impl Iterator<Item = (&Report, u64)>> {
-        self.outbox.reports.readable(self.vault).map(one_by_one)
-    }
-
     /// Decides once for each report, so that an owner and its watchers see the same, whenever they look.
-    pub(super) fn withhold_outdated(&mut self) {
+    pub(super) fn mark_outdated(&mut self) {
         // Such a store may have lost any report and kept the log's marks, so no position shows how old it is.
         if self.vault.store().was_overlaid() {
             self.note_outdated(None);
         }
-        let outdated = one_by_one(self.outbox.reports.items_from(0)).filter(|(report, _)| self.is_outdated(report));
-        self.outbox.withheld = outdated.map(|(_, after)| after - 1).collect();
+        let outdated = one_by_one(self.outbox.reports.items_from(0)).filter(|(one, _)| self.may_be_outdated(one.id));
+        self.outbox.marked = outdated.map(|(_, after)| after - 1).collect();
     }
 
-    /// A warning would take back a final report, if the application has had one.
-    fn is_outdated(&self, report: &Report) -> bool {
-        is_warning(report) && self.outbox.outdated.0.contains(&report.id.flow.epoch) && !self.is_new_here(report.id)
+    /// Whether the application may have had the message's final report from a disk that is lost.
+    fn may_be_outdated(&self, id: MessageId) -> bool {
+        self.outbox.outdated.0.contains(&id.flow.epoch) && !self.is_new_here(id)
+    }
+
+    fn as_served(&self, report: &Report, index: u64) -> Report {
+        let outcome = match &report.outcome {
+            Outcome::Overdue if self.outbox.marked.contains(index) => Outcome::MayBeOutdated(Warning::Overdue),
+            Outcome::InDoubt if self.outbox.marked.contains(index) => Outcome::MayBeOutdated(Warning::InDoubt),
+            outcome => outcome.clone(),
+        };
+        Report { id: report.id, outcome }
     }
 
     /// Whether this start stored an open message, as it does a retry. Then no old disk has brought it back.
@@ -180,19 +187,10 @@ impl Source<'_> {
         self.outbox.awaiting(id).map(|one| one.stamp).or(held).map(|stamp| stamp.at)
     }
 
-    /// The application will never acknowledge what it is not shown, unless something follows it.
-    fn drop_withheld(&mut self) -> Option<()> {
-        let (_, after) =
-            self.readable_reports()?.take_while(|&(_, after)| self.outbox.withheld.contains(after - 1)).last()?;
-        self.vault.room_to_acknowledge().ok()?;
-        self.outbox.reports.acknowledge(after, self.vault);
-        Some(())
-    }
-
     /// Nothing on an empty disk is outdated, until the application has read from it and the disk comes back as a copy.
     ///
     /// So the disk takes three random bits as its brand. Positions carry the brands of all the disks that their reader has
-    /// known, as a Bloom filter. A false match only withholds `overdue`.
+    /// known, as a Bloom filter. A false match only marks a warning needlessly.
     pub fn note_empty_disk(&mut self) {
         let digest = blake3::hash(&self.epoch.to_bytes());
         let bits = digest.as_bytes()[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % BRAND_BITS));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{Outcome, Report};
+use embermesh_node::api::{Outcome, Report, Warning};
 use embermesh_node::status::{self, Trace};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -169,12 +169,15 @@ impl Tasks {
     }
 
     pub fn report(&mut self, report: &Report) {
-        self.add(report.id, TaskState::Unknown);
+        // A task that is no longer shown may have ended, so a warning from an old disk does not bring it back.
+        if !matches!(report.outcome, Outcome::MayBeOutdated(_)) {
+            self.add(report.id, TaskState::Unknown);
+        }
         match &report.outcome {
             Outcome::Delivered => self.advance(report.id, TaskState::Delivered),
-            Outcome::Overdue => self.advance(report.id, TaskState::Overdue),
+            Outcome::Overdue | Outcome::MayBeOutdated(Warning::Overdue) => self.advance(report.id, TaskState::Overdue),
             Outcome::Expired => self.advance(report.id, TaskState::Expired),
-            Outcome::InDoubt => self.advance(report.id, TaskState::InDoubt),
+            Outcome::InDoubt | Outcome::MayBeOutdated(Warning::InDoubt) => self.advance(report.id, TaskState::InDoubt),
             // A device of an earlier release takes a result for a task that it has skipped.
             Outcome::Finished(_) if self.get(&report.id).is_some_and(|task| task.state == TaskState::Expired) => {}
             Outcome::Finished(result) => self.reclassify(report.id, |task| {
