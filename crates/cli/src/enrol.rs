@@ -70,6 +70,9 @@ fn wanted(args: &Args) -> Result<Vec<Member>> {
     if let Some(path) = &args.list {
         let members = read_list(path)?;
         ensure!(!members.is_empty(), "{}: the list has no nodes", path.display());
+        if members.iter().all(|member| member.position.is_none()) {
+            eprintln!("{}: no position was read from columns named `latitude` and `longitude`", path.display());
+        }
         return Ok(members);
     }
     let one = args.node.zip(args.role).map(|(node, role)| {

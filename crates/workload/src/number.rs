@@ -60,7 +60,7 @@ fn split_sign(text: &str) -> (bool, &str) {
         .map_or((false, text.strip_prefix('+').unwrap_or(text)), |rest| (true, rest))
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Axis {
     Latitude,
     Longitude,

@@ -30,6 +30,8 @@ pub struct Table {
     decimal_mark: OnceCell<Option<char>>,
     required: Vec<usize>,
     columns: Vec<String>,
+    /// The columns' names as the file has them.
+    header: StringRecord,
     body_offset: usize,
     /// Whether a `#` before a required cell makes a comment of a row.
     may_leave_out_rows: bool,
@@ -75,6 +77,7 @@ impl Table {
                         decimal_mark,
                         required,
                         columns,
+                        header: cells,
                         body_offset,
                         may_leave_out_rows: true,
                         row_test: None,
@@ -169,6 +172,11 @@ impl Row<'_> {
     pub fn optional(&self, column: &str) -> Option<&str> {
         let index = self.table.columns.iter().position(|name| name == column)?;
         self.cells.get(index).map(str::trim).filter(|cell| !cell.is_empty())
+    }
+
+    /// Every column's name as the file has it, with this row's cell.
+    pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.table.header.iter().zip(self.cells.iter().chain(std::iter::repeat("")))
     }
 
     pub fn text(&self, column: &str) -> Result<&str, Error> {
@@ -296,13 +304,7 @@ fn shown_mark(mut rows: csv::Reader<&[u8]>, columns: &[usize]) -> Option<char> {
 }
 
 fn column_name(cell: &str) -> String {
-    let name = cell.trim().trim_end_matches(['?', ':', '*', ' ']).to_lowercase().replace([' ', '-'], "_");
-    // As in `Latitude (°N)` or `lon_deg`. Any other unit stays in the name, so that it is never misread.
-    let is_degrees = |word: &str| ["", "°", "°n", "°e", "deg", "degrees", "decimal", "dd", "wgs84"].contains(&word);
-    match name.split_once(['_', '(', '[']) {
-        Some((first, rest)) if rest.split(['_', '(', ')', '[', ']']).all(is_degrees) => first.to_owned(),
-        _ => name,
-    }
+    cell.trim().trim_end_matches(['?', ':', '*', ' ']).to_lowercase().replace([' ', '-'], "_")
 }
 
 /// Whether the text ends in a mark and three digits, like `1.234`.

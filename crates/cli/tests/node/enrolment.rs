@@ -35,6 +35,13 @@ fn a_list_from_a_spreadsheet_enrols_the_same_nodes_as_a_clean_one() {
 }
 
 #[test]
+fn a_survey_with_hemispheres_and_a_receiver_with_no_fix_enrols_the_same_nodes_too() {
+    let survey = "Node,Role,GPS Lat.,N/S,GPS Long.,E/W\n1,post,38.5,N,122.125,W\n7,drone,0,,0,\n\
+                  4000000000,sensor,38 37 30,N,122 30,W\n";
+    assert_eq!(members(&enrolled(survey)), members(&enrolled(LIST)));
+}
+
+#[test]
 fn a_column_of_hardware_generations_is_not_taken_for_that_of_the_keys() {
     let inventory = "node,role,generation\n1,post,3\n7,drone,Mk II\n";
     assert_eq!(members(&enrolled(inventory)), members(&enrolled("node,role\n1,post\n7,drone\n")));

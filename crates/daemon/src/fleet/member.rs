@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::str::FromStr;
 
 use embermesh_bundle::{NodeId, Role};
-use embermesh_workload::number::{self, Axis};
 use embermesh_workload::{Error, Row, Table};
+
+use super::Position;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -32,21 +32,6 @@ impl Member {
     /// Whether it is revoked, and has no successor.
     pub fn is_vacant(&self) -> bool {
         self.revoked >= Some(self.generation)
-    }
-}
-
-/// In degrees, on WGS 84.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Position {
-    pub latitude: f64,
-    pub longitude: f64,
-}
-
-impl FromStr for Position {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        number::position(text).map(|[latitude, longitude]| Self { latitude, longitude })
     }
 }
 
@@ -78,27 +63,14 @@ fn read(table: Table, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, 
             return Err(row.error(format!("node {node} is listed twice")));
         }
         let (generation, revoked) = (generation_in(row, "generation")?.unwrap_or(0), generation_in(row, "revoked")?);
-        let mut member = Member { position: position(row)?, generation, revoked, ..Member::new(node, role) };
+        let position = Position::among(row.cells()).map_err(|cause| row.error(cause))?;
+        let mut member = Member { position, generation, revoked, ..Member::new(node, role) };
         member.name = row.optional("name").map(Into::into);
         if row.optional("issuer").is_some() {
             member.issuer = row.flag("issuer")?;
         }
         Ok(member)
     })
-}
-
-fn position(row: &Row) -> Result<Option<Position>, Error> {
-    let cell = |names: &[&str]| names.iter().find_map(|name| row.optional(name));
-    match (cell(&["latitude", "lat"]), cell(&["longitude", "lon", "long", "lng"])) {
-        (None, None) => Ok(None),
-        (Some(north), Some(east)) => match (Axis::Latitude.degrees(north), Axis::Longitude.degrees(east)) {
-            (Ok(latitude), Ok(longitude)) => Ok(Some(Position { latitude, longitude })),
-            _ => Err(
-                row.error(format!("{north}, {east} is not a latitude from -90 to 90 and a longitude from -180 to 180"))
-            ),
-        },
-        _ => Err(row.error("a position needs both `latitude` and `longitude`")),
-    }
 }
 
 pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::Result<Vec<u8>> {

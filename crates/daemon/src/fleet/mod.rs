@@ -8,6 +8,7 @@
 //! ```
 
 mod member;
+mod position;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -17,7 +18,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::{Authority, Certificate, Decree, Draft, Roster, Ruling, ensure_private};
-pub use member::{Member, Position, read_list, read_members};
+pub use member::{Member, read_list, read_members};
+pub use position::Position;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 

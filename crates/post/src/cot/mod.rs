@@ -223,7 +223,11 @@ impl<'a> Event<'a> {
         let time = rfc3339(observed + corrections * Duration::from_secs(1));
         let (start, stale) = (rfc3339(observed), rfc3339(observed + fresh_for));
         let Place { latitude, longitude, .. } = self.place;
-        let remarks = self.alert.or(reading).map(|heard| remarks(&heard.body)).unwrap_or_default();
+        let mut remarks = self.alert.or(reading).map(|heard| remarks(&heard.body)).unwrap_or_default();
+        let fix_age = self.alert.zip(self.place.reported).map_or(0, |(alert, fix)| alert.at.since(fix).as_secs());
+        if self.source.moves() && fix_age > 0 {
+            remarks += &format!(" (marked where its source was {fix_age} s before)");
+        }
         format!(
             "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
              <event version=\"2.0\" uid=\"embermesh-{fleet}-{uid}\" type=\"{kind}\" how=\"m-r\" \
@@ -294,6 +298,14 @@ mod tests {
         let remarks: Vec<_> =
             events.map(|xml| xml.split(['<', '>']).find(|it| it.starts_with("n=")).unwrap().to_owned()).collect();
         assert_eq!(remarks, ["n=0", "n=30", "n=60"]);
+    }
+
+    #[test]
+    fn an_alert_that_is_marked_at_an_older_fix_says_so() {
+        let (mut picture, mut schedule) = fleet();
+        hear(&mut picture, 10, "reading", 0, 0, r#"{"lat": 38, "lon": -122}"#);
+        hear(&mut picture, 10, "alert", 90, 0, r#"{"lat": 0, "lon": 0}"#);
+        assert!(schedule.next(&picture, at(90)).unwrap().contains("where its source was 90 s before"));
     }
 
     #[test]

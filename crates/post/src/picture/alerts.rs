@@ -87,7 +87,7 @@ impl Alerts {
             };
             let is_better = match known {
                 Some(known) => is_borrowed(known) && place.suits_better(known, at),
-                None => !moves || place.may_precede(at),
+                None => (!moves || place.may_precede(at)) && self.table[number].heard.may_borrow_place(moves),
             };
             if let Some(alert) = is_better.then(|| self.table.edit(number)).flatten() {
                 alert.heard.place = Some(place);
@@ -204,6 +204,24 @@ mod tests {
             let alert = message(7, "alert", 0, 10, &body);
             for order in [[&early, &alert, &queued], [&early, &queued, &alert], [&alert, &queued, &early]] {
                 assert_eq!(after(order).get(0).unwrap().heard.place.unwrap().latitude, latitude);
+            }
+        }
+    }
+
+    #[test]
+    fn a_drones_alert_is_where_it_says_or_nowhere_and_at_its_last_fix_only_if_it_says_no_place() {
+        let fix = message(7, "reading", 0, 600, r#"{"lat": 1, "lon": 5}"#);
+        for (body, latitude) in [
+            (r#"{"humidity": NaN, "lat": 9, "lon": 5}"#, Some(9.0)),
+            ("{'lat': 9, 'lon': 5}", None),
+            (r#"{"fire": {"lat": 9, "lon": 5}}"#, None),
+            ("fire at lat=9.1 lon=5", None),
+            (r#"{"lat": NaN, "lon": NaN}"#, Some(1.0)),
+            (r#"{"lat": 0.0, "lon": 0.0}"#, Some(1.0)),
+        ] {
+            let alert = message(7, "alert", 0, 0, body);
+            for order in [[&fix, &alert], [&alert, &fix]] {
+                assert_eq!(after(order).get(0).unwrap().heard.place.map(|at| at.latitude), latitude, "{body}");
             }
         }
     }

@@ -117,9 +117,10 @@ impl Picture {
         let moves = self.nodes.get(source).is_some_and(|known| known.moves());
         heard.place.inspect(|&fix| self.alerts.learn_place(source, moves, fix));
         if message.id.flow.class == Class::Alert {
-            heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
             // An alert is small, and its last words may be those that matter.
             heard.body.text = message.body.clone().and_then(|body| String::from_utf8(body).ok());
+            let borrowed = || self.nodes.place_at(source, heard.at).filter(|_| heard.may_borrow_place(moves));
+            heard.place = heard.place.or_else(borrowed);
             self.alerts.raise(heard, in_doubt, now);
         }
     }

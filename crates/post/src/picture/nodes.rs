@@ -1,14 +1,15 @@
 //! What has been heard from each node, and where it is.
 
+mod fixes;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
-use embermesh_daemon::fleet::Member;
+use embermesh_daemon::fleet::{Member, Position};
 use embermesh_node::api::{Delivery, Health, Revocation};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use super::Excerpt;
 use crate::clock::Moment;
@@ -128,7 +129,9 @@ impl Heard {
     pub fn of(message: &Delivery, now: Moment) -> Self {
         let (id, at, body) = (message.id, now.minus(message.age), message.body.as_deref());
         let gives_place = matches!(id.flow.class, Class::Reading | Class::Alert);
-        let place = body.filter(|_| gives_place).and_then(|body| place_in(body, id, at));
+        let fix =
+            |Position { latitude, longitude }| Place { latitude, longitude, reported: Some(at), given_by: Some(id) };
+        let place = body.filter(|_| gives_place).and_then(fixes::position_in).map(fix);
         Self {
             id,
             at,
@@ -136,6 +139,17 @@ impl Heard {
             body: body.map_or(Excerpt { bytes: message.len, text: None }, Excerpt::of),
             place,
         }
+    }
+
+    /// Whether its source's position may stand for one that it does not give. A carrier may by now be far from its last
+    /// fix, and a mark there would contradict a place that a person can read in the message.
+    pub fn may_borrow_place(&self, source_moves: bool) -> bool {
+        !source_moves || !self.body.text.as_deref().is_some_and(fixes::speaks_of_a_place)
+    }
+
+    /// Whether it was sent after another from the same node.
+    pub fn is_after(&self, other: &Self) -> bool {
+        is_after((self.id, self.at), (other.id, other.at))
     }
 }
 
@@ -253,27 +267,13 @@ impl Nodes {
         }
         let sighting = self.sightings.edit_or_default(source);
         sighting.alive = sighting.alive.max(Some(at));
-        let is_after = |old: &Heard| is_after((heard.id, at), (old.id, old.at));
-        if heard.id.flow.class == Class::Reading && sighting.reading.as_ref().is_none_or(is_after) {
+        if heard.id.flow.class == Class::Reading && sighting.reading.as_ref().is_none_or(|old| heard.is_after(old)) {
             sighting.reading = Some(heard.clone());
         }
         if heard.place.is_some_and(|place| sighting.place.is_none_or(|known| place.is_after(known))) {
             sighting.place = heard.place;
         }
     }
-}
-
-/// A node reports where it is by sending a JSON object with a latitude and a longitude among its fields.
-fn place_in(body: &[u8], id: MessageId, at: Moment) -> Option<Place> {
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(crate::without_byte_order_mark(body)).ok()?;
-    let degrees = |names: &[&str]| {
-        let mut named = fields.iter().filter(|(field, _)| names.iter().any(|name| field.eq_ignore_ascii_case(name)));
-        named.find_map(|(_, value)| value.get().trim_matches(['"', ' ']).parse::<f64>().ok())
-    };
-    let (latitude, longitude) = (degrees(&["lat", "latitude"])?, degrees(&["lon", "lng", "long", "longitude"])?);
-    // A GPS with no fix says zero for both.
-    let is_fix = latitude.abs() <= 90.0 && longitude.abs() <= 180.0 && (latitude, longitude) != (0.0, 0.0);
-    is_fix.then_some(Place { latitude, longitude, reported: Some(at), given_by: Some(id) })
 }
 
 #[cfg(test)]

@@ -1,0 +1,300 @@
+//! A position among named values, such as a row of a node list or the fields of a reading.
+
+use std::str::FromStr;
+
+use embermesh_workload::number::{self, Axis};
+
+/// Words that a name may have beside its axis, and still mean where the node is, in degrees on WGS 84.
+const PLAIN_WORDS: &str = "gps gnss geo pos position loc location coord coords coordinate coordinates node sensor \
+    device site station in deg degree degrees dec decimal dd dm ddm dms wgs 84 1984 nad 83 epsg 4326 x y \
+    n s e w north south east west";
+const HEMISPHERE_WORDS: &str = "hemisphere hemi hem";
+/// These name a hemisphere only beside an axis, as in EXIF's `GPSLatitudeRef`.
+const SIDE_WORDS: &str = "dir direction ref ns ew indicator";
+/// The names of positions that are not in degrees, or do not say which number comes first.
+const OTHER_SYSTEMS: &str = "easting northing utm mgrs usng wkt geometry";
+/// What receivers, databases and spreadsheets write where they have no number.
+const BLANKS: &str = "nan -nan inf -inf infinity -infinity null none nil na n/a #n/a - -- ? \\n unknown tbd";
+
+/// In degrees, on WGS 84.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Position {
+    pub latitude: f64,
+    pub longitude: f64,
+}
+
+impl FromStr for Position {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Self::unless_zero(number::position(text)?)
+            .ok_or_else(|| "zero for both is what a receiver says when it has no fix; leave the position out".into())
+    }
+}
+
+impl Position {
+    /// `None` if the values give no position, or say that there is no fix. An error if they give one that might be misread.
+    pub fn among<'a>(values: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Option<Self>, String> {
+        let fields: Vec<_> = values.into_iter().map(|(name, value)| Field::new(name, value)).collect();
+        if fields.iter().any(Field::denies_a_fix) {
+            return Ok(None);
+        }
+        let [north, east] = [Axis::Latitude, Axis::Longitude].map(|axis| {
+            let named = fields.iter().filter(|field| field.is_angle(axis) && field.has_value());
+            named.min_by_key(|field| field.words.len())
+        });
+        let (north, east) = match (north, east) {
+            (Some(north), Some(east)) => (north, east),
+            (None, None) => return in_one_field(&fields),
+            _ => return Err(unclear(&fields).unwrap_or("a position needs both `latitude` and `longitude`".into())),
+        };
+        let is_minutes = |field: &&Field| field.axis().is_some() && field.has("min minutes") && field.has_value();
+        if let Some(minutes) = fields.iter().find(is_minutes).filter(|_| !north.value.contains(['.', ','])) {
+            return Err(format!("`{}` is a part of an angle; put each angle whole in one column", minutes.name));
+        }
+        let (Ok(latitude), Ok(longitude)) = (Axis::Latitude.degrees(north.value), Axis::Longitude.degrees(east.value))
+        else {
+            let (north, east) = (north.value, east.value);
+            return Err(format!("{north}, {east} is not a latitude from -90 to 90 and a longitude from -180 to 180"));
+        };
+        if Self::unless_zero([latitude, longitude]).is_none() {
+            return Ok(None);
+        }
+        // NMEA puts each hemisphere just after its angle, and such columns go by any name or none.
+        let after = |angle: &Field, axis| {
+            let next = fields.iter().skip_while(|field| !std::ptr::eq(*field, angle)).nth(1);
+            next.filter(|next| next.side(axis).is_some())
+        };
+        let sides = after(north, Axis::Latitude).zip(after(east, Axis::Longitude));
+        let side = |axis| fields.iter().filter(|field| field.is_side(axis)).max_by_key(|it| it.side(axis).is_some());
+        Ok(Some(Self {
+            latitude: north.signed(Axis::Latitude, latitude, side(Axis::Latitude).or(sides.unzip().0))?,
+            longitude: east.signed(Axis::Longitude, longitude, side(Axis::Longitude).or(sides.unzip().1))?,
+        }))
+    }
+
+    /// A receiver with no fix says zero for both.
+    fn unless_zero([latitude, longitude]: [f64; 2]) -> Option<Self> {
+        ((latitude, longitude) != (0.0, 0.0)).then_some(Self { latitude, longitude })
+    }
+}
+
+/// Both angles in one value, as a map copies them.
+fn in_one_field(fields: &[Field]) -> Result<Option<Position>, String> {
+    let Some(pair) = fields.iter().find(|field| field.is_pair()) else { return unclear(fields).map_or(Ok(None), Err) };
+    if pair.words.iter().find_map(|word| axis_of(word)) == Some(Axis::Longitude) {
+        return Err(format!("`{}` has the longitude first; give each angle a column of its own", pair.name));
+    }
+    number::position(pair.value).map(Position::unless_zero).map_err(|cause| format!("`{}`: {cause}", pair.name))
+}
+
+/// Names a value that seems meant as a position, and would be passed over.
+fn unclear(fields: &[Field]) -> Option<String> {
+    let given = || fields.iter().filter(|field| field.has_value());
+    let is_unclear = |field: &&Field| match field.axis() {
+        // A `long name` is no longitude.
+        Some(axis) => {
+            !field.is_angle(axis)
+                && !field.is_side(axis)
+                && field.value.contains(|c: char| c.is_ascii_digit())
+                && (!field.has("long") || given().any(|other| other.axis() == Some(Axis::Latitude)))
+        }
+        None => field.has(OTHER_SYSTEMS) || (field.is_plain() && field.has("x") && given().any(|it| it.has("y"))),
+    };
+    let is_named = |axis| fields.iter().any(|field| field.is_angle(axis));
+    let field = given().find(is_unclear).filter(|_| !is_named(Axis::Latitude) || !is_named(Axis::Longitude))?;
+    Some(format!(
+        "the column `{}` may be a position; if so, give it in degrees on WGS 84 under `latitude` and `longitude`, and if not, remove it",
+        field.name
+    ))
+}
+
+struct Field<'a> {
+    name: &'a str,
+    words: Vec<String>,
+    value: &'a str,
+}
+
+impl<'a> Field<'a> {
+    fn new(name: &'a str, value: &'a str) -> Self {
+        Self { name: name.trim(), words: words_of(name), value: value.trim() }
+    }
+
+    fn has(&self, list: &str) -> bool {
+        self.words.iter().any(|word| is_in(list, word))
+    }
+
+    fn has_value(&self) -> bool {
+        !self.value.is_empty() && !is_in(BLANKS, self.value)
+    }
+
+    fn is_plain(&self) -> bool {
+        self.words.iter().all(|word| axis_of(word).is_some() || is_in(PLAIN_WORDS, word))
+    }
+
+    /// `None` if the name has neither axis, or both.
+    fn axis(&self) -> Option<Axis> {
+        let mut axes = self.words.iter().filter_map(|word| axis_of(word));
+        axes.next().filter(|&first| axes.all(|other| other == first))
+    }
+
+    fn is_angle(&self, axis: Axis) -> bool {
+        self.axis() == Some(axis) && self.is_plain() && !self.is_side(axis)
+    }
+
+    fn is_pair(&self) -> bool {
+        let names_both = self.axis().is_none() && self.words.iter().any(|word| axis_of(word).is_some());
+        // A `location` is as often an address.
+        let has_two_angles = self.has("gps position location coords coordinates")
+            && self.value.matches(['.', '°']).count() >= 2
+            && !self.value.contains(|c: char| c.is_ascii_alphabetic() && !"NSEW".contains(c))
+            && !self.value.starts_with('[');
+        self.has_value() && self.is_plain() && (names_both || has_two_angles)
+    }
+
+    /// Whether it says in which hemisphere the angle of this axis lies.
+    fn is_side(&self, axis: Axis) -> bool {
+        let Some(named) = self.axis() else {
+            let [positive, negative] = sides_of(axis);
+            let is_one_word = self.has(if axis == Axis::Latitude { "ns" } else { "ew" });
+            return is_one_word && !self.value.contains(|c: char| c.is_ascii_digit())
+                || (self.has(positive) && self.has(negative))
+                || (self.has(HEMISPHERE_WORDS) && self.side(axis).is_some());
+        };
+        named == axis && (self.has(HEMISPHERE_WORDS) || self.has(SIDE_WORDS) || self.side(axis).is_some())
+    }
+
+    /// The sign of the hemisphere that the value names, alone or as in `NW`.
+    fn side(&self, axis: Axis) -> Option<f64> {
+        let letters = self.value.replace([' ', '/'], "");
+        let of_both = is_in("ne nw se sw", &letters).then(|| &letters[axis as usize..][..1]);
+        let mut signs = sides_of(axis).into_iter().zip([1.0, -1.0]);
+        signs.find_map(|(names, sign)| is_in(names, of_both.unwrap_or(self.value)).then_some(sign))
+    }
+
+    /// Puts the angle in the hemisphere that its own name or `side` gives.
+    fn signed(&self, axis: Axis, degrees: f64, side: Option<&Field>) -> Result<f64, String> {
+        let Self { name, value, .. } = self;
+        if self.has("dms dm ddm") && value.replace(',', ".").trim_matches(char::is_alphabetic).parse::<f64>().is_ok() {
+            return Err(format!("`{name}`: {value:?} is one number; put spaces between degrees, minutes and seconds"));
+        }
+        let is_lettered = [value.chars().next(), value.chars().last()].iter().flatten().any(char::is_ascii_alphabetic);
+        let is_signed = is_lettered || degrees < 0.0;
+        let [positive, negative] = sides_of(axis);
+        match side.map(|side| (side, side.side(axis))) {
+            Some((_, Some(sign))) if !is_signed || sign == degrees.signum() => Ok(sign * degrees.abs()),
+            Some((side, None)) if is_signed && !side.has_value() => Ok(degrees),
+            Some((side, _)) => {
+                Err(format!("`{}`: {:?} is not the hemisphere of `{name}`, {value:?}", side.name, side.value))
+            }
+            None if is_lettered || self.has(positive) || !self.has(negative) => Ok(degrees),
+            None if is_signed => {
+                Err(format!("`{name}`: {value:?} may be in either hemisphere; leave that out of the column's name"))
+            }
+            None => Ok(-degrees),
+        }
+    }
+
+    /// A receiver that has lost its fix often goes on giving the last position.
+    fn denies_a_fix(&self) -> bool {
+        let is_about_fix = self.has("fix") && self.words.iter().all(|it| is_in("fix gps gnss has type quality", it));
+        is_about_fix && (is_in("0 false no none nofix no_fix", self.value) || self.value.eq_ignore_ascii_case("no fix"))
+    }
+}
+
+fn axis_of(word: &str) -> Option<Axis> {
+    let names = [("lat latitude", Axis::Latitude), ("lon long lng longitude", Axis::Longitude)];
+    names.into_iter().find_map(|(names, axis)| is_in(names, word).then_some(axis))
+}
+
+fn sides_of(axis: Axis) -> [&'static str; 2] {
+    if axis == Axis::Latitude { ["n north", "s south"] } else { ["e east", "w west"] }
+}
+
+fn is_in(list: &str, word: &str) -> bool {
+    list.split(' ').any(|listed| listed.eq_ignore_ascii_case(word))
+}
+
+/// Splits `GPSLatitude (WGS84)` into `gps`, `latitude`, `wgs` and `84`.
+fn words_of(name: &str) -> Vec<String> {
+    let mut spaced = String::new();
+    for (before, letter) in " ".chars().chain(name.chars()).zip(name.chars()) {
+        if before.is_lowercase() && letter.is_uppercase() || before.is_ascii_digit() != letter.is_ascii_digit() {
+            spaced.push(' ');
+        }
+        spaced.push(if letter.is_alphanumeric() && letter != 'º' { letter } else { ' ' });
+    }
+    let spaced = spaced.to_lowercase().replace("gps", "gps ").replace("latl", "lat l").replace("lonl", "lon l");
+    spaced.split_whitespace().map(Into::into).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(names: &str, values: &str) -> Result<Option<Position>, String> {
+        Position::among(names.split('|').zip(values.split('|')))
+    }
+
+    #[test]
+    fn a_position_is_read_under_the_names_that_surveys_and_receivers_give_it() {
+        for (names, values) in [
+            ("Latitude (WGS 84)|Longitude (WGS 84)", "38.5|-122.75"),
+            ("Latitude (N)|Longitude (W)", "38.5|122.75"),
+            ("Lat °N|Lon °E", "38.5|-122.75"),
+            ("Latitude (S)|Longitude (W)", "38.5 N|W122.75"),
+            ("Latitude (DMS)|Longitude (DMS)", "38 30 00 N|122 45 00 W"),
+            ("GPS Latitude|GPS Longitude", "38,5|-122,75"),
+            ("GPSLatitudeRef|GPSLatitude|GPSLongitudeRef|GPSLongitude", "North|38.5|West|122.75"),
+            ("decimalLatitude|decimalLongitude", "38.5|-122.75"),
+            ("LAT_DD83|LONG_DD83", "38.5|-122.75"),
+            ("Lat.|Long.|Long name|latency", "38.5|-122.75|Hut 4|12"),
+            ("lat|N/S|lon|E/W", "38.5|N|122.75|W"),
+            ("lat|lon|NS|EW", "38.5|-122.75|n|w"),
+            ("lat|lon|Lat (N/S)|Lon (E/W)", "38.5|122.75|N|W"),
+            ("lat||lon|", "38.5|N|122.75|W"),
+            ("lat|lon|Hemisphere", "38.5|122.75|NW"),
+            ("lat|lon|facing", "38.5|-122.75|E"),
+            ("home lat|home lon|lat|lon|X|Y", "1|2|38.5|-122.75|526000|4261000"),
+            ("Lat/Long", "38.5, -122.75"),
+            ("Location", "38.5,-122.75"),
+        ] {
+            assert_eq!(read(names, values), Ok(Some(Position { latitude: 38.5, longitude: -122.75 })), "{names}");
+        }
+        let south = read("lat|N/S|lon|E/W", "33.5|S|151|E");
+        assert_eq!(south, Ok(Some(Position { latitude: -33.5, longitude: 151.0 })));
+    }
+
+    #[test]
+    fn no_fix_is_no_position() {
+        for values in ["|", "0|0.000", "-0.0|0", "NaN|nan", "NULL|null", "#N/A|#N/A", "38.5|-122.75|0"] {
+            assert_eq!(read("lat|lon|fix", values), Ok(None), "{values}");
+        }
+        assert_eq!(read("lat|N/S|lon|E/W", "0||0|"), Ok(None));
+        assert_eq!(read("Location|Long name", "St. Helena Rd.|Hut 4"), Ok(None));
+        assert!("0,0".parse::<Position>().unwrap_err().contains("no fix"));
+    }
+
+    #[test]
+    fn a_position_that_might_be_misread_or_passed_over_is_refused_by_name() {
+        for (names, values, cause) in [
+            ("Latitude (rad)|Longitude (rad)", "0.67|-2.14", "`Latitude (rad)` may be a position"),
+            ("Lat NAD27|Lon NAD27", "38.5|-122.75", "`Lat NAD27` may be"),
+            ("X|Y", "-122.75|38.5", "`X` may be"),
+            ("Easting|Northing", "526000|4261000", "`Easting` may be"),
+            ("Lat deg|Lat min|Lon deg|Lon min", "38|30|-122|45", "`Lat min` is a part"),
+            ("Latitude (DMS)|Longitude (DMS)", "38.3000|-122.4500", "is one number"),
+            ("Latitude (N)|Longitude (W)", "38.5|-122.75", "either hemisphere"),
+            ("lat|N/S|lon|E/W", "38.5|N|-122.75|E", "`E/W`: \"E\" is not the hemisphere"),
+            ("lat|N/S|lon|E/W", "38.5|N|122.75|", "`E/W`: \"\" is not the hemisphere"),
+            ("lat|N/S|lon|E/W", "38.5|N|122.75|O", "`E/W`: \"O\" is not the hemisphere"),
+            ("lon/lat", "-77.0, 38.9", "longitude first"),
+            ("Coordinates", "-122.75, 38.5", "`Coordinates`: a position is"),
+            ("lat|lon", "NaN|-122.75", "needs both"),
+            ("lat|lon", "-999|-999", "is not a latitude"),
+        ] {
+            let refusal = read(names, values).expect_err(names);
+            assert!(refusal.contains(cause), "{refusal}");
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What a reading or an alert says of where its source is.
+
+use std::fmt;
+
+use embermesh_daemon::fleet::Position;
+use serde::de::{Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+/// A node reports where it is by sending a JSON object with a latitude and a longitude among its fields.
+pub fn position_in(body: &[u8]) -> Option<Position> {
+    let text = String::from_utf8_lossy(crate::without_byte_order_mark(body));
+    let json = text.trim_start().starts_with('{').then(|| with_bare_words_as_null(&text))?;
+    // Firmware in C often sends the string's last zero too, so what follows the object is left unread.
+    let fields = serde_json::Deserializer::from_str(&json).deserialize_map(Fields).ok()?;
+    Position::among(fields.iter().map(|(name, value)| (name.as_str(), value.as_str()))).ok()?
+}
+
+/// Whether the text has a latitude anywhere, in whatever form.
+pub fn speaks_of_a_place(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let words: Vec<_> = text.split(|c: char| !c.is_alphanumeric() && c != '.').filter(|it| !it.is_empty()).collect();
+    let is_angle = |word: &str| word.contains(|c| matches!(c, '1'..='9'));
+    words.windows(2).any(|pair| matches!(pair[0].trim_end_matches('.'), "lat" | "latitude") && is_angle(pair[1]))
+}
+
+/// JSON has no word for a failed measurement. Python writes `NaN`, C `-nan` and Arduino `ovf`, and no parser takes all.
+fn with_bare_words_as_null(text: &str) -> String {
+    let (mut json, mut rest) = (String::with_capacity(text.len()), text);
+    let is_mark = |c: char| c.is_whitespace() || "{}[]:,\"".contains(c);
+    while let Some(first) = rest.chars().next() {
+        let len = match first {
+            '"' => string_len(rest),
+            _ if is_mark(first) => first.len_utf8(),
+            _ => rest.find(is_mark).unwrap_or(rest.len()),
+        };
+        let (token, after) = rest.split_at(len);
+        let is_json = is_mark(first) || serde_json::from_str::<&RawValue>(token).is_ok();
+        json.push_str(if is_json { token } else { "null" });
+        rest = after;
+    }
+    json
+}
+
+fn string_len(text: &str) -> usize {
+    let mut is_escaped = true;
+    let end = text.bytes().position(|byte| {
+        let is_end = byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        is_end
+    });
+    end.map_or(text.len(), |at| at + 1)
+}
+
+/// An object's fields in their order, which says whose hemisphere an `N` is.
+struct Fields;
+
+impl<'a> Visitor<'a> for Fields {
+    type Value = Vec<(String, String)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(self, mut object: A) -> Result<Self::Value, A::Error> {
+        let mut fields = Vec::new();
+        while let Some((name, value)) = object.next_entry::<String, &RawValue>()? {
+            fields.push((name, serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned())));
+        }
+        Ok(fields)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_measurement_or_a_stray_byte_does_not_hide_the_position_beside_it() {
+        for body in [
+            br#"{"humidity": NaN, "lat": 38.5, "lon": -122.7}"#.as_slice(),
+            br#"{"t": [-Infinity, -nan, ovf, 1e999, 07], "say": "a \"NaN\\", "lat":38.5,"lon":-122.7}"#,
+            b"{\"unit\": \"\xb0C\", \"lat\": 38.5, \"lon\": -122.7}\0",
+            br#"{"lat": 38.5, "lat_dir": "N", "lon": 122.7, "lon_dir": "W", "fix": 3}"#,
+            br#"{"target_lat": 1, "gpsLat": "38.5 N", "gpsLon": "122.7\u00b0 W"}"#,
+        ] {
+            let expected = Position { latitude: 38.5, longitude: -122.7 };
+            assert_eq!(position_in(body), Some(expected), "{}", body.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn no_fix_is_no_position() {
+        for body in [
+            r#"{"lat": NaN, "lon": NaN}"#,
+            r#"{"lat": 38.5, "lon": null}"#,
+            r#"{"lat": 91, "lon": 181}"#,
+            r#"{"lat": 38.5, "lon": -122.7, "fix": false}"#,
+            r#"{"target_lat": 38.5, "target_lon": -122.7}"#,
+            r#"{"location": [-77.0, 38.9]}"#,
+            r#"{"lat": 38.5, "lon": -12"#,
+        ] {
+            assert_eq!(position_in(body.as_bytes()), None, "{body}");
+        }
+    }
+}
