@@ -24,6 +24,10 @@ impl Failure {
         Self { status, problem: Problem { cause: cause.into(), message: message.to_string(), retry, detail: None } }
     }
 
+    pub fn status(&self) -> StatusCode {
+        self.status
+    }
+
     pub fn bad_request(message: impl ToString) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
     }
