@@ -53,16 +53,16 @@ def main() -> None:
     # Nothing waits for the node, so that a store full of readings does not stop the watch for fire.
     node = Node(args.socket, patience_s=0)
     position = {"lat": args.position[0], "lon": args.position[1]} if args.position else {}
-    was_above, alert, reading = False, None, None
+    alerts: list[Alert] = []
+    was_above, reading = False, None
     while True:
         value = measure()
         body = json.dumps({"load": value, **position})
         if value > args.alert_above and not was_above:
-            alert = Alert(body)
+            alerts.append(Alert(body))
         was_above = value > args.alert_above
         # What the node cannot take now is offered again in each round. Meanwhile, newer readings are dropped.
-        if alert and is_done(node, alert):
-            alert = None
+        alerts = [alert for alert in alerts if not is_done(node, alert)]
         reading = reading or Outgoing(args.post or "best_post", body)
         if is_done(node, reading):
             reading = None

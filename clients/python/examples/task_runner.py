@@ -2,15 +2,20 @@
 
 A task is noted, with the inbox position, in one transaction before it starts. So a crash cannot run it again, and
 its issuer is told that it was interrupted.
+
+An inbox has one reader, and a source hears `delivered` of whatever that reader passes. So every message that is not a
+task is first saved, as a file named by its id.
 """
 
 import argparse
 import math
+import os
 import sqlite3
 import subprocess
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from embermesh import Message, Node, Recorder, Refused, Result, Unreachable
 
@@ -28,6 +33,25 @@ def run(command: Sequence[str], task: bytes) -> Result:
     except OSError as error:
         return Result(False, f"cannot start the program: {error.strerror}")
     return Result(ended.returncode == 0, ended.stdout.strip()[-MAX_RESULT_BYTES:].decode(errors="ignore"))
+
+
+def keep(node: Node, message: Message, folder: Path) -> None:
+    """Returns once the file is whole and would survive a power cut."""
+    folder.mkdir(exist_ok=True)
+    draft = folder / ".draft"
+    with draft.open("wb") as file:
+        if message.body is None:
+            node.download(message, file)
+        else:
+            file.write(message.body)
+        file.flush()
+        os.fsync(file.fileno())
+    saved = draft.replace(folder / message.id)
+    for changed in folder, folder.parent:
+        descriptor = os.open(changed, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+    print(f"saved the {message.class_} message from node {message.source} as {saved}", file=sys.stderr)
 
 
 def tell_results(node: Node, record: sqlite3.Connection) -> None:
@@ -50,11 +74,18 @@ def tell_results(node: Node, record: sqlite3.Connection) -> None:
             record.execute("DELETE FROM untold WHERE task = ?", (task,))
 
 
-def take_one(node: Node, record: sqlite3.Connection, recorder: Recorder, command: Sequence[str]) -> None:
+def take_one(
+    node: Node, record: sqlite3.Connection, recorder: Recorder, command: Sequence[str], others: Path = Path("received")
+) -> None:
     # One at a time, so that a task which expires or is cancelled while an earlier one runs is skipped.
     (position,) = record.execute("SELECT position FROM bookmark").fetchone()
     page = node.read_inbox(position, most=1, wait_s=30, recorder=recorder)
-    task = next((entry for entry in page.items if isinstance(entry, Message) and entry.class_ == "task"), None)
+    task = None
+    for entry in page.items:
+        if isinstance(entry, Message) and entry.class_ == "task":
+            task = entry
+        elif isinstance(entry, Message):
+            keep(node, entry, others)
     recorder.save(page.next)
     with record:
         record.execute("UPDATE bookmark SET position = ?", (page.next,))
@@ -74,6 +105,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--socket", help="by default $EMBERMESH_SOCKET, or /run/embermesh/api.sock")
     parser.add_argument("--record", required=True, help="an SQLite file for this program's own record")
+    parser.add_argument(
+        "--save", type=Path, help="a folder for messages that are not tasks; by default RECORD.received"
+    )
     parser.add_argument("command", nargs="+", help="the program that carries out a task; it fails by its exit status")
     args = parser.parse_args()
 
@@ -82,7 +116,7 @@ def main() -> None:
     recorder = Recorder(f"{args.record}.ids")
     while True:
         tell_results(Node(args.socket, patience_s=0), record)
-        take_one(node, record, recorder, args.command)
+        take_one(node, record, recorder, args.command, args.save or Path(f"{args.record}.received"))
 
 
 if __name__ == "__main__":

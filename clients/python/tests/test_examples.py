@@ -8,7 +8,7 @@ import threading
 import time
 
 from rig import eventually
-from test_client import PACKAGE
+from test_client import PACKAGE, example
 
 from embermesh import FileBookmark, Message, Node, Outgoing, Recorder, Refused, Skipped
 
@@ -65,6 +65,15 @@ def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
     record.executescript(runner.SCHEMA)
     node, program = Vanishing(rig.home(3) / "api.sock"), ["touch", str(rig.folder / "started")]
     eventually(lambda: runner.take_one(node, record, recorder, program) or has_started.is_set())
+
+
+def test_the_runner_has_saved_whatever_else_its_source_is_told_was_delivered(rig):
+    post, _ = rig.enrol().start(1), rig.start(3)
+    bodies = {"alert": b"fire", "reading": b"", "bulk": bytes(range(256)) * 1000}
+    sent = {post.send(Outgoing(3, body, class_, receipt=True)): body for class_, body in bodies.items()}
+    example(rig, "task_runner.py", 3, "--record=record.db", "--", "true")
+    eventually(lambda: {it.id for it in post.read_reports(None).items if it.outcome == "delivered"} == sent.keys())
+    assert {file.name: file.read_bytes() for file in rig.folder.glob("record.db.received/*")} == sent
 
 
 def test_following_starts_no_task_that_expired_while_an_earlier_one_ran(rig):

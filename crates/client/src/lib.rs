@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! # use std::time::Duration;
-//! # use embermesh_node::api::Read;
+//! # use embermesh_node::api::{Entry, Read};
 //! # async fn example() -> Result<(), embermesh_client::Error> {
 //! let client = embermesh_client::Client::unix("/run/embermesh/api.sock");
 //! // With this, a node that has lost its disk can tell what the application has had.
@@ -10,7 +10,15 @@
 //! let mut from = recorder.position();
 //! loop {
 //!     let page = recorder.read(&client, Read { from, max_entries: 1000, wait: Duration::from_secs(30) }).await?;
-//!     page.items.iter().for_each(|(entry, _)| println!("{entry:?}"));
+//!     for (entry, _) in page.items {
+//!         let Entry::Message(message) = entry else { continue };
+//!         let mut body = message.body.unwrap_or_default();
+//!         // A large body is not in the page, and is gone once the page is acknowledged.
+//!         if (body.len() as u64) < message.len {
+//!             client.download(message.id, &mut body).await?;
+//!         }
+//!         println!("{} {}", message.id, body.escape_ascii());
+//!     }
 //!     from = Some(page.next); // Presenting this acknowledges the page.
 //! }
 //! # }
