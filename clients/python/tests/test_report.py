@@ -56,3 +56,18 @@ def test_a_planner_finds_by_touch_why_a_target_was_missed(page, tmp_path):
     expect(page.locator("#moment")).to_contain_text("10.0 s")
     expect(tip).to_contain_text("sensor 3")
     expect(tip).to_be_in_viewport()
+
+
+def test_a_chosen_sensor_stays_chosen_and_in_view_and_back_restores_the_view(page, tmp_path):
+    (tmp_path / "plan.toml").write_text(PLAN)
+    subprocess.run([BINARY, "sim", "plan.toml", "--out", "."], check=False, cwd=tmp_path, capture_output=True)
+    page.goto((tmp_path / "report.html").as_uri())
+    expect(page.locator("[aria-pressed=true]")).to_have_text("Readings")
+    page.locator("a.delay", has_text="No path.").first.click()
+    page.locator("#map").hover(position={"x": 200, "y": 100})
+    expect(page.locator("#tip")).to_contain_text("sensor 3")
+    page.click("#zoom-in")
+    page.locator("#map").click()
+    expect(page.locator("#tip")).to_contain_text("sensor 3")
+    page.go_back()
+    expect(page.locator("[aria-pressed=true]")).to_have_text("Readings")

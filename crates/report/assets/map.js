@@ -74,9 +74,9 @@ class MeshMap {
     for (const role of Object.keys(ROLE_SIZES)) this.drawNodes(view.nodes, role, radius);
     this.drawMarks(view.nodes, radius);
     for (const area of areas) this.drawName(area);
-    if (view.chosen >= 0) {
+    for (const index of view.ringed) {
       this.use("text", 2);
-      this.circle(this.spots[view.chosen], radius + 10);
+      this.circle(this.spots[index], radius + 10);
       this.pen.stroke();
     }
     if (this.replay.toScale) this.drawScale(scale, height);

@@ -15,7 +15,7 @@ function watchPointers(canvas, player) {
   };
   canvas.onpointermove = (event) => {
     const [was, is] = [down.get(event.pointerId), placeOf(event)];
-    if (!was) return player.choose(...is, REACH.mouse);
+    if (!was) return player.hover(...is, REACH.mouse);
     down.set(event.pointerId, is);
     travelled += Math.hypot(is[0] - was[0], is[1] - was[1]);
     const other = [...down.values()].find((place) => place !== is);
@@ -28,5 +28,6 @@ function watchPointers(canvas, player) {
     down.delete(event.pointerId);
     if (travelled <= LONGEST_TAP) player.choose(...placeOf(event), REACH.finger);
   };
+  canvas.onpointerleave = () => player.hover(0, 0, 0);
   canvas.onpointercancel = (event) => down.delete(event.pointerId);
 }

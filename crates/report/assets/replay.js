@@ -74,6 +74,7 @@ function describe({ nodes, links }, index) {
 class Player {
   constructor(replay) {
     this.replay = replay;
+    this.hovered = -1;
     this.map = new MeshMap(element("map"), replay);
     this.slider = element("time");
     this.slider.max = replay.frames - 1;
@@ -84,18 +85,29 @@ class Player {
     element("play").onclick = () => (this.animation ? this.pause() : this.play());
     this.buttons = [...document.querySelectorAll("[data-view]")];
     for (const button of this.buttons) button.onclick = () => this.open(button.dataset.view);
-    element("zoom-in").onclick = () => this.zoomBy(2);
+    element("zoom-in").onclick = () => (this.zoomBy(2), this.centreOnChosen());
     element("zoom-out").onclick = () => this.zoomBy(1 / 2);
     watchPointers(element("map"), this);
     new ResizeObserver(() => this.draw()).observe(element("map"));
 
     for (const link of document.querySelectorAll("a[href^='#']")) {
-      link.onclick = () => {
+      link.onclick = (event) => {
+        event.preventDefault();
+        const { chosen, viewName, map: { zoom, centre } } = this;
+        history.replaceState({ chosen, viewName, zoom, centre, frame: this.slider.value }, "");
+        history.pushState(null, "", link.hash);
         this.goTo(link.hash);
         element("player").scrollIntoView({ block: "center" });
       };
     }
+    addEventListener("popstate", ({ state }) => (state ? this.goBackTo(state) : this.goTo(location.hash)));
     this.goTo(location.hash);
+  }
+
+  goBackTo({ chosen, viewName, zoom, centre, frame }) {
+    this.map.zoomBy(zoom / this.map.zoom);
+    [this.chosen, this.map.centre, this.slider.value] = [chosen, centre, frame];
+    this.open(viewName);
   }
 
   goTo(hash) {
@@ -104,11 +116,16 @@ class Player {
     this.chosen = this.replay.nodes.findIndex(({ id }) => String(id) === wanted.get("node"));
     this.slider.value = Math.round((Number(wanted.get("t")) || 0) / this.replay.stepS);
     this.open(wanted.has("t") ? "replay" : kind);
+    this.centreOnChosen();
+  }
+
+  centreOnChosen() {
     if (this.chosen >= 0 && this.map.zoom > 1) this.map.centre = this.view.nodes[this.chosen].place;
     this.draw();
   }
 
   open(view) {
+    this.viewName = view;
     this.pause();
     for (const button of this.buttons) button.ariaPressed = button.dataset.view === view;
     for (const part of document.querySelectorAll("[data-for]")) part.hidden = part.dataset.for !== view;
@@ -118,15 +135,22 @@ class Player {
   }
 
   draw() {
-    this.map.draw({ ...this.view, chosen: this.chosen });
-    element("tip").hidden = this.chosen < 0;
-    if (this.chosen >= 0) element("tip").textContent = describe(this.view, this.chosen);
+    const ringed = [this.hovered, this.chosen].filter((index) => index >= 0);
+    this.map.draw({ ...this.view, ringed });
+    element("tip").hidden = !ringed.length;
+    if (ringed.length) element("tip").textContent = describe(this.view, ringed[0]);
   }
 
+  // A node that is chosen stays so while the mouse passes over others.
   choose(x, y, reach) {
-    const before = this.chosen;
     this.chosen = this.map.nodeAt(x, y, reach);
-    if (this.chosen !== before) this.draw();
+    this.draw();
+  }
+
+  hover(x, y, reach) {
+    const before = this.hovered;
+    this.hovered = this.map.nodeAt(x, y, reach);
+    if (this.hovered !== before) this.draw();
   }
 
   panBy(right, down) {

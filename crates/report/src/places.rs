@@ -40,12 +40,41 @@ impl<'a> Places<'a> {
         nodes
     }
 
-    /// The five round waits that part the map's six colours, the last just under the worst node's p99.
-    pub fn scale_s(&self) -> &'static [f64] {
-        const MARKS_S: [f64; 14] =
-            [0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 60.0, 120.0, 300.0, 600.0, 1800.0, 3600.0, 10_800.0, 21_600.0];
-        let worst_s = self.nodes.iter().map(|(_, waits)| waits.p99.seconds).fold(0.0, f64::max);
-        let end = MARKS_S.partition_point(|&mark| mark < worst_s).max(5);
-        &MARKS_S[end - 5..end]
+    /// The five waits that part the map's six colours.
+    pub fn scale_s(&self) -> Vec<f64> {
+        let waits = self.nodes.iter().filter(|(_, waits)| waits.due > 0);
+        scale_for(&Vec::from_iter(waits.map(|(_, waits)| waits.p99.seconds)))
+    }
+}
+
+/// Round waits, the last just under the worst. If that leaves a crowd in the top colour, finer steps take the place of
+/// the lowest, so that the worst area stands out.
+fn scale_for(waits_s: &[f64]) -> Vec<f64> {
+    const MARKS_S: [f64; 14] =
+        [0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 60.0, 120.0, 300.0, 600.0, 1800.0, 3600.0, 10_800.0, 21_600.0];
+    let worst_s = waits_s.iter().copied().fold(0.0, f64::max);
+    let end = MARKS_S.partition_point(|&mark| mark < worst_s).max(5);
+    let (mut scale_s, mut mark_s) = (MARKS_S[end - 5..end].to_vec(), MARKS_S[end - 1]);
+    let above = |mark_s: f64| waits_s.iter().filter(|&&wait_s| wait_s > mark_s).count();
+    for _ in 0..4 {
+        mark_s = mark_s.midpoint(worst_s);
+        if above(scale_s[4]) > (waits_s.len() / 8).max(1) && above(mark_s) < above(scale_s[4]) {
+            scale_s.remove(0);
+            scale_s.push(mark_s);
+        }
+    }
+    scale_s
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_top_colour_is_for_the_worst_few_unless_they_all_waited_alike() {
+        let spread = Vec::from_iter((0..300).map(|node| f64::from(node) * 3.8));
+        let top_s = scale_for(&spread)[4];
+        assert!((1..=37).contains(&spread.iter().filter(|&&wait_s| wait_s > top_s).count()));
+        assert_eq!(scale_for(&[0.2, 0.2, 45.0, 45.0]), [0.3, 1.0, 3.0, 10.0, 30.0]);
     }
 }
