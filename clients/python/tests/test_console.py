@@ -225,7 +225,12 @@ def test_an_alert_that_nobody_reads_stays_on_top_through_a_flood_and_a_crash_unt
     fire.get_by_text("Acknowledge").tap()
     expect(page.locator("#banner h2")).to_have_text("59 new alerts")
     expect(page.locator("#banner li", has_text="smoke")).to_have_count(59)
-    page.locator("#banner").get_by_text("Acknowledge all").tap()
+    page.get_by_text("Show more").tap()
+    while len(waiting := page.locator("#banner li").all()) > 1:
+        page.locator("#banner-head button").tap()
+        expect(page.locator("#banner li")).not_to_have_count(len(waiting))
+    for row in waiting:
+        row.get_by_text("Acknowledge").tap()
     expect(page).to_have_title("post 1")
     rig.kill(1)
     assert [alert["acknowledged"] for alert in rig.restart(1).alerts()] == [True] * 61
@@ -236,7 +241,7 @@ def test_an_alert_that_nobody_reads_stays_on_top_through_a_flood_and_a_crash_unt
 
 
 def test_an_alert_is_ringed_where_it_was_raised_and_a_wrong_position_does_not_shrink_the_map(rig, page):
-    post = rig.enrol("1,post,38.5,-122.7\n2,sensor,38.5,-122.5\n3,drone,,\n4,sensor,0,0\n").start(1, "[post]")
+    post = rig.enrol("1,post,38.5,-122.7\n2,sensor,38.5,-122.5\n3,drone,,\n4,sensor,1,1\n").start(1, "[post]")
     drone = rig.start(3)
 
     def fly_to(longitude):

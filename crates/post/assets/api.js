@@ -38,7 +38,6 @@ export const fetchBlob = async (path) => (await ask("GET", path)).blob();
 
 /** An error as a sentence for an operator. A RangeError is the page's own word on what was typed or chosen. */
 export function inWords(error) {
-  if (error.cause === "request_too_large") return "It is too large: the post takes up to 4 MB.";
   if (!error.cause && !(error instanceof RangeError)) return "No answer came from the post.";
   return `${error.message[0].toUpperCase()}${error.message.slice(1)}.`;
 }

@@ -1,15 +1,17 @@
 // Sending a task. It goes to what the To field says and to nothing else, and the button says so too.
 
 import { Refused, call, inWords, isSure } from "./api.js";
+import { attemptAt, earlierTry, keepForNextSend, similarTry } from "./attempts.js";
 import { ago, byId, count, duration, element, fill, number, who } from "./text.js";
 
 const ENDED = ["overdue", "expired"];
 /** A try that is older than this may be one that the operator has forgotten. */
 const RECENT_S = 60;
+const NO_ANSWER = "No answer, so it may have been accepted. Sending the same again is safe.";
 
 let [nodes, groups] = [[], {}];
-/** The last order, if some of its members were refused for now. Only the very next Send can complete it. */
-let partlyRefused = null;
+/** The task that was last held back for being like an unanswered one. The next Send of it goes through. */
+let warnedOf = null;
 
 export function knowRecipients(allNodes, allGroups) {
   [nodes, groups] = [allNodes, allGroups];
@@ -41,23 +43,31 @@ function nodesNumbered(words) {
   return { found };
 }
 
+/** Each way in which some words could mean nodes, with a spelling that means only that. */
+export function nodesCalled(typed) {
+  const words = fold(typed);
+  const numbered = nodesNumbered(words);
+  const isNumbered = (node) => numbered?.found?.length === 1 && numbered.found[0] === node;
+  const named = nodes.filter((node) => node.name && [fold(node.name), fold(who(node))].includes(words) && !isNumbered(node));
+  return [
+    ...named.map((node) => ({ found: [node], spelling: who(node) })),
+    ...(numbered?.found ? [{ ...numbered, spelling: `#${numbered.found.map((node) => node.node).join(", ")}` }] : []),
+  ];
+}
+
 /** The `group` or the nodes `found` that some words mean. It throws a RangeError unless they can mean only one thing. */
 export function findRecipients(typed) {
   const words = fold(typed);
   const alike = Object.keys(groups).filter((name) => [fold(name), `group ${fold(name)}`].includes(words));
   const exact = alike.filter((name) => name === typed.trim());
-  const numbered = nodesNumbered(words);
-  const isNumbered = (node) => numbered?.found?.length === 1 && numbered.found[0] === node;
-  const named = nodes.filter((node) => node.name && [fold(node.name), fold(who(node))].includes(words) && !isNumbered(node));
-  const meanings = [
-    ...(exact.length ? exact : alike).map((group) => ({ group, spelling: `group ${group}` })),
-    ...named.map((node) => ({ found: [node], spelling: who(node) })),
-    ...(numbered?.found ? [{ ...numbered, spelling: `#${numbered.found.map((node) => node.node).join(", ")}` }] : []),
-  ];
+  const meanings = [...(exact.length ? exact : alike).map((group) => ({ group, spelling: `group ${group}` })), ...nodesCalled(typed)];
   if (meanings.length === 1) return meanings[0];
   if (meanings.length) throw new RangeError(`that name is ambiguous; write ${meanings.slice(0, 5).map((it) => it.spelling).join(" or ")}`);
-  throw new RangeError(numbered?.problem ?? `this post knows no node or group called ${typed.trim()}`);
+  throw new RangeError(nodesNumbered(words)?.problem ?? `this post knows no node or group called ${typed.trim()}`);
 }
+
+/** A group's name, spelt so that To takes it for the group. */
+export const spellGroup = (name) => (nodesCalled(name).length ? `group ${name}` : name);
 
 /** Nobody remembers 4,000 names whole, so a part of one offers those that have it. */
 export function suggestNames({ target }) {
@@ -75,7 +85,10 @@ function recipients() {
 
 function labelButton() {
   try {
-    byId("send").textContent = `Send to ${recipients().words}`;
+    const { to, words } = recipients();
+    // An order's members are fixed once the post has it, so the group's present size may not be theirs.
+    const isRepeat = earlierTry({ ...to, text: byId("text").value });
+    byId("send").textContent = isRepeat ? `Send again to ${to.group ?? words}` : `Send to ${words}`;
   } catch {
     byId("send").textContent = "Send";
   }
@@ -85,6 +98,31 @@ function say(className, textContent) {
   Object.assign(byId("sent"), { className, textContent });
 }
 
+export function notePostIsBack() {
+  if (byId("sent").textContent === NO_ANSWER) say("bad", "The post is back, and the last task may have been accepted. Send it again to be sure; it goes only once.");
+}
+
+/** Throws, once, if the task could be meant as a repeat and would not be one. */
+function warnOfSimilarTry(task) {
+  const similar = !earlierTry(task) && warnedOf !== JSON.stringify(task) && similarTry(task);
+  warnedOf = similar ? JSON.stringify(task) : null;
+  if (!similar) return;
+  const { group, members, to, text } = similar.task;
+  const earlier = `“${text.trim()}” to ${group ?? members?.join(", ") ?? to}, tried ${ago((Date.now() - similar.state.at) / 1000)}`;
+  throw new RangeError(`this differs a little from ${earlier}, which may have been accepted. Put that back to repeat it safely, or send again for a second task`);
+}
+
+/** Says how an order's members differ from those that its group has now. */
+function changesTo(group, members) {
+  const [now, then] = [new Set(group), new Set(members)];
+  const [added, removed] = [group.filter((node) => !then.has(node)), members.filter((node) => !now.has(node))];
+  return [
+    added.length ? ` It does not go to those added to the group since: ${added.join(", ")}.` : "",
+    removed.length ? ` It still goes to those taken out of the group since: ${removed.join(", ")}.` : "",
+  ].join("");
+}
+
+/** Returns whether the post has taken it. */
 export async function sendTask() {
   const text = byId("text").value;
   let attempt;
@@ -92,51 +130,41 @@ export async function sendTask() {
   say("", "Sending…");
   try {
     if (!text.trim()) throw new RangeError("the task is empty");
-    const { to, words } = recipients();
+    const { to, words: named } = recipients();
+    warnOfSimilarTry({ ...to, text });
     attempt = attemptAt({ ...to, text }, Number(byId("lifetime").value));
-    const { refused = [], isRepeat, hasEnded } = await (to.to ? sendToOne : sendToMany)(attempt);
+    const group = to.group && attempt.wasTried && (await call("GET", `/v1/post/groups/${encodeURIComponent(to.group)}`)).members;
+    const { members, refused = [], isRepeat, hasEnded } = await (to.to ? sendToOne : sendToMany)(attempt);
     attempt.forget();
+    const words = to.group ? `${to.group}, ${count(members.length, "member")}` : named;
+    const spacing = attempt.task.text.trim() === text.trim() ? "" : " Its text is spaced as in the first try.";
+    const changes = (group ? changesTo(group, members) : "") + spacing;
     if (hasEnded) {
       return say("bad", "Nothing new was sent. An earlier try got through, and was cancelled or has run out of time. Send again for a new task.");
     }
     const passing = refused.find((member) => member.refused.retry);
     const refusals = refused.length ? `${number(refused.length)} refused: ${(passing ?? refused[0]).refused.message}.` : "";
     if (passing) {
-      partlyRefused = attempt;
-      return say("bad", `${refusals} Send again now to retry only those. After another task or a reload, it goes to all again.`);
+      keepForNextSend(attempt);
+      return say("bad", `${refusals} Send again now to retry only those. After another task or a reload, it goes to all again.${changes}`);
     }
     const ageS = (Date.now() - attempt.state.at) / 1000;
     const reminder = ageS > RECENT_S ? ` That try was ${ago(ageS)}. If you meant a new task, send it again.` : "";
     const lifetimes = attempt.earlierLifetimes ?? [attempt.state.lifetime_s];
     const kept = lifetimes.every((it) => it === attempt.lifetime_s) ? "" : ` It has that try's lifetime of ${lifetimes.map(duration).join(" or ")}.`;
-    const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${kept}${reminder}` : `Accepted for ${words}.`;
-    say(refusals || (isRepeat && (reminder || kept)) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
+    const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${changes}${kept}${reminder}` : `Accepted for ${words}.${changes}`;
+    say(refusals || changes || (isRepeat && (reminder || kept)) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
     if (byId("text").value === text) byId("text").value = "";
+    return true;
   } catch (error) {
-    if (!isSure(error)) return say("bad", "No answer, so it may have been accepted. Sending the same again is safe.");
+    if (!isSure(error)) return say("bad", NO_ANSWER);
     // A booking from another fleet's post at this address would be refused for ever.
     if (error.cause === "wrong_booking" || !attempt?.wasTried) attempt?.forget();
     say("bad", `${attempt?.wasTried ? "An earlier try may have been accepted. This one was refused." : "Not sent."} ${inWords(error)}`);
   } finally {
     byId("send").disabled = false;
+    labelButton();
   }
-}
-
-/** Until a task is known to be accepted, the browser keeps its key or booking, so that sending it again cannot run it twice. */
-function attemptAt(task, lifetime_s) {
-  const name = `unconfirmed ${JSON.stringify(task)}`;
-  const saved = partlyRefused?.name === name ? partlyRefused.state : JSON.parse(localStorage.getItem(name));
-  const state = saved ?? { lifetime_s, key: newKey(), at: Date.now() };
-  if (partlyRefused?.name !== name) partlyRefused = null;
-  return {
-    name,
-    task,
-    lifetime_s,
-    state,
-    wasTried: saved != null,
-    save: () => localStorage.setItem(name, JSON.stringify(state)),
-    forget: () => (localStorage.removeItem(name), (partlyRefused = null)),
-  };
 }
 
 /** Under a booking, a retry is the same task even if the post has lost its disk. */
@@ -178,7 +206,7 @@ async function sendToMany(attempt) {
   if (lapsed.size && !cancelled) return sendToMany(attempt);
   const possible = members.filter((member) => !member.refused || member.refused.retry);
   const isOver = possible.length > 0 && possible.every((member) => ENDED.includes(member.state));
-  return { refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || isOver) };
+  return { members: members.map((member) => member.node), refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || isOver) };
 }
 
 async function hasOrder(key) {
@@ -190,7 +218,4 @@ async function hasOrder(key) {
   }
 }
 
-byId("to").oninput = labelButton;
-
-// `crypto.randomUUID` exists only on HTTPS and localhost.
-const newKey = () => `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`;
+byId("to").oninput = byId("text").oninput = labelButton;

@@ -1,16 +1,36 @@
 // The files that have come. A picture is only ever the source of an <img>, where nothing can run.
 
 import { fetchBlob } from "./api.js";
-import { ago, button, byId, element, excerpt, fill, note, repeatMark, size, who } from "./text.js";
+import { ago, button, byId, element, excerpt, fill, note, repeatMark, size, wherePlaced, who } from "./text.js";
 
 const THUMBNAIL_PIXELS = 360;
 const NO_PICTURE = "no copy here: the post keeps only the newest JPEG, PNG, GIF and WebP pictures, of up to 32 MiB";
 
 /** By file. A small copy, since a tablet cannot hold a dozen whole photographs. Null until it is made. */
 const thumbnails = new Map();
-let [queue, redraw] = [Promise.resolve(), () => {}];
+let [queue, redraw, shown] = [Promise.resolve(), () => {}, []];
+/** The latest file to come, and the id of the latest that the operator knows of. */
+let [latest, knownId] = [null, undefined];
+
+/** The files may be far down the page, so one that comes while the page is open is announced at its top. */
+export function announceFile(file) {
+  latest = file;
+  if (knownId === undefined) knownId = file?.id ?? null;
+  byId("new-file").hidden = !file || file.id === knownId;
+  if (file) byId("new-file").textContent = `New ${file.picture ? "picture" : "file"} from ${who(file)}`;
+}
+
+/** Opens the file that was announced, if it is a picture. */
+export async function openNewFile() {
+  knownId = latest.id;
+  if (latest.picture) await viewPicture(latest.id);
+  else byId("files-card").scrollIntoView({ block: "nearest" });
+}
+
+export const closeViewer = () => (byId("viewer").hidden = true);
 
 export function showFiles(files, { node, last, hasMore }) {
+  shown = files;
   for (const [id, url] of thumbnails) {
     if (files.some((file) => file.id === id)) continue;
     URL.revokeObjectURL(url);
@@ -20,7 +40,7 @@ export function showFiles(files, { node, last, hasMore }) {
     thumbnails.set(file.id, null);
     queue = queue.then(() => makeThumbnail(file)).then(() => redraw());
   }
-  const isElsewhere = last && last.node !== node;
+  const isElsewhere = node && last && last.node !== node;
   byId("files-card").hidden = !files.length && !isElsewhere;
   fill(byId("last-file"), isElsewhere ? [button("link", "select", last.node, `The latest came from ${who(last)}, sent ${ago(last.sent_s_ago)}`)] : []);
   byId("files-title").textContent = node ? `Files from node ${node}` : "Files";
@@ -54,14 +74,17 @@ function tile(file) {
   return element("li", { title: file.id }, face, button("link", "select", file.node, who(file)), element("div", {}, facts, " ", repeatMark(file)));
 }
 
-export async function viewPicture(id, opener) {
+export async function viewPicture(id) {
+  const file = [...shown, latest].find((it) => it.id === id);
   const [whole, image] = [await fetchBlob(`/v1/post/files/${id}`), byId("viewed")];
+  if (id === latest?.id) knownId = id;
   URL.revokeObjectURL(image.src);
   image.src = URL.createObjectURL(whole);
-  byId("viewer-caption").textContent = image.alt = opener.querySelector("img").alt;
+  image.alt = `Picture from ${who(file)}, ${size(file.body.bytes)}`;
+  byId("viewer-caption").textContent = `${image.alt} · sent ${ago(file.sent_s_ago)} · ${wherePlaced(file)}`;
   Object.assign(byId("viewer-save"), { href: image.src, download: `${id}.${whole.type.split("/")[1]}` });
   byId("viewer").hidden = false;
 }
 
-byId("viewer-close").onclick = () => (byId("viewer").hidden = true);
-addEventListener("keydown", ({ key }) => key === "Escape" && (byId("viewer").hidden = true));
+byId("viewer-close").onclick = closeViewer;
+addEventListener("keydown", ({ key }) => key === "Escape" && closeViewer());

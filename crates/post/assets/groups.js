@@ -1,6 +1,7 @@
 // Groups: the list, and naming the nodes that are selected.
 
 import { call, inWords } from "./api.js";
+import { nodesCalled } from "./compose.js";
 import { button, byId, count, element, fill, note } from "./text.js";
 
 export const pathOf = (name) => `/v1/post/groups/${encodeURIComponent(name)}`;
@@ -19,6 +20,8 @@ export async function saveGroup(members) {
   const isTaken = [...byId("groups").options].some((option) => option.value === name);
   if (isTaken && !confirm(`Replace the members of ${name}?`)) return null;
   try {
+    const [namesake] = isTaken ? [] : nodesCalled(name);
+    if (namesake) throw new RangeError(`that name already means ${namesake.spelling}; choose another`);
     await call("POST", "/v1/post/groups", { groups: { [name]: members } });
     byId("group-name").value = "";
     return name;

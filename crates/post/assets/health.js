@@ -22,7 +22,7 @@ export function showHealth({ counts, nodes }, narrowed, hasMore) {
 function row(node) {
   const { health } = node;
   const cells = [
-    button("link", "locate", JSON.stringify([node.node]), who(node)),
+    button("link", "locate", node.node, who(node)),
     element("span", { className: `pill node-${node.state}` }, STATES[node.state]),
     node.heard_s_ago == null ? "" : ago(node.heard_s_ago),
   ];

@@ -1,10 +1,12 @@
 // Logging in, polling the post, and what the user has chosen.
 
-import { showAlerts, showBanner, sound } from "./alerts.js";
+import { knowAlerts, raiseAlarm } from "./alarm.js";
+import { showAlerts } from "./alerts.js";
 import { Refused, call, get, inWords, token } from "./api.js";
+import { showBanner } from "./banner.js";
 import { drawCharts } from "./chart.js";
-import { address, findRecipients, isTyping, knowRecipients, sendTask, suggestNames } from "./compose.js";
-import { showFiles, viewPicture } from "./files.js";
+import { address, findRecipients, isTyping, knowRecipients, notePostIsBack, sendTask, spellGroup, suggestNames } from "./compose.js";
+import { announceFile, closeViewer, openNewFile, showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
 import { showHealth } from "./health.js";
 import * as layers from "./layers.js";
@@ -16,6 +18,8 @@ import { ago, byId, count } from "./text.js";
 const POLL_MS = 1500;
 /** A view that is older than this says so, even while a call is still waiting. */
 const STALE_MS = 4000;
+/** The post asks its node every 2 s. */
+const HUNG_S = 10;
 const [ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, TASKS_SHOWN] = [50, 12, 8, 50];
 
 const map = new FleetMap(pickOnMap);
@@ -26,6 +30,8 @@ const healthFilter = {};
 let selected = [];
 let [everyAlert, mostAlerts, mostFiles, mostHealth, mostTasks] = [false, ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, TASKS_SHOWN];
 let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
+/** Whether an operator may be counting on this page for alerts. */
+let hasBeenLive = false;
 
 async function refresh() {
   const thisRound = ++round;
@@ -42,15 +48,19 @@ async function refresh() {
       get("/v1/post/health", { ...(only.node ? only : healthFilter), max: mostHealth }),
       only.node || everyAlert ? get("/v1/post/alerts", { ...only, max: mostAlerts }) : null,
       only.node && get(`/v1/post/nodes/${only.node}`),
-      only.node && get("/v1/post/files", { max: 1 }),
+      get("/v1/post/files", { max: 1 }),
     ]);
     if (thisRound !== round) return;
-    [byId("login").hidden, byId("console").hidden, answeredAt, trouble] = [true, false, Date.now(), null];
+    if (document.body.classList.contains("out-of-touch")) notePostIsBack();
+    [byId("login").hidden, byId("console").hidden, hasBeenLive] = [true, false, true];
+    trouble = overview.status_s_ago > HUNG_S ? "the post's node has stopped answering" : null;
+    answeredAt = Date.now() - (trouble ? overview.status_s_ago * 1000 : 0);
     showOverview(overview, tasks.counts, sizes, spanS);
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
-    showFiles(files, { ...only, last: lastFile?.files[0], hasMore: files.length === mostFiles });
+    showFiles(files, { ...only, last: lastFile.files[0], hasMore: files.length === mostFiles });
+    announceFile(lastFile.files[0]);
     showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
-    showTasks(tasks, filter, tasks.tasks.length === mostTasks);
+    showTasks(tasks, filter, tasks.tasks.length === mostTasks, new Map(overview.nodes.map(([node, , , , name]) => [node, name])));
     showOrders(orders);
     showNode(node);
   } catch (error) {
@@ -70,7 +80,8 @@ function showOverview(overview, taskCounts, groupSizes, spanS) {
   const nodes = overview.nodes.map(([node, role, heardS, place, name]) => ({ node, role, heardS, place, name }));
   document.body.classList.toggle("without-controls", overview.hide_controls);
   byId("name").textContent = status ? `${status.role} ${status.node}` : "";
-  showBanner(overview, byId("name").textContent);
+  showBanner(overview);
+  knowAlerts(overview, byId("name").textContent);
   if (status) showSummary({ ...overview, nodes }, taskCounts);
   map.show(nodes, status?.node, overview.rings, layers.showLayers(overview.layers, refresh));
   knowRecipients(nodes, groupSizes);
@@ -84,6 +95,8 @@ function showPulse() {
   const textContent = fault ? `${fault}; this view is from ${ago(silentMs / 1000)}` : "live";
   if (byId("pulse").textContent !== textContent) Object.assign(byId("pulse"), { className: fault ? "bad" : "good", textContent });
   document.body.classList.toggle("out-of-touch", fault != null);
+  // A page that has been sent back to the login hears nothing either. One failed call is not yet worth an alarm.
+  raiseAlarm(hasBeenLive && Math.abs(silentMs) > STALE_MS);
 }
 
 function showLogin(problem) {
@@ -93,9 +106,9 @@ function showLogin(problem) {
 }
 
 /** Looks at some nodes. It never changes whom a task is for. */
-function select(ids, group) {
+function select(ids, { group, pin } = {}) {
   [selected, mostAlerts, mostFiles] = [ids, ALERTS_SHOWN, FILES_SHOWN];
-  map.select(ids);
+  map.select(ids, pin);
   delete filter.to;
   if (ids.length === 1) filter.to = String(ids[0]);
   byId("selection").hidden = ids.length < 2 && !group;
@@ -106,9 +119,16 @@ function select(ids, group) {
 }
 
 /** An area is drawn in order to task it. A click may be only a look, so it leaves a task that is being written alone. */
-function pickOnMap(ids, isArea) {
+function pickOnMap(ids, isArea, pin) {
   if (isArea || !isTyping()) address(ids.join(", "));
-  select(ids);
+  select(ids, { pin });
+}
+
+function showOnMap(node, pin) {
+  closeViewer();
+  byId("map-card").scrollIntoView({ block: "nearest" });
+  select([node], { pin });
+  if (pin && !pin.place) byId("map-problem").textContent = "It is not known where that alert was raised.";
 }
 
 function toggle(name, value, among = filter) {
@@ -136,15 +156,14 @@ const acknowledge = (numbers) => call("POST", "/v1/post/alerts/acknowledge", { n
 
 const ACTIONS = {
   select: (node) => select([Number(node)]),
-  locate(subject) {
+  locate: (node) => showOnMap(Number(node)),
+  locateAlert(subject) {
     const [node, ...place] = JSON.parse(subject);
-    select([node]);
-    if (place[0] != null) map.bringIntoView(place);
-    byId("map-card").scrollIntoView({ block: "nearest" });
+    showOnMap(node, { node, place: place[0] == null ? null : place });
   },
   address: (node) => (address(node), byId("text").focus()),
   acknowledge,
-  acknowledgeAll: (numbers) => confirm("Acknowledge every alert in this list, at every console of this post?") && acknowledge(numbers),
+  acknowledgeSeveral: (numbers) => confirm("Acknowledge the alerts that are in sight, at every console of this post?") && acknowledge(numbers),
   alertsMode() {
     everyAlert = !everyAlert && selected.length !== 1;
     if (selected.length === 1) select([]);
@@ -156,9 +175,10 @@ const ACTIONS = {
   healthState: (state) => narrowHealth("state", state),
   lowest: (gauge) => narrowHealth("lowest", gauge),
   view: viewPicture,
+  newFile: openNewFile,
   async viewGroup(name) {
-    select((await get(groups.pathOf(name))).members, name);
-    if (!isTyping()) address(name);
+    select((await get(groups.pathOf(name))).members, { group: name });
+    if (!isTyping()) address(spellGroup(name));
     byId("map-card").scrollIntoView({ block: "nearest" });
   },
   removeGroup: (name) => confirm(`Delete the group ${name}? Its orders go on.`) && call("DELETE", groups.pathOf(name)),
@@ -191,12 +211,15 @@ function onSubmit(id, act) {
   };
 }
 
-onSubmit("compose", sendTask);
+onSubmit("compose", async () => {
+  // The table may be narrowed to another node, state or order, and must show what has just been sent.
+  if (await sendTask()) for (const name of Object.keys(filter)) delete filter[name];
+});
 onSubmit("selection", async () => {
   const name = await groups.saveGroup(selected);
   if (!name) return;
-  if (byId("to").value === selected.join(", ")) address(name);
-  select(selected, name);
+  if (byId("to").value === selected.join(", ")) address(spellGroup(name));
+  select(selected, { group: name });
   byId("text").focus();
 });
 onSubmit("login", () => {
@@ -225,13 +248,13 @@ byId("find").onchange = async ({ target }) => {
 new Worker("/console/tick.js").onmessage = () => {
   if (performance.now() >= dueAt) refresh();
   showPulse();
-  sound();
 };
 
 // A link can carry the token after `#`, which a browser never sends. It is taken out of the address at once.
 function start() {
   if (location.hash.startsWith("#token=")) {
-    token.set(decodeURIComponent(location.hash.slice("#token=".length)));
+    // This forgives a stray `%`, and would take `+` for a space and `&` for the end.
+    token.set(new URLSearchParams(location.hash.slice(1).replace(/[+&]/g, encodeURIComponent)).get("token"));
     history.replaceState(null, "", location.pathname);
   }
   refresh();

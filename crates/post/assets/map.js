@@ -1,6 +1,6 @@
 // The map: a flat projection, with no tiles, so it needs no internet.
 
-import { paintGrid, paintLabels, paintLayer, paintNodes, paintRings } from "./paint.js";
+import { paintGrid, paintLabels, paintLayer, paintNodes, paintPins, paintRings } from "./paint.js";
 import { ago, byId, colour, count, number, prepare, who } from "./text.js";
 
 const METRES_PER_DEGREE = 111_195;
@@ -9,14 +9,22 @@ const [MARGIN, TRAY_STEP, TRAY_LABEL, MOST_TRAY_HEIGHT] = [36, 14, 110, 120];
 const STRAY_METRES = 100_000;
 /** Every node's name shows once there are this many pixels between nodes. */
 const NAME_SPACING = 45;
+const DOUBLE_CLICK_MS = 500;
+/** A ring that is further than this from its node, in pixels, gets a label of its own. */
+const RING_APART = 12;
+const MOST_RING_LABELS = 100;
 
 export class FleetMap {
   #canvas = byId("map");
   #nodes = [];
+  #byNumber = new Map();
   #rings = [];
   #layers = [];
   #me = null;
   #selected = new Set();
+  /** The node and the place of the alert that is being looked at. The place is null if it is not known. */
+  #pin = null;
+  #lastClick = null;
   /** Metres at the middle of the canvas, and pixels a metre. Until the user moves it, it fits the fleet. */
   #view = null;
   #isMoved = false;
@@ -30,7 +38,7 @@ export class FleetMap {
   #groundHeight = 0;
   #visible = [];
 
-  /** `onSelect` is given some nodes, and whether they were chosen by area. */
+  /** `onSelect` is given some nodes, whether they were chosen by area, and the place of the ring if one was chosen. */
   constructor(onSelect) {
     this.#onSelect = onSelect;
     const canvas = this.#canvas;
@@ -56,23 +64,27 @@ export class FleetMap {
       this.#origin = (own || places[places.length >> 1])?.place ?? layers[0]?.shapes[0]?.lines[0]?.[0] ?? [0, 0];
     }
     this.#nodes = nodes.map((node) => ({ ...node, metres: node.place && this.#project(node.place) }));
-    this.#rings = rings.map(([node, place, acknowledged]) => ({ node, acknowledged, metres: place && this.#project(place) }));
+    this.#byNumber = new Map(this.#nodes.map((node) => [node.node, node]));
+    this.#rings = rings.map(([node, place, acknowledged]) => ({ ...this.#byNumber.get(node), node, place, acknowledged, x: NaN, y: NaN, metres: place && this.#project(place) }));
     [this.#me, this.#layers] = [me, layers];
     this.#draw();
   }
 
-  select(ids) {
-    this.#selected = new Set(ids);
-    const only = ids.length === 1 && this.#nodes.find((node) => node.node === ids[0]);
-    if (only?.place) this.bringIntoView(only.place);
+  /** With a `pin`, the map marks where an alert was raised, and not where its node is now. */
+  select(ids, pin) {
+    [this.#selected, this.#pin] = [new Set(pin ? [] : ids), pin];
+    const only = pin ?? (ids.length === 1 && this.#byNumber.get(ids[0]));
+    if (only?.place) this.#bringIntoView(only.place);
     this.#draw();
   }
 
-  bringIntoView(place) {
+  #bringIntoView(place) {
     const metres = this.#project(place);
-    if (!this.#view || this.#isInView(this.#locate(metres))) return;
+    if (!this.#view) return;
+    // Beneath a tall banner, the foot of the map can be off the screen.
+    const spot = this.#locate(metres);
+    if (this.#isInView(spot) && this.#canvas.getBoundingClientRect().top + spot.y < innerHeight) return;
     [this.#view.east, this.#view.north, this.#isMoved] = [...metres, true];
-    this.#draw();
   }
 
   #project([latitude, longitude]) {
@@ -124,7 +136,10 @@ export class FleetMap {
     paintNodes(pen, inView, Math.min(4.5, Math.max(1.5, spacing / 6)), this.#selected);
     const labels = this.#layers.flatMap((layer) => paintLayer(pen, layer, (place) => this.#locate(this.#project(place))));
     paintRings(pen, rings);
-    paintLabels(pen, this.#labels(inView, labels.filter(this.#isInView), spacing), width);
+    const pins = this.#pin?.place ? [{ ...this.#byNumber.get(this.#pin.node), ...this.#pin, ...this.#locate(this.#project(this.#pin.place)) }] : [];
+    paintPins(pen, pins);
+    const ringLabels = this.#ringLabels(pins, rings).filter(this.#isInView);
+    paintLabels(pen, [...ringLabels, ...this.#labels(inView, labels.filter(this.#isInView), spacing)], width);
     if (unplaced.length) this.#drawTray(pen, unplaced, tray, height);
     if (this.#drag?.isLasso) {
       const { from, to } = this.#drag;
@@ -142,6 +157,17 @@ export class FleetMap {
     const byNumber = new Map(unplaced.map((node) => [node.node, node]));
     const rings = this.#rings.filter((ring) => !ring.metres && byNumber.has(ring.node));
     paintRings(pen, rings.map((ring) => ({ ...byNumber.get(ring.node), acknowledged: ring.acknowledged })));
+  }
+
+  #isAtItsNode(ring) {
+    const { x, y } = this.#byNumber.get(ring.node) ?? {};
+    return Math.hypot(x - ring.x, y - ring.y) <= RING_APART;
+  }
+
+  #ringLabels(pins, rings) {
+    const apart = rings.filter((ring) => !this.#isAtItsNode(ring)).sort((a, b) => a.acknowledged - b.acknowledged);
+    const label = (ring) => ({ x: ring.x, y: ring.y, text: `alert from ${ring.name ?? who(ring)}`, tone: colour("text"), gap: 20 });
+    return [...pins, ...apart.slice(0, MOST_RING_LABELS)].map(label);
   }
 
   #labels(nodes, ofLayers, spacing) {
@@ -167,7 +193,8 @@ export class FleetMap {
   /** Whoever has picked a node and zooms in wants a closer look at that one. */
   #centreOnSelected() {
     const only = this.#selected.size === 1 && this.#visible.find((node) => node.metres && this.#selected.has(node.node));
-    if (only) [this.#view.east, this.#view.north] = only.metres;
+    const metres = this.#pin?.place ? this.#project(this.#pin.place) : only?.metres;
+    if (metres) [this.#view.east, this.#view.north] = metres;
   }
 
   #zoom(factor, x = this.#width / 2, y = this.#groundHeight / 2) {
@@ -230,13 +257,18 @@ export class FleetMap {
     tip.style.top = `${Math.max(0, y - 46)}px`;
   }
 
-  #release({ offsetX: x, offsetY: y, pointerId, type }) {
+  #release({ offsetX: x, offsetY: y, pointerId, type, timeStamp }) {
     const drag = this.#drag;
     this.#pointers.delete(pointerId);
     this.#drag = null;
     if (!drag || type === "pointercancel") return;
+    // The first click of a double click opens a card, which can resize the map under the second.
+    const last = this.#lastClick;
+    const isSecond = last && timeStamp - last.timeStamp < DOUBLE_CLICK_MS && Math.hypot(x - last.x, y - last.y) < 10;
+    this.#lastClick = drag.hasMoved ? null : { x, y, timeStamp };
     if (!drag.hasMoved) {
-      this.#onSelect([this.#nearest(x, y)?.node].filter(Boolean), false);
+      const mark = this.#nearest(x, y);
+      if (!isSecond) this.#onSelect(mark ? [mark.node] : [], false, mark && !this.#isAtItsNode(mark) ? { node: mark.node, place: mark.place } : null);
     } else if (drag.isLasso) {
       const isInside = (node) => (node.x - x) * (node.x - drag.from[0]) <= 0 && (node.y - y) * (node.y - drag.from[1]) <= 0;
       this.#onSelect(this.#visible.filter((node) => node.role !== "post" && isInside(node)).map((node) => node.node), true);

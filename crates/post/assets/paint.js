@@ -46,6 +46,15 @@ export function paintRings(pen, rings) {
   pen.lineWidth = 1;
 }
 
+/** Marks the alert that is being looked at, whose ring may have left the map by now. */
+export function paintPins(pen, pins) {
+  const path = new Path2D();
+  for (const pin of pins) [2, 16].forEach((radius) => circle(path, pin, radius));
+  Object.assign(pen, { strokeStyle: colour("blue"), lineWidth: 2 });
+  pen.stroke(path);
+  pen.lineWidth = 1;
+}
+
 /** Returns the layer's labels. */
 export function paintLayer(pen, { tone, shapes }, locate) {
   Object.assign(pen, { strokeStyle: tone, fillStyle: `${tone}14`, lineWidth: 2, lineJoin: "round" });

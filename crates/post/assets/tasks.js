@@ -1,6 +1,6 @@
 // The tables of tasks and orders.
 
-import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number } from "./text.js";
+import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number, who } from "./text.js";
 
 const MEANINGS = {
   accepted: "On this post's disk. No other node is known to have taken it on.",
@@ -19,26 +19,28 @@ const words = (state) => state.replace("_", " ");
 const pill = (state) => element("span", { className: `pill ${state}`, title: MEANINGS[state] ?? "" }, words(state));
 const row = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
 
-export function showTasks({ tasks, counts }, filter, hasMore) {
+/** `names` has each node's name, by its number. */
+export function showTasks({ tasks, counts }, filter, hasMore, names) {
+  const called = (node) => who({ node, name: names.get(Number(node)) });
   const chip = (className, action, subject, label, isOn) =>
     Object.assign(button(`pill ${className}`, action, subject, label), { ariaPressed: isOn });
   const states = Object.keys(MEANINGS).filter((state) => counts[state] || state === filter.state);
   fill(byId("filters"), [
     ...states.map((it) => chip(it, "state", it, `${words(it)} ${number(counts[it] ?? 0)}`, it === filter.state)),
-    ...(filter.to ? [chip("", "to", filter.to, `only to node ${filter.to} ×`, true)] : []),
+    ...(filter.to ? [chip("", "to", filter.to, `only to ${called(filter.to)} ×`, true)] : []),
     ...(filter.order ? [chip("", "order", filter.order, "only one order ×", true)] : []),
   ]);
-  fill(byId("tasks"), tasks.map(taskRow));
+  fill(byId("tasks"), tasks.map((task) => taskRow(task, called(task.to))));
   fill(byId("tasks-note"), hasMore ? [button("link", "olderTasks", "", "Older")] : tasks.length ? [] : [note("There are none.")]);
 }
 
-function taskRow(task) {
+function taskRow(task, device) {
   const isAlive = ["accepted", "handed_on"].includes(task.state);
   // One in doubt holds up its device's later tasks until it is cancelled.
   const canCancel = isAlive || task.state === "in_doubt";
   return row(
     task.sent_s_ago == null ? "not known" : ago(task.sent_s_ago),
-    button("link", "select", task.to, `node ${task.to}`),
+    button("link", "select", task.to, device),
     element("span", { title: task.id }, task.body ? excerpt(task.body) : note("not seen")),
     pill(task.state),
     detail(task, isAlive),

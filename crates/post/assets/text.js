@@ -42,6 +42,13 @@ export function duration(seconds) {
 
 export const ago = (seconds) => `${duration(seconds)} ago`;
 
+/** Where an alert or a file came from. */
+export function wherePlaced({ latitude, longitude, position_s_before }) {
+  if (latitude == null) return "position not known";
+  const staleness = position_s_before >= 1 ? `, as of ${duration(position_s_before)} before` : "";
+  return `${latitude.toFixed(5)}, ${longitude.toFixed(5)}${staleness}`;
+}
+
 export const body = (text) => element("span", { className: "body" }, text);
 
 export const note = (text) => element("span", { className: "note" }, text);

@@ -79,10 +79,13 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
                 for (message, possible_repeat) in messages.into_iter().filter(|(message, _)| is_file(message)) {
                     // One that was in doubt may have been listed when only part of it had come.
                     if post.with(|picture, _| picture.files.get(message.id).is_none_or(|file| file.image.is_none())) {
-                        let (heard, kept) = (Heard::of(message, now), keep_picture(&post, message).await);
+                        let (mut heard, kept) = (Heard::of(message, now), keep_picture(&post, message).await);
                         kept.as_ref().is_some_and(Result::is_err).then(|| unwritten.add(message));
                         let image = kept.and_then(Result::ok);
-                        post.with(|picture, _| picture.files.add(File { heard, possible_repeat, image }));
+                        post.with(|picture, _| {
+                            heard.place = picture.nodes.place_at(heard.id.flow.source, heard.at);
+                            picture.files.add(File { heard, possible_repeat, image })
+                        });
                     }
                 }
                 (view.next, view.missed)

@@ -27,6 +27,11 @@ pub struct FileView {
     pub node: u32,
     pub name: Option<String>,
     pub sent_s_ago: f64,
+    /// Where its source last said that it was before it sent the file. Null, like `longitude`, if that is not known.
+    pub latitude: Option<f64>,
+    pub longitude: Option<f64>,
+    /// How long before the file its source gave that position. Null for one from enrolment.
+    pub position_s_before: Option<f64>,
     pub body: Excerpt,
     /// Null unless it is a picture of which the post still has a copy.
     pub picture: Option<Image>,
@@ -45,6 +50,9 @@ pub(crate) async fn list(State(post): State<Post>, Query(latest): Query<Latest>)
             node: heard.id.flow.source.0,
             name: picture.nodes.name(heard.id.flow.source).map(Into::into),
             sent_s_ago: now.seconds_since(heard.at),
+            latitude: heard.place.map(|at| at.latitude),
+            longitude: heard.place.map(|at| at.longitude),
+            position_s_before: heard.place.and_then(|at| at.reported).map(|at| heard.at.seconds_since(at)),
             body: heard.body.clone(),
             picture: image.clone(),
             possible_repeat: *possible_repeat,

@@ -15,6 +15,7 @@ use super::alerts::AlertView;
 use crate::Post;
 use crate::clock::Moment;
 use crate::picture::Picture;
+use crate::picture::alerts::Alert;
 use crate::picture::history::Sample;
 use crate::picture::nodes::Place;
 
@@ -22,6 +23,8 @@ use crate::picture::nodes::Place;
 const MOST_ALARMS: usize = 200;
 /// After this, an acknowledged alert leaves the map.
 const RING_FOR_S: f64 = 3600.0;
+
+type Numbered<'a> = (u64, &'a Alert);
 
 #[derive(Deserialize)]
 pub struct OverviewQuery {
@@ -33,6 +36,8 @@ struct Overview<'a> {
     hide_controls: bool,
     missed: u64,
     status: Option<&'a Status>,
+    /// It grows while the node itself hangs, and so takes in no alerts.
+    status_s_ago: Option<f64>,
     nodes: Vec<Dot<'a>>,
     unacknowledged: usize,
     banner: Vec<BannerRow>,
@@ -49,14 +54,18 @@ struct Dot<'a>(NodeId, Option<Role>, Option<u64>, Option<[f64; 2]>, Option<&'a s
 /// One node's alerts.
 #[derive(Serialize)]
 struct Alarm {
-    latest: AlertView,
+    /// The latest that waits for an operator, or else the latest of all.
+    shown: AlertView,
+    is_latest: bool,
     count: usize,
+    unacknowledged: usize,
 }
 
 /// The unacknowledged alerts in which one node said the same thing at the same place.
 #[derive(Serialize)]
 struct BannerRow {
     latest: AlertView,
+    first: AlertView,
     numbers: Vec<u64>,
 }
 
@@ -74,6 +83,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
             hide_controls: post.hide_controls,
             missed: picture.missed,
             status: picture.history.latest.as_ref(),
+            status_s_ago: picture.history.sampled().map(|at| now.seconds_since(at)),
             nodes: dots.collect(),
             unacknowledged: picture.alerts.newest_first().filter(|(_, alert)| !alert.acknowledged).count(),
             banner: banner(picture, now),
@@ -96,27 +106,46 @@ fn banner(picture: &Picture, now: Moment) -> Vec<BannerRow> {
             let words = alert.heard.body.text.as_deref().ok_or(number);
             let (turn, place) = (alike.len(), alert.heard.place.map(|place| degrees(place).map(f64::to_bits)));
             let row = *alike.entry((words, place)).or_insert_with(|| {
-                rows.push((turn, (number, alert), Vec::new()));
+                rows.push((turn, number, Vec::new()));
                 rows.len() - 1
             });
-            rows[row].2.push(number);
+            rows[row].2.push((number, alert));
         }
     }
-    rows.sort_unstable_by_key(|&(turn, (number, _), _)| (turn, Reverse(number)));
-    let row = |(_, latest, numbers)| BannerRow { latest: AlertView::of(latest, picture, now), numbers };
-    rows.into_iter().take(MOST_ALARMS).map(row).collect()
+    rows.sort_unstable_by_key(|&(turn, number, _)| (turn, Reverse(number)));
+    let row = |(_, _, alerts): (_, _, Vec<Numbered>)| {
+        let view = |pick| Some(AlertView::of(alerts.iter().copied().reduce(pick)?, picture, now));
+        let [latest, first] = [later, earlier].map(view);
+        Some(BannerRow { latest: latest?, first: first?, numbers: alerts.iter().map(|&(number, _)| number).collect() })
+    };
+    rows.into_iter().take(MOST_ALARMS).filter_map(row).collect()
 }
 
 /// Those that wait for an operator come first, and then the latest.
 fn alarms(picture: &Picture, now: Moment) -> Vec<Alarm> {
-    let tallies = picture.alerts.by_node().filter_map(|mut alerts| {
-        let (count, unacknowledged) = (alerts.len(), alerts.clone().filter(|(_, alert)| !alert.acknowledged).count());
-        Some((alerts.next()?, count, unacknowledged))
+    let tallies = picture.alerts.by_node().filter_map(|alerts| {
+        let waiting = alerts.clone().filter(|(_, alert)| !alert.acknowledged);
+        let (count, unacknowledged, latest) = (alerts.len(), waiting.clone().count(), alerts.reduce(later)?);
+        Some((waiting.reduce(later).unwrap_or(latest), latest.0, count, unacknowledged))
     });
     let mut tallies: Vec<_> = tallies.collect();
-    tallies.sort_unstable_by_key(|&((number, _), _, unacknowledged)| (unacknowledged == 0, Reverse(number)));
-    let alarm = |(latest, count, _)| Alarm { latest: AlertView::of(latest, picture, now), count };
+    tallies.sort_unstable_by_key(|&((number, _), .., unacknowledged)| (unacknowledged == 0, Reverse(number)));
+    let alarm = |(shown, latest, count, unacknowledged): (Numbered, u64, _, _)| Alarm {
+        shown: AlertView::of(shown, picture, now),
+        is_latest: shown.0 == latest,
+        count,
+        unacknowledged,
+    };
     tallies.into_iter().take(MOST_ALARMS).map(alarm).collect()
+}
+
+/// Alerts are numbered as they arrive, and one that was carried can arrive after those that were raised later.
+fn later<'a>(one: Numbered<'a>, other: Numbered<'a>) -> Numbered<'a> {
+    if other.1.heard.is_after(&one.1.heard) { other } else { one }
+}
+
+fn earlier<'a>(one: Numbered<'a>, other: Numbered<'a>) -> Numbered<'a> {
+    if other.1.heard.is_after(&one.1.heard) { one } else { other }
 }
 
 fn rings(picture: &Picture, now: Moment) -> Vec<Ring> {

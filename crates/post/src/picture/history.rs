@@ -47,6 +47,11 @@ impl History {
         }
     }
 
+    /// When the node last gave its status.
+    pub fn sampled(&self) -> Option<Moment> {
+        self.recent.back().map(|&(at, _)| at)
+    }
+
     /// Oldest first, each with its age in seconds.
     pub fn over(&self, span: Duration, now: Moment) -> Vec<(f64, Sample)> {
         let samples = if span <= RECENT { &self.recent } else { &self.day };

@@ -1,0 +1,83 @@
+// The banner: the alerts that wait for an operator. Only what is in sight can be acknowledged.
+
+import { source, words } from "./alerts.js";
+import { ago, button, byId, count, element, fill, note, number, repeatMark, wherePlaced, who } from "./text.js";
+
+/** A finger that is on its way to a button must not acknowledge an alert that has only just come under it. */
+const SETTLE_MS = 700;
+/** This much of a row, in pixels, has no words in it. */
+const ROW_PADDING = 5;
+
+const list = byId("banner-rows");
+/** The banner's rows, those of them that are wholly in sight, and how many alerts wait in all. */
+let [lineUp, inSight, waiting] = [[], [], 0];
+const settlings = {};
+
+export function showBanner({ banner, unacknowledged }) {
+  const before = lineUp;
+  [lineUp, waiting] = [arrange(banner), unacknowledged];
+  byId("banner").hidden = !waiting;
+  if (!waiting) byId("banner").classList.remove("tall");
+  if (before.some((row, index) => nameOf(row) !== nameOf(lineUp[index]))) settle("settling");
+  fill(list, lineUp.map(bannerRow));
+  showWhatIsInSight();
+}
+
+function settle(className) {
+  byId("banner").classList.add(className);
+  clearTimeout(settlings[className]);
+  settlings[className] = setTimeout(() => byId("banner").classList.remove(className), SETTLE_MS);
+}
+
+/** A row's oldest alert names it, since more of the same can join it. */
+const nameOf = (row) => row?.numbers.at(-1);
+
+/** Rows keep their order. A node's first goes on top and its others below, so a noisy node buries no other's alert. */
+function arrange(banner) {
+  const byName = new Map(banner.map((row) => [nameOf(row), row]));
+  const kept = lineUp.map((row) => byName.get(nameOf(row))).filter(Boolean);
+  const [nodes, first, further] = [new Set(kept.map((row) => row.latest.node)), [], []];
+  for (const row of banner.filter((row) => !kept.includes(row))) {
+    (nodes.has(row.latest.node) ? further : first).push(row);
+    nodes.add(row.latest.node);
+  }
+  return [...first, ...kept, ...further];
+}
+
+function bannerRow({ latest, first, numbers }) {
+  const when = numbers.length > 1 ? `${number(numbers.length)} times, first ${ago(first.raised_s_ago)}, last ${ago(latest.raised_s_ago)}` : ago(latest.raised_s_ago);
+  return element(
+    "li",
+    {},
+    source(latest),
+    element("div", {}, words(latest.body), " ", repeatMark(latest), note(`${when} · ${wherePlaced(latest)}`)),
+    button("", "acknowledge", numbers.join(" "), "Acknowledge"),
+  );
+}
+
+function showWhatIsInSight() {
+  const [box, before] = [list.getBoundingClientRect(), new Set(inSight.map(nameOf))];
+  const isWhole = ({ top, bottom }) => top >= Math.max(box.top, 0) - ROW_PADDING && bottom <= Math.min(box.bottom, innerHeight) + ROW_PADDING;
+  inSight = lineUp.filter((_, index) => isWhole(list.children[index].getBoundingClientRect()));
+  if (inSight.some((row) => !before.has(nameOf(row)))) settle("settling-head");
+
+  const numbers = inSight.flatMap((row) => row.numbers);
+  const [hidden, nodes] = [waiting - numbers.length, new Set(lineUp.map((row) => row.latest.node)).size];
+  const these = button("", "acknowledgeSeveral", numbers.join(" "), hidden ? `Acknowledge these ${number(numbers.length)}` : "Acknowledge all");
+  const head = [element("h2", {}, count(waiting, "new alert")), note(nodes > 2 ? `from ${number(nodes)} nodes` : "")];
+  fill(byId("banner-head"), inSight.length > 1 ? [...head, these] : head);
+
+  // Nothing here knows which alert is the worst, so the newest one is at least named.
+  const [newest] = lineUp.filter((row) => !inSight.includes(row)).map((row) => row.latest).sort((a, b) => b.number - a.number);
+  const isTall = byId("banner").classList.contains("tall");
+  const tally = hidden ? [element("b", {}, `${count(hidden, "alert")} out of sight`), ...(newest ? [`, the newest from ${who(newest)}: `, element("bdi", {}, words(newest.body).textContent)] : [])] : [];
+  byId("banner-foot").hidden = !hidden && !isTall;
+  fill(byId("banner-hidden"), [element("span", {}, ...tally)]);
+  byId("banner-size").textContent = isTall ? "Show fewer" : "Show more";
+}
+
+list.onscroll = showWhatIsInSight;
+byId("banner-size").onclick = () => (byId("banner").classList.toggle("tall"), showWhatIsInSight());
+addEventListener("resize", showWhatIsInSight);
+// The banner covers the top of the page, so whatever is brought into view must stop below it.
+new ResizeObserver(() => document.documentElement.style.setProperty("--banner", `${byId("banner").offsetHeight}px`)).observe(byId("banner"));
