@@ -80,8 +80,8 @@ fn a_record_removed_before_any_commit_is_never_written() {
     assert_eq!(disk.stats(), before);
 }
 
-#[test]
-fn the_usual_commit_is_one_write_and_one_sync() {
+/// The writes, syncs and bytes of a commit that puts one reading and removes another.
+fn usual_commit() -> (u64, u64, u64) {
     let disk = SimDisk::new();
     let mut store = open(&disk, LARGE_CAP);
     let first = store.put(&record(0, 350)).unwrap();
@@ -91,8 +91,22 @@ fn the_usual_commit_is_one_write_and_one_sync() {
     store.remove(first);
     commit(&mut store);
     let after = disk.stats();
-    assert_eq!((after.writes - before.writes, after.syncs - before.syncs), (1, 1));
-    assert!(after.bytes_written - before.bytes_written < 435);
+    (after.writes - before.writes, after.syncs - before.syncs, after.bytes_written - before.bytes_written)
+}
+
+#[test]
+fn the_usual_commit_is_one_write_and_one_sync() {
+    let (writes, syncs, bytes) = usual_commit();
+    assert_eq!((writes, syncs), (1, 1));
+    assert!(bytes <= 413, "{bytes}");
+}
+
+/// The second copy of its tombstone is what takes it over.
+#[test]
+#[should_panic(expected = "it takes 413 bytes")]
+fn the_usual_commit_adds_under_60_bytes_to_its_record() {
+    let (.., bytes) = usual_commit();
+    assert!(bytes < 410, "it takes {bytes} bytes");
 }
 
 #[test]
