@@ -23,6 +23,10 @@ impl Head {
     pub fn new_segment(number: u64) -> Self {
         Self { address: Address::start_of(number), file_bytes: 0 }
     }
+
+    pub fn zeros_ahead_bytes(self) -> u64 {
+        self.file_bytes.saturating_sub(self.address.offset())
+    }
 }
 
 /// The part of a batch that goes to one segment.
@@ -46,6 +50,8 @@ pub struct Batch {
     pub retired_bytes: u64,
     /// The length of the segments that are left then.
     pub log_bytes: u64,
+    /// The most that the cap leaves for the reserve while the batch is written.
+    pub most_reserve_bytes: u64,
 }
 
 impl Batch {
@@ -60,6 +66,7 @@ impl Batch {
             retired: Vec::new(),
             retired_bytes: 0,
             log_bytes: 0,
+            most_reserve_bytes: u64::MAX,
         }
     }
 
@@ -109,6 +116,9 @@ impl Batch {
 
     /// Each chunk is durable before the next is begun. Recovery relies on it: only the last file can be torn.
     pub fn write(&self, disk: &dyn Disk, reserve_bytes: u64) -> io::Result<()> {
+        if disk.reserve_bytes() > self.most_reserve_bytes {
+            disk.set_reserve(self.most_reserve_bytes)?;
+        }
         for chunk in &self.chunks {
             let (file, offset) = (chunk.address.segment(), chunk.address.offset());
             if offset == 0 {

@@ -7,6 +7,9 @@
 //! | up to 1/32 | the reserve against a full disk |
 //! | 1/64 | the marks and spare tombstones of the commit in flight |
 //! | 9% or more | garbage: removed records, tombstones and old marks. Steps that free room may borrow 1/32 of the cap from it |
+//!
+//! The shares for copies and marks are idle between commits, so the reserve may hold those too. Its own share alone
+//! would not take the copies of one segment.
 
 /// Below this, the fixed costs of a commit outweigh what compaction can gain.
 pub const MIN_CAP_BYTES: u64 = 96 << 10;
@@ -79,8 +82,12 @@ impl Budget {
     pub fn reserve_bytes(self, largest_segment_bytes: u64) -> u64 {
         // It moves in steps, so that most commits leave it alone.
         let steps = (2 * largest_segment_bytes / self.floor_bytes).max(2);
-        // The folder's small files come out of this share.
-        (steps * self.floor_bytes).min(self.max_reserve_bytes() - crate::disk::SMALL_FILES_BYTES)
+        (steps * self.floor_bytes).min(self.left_beside(self.log_bytes()))
+    }
+
+    /// What the reserve may hold while the segments add up to `files_bytes`. The folder's small files come out of it.
+    pub fn left_beside(self, files_bytes: u64) -> u64 {
+        self.cap_bytes - files_bytes.min(self.files_bytes()) - crate::disk::SMALL_FILES_BYTES
     }
 
     /// What the segments may add up to, at any moment.

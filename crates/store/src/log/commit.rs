@@ -57,12 +57,15 @@ impl LogStore {
         if batch.bytes() == 0 {
             return batch;
         }
-        let room = self.budget.files_bytes().saturating_sub(self.segments.total_bytes());
+        let room = self.budget.left_beside(self.segments.total_bytes()).saturating_sub(self.full_reserve_bytes());
+        let room = room.min(self.budget.files_bytes().saturating_sub(self.segments.total_bytes()));
         let spare_bytes = room.min(available_bytes / 2).saturating_sub(batch.bytes());
         batch.finish(self.budget.segment_bytes(self.used_bytes), spare_bytes);
 
         batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));
         let grown_bytes = self.segments.total_bytes();
+        let zeros_bytes = self.head.zeros_ahead_bytes() + batch.head().zeros_ahead_bytes();
+        batch.most_reserve_bytes = self.budget.left_beside(grown_bytes + zeros_bytes);
         self.segments.retire(&retired);
         batch.log_bytes = self.segments.total_bytes();
         batch.retired_bytes = grown_bytes - batch.log_bytes;

@@ -103,7 +103,7 @@ impl LogStore {
         let used_bytes = recovered.slots.iter().map(|slot| cost_bytes(slot.length())).sum();
         let budget = if limit.is_exceeded_by(used_bytes) { limit.stretched_to(used_bytes) } else { limit };
         let reserve_bytes = budget.reserve_bytes(recovered.segments.largest_bytes());
-        batch::keep_reserve(&disk, reserve_bytes)?;
+        batch::keep_reserve(&disk, reserve_bytes.min(budget.left_beside(recovered.segments.total_bytes())))?;
         Ok(Self {
             peak_spare_bytes: disk.available_bytes().saturating_add(disk.reserve_bytes()),
             renew_below: 0,
@@ -267,7 +267,8 @@ impl Store for LogStore {
     fn begin_commit(&mut self) -> Commit {
         assert!(self.in_flight.is_none(), "one commit runs at a time");
         let batch = Arc::new(self.lay_out_commit());
-        let reserve_bytes = self.budget.reserve_bytes(self.segments.largest_bytes());
+        let files_bytes = self.segments.total_bytes() + self.head.zeros_ahead_bytes();
+        let reserve_bytes = self.full_reserve_bytes().min(self.budget.left_beside(files_bytes));
         self.in_flight = Some(batch.clone());
         self.promised_available_bytes.set(0);
         let disk = self.disk.clone();

@@ -84,7 +84,7 @@ impl LogStore {
         self.disk.available_bytes().saturating_add(self.disk.reserve_bytes()).saturating_sub(kept)
     }
 
-    fn full_reserve_bytes(&self) -> u64 {
+    pub(super) fn full_reserve_bytes(&self) -> u64 {
         self.budget.reserve_bytes(self.segments.largest_bytes())
     }
 

@@ -3,12 +3,26 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::iter::repeat_with;
-use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use embermesh_store::{Disk, FolderDisk, Full, LogStore, RECORD_OVERHEAD, Reserve, SimDisk, Store};
+use embermesh_store::{Disk, FolderDisk, Full, LogStore, MIN_CAP_BYTES, RECORD_OVERHEAD, Reserve, SimDisk, Store};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
 
 use crate::{LARGE_CAP, SMALL_CAP, commit, contents, fill, open, record, settle};
+
+/// Held by the test that is filling the real file system.
+static SMALL_DISK: Mutex<()> = Mutex::new(());
+
+fn small_disk() -> TempDir {
+    let root = std::env::var_os("EMBERMESH_SMALL_DISK").expect("EMBERMESH_SMALL_DISK is set");
+    let space = rustix::fs::statvfs(&root).unwrap();
+    assert!(space.f_bavail * space.f_frsize < 64 << 20, "this is not a scratch file system");
+    tempfile::tempdir_in(root).unwrap()
+}
 
 fn assert_disk_is_full(store: &mut dyn Store) {
     assert_eq!((store.put(&record(0, 350)), store.limit()), (Err(Full::Disk), Full::Disk));
@@ -94,11 +108,9 @@ fn a_record_admitted_just_before_the_disk_fills_is_still_committed() {
 #[test]
 #[ignore = "fills the file system at $EMBERMESH_SMALL_DISK, which should be a scratch one of a few MB"]
 fn a_real_file_system_fills_and_recovers() {
-    let root = PathBuf::from(std::env::var_os("EMBERMESH_SMALL_DISK").expect("EMBERMESH_SMALL_DISK is set"));
-    let root = tempfile::tempdir_in(root).unwrap();
+    let (_alone, root) = (SMALL_DISK.lock(), small_disk());
     let open = || LogStore::open(FolderDisk::open(root.path().join("data")).unwrap(), LARGE_CAP).unwrap();
     let mut store = open();
-    assert!(store.free_bytes() < 64 << 20, "this is not a scratch file system");
     fill_disk(&mut store, 10);
     assert_disk_is_full(&mut store);
 
@@ -159,7 +171,6 @@ fn a_note_that_is_rewritten_for_each_removal_never_uses_up_the_reserve() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for room")]
 fn a_small_store_frees_room_while_another_program_takes_every_free_byte() {
     let disk = SimDisk::new();
     let mut store = open(&disk, SMALL_CAP);
@@ -172,5 +183,47 @@ fn a_small_store_frees_room_while_another_program_takes_every_free_byte() {
         notes.drain(..notes.len() - 1).for_each(|note| store.remove(note));
         let done = store.begin_commit().run();
         assert!(store.end_commit(done).is_ok(), "it waits for room");
+    }
+}
+
+#[test]
+fn so_does_a_store_of_any_cap_whatever_it_holds_and_in_whatever_order_that_goes() {
+    let caps = [MIN_CAP_BYTES, SMALL_CAP, 200_000, 1 << 20];
+    for (cap, length) in caps.into_iter().flat_map(|cap| [40, 350, 2100].map(|length| (cap, length))) {
+        let disk = SimDisk::new();
+        let mut store = open(&disk, cap);
+        let (mut ids, mut note) = (fill(&mut store, length, 10), None);
+        ids.shuffle(&mut ChaCha8Rng::seed_from_u64(cap));
+        for (count, id) in ids.into_iter().enumerate() {
+            disk.set_size_limit(Some(0));
+            let room = store.free_bytes_for(Reserve::Settling);
+            assert!(room > 100, "a cap of {cap} waits for room after {count} records of {length}");
+            store.remove(id);
+            note.replace(store.put_reserved(&record(0, 20))).into_iter().for_each(|old| store.remove(old));
+            settle(&mut store);
+        }
+        assert!(disk.stats().peak_size_bytes <= cap);
+        assert_eq!(contents(&mut open(&disk, cap)), [record(0, 20)]);
+    }
+}
+
+#[test]
+#[ignore = "fills the file system at $EMBERMESH_SMALL_DISK, which should be a scratch one of a few MB"]
+fn a_small_store_drains_on_a_real_file_system_that_another_program_keeps_full() {
+    let _alone = SMALL_DISK.lock();
+    for cap in [MIN_CAP_BYTES, SMALL_CAP, 300_000, 1 << 20, 4 << 20] {
+        let root = small_disk();
+        let mut store = LogStore::open(FolderDisk::open(root.path().join("data")).unwrap(), cap).unwrap();
+        let mut ids = fill(&mut store, 350, 10);
+        ids.shuffle(&mut ChaCha8Rng::seed_from_u64(cap));
+        let (mut hog, mut note) = (File::create(root.path().join("hog")).unwrap(), None);
+        for (count, id) in ids.into_iter().enumerate() {
+            while hog.write_all(&[1; 1024]).is_ok() {}
+            assert!(store.free_bytes_for(Reserve::Settling) > 100, "a cap of {cap} waits for room after {count}");
+            store.remove(id);
+            note.replace(store.put_reserved(&record(0, 20))).into_iter().for_each(|old| store.remove(old));
+            settle(&mut store);
+        }
+        assert_eq!(contents(&mut store), [record(0, 20)]);
     }
 }
