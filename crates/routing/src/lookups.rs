@@ -19,8 +19,14 @@ const STANDS_FOR: Duration = Duration::from_secs(8);
 pub(crate) const LIFE: Duration = Duration::from_secs(25);
 /// The least of its life that each hop takes, which makes the life a hop limit too.
 const LEAST_HOP: Duration = Duration::from_millis(50);
-/// An answer may come from as far as the lookup can go, so the way back is kept for longer than it stands.
-const ANSWER_AWAITED_FOR: Duration = Duration::from_secs(45);
+/// In this last part of its life, a hop that takes no longer than `PROMPT_HOP` costs a lookup only a millisecond. So a long
+/// path does not end it for thousands of hops, and a congested one still does.
+const LAST_LIFE: Duration = Duration::from_secs(5);
+const PROMPT_HOP: Duration = Duration::from_millis(500);
+/// Longer than a beat, so that an answer from afar finds the way back that a later lookup has left.
+const ANSWER_AWAITED_FOR: Duration = Duration::from_secs(70);
+/// With no room for more, shorter than a beat, so that others have their turn at the next.
+const ANSWER_AWAITED_IN_A_CROWD_FOR: Duration = Duration::from_secs(45);
 /// Lookups whose lives differ by less than this go in one record.
 const ALIKE_WITHIN_MS: u16 = 1000;
 /// Room for orders to a whole fleet, on several posts' trees at once.
@@ -54,6 +60,15 @@ pub(crate) struct Pending {
 impl Pending {
     fn stands(&self, now: Instant) -> bool {
         !self.is_answered && now < self.ends_at && now - self.joined_at < STANDS_FOR
+    }
+
+    /// What is left of its life for the next node.
+    fn life_left(&self, now: Instant) -> Duration {
+        let brought = self.ends_at - self.joined_at;
+        if brought <= LAST_LIFE && now - self.joined_at <= PROMPT_HOP {
+            return brought.saturating_sub(Duration::from_millis(1));
+        }
+        self.ends_at - now.max(self.heard_at + LEAST_HOP)
     }
 
     /// Only this long may it go to new neighbours, or a moving hub would carry it from island to island.
@@ -108,7 +123,7 @@ impl Lookups {
                 key,
                 Pending { name, heard_at: now, joined_at: now, ends_at, widens_at, askers, asked, is_answered: false },
             );
-            (now + ANSWER_AWAITED_FOR).bring_forward(&mut self.tidy_at);
+            (now + ANSWER_AWAITED_IN_A_CROWD_FOR).bring_forward(&mut self.tidy_at);
         }
         let Some(pending) = self.pending.get_mut(&key) else { return Heard::Nothing };
         let is_known = pending.askers.contains(&from);
@@ -164,7 +179,7 @@ impl Lookups {
             // The first answer to this node's own lookup may be a lie, so every neighbour is asked all the same.
             let is_open = |one: &&Pending| !one.is_answered || one.askers.contains(&me);
             let Some(pending) = self.pending.get(key).filter(is_open) else { return false };
-            let life_ms = (pending.ends_at - now.max(pending.heard_at + LEAST_HOP)).as_millis() as u16;
+            let life_ms = pending.life_left(now).as_millis() as u16;
             let hubs_ms = if hubs_only { (pending.widens_at - now).as_millis() as u16 } else { 0 };
             if life_ms == 0 {
                 return false;
@@ -221,7 +236,9 @@ impl Lookups {
 
     pub fn forget_old(&mut self, now: Instant) {
         if self.tidy_at.is_some_and(|at| at <= now) {
-            self.pending.retain(|_, pending| now - pending.heard_at < ANSWER_AWAITED_FOR);
+            let is_crowded = self.pending.len() >= MOST_PENDING;
+            let awaited_for = if is_crowded { ANSWER_AWAITED_IN_A_CROWD_FOR } else { ANSWER_AWAITED_FOR };
+            self.pending.retain(|_, pending| now - pending.heard_at < awaited_for);
             self.names.forget_old(now);
             self.tidy_at = (!self.pending.is_empty()).then_some(now + STANDS_FOR);
         }

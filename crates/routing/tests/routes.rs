@@ -217,13 +217,26 @@ fn the_answer_to_a_lookup_on_a_beat_comes_back_from_as_far_as_it_goes() {
 }
 
 #[test]
-#[should_panic(expected = "it is never found")]
 fn a_lookup_finds_a_device_well_over_300_hops_away() {
     let trucks = 400;
     let (mut mesh, furthest) = (convoy(trucks), 2 * trucks - 1);
     mesh.look_up(0, furthest, true);
     mesh.run_for(180);
     assert!(mesh.leads(0, furthest), "it is never found");
+}
+
+/// The answer is on its way for longer than a beat, and must meet a standing lookup at every hop.
+#[test]
+fn a_lookup_finds_a_device_thousands_of_hops_away_with_or_without_a_tree() {
+    for first in [Role::Truck, Role::Post] {
+        let nodes = 2000;
+        let mut mesh = Mesh::new([vec![first], vec![Role::Truck; nodes as usize - 1]].concat());
+        (1..nodes).for_each(|node| mesh.toggle(node - 1, node, 400));
+        mesh.run_for(60);
+        mesh.look_up(0, nodes - 1, true);
+        mesh.run_for(240);
+        assert!(mesh.leads(0, nodes - 1), "from a {first:?}");
+    }
 }
 
 #[test]
