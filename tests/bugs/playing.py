@@ -7,6 +7,8 @@ from pathlib import Path
 
 from listing import BINARY, ROOT
 
+os.environ["EMBERMESH_VOLATILE"] = "1"  # The temporary folder may be a tmpfs.
+
 FINDS = Path(os.environ.get("FINDS", ROOT.parent / "shared/finds"))
 PATIENCE_S = 900
 BUG, NO_VERDICT = 1, 2
