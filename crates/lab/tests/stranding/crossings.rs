@@ -54,6 +54,71 @@ fn messages_cross_a_large_island_to_a_device_that_sends_nothing() {
     }
 }
 
+/// The sender is on a second large island. The post, sensor 2 and their links to the first come and go as above.
+fn from_another_large_island(post_is_on_it: bool, talks: bool) -> Vec<String> {
+    const SENDER: u32 = 84;
+    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 83]].concat());
+    connect(&mut mesh, &line(3..=41));
+    connect(&mut mesh, &line(45..=SENDER));
+    let mut turns = [vec![(POST, 2), (41, 42)], vec![(2, 3), (42, BEYOND_THE_ISLAND), (44, 45)]];
+    match post_is_on_it {
+        true => mesh.connect(POST, 45),
+        false => turns[0].push((POST, 44)),
+    }
+    let messages = [Class::Reading, Class::Bulk].map(|class| (SENDER, BEYOND_THE_ISLAND, class));
+    left_after(mesh, &turns, talks.then_some(BEYOND_THE_ISLAND), &messages)
+}
+
+#[test]
+fn a_sender_that_no_track_reaches_goes_by_way_of_a_post_in_reach() {
+    for talks in [true, false] {
+        assert_eq!(from_another_large_island(true, talks), NOTHING, "talks: {talks}");
+    }
+}
+
+#[test]
+fn a_sender_that_no_track_reaches_goes_by_way_of_a_post_that_it_only_has_news_of() {
+    for talks in [true, false] {
+        assert_eq!(from_another_large_island(false, talks), NOTHING, "talks: {talks}");
+    }
+}
+
+/// The device's readings lay tracks to the first post alone.
+#[test]
+fn a_post_that_a_device_does_not_report_to_reaches_it_by_way_of_one_that_it_does() {
+    const OTHER_POST: u32 = 84;
+    for is_always_joined in [true, false] {
+        let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 82], vec![Role::Post]].concat());
+        connect(&mut mesh, &line(3..=41));
+        connect(&mut mesh, &line(45..=OTHER_POST));
+        let mut turns = [vec![(POST, 2), (41, 42)], vec![(2, 3), (42, BEYOND_THE_ISLAND), (44, 45)]];
+        match is_always_joined {
+            true => mesh.connect(POST, 45),
+            false => turns[0].push((POST, 44)),
+        }
+        let messages = outward(BEYOND_THE_ISLAND).map(|(_, device, class)| (OTHER_POST, device, class));
+        assert_eq!(left_after(mesh, &turns, Some(BEYOND_THE_ISLAND), &messages), NOTHING, "{is_always_joined}");
+    }
+}
+
+#[test]
+fn what_is_for_a_burnt_device_takes_one_path_among_many_posts() {
+    const SIDE: u32 = 10;
+    let sensor = |row: u32, column: u32| 5 + SIDE * row + column;
+    let mut mesh = Harness::new(&[vec![Role::Post; 4], vec![Role::Sensor; 101]].concat());
+    for at in 0..SIDE {
+        connect(&mut mesh, &line((0..SIDE).map(|column| sensor(at, column))));
+        connect(&mut mesh, &line((0..SIDE).map(|row| sensor(row, at))));
+    }
+    connect(&mut mesh, &[(1, sensor(0, 0)), (2, sensor(0, 9)), (3, sensor(9, 0)), (4, sensor(9, 9))]);
+    mesh.run_for(20.0);
+    send(&mut mesh, sensor(4, 4), sensor(SIDE, 0), Class::Bulk);
+    mesh.run_for(3600.0);
+    let holders: Vec<_> = (1..sensor(SIDE, 0)).filter(|&node| !mesh.holdings(node).is_empty()).collect();
+    // Ten on the way to the nearest post, and a mirror.
+    assert!(holders.contains(&POST) && holders.len() <= 11, "{holders:?}");
+}
+
 const BEYOND_THE_CARRIERS: u32 = 8;
 
 /// Drones 2 and 3 call at the two ends of one island, and each also meets a drone that goes nowhere else.

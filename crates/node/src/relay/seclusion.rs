@@ -122,6 +122,7 @@ impl Core {
         }
         let by_island = || match self.role {
             Role::Sensor if self.outlives_shares(id) && self.relay.uplink == Some(taker.node) => Some(Instant::ZERO),
+            _ if self.seeks_track_through(id, taker) => Some(Instant::ZERO),
             _ if taker.role != Role::Sensor => None,
             _ if self.relay.tracks.leads_to(id.destination) == Some(taker.node) => Some(Instant::ZERO),
             _ if self.posts_known_only_to(taker.node).contains(&id.destination) => Some(Instant::ZERO),
@@ -156,7 +157,7 @@ impl Core {
 
     /// News that came as a fixed link did has probably crossed it, whatever carriers are about. A large island does
     /// not notice such a link, so there it is enough that no carrier came with the news.
-    fn retracing(&self, post: NodeId, taker: &Neighbour) -> Option<LastResort> {
+    pub(super) fn retracing(&self, post: NodeId, taker: &Neighbour) -> Option<LastResort> {
         let around = &self.relay.surroundings;
         let (informant, heard_at) = self.informant(post)?;
         let (came_with_link, min_age) = match around.is_large {

@@ -2,6 +2,7 @@
 //!
 //! A device sends no news, but its own messages show where it is. They lead back to it, and one that has burnt leaves
 //! no track to follow. One that is cut off and sends nothing lays a bare track, along the ways that a reading would take.
+//! Tracks begin at posts, so a holder that is on none sends a copy toward a post.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,8 @@ pub(super) struct Tracks {
     bare: BTreeMap<NodeId, Bare>,
     /// When this node last had a post in reach, or looked whether to lay a track.
     quiet_since: Option<Instant>,
+    /// The two nearest posts in reach, each with the next hop toward it. One may be a message's own source.
+    nearest_posts: Vec<(NodeId, NodeId)>,
 }
 
 /// A bare track that is to go further.
@@ -90,8 +93,38 @@ impl Core {
         self.extend_tracks();
     }
 
-    /// Passes the bare tracks to each neighbour that is a step toward a post.
+    /// Whether `taker` is a step toward where a flow for a device may find a track, if none is here.
+    ///
+    /// Of the posts in reach only one is tried. If every holder tried each, copies would cover the land between them.
+    pub(super) fn seeks_track_through(&self, id: FlowId, taker: &Neighbour) -> bool {
+        if self.keyring.is_post(id.destination) || self.relay.tracks.leads_to(id.destination).is_some() {
+            return false;
+        }
+        let nearest = self.relay.tracks.nearest_posts.iter().find(|&&(post, _)| post != id.source);
+        let is_on_the_way = match self.role {
+            Role::Post => id.source == self.me,
+            _ => !self.role.is_carrier() || !self.scheme.is_roaming(self.now()),
+        };
+        let mut news = taker.encounter().into_iter().flat_map(|one| &one.profile.news);
+        (taker.role == Role::Post && taker.node != id.source)
+            || (is_on_the_way && nearest.is_some_and(|&(_, via)| via == taker.node))
+            || news.any(|&(post, _)| post != id.source && self.retracing(post, taker).is_some())
+    }
+
+    fn review_nearest_posts(&mut self) {
+        let posts = self.relay.reachable_since.keys();
+        let mut routes: Vec<_> = posts.filter_map(|&post| Some((self.router.route(post)?, post))).collect();
+        routes.sort_unstable_by_key(|&(hop, post)| (hop.cost, post));
+        let nearest: Vec<_> = routes.into_iter().take(2).map(|(hop, post)| (post, hop.via)).collect();
+        if nearest != self.relay.tracks.nearest_posts {
+            self.relay.tracks.nearest_posts = nearest;
+            self.dirty.extend(self.flows.keys().filter(|id| !self.keyring.is_post(id.destination)));
+        }
+    }
+
+    /// Passes the bare tracks to each neighbour that is a step toward a post. Call it when such steps may have changed.
     pub(super) fn extend_tracks(&mut self) {
+        self.review_nearest_posts();
         if self.relay.tracks.bare.is_empty() {
             return;
         }
