@@ -22,3 +22,5 @@ Leaving retired segments out of the check mended it, and was undone (`experiment
 The 14 are **open** too. By reading, they come from segments that are deleted before the backup reads them.
 
 **Not built.** Merging them. Every note that exists once would need its own rule, and the node cannot know which of the two the operator wants.
+
+**Since then** each [store has a name](store-has-a-name.md), which closes both open cases.

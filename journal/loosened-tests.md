@@ -54,3 +54,9 @@ Each now has one that is expected to fail. Two findings came of writing them.
 
 Needless doubt is now counted apart. `sim` and `run` no longer call it a broken promise, but only if the destination had restarted and no final report came first.
 It still fails a case of the search and every test that plays one, so nothing that CI demanded before is let through.
+
+## A commit's size
+
+`4de7944d` raised the limit in `the_usual_commit_is_one_write_and_one_sync` from 410 bytes to 435, when it began to write each tombstone twice, and put nothing as strict in its place.
+The commit takes 413: 362 for the record, 21 for the mark, and 15 for each copy of the tombstone. `the_usual_commit_adds_under_60_bytes_to_its_record` has the old limit and is expected to fail,
+at exactly 413. The other test's limit is now 413. Dropping the second copy would pass, and would let one bad byte bring records back.
