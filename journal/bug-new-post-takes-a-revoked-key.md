@@ -1,4 +1,6 @@
-# Open in part: a post's successor takes messages under a key that a rotation has revoked
+# A post's successor took messages under a key that a rotation had revoked
+
+The rest is mended in 0.5.0 by a [signed list](list-of-revoked-keys.md).
 
 - **Found by** the tester of the operator's tools, a model.
 - **How it showed.** Among small sensors, an alert under node 4's old key was delivered.

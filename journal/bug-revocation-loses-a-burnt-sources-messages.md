@@ -1,4 +1,6 @@
-# Open: a revocation loses the messages that their source cannot seal again
+# A revocation lost the messages that their source could not seal again
+
+Mended in 0.5.0 by a [quarantine](quarantine.md).
 
 Found by a model that read the manual.
 

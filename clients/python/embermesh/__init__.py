@@ -2,7 +2,7 @@
 
 from .bookmark import Bookmark, FileBookmark
 from .errors import Error, Refused, Unreachable
-from .model import Accepted, Alert, Class, Message, Order, Outgoing, Page, Report, Result, Skipped, View
+from .model import Accepted, Alert, Class, Message, Order, Outgoing, Page, Quarantined, Report, Result, Skipped, View
 from .node import Node
 from .record import Recorder
 
@@ -18,6 +18,7 @@ __all__ = [
     "Order",
     "Outgoing",
     "Page",
+    "Quarantined",
     "Recorder",
     "Refused",
     "Report",

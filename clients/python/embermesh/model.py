@@ -111,6 +111,25 @@ def entry_from(json: Json) -> Message | Skipped:
 
 
 @dataclass(frozen=True)
+class Quarantined:
+    """A reading, alert or file whose key is revoked. It may be real, or a captor's forgery."""
+
+    id: str
+    source: int
+    class_: Class
+    size: int
+    is_whole: bool
+    age_s: float
+    body: bytes | None
+    """None above 64 KiB, where `Node.download` gets it, or if it is not whole."""
+
+    @classmethod
+    def from_json(cls, json: Json) -> Self:
+        body = b64decode(json["base64"]) if "base64" in json else None
+        return cls(json["id"], json["source"], json["class"], json["bytes"], json["is_whole"], json["age_s"], body)
+
+
+@dataclass(frozen=True)
 class Result:
     succeeded: bool
     text: str = ""

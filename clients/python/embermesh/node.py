@@ -21,6 +21,7 @@ from .model import (
     Order,
     Outgoing,
     Page,
+    Quarantined,
     Report,
     Result,
     Skipped,
@@ -207,11 +208,12 @@ class Node:
         """Lets the next reader own the inbox and the reports."""
         self.call("DELETE", "/v1/owner", reader=self._reader)
 
-    def download(self, message: Message, into: BinaryIO) -> None:
-        """Writes the body of an entry that is not yet acknowledged."""
+    def download(self, message: Message | Quarantined, into: BinaryIO) -> None:
+        """Writes the body of an entry that is not yet acknowledged, or of a message in the quarantine."""
+        path = _path_of(message.id, "quarantine" if isinstance(message, Quarantined) else "messages")
         for offset in range(0, message.size, DOWNLOAD_STEP_BYTES):
             query = {"offset": offset, "max_bytes": DOWNLOAD_STEP_BYTES}
-            into.write(self._transport.call("GET", f"{_path_of(message.id)}/body", query, b""))
+            into.write(self._transport.call("GET", f"{path}/body", query, b""))
 
     def finish(self, task_id: str, result: Result) -> None:
         """Tells the task's issuer how it went. If the call has to be repeated, the issuer may hear it twice."""
@@ -227,6 +229,16 @@ class Node:
 
     def settle_doubts(self, *, had: Iterable[str] = (), lacks: Iterable[str] = ()) -> None:
         self.call("POST", "/v1/doubts", {"had": list(had), "lacks": list(lacks)})
+
+    def quarantine(self) -> Iterator[Quarantined]:
+        """The readings, alerts and files whose keys are revoked. They stay until they are dropped."""
+        query: Json = {}
+        while page := self.call("GET", "/v1/quarantine", **query)["messages"]:
+            yield from map(Quarantined.from_json, page)
+            query = {"after": page[-1]["id"]}
+
+    def drop_quarantined(self, ids: Iterable[str]) -> None:
+        self.call("POST", "/v1/quarantine/drop", {"ids": list(ids)})
 
     def trace(self, message_id: str) -> Json:
         return self.call("GET", _path_of(message_id))
@@ -320,8 +332,8 @@ def _unless_refused(answer: Accepted | Refused) -> Accepted:
     return answer
 
 
-def _path_of(message_id: str) -> str:
-    return f"/v1/messages/{quote(message_id, safe='')}"
+def _path_of(message_id: str, among: str = "messages") -> str:
+    return f"/v1/{among}/{quote(message_id, safe='')}"
 
 
 def _follow(

@@ -22,6 +22,7 @@ mod order;
 mod plan;
 mod post;
 mod publish;
+mod quarantine;
 mod reader;
 mod recv;
 mod rekey;
@@ -94,6 +95,8 @@ enum Command {
     Trace(trace::Args),
     /// Settle messages that may have been delivered before a disk was lost
     Doubt(doubt::Args),
+    /// See or take the readings, alerts and files whose keys are revoked
+    Quarantine(quarantine::Args),
     /// Show a node's store, backlog and neighbours
     Status(status::Args),
     /// Add numbers, such as a battery's charge, to the health that this node sends its post
@@ -131,6 +134,7 @@ fn main() -> ExitCode {
         Command::Finish(args) => finish::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Trace(args) => trace::run(args),
+        Command::Quarantine(args) => quarantine::run(args),
         Command::Doubt(args) => doubt::run(args),
         Command::Status(args) => status::run(args),
         Command::Health(args) => health::run(args),

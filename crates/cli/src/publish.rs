@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use embermesh_trust::{Decree, Ruling};
+use embermesh_trust::{DecreeFile, Ruling};
 
 use crate::target::Target;
 
@@ -18,11 +18,11 @@ pub struct Args {
 }
 
 pub fn run(Args { decrees: paths, target }: Args) -> anyhow::Result<ExitCode> {
-    let decrees: Vec<Decree> = paths.iter().map(|path| Decree::load(path)).collect::<Result<_, _>>()?;
+    let files: Vec<DecreeFile> = paths.iter().map(|path| DecreeFile::load(path)).collect::<Result<_, _>>()?;
     target.run(async |client| {
-        for (path, decree) in paths.iter().zip(&decrees) {
-            let published = client.publish(decree).await.with_context(|| path.display().to_string())?;
-            target.print(&published, || match &decree.ruling {
+        for (path, file) in paths.iter().zip(&files) {
+            let published = client.publish(file).await.with_context(|| path.display().to_string())?;
+            target.print(&published, || match &file.decree.ruling {
                 Ruling::Revoke { node, up_to_generation } => {
                     let later = if published.has_later_keys { "; it has later ones, and is not shut out" } else { "" };
                     format!("published: node {node}'s keys up to generation {up_to_generation} are revoked{later}")

@@ -42,6 +42,7 @@ pub fn revoke(RevokeArgs { member, generation }: RevokeArgs) -> Result<ExitCode>
     let NewKeys { announcement, revocation } = fleet.revoke(node, generation)?;
     println!("to end node {node}'s keys up to generation {}, run this at a post:", fleet.member(node)?.generation);
     println!("  embermesh publish {}", revocation.display());
+    println!("Its readings, alerts and files that are still on their way then go to `embermesh quarantine`.");
     println!("A successor (`enrol --replace {node}`) also needs {} published.", announcement.display());
     ask_for_backup(&fleet);
     Ok(ExitCode::SUCCESS)

@@ -93,6 +93,7 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
     let counted = [
         (status.on_one_disk, "messages on this disk only"),
         (status.in_doubt, "messages in doubt (see `embermesh doubt`)"),
+        (status.quarantined, "messages whose keys are revoked (see `embermesh quarantine`)"),
         (status.tasks_behind_a_gap, "tasks held behind a missing one"),
         (status.damaged_records, "damaged records on disk"),
         (status.counters.rejected, "malformed or forged items heard"),
@@ -116,7 +117,11 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             task.flow.destination
         )
     });
+    let turned_away = Some(&status.quarantine_turned_away).filter(|sources| !sources.is_empty()).map(|sources| {
+        format!("the quarantine has turned away messages from {}; empty it before their lifetimes end", list(sources))
+    });
     faults
+        .chain(turned_away)
         .chain(limits)
         .chain(blocking)
         .chain(counted)

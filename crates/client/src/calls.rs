@@ -10,7 +10,7 @@ use embermesh_node::api::{
     Visit, Watch,
 };
 use embermesh_node::status::{Status, Trace};
-use embermesh_trust::Decree;
+use embermesh_trust::DecreeFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -115,13 +115,10 @@ impl Client {
     }
 
     /// Returns once the node has synced the decree. It then spreads through the mesh.
-    pub async fn publish(&self, decree: &Decree) -> Result<json::Published, Error> {
+    pub async fn publish(&self, DecreeFile { decree, list }: &DecreeFile) -> Result<json::Published, Error> {
+        let list_base64 = list.iter().map(|page| json::Base64(page.to_bytes())).collect();
         self.0
-            .send(
-                hyper::Method::POST,
-                "/v1/decrees",
-                &json::Publication { decree_base64: json::Base64(decree.to_bytes()) },
-            )
+            .post("/v1/decrees", &json::Publication { decree_base64: json::Base64(decree.to_bytes()), list_base64 })
             .await
     }
 
@@ -209,7 +206,9 @@ impl Client {
             Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),
             Request::SettleDoubt { had, lacks } => self.settle_doubt(had, lacks).await.map(|()| Reply::Done),
             Request::PresentRecord(record) => self.present_record(&record).await.map(|()| Reply::Done),
-            Request::Publish(decree) => self.publish(&decree).await.map(|_| Reply::Done),
+            Request::Publish(decree) => {
+                self.publish(&DecreeFile { decree: *decree, list: Vec::new() }).await.map(|_| Reply::Done)
+            }
             Request::Plan { carrier, visits } => self.plan(carrier, visits).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
             Request::SetGauges(gauges) => self.set_health(&gauges).await.map(|()| Reply::Done),

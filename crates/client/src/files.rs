@@ -55,7 +55,16 @@ impl Client {
         part: json::BodyQuery,
         sink: &mut (impl AsyncWrite + Unpin),
     ) -> Result<u64, Error> {
-        let request = self.0.request(Method::GET, &format!("/v1/messages/{id}/body"), &part)?;
+        self.download_from(&format!("/v1/messages/{id}/body"), part, sink).await
+    }
+
+    pub(crate) async fn download_from(
+        &self,
+        path: &str,
+        part: json::BodyQuery,
+        sink: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<u64, Error> {
+        let request = self.0.request(Method::GET, path, &part)?;
         let request = request.body(Body::default()).map_err(Error::bad_request)?;
         self.0.exchange(request, |body| copy(body, sink)).await
     }

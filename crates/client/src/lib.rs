@@ -30,6 +30,7 @@ mod files;
 pub mod json;
 mod lookout;
 pub mod net;
+mod quarantine;
 mod recorder;
 mod sending;
 pub mod tls;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Role, wire_enum, wire_struct};
 pub use embermesh_routing::Visit;
-use embermesh_trust::Decree;
+use embermesh_trust::{Decree, RevocationPage};
 use serde::{Deserialize, Serialize};
 
 pub use crate::inbox::{Elapsed, Timer};
@@ -88,6 +88,14 @@ pub enum Request {
     PresentRecord(Box<Record>),
     /// Obeys a decree of the fleet's authority, and spreads it through the mesh. Replies `Done` once it is synced.
     Publish(Box<Decree>),
+    /// The same, for the list of revoked keys that goes with a revocation.
+    PublishList(Vec<RevocationPage>),
+    /// Replies `Quarantine` with the first so many whose ids come `after` that one. Only an empty page shows the end.
+    ListQuarantine { after: Option<MessageId>, max_entries: usize },
+    /// Part of the body of a message in the quarantine. Replies `Body`.
+    ReadQuarantined { id: MessageId, offset: u64, max_bytes: usize },
+    /// Deletes these messages from the quarantine. Replies `Done` once that is synced.
+    DropQuarantined(Vec<MessageId>),
     /// Sends a carrier its flight plan, in place of any earlier one. Replies `Done` once that is synced.
     Plan { carrier: NodeId, visits: Vec<Visit> },
     /// Replies `Trace`.
@@ -127,6 +135,7 @@ pub enum Reply {
     InboxView(View<Sighting>),
     ReportsView(View<Report>),
     InDoubt(Vec<MessageId>),
+    Quarantine(Vec<Quarantined>),
     /// Each issuer's are in their order.
     Tasks(Vec<Delivery>),
     Timer(Timer),
@@ -189,6 +198,19 @@ pub struct Revocation {
     pub up_to_generation: u16,
     /// There may be later keys for its number, whether or not anyone uses them. Only a post can rule that out.
     pub has_successor: bool,
+}
+
+/// A reading, alert or file whose key is revoked. It may be real, or a captor's forgery. It does not count as delivered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Quarantined {
+    pub id: MessageId,
+    pub len: u64,
+    /// Part of a large message may be missing, for now or for good.
+    pub is_whole: bool,
+    /// `None` above [`MAX_INLINE_BYTES`], or if it is not whole.
+    pub body: Option<Vec<u8>>,
+    /// At most this long has passed since its source accepted it, by the word of those who carried it.
+    pub age: Duration,
 }
 
 /// The health of a node that sends no readings.

@@ -26,7 +26,7 @@ use crate::relay::Relay;
 use crate::status::Counters;
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Ticket, Vault};
-use crate::wire::{Pending, Record};
+use crate::wire::{Answer, Pending, Record};
 
 /// How soon to try again what a full store prevented.
 pub const STALL: Duration = Duration::from_secs(1);
@@ -44,6 +44,7 @@ pub enum Effect {
     LiftEmbargo(FlowId, Ranges),
     Publish(FlowId, Tally),
     Attest(FlowId, Pending),
+    Answer(NodeId, Box<Answer>),
 }
 
 pub struct Core {
@@ -156,6 +157,19 @@ impl Core {
             Request::Publish(decree) => {
                 self.publish_decree(*decree).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
+            Request::PublishList(pages) => {
+                self.publish_list(pages).map(|()| self.shared().reply_when_synced(id, Reply::Done))
+            }
+            Request::ListQuarantine { after, max_entries } => {
+                at_once(Reply::Quarantine(self.list_quarantine(after, max_entries)))
+            }
+            Request::ReadQuarantined { id, offset, max_bytes } => {
+                self.read_quarantined(id, offset, max_bytes).map(Reply::Body).map(Some)
+            }
+            Request::DropQuarantined(messages) => {
+                self.drop_quarantined(&messages);
+                Ok(self.shared().reply_when_synced(id, Reply::Done))
+            }
             Request::Plan { carrier, visits } => {
                 self.publish_plan(carrier, visits).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
@@ -182,6 +196,7 @@ impl Core {
                     self.copying(|copies, view| copies.handle_stock(view, id));
                 }
                 Effect::Attest(id, pending) => self.sign_for(id, pending),
+                Effect::Answer(peer, answer) => self.send_answer(peer, *answer),
                 Effect::Publish(id, tally) => self.destination().publish(id, tally),
             }
         }

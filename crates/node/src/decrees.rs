@@ -1,6 +1,8 @@
 //! The authority's decrees enter at any one node, and each node passes them on to every neighbour that it meets.
 
 mod exchange;
+mod list;
+mod quarantine;
 mod revocation;
 mod rotation;
 mod storage;
@@ -14,6 +16,9 @@ use crate::api::Refusal;
 use crate::core::{Core, LinkCall};
 use crate::vault::NoteSlot;
 pub use exchange::{DecreeQueue, DecreeSums};
+use list::List;
+pub use list::{PageName, PageOffer};
+pub use quarantine::{Dropped, Quarantine, may_be_quarantined};
 pub use storage::RevokedKeys;
 use storage::Storage;
 
@@ -21,7 +26,7 @@ use storage::Storage;
 const KEY_BITS: u32 = 60;
 const MOST_RECENT: usize = 4;
 
-/// The decrees that a node can pass on.
+/// The decrees that a node can pass on, and what they have made it set aside.
 #[derive(Default)]
 pub struct Decrees {
     by_key: BTreeMap<u64, Decree>,
@@ -29,7 +34,9 @@ pub struct Decrees {
     digest: u64,
     /// The keys of the revocations that were heard of last.
     recent: VecDeque<u64>,
+    list: List,
     storage: Storage,
+    pub quarantine: Quarantine,
     /// The generation of keys that this node had when it last ran on this disk.
     generation: (u16, NoteSlot),
 }
@@ -123,6 +130,8 @@ impl Core {
             self.handle_revocation(node);
         } else if !is_revocation {
             self.handle_announcement(node);
+        } else if self.decrees.list.ahead_of_decrees.remove(&node) {
+            self.decrees.note_recent(key);
         }
         self.save_decrees();
     }

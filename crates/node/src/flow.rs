@@ -132,6 +132,8 @@ pub struct Flow {
     pub outdated: Ranges,
     /// Their seals were refused at that time, so they rest.
     pub disowned: DatedRanges,
+    /// How many such rests have ended since the last news of either end's keys.
+    pub rests: u8,
     pub exchanges: Vec<Exchange>,
     pub absences: Vec<Absence>,
     pub keeping: NoteSlot,

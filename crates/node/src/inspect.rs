@@ -85,12 +85,14 @@ impl Core {
             uptime_s: self.clock.uptime().as_secs_f64(),
             store_capacity_bytes: store.capacity_bytes(),
             store_free_bytes: store.free_bytes(),
-            store_use: self.room().store_use(),
+            store_use: self.room().store_use(self.decrees.quarantine.bytes()),
             damaged_records: store.damaged_records(),
             owed,
             oldest_owed_s: oldest_ms.map(|ms| ms as f64 / 1000.0),
             on_one_disk,
             in_doubt: self.inbox.in_doubt(self.me, &self.flows).count() as u64,
+            quarantined: self.decrees.quarantine.messages(),
+            quarantine_turned_away: self.decrees.quarantine.turned_away(),
             tasks_behind_a_gap,
             blocking_tasks: self.outbox.blocking_tasks(self.me),
             inbox_unread: self.inbox.log().unread(),
@@ -129,6 +131,9 @@ impl Core {
         let absent = absences.filter(|absence| absence.pieces.covers(pieces.clone())).map(|absence| absence.peer);
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
             Some(flow) => self.state_of_held(id, flow),
+            None if self.decrees.quarantine.has(id) => {
+                (State::Arrived, Some("someone to take it from the quarantine, since its key is revoked".into()))
+            }
             None if awaited.is_some_and(|one| one.told == Told::GivenUp) => (State::InDoubt, None),
             None if awaited.is_some_and(|one| one.told == Told::Expired) => (State::Expired, None),
             None if awaited.is_some() => (State::Overdue, Some("its destination to say how it ended".into())),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
-use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Signature, Tag};
+use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Roster, Signature, Tag};
 
 use crate::api::{Refusal, Revocation};
 use crate::piece::{Extension, Head, Piece, SealKind};
@@ -38,7 +38,7 @@ impl Verified {
     }
 }
 
-/// What a relay can tell of a tag, which it cannot check. The likeliest to be accepted is the greatest.
+/// What a relay can tell of a seal without checking it. The likeliest to be accepted is the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     /// It is the message's first seal, or its source is of an earlier release.
@@ -159,6 +159,11 @@ impl Keyring {
 
     /// It takes the head's word, so a forgery can pass for in force.
     pub fn standing(&self, flow: &FlowId, head: &Head) -> Standing {
+        if let SealKind::Signature(enclosed) = &head.seal {
+            // Only a post's first keys go without a certificate.
+            let own = enclosed.as_ref().map_or(0, |one| one.generation);
+            return if self.is_revoked(flow.source, own) { Standing::Revoked(own, 0) } else { Standing::InForce };
+        }
         let named = head.extensions.iter().find(|one| one.kind == GENERATIONS_KIND);
         match named.and_then(|one| Wire::from_bytes(&one.value).ok()) {
             None => Standing::Unnamed,
@@ -188,6 +193,25 @@ impl Keyring {
                 signer.is_some_and(|signer| !is_task || (signer.issuer && piece.head.order.is_some()))
             }
         }
+    }
+
+    /// Whether a piece for this node has a true seal, made with a key of either end that has been revoked.
+    pub fn was_genuine_until_revoked(&mut self, flow: &FlowId, piece: &Piece) -> bool {
+        if !self.may_have_outdated_seals(flow) {
+            return false;
+        }
+        self.describe(flow, piece.seq, &piece.head, piece.body());
+        let SealKind::Signature(enclosed) = &piece.head.seal else {
+            return self.generations_of_tag(flow.source, piece).is_some_and(|(own, peers)| {
+                self.is_revoked(self.me().node, own) || self.is_revoked(flow.source, peers)
+            });
+        };
+        let Ok(signature) = Signature::from_bytes(piece.seal()) else { return false };
+        let digest = blake3::hash(&self.scratch);
+        let revoked = enclosed.as_deref().into_iter().chain(self.certificates(flow.source));
+        revoked
+            .filter(|one| one.node == flow.source && self.is_revoked(one.node, one.generation))
+            .any(|one| one.verifies(digest.as_bytes(), &signature) && self.credentials.vouches_for(one))
     }
 
     /// Whether this node sealed a piece that has come back to it, with a key that is still in force.
@@ -272,6 +296,10 @@ impl Keyring {
 
     pub fn is_genuine_decree(&self, decree: &Decree) -> bool {
         self.credentials.obeys(decree)
+    }
+
+    pub fn is_genuine_page(&self, page: &RevocationPage) -> bool {
+        self.credentials.believes(page)
     }
 
     pub fn announce(&mut self, certificate: Certificate) {

@@ -5,11 +5,11 @@ pub mod v1;
 pub mod version;
 
 use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum};
-use embermesh_trust::Decree;
+use embermesh_trust::{Decree, RevocationPage};
 
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp, Totals};
-use crate::decrees::RevokedKeys;
+use crate::decrees::{Dropped, RevokedKeys};
 use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Listing, OutOfTurn, Pack};
 use crate::keys::KeyBatch;
@@ -93,6 +93,10 @@ pub enum Note {
     /// One that was published at this node, which may have the only copy.
     Published(Box<Decree>),
     RevokedKeys(RevokedKeys),
+    RevocationPage(Box<RevocationPage>),
+    Dropped(Dropped),
+    /// The sources of messages that the quarantine could not take.
+    TurnedAway(Vec<NodeId>),
     /// The generation of the keys that the node last ran with. There is none for the first.
     Generation(u16),
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
@@ -194,6 +198,9 @@ wire_enum!(Note {
     111 => Generation(generation),
     112 => ForgottenStarts { log, count },
     115 => Published(decree),
+    130 => RevocationPage(page),
+    131 => Dropped(dropped),
+    132 => TurnedAway(sources),
 });
 
 impl Note {
@@ -257,8 +264,10 @@ pub enum Origin {
     AcceptedWithReceipt,
     /// A task that came back after a lost disk, and that the application then retried.
     Adopted,
+    /// It was refused for its revoked key, and belongs to no flow.
+    Quarantined,
 }
-wire_enum!(Origin { 0 => Received, 1 => Accepted, 2 => AcceptedWithReceipt, 3 => Adopted });
+wire_enum!(Origin { 0 => Received, 1 => Accepted, 2 => AcceptedWithReceipt, 3 => Adopted, 4 => Quarantined });
 
 #[derive(Clone, Debug)]
 pub struct StoredPiece<'a> {

@@ -6,6 +6,7 @@
 
 mod memory;
 mod own;
+mod quarantine;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use crate::outbox::Outbox;
 use crate::status::PIECE_BYTES;
 use crate::vault::Vault;
 use crate::wire::Purpose;
+pub use quarantine::Footprint;
 
 /// Levels, in percent of the store.
 const COPIES: u64 = 42;

@@ -25,6 +25,12 @@ pub struct Status {
     /// This node's own messages that no neighbour is known to hold.
     pub on_one_disk: u64,
     pub in_doubt: u64,
+    /// Messages for this node whose keys are revoked. They stay until they are dropped.
+    #[serde(default)]
+    pub quarantined: u64,
+    /// The sources of messages that the quarantine could not take, since anything was last dropped from it.
+    #[serde(default)]
+    pub quarantine_turned_away: Vec<NodeId>,
     pub tasks_behind_a_gap: u64,
     /// This node's tasks that their devices say are holding up others, or cannot run. Cancel them to free the rest.
     #[serde(default)]
@@ -70,6 +76,8 @@ impl Status {
             oldest_owed_s: None,
             on_one_disk: 0,
             in_doubt: 0,
+            quarantined: 0,
+            quarantine_turned_away: Vec::new(),
             tasks_behind_a_gap: 0,
             blocking_tasks: Vec::new(),
             inbox_unread: 0,
@@ -114,13 +122,15 @@ pub struct StoreUse {
     pub unread_reports: u64,
     pub keys: u64,
     pub kept_for_watchers: u64,
+    #[serde(default)]
+    pub quarantine: u64,
     /// Ledgers and the other notes.
     pub other: u64,
 }
 
 impl StoreUse {
     /// Each part, with its name in words.
-    pub fn parts(&self) -> [(&'static str, u64); 9] {
+    pub fn parts(&self) -> [(&'static str, u64); 10] {
         [
             ("own messages", self.own_messages),
             ("inbox", self.inbox),
@@ -130,6 +140,7 @@ impl StoreUse {
             ("unread reports", self.unread_reports),
             ("keys", self.keys),
             ("kept for watchers", self.kept_for_watchers),
+            ("quarantine", self.quarantine),
             ("other notes", self.other),
         ]
     }

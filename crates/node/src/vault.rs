@@ -161,6 +161,15 @@ impl Vault {
         Ok((record, self.buffer.len()))
     }
 
+    /// Like [`Vault::put_piece`], for a piece that never waits in memory and needs no outline.
+    pub fn put_quarantined(&mut self, stored: &StoredPiece) -> Result<(RecordId, usize), Full> {
+        self.buffer.clear();
+        stored.encode(&mut self.buffer);
+        self.buffer.extend(self.dater.date_s(stored.stamp).to_be_bytes());
+        self.untidy = true;
+        Ok((self.store.put(&self.buffer)?, self.buffer.len()))
+    }
+
     /// Like [`Vault::put_piece`], for a piece that passes through the escape buffer by itself.
     pub fn put_lone_piece(&mut self, stored: &StoredPiece) -> Result<(RecordId, usize), Full> {
         self.buffer.clear();

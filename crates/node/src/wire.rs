@@ -12,10 +12,10 @@ use embermesh_bundle::{
     Class, FlowId, Malformed, NodeId, Ranges, Reader, Role, Seq, Variant, Wire, wire_enum, wire_struct,
 };
 use embermesh_routing::Gossip;
-use embermesh_trust::{Certificate, Decree, Signature};
+use embermesh_trust::{Certificate, Decree, Generations, RevocationPage, Signature};
 
 use crate::clock::{RunName, TimeReport};
-use crate::decrees::DecreeSums;
+use crate::decrees::{DecreeSums, PageName, PageOffer};
 use crate::outbox::Checkup;
 use crate::relay::{Card, Parcel, Query};
 use crate::tally::Tally;
@@ -52,6 +52,14 @@ pub enum Record {
     },
     Decree(Box<Decree>),
     DecreeSums(DecreeSums),
+    /// The sender has these pages of the list of revoked keys.
+    PagesOffered(Vec<PageOffer>),
+    PagesWanted(Vec<PageName>),
+    /// A post is also told which of the page's rotated keys the sender knows to be `revoked`.
+    Page {
+        page: Box<RevocationPage>,
+        revoked: Generations,
+    },
     /// Passed toward the destination: what has become of these?
     Query(Query),
     /// Passed back: these are wanted, and nobody else has been told to send them.
@@ -96,6 +104,9 @@ wire_enum!(Record {
     25 => Checkup(checkup),
     140 => DecreeSums(sums),
     141 => Track { device, hops },
+    150 => PagesOffered(offers),
+    151 => PagesWanted(names),
+    152 => Page { page, revoked },
 });
 
 impl Record {

@@ -4,7 +4,7 @@ use embermesh_bundle::{NodeId, Role, Wire};
 
 use crate::credentials::Issued;
 use crate::keys::{KeyPair, Secret, Signature, derive};
-use crate::{Certificate, Credentials, Decree, Roster, Ruling};
+use crate::{Certificate, Credentials, Decree, RevocationPage, Revocations, Roster, Ruling};
 
 /// Every key in the fleet derives from the authority's seed, so a replacement for a burnt node gets the same keys.
 #[derive(Debug)]
@@ -47,6 +47,10 @@ impl Authority {
 
     pub fn decree(&self, ruling: Ruling) -> Decree {
         Decree { signature: self.keys.sign(&ruling.digest()), ruling }
+    }
+
+    pub fn list(&self, all: Revocations) -> Vec<RevocationPage> {
+        all.into_pages().map(|keys| RevocationPage { signature: self.keys.sign(&keys.digest()), keys }).collect()
     }
 
     fn node_secret(&self, node: NodeId, generation: u16) -> Secret {

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 
 use crate::keys::{KeyPair, PairKey, PublicKey, Secret, Signature};
-use crate::{Certificate, Decree, Roster};
+use crate::{Certificate, Decree, RevocationPage, Roster};
 
 /// What the authority hands over. It is private, so that no caller can put secrets on the air by encoding them.
 #[derive(Clone)]
@@ -105,6 +105,11 @@ impl Credentials {
     /// Whether our authority signed `decree`.
     pub fn obeys(&self, decree: &Decree) -> bool {
         self.issued().authority.verifies(&decree.ruling.digest(), &decree.signature)
+    }
+
+    /// Whether our authority signed `page`.
+    pub fn believes(&self, page: &RevocationPage) -> bool {
+        self.issued().authority.verifies(&page.keys.digest(), &page.signature)
     }
 
     /// The digest must cover what kind of thing is being signed, as well as the thing.

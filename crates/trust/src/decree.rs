@@ -1,9 +1,9 @@
 //! Changes to the fleet that the authority signs and the mesh spreads.
 
-use embermesh_bundle::{NodeId, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Malformed, NodeId, Reader, Wire, wire_enum, wire_struct};
 
-use crate::Certificate;
 use crate::keys::{Signature, derive};
+use crate::{Certificate, RevocationPage};
 
 /// Rulings only ever raise a node's generation, so they can arrive in any order, any number of times.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,3 +36,24 @@ pub struct Decree {
     pub(crate) signature: Signature,
 }
 wire_struct!(Decree { ruling, signature });
+
+/// What is published from one file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DecreeFile {
+    pub decree: Decree,
+    /// With a revocation, the list of all that had been signed by then. Releases up to 0.4.0 wrote none.
+    pub list: Vec<RevocationPage>,
+}
+
+impl Wire for DecreeFile {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.decree.encode(out);
+        self.list.iter().for_each(|page| page.encode(out));
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let decree = input.get()?;
+        let list = std::iter::from_fn(|| (!input.is_empty()).then(|| input.get())).collect::<Result<_, _>>()?;
+        Ok(Self { decree, list })
+    }
+}

@@ -13,10 +13,12 @@ use embermesh_bundle::Wire;
 
 use crate::credentials::Filed;
 use crate::keys::{Secret, derive};
-use crate::{Authority, Credentials, Decree, Draft};
+use crate::{Authority, Credentials, DecreeFile, Draft};
 
-/// Format 2 is that of credentials with decrees. All else is written in format 1, which every release reads.
-const VERSION: u32 = 2;
+/// A file is written in the oldest format that can hold it. Every release reads format 1.
+const CREDENTIALS_WITH_DECREES: u32 = 2;
+const DECREE_WITH_A_LIST: u32 = 3;
+const VERSION: u32 = DECREE_WITH_A_LIST;
 const CHECKSUM_BYTES: usize = 8;
 /// Encodes to lines of 76 characters.
 const BYTES_PER_LINE: usize = 57;
@@ -86,7 +88,7 @@ impl Authority {
 
 impl Credentials {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let version = if self.decrees().is_empty() { CREDENTIALS.version } else { VERSION };
+        let version = if self.decrees().is_empty() { CREDENTIALS.version } else { CREDENTIALS_WITH_DECREES };
         Kind { version, ..CREDENTIALS }.save(path, &Filed(self.clone()))
     }
 
@@ -95,9 +97,10 @@ impl Credentials {
     }
 }
 
-impl Decree {
+impl DecreeFile {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        DECREE.save(path, self)
+        let version = if self.list.is_empty() { DECREE.version } else { DECREE_WITH_A_LIST };
+        Kind { version, ..DECREE }.save(path, self)
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {

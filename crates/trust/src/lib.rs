@@ -10,15 +10,17 @@ mod decree;
 mod draft;
 mod file;
 mod keys;
+mod revocations;
 mod roster;
 mod verified;
 
 pub use authority::Authority;
 pub use certificate::Certificate;
 pub use credentials::Credentials;
-pub use decree::{Decree, Ruling};
+pub use decree::{Decree, DecreeFile, Ruling};
 pub use draft::Draft;
 pub use file::{FileError, FileProblem, ensure_private, read_secret};
 pub use keys::{PairKey, Signature, Tag};
+pub use revocations::{Generations, RevocationPage, Revocations};
 pub use roster::Roster;
 pub use verified::remember_signatures;

@@ -9,7 +9,7 @@ use embermesh_bundle::Wire;
 use embermesh_trust::Credentials;
 
 use crate::rig::{Rig, Running, eventually};
-use crate::shell::{fails, run};
+use crate::shell::{fails, json, run};
 
 const RATE_BPS: u64 = 20_000_000;
 
@@ -28,6 +28,50 @@ async fn a_revocation_published_at_a_post_shuts_a_drone_out_two_hops_away() {
     assert!(run(rig.root(), "revoke . 3").contains("embermesh publish ./decrees/revoke-3-0"));
     run(&rig.path(1, ""), "publish ../../decrees/revoke-3-0");
     eventually(async || neighbours(&sensor).await == [1]).await;
+}
+
+#[tokio::test]
+async fn a_burnt_sensors_backlog_is_taken_from_the_quarantine_after_its_revocation() {
+    let rig = Rig::new(&[Post, Sensor, Sensor]);
+    let _mirror = rig.start(2, &rig.radio(2, RATE_BPS, &[1, 3])).await;
+    let sensor = rig.start(3, &rig.radio(3, RATE_BPS, &[2])).await;
+    let photo: Vec<u8> = (0..100_000u32).map(|at| (at % 251) as u8).collect();
+    fs::write(rig.path(3, "photo"), &photo).unwrap();
+    let [reading, forgery, file] =
+        ["smoke=41", "smoke=0", "--file photo"].map(|what| run(&rig.path(3, ""), &format!("send --to 1 {what}")));
+    eventually(async || sensor.client.status().await.unwrap().on_one_disk == 0).await;
+    drop(sensor);
+
+    run(rig.root(), "revoke . 3");
+    let (post, at_post) = (rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await, rig.path(1, ""));
+    eventually(async || post.client.quarantined(None).await.unwrap().iter().filter(|it| it.is_whole).count() == 3)
+        .await;
+    assert!(run(&at_post, "status").contains("(see `embermesh quarantine`): 3"));
+    assert!(run(&at_post, "quarantine list --source 3").contains(&format!("{reading} \"smoke=41\"")));
+    assert_eq!(run(&at_post, &format!("quarantine show {forgery}")), "smoke=0");
+    fails(&at_post, &format!("doubt show {forgery}"), "does not hold");
+
+    run(&at_post, &format!("quarantine drop {forgery}"));
+    run(&at_post, "quarantine drop --source 2");
+    run(&at_post, "quarantine take saved");
+    let saved = |id: &str| fs::read(at_post.join("saved").join(id)).ok();
+    assert_eq!([&reading, &forgery, &file].map(|id| saved(id)), [Some(b"smoke=41".to_vec()), None, Some(photo)]);
+    let status = json(&at_post, "status");
+    assert_eq!([&status["quarantined"], &status["inbox_unread"], &status["counters"]["delivered"]], [0; 3]);
+}
+
+#[tokio::test]
+async fn the_newest_revocation_carries_the_earlier_ones_but_ends_no_unfinished_rotation() {
+    let rig = Rig::new(&[Post, Sensor, Sensor, Sensor]);
+    let post = rig.start(1, &rig.radio(1, RATE_BPS, &[2, 3, 4])).await;
+    let mut sensors = Vec::new();
+    for node in 2..=4 {
+        sensors.push(rig.start(node, &rig.radio(node, RATE_BPS, &[1])).await);
+    }
+    eventually(async || neighbours(&post).await == [2, 3, 4]).await;
+    ["revoke . 2", "rotate . 3", "revoke . 4"].into_iter().for_each(|command| _ = run(rig.root(), command));
+    run(&rig.path(1, ""), "publish ../../decrees/revoke-4-0");
+    assert_eq!(neighbours(&post).await, [3]);
 }
 
 #[tokio::test]

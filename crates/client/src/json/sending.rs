@@ -238,4 +238,7 @@ impl From<TaskResult> for api::TaskResult {
 pub struct Publication {
     /// A decree of the fleet's authority, as it is encoded on air.
     pub decree_base64: Base64,
+    /// The signed pages of the list of revoked keys, which a revocation's file has too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub list_base64: Vec<Base64>,
 }

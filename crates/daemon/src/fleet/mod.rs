@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
-use embermesh_trust::{Authority, Certificate, Decree, Draft, Roster, Ruling, ensure_private};
+use embermesh_trust::{Authority, Certificate, Decree, DecreeFile, Draft, Revocations, Roster, Ruling, ensure_private};
 pub use member::{Member, read_list, read_members};
 pub use position::Position;
 use rayon::ThreadPoolBuilder;
@@ -148,8 +148,9 @@ impl Fleet {
     pub fn rotate_keys(&mut self, node: NodeId) -> Result<NewKeys> {
         let member = self.member(node)?;
         ensure!(!member.is_vacant(), "node {node} is revoked; for a successor, use `embermesh enrol --replace {node}`");
-        let decrees = self.write_key_decrees(&member)?;
-        self.save_member(Member { generation: next_generation(&member)?, ..member })?;
+        let rotated = Member { generation: next_generation(&member)?, ..member.clone() };
+        let decrees = self.write_key_decrees(&member, &rotated)?;
+        self.save_member(rotated)?;
         Ok(decrees)
     }
 
@@ -158,16 +159,24 @@ impl Fleet {
         let member = self.member(node)?;
         let generation = generation.max(member.generation);
         let member = Member { generation, revoked: Some(generation), ..member };
-        let decrees = self.write_key_decrees(&member)?;
+        let decrees = self.write_key_decrees(&member, &member)?;
         self.save_member(member)?;
         Ok(decrees)
     }
 
-    /// Writes the decrees that end a member's keys and announce its next.
-    fn write_key_decrees(&self, member: &Member) -> Result<NewKeys> {
+    /// Writes the decrees that end a member's keys and announce its next. The list of revoked keys has it as it is `afterwards`.
+    fn write_key_decrees(&self, member: &Member, afterwards: &Member) -> Result<NewKeys> {
+        let members = || self.members.values().map(|one| if one.node == member.node { afterwards } else { one });
+        let rotated =
+            |it: &Member| Some((it.node, it.generation.checked_sub(1).filter(|&old| Some(old) > it.revoked)?));
+        let all = Revocations {
+            ended: members().filter_map(|it| Some((it.node, it.revoked?))).collect(),
+            rotated: members().filter_map(rotated).collect(),
+        };
+        let decree = self.authority.decree(Ruling::Revoke { node: member.node, up_to_generation: member.generation });
         Ok(NewKeys {
             announcement: self.write_decree(Ruling::Announce(self.certify(member, next_generation(member)?)))?,
-            revocation: self.write_decree(Ruling::Revoke { node: member.node, up_to_generation: member.generation })?,
+            revocation: self.write_decree_file(&DecreeFile { decree, list: self.authority.list(all) })?,
         })
     }
 
@@ -224,13 +233,17 @@ impl Fleet {
     }
 
     fn write_decree(&self, ruling: Ruling) -> Result<PathBuf> {
+        self.write_decree_file(&DecreeFile { decree: self.authority.decree(ruling), list: Vec::new() })
+    }
+
+    fn write_decree_file(&self, file: &DecreeFile) -> Result<PathBuf> {
         let folder = self.folder.join("decrees");
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
-        let path = folder.join(match &ruling {
+        let path = folder.join(match &file.decree.ruling {
             Ruling::Revoke { node, up_to_generation } => format!("revoke-{node}-{up_to_generation}"),
             Ruling::Announce(certificate) => format!("announce-{}-{}", certificate.node, certificate.generation),
         });
-        self.authority.decree(ruling).save(&path)?;
+        file.save(&path)?;
         Ok(path)
     }
 

@@ -23,7 +23,7 @@ const DOWNLOAD_CHUNK_BYTES: u64 = 128 << 10;
 #[derive(utoipa::ToSchema)]
 #[schema(value_type = String, format = Binary)]
 #[expect(dead_code, reason = "it only names a schema")]
-struct Octets(Vec<u8>);
+pub(super) struct Octets(Vec<u8>);
 
 /// Submit the request's body as one message, of up to 256 MiB
 ///
@@ -101,11 +101,21 @@ pub async fn download(
     Path(id): Path<MessageId>,
     Query(part): Query<BodyQuery>,
 ) -> Result<impl IntoResponse, Failure> {
+    stream_body(node, part, move |offset, max_bytes| Request::ReadBody { id, offset, max_bytes }).await
+}
+
+/// `read` makes the request for at most so many bytes from an offset.
+pub(super) async fn stream_body(
+    node: Handle,
+    part: BodyQuery,
+    read: impl Fn(u64, usize) -> Request + Copy + Send + 'static,
+) -> Result<impl IntoResponse, Failure> {
     let end = part.offset.saturating_add(part.max_bytes.unwrap_or(u64::MAX));
+    let chunk_at = move |offset: u64| read(offset, end.saturating_sub(offset).min(DOWNLOAD_CHUNK_BYTES) as usize);
     // The first chunk is read before the status is sent, so that a refusal can be told properly.
-    let first = read_chunk(&node, id, part.offset, end).await?;
+    let first = read_chunk(&node, chunk_at(part.offset)).await?;
     let rest = stream::try_unfold((node, part.offset + first.len() as u64), move |(node, offset)| async move {
-        let chunk = read_chunk(&node, id, offset, end).await?;
+        let chunk = read_chunk(&node, chunk_at(offset)).await?;
         let next = offset + chunk.len() as u64;
         Ok::<_, Failure>((next > offset).then_some((chunk, (node, next))))
     });
@@ -113,9 +123,8 @@ pub async fn download(
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)))
 }
 
-async fn read_chunk(node: &Handle, id: MessageId, offset: u64, end: u64) -> Result<Vec<u8>, Failure> {
-    let max_bytes = end.saturating_sub(offset).min(DOWNLOAD_CHUNK_BYTES) as usize;
-    match node.call(Request::ReadBody { id, offset, max_bytes }).await? {
+async fn read_chunk(node: &Handle, request: Request) -> Result<Vec<u8>, Failure> {
+    match node.call(request).await? {
         Reply::Body(bytes) => Ok(bytes),
         other => Err(other.into()),
     }

@@ -45,6 +45,9 @@ fn add_gauges(registry: &mut Registry, status: &Status) {
     add("oldest_owed_seconds", "Age of the oldest message that it must keep", status.oldest_owed_s.unwrap_or(0.0));
     add("messages_on_one_disk", "Its own messages that no neighbour is known to hold", status.on_one_disk as f64);
     add("messages_in_doubt", "Messages that it may have delivered before a disk was lost", status.in_doubt as f64);
+    add("messages_quarantined", "Messages for this node whose keys are revoked", status.quarantined as f64);
+    let turned_away = status.quarantine_turned_away.len() as f64;
+    add("quarantine_sources_turned_away", "Sources of messages that the quarantine could not take", turned_away);
     add("tasks_behind_a_gap", "Tasks that wait for a missing predecessor", status.tasks_behind_a_gap as f64);
     add("inbox_unread", "Entries that the application has not acknowledged", status.inbox_unread as f64);
     add("reports_unread", "Reports that the application has not acknowledged", status.reports_unread as f64);

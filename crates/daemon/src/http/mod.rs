@@ -4,6 +4,7 @@ mod extract;
 mod failure;
 mod files;
 mod metrics;
+mod quarantine;
 mod receiving;
 mod reply;
 mod sending;
@@ -41,6 +42,9 @@ fn routes(node: Handle) -> Router {
         .route("/v1/owner", delete(receiving::resign))
         .route("/v1/record", post(receiving::present_record))
         .route("/v1/doubts", get(receiving::doubts).post(receiving::settle_doubts))
+        .route("/v1/quarantine", get(quarantine::list))
+        .route("/v1/quarantine/drop", post(quarantine::drop_quarantined))
+        .route("/v1/quarantine/{id}/body", get(quarantine::download))
         .route("/v1/messages/{id}", get(state::trace))
         .route("/v1/messages/{id}/body", get(files::download))
         .route("/v1/messages/{id}/cancel", post(sending::cancel))
@@ -75,6 +79,9 @@ fn routes(node: Handle) -> Router {
         receiving::doubts,
         receiving::settle_doubts,
         receiving::present_record,
+        quarantine::list,
+        quarantine::download,
+        quarantine::drop_quarantined,
         state::trace,
         files::download,
         sending::cancel,

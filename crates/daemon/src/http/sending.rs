@@ -119,7 +119,12 @@ pub async fn publish(
 ) -> Result<Json<Published>, Failure> {
     let decree: Box<Decree> = Wire::from_bytes(&publication.decree_base64.0).map_err(Failure::bad_request)?;
     let named = decree.ruling.node();
+    let list = publication.list_base64.iter().map(|page| Wire::from_bytes(&page.0)).collect::<Result<Vec<_>, _>>();
+    let list = list.map_err(Failure::bad_request)?;
     _ = done(node.call(Request::Publish(decree)).await?)?;
+    if !list.is_empty() {
+        _ = done(node.call(Request::PublishList(list)).await?)?;
+    }
     let has_later_keys = matches!(node.call(Request::ListRevoked).await?, Reply::Revoked(all)
         if all.iter().any(|one| one.node == named && one.has_successor));
     Ok(Json(Published { has_later_keys }))

@@ -3,6 +3,7 @@
 //! They compare sums over sixteen parts of the keys, and then over the parts of each part that differs, until one side
 //! has nothing in a part. So the air goes by the difference, and a meeting that is cut short loses no progress.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use embermesh_bundle::{Instant, Malformed, NodeId, Ranges, Role, wire_struct};
 use embermesh_link::Lane;
 use embermesh_trust::Ruling;
 
-use super::{KEY_BITS, key_of};
+use super::{KEY_BITS, PageName, key_of};
 use crate::core::{Core, LinkCall};
 use crate::wire::Record;
 
@@ -52,6 +53,8 @@ pub struct DecreeQueue {
     unconfirmed_at: Option<Instant>,
     /// How much else goes before the next decree.
     pause_bytes: usize,
+    /// The pages of the list of revoked keys that it may ask for.
+    pub(super) pages_offered: BTreeSet<PageName>,
 }
 
 impl DecreeQueue {
@@ -67,6 +70,7 @@ impl DecreeQueue {
 impl Core {
     /// The first hello of a meeting has given the digest of the neighbour's decrees.
     pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
+        self.offer_list(peer);
         let is_in_step = digest == self.decrees.digest;
         if is_in_step {
             self.handle_in_step(peer);

@@ -2,9 +2,11 @@
 //! also takes out what is already here.
 //!
 //! Nobody but the source can tell a rotation from a capture. If it still has the message, it sends it with a new seal.
+//! Otherwise a reading, alert or file goes on as it is, for its destination's [quarantine](super::quarantine).
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
+use super::may_be_quarantined;
 use crate::core::Core;
 use crate::flow::{Held, Proof};
 use crate::keyring::Standing;
@@ -17,12 +19,12 @@ impl Core {
         self.source().review_lodgings(node);
         self.drop_plan_if_post(node);
         for id in self.flows_of(node) {
-            self.drop_revoked_pieces(id);
+            self.review_seals(id);
             if id.source == self.me {
                 self.send_afresh(id);
-            } else if self.relays_revocable_tags(id) {
+            } else if self.relays_revocable_seals(id) {
                 // It asks those before it to send the pieces again, and meanwhile goes on with the copies that it has.
-                self.mark_outdated_tags(id);
+                self.mark_outdated_seals(id);
                 self.return_outdated(id, &(0..Seq::MAX).into());
             }
         }
@@ -31,7 +33,8 @@ impl Core {
     /// `node` has new keys, so what was refused may now be taken.
     pub(super) fn handle_announcement(&mut self, node: NodeId) {
         for id in self.flows_of(node) {
-            self.flow_mut(id).disowned.pieces = Ranges::default();
+            let flow = self.flow_mut(id);
+            (flow.disowned.pieces, flow.rests) = Default::default();
             if id.source == self.me && self.keyring.revoked_up_to(node).is_some() {
                 self.send_afresh(id);
             }
@@ -40,16 +43,16 @@ impl Core {
 
     /// Which seals were outdated is not written down.
     pub(super) fn recover_revocations(&mut self, id: FlowId) {
-        self.drop_revoked_pieces(id);
+        self.review_seals(id);
         if id.source != self.me {
-            self.mark_outdated_tags(id);
+            self.mark_outdated_seals(id);
         } else if self.keyring.may_have_outdated_seals(&id) {
             self.flows.get_mut(&id).into_iter().for_each(|flow| flow.outdated = flow.sendable());
         }
     }
 
-    fn mark_outdated_tags(&mut self, id: FlowId) {
-        let Some(flow) = self.flows.get(&id).filter(|_| self.relays_revocable_tags(id)) else { return };
+    fn mark_outdated_seals(&mut self, id: FlowId) {
+        let Some(flow) = self.flows.get(&id).filter(|_| self.relays_revocable_seals(id)) else { return };
         let is_outdated = |held: &&Held| {
             let stored = self.vault.get_piece(held.record);
             stored.is_some_and(|one| self.keyring.standing(&id, &one.piece.head) != Standing::InForce)
@@ -60,13 +63,15 @@ impl Core {
 
     /// Whether a relay should take another copy in place of the one with this head.
     pub fn is_outdated(&self, id: FlowId, head: &Head) -> bool {
-        self.relays_revocable_tags(id) && self.keyring.standing(&id, head) != Standing::InForce
+        self.relays_revocable_seals(id) && self.keyring.standing(&id, head) != Standing::InForce
     }
 
-    /// Whether the flow passes through this node with seals that it cannot check, and that may be revoked.
-    fn relays_revocable_tags(&self, id: FlowId) -> bool {
+    /// Whether the flow passes through this node with seals that may be revoked, and that it carries all the same.
+    fn relays_revocable_seals(&self, id: FlowId) -> bool {
         let has_tags = id.class != Class::Task && self.keyring.is_post(id.destination);
-        has_tags && ![id.source, id.destination].contains(&self.me) && self.keyring.may_have_outdated_seals(&id)
+        (has_tags || may_be_quarantined(id.class))
+            && ![id.source, id.destination].contains(&self.me)
+            && self.keyring.may_have_outdated_seals(&id)
     }
 
     /// The flows to and from `node`.
@@ -74,8 +79,14 @@ impl Core {
         self.flows.keys().copied().filter(|id| [id.source, id.destination].contains(&node)).collect()
     }
 
-    /// Drops the pieces that came from elsewhere with a seal of their source's revoked keys.
-    fn drop_revoked_pieces(&mut self, id: FlowId) {
+    fn review_seals(&mut self, id: FlowId) {
+        if id.destination == self.me || !may_be_quarantined(id.class) {
+            self.drop_revoked_pieces(id, &(0..Seq::MAX).into());
+        }
+    }
+
+    /// Drops those `among` some pieces that came from elsewhere with a seal of their source's revoked keys.
+    pub fn drop_revoked_pieces(&mut self, id: FlowId, among: &Ranges) {
         let Some(flow) = self.flows.get(&id).filter(|_| self.keyring.revoked_up_to(id.source).is_some()) else {
             return;
         };
@@ -83,7 +94,7 @@ impl Core {
             held.origin == Origin::Received
                 && self.vault.get_piece(held.record).is_some_and(|one| self.keyring.has_revoked_seal(&id, &one.piece))
         };
-        let revoked: Vec<Held> = flow.all().filter(is_revoked).copied().collect();
+        let revoked: Vec<Held> = flow.among(among).filter(is_revoked).copied().collect();
         let mut pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
         if id.destination == self.me && !self.destination().await_again(id, &pieces) {
             pieces.subtract(&self.flows[&id].in_doubt);
@@ -92,6 +103,9 @@ impl Core {
             return;
         }
         tracing::warn!(?id, count = pieces.count(), "dropping pieces that were sealed with a revoked key");
+        if id.destination == self.me && may_be_quarantined(id.class) {
+            self.quarantine_stored(id, &pieces);
+        }
         if id.source == self.me && id.class == Class::Task {
             // This node's own tasks may already name these as their predecessors.
             for first in revoked.iter().filter(|held| held.is_first) {

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
-use embermesh_trust::Ruling;
+use embermesh_bundle::{NodeId, Role, Wire, wire_struct};
+use embermesh_trust::{Generations, Ruling};
 
 use crate::api::Refusal;
 use crate::core::Core;
@@ -26,27 +26,9 @@ const NODES_PER_PAGE: usize = 64;
 pub struct RevokedKeys {
     /// It has no signature to show which fleet it is of.
     fleet: [u8; 8],
-    /// Each node's highest revoked generation.
-    up_to: BTreeMap<NodeId, u16>,
+    up_to: Generations,
 }
-
-/// Each node is written as its distance from the one before.
-impl Wire for RevokedKeys {
-    fn encode(&self, out: &mut Vec<u8>) {
-        let mut last = 0;
-        let step = |(node, &up_to): (&NodeId, &u16)| (node.0 - std::mem::replace(&mut last, node.0), up_to);
-        (self.fleet, self.up_to.iter().map(step).collect::<Vec<_>>()).encode(out);
-    }
-
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let ((fleet, steps), mut node): ((_, Vec<(u32, u16)>), u32) = (input.get()?, 0);
-        let entry = |(step, up_to)| {
-            node = node.checked_add(step).ok_or(Malformed("a node's number is out of range"))?;
-            Ok((NodeId(node), up_to))
-        };
-        Ok(Self { fleet, up_to: steps.into_iter().map(entry).collect::<Result<_, _>>()? })
-    }
-}
+wire_struct!(RevokedKeys { fleet, up_to });
 
 #[derive(Default)]
 pub struct Storage {
@@ -91,15 +73,17 @@ impl Core {
         if page.fleet != self.keyring.fleet_id() {
             return self.vault.erase(slot);
         }
-        page.up_to.iter().for_each(|(&node, &up_to)| self.revoke(node, up_to));
+        page.up_to.iter().for_each(|(node, up_to)| self.revoke(node, up_to));
         self.decrees.storage.pages.push((page, slot));
     }
 
     /// Writes as much as there is room for. The rest waits for a later call.
     pub fn save_decrees(&mut self) {
+        self.heed_hearsay();
         while let Some(&node) = self.decrees.storage.unlisted.first()
             && self.list_revoked(node)
         {}
+        self.save_list();
         for (key, slot) in std::mem::take(&mut self.decrees.storage.unsorted) {
             let is_unlisted = self.decrees.storage.unlisted.contains(&self.decrees.by_key[&key].ruling.node());
             match is_unlisted {
@@ -141,19 +125,19 @@ impl Core {
     /// Brings up to date the page that `node` belongs on, and returns whether there was room.
     fn list_revoked(&mut self, node: NodeId) -> bool {
         let Storage { pages, unlisted, .. } = &mut self.decrees.storage;
-        let is_listed = |node: &NodeId| pages.iter().any(|(page, _)| page.up_to.contains_key(node));
-        let own = pages.iter().position(|(page, _)| page.up_to.contains_key(&node));
-        let at = own.or_else(|| pages.iter().position(|(page, _)| page.up_to.len() < NODES_PER_PAGE));
-        let old = at.map(|at| pages[at].0.up_to.clone()).unwrap_or_default();
+        let is_listed = |node: &NodeId| pages.iter().any(|(page, _)| page.up_to.0.contains_key(node));
+        let own = pages.iter().position(|(page, _)| page.up_to.0.contains_key(&node));
+        let at = own.or_else(|| pages.iter().position(|(page, _)| page.up_to.0.len() < NODES_PER_PAGE));
+        let old = at.map(|at| pages[at].0.up_to.0.clone()).unwrap_or_default();
         let joining = unlisted.iter().filter(|&node| own.is_none() && !is_listed(node));
         let nodes = old.keys().chain(joining.take(NODES_PER_PAGE.saturating_sub(old.len())));
         let up_to = nodes.filter_map(|&node| Some((node, self.keyring.revoked_up_to(node)?))).collect();
         let page = RevokedKeys { fleet: self.keyring.fleet_id(), up_to };
-        let is_news = page.up_to != old;
+        let is_news = page.up_to.0 != old;
         if is_news && !self.vault.has_room_for(page.to_bytes().len()) {
             return false;
         }
-        page.up_to.keys().for_each(|node| _ = unlisted.remove(node));
+        page.up_to.0.keys().for_each(|node| _ = unlisted.remove(node));
         if is_news {
             let mut slot = at.map(|at| pages.swap_remove(at).1).unwrap_or_default();
             self.vault.rewrite(&mut slot, &Note::RevokedKeys(page.clone()));

@@ -73,7 +73,7 @@ impl Source<'_> {
                 for held in batch.iter().filter(|_| fits) {
                     let told = match held.origin {
                         Origin::Received if core.is_surely_ending(id.class, held) => Told::Unknown,
-                        Origin::Received => Told::Hearsay,
+                        Origin::Received | Origin::Quarantined => Told::Hearsay,
                         Origin::Accepted | Origin::AcceptedWithReceipt | Origin::Adopted => Told::Overdue,
                     };
                     core.note_awaited(id, held, told, ASK_AFTER);

@@ -34,7 +34,8 @@ impl Core {
         }
         if id.source == self.me {
             flow.reseals = true;
-            return;
+            // What came back under a revoked key cannot be sealed again. It has now had its chance of the quarantine.
+            return self.drop_revoked_pieces(id, pieces);
         }
         let (mut replaceable, mut disowned) = (Ranges::default(), Vec::new());
         for exchange in flow.exchanges.iter_mut().filter(|exchange| exchange.peer != accuser) {
@@ -59,12 +60,18 @@ impl Core {
 
     /// Returns when the pieces that rest are to be tried again.
     pub(super) fn review_disowned(&mut self, id: FlowId) -> Option<Instant> {
-        let disowned = &mut self.flows.get_mut(&id).filter(|flow| !flow.disowned.pieces.is_empty())?.disowned;
-        let until = disowned.at + if self.keyring.has_revoked_end(&id) { RESTS_IF_REVOKED } else { RESTS_FOR };
-        if until <= self.clock.now() {
-            disowned.pieces = Ranges::default();
+        let flow = self.flows.get_mut(&id).filter(|flow| !flow.disowned.pieces.is_empty())?;
+        let rest = match self.keyring.may_have_outdated_seals(&id) {
+            true if self.keyring.has_revoked_end(&id) => RESTS_IF_REVOKED,
+            // The old keys of a node that has a successor are refused for good too.
+            true => RESTS_FOR.saturating_mul(2u32.saturating_pow(flow.rests.into())).min(RESTS_IF_REVOKED),
+            false => RESTS_FOR,
+        };
+        if flow.disowned.at + rest <= self.clock.now() {
+            (flow.disowned.pieces, flow.rests) = (Ranges::default(), flow.rests.saturating_add(1));
+            return None;
         }
-        (!disowned.pieces.is_empty()).then_some(until)
+        Some(flow.disowned.at + rest)
     }
 
     pub fn return_outdated(&mut self, id: FlowId, among: &Ranges) {

@@ -81,6 +81,7 @@ impl Core {
 
     /// Moves a flow that ends here as far on as it can go, and returns when to try again.
     fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
+        self.review_quarantine(id);
         let retry_at = [self.destination().admit_messages(id), self.obey_controls(id)];
         let pause = self.notice_pause(id);
         let notice_at = match self.destination().poll_notice(id, pause) {

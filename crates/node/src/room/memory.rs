@@ -10,7 +10,7 @@ use crate::status::PIECE_BYTES;
 
 // Each is the most that the thing can come to take, while a table grows or the node restarts. A node that took it
 // when it was cheaper could not refuse it later.
-const RECORD_BYTES: u64 = 128;
+pub(super) const RECORD_BYTES: u64 = 128;
 /// One of this node's own messages becomes a note and a report when its lifetime ends.
 const OPEN_MESSAGE_BYTES: u64 = 512;
 const REPORT_BYTES: u64 = 128;

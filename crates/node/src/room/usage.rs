@@ -10,12 +10,13 @@ use crate::status::StoreUse;
 const AWAITED_NOTE_BYTES: u64 = 80;
 
 impl Room<'_> {
-    pub fn store_use(&self) -> StoreUse {
+    pub fn store_use(&self, quarantine: u64) -> StoreUse {
         let mut used = StoreUse {
             awaited_outcomes: self.outbox.awaited_notes() as u64 * AWAITED_NOTE_BYTES,
             unread_reports: self.outbox.reports().unread_bytes(),
             keys: self.outbox.keys().stored_bytes(),
             kept_for_watchers: self.retained_bytes(),
+            quarantine,
             ..StoreUse::default()
         };
         for (&id, flow) in self.flows {

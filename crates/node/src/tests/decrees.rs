@@ -215,24 +215,3 @@ fn published_decrees_outlive_restarts_among_small_sensors() {
     mesh.run_for(90);
     assert_eq!(revoked(&mut mesh, 1), 40);
 }
-
-#[test]
-#[should_panic(expected = "the revoked key was believed")]
-fn a_post_that_has_lost_its_disk_learns_from_small_nodes_that_an_absent_ones_key_is_revoked() {
-    let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor], &[(1, 2)], &[(2, SMALL_BYTES)]);
-    let others = rotations(&mesh, 40);
-    for rulings in [&others[..40], &[revocation(3)], &others[40..]] {
-        rulings.iter().for_each(|ruling| mesh.publish(1, ruling.clone()));
-        mesh.run_for(30);
-    }
-    mesh.cut(1, 2);
-    mesh.start(2);
-    mesh.burn(1);
-    mesh.start(1);
-    mesh.connect(1, 2);
-    mesh.run_for(60);
-    mesh.connect(1, 3);
-    mesh.send(3, 1, Alert, b"forged");
-    mesh.run_for(60);
-    assert!(mesh.bodies(1).is_empty(), "the revoked key was believed");
-}

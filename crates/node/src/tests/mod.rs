@@ -11,6 +11,8 @@ mod keys;
 mod later_releases;
 pub(crate) mod mesh;
 mod proofs;
+mod quarantine;
+mod revocation_list;
 mod revocations;
 mod rogue;
 mod upgrade;

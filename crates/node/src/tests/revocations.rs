@@ -445,29 +445,3 @@ fn a_source_whose_mirror_is_revoked_counts_it_no_more_and_finds_another() {
     mesh.run_for(75);
     assert!(mesh.owes(4, id));
 }
-
-/// The source is cut off for good once it has a mirror, and then `rekeyed` gets new keys.
-fn assert_a_mirrors_copy_outlives_new_keys(rekeyed: u32) {
-    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
-    mesh.send(3, 1, Reading, b"reading");
-    mesh.run_for(60);
-    mesh.cut(2, 3);
-    rekey(&mut mesh, rekeyed, &[1]);
-    mesh.connect(1, 2);
-    mesh.run_for(600);
-    assert!(!mesh.bodies(1).is_empty(), "lost with its key");
-}
-
-/// A known failure: journal/bug-revocation-loses-a-burnt-sources-messages.md.
-#[test]
-#[should_panic(expected = "lost with its key")]
-fn a_burnt_sources_reading_outlives_the_revocation_of_its_own_key() {
-    assert_a_mirrors_copy_outlives_new_keys(3);
-}
-
-/// The same.
-#[test]
-#[should_panic(expected = "lost with its key")]
-fn a_burnt_sources_reading_outlives_the_revocation_of_its_posts_key() {
-    assert_a_mirrors_copy_outlives_new_keys(1);
-}

@@ -1,0 +1,24 @@
+"""What a revocation takes out of the inbox can still be had on purpose."""
+
+import io
+
+from embermesh import Outgoing
+from rig import eventually
+
+
+def test_a_revoked_sensors_unread_messages_are_listed_read_and_dropped(rig):
+    post, sensor = rig.enrol().start(1), rig.start(2)
+    photo = bytes(range(256)) * 400
+    (rig.folder / "photo").write_bytes(photo)
+    reading = sensor.send(Outgoing(1, "smoke=41")).id
+    rig.run("send", "--socket", rig.home(2) / "api.sock", "--to", "1", "--file", "photo")
+    eventually(lambda: post.status()["store_use"]["inbox"] > len(photo) and sensor.status()["on_one_disk"] == 0)
+    rig.run("revoke", "fleet", "2")
+    rig.run("publish", "--socket", rig.home(1) / "api.sock", "fleet/decrees/revoke-2-0")
+
+    small, large = sorted(post.quarantine(), key=lambda one: one.size)
+    assert (small.id, small.source, small.body, large.body) == (reading, 2, b"smoke=41", None)
+    post.download(large, saved := io.BytesIO())
+    assert saved.getvalue() == photo
+    post.drop_quarantined([large.id])
+    assert [one.id for one in post.quarantine()] == [reading]

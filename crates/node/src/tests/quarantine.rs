@@ -1,0 +1,214 @@
+//! A revocation loses no reading, alert or file, and gives a captor no way into the inbox.
+
+use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_trust::Ruling;
+
+use super::keys::{revocation, rotate};
+use super::mesh::Mesh;
+use super::rogue::silent;
+use crate::api::Outcome::Delivered;
+use crate::api::{Quarantined, Reply, Request};
+use crate::status::State;
+use crate::wire::Purpose;
+
+const HALF_AN_HOUR: u64 = 1900;
+
+fn listed(mesh: &mut Mesh, node: u32) -> Vec<Quarantined> {
+    let mut all: Vec<Quarantined> = Vec::new();
+    loop {
+        match mesh.call(node, Request::ListQuarantine { after: all.last().map(|one| one.id), max_entries: 100 }) {
+            Reply::Quarantine(page) if page.is_empty() => break,
+            Reply::Quarantine(page) => all.extend(page),
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(mesh.status(node).quarantined, all.len() as u64);
+    all
+}
+
+fn ids(mesh: &mut Mesh, node: u32) -> Vec<MessageId> {
+    listed(mesh, node).iter().map(|one| one.id).collect()
+}
+
+fn body(mesh: &mut Mesh, node: u32, id: MessageId) -> Vec<u8> {
+    let mut body = Vec::new();
+    loop {
+        match mesh.call(node, Request::ReadQuarantined { id, offset: body.len() as u64, max_bytes: 5000 }) {
+            Reply::Body(part) if part.is_empty() => return body,
+            Reply::Body(part) => body.extend(part),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn drop_all(mesh: &mut Mesh, node: u32) -> Vec<MessageId> {
+    let ids = ids(mesh, node);
+    assert!(matches!(mesh.call(node, Request::DropQuarantined(ids.clone())), Reply::Done));
+    ids
+}
+
+fn rekey(mesh: &mut Mesh, node: u32, at: u32) {
+    let new = rotate(mesh, node);
+    mesh.publish(at, Ruling::Announce(new));
+    mesh.publish(at, revocation(node));
+}
+
+/// Sensor 5 leaves a backlog for node 1 with its mirror, three hops away, and burns. Then `rekeyed` gets new keys.
+fn assert_a_mirrors_copies_outlive_new_keys(destination: embermesh_bundle::Role, rekeyed: u32) {
+    let mut mesh = Mesh::new(&[destination, Sensor, Sensor, Sensor, Sensor, Post], &[(1, 2), (2, 3), (4, 5)]);
+    let file: Vec<u8> = (0..70_000u32).map(|at| (at % 251) as u8).collect();
+    let mut sent: Vec<(Class, Vec<u8>)> = (0..200).map(|at| (Reading, format!("reading {at}").into())).collect();
+    sent.extend([(Alert, b"fire".to_vec()), (Bulk, file)]);
+    let mut sent: Vec<_> = sent.into_iter().map(|(class, body)| (mesh.send(5, 1, class, &body), body)).collect();
+    sent.sort();
+    mesh.run_for(90);
+    mesh.cut(4, 5);
+    rekey(&mut mesh, rekeyed, 1);
+    mesh.connect(3, 4);
+    mesh.run_for(120);
+    mesh.start(1);
+    assert!(listed(&mut mesh, 1).iter().all(|one| one.is_whole && one.body.is_some() == (one.id.flow.class != Bulk)));
+    let kept: Vec<_> = ids(&mut mesh, 1).into_iter().map(|id| (id, body(&mut mesh, 1, id))).collect();
+    assert!(kept == sent, "{} of {} outlived their key", kept.len(), sent.len());
+    assert!(mesh.hosts[&1].inbox.is_empty());
+    assert!(sent.iter().all(|(id, _)| mesh.core(1).inbox.ledgers().get(&id.flow).is_none()));
+    assert_eq!(mesh.core(1).trace(sent[0].0).state, State::Arrived);
+}
+
+#[test]
+fn a_burnt_sources_reading_outlives_the_revocation_of_its_own_key() {
+    assert_a_mirrors_copies_outlive_new_keys(Post, 5);
+}
+
+#[test]
+fn a_burnt_sources_reading_outlives_the_revocation_of_its_posts_key() {
+    assert_a_mirrors_copies_outlive_new_keys(Post, 1);
+}
+
+/// These are signed, so each relay can tell that their key is revoked.
+#[test]
+fn so_do_its_messages_for_a_node_that_is_no_post() {
+    assert_a_mirrors_copies_outlive_new_keys(Truck, 5);
+}
+
+#[test]
+fn a_live_source_replaces_the_signed_copies_that_a_carrier_has_kept() {
+    let mut mesh = Mesh::new(&[Sensor, Truck, Sensor, Post], &[(2, 3)]);
+    let id = mesh.send(3, 1, Reading, b"reading");
+    mesh.run_for(60);
+    rekey(&mut mesh, 3, 2);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    assert_eq!((mesh.bodies(1), mesh.owes(2, id)), (vec!["reading"], false));
+}
+
+#[test]
+fn what_came_back_to_a_wiped_source_outlives_its_rotation() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(2, 3)]);
+    let id = mesh.send(3, 1, Reading, b"reading");
+    mesh.run_for(60);
+    mesh.burn(3);
+    mesh.start(3);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    // The old key has leaked, so it is revoked before the node can seal anything again.
+    mesh.publish(3, revocation(3));
+    rekey(&mut mesh, 3, 1);
+    mesh.connect(1, 3);
+    mesh.run_for(60);
+    assert_eq!((ids(&mut mesh, 1), mesh.owes(3, id)), (vec![id], false));
+    assert!(mesh.bodies(1).is_empty());
+}
+
+#[test]
+fn unread_messages_go_into_the_quarantine_and_tasks_do_not() {
+    let mut mesh = Mesh::new(&[Post, Post], &[(1, 2)]);
+    mesh.set_application_stuck(1, true);
+    mesh.send(2, 1, Reading, b"first");
+    mesh.run_for(30);
+    let unread = mesh.send(2, 1, Alert, b"unread");
+    mesh.send(2, 1, Task, b"stand down");
+    mesh.run_for(30);
+    mesh.publish(1, revocation(2));
+    let kept: Vec<_> = listed(&mut mesh, 1).into_iter().map(|one| one.body.unwrap()).collect();
+    assert_eq!(kept, [&b"unread"[..], b"first"]);
+    assert_eq!(body(&mut mesh, 1, unread), b"unread");
+}
+
+#[test]
+fn a_message_leaves_the_quarantine_when_it_comes_with_a_new_seal() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+    let id = mesh.send(3, 1, Reading, &[b'x'; 5000]);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    rekey(&mut mesh, 3, 1);
+    mesh.connect(1, 2);
+    mesh.run_for(90);
+    assert_eq!(ids(&mut mesh, 1), [id]);
+    mesh.connect(2, 3);
+    mesh.run_for(90);
+    assert_eq!((mesh.bodies(1).len(), mesh.outcomes(id)), (1, vec![Delivered]));
+    assert_eq!((ids(&mut mesh, 1), mesh.status(1).store_use.quarantine), (vec![], 0));
+}
+
+#[test]
+fn a_forgery_without_the_key_is_not_kept() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let id = mesh.send(2, 1, Reading, b"reading");
+    mesh.publish(1, revocation(2));
+    mesh.capture(&[1], silent);
+    mesh.run_for(30);
+    mesh.rogue().voice.forge(1, id, Purpose::Forward, b"forged");
+    mesh.run_for(30);
+    assert_eq!((mesh.status(1).counters.rejected, ids(&mut mesh, 1)), (1, vec![]));
+}
+
+#[test]
+fn a_full_quarantine_says_so_shuts_out_nobody_else_and_gets_the_rest_later() {
+    const CAP_BYTES: u64 = 256_000;
+    let mut mesh = Mesh::with_caps(&[Post, Truck, Sensor, Sensor, Sensor], &[(2, 3), (2, 4)], &[(1, CAP_BYTES)]);
+    let mut flood: Vec<_> = (0..100).map(|_| mesh.send(3, 1, Reading, &[b'x'; 300])).collect();
+    let burnt = mesh.send(4, 1, Reading, b"last words");
+    mesh.run_for(90);
+    for node in [3, 4] {
+        mesh.cut(2, node);
+        mesh.publish(1, revocation(node));
+    }
+    mesh.connect(1, 2);
+    mesh.connect(2, 5);
+    mesh.run_for(120);
+    mesh.start(1);
+    let status = mesh.status(1);
+    assert_eq!(status.quarantine_turned_away, [NodeId(3)]);
+    assert!(status.store_use.quarantine <= CAP_BYTES / 10 && ids(&mut mesh, 1).contains(&burnt));
+    let honest = mesh.send(5, 1, Reading, b"honest");
+    mesh.run_for(60);
+    assert_eq!(mesh.outcomes(honest), [Delivered]);
+
+    // Nothing that has been dropped comes back, even after a restart.
+    let mut taken = Vec::new();
+    for _ in 0..6 {
+        taken.extend(drop_all(&mut mesh, 1));
+        mesh.start(1);
+        mesh.run_for(HALF_AN_HOUR);
+    }
+    taken.sort();
+    flood.push(burnt);
+    assert_eq!((taken, ids(&mut mesh, 1), mesh.status(1).quarantine_turned_away), (flood, vec![], vec![]));
+}
+
+#[test]
+fn a_mirror_offers_a_replaced_sensors_backlog_ever_more_rarely() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+    mesh.send(3, 1, Reading, b"reading");
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    rekey(&mut mesh, 3, 1);
+    mesh.connect(1, 2);
+    mesh.run_for(4 * HALF_AN_HOUR);
+    assert!((2..=10).contains(&mesh.status(1).counters.rejected));
+}

@@ -1,0 +1,39 @@
+# A revocation keeps what it refuses
+
+## The problem
+
+The manual told an operator to revoke a lost sensor. Its mirror's copies were then refused, and the backlog was gone. [The last attempt](bug-revocation-loses-a-burnt-sources-messages.md) proved that nobody can tell those
+readings from a captor's, and concluded that no fix was possible. The proof is right, and the conclusion was a wrong guess: the node need not tell. It can keep them, and let a person decide.
+
+The same cause lost readings when the *post's* key was revoked, and when a wiped source had been given its messages back under a key that was then rotated out.
+
+## What it does
+
+- A destination stores a piece whose seal is true under a revoked key as a record of its own (`Origin::Quarantined`), outside every flow. It still answers `Invalid`, but only after the sync, since a custodian drops its copy on that answer.
+- What waits unread when the revocation comes is moved there.
+- Relays no longer drop signed readings, alerts and files under a revoked key. They treat them as they already treated tags: carry them, and take a newly sealed copy in their place.
+- A source keeps what came back under a revoked key until it has been refused once. It never seals that again.
+
+## Options
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| How is it handed over? | Into the inbox, as doubts are; or by its own calls | Its own calls. An entry needs a ledger, and a captor could then use up the numbers of the successor's real messages. |
+| What is it stored as? | Notes; or pieces | Pieces. A note is written twice and read whole into memory at each start, and a file can be 256 MB. The mirror is the second copy. |
+| What does a full quarantine do? | Evict the oldest; answer `StoreFull`; answer `Invalid` and say so | The last. Eviction lets a captor flush real messages. `StoreFull` would keep forgeries in every relay's custody, retried every 4 s. After `Invalid` only keepers hold them, and offer them again. `status` names the source, durably. |
+| How is it shared? | First come; a fixed share for each source; half of what is left | Half of what is left. One file can then take 5% of the store, and hundreds of small backlogs still fit beside a flood. A captured *post* can forge every source, and so fill it all. That is said, and bounded at 10%. |
+| When does a message leave? | At the end of its lifetime; only on purpose | On purpose, or when the same message arrives with a seal in force. Its source is burnt, so nobody would report an expiry. |
+| How does a keeper learn that it is there? | A signed notice; not at all | Not at all. A notice is a ledger's word, and would also release a live source that could seal it again. So the destination remembers what was dropped, for the latest flows, or it would come back. |
+
+## Costs
+
+- A mirror offers its copies until their lifetime ends, as before. With a successor announced that was every minute, since only a node with no keys in force got the 30 minutes' rest. The rest now doubles:
+  a reading is offered 8 times in 127 minutes (`a_mirror_offers_a_replaced_sensors_backlog_ever_more_rarely`).
+- A captor's *signed* forgeries now stay with a mirror for their lifetime, as its tagged ones always did.
+- The quarantine is not at-most-once. An operator who takes a message whose source is alive may get it again in the inbox, under the same id.
+- A fleet with no revocation pays one map lookup for each piece.
+
+## Tests
+
+`crates/node/src/tests/quarantine.rs`, and the manual's procedure on real processes in `crates/cli/tests/node/keys.rs`. The two tests that were expected to fail demanded that the reading be *delivered*, which the proof rules out.
+They keep their names, and now demand that 200 readings, an alert and a file cross three hops, outlive a restart and be read back byte for byte, with no entry and no ledger.
