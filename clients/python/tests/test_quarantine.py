@@ -2,8 +2,9 @@
 
 import io
 
-from embermesh import Outgoing
 from rig import eventually
+
+from embermesh import Outgoing
 
 
 def test_a_revoked_sensors_unread_messages_are_listed_read_and_dropped(rig):
