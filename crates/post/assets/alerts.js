@@ -30,7 +30,7 @@ export function showAlerts(alarms, listed, { node, hasMore }) {
 /** A node's line has its other alerts behind it. */
 function entry({ shown: alert, count = 1, unacknowledged = 0, is_latest }) {
   const heading = element("div", { className: "row" }, source(alert), note(ago(alert.raised_s_ago)));
-  const waiting = unacknowledged > 1 ? `, ${number(unacknowledged - 1)} new` : "";
+  const waiting = unacknowledged > 1 ? ` (${number(unacknowledged - 1)} waiting)` : "";
   const others = count > 1 ? button("link note", "select", alert.node, `${number(count - 1)} ${is_latest ? "earlier" : "more"}${waiting}`) : null;
   const footing = element("div", { className: "row" }, note(wherePlaced(alert)), repeatMark(alert), others);
   return element("li", { className: alert.acknowledged ? "" : "new" }, heading, words(alert.body), footing);

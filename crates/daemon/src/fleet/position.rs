@@ -33,12 +33,9 @@ impl FromStr for Position {
 }
 
 impl Position {
-    /// `None` if the values give no position, or say that there is no fix. An error if they give one that might be misread.
+    /// `None` if the values give no position, or blanks or zeros for one. An error if they give one that might be misread.
     pub fn among<'a>(values: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Option<Self>, String> {
         let fields: Vec<_> = values.into_iter().map(|(name, value)| Field::new(name, value)).collect();
-        if fields.iter().any(Field::denies_a_fix) {
-            return Ok(None);
-        }
         let [north, east] = [Axis::Latitude, Axis::Longitude].map(|axis| {
             let named = fields.iter().filter(|field| field.is_angle(axis) && field.has_value());
             named.min_by_key(|field| field.words.len())
@@ -48,10 +45,7 @@ impl Position {
             (None, None) => return in_one_field(&fields),
             _ => return Err(unclear(&fields).unwrap_or("a position needs both `latitude` and `longitude`".into())),
         };
-        let is_minutes = |field: &&Field| field.axis().is_some() && field.has("min minutes") && field.has_value();
-        if let Some(minutes) = fields.iter().find(is_minutes).filter(|_| !north.value.contains(['.', ','])) {
-            return Err(format!("`{}` is a part of an angle; put each angle whole in one column", minutes.name));
-        }
+        let after = |angle: &Field| fields.iter().skip_while(|field| !std::ptr::eq(*field, angle)).nth(1);
         let (Ok(latitude), Ok(longitude)) = (Axis::Latitude.degrees(north.value), Axis::Longitude.degrees(east.value))
         else {
             let (north, east) = (north.value, east.value);
@@ -60,12 +54,23 @@ impl Position {
         if Self::unless_zero([latitude, longitude]).is_none() {
             return Ok(None);
         }
-        // NMEA puts each hemisphere just after its angle, and such columns go by any name or none.
-        let after = |angle: &Field, axis| {
-            let next = fields.iter().skip_while(|field| !std::ptr::eq(*field, angle)).nth(1);
-            next.filter(|next| next.side(axis).is_some())
+        if let Some(denial) = fields.iter().find(|field| field.denies_a_fix()) {
+            return Err(format!(
+                "`{}` says that there was no fix; leave out the position, or that column",
+                denial.name
+            ));
+        }
+        // Minutes go by many names, and have none under a heading that was merged across three columns.
+        let is_minutes = |next: &&Field| {
+            (next.words.is_empty() || next.axis() == Some(Axis::Latitude) || next.has("m min minutes"))
+                && next.value.starts_with(|c: char| c.is_ascii_digit())
         };
-        let sides = after(north, Axis::Latitude).zip(after(east, Axis::Longitude));
+        if latitude.fract() == 0.0 && after(north).filter(is_minutes).is_some() {
+            return Err(format!("`{}` seems to have only the degrees; put each angle whole in one column", north.name));
+        }
+        // NMEA puts each hemisphere just after its angle, and such columns go by any name or none.
+        let side_after = |angle, axis| after(angle).filter(|next| next.side(axis).is_some());
+        let sides = side_after(north, Axis::Latitude).zip(side_after(east, Axis::Longitude));
         let side = |axis| fields.iter().filter(|field| field.is_side(axis)).max_by_key(|it| it.side(axis).is_some());
         Ok(Some(Self {
             latitude: north.signed(Axis::Latitude, latitude, side(Axis::Latitude).or(sides.unzip().0))?,
@@ -91,15 +96,17 @@ fn in_one_field(fields: &[Field]) -> Result<Option<Position>, String> {
 /// Names a value that seems meant as a position, and would be passed over.
 fn unclear(fields: &[Field]) -> Option<String> {
     let given = || fields.iter().filter(|field| field.has_value());
+    let has_latitude = given().any(|field| field.axis() == Some(Axis::Latitude));
+    let has_y = given().any(|field| field.is_plain() && field.has("y"));
     let is_unclear = |field: &&Field| match field.axis() {
         // A `long name` is no longitude.
         Some(axis) => {
             !field.is_angle(axis)
                 && !field.is_side(axis)
                 && field.value.contains(|c: char| c.is_ascii_digit())
-                && (!field.has("long") || given().any(|other| other.axis() == Some(Axis::Latitude)))
+                && (!field.has("long") || has_latitude)
         }
-        None => field.has(OTHER_SYSTEMS) || (field.is_plain() && field.has("x") && given().any(|it| it.has("y"))),
+        None => field.has(OTHER_SYSTEMS) || field.is_unlabelled_pair() || (field.is_plain() && field.has("x") && has_y),
     };
     let is_named = |axis| fields.iter().any(|field| field.is_angle(axis));
     let field = given().find(is_unclear).filter(|_| !is_named(Axis::Latitude) || !is_named(Axis::Longitude))?;
@@ -139,17 +146,26 @@ impl<'a> Field<'a> {
     }
 
     fn is_angle(&self, axis: Axis) -> bool {
-        self.axis() == Some(axis) && self.is_plain() && !self.is_side(axis)
+        // `Lon S` is the seconds.
+        let other = if axis == Axis::Latitude { Axis::Longitude } else { Axis::Latitude };
+        self.axis() == Some(axis)
+            && self.is_plain()
+            && !sides_of(other).iter().any(|side| self.has(side))
+            && !self.is_side(axis)
     }
 
     fn is_pair(&self) -> bool {
-        let names_both = self.axis().is_none() && self.words.iter().any(|word| axis_of(word).is_some());
-        // A `location` is as often an address.
-        let has_two_angles = self.has("gps position location coords coordinates")
+        self.has_value()
+            && self.is_plain()
+            && self.axis().is_none()
+            && self.words.iter().any(|it| axis_of(it).is_some())
+    }
+
+    /// Some programs put the longitude first under such a name, and a `location` is as often an address.
+    fn is_unlabelled_pair(&self) -> bool {
+        self.has("gps position location coords coordinates")
             && self.value.matches(['.', '°']).count() >= 2
             && !self.value.contains(|c: char| c.is_ascii_alphabetic() && !"NSEW".contains(c))
-            && !self.value.starts_with('[');
-        self.has_value() && self.is_plain() && (names_both || has_two_angles)
     }
 
     /// Whether it says in which hemisphere the angle of this axis lies.
@@ -257,7 +273,6 @@ mod tests {
             ("lat|lon|facing", "38.5|-122.75|E"),
             ("home lat|home lon|lat|lon|X|Y", "1|2|38.5|-122.75|526000|4261000"),
             ("Lat/Long", "38.5, -122.75"),
-            ("Location", "38.5,-122.75"),
         ] {
             assert_eq!(read(names, values), Ok(Some(Position { latitude: 38.5, longitude: -122.75 })), "{names}");
         }
@@ -267,7 +282,7 @@ mod tests {
 
     #[test]
     fn no_fix_is_no_position() {
-        for values in ["|", "0|0.000", "-0.0|0", "NaN|nan", "NULL|null", "#N/A|#N/A", "38.5|-122.75|0"] {
+        for values in ["|", "0|0.000", "-0.0|0", "NaN|nan", "NULL|null", "#N/A|#N/A", "0|0|0"] {
             assert_eq!(read("lat|lon|fix", values), Ok(None), "{values}");
         }
         assert_eq!(read("lat|N/S|lon|E/W", "0||0|"), Ok(None));
@@ -282,14 +297,17 @@ mod tests {
             ("Lat NAD27|Lon NAD27", "38.5|-122.75", "`Lat NAD27` may be"),
             ("X|Y", "-122.75|38.5", "`X` may be"),
             ("Easting|Northing", "526000|4261000", "`Easting` may be"),
-            ("Lat deg|Lat min|Lon deg|Lon min", "38|30|-122|45", "`Lat min` is a part"),
+            ("Lat deg|Lat min|Lon deg|Lon min", "38|30|-122|45", "only the degrees"),
+            ("Latitude|||Longitude||", "38|30|0|-122|45|0", "only the degrees"),
+            ("Lat D|Lat M|Lat S|Lon D|Lon M|Lon S", "38|30|9|-122|45|9", "`Lat D` may be"),
+            ("lat|lon|GPS fix", "38.5|-122.75|0", "there was no fix"),
             ("Latitude (DMS)|Longitude (DMS)", "38.3000|-122.4500", "is one number"),
             ("Latitude (N)|Longitude (W)", "38.5|-122.75", "either hemisphere"),
             ("lat|N/S|lon|E/W", "38.5|N|-122.75|E", "`E/W`: \"E\" is not the hemisphere"),
             ("lat|N/S|lon|E/W", "38.5|N|122.75|", "`E/W`: \"\" is not the hemisphere"),
             ("lat|N/S|lon|E/W", "38.5|N|122.75|O", "`E/W`: \"O\" is not the hemisphere"),
             ("lon/lat", "-77.0, 38.9", "longitude first"),
-            ("Coordinates", "-122.75, 38.5", "`Coordinates`: a position is"),
+            ("Coordinates", "-77.0, 38.9", "`Coordinates` may be"),
             ("lat|lon", "NaN|-122.75", "needs both"),
             ("lat|lon", "-999|-999", "is not a latitude"),
         ] {

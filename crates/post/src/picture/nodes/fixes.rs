@@ -15,12 +15,20 @@ pub fn position_in(body: &[u8]) -> Option<Position> {
     Position::among(fields.iter().map(|(name, value)| (name.as_str(), value.as_str()))).ok()?
 }
 
-/// Whether the text has a latitude anywhere, in whatever form.
+/// Whether the text gives a position anywhere, in whatever form.
 pub fn speaks_of_a_place(text: &str) -> bool {
     let text = text.to_lowercase();
     let words: Vec<_> = text.split(|c: char| !c.is_alphanumeric() && c != '.').filter(|it| !it.is_empty()).collect();
     let is_angle = |word: &str| word.contains(|c| matches!(c, '1'..='9'));
-    words.windows(2).any(|pair| matches!(pair[0].trim_end_matches('.'), "lat" | "latitude") && is_angle(pair[1]))
+    let is_decimal = |word: &&str| word.contains('.') && is_angle(word);
+    let is_place = |rest: &[&str]| match rest[0].trim_end_matches('.') {
+        "lat" | "latitude" => rest.get(1).is_some_and(|next| is_angle(next)),
+        "at" | "gps" | "position" | "location" | "coords" | "coordinates" => {
+            rest.get(1..3).is_some_and(|pair| pair.iter().all(is_decimal))
+        }
+        _ => false,
+    };
+    (0..words.len()).any(|at| is_place(&words[at..]))
 }
 
 /// JSON has no word for a failed measurement. Python writes `NaN`, C `-nan` and Arduino `ovf`, and no parser takes all.
@@ -86,6 +94,16 @@ mod tests {
             let expected = Position { latitude: 38.5, longitude: -122.7 };
             assert_eq!(position_in(body), Some(expected), "{}", body.escape_ascii());
         }
+    }
+
+    #[test]
+    fn a_place_is_noticed_in_text_that_gives_no_position() {
+        assert!(
+            ["fire at 38.60, -122.70", r#"{"coordinates": [-122.7, 38.6]}"#, "Lat. 38"]
+                .into_iter()
+                .all(speaks_of_a_place)
+        );
+        assert!(!["smoke at 41.5 ppm", r#"{"gps": {"lat": null}}"#, "latency 12"].into_iter().any(speaks_of_a_place));
     }
 
     #[test]
