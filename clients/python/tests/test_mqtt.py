@@ -4,6 +4,7 @@ import base64
 import getpass
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -23,17 +24,27 @@ from embermesh import Outgoing, Result
 
 MOSQUITTO = shutil.which("mosquitto") or "/usr/sbin/mosquitto"
 
+FROM_THE_BRIDGE = re.compile(r"(.*)/(alert|task|reading|bulk|skipped|report)/\d+")
+
+
+def acknowledge(client, message):
+    if match := FROM_THE_BRIDGE.fullmatch(message.topic):
+        item = json.loads(message.payload)
+        answer = {name: item[name] for name in ("id", "offset", "outcome", "skipped") if name in item}
+        client.publish(f"{match[1]}/ack", json.dumps(answer))
+
 
 class Broker:
-    """A mosquitto that needs a password, and a consumer whose session outlasts it."""
+    """A mosquitto that needs a password, and a consumer whose session outlasts it. That acknowledges what it `answers`."""
 
     def __init__(self, rig):
         self.rig, self.port, self.seen = rig, free_port(), []
+        self.answers = lambda _: True
         subprocess.run(["mosquitto_passwd", "-c", "-b", rig.folder / "passwords", "post", "two words"], check=True)
         self.start()
         subscribed = threading.Event()
         self.client = mqtt.Client(CallbackAPIVersion.VERSION2, "consumer", clean_session=False)
-        self.client.on_message = lambda _, __, message: self.seen.append((message.topic, message.payload))
+        self.client.on_message = self.take
         self.client.on_subscribe = lambda *_: subscribed.set()
         self.client.username_pw_set("post", "two words")
         self.client.reconnect_delay_set(1, 1)
@@ -41,6 +52,27 @@ class Broker:
         self.client.subscribe("#", qos=1)
         self.client.loop_start()
         assert subscribed.wait(PATIENCE_S)
+
+    def take(self, client, _, message):
+        if not message.topic.endswith("/ack"):
+            self.seen.append((message.topic, message.payload))
+        if self.answers(message):
+            acknowledge(client, message)
+
+    @contextmanager
+    def onlooker(self):
+        """Gives the ids that the bridge publishes meanwhile, and acknowledges none."""
+        client, ids, subscribed = mqtt.Client(CallbackAPIVersion.VERSION2), set(), threading.Event()
+        client.on_message = lambda _, __, message: ids.add(json.loads(message.payload)["id"])
+        client.on_subscribe = lambda *_: subscribed.set()
+        client.username_pw_set("post", "two words")
+        client.connect("127.0.0.1", self.port)
+        client.subscribe("embermesh/1/+/+", qos=1)
+        client.loop_start()
+        assert subscribed.wait(PATIENCE_S)
+        yield ids
+        client.disconnect()
+        client.loop_stop()
 
     def start(self, settings=""):
         folder = self.rig.folder
@@ -194,20 +226,28 @@ def test_tasks_published_while_the_post_is_away_run_once_in_order_and_are_report
     keys = [f"task {number}" for number in range(300)]
     for key in [*keys, keys[0]]:
         broker.publish(task(key))
-    broker.publish({"group": "wing", "key": "all", "lifetime_s": 600, "text": "land"})
+    broker.publish(order := {"group": "wing", "key": "all", "lifetime_s": 600, "text": "all"})
     rig.restart(1)
     eventually(lambda: broker.replies(keys[20]))
     rig.kill(1)
     rig.restart(1)
 
-    assert eventually(lambda: broker.replies("all"))[0]["state"] == "waiting"
+    # Those that the killed start was given and had not booked are refused, and their publisher sends them again.
+    eventually(lambda: broker.replies("all"))
+    refused = [key for key in [*keys, "all"] if all("refused" in reply for reply in broker.replies(key))]
+    assert {reply["refused"]["cause"] for key in refused for reply in broker.replies(key)} <= {"in_doubt"}
+    assert not set(keys[:21]) & set(refused)
+    for key in refused:
+        broker.publish(order if key == "all" else task(key))
+    in_turn = [key for key in [*keys, "all"] if key not in refused] + refused
+    assert eventually(lambda: [it for it in broker.replies("all") if "state" in it])[0]["state"] == "waiting"
     assert len({reply["id"] for reply in broker.replies(keys[0])}) == 1
     drone, entries, position = rig.start(3), [], None
     while len(entries) <= len(keys):
         page = drone.read_inbox(position, wait_s=PATIENCE_S)
         entries, position = entries + page.items, page.next
         assert page.items
-    assert [entry.body.decode() for entry in entries] == [*keys, "land"]
+    assert [entry.body.decode() for entry in entries] == in_turn
     drone.finish(entries[0].id, Result(False, "no lens"))
     finished = {"id": entries[0].id, "outcome": "finished", "result": {"succeeded": False, "text": "no lens"}}
     eventually(lambda: finished in broker.on("report/3"))
@@ -433,10 +473,13 @@ def test_a_broker_with_a_size_limit_gets_every_byte_in_smaller_parts(rig, broker
     drone.send(Outgoing(1, "fire", "alert"))
     assert eventually(lambda: broker.on("alert/3"))[0]["text"] == "fire"
     for kind, body in bodies.items():
-        joined = b""
-        for part in broker.on(f"{kind}/3"):
-            assert part["offset"] == len(joined)
-            joined += base64.b64decode(part["base64"])
+        joined, parts = b"", broker.on(f"{kind}/3")
+        # Mosquitto hangs up on what is too large, and that can cost the acknowledgement of a part.
+        firsts = {part["offset"]: part["base64"] for part in parts}
+        assert len(parts) - len(firsts) <= 2 and all(firsts[part["offset"]] == part["base64"] for part in parts)
+        for offset, text in firsts.items():
+            assert offset == len(joined)
+            joined += base64.b64decode(text)
         assert joined == body
 
 

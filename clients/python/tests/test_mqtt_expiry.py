@@ -3,7 +3,6 @@
 import socket
 import time
 
-import pytest
 import test_mqtt
 from rig import eventually
 from test_mqtt import subscribe_only_to, troubles
@@ -59,15 +58,15 @@ def test_a_task_tells_its_consumer_how_long_it_lives(rig, broker):
     assert 3500 < eventually(lambda: broker.on("task/1"))[0]["lifetime_s"] <= 3600
 
 
-@pytest.mark.xfail(reason="an open bug: an expiry in the broker would lose tasks", raises=AssertionError)
 def test_a_broker_does_not_hold_the_repeat_of_a_task_past_its_lifetime(rig, broker):
     post, _ = start_device(rig, broker)
     post.send(Outgoing(3, "before"))
     eventually(lambda: broker.on("reading/1"))
     leave_and_have_the_broker_save(rig, broker)
-    _, long = post.send_batch([Outgoing(3, "land", "task", lifetime_s=seconds) for seconds in (20, 3600)])
-    ends_at = time.monotonic() + 20
-    eventually(lambda: outcomes(post, long))
+    with broker.onlooker() as published:
+        short, long = post.send_batch([Outgoing(3, "land", "task", lifetime_s=seconds) for seconds in (20, 3600)])
+        ends_at = time.monotonic() + 20
+        eventually(lambda: short in published)
     broker.process.kill()
     broker.process.wait()
     broker.start()
@@ -75,3 +74,4 @@ def test_a_broker_does_not_hold_the_repeat_of_a_task_past_its_lifetime(rig, brok
     broker.client.reconnect()
     broker.client.loop_start()
     assert eventually(lambda: broker.on("task/1"))[0]["id"] == long
+    assert end_of(post, short) == ["in_doubt"]

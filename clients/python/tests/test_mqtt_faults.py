@@ -169,7 +169,7 @@ def test_a_file_goes_on_in_smaller_parts_on_a_link_that_no_full_part_fits_and_an
 
 
 def test_an_alert_behind_a_topic_that_the_access_list_forbids_is_published_and_receipted(rig, broker):
-    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/alert/#\n")
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/ack\ntopic embermesh/1/alert/#\n")
     broker.restart(f"acl_file {rig.folder}/acl")
     post, sensor = broker.start_post(may_send=False), rig.start(2)
     sensor.send_batch([Outgoing(1, f"smoke={number}") for number in range(1000)])
@@ -185,7 +185,7 @@ def test_a_reading_passes_a_kind_that_the_access_list_forbids_for_many_nodes(rig
             tries.append(time.monotonic())
         return True
 
-    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/reading/#\n")
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/ack\ntopic embermesh/1/reading/#\n")
     broker.restart(f"acl_file {rig.folder}/acl")
     tries = []
     post = broker.start_post(may_send=False, port=Link(broker, note_refusals).port)
@@ -198,7 +198,7 @@ def test_a_reading_passes_a_kind_that_the_access_list_forbids_for_many_nodes(rig
 
 
 def test_an_alert_passes_that_of_a_node_which_the_access_list_forbids(rig, broker):
-    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/alert/3\n")
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/ack\ntopic embermesh/1/alert/3\n")
     broker.restart(f"acl_file {rig.folder}/acl")
     post = broker.start_post(may_send=False)
     rig.start(2).send(Outgoing(1, "fire", "alert"))
@@ -411,14 +411,6 @@ def test_a_post_that_gets_its_topic_back_does_not_send_what_the_other_post_sent(
     broker.publish(task("land"))
     eventually(lambda: broker.replies("land"))
     assert texts_of_tasks(first) == ["land"]
-
-
-def test_the_post_says_when_the_broker_drops_what_it_has_acknowledged(rig, broker):
-    broker.restart("max_queued_messages 10\nsys_interval 1")
-    broker.client.disconnect()
-    post = broker.start_post(may_send=False)
-    rig.start(2).send_batch([Outgoing(1, f"smoke={number}") for number in range(100)])
-    eventually(lambda: "max_queued_messages" in troubles(post))
 
 
 def test_a_lone_post_answers_what_comes_between_its_subscription_and_its_first_claim(rig, broker):

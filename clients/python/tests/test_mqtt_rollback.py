@@ -20,8 +20,6 @@ from embermesh import Outgoing
 
 broker = test_mqtt.broker
 
-PING = b"\xc0\0"
-
 
 def leave_and_have_the_broker_save(rig, broker):
     broker.client.disconnect()
@@ -49,14 +47,12 @@ def test_what_a_killed_broker_had_acknowledged_is_published_again(rig, broker, p
     post.send(Outgoing(3, "before"))
     eventually(lambda: broker.on("reading/1"))
     leave_and_have_the_broker_save(rig, broker)
-    readings = post.send_batch([Outgoing(3, f"smoke={number}", receipt=True) for number in range(1500)])
-    file = post.send(Outgoing(3, bytes(200_000), "bulk", receipt=True))
-    tasks = post.send_batch([Outgoing(3, step, "task") for step in ("climb", "land")])
-    first_look = drone.watch_reports(None).next
-    own = drone.send(Outgoing(1, "late", receipt=True, lifetime_s=1))
-    eventually(lambda: post.status()["reports_unread"] == 1503)
-    eventually(lambda: [it.id for it in drone.watch_reports(first_look).items if it.id == own])
-    eventually(lambda: not drone.status()["reports_unread"])
+    with broker.onlooker() as published:
+        readings = post.send_batch([Outgoing(3, f"smoke={number}", receipt=True) for number in range(1500)])
+        file = post.send(Outgoing(3, bytes(200_000), "bulk", receipt=True))
+        tasks = post.send_batch([Outgoing(3, step, "task") for step in ("climb", "land")])
+        own = drone.send(Outgoing(1, "late", receipt=True, lifetime_s=1))
+        eventually(lambda: published >= {*readings, file, tasks[0], own})
     if post_dies_too:
         broker.process.send_signal(signal.SIGSTOP)
         rig.kill(3)
@@ -65,15 +61,19 @@ def test_what_a_killed_broker_had_acknowledged_is_published_again(rig, broker, p
         rig.restart(3)
     eventually(lambda: {one["id"] for one in broker.on("reading/1")} >= set(readings))
     eventually(lambda: {one["id"] for one in broker.on("bulk/1")} == {file} and broker.on("report/1"))
-    assert [one["id"] for one in eventually(lambda: broker.on("task/1")[1:] and broker.on("task/1"))] == tasks
+    assert texts_once(broker, "task/1", "land") == ["climb", "land"]
+    eventually(lambda: post.status()["reports_unread"] == 1503)
 
 
-def test_a_broker_that_was_stopped_in_good_order_is_sent_nothing_again(rig, broker):
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_what_a_consumer_has_acknowledged_is_not_published_again(rig, broker, how):
     post, _ = start_device(rig, broker)
-    leave_and_have_the_broker_save(rig, broker)
+    have_the_broker_save(rig, broker)
     first = post.send(Outgoing(3, "climb", "task"))
     eventually(lambda: outcomes(post, first))
-    restart_the_broker_and_return(broker, signal.SIGTERM)
+    broker.client.disconnect()
+    broker.client.loop_stop()
+    restart_the_broker_and_return(broker, how)
     post.send(Outgoing(3, "land", "task"))
     eventually(lambda: broker.on("task/1")[1:])
     assert [one["text"] for one in broker.on("task/1")] == ["climb", "land"]
@@ -98,9 +98,12 @@ def test_a_post_that_is_restored_whole_does_not_send_again_what_it_had_not_ackno
     assert (reply.get("refused", {}).get("cause"), texts_of_tasks(post)) == ("in_doubt", [])
 
 
-def send_and_await_receipts(post, *messages):
-    ids = post.send_batch(messages)
-    eventually(lambda: all(outcomes(post, it) for it in ids))
+def send_and_await_publication(broker, post, *messages):
+    """One issuer's later tasks wait for the first to be acknowledged."""
+    with broker.onlooker() as published:
+        ids = post.send_batch(messages)
+        eventually(lambda: ids[0] in published)
+    return ids
 
 
 def texts_once(broker, topic, last):
@@ -115,18 +118,14 @@ def cut_the_power(rig, broker, node):
 
 
 def test_a_kill_is_noticed_though_the_bridge_has_reconnected_since_it_last_published(rig, broker):
-    def await_idleness():
-        eventually(lambda: sent_by_bridge[-2:] == [PING, PING])
-
     sent_by_bridge = []
     link = Link(broker, lambda sent, _: sent_by_bridge.append(sent) or True)
     post, _ = start_device(rig, broker, link.port)
     leave_and_have_the_broker_save(rig, broker)
-    send_and_await_receipts(post, Outgoing(3, "climb", "task"))
-    await_idleness()
+    send_and_await_publication(broker, post, Outgoing(3, "climb", "task"))
     link.cut()
     sent_by_bridge.clear()
-    await_idleness()
+    eventually(lambda: any(b"embermesh/1/ack" in sent for sent in sent_by_bridge))
     link.is_up = False
     restart_the_broker_and_return(broker, signal.SIGKILL)
     link.is_up = True
@@ -140,7 +139,7 @@ def test_tasks_that_passed_a_reading_are_published_again_by_a_later_start(rig, b
     leave_and_have_the_broker_save(rig, broker)
     post.send(Outgoing(3, "smoke=41"))
     eventually(lambda: drone.status()["inbox_unread"])
-    send_and_await_receipts(post, Outgoing(3, "climb", "task"), Outgoing(3, "turn", "task"))
+    send_and_await_publication(broker, post, Outgoing(3, "climb", "task"), Outgoing(3, "turn", "task"))
     cut_the_power(rig, broker, 3)
     restart_the_broker_and_return(broker, signal.SIGKILL)
     rig.restart(3)
@@ -155,12 +154,12 @@ def test_readings_that_nobody_wants_again_hold_up_no_task_and_wait_for_their_sub
     broker.client.reconnect()
     broker.client.loop_start()
     subscribe_only_to(broker, "embermesh/1/reading/#")
-    readings = post.send_batch([Outgoing(3, f"smoke={number}", receipt=True) for number in range(1200)])
-    eventually(lambda: post.status()["reports_unread"] == len(readings))
     broker.client.disconnect()
     broker.client.loop_stop()
-    post.send(Outgoing(3, "climb", "task"))
-    eventually(lambda: post.status()["reports_unread"] > len(readings))
+    with broker.onlooker() as published:
+        readings = post.send_batch([Outgoing(3, f"smoke={number}", receipt=True) for number in range(1200)])
+        first = post.send(Outgoing(3, "climb", "task"))
+        eventually(lambda: published >= {*readings, first})
     broker.seen.clear()
     restart_the_broker_and_return(broker, signal.SIGKILL)
     post.send(Outgoing(3, "land", "task"))
@@ -172,13 +171,22 @@ def test_readings_that_nobody_wants_again_hold_up_no_task_and_wait_for_their_sub
 def test_a_task_that_expired_while_the_post_was_off_is_not_published_again(rig, broker):
     post, _ = start_device(rig, broker)
     leave_and_have_the_broker_save(rig, broker)
-    send_and_await_receipts(post, Outgoing(3, "climb", "task"))
-    send_and_await_receipts(post, Outgoing(3, "drop", "task", lifetime_s=600), Outgoing(3, "turn", "task"))
+    steps = [Outgoing(3, "drop", "task", lifetime_s=600), Outgoing(3, "climb", "task"), Outgoing(3, "turn", "task")]
+    short, *_ = send_and_await_publication(broker, post, *steps)
     cut_the_power(rig, broker, 3)
     rig.kill(1)
     restart_the_broker_and_return(broker, signal.SIGKILL)
     restart_later(rig, 3, 900)
-    restart_later(rig, 1, 900).send(Outgoing(3, "land", "task"))
+    post = restart_later(rig, 1, 900)
+    post.send(Outgoing(3, "land", "task"))
+    # Nothing timed the cut, so the task may be live, and the others wait for its issuer to end it.
+    eventually(lambda: short in str(post.status()["blocking_tasks"]))
+    record = rig.home(3) / "post/mqtt.record"
+    time.sleep(2)
+    before = record.read_text()
+    time.sleep(1)
+    assert (broker.on("task/1"), record.read_text()) == ([], before)
+    post.cancel(short)
     assert texts_once(broker, "task/1", "land") == ["climb", "turn", "land"]
 
 
@@ -259,13 +267,14 @@ def test_an_acceptance_waits_for_the_subscription_that_a_kill_has_taken(rig, bro
     assert "id" in eventually(lambda: broker.replies("climb"))[0]
 
 
-def test_a_killed_broker_is_sent_more_than_the_node_keeps_though_that_has_lost_its_disk(rig, broker):
+def test_what_a_killed_broker_had_is_published_again_though_the_node_has_lost_its_disk(rig, broker):
     leave_and_have_the_broker_save(rig, broker)
     broker.start_post(may_send=False)
     sensor, picture = rig.start(2), os.urandom(600_000)
-    readings = sensor.send_batch([Outgoing(1, f"smoke={number}", receipt=True) for number in range(1000)])
-    sensor.send(Outgoing(1, picture, "bulk", receipt=True))
-    eventually(lambda: sensor.status()["reports_unread"] == 1001)
+    with broker.onlooker() as published:
+        readings = sensor.send_batch([Outgoing(1, f"smoke={number}", receipt=True) for number in range(1000)])
+        file = sensor.send(Outgoing(1, picture, "bulk", receipt=True))
+        eventually(lambda: published >= {*readings, file})
     cut_the_power(rig, broker, 1)
     lose_the_nodes_disk(rig)
     restart_the_broker_and_return(broker, signal.SIGKILL)
@@ -294,7 +303,7 @@ def test_a_file_is_whole_though_the_broker_is_killed_in_the_middle_of_it(rig, br
     eventually(lambda: joined(broker.on("bulk/3"), len(picture)) == picture)
 
 
-def test_a_task_that_was_cancelled_as_the_broker_took_it_is_published_again(rig, broker):
+def test_a_task_that_was_cancelled_as_a_broker_took_it_and_then_lost_it_is_not_called_delivered(rig, broker):
     offered, cancelled = threading.Event(), threading.Event()
     link = Link(broker, lambda sent, _: b"climb" not in sent or offered.set() or cancelled.wait())
     post, drone = start_device(rig, broker, link.port)
@@ -307,14 +316,15 @@ def test_a_task_that_was_cancelled_as_the_broker_took_it_is_published_again(rig,
     eventually(lambda: drone.status()["inbox_unread"] == 2)
     time.sleep(2)
     cancelled.set()
-    eventually(lambda: "delivered" in outcomes(post, first) and outcomes(post, last))
+    assert eventually(lambda: set(outcomes(post, first)) - {"overdue"}) == {"in_doubt"}
     restart_the_broker_and_return(broker, signal.SIGKILL)
-    assert texts_once(broker, "task/1", "land") == ["climb", "land"]
+    assert texts_once(broker, "task/1", "land") == ["land"]
+    assert eventually(lambda: outcomes(post, last)) == ["delivered"]
 
 
 def test_a_kill_is_noticed_though_the_brokers_answers_about_it_are_lost(rig, broker):
     def lose_the_answers(sent, _):
-        if b"/mark/" in sent and len(losses) < 4:
+        if b"embermesh/1/" in sent and len(losses) < 4:
             near, far = link.ends[-2:]
             near.shutdown(socket.SHUT_WR)
             far.sendall(sent)
@@ -325,7 +335,7 @@ def test_a_kill_is_noticed_though_the_brokers_answers_about_it_are_lost(rig, bro
     link, losses = Link(broker), []
     post, _ = start_device(rig, broker, link.port)
     leave_and_have_the_broker_save(rig, broker)
-    send_and_await_receipts(post, Outgoing(3, "climb", "task"))
+    send_and_await_publication(broker, post, Outgoing(3, "climb", "task"))
     link.is_up = False
     restart_the_broker_and_return(broker, signal.SIGKILL)
     link.passes, link.is_up = lose_the_answers, True
@@ -357,20 +367,22 @@ def test_what_came_between_a_save_and_a_kill_is_published_again_however_close_th
     assert texts_once(broker, "task/1", "land") == ["climb", "land"]
 
 
-def test_an_alert_whose_lifetime_is_over_waits_for_the_subscription_that_a_kill_has_taken(rig, broker):
+def test_an_alert_waits_for_the_subscription_that_a_kill_has_taken_and_one_that_ends_is_not_called_delivered(
+    rig, broker
+):
     subscribe_only_to(broker, "nothing")
     have_the_broker_save(rig, broker)
     subscribe_only_to(broker, "embermesh/1/alert/#")
     broker.client.disconnect()
     broker.client.loop_stop()
     post, sensor = broker.start_post(may_send=False), rig.start(2)
-    send_and_await_receipts(sensor, Outgoing(1, "smoke", "alert", receipt=True))
-    send_and_await_receipts(sensor, Outgoing(1, "fire", "alert", receipt=True, lifetime_s=10))
-    time.sleep(10)
+    send_and_await_publication(broker, sensor, Outgoing(1, "smoke", "alert", receipt=True))
+    [short] = send_and_await_publication(broker, sensor, Outgoing(1, "fire", "alert", receipt=True, lifetime_s=10))
+    assert eventually(lambda: set(outcomes(sensor, short)) - {"overdue"}) == {"in_doubt"}
     restart_the_broker_and_return(broker, signal.SIGKILL)
-    eventually(lambda: "/alert/#" in troubles(post))
+    eventually(lambda: "nobody has subscribed to all of embermesh/1/alert/#" in troubles(post))
     broker.client.subscribe("embermesh/1/alert/#", qos=1)
-    assert texts_once(broker, "alert/2", "fire") == ["smoke", "fire"]
+    assert texts_once(broker, "alert/2", "smoke") == ["smoke"]
 
 
 def test_an_order_that_has_begun_is_finished_without_the_broker(rig, broker):
@@ -384,15 +396,17 @@ def test_an_order_that_has_begun_is_finished_without_the_broker(rig, broker):
     eventually(lambda: len(texts_of_tasks(post)) == len(members))
 
 
-def test_a_replay_that_waits_for_a_subscriber_withholds_no_expiry_report(rig, broker):
+def test_a_repeat_that_waits_for_a_subscriber_withholds_no_expiry_report(rig, broker):
     subscribe_only_to(broker, "nothing")
     have_the_broker_save(rig, broker)
     subscribe_only_to(broker, "embermesh/1/bulk/#")
+    broker.client.disconnect()
+    broker.client.loop_stop()
     post, drone = start_device(rig, broker)
     for text in "first", "second":
-        send_and_await_receipts(post, Outgoing(3, text, "bulk", receipt=True))
+        send_and_await_publication(broker, post, Outgoing(3, text, "bulk", receipt=True))
     restart_the_broker_and_return(broker, signal.SIGKILL)
-    eventually(lambda: "/bulk/#" in troubles(drone))
+    eventually(lambda: "nobody has subscribed to all of embermesh/1/bulk/#" in troubles(drone))
     task = post.send(Outgoing(3, "land", "task", lifetime_s=5))
     eventually(lambda: "expired" in outcomes(post, task))
 

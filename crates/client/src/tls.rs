@@ -19,6 +19,10 @@ use tokio_rustls::rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use webpki::{EndEntityCert, KeyUsage};
 
+/// Recipes that are still common, such as mosquitto's, make certificates with no extensions.
+const HOW_TO_NAME: &str = "sign it again with `openssl x509 -req -extfile FILE`, where FILE has a line such as \
+                           `subjectAltName=DNS:hq.example,IP:192.0.2.1`";
+
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", path.display())]
 pub struct Unusable {
@@ -30,6 +34,10 @@ fn unusable(path: &Path, problem: impl ToString) -> Unusable {
     Unusable { path: path.to_owned(), problem: problem.to_string() }
 }
 
+fn too_old(whose: &str) -> String {
+    format!("{whose} certificate is of X.509 version 1, which can have no subjectAltName; {HOW_TO_NAME}")
+}
+
 /// This end's certificate, with its key.
 #[derive(Clone)]
 pub struct Identity(Arc<SingleCertAndKey>);
@@ -37,6 +45,9 @@ pub struct Identity(Arc<SingleCertAndKey>);
 impl Identity {
     pub fn load(certificate: &Path, key: &Path) -> Result<Self, Unusable> {
         let chain = read_certificates(certificate)?;
+        if matches!(EndEntityCert::try_from(&chain[0]), Err(webpki::Error::UnsupportedCertVersion)) {
+            return Err(unusable(certificate, too_old("this")));
+        }
         let text = read_secret(key).map_err(|error| unusable(key, error.problem))?;
         let secret = PrivateKeyDer::from_pem_slice(without_bom(text.as_bytes()))
             .map_err(|_| unusable(key, "holds no unencrypted private key in PEM form"))?;
@@ -96,6 +107,7 @@ impl Authorities {
             Err(webpki::Error::CaUsedAsEndEntity) => Err(CertificateError::UnknownIssuer.into()),
             outcome => outcome.map_err(|error| match error {
                 webpki::Error::UnknownIssuer => CertificateError::UnknownIssuer.into(),
+                webpki::Error::UnsupportedCertVersion => Error::General(too_old("the other end's")),
                 other => CertificateError::Other(OtherError(Arc::new(other))).into(),
             }),
         }
@@ -157,7 +169,15 @@ impl ServerCertVerifier for Authorities {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         self.verify(own, rest, now, KeyUsage::server_auth())?;
-        verify_server_name(&ParsedCertificate::try_from(own)?, name).map(|()| ServerCertVerified::assertion())
+        match verify_server_name(&ParsedCertificate::try_from(own)?, name) {
+            Err(Error::InvalidCertificate(CertificateError::NotValidForNameContext { presented, .. }))
+                if presented.is_empty() =>
+            {
+                let problem = "the other end's certificate has no subjectAltName, and a common name does not count";
+                Err(Error::General(format!("{problem}; {HOW_TO_NAME}")))
+            }
+            outcome => outcome.map(|()| ServerCertVerified::assertion()),
+        }
     }
 }
 

@@ -91,7 +91,7 @@ impl Post {
         daemon.mount_without_token(http::console());
         match &settings.mqtt {
             Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt, daemon.credentials(), &folder)?.run()),
-            None => daemon.spawn(mqtt::resign(post.clone(), folder)),
+            None => daemon.spawn(mqtt::resign(post.clone())),
         }
         if let Some(cot) = &settings.cot {
             daemon.spawn(cot::feed(post.clone(), cot.clone(), daemon.credentials().fleet_name()));

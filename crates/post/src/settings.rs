@@ -54,10 +54,10 @@ pub struct Mqtt {
     /// broker limits who may publish. Nothing was measured against HTTP. See journal/post-mqtt.md.
     #[serde(default)]
     pub may_send: bool,
-    /// What the broker may drop while nobody has subscribed. Anything else waits for a subscriber.
+    /// What is published once, whether or not anybody has it. Anything else waits for a consumer's acknowledgement.
     ///
     /// It keeps unwanted messages from filling the store, which was not measured. It is empty because their sources hear
-    /// `delivered` though nobody had them. List only what no one will subscribe to. See journal/post-mqtt.md.
+    /// `delivered` though nobody had them. List only what may be lost. See journal/post-mqtt.md.
     #[serde(default)]
     pub may_drop: Vec<crate::mqtt::Kind>,
     tls: Option<Tls>,

@@ -29,6 +29,7 @@ pub struct Acceptances {
     topic: String,
     /// The keys of those that the broker has taken since the marks were last renewed.
     taken: Mutex<Vec<String>>,
+    /// A reply has gone, so the marks are due to be renewed.
     pub news: Notify,
 }
 
@@ -59,8 +60,8 @@ impl Acceptances {
             self.replace(key, None);
         } else if self.payload_for(key).is_some() {
             self.taken().push(key.clone());
-            self.news.notify_one();
         }
+        self.news.notify_one();
     }
 
     pub fn show_in_status(&self, verdict: Verdict) {

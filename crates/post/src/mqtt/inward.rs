@@ -18,7 +18,7 @@ use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::info;
 
 use super::acceptances::Acceptances;
@@ -35,25 +35,21 @@ use crate::{Post, once};
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
 pub const KEY_MEMORY: Duration = Duration::from_secs(3600);
-/// A copy of the folder that is made within this of its last contact with the broker may pass for the folder itself.
-const MARK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
 const CATCH_UP_EVERY: Duration = Duration::from_secs(60);
-/// Mosquitto acknowledges what a full queue drops. This count is the only sign.
-const DROPPED_TOPIC: &str = "$SYS/broker/publish/messages/dropped";
 
 /// What outlasts a connection.
 pub struct Lasting {
     marks: Marks,
-    /// Whether this start has asked the broker if its folder is an old copy.
-    is_checked: AtomicBool,
+    /// Whether this post has begun to subscribe for a claim that it has yet to make.
+    is_claiming: AtomicBool,
 }
 
 impl Lasting {
     pub fn new(marks: Marks) -> Self {
-        Self { marks, is_checked: false.into() }
+        Self { marks, is_claiming: false.into() }
     }
 }
 
@@ -63,6 +59,7 @@ pub struct Inward {
     topic: String,
     send_topic: String,
     claim_topic: String,
+    ack_topic: String,
     own_claim: Vec<u8>,
     /// Why nothing is taken from the broker, if that is so. The broker may still have a subscription from before.
     objection: Option<String>,
@@ -80,11 +77,18 @@ impl Inward {
             topic: topic.to_owned(),
             send_topic: format!("{topic}/send"),
             claim_topic: format!("{topic}/claim"),
+            ack_topic: format!("{topic}/ack"),
             own_claim: to_json(&json!({ "client_id": client_id })),
             objection: (!may_send).then(|| "this post does not take messages from MQTT; see `may_send`".into()),
             is_outclaimed: false,
             lasting,
         }
+    }
+
+    /// Where all client ids stand for one session, subscribing ends the connection on which a claim was to be made. So the
+    /// next try subscribes first.
+    pub async fn resume_claim(&self, door: &Door) -> Result<()> {
+        if self.lasting.is_claiming.load(Relaxed) { self.subscribe_before_claiming(door).await } else { Ok(()) }
     }
 
     /// Two posts that listened on one topic would both send each task, so the first leaves its name with the broker.
@@ -94,18 +98,19 @@ impl Inward {
         let (topic, root) = (&self.claim_topic, self.topic.clone());
         let claim = self.read_claim(&broker, &mut publications).await?;
         if let Some(other) = claim.as_ref().filter(|claim| self.is_rivals(claim)) {
+            self.lasting.is_claiming.store(false, Relaxed);
             (self.objection, self.is_outclaimed) = (Some(self.object_to(other)), true);
             let is_ceded = self.is_ceded(&self.send_topic);
             self.post.with(|picture, _| picture.intake.is_ceded.insert(root, is_ceded));
             let _ = self.post.save().await;
             return Ok(());
         }
-        if claim.is_none() && broker.can_retain() {
+        if claim.is_none() && broker.can_retain() && !self.lasting.is_claiming.swap(true, Relaxed) {
             self.subscribe_before_claiming(door).await?;
         }
-        if broker.retain(topic, self.own_claim.clone()).await?
-            && (claim.is_some() || self.read_claim(&broker, &mut publications).await?.is_some())
-        {
+        let is_retained = broker.retain(topic, self.own_claim.clone()).await?;
+        self.lasting.is_claiming.store(false, Relaxed);
+        if is_retained && (claim.is_some() || self.read_claim(&broker, &mut publications).await?.is_some()) {
             self.post.troubles.end(Part::Claim);
         } else {
             let trouble =
@@ -118,10 +123,20 @@ impl Inward {
     }
 
     async fn read_claim(&self, broker: &Broker, publications: &mut Publications) -> Result<Option<Publish>> {
-        broker.subscribe(&self.claim_topic).await?;
-        // What the broker has retained comes before its answer to this.
-        broker.unsubscribe(&self.claim_topic).await?;
-        Ok(publications.try_recv().filter(|claim| !claim.payload.is_empty()))
+        let (is_subscribed, mut claim) = (broker.overhear(&self.claim_topic).await?.is_taken(), None);
+        self.await_answer(broker).await?;
+        // What a broker has retained need not come before its answers.
+        let until = Instant::now() + QUIET;
+        while let Ok(next) = timeout_at(until, publications.recv()).await {
+            claim = Some(next.context("it hung up")?).filter(|it| it.topic == self.claim_topic && it.retain);
+            if claim.is_some() {
+                break;
+            }
+        }
+        if is_subscribed {
+            broker.unsubscribe(&self.claim_topic).await?;
+        }
+        Ok(claim.filter(|claim| !claim.payload.is_empty()))
     }
 
     /// An earlier post leaves all that follows the claim to this one, and answers all that comes before it.
@@ -159,9 +174,9 @@ impl Inward {
         Ok(false)
     }
 
-    /// Asks for something that changes nothing.
-    fn await_answer(&self, broker: &Broker) -> impl Future<Output = Result<Verdict>> + use<> {
-        broker.unsubscribe(&format!("{}/mark", self.topic))
+    /// Asks for something that changes nothing, and that any broker which is of use answers.
+    pub fn await_answer(&self, broker: &Broker) -> impl Future<Output = Result<Verdict>> + use<> {
+        broker.overhear(&self.ack_topic)
     }
 
     fn object_to(&self, claim: &Publish) -> String {
@@ -207,16 +222,6 @@ impl Inward {
         self.post.with(|picture, _| picture.intake.unclaimed.contains_key(&self.topic))
     }
 
-    fn hear_drops(&self, count: &[u8]) {
-        match String::from_utf8_lossy(count).parse::<u64>() {
-            Ok(count @ 1..) => self.post.troubles.begin(
-                Part::Dropped,
-                format!("it has acknowledged and then dropped {count} publications; set `max_queued_messages 0` there"),
-            ),
-            _ => self.post.troubles.end(Part::Dropped),
-        }
-    }
-
     /// Once the broker has answered this, it has every acknowledgement before it, and so has nothing to repeat.
     fn catch_up<'a>(&'a self, broker: &Broker) -> impl Future<Output = Result<()>> + use<'a> {
         let (now, answered) = (self.post.now(), self.await_answer(broker));
@@ -247,31 +252,31 @@ impl Inward {
 
     pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
         let (acceptances, marks) = (&self.acceptances, &self.lasting.marks);
-        let have_parted = marks.have_parted(broker).await?;
+        // Marks are of use only to a post that takes tasks, and a broker need not allow any other their topics.
+        let leaves_marks = self.objection.is_none();
+        let have_parted = leaves_marks && marks.have_parted(broker).await?;
         let owed = acceptances.owed(have_parted);
         if have_parted {
+            // A broker that has gone back gives what it had queued then as if for the first time.
             self.post.with(|picture, now| {
-                // A broker that has gone back gives what it had queued then as if for the first time.
                 picture.intake.caught_up().inspect(|&since| picture.bookings.renew_all(since, now));
-                (!self.lasting.is_checked.load(Relaxed)).then(|| picture.intake.fall_behind());
             });
         }
-        self.lasting.is_checked.store(true, Relaxed);
-        acceptances.renew(broker, marks).await?;
+        if leaves_marks {
+            acceptances.renew(broker, marks).await?;
+        }
         let mark = async {
             loop {
-                tokio::select! {
-                    () = sleep(MARK_EVERY), if self.objection.is_none() => {}
-                    () = acceptances.news.notified() => {}
+                acceptances.news.notified().await;
+                if leaves_marks {
+                    acceptances.renew(broker, marks).await?;
                 }
-                acceptances.renew(broker, marks).await?;
             }
         };
         let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
             is_subscribed.store(true, Relaxed);
-            broker.overhear(DROPPED_TOPIC).await?;
             tokio::try_join!(
                 acceptances.send_again(broker, &owed),
                 unclaimed::answer_the_rest(&self.post, broker, &self.topic)
@@ -298,8 +303,10 @@ impl Inward {
                 }
                 let Some(publication) = next else { continue };
                 let topic = String::from_utf8_lossy(&publication.topic).into_owned();
-                if topic == DROPPED_TOPIC {
-                    self.hear_drops(&publication.payload);
+                if topic.starts_with('$') || topic.ends_with("/ack") {
+                    // A lasting session remembers the topics of earlier settings and releases.
+                    (topic != self.ack_topic).then(|| drop(broker.unsubscribe(&topic)));
+                    broker.acknowledge(&publication);
                 } else if let Some(root) = topic.strip_suffix("/claim") {
                     self.hear_claim(broker, root, &publication).await;
                 } else if topic.ends_with("/reply") {
@@ -396,17 +403,17 @@ impl Inward {
         }
         let payload = crate::without_byte_order_mark(&publication.payload);
         let Heading { key, group, members, booking } = serde_json::from_slice(payload).unwrap_or_default();
-        let (caught_up, was_taken) = self.post.with(|picture, now| {
+        let (may_predate_start, was_taken) = self.post.with(|picture, now| {
             let caught_up = picture.intake.caught_up();
             // The time in which the broker could not repeat it does not count against its key.
             let was_taken = key.as_ref().filter(|_| publication.dup).is_some_and(|key| {
                 picture.bookings.renew(key, caught_up.unwrap_or(Moment(0)), now)
                     || picture.groups.orders.contains_key(key)
             });
-            (caught_up, was_taken)
+            (picture.intake.may_predate_start(&publication.payload), was_taken)
         });
-        if publication.dup && caught_up.is_none() && !was_taken && booking.is_none() {
-            let why = "the broker first gave this to a post whose folder is lost, which may have sent it";
+        if publication.dup && may_predate_start && !was_taken && booking.is_none() {
+            let why = "the broker first gave this to an earlier start of this post, which may have sent it";
             return unclaimed::in_doubt(key.as_ref(), why);
         }
         let objection = if was_taken && !publication.retain {

@@ -1,6 +1,7 @@
 //! What the bridge publishes: the entries of the inbox, and the reports.
 
 use std::fmt;
+use std::time::Duration;
 
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::json::{self, Base64};
@@ -46,10 +47,10 @@ pub struct Item {
     pub content: Content,
     /// What acknowledges it. An item that is not from a page has none.
     pub next: Option<Position>,
-    /// The broker has it, or it may be dropped.
+    /// A consumer has it, or the bridge is otherwise done with it.
     pub is_taken: bool,
-    /// The number of its [copy](super::copies), from when the broker first took it.
-    pub copy: Option<u64>,
+    /// Its number, if it is one of the [leftovers](super::leftovers) and not from the node.
+    pub leftover: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -76,7 +77,7 @@ impl Item {
             }
             Entry::Skipped(id) => (id, Content::Skipped),
         };
-        Self { id, content, next, is_taken: false, copy: None }
+        Self { id, content, next, is_taken: false, leftover: None }
     }
 
     pub fn of_report(Report { id, outcome }: Report, next: Option<Position>) -> Self {
@@ -91,12 +92,28 @@ impl Item {
             content: Content::Report(to_json(&Outcome { id, outcome: outcome.into() })),
             next,
             is_taken: false,
-            copy: None,
+            leftover: None,
         }
     }
 
+    pub fn without_body(&self) -> Self {
+        let content = match &self.content {
+            Content::Message(message, accepted) => {
+                Content::Message(Delivery { body: None, health: None, ..*message }, *accepted)
+            }
+            other => other.clone(),
+        };
+        Self { content, next: None, ..*self }
+    }
+
+    /// What is left of a message's lifetime.
+    pub fn time_left(&self, now: Moment) -> Option<Duration> {
+        let Content::Message(message, accepted) = &self.content else { return None };
+        Some(message.lifetime.saturating_sub(now.since(*accepted)))
+    }
+
     pub fn is_alive(&self, now: Moment) -> bool {
-        !matches!(&self.content, Content::Message(message, accepted) if now.since(*accepted) >= message.lifetime)
+        self.time_left(now) != Some(Duration::ZERO)
     }
 
     pub fn kind(&self) -> Kind {

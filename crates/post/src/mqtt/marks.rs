@@ -1,4 +1,4 @@
-//! Shows when the broker or the post's folder has gone back to an older state.
+//! Shows when the broker has gone back to an older state.
 //!
 //! A *mark* is a subscription to a topic on which nobody publishes. The broker saves it along with its queues, no other
 //! client sees it, and the answer to an unsubscription says whether it was there. So asking uses a mark up, and one whose
@@ -14,23 +14,23 @@ use super::session::Broker;
 use crate::Post;
 use crate::picture::marks::{Marker, Trail};
 
-/// So many answers in a row must be lost before a sound folder is taken for an old one.
+/// So many answers in a row must be lost before a sound broker is taken to have gone back.
 const TWINS: usize = 3;
 
 #[derive(Clone)]
 pub struct Marks {
     post: Post,
-    marker: Marker,
 }
 
 impl Marks {
-    /// Marks with another `prefix` were left elsewhere, and show nothing. Also returns whether that was so.
-    pub fn new(post: Post, marker: Marker, prefix: &str) -> (Self, bool) {
-        let is_new = post.with(|picture, _| {
-            let is_new = picture.trails.get(&marker).is_none_or(|trail| trail.prefix != prefix);
-            is_new.then(|| picture.trails.insert(marker, Trail { prefix: prefix.into(), marks: Vec::new() })).is_some()
+    /// Marks with another `prefix` were left elsewhere, and show nothing.
+    pub fn new(post: Post, prefix: &str) -> Self {
+        post.with(|picture, _| {
+            if picture.trails.get(&Marker::Intake).is_none_or(|trail| trail.prefix != prefix) {
+                picture.trails.insert(Marker::Intake, Trail { prefix: prefix.into(), marks: Vec::new() });
+            }
         });
-        (Self { post, marker }, is_new)
+        Self { post }
     }
 
     /// Whether the broker lacks every mark that [`Self::renew`] has left.
@@ -44,20 +44,20 @@ impl Marks {
         Ok(!marks.is_empty())
     }
 
-    /// Replaces all marks. From then on, a copy of the folder that lacks any change before this call shows as old.
+    /// Replaces all marks. From then on, a broker that lacks anything from before this call shows it.
     pub async fn renew(&self, broker: &Broker) -> Result<()> {
         let (old, new) = (self.all(), try_join_all((0..TWINS).map(|_| self.add(broker))));
-        // A folder that cannot be saved is as good as an old one, and is to be taken for that.
+        // If this fails, a later start takes the broker to have gone back, which only costs repeats.
         let _ = self.post.save().await;
         tokio::try_join!(new, self.remove(broker, old)).map(drop)
     }
 
-    pub fn all(&self) -> Vec<u64> {
+    fn all(&self) -> Vec<u64> {
         self.read(|trail| trail.marks.clone())
     }
 
     /// The broker gets it after all that was sent before this call. `None` if it refuses.
-    pub fn add(&self, broker: &Broker) -> impl Future<Output = Result<Option<u64>>> + use<> {
+    fn add(&self, broker: &Broker) -> impl Future<Output = Result<Option<u64>>> + use<> {
         let (mark, marks) = (RandomState::new().hash_one(()), self.clone());
         let subscribed = self.put(broker, mark);
         self.edit(|trail| trail.marks.push(mark));
@@ -68,17 +68,17 @@ impl Marks {
         }
     }
 
-    pub fn remove(&self, broker: &Broker, spent: Vec<u64>) -> impl Future<Output = Result<()>> + use<> {
+    fn remove(&self, broker: &Broker, spent: Vec<u64>) -> impl Future<Output = Result<()>> + use<> {
         let (marks, taken) = (self.clone(), try_join_all(spent.iter().map(|&mark| self.take(broker, mark))));
         async move { taken.await.map(|_| spent.into_iter().for_each(|mark| marks.forget(mark))) }
     }
 
-    pub fn put(&self, broker: &Broker, mark: u64) -> impl Future<Output = Result<Verdict>> + use<> {
+    fn put(&self, broker: &Broker, mark: u64) -> impl Future<Output = Result<Verdict>> + use<> {
         broker.subscribe(&self.topic_of(mark))
     }
 
     /// Returns whether the broker had it.
-    pub fn take(&self, broker: &Broker, mark: u64) -> impl Future<Output = Result<bool>> + use<> {
+    fn take(&self, broker: &Broker, mark: u64) -> impl Future<Output = Result<bool>> + use<> {
         let answered = broker.unsubscribe(&self.topic_of(mark));
         async { Ok(answered.await? != Verdict::Unheard) }
     }
@@ -92,10 +92,10 @@ impl Marks {
     }
 
     fn read<T>(&self, work: impl FnOnce(&Trail) -> T) -> T {
-        self.post.with(|picture, _| work(&picture.trails[&self.marker]))
+        self.post.with(|picture, _| work(&picture.trails[&Marker::Intake]))
     }
 
     fn edit<T>(&self, work: impl FnOnce(&mut Trail) -> T) -> T {
-        self.post.with(|picture, _| work(picture.trails.edit_or_default(self.marker)))
+        self.post.with(|picture, _| work(picture.trails.edit_or_default(Marker::Intake)))
     }
 }

@@ -1,12 +1,11 @@
-//! The MQTT bridge. It is the node's application, and hands custody on as a relay does: it acknowledges an inbox entry
-//! only after the broker has, and a publication only after the node has. So it needs no queue of its own,
-//! only copies of what the broker may not have saved.
+//! The MQTT bridge. It is the node's application, and trusts the broker with nothing: it acknowledges an inbox entry or a
+//! report only after a consumer has, and a publication only after the node has accepted it. So it needs no queue of its own.
 
 mod acceptances;
-mod checkpoints;
-mod copies;
+mod acks;
 mod inward;
 mod items;
+mod leftovers;
 mod marks;
 mod outward;
 mod packets;
@@ -19,30 +18,34 @@ use std::future::pending;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_client::Recorder;
 use embermesh_node::api::{Reply, Request};
 use embermesh_trust::Credentials;
+use rumqttc::v5::mqttbytes::QoS;
 use serde::Serialize;
-use tokio::time::sleep;
-use tracing::info;
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
 
+use self::acks::{Ack, Acks};
 use self::inward::Inward;
 pub use self::items::Kind;
 use self::marks::Marks;
 use self::outward::Reader;
 use self::publisher::Publisher;
-use self::session::{Door, Memory, TurnedAway};
+use self::session::{Door, Memory, Session, Sieve};
 use crate::picture::Log;
-use crate::picture::marks::Marker;
 use crate::troubles::Part;
 use crate::{Post, settings};
 
 /// The name under which the bridge owns the inbox and the reports.
 const READER: &str = "mqtt";
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
+/// How often a connection under another client id must fail before the broker is taken to allow none.
+const TRIES: usize = 3;
 
 pub struct Bridge {
     post: Post,
@@ -52,7 +55,8 @@ pub struct Bridge {
     earlier_id: Option<String>,
     lasting: Arc<inward::Lasting>,
     topic: String,
-    mark_prefix: String,
+    acks: [Arc<Acks>; 2],
+    has_connected: bool,
     may_send: bool,
     may_drop: Vec<Kind>,
     recorder: Option<Recorder>,
@@ -71,10 +75,11 @@ impl Bridge {
         let earlier_id = Some(format!("embermesh-{}", post.me)).filter(|earlier| *earlier != client_id);
         let recorder = Some(Recorder::open(folder.join("mqtt.record"))?);
         post.with(|picture, now| picture.intake.begin(!picture.bookmarks.is_empty(), now));
-        let door = Door::new(settings)?;
+        let acks: [Arc<Acks>; 2] = Default::default();
+        let door = Door::new(settings, post.troubles.clone(), sieve(post.clone(), &topic, acks.clone()))?;
         let session = blake3::hash(format!("{} {client_id}", door.address()).as_bytes());
         let mark_prefix = format!("{topic}/mark/{:.8}-", session.to_hex().as_str());
-        let lasting = inward::Lasting::new(Marks::new(post.clone(), Marker::Intake, &mark_prefix).0);
+        let lasting = inward::Lasting::new(Marks::new(post.clone(), &mark_prefix));
         Ok(Self {
             post,
             door,
@@ -82,7 +87,8 @@ impl Bridge {
             earlier_id,
             lasting: lasting.into(),
             topic,
-            mark_prefix,
+            acks,
+            has_connected: false,
             may_send: settings.may_send,
             may_drop: settings.may_drop.clone(),
             recorder,
@@ -93,14 +99,8 @@ impl Bridge {
     pub async fn run(mut self) -> Result<()> {
         let mut readers = Log::ALL.map(|log| {
             let recorder = self.recorder.take_if(|_| log == Log::Inbox);
-            let publisher = Publisher::new(
-                self.post.clone(),
-                log,
-                &self.topic,
-                self.may_drop.clone(),
-                &self.mark_prefix,
-                &self.folder,
-            );
+            let (may_drop, acks) = (self.may_drop.clone(), self.acks[log as usize].clone());
+            let publisher = Publisher::new(self.post.clone(), log, &self.topic, may_drop, acks, &self.folder);
             Reader::new(self.post.clone(), log, publisher, recorder)
         });
         loop {
@@ -119,43 +119,38 @@ impl Bridge {
         let mut inward =
             Inward::new(self.post.clone(), &self.topic, &self.client_id, self.may_send, self.lasting.clone());
         if self.may_send {
-            // Every post that claims this topic uses this id, and a broker serves an id on one connection at a time.
-            let turn = format!("embermesh-claim-{:.7}", blake3::hash(self.topic.as_bytes()).to_hex().as_str());
-            let session = match self.door.open(&turn, Memory::Fleeting).await {
-                Err(failure) if failure.downcast_ref().is_some_and(TurnedAway::is_final) => {
-                    self.door.open(&format!("{}-claim", self.client_id), Memory::Fleeting).await?
-                }
-                opened => opened?,
-            };
+            inward.resume_claim(&self.door).await?;
+            let session = self.take_turn_to_claim().await?;
             session.run(|broker, publications| inward.claim(broker, publications, &self.door)).await?;
         }
         let inward = &inward;
-        if let Some(earlier_id) = &self.earlier_id {
-            match self.door.open(earlier_id, Memory::Shared).await {
-                Ok(earlier) if earlier.is_resumed => {
-                    // The new subscription begins before the old one ends. Keys make the overlap harmless.
-                    let session = self.door.open(&self.client_id, Memory::Lasting).await?;
-                    let is_first = !session.is_resumed;
-                    session.run(|broker, _| async move { inward.subscribe(&broker).await }).await?;
-                    earlier.run(|broker, publications| inward.drain(broker, publications)).await?;
-                    if is_first {
-                        // What the broker has since put in the new session, it has given to no other post.
-                        self.post.with(|picture, now| picture.intake.catch_up(now));
-                    }
-                }
-                // There was no such session, and this leaves none.
-                Ok(_) => drop(self.door.open(earlier_id, Memory::Fleeting).await?),
-                Err(failure) if failure.downcast_ref().is_some_and(TurnedAway::is_final) => {}
-                Err(failure) => return Err(failure),
+        for _ in 0..TRIES {
+            let Some(earlier_id) = &self.earlier_id else { break };
+            if self.empty_earlier_session(earlier_id, inward).await.is_ok() {
+                self.earlier_id = None;
+            } else {
+                // Unless the broker is failing altogether, it may object to that id, or take it for this post's own.
+                let session = self.door.open(&self.client_id, Memory::Lasting).await?;
+                session.run(|broker, _| async move { inward.await_answer(&broker).await }).await?;
             }
         }
         let session = self.door.open(&self.client_id, Memory::Lasting).await?;
-        if self.earlier_id.take().is_some() {
+        if !std::mem::replace(&mut self.has_connected, true) {
             info!("connected to the MQTT broker at {} as {}", self.door.address(), self.client_id);
         }
-        self.post.troubles.end(Part::Broker);
-        let serve = |broker, publications| async move {
+        let (troubles, topic) = (&self.post.troubles, format!("{}/ack", self.topic));
+        let serve = |broker: session::Broker, publications| async move {
+            // At QoS 0, acknowledgements do not queue behind tasks. One that is lost only costs a repeat.
+            let subscribed = broker.overhear(&topic);
+            let listen = async {
+                match subscribed.await?.is_taken() {
+                    true => troubles.end(Part::Acks),
+                    false => troubles.begin(Part::Acks, format!("the broker refuses this post the topic {topic}")),
+                }
+                pending().await
+            };
             tokio::select! {
+                failure = listen => failure,
                 failure = inbox.publish_to(&broker) => failure,
                 failure = reports.publish_to(&broker) => failure,
                 failure = inward.serve(&broker, publications) => failure,
@@ -163,15 +158,59 @@ impl Bridge {
         };
         session.run(serve).await
     }
+
+    /// Every post that claims this topic uses one client id for that, and a broker serves an id on one connection at a time.
+    async fn take_turn_to_claim(&self) -> Result<Session> {
+        let turn = format!("embermesh-claim-{:.7}", blake3::hash(self.topic.as_bytes()).to_hex().as_str());
+        for _ in 0..TRIES {
+            // A fleeting session could end this post's own, with the tasks that wait in it.
+            if let Ok(session) = self.door.open(&turn, Memory::Shared).await {
+                return Ok(session);
+            }
+        }
+        self.door.open(&self.client_id, Memory::Shared).await
+    }
+
+    async fn empty_earlier_session(&self, earlier_id: &str, inward: &Inward) -> Result<()> {
+        let earlier = self.door.open(earlier_id, Memory::Shared).await?;
+        if !earlier.is_resumed {
+            // There was no such session, and this leaves none.
+            return self.door.open(earlier_id, Memory::Fleeting).await.map(drop);
+        }
+        // The new subscription begins before the old one ends. Keys make the overlap harmless.
+        let session = self.door.open(&self.client_id, Memory::Lasting).await?;
+        let is_first = !session.is_resumed;
+        session.run(|broker, _| async move { inward.subscribe(&broker).await }).await?;
+        earlier.run(|broker, publications| inward.drain(broker, publications)).await?;
+        if is_first {
+            // What the broker has since put in the new session, it has given to no other post.
+            self.post.with(|picture, now| picture.intake.catch_up(now));
+        }
+        Ok(())
+    }
+}
+
+/// Hears acknowledgements ahead of the tasks that wait, and notes which tasks this start is the first to be given.
+fn sieve(post: Post, root: &str, acks: [Arc<Acks>; 2]) -> Sieve {
+    let (ack_topic, has_warned) = (format!("{root}/ack"), AtomicBool::new(false));
+    Arc::new(move |publication| {
+        if publication.topic != ack_topic {
+            (!publication.dup).then(|| post.with(|picture, _| picture.intake.note_first_given(&publication.payload)));
+            return false;
+        }
+        match Ack::parse(&publication.payload) {
+            Ok(ack) => acks.iter().for_each(|acks| acks.hear(&ack, Instant::now())),
+            Err(_) if has_warned.swap(true, Relaxed) => {}
+            Err(cause) => warn!("what comes on {ack_topic} is ignored unless it is JSON with an `id`: {cause}"),
+        }
+        publication.qos == QoS::AtMostOnce
+    })
 }
 
 /// For a post that has no bridge now, so that another application can read.
-pub async fn resign(post: Post, folder: PathBuf) -> Result<()> {
+pub async fn resign(post: Post) -> Result<()> {
     // Presented much later, an old position would pass for a lost disk.
     post.with(|picture, _| Log::ALL.iter().for_each(|log| _ = picture.bookmarks.remove(log)));
-    // Nor could it know any more what the broker is owed.
-    Log::ALL.into_iter().for_each(|log| copies::discard(&folder, log));
-    post.with(|picture, _| Log::ALL.iter().for_each(|&log| _ = picture.trails.remove(&Marker::Publisher(log))));
     while !matches!(post.node.call(Request::Resign(READER.into())).await, Ok(Reply::Done)) {
         sleep(RECONNECT_AFTER).await;
     }

@@ -1,9 +1,7 @@
 //! From the mesh to the broker: the inbox and the reports.
 //!
-//! What the broker has not taken within a round goes back to the node, and is read again. So nothing is published after
+//! What no consumer has acknowledged within a round goes back to the node, and is read again. So nothing is published after
 //! its lifetime, and something urgent can pass it.
-
-mod replay;
 
 use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
@@ -19,7 +17,6 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::replay::Replay;
 use super::READER;
 use super::items::{Content, Item, Kind};
 use super::publisher::Publisher;
@@ -28,7 +25,6 @@ use crate::Post;
 use crate::picture::{Log, Picture};
 use crate::troubles::Part;
 
-/// Also the most that is published twice after a failure.
 const PAGE_ITEMS: usize = 500;
 const MOST_OFFERS: u64 = 256;
 const LONG_POLL: Duration = Duration::from_secs(60);
@@ -39,30 +35,29 @@ pub struct Reader {
     post: Post,
     log: Log,
     publisher: Publisher,
-    /// What is with the broker: a page and the position after it, or messages from further on.
+    /// What is on offer: a page and the position after it, or messages from further on.
     in_hand: (Vec<Item>, Option<Position>),
     ahead: Ahead,
-    /// When to look for alerts further on. `None` while the log is drained.
-    alerts_due: Option<Instant>,
+    /// When to look for alerts and tasks further on. `None` while the log is drained.
+    urgent_due: Option<Instant>,
     /// One for each [`Passing`].
     lookouts: [Lookout; 2],
     /// How far the search for reports that can pass has come, and the messages of which one could not.
     passing_reports: (Option<Vantage>, HashSet<MessageId>),
-    replay: Replay,
-    /// What the broker has had of the inbox, from which the node settles its doubts after a lost disk.
+    /// What consumers have had of the inbox, from which the node settles its doubts after a lost disk.
     recorder: Option<Arc<Mutex<Recorder>>>,
 }
 
 /// What is published before its turn.
 #[derive(Clone, Copy, PartialEq)]
 enum Passing {
-    /// They pass a backlog or a file.
-    Alerts,
-    /// They pass what the broker does not take.
+    /// Alerts and tasks pass a backlog or a file.
+    Urgent,
+    /// Anything passes what nobody takes.
     Any,
 }
 
-/// What the broker has taken before its turn, and is not to have again.
+/// What has been taken before its turn, and is not to be published again.
 #[derive(Default)]
 struct Ahead {
     entries: BTreeMap<FlowId, Ranges>,
@@ -92,32 +87,36 @@ impl Ahead {
 impl Reader {
     pub fn new(post: Post, log: Log, publisher: Publisher, recorder: Option<Recorder>) -> Self {
         let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
-        let (in_hand, ahead, alerts_due, lookouts, passing_reports, replay) = Default::default();
-        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, passing_reports, replay, recorder }
+        let (in_hand, ahead, urgent_due, lookouts, passing_reports) = Default::default();
+        Self { post, log, publisher, in_hand, ahead, urgent_due, lookouts, passing_reports, recorder }
     }
 
-    /// Tells the node how far the broker has got, without taking more. Until then it delivers and expires nothing.
+    /// Tells the node how far consumers have got, without taking more. Until then it delivers and expires nothing.
     pub async fn acknowledge(&mut self) {
         self.settle().await;
-        self.read(0, Duration::ZERO).await;
+        self.settle_late_acks().await;
+        // With no position, the record could vouch for nothing after a lost disk.
+        if let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await
+            && self.bookmark().is_none()
+        {
+            self.keep(page.next).await;
+        }
     }
 
     pub async fn publish_to(&mut self, broker: &Broker) -> Result<Infallible> {
-        self.check_the_broker(broker).await?;
+        let mut was_empty = false;
         loop {
-            if self.alerts_due.is_some_and(|due| due <= Instant::now()) {
-                self.publish_ahead(broker, Passing::Alerts).await?;
-                self.alerts_due = Some(Instant::now() + ROUND);
-            }
-            self.replay(broker).await?;
-            if self.replay.has_lines_to_sweep() {
-                self.alerts_due.get_or_insert_with(Instant::now);
-                continue;
+            let is_sweeping = self.publish_leftovers(broker).await?;
+            self.settle_late_acks().await;
+            if self.urgent_due.is_some_and(|due| due <= Instant::now()) {
+                self.publish_ahead(broker, Passing::Urgent).await?;
+                self.publish_tasks_ahead(broker).await?;
+                self.urgent_due = Some(Instant::now() + ROUND);
             }
             let from = self.bookmark();
-            let has_leftovers = self.publish_notices(broker).await? || self.replay.is_on();
+            let has_leftovers = self.publish_notices(broker).await? || !self.publisher.leftovers.is_finished();
             let wait = if has_leftovers { ROUND } else { LONG_POLL };
-            let is_busy = self.alerts_due.is_some() || self.replay.is_sweeping();
+            let is_busy = self.urgent_due.is_some() || is_sweeping;
             let page = self.read(PAGE_ITEMS, if is_busy { Duration::ZERO } else { wait }).await;
             let now = self.post.now();
             let (items, next): (Vec<_>, _) = match page {
@@ -134,11 +133,15 @@ impl Reader {
             };
             self.disclaim(items.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect()).await;
             if items.is_empty() && from == Some(next) {
-                (self.ahead, self.alerts_due, self.lookouts, self.passing_reports) = Default::default();
+                (self.ahead, self.urgent_due, self.lookouts, self.passing_reports) = Default::default();
                 (!has_leftovers).then(|| self.publisher.handle_drained());
+            } else if items.is_empty() && was_empty {
+                // While the node withholds a task that it has served, each read that does not wait gives another position.
+                self.urgent_due = None;
             } else {
-                self.alerts_due.get_or_insert_with(|| Instant::now() + ROUND);
+                self.urgent_due.get_or_insert_with(|| Instant::now() + ROUND);
             }
+            was_empty = items.is_empty();
             if self.offer(broker, items, Some(next)).await? == Progress::Stuck {
                 self.pass_what_is_stuck(broker).await?;
             }
@@ -147,7 +150,7 @@ impl Reader {
 
     /// Has what waited here until it was too late, and never went to a subscriber, end as expired and not in doubt.
     async fn disclaim(&self, mut ids: Vec<MessageId>) {
-        ids.retain(|&id| !self.ahead.has_entry(id) && !self.publisher.may_have_published(id));
+        ids.retain(|&id| !self.ahead.has_entry(id) && !self.publisher.acks.may_have_published(id));
         if !ids.is_empty() {
             // Should this fail, `in_doubt` is true as well.
             let _ = self.post.node.call(Request::Disclaim(self.owner(), ids)).await;
@@ -157,10 +160,7 @@ impl Reader {
     async fn pass_what_is_stuck(&mut self, broker: &Broker) -> Result<()> {
         let until = Instant::now() + ROUND;
         match self.log {
-            Log::Inbox => {
-                self.publish_tasks_ahead(broker).await?;
-                self.publish_ahead(broker, Passing::Any).await?;
-            }
+            Log::Inbox => self.publish_ahead(broker, Passing::Any).await?,
             Log::Reports => self.publish_reports_ahead(broker, until).await?,
         }
         sleep_until(until).await;
@@ -170,7 +170,8 @@ impl Reader {
     async fn publish_tasks_ahead(&mut self, broker: &Broker) -> Result<()> {
         let request = Request::ListTasksInTurn { max_entries: PAGE_ITEMS };
         // A bridge that is not the owner has none in hand.
-        if matches!(self.read(0, Duration::ZERO).await, Some(Reply::Inbox(_)))
+        if self.log == Log::Inbox
+            && matches!(self.read(0, Duration::ZERO).await, Some(Reply::Inbox(_)))
             && let Ok(Reply::Tasks(tasks)) = self.post.node.call(request).await
         {
             let now = self.post.now();
@@ -199,17 +200,34 @@ impl Reader {
         Ok(())
     }
 
-    /// Offers the notices that were put by. Returns whether there were any.
+    /// Offers a page of what release 0.4.0 has left. Returns whether the next is to follow at once.
+    async fn publish_leftovers(&mut self, broker: &Broker) -> Result<bool> {
+        if self.publisher.leftovers.is_finished() {
+            return Ok(false);
+        }
+        self.read(0, Duration::ZERO).await;
+        let mut page = self.publisher.leftovers.page(PAGE_ITEMS).await;
+        let may_go_on = self.publisher.offer(broker, &mut page, Instant::now() + ROUND).await?;
+        if page.iter().any(|item| item.kind() == Kind::Skipped) {
+            // They have been put by.
+            let _ = self.post.save().await;
+        }
+        Ok(self.publisher.leftovers.settle(&page, !may_go_on).await)
+    }
+
+    /// Offers the notices that were put by. Returns whether any are left.
     async fn publish_notices(&mut self, broker: &Broker) -> Result<bool> {
         let mut items: Vec<_> = self.post.with(|picture, now| {
             let ids = picture.notices.keys().take(if self.log == Log::Inbox { PAGE_ITEMS } else { 0 });
             ids.map(|&id| Item::of_entry(Entry::Skipped(id), None, now)).collect()
         });
         let offered = self.publisher.offer(broker, &mut items, Instant::now() + ROUND).await;
-        self.publisher.keep_copies(&items).await;
         let taken = items.iter().filter(|item| item.is_taken);
         self.post.with(|picture, _| taken.for_each(|item| _ = picture.notices.remove(&item.id)));
-        offered.map(|_| !items.is_empty())
+        if items.iter().any(|item| item.is_taken) {
+            self.urgent_due.get_or_insert_with(|| Instant::now() + ROUND);
+        }
+        offered.map(|_| !items.is_empty() && self.post.with(|picture, _| !picture.notices.is_empty()))
     }
 
     async fn offer(&mut self, broker: &Broker, mut items: Vec<Item>, next: Option<Position>) -> Result<Progress> {
@@ -219,6 +237,11 @@ impl Reader {
         let noted = if has_due { self.note_offer().await } else { None };
         let may_go_on = self.publisher.offer(broker, &mut self.in_hand.0, Instant::now() + ROUND).await?;
         let is_done = self.in_hand.0.iter().all(|item| item.is_taken);
+        let mut unsure = self.messages_on_offer();
+        unsure.retain(|&(id, _)| noted.is_some() && self.publisher.acks.may_have_published(id));
+        if !unsure.is_empty() {
+            self.record(|recorder| recorder.save_unsure_of(unsure)).await;
+        }
         self.settle().await;
         noted.map(|number| self.post.with(|picture, _| picture.offers.remove(&number)));
         Ok(if is_done {
@@ -230,14 +253,17 @@ impl Reader {
         })
     }
 
-    /// The record learns of a message only after the broker has it. A node that lost its disk in between would call it
-    /// expired.
-    async fn note_offer(&self) -> Option<u64> {
+    fn messages_on_offer(&self) -> Vec<(MessageId, u64)> {
         let messages = self.in_hand.0.iter().filter(|item| !item.is_taken).filter_map(|item| match &item.content {
             Content::Message(message, _) => Some((item.id, message.len)),
             _ => None,
         });
-        let messages = Some(messages.collect::<Vec<_>>()).filter(|messages| !messages.is_empty())?;
+        messages.collect()
+    }
+
+    /// The record learns of a message only after its round. A node that lost its disk in between would call it expired.
+    async fn note_offer(&self) -> Option<u64> {
+        let messages = Some(self.messages_on_offer()).filter(|messages| !messages.is_empty())?;
         let number = self.post.with(|Picture { offers, .. }, _| {
             let number = offers.last_key_value().map_or(0, |(last, _)| last + 1);
             offers.insert(number, messages);
@@ -248,10 +274,19 @@ impl Reader {
         Some(number)
     }
 
-    /// Notes what the broker has taken of the items in hand, and lets go of the rest. If it is cut short, call it again.
+    /// Settles what was acknowledged after its round. It may be far from the page, and end before it is read again.
+    async fn settle_late_acks(&mut self) {
+        let mut items = self.publisher.acks.acknowledged(Instant::now());
+        items.iter_mut().for_each(|item| self.publisher.pass(item));
+        if !items.is_empty() {
+            self.in_hand = (items, None);
+            self.settle().await;
+        }
+    }
+
+    /// Notes what has been taken of the items in hand, and lets go of the rest. If it is cut short, call it again.
     async fn settle(&mut self) {
         let (items, next) = &self.in_hand;
-        self.publisher.keep_copies(items).await;
         let in_turn = items.iter().take_while(|item| item.is_taken && item.next.is_some()).count();
         let position = if in_turn == items.len() { *next } else { items[..in_turn].last().and_then(|item| item.next) };
         let early: Vec<_> = items[in_turn..].iter().filter(|item| item.is_taken && !self.ahead.has(item)).collect();
@@ -260,12 +295,18 @@ impl Reader {
             _ => None,
         });
         let messages: Vec<_> = messages.collect();
-        let passes_any = !messages.is_empty();
-        if passes_any {
-            let ids = messages.iter().map(|message| message.id).collect();
-            self.record(|recorder| recorder.save_ahead(messages)).await;
-            // With the checkpoints on disk, a crash does not have these published again.
+        // A message that ended unanswered is in doubt, and its source must not wait for the head of the inbox to hear that.
+        let is_unanswered =
+            |item: &Item| item.kind() == Kind::Skipped && self.publisher.acks.may_have_published(item.id);
+        let mut ids: Vec<_> = early.iter().filter(|item| is_unanswered(item)).map(|item| item.id).collect();
+        if !ids.is_empty() {
+            // Their notices have been put by.
             let _ = self.post.save().await;
+        }
+        ids.extend(messages.iter().map(|message| message.id));
+        let passes_any = !ids.is_empty();
+        if passes_any {
+            self.record(|recorder| recorder.save_ahead(messages)).await;
             // Should this fail, their receipts only wait for their turn.
             let _ = self.post.node.call(Request::AcknowledgeAhead(self.owner(), ids)).await;
         }
@@ -297,12 +338,12 @@ impl Reader {
             async move { node.call(request).await.ok() }
         };
         let is_wanted = |message: &Delivery| match passing {
-            Passing::Alerts => message.id.flow.class == Class::Alert,
+            Passing::Urgent => matches!(message.id.flow.class, Class::Alert | Class::Task),
             Passing::Any => true,
         };
         while let Some(left) = until.checked_duration_since(Instant::now()).filter(|_| self.log == Log::Inbox) {
             let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await else { break };
-            let (owner, wait) = (self.owner(), if passing == Passing::Alerts { Duration::ZERO } else { left });
+            let (owner, wait) = (self.owner(), if passing == Passing::Urgent { Duration::ZERO } else { left });
             let lookout = &mut self.lookouts[passing as usize];
             // Until they are all taken, in case the connection ends first.
             let before = lookout.clone();
@@ -323,7 +364,7 @@ impl Reader {
             if progress == Progress::Stuck {
                 lookout.look_again();
             }
-            if passing == Passing::Alerts && lookout.is_at_end() {
+            if passing == Passing::Urgent && lookout.is_at_end() {
                 break;
             }
         }
@@ -398,6 +439,6 @@ enum Progress {
     Done,
     /// The round is over.
     Partial,
-    /// The broker takes none of the rest.
+    /// Nobody takes any of the rest.
     Stuck,
 }

@@ -4,28 +4,29 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::os::fd::AsFd;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use embermesh_client::net;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
     Codec, ConnAckProperties, Connect, ConnectProperties, ConnectReturnCode, Filter, Login, Packet, PingReq, PubAck,
-    Publish, RetainForwardRule, Subscribe, SubscribeReasonCode, UnsubAckReason, Unsubscribe,
+    Publish, PublishProperties, RetainForwardRule, Subscribe, SubscribeReasonCode, UnsubAckReason, Unsubscribe,
 };
 use socket2::Socket;
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf, split};
-use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{interval, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::codec::{FramedRead, FramedWrite};
 
 use super::packets::{Incoming, Packets, Verdict};
 use crate::settings;
+use crate::troubles::{Part, Troubles};
 
 const KEEP_ALIVE_S: u16 = 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
@@ -35,7 +36,18 @@ const MOST_WAITING: u16 = 256;
 const MOST_WAITING_BYTES: usize = 128 << 20;
 const WAITING_OVERHEAD_BYTES: usize = 512;
 /// The most that a publication adds to its topic and payload.
-const FRAMING_BYTES: usize = 10;
+const FRAMING_BYTES: usize = 15;
+/// For a request that the broker has surely read, since it has answered a later ping.
+const PASSED_PATIENCE: Duration = Duration::from_secs(30);
+/// For a broker that answers nothing at all, and yet sends. On a slow link, its answers can be far behind its publications.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(120);
+const SLOW_ANSWER_SHOWN_AFTER: Duration = Duration::from_secs(10);
+/// A broker that hangs up on the first requests of each connection must not show as working.
+const SOUND_AFTER: Duration = Duration::from_secs(2);
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+
+/// Sees each publication as it arrives, on any connection, and returns whether that has dealt with it.
+pub type Sieve = Arc<dyn Fn(&Publish) -> bool + Send + Sync>;
 
 /// Where the broker is, and how to be let in.
 pub struct Door {
@@ -43,6 +55,8 @@ pub struct Door {
     tls: Option<(TlsConnector, ServerName<'static>)>,
     login: Option<Login>,
     refused_bytes: RefusedBytes,
+    troubles: Troubles,
+    sieve: Sieve,
 }
 
 /// The smallest payload that the broker has refused as too large. Mosquitto does not state its `message_size_limit`,
@@ -50,25 +64,21 @@ pub struct Door {
 type RefusedBytes = Arc<AtomicUsize>;
 
 /// Whether the broker keeps a client's subscriptions, and what is published to them, while the client is away.
+///
+/// A broker may put the user's name in place of every client id. Each connection is then to the same session, and ends
+/// the one before.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Memory {
     Lasting,
     /// Lasting, and with publications that this client looks past and leaves unacknowledged.
     Shared,
+    /// It ends whatever session there was.
     Fleeting,
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("it refused the connection: {0:?}")]
-pub struct TurnedAway(ConnectReturnCode);
-
-impl TurnedAway {
-    /// Whether the broker objects to the client, and is not just busy.
-    pub fn is_final(&self) -> bool {
-        use ConnectReturnCode::{BadUserNamePassword, Banned, ClientIdentifierNotValid, NotAuthorized};
-        matches!(self.0, BadUserNamePassword | Banned | ClientIdentifierNotValid | NotAuthorized)
-    }
-}
+struct TurnedAway(ConnectReturnCode);
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -78,6 +88,8 @@ pub struct Session {
     pub is_resumed: bool,
     terms: Option<ConnAckProperties>,
     refused_bytes: RefusedBytes,
+    troubles: Troubles,
+    sieve: Sieve,
     socket: Socket,
     incoming: FramedRead<ReadHalf<Box<dyn Stream>>, Packets>,
     outgoing: FramedWrite<WriteHalf<Box<dyn Stream>>, Codec>,
@@ -98,16 +110,12 @@ impl Publications {
     pub async fn recv(&mut self) -> Option<Publish> {
         self.0.recv().await.map(|(publication, _)| publication)
     }
-
-    pub fn try_recv(&mut self) -> Option<Publish> {
-        self.0.try_recv().ok().map(|(publication, _)| publication)
-    }
 }
 
 impl Door {
-    pub fn new(settings: &settings::Mqtt) -> Result<Self> {
+    pub fn new(settings: &settings::Mqtt, troubles: Troubles, sieve: Sieve) -> Result<Self> {
         let (address, refused_bytes) = (settings.broker.clone(), Arc::new(usize::MAX.into()));
-        Ok(Self { address, tls: settings.tls()?, login: settings.login()?, refused_bytes })
+        Ok(Self { address, tls: settings.tls()?, login: settings.login()?, refused_bytes, troubles, sieve })
     }
 
     pub fn address(&self) -> &str {
@@ -119,8 +127,7 @@ impl Door {
     }
 
     async fn connect(&self, client_id: &str, memory: Memory) -> Result<Session> {
-        let tcp = TcpStream::connect(&self.address).await?;
-        tcp.set_nodelay(true)?;
+        let tcp = net::dial(&self.address).await?;
         let socket = tcp.as_fd().try_clone_to_owned()?.into();
         let stream: Box<dyn Stream> = match &self.tls {
             Some((connector, name)) => Box::new(connector.connect(name.clone(), tcp).await.context("TLS failed")?),
@@ -147,10 +154,49 @@ impl Door {
             is_resumed: reply.session_present,
             terms: reply.properties,
             refused_bytes: self.refused_bytes.clone(),
+            troubles: self.troubles.clone(),
+            sieve: self.sieve.clone(),
             socket,
             incoming,
             outgoing,
         })
+    }
+}
+
+/// A request that the broker has yet to answer.
+struct Awaited {
+    request: Request,
+    sent_at: Instant,
+    /// How many pings were sent before it.
+    pings_before: u64,
+    done: oneshot::Sender<Verdict>,
+}
+
+enum Request {
+    Publication { bytes: usize },
+    Subscription { topic: String, qos: QoS },
+    Unsubscription,
+}
+
+impl Request {
+    /// With the place for its packet id.
+    fn of(packet: &mut Packet) -> Option<(Self, &mut u16)> {
+        match packet {
+            Packet::Publish(it) => Some((Self::Publication { bytes: it.payload.len() }, &mut it.pkid)),
+            Packet::Subscribe(Subscribe { pkid, filters, .. }) => {
+                Some((Self::Subscription { topic: filters[0].path.clone(), qos: filters[0].qos }, pkid))
+            }
+            Packet::Unsubscribe(it) => Some((Self::Unsubscription, &mut it.pkid)),
+            _ => None,
+        }
+    }
+
+    fn complaint(&self) -> String {
+        match self {
+            Self::Publication { .. } => "it leaves a publication unanswered".into(),
+            Self::Subscription { topic, .. } => format!("it leaves a subscription to {topic} unanswered"),
+            Self::Unsubscription => "it leaves a ping unanswered".into(),
+        }
     }
 }
 
@@ -160,7 +206,7 @@ impl Session {
     where
         Work: Future<Output = Result<T>>,
     {
-        let Self { terms, refused_bytes, socket, mut incoming, mut outgoing, .. } = self;
+        let Self { terms, refused_bytes, troubles, sieve, socket, mut incoming, mut outgoing, .. } = self;
         let terms = terms.as_ref();
         let window = Semaphore::new(terms.and_then(|it| it.receive_max).unwrap_or(u16::MAX).into());
         let keep_alive_s = terms.and_then(|it| it.server_keep_alive).filter(|s| (1..KEEP_ALIVE_S).contains(s));
@@ -169,8 +215,9 @@ impl Session {
         let (packets, mut to_send) = mpsc::unbounded_channel();
         let (publications, received) = mpsc::unbounded_channel();
         let (received, room) = (Publications(received), Arc::new(Semaphore::new(MOST_WAITING_BYTES)));
-        let awaited = Mutex::new(HashMap::<u16, (usize, oneshot::Sender<Verdict>)>::new());
+        let awaited = Mutex::new(HashMap::<u16, Awaited>::new());
         let awaited = || awaited.lock().expect("nothing panics while it is held");
+        let (began, pings_answered) = (Instant::now(), AtomicU64::new(0));
         let read = async {
             loop {
                 if incoming.read_buffer().is_empty() {
@@ -189,10 +236,26 @@ impl Session {
                         [UnsubAckReason::NoSubscriptionExisted] => (reply.pkid, Verdict::Unheard),
                         _ => (reply.pkid, Verdict::Taken),
                     },
-                    Incoming::Other(Packet::SubAck(reply)) => match reply.return_codes[..] {
-                        [SubscribeReasonCode::Success(QoS::AtLeastOnce)] => (reply.pkid, Verdict::Taken),
-                        _ => (reply.pkid, Verdict::Forbidden),
-                    },
+                    Incoming::Other(Packet::SubAck(reply)) => {
+                        let is_granted = match (&reply.return_codes[..], awaited().get(&reply.pkid)) {
+                            (
+                                [SubscribeReasonCode::Success(granted)],
+                                Some(Awaited { request: Request::Subscription { qos, .. }, .. }),
+                            ) => granted >= qos,
+                            _ => false,
+                        };
+                        (reply.pkid, if is_granted { Verdict::Taken } else { Verdict::Forbidden })
+                    }
+                    Incoming::Other(Packet::PingResp(_)) => {
+                        let before = pings_answered.fetch_add(1, Relaxed);
+                        // Some brokers say nothing of a subscription that they did not have.
+                        let is_passed = |_: &u16, it: &mut Awaited| {
+                            matches!(it.request, Request::Unsubscription) && it.pings_before <= before
+                        };
+                        awaited().extract_if(is_passed).for_each(|(_, it)| _ = it.done.send(Verdict::Unheard));
+                        continue;
+                    }
+                    Incoming::Other(Packet::Publish(publication)) if sieve(&publication) => continue,
                     Incoming::Other(Packet::Publish(publication)) => {
                         let bytes = publication.topic.len() + publication.payload.len() + WAITING_OVERHEAD_BYTES;
                         let _ = publications.send((publication, room.clone().acquire_many_owned(bytes as u32).await?));
@@ -201,39 +264,62 @@ impl Session {
                     Incoming::Farewell(reason) => bail!("it hung up, with reason code {reason:#x}"),
                     Incoming::Other(_) => continue,
                 };
-                if let Some((bytes, done)) = awaited().remove(&id) {
-                    if verdict == Verdict::TooLarge {
-                        refused_bytes.fetch_min(bytes, Relaxed);
+                if let Some(Awaited { request, done, .. }) = awaited().remove(&id) {
+                    if let Request::Publication { bytes } = request {
+                        (verdict == Verdict::TooLarge).then(|| refused_bytes.fetch_min(bytes, Relaxed));
+                        window.add_permits(1);
                     }
-                    window.add_permits(1);
                     let _ = done.send(verdict);
+                }
+            }
+        };
+        let check = async {
+            loop {
+                sleep(CHECK_EVERY).await;
+                let awaited = awaited();
+                match awaited.values().min_by_key(|it| it.sent_at) {
+                    Some(it) if it.sent_at.elapsed() >= SLOW_ANSWER_SHOWN_AFTER => {
+                        let is_passed = pings_answered.load(Relaxed) > it.pings_before;
+                        let patience = if is_passed { PASSED_PATIENCE } else { ANSWER_PATIENCE };
+                        ensure!(it.sent_at.elapsed() < patience, it.request.complaint());
+                        troubles.begin(Part::Broker, it.request.complaint());
+                    }
+                    oldest if oldest.is_none_or(|it| it.sent_at > began + SOUND_AFTER) => {
+                        (began.elapsed() >= SOUND_AFTER).then(|| troubles.end(Part::Broker));
+                    }
+                    _ => {}
                 }
             }
         };
         let write = async {
             let mut pings = interval(Duration::from_secs(keep_alive_s.unwrap_or(KEEP_ALIVE_S).into()) / 3);
-            let (mut last_id, mut batch) = (0_u16, Vec::new());
+            let (mut last_id, mut pings_before, mut batch) = (0_u16, 0, Vec::new());
             loop {
                 tokio::select! {
                     _ = pings.tick() => batch.push((Packet::PingReq(PingReq), None)),
                     1.. = to_send.recv_many(&mut batch, usize::MAX) => {}
                 }
                 for (mut packet, done) in batch.drain(..) {
-                    let bytes = if let Packet::Publish(publication) = &packet { publication.payload.len() } else { 0 };
-                    if let Some((done, id)) = done.zip(id_of(&mut packet)) {
+                    pings_before += u64::from(matches!(packet, Packet::PingReq(_)));
+                    if let Some((done, (request, id))) = done.zip(Request::of(&mut packet)) {
                         if window.available_permits() == 0 {
                             outgoing.flush().await?;
                         }
-                        loop {
+                        while let Request::Publication { .. } = request {
                             tokio::select! {
                                 biased;
-                                place = window.acquire() => break place?.forget(),
+                                place = window.acquire() => {
+                                    place?.forget();
+                                    break;
+                                }
                                 _ = pings.tick() => outgoing.send(Packet::PingReq(PingReq)).await?,
                             }
+                            pings_before += 1;
                         }
                         last_id = last_id % u16::MAX + 1;
                         *id = last_id;
-                        ensure!(awaited().insert(last_id, (bytes, done)).is_none(), "it left a publication unanswered");
+                        let new = Awaited { request, sent_at: Instant::now(), pings_before, done };
+                        awaited().insert(last_id, new).map_or(Ok(()), |old| Err(anyhow!(old.request.complaint())))?;
                     }
                     outgoing.feed(packet).await?;
                 }
@@ -248,18 +334,10 @@ impl Session {
             done = &mut work => return done,
             failure = read => failure,
             failure = write => failure,
+            failure = check => failure,
         };
         // The work still learns of the broker's last verdicts, which may be all that it needed.
         work.now_or_never().filter(Result::is_ok).unwrap_or(failure.map(|never| match never {}))
-    }
-}
-
-fn id_of(packet: &mut Packet) -> Option<&mut u16> {
-    match packet {
-        Packet::Publish(Publish { pkid, .. })
-        | Packet::Subscribe(Subscribe { pkid, .. })
-        | Packet::Unsubscribe(Unsubscribe { pkid, .. }) => Some(pkid),
-        _ => None,
     }
 }
 
@@ -276,9 +354,21 @@ impl Broker {
     }
 
     pub fn publish(&self, topic: &str, payload: Vec<u8>) -> impl Future<Output = Result<Verdict>> + use<> {
+        self.publish_for(None, topic, payload)
+    }
+
+    /// The broker drops it once it has held it for the whole seconds of `expiry`, or for one second if there are none.
+    pub fn publish_for(
+        &self,
+        expiry: Option<Duration>,
+        topic: &str,
+        payload: Vec<u8>,
+    ) -> impl Future<Output = Result<Verdict>> + use<> {
+        let message_expiry_interval = expiry.map(|expiry| expiry.as_secs().clamp(1, u32::MAX.into()) as u32);
+        let properties = expiry.map(|_| PublishProperties { message_expiry_interval, ..Default::default() });
         let asked = self
             .may_fit(topic, &payload)
-            .then(|| self.ask(Packet::Publish(Publish::new(topic, QoS::AtLeastOnce, payload, None))));
+            .then(|| self.ask(Packet::Publish(Publish::new(topic, QoS::AtLeastOnce, payload, properties))));
         async { if let Some(asked) = asked { asked.await } else { Ok(Verdict::TooLarge) } }
     }
 
@@ -309,8 +399,11 @@ impl Broker {
         self.ask(Packet::Subscribe(Subscribe::new(Filter::new(topic, QoS::AtMostOnce), None)))
     }
 
+    /// The verdict is `Unheard` unless the broker says that there was such a subscription before it answers a ping.
     pub fn unsubscribe(&self, topic: &str) -> impl Future<Output = Result<Verdict>> + use<> {
-        self.ask(Packet::Unsubscribe(Unsubscribe::new(topic, None)))
+        let answered = self.ask(Packet::Unsubscribe(Unsubscribe::new(topic, None)));
+        let _ = self.packets.send((Packet::PingReq(PingReq), None));
+        answered
     }
 
     pub fn acknowledge(&self, publication: &Publish) {

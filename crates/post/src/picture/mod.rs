@@ -40,12 +40,11 @@ pub struct Picture {
     pub missed: u64,
     /// How far the MQTT bridge has read.
     pub bookmarks: Table<Log, Position>,
-    /// The skipped messages whose notices wait for a subscriber.
+    /// The skipped messages whose notices wait for a consumer.
     pub notices: Table<MessageId, ()>,
     /// The latest offers to the broker that had no answer, with the length of each message.
     pub offers: Table<u64, Vec<(MessageId, u64)>>,
     pub trails: Table<marks::Marker, marks::Trail>,
-    pub checkpoints: Table<(Log, u64), marks::Checkpoint>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,7 +85,6 @@ impl Picture {
             notices: Table::load("notices", saved)?,
             offers: Table::load("offers", saved)?,
             trails: Table::load("trails", saved)?,
-            checkpoints: Table::load("checkpoints", saved)?,
         })
     }
 
@@ -105,7 +103,6 @@ impl Picture {
         self.bookmarks.take_rows(which, &mut rows);
         self.offers.take_rows(which, &mut rows);
         self.trails.take_rows(which, &mut rows);
-        self.checkpoints.take_rows(which, &mut rows);
         rows
     }
 
