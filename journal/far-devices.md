@@ -24,3 +24,14 @@ Tracks lead from the posts that a device reports to. No test had a sender anywhe
 With one target, a file for a burnt device in a grid of 100 sensors and four posts is on at most 11 nodes after an hour, and a test holds it to that.
 
 **Left.** If the nearest post has no track, and the one that has is reached only through sensors, the message still waits. Carrying the target in the offer would mend that.
+
+## Cost elsewhere
+
+The reference `real-day`, before and after both changes and the [small store's reserve](reserve-of-a-small-store.md). Waits are the p99 over the floor. They move both ways, which looks like the usual effect of any change of timing.
+
+| seed | on air, MB | tasks, s | readings, s |
+| --- | --- | --- | --- |
+| 1 | 794.9 to 794.8 | 11.1 to 10.8 | 491 to 617 |
+| 2 | 646.9 to 646.7 | 4.4 to 5.4 | 267 to 232 |
+| 3 | 843.4 to 835.0 | 14.3 to 18.1 | 458 to 454 |
+| 4 | 832.2 to 833.9 | 75.7 to 73.6 | 631 to 630 |

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from .bookmark import write_durably
 from .model import Json
+from .volatile import ensure_lasting
 
 PIECE_BYTES = 2048
 MOST_RUNS = 16_384  # When the newer half of the record has more runs of ids than this, the older half is forgotten.
@@ -99,6 +100,7 @@ class Recorder:
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = Path(path)
+        ensure_lasting(self._path)
         self._halves = [Half(), Half()]
         # The entries from `from` to `next`. They count only once the application shows that it stored `next`.
         self._last_save = Half()

@@ -19,7 +19,7 @@ MOUNTS = [
 ]
 
 
-@pytest.mark.parametrize("keeper", ["FileBookmark"])
+@pytest.mark.parametrize("keeper", ["FileBookmark", "Recorder"])
 @pytest.mark.parametrize(("mount", "kind"), MOUNTS)
 def test_a_place_in_memory_is_refused_unless_it_is_asked_for(tmp_path, keeper, mount, kind):
     script = f"""mkdir kept; {mount}

@@ -65,8 +65,14 @@ struct Line {
 }
 
 impl Recorder {
-    /// A file that is missing or damaged gives a record that begins now, which is safe.
+    /// A file that is missing or damaged gives a record that begins now, which is safe. A place in memory is refused.
     pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = path.into();
+        crate::ensure_lasting(&path).and_then(|()| Self::open_anywhere(path))
+    }
+
+    /// The same, for a caller whose own settings say whether the folder may be in memory.
+    pub fn open_anywhere(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = path.into();
         let text = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),

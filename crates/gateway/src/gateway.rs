@@ -43,7 +43,8 @@ pub enum Error {
 /// Waits for its disk and the node, then serves until `stop`. After a disk error it opens the spool again.
 pub async fn run(settings: Settings, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let (settings, stopped) = (Arc::new(settings), CancellationToken::new());
-    let mut site = Site::new(&settings.spool, &settings.file).map_err(|cause| unopened(&settings, cause))?;
+    let site = Site::new(&settings.spool, &settings.file).map_err(|cause| unopened(&settings, cause))?;
+    let mut site = site.volatile(settings.volatile);
     let serving = async {
         let mut disk = Fault::new("the spool's disk");
         loop {
@@ -75,7 +76,8 @@ async fn serve(
     let store = store
         .map_err(|error| if error.may_pass() { Error::Disk(error.to_string()) } else { unopened(settings, error) })?;
     site.remember().unwrap_or_else(|error| tracing::warn!("cannot record where the spool is: {error}"));
-    let recorder = Recorder::open(settings.spool.join(RECORD_NAME)).map_err(|error| Error::Disk(error.to_string()))?;
+    let recorder =
+        Recorder::open_anywhere(settings.spool.join(RECORD_NAME)).map_err(|error| Error::Disk(error.to_string()))?;
     let recorder = &tokio::sync::Mutex::new(recorder);
     let listener = match settings.listen {
         Some(address) => Some(TcpListener::bind(address).await.map_err(|source| Error::Listen { address, source })?),

@@ -28,6 +28,11 @@ pub struct Settings {
     pub spool: PathBuf,
     #[serde(default = "number::<{ 1 << 30 }>")]
     pub spool_bytes: u64,
+    /// Allows a spool in memory, such as a tmpfs, which spares a trial the need for a disk. It is off
+    /// because a reboot then loses accepted messages with no report. Turn it on only where they may be lost. See
+    /// journal/disk-that-forgets.md.
+    #[serde(default)]
+    pub volatile: bool,
     #[serde(default = "number::<{ 16 << 20 }>")]
     pub max_bundle_bytes: u64,
     #[serde(default, deserialize_with = "Address::plain")]

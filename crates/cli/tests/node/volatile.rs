@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_client::Recorder;
 use embermesh_store::VOLATILE_VARIABLE;
 
 use crate::namespace::{is_inside, sh};
@@ -84,4 +85,41 @@ async fn a_position_in_memory_is_refused() {
         assert!(said.contains("it is on a tmpfs") && said.contains(VOLATILE_VARIABLE), "{said}");
     }
     sh(&home, "umount memory");
+}
+
+#[test]
+fn a_record_in_memory_is_refused() {
+    const NAME: &str = "volatile::a_record_in_memory_is_refused";
+    if !is_inside(NAME) {
+        return;
+    }
+    if std::env::var_os(VOLATILE_VARIABLE).is_some() {
+        let mut again = Command::new(std::env::current_exe().unwrap());
+        let output = again.args([NAME, "--exact"]).env_remove(VOLATILE_VARIABLE).output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"));
+    }
+    let rig = Rig::empty();
+    sh(rig.root(), "mkdir memory; mount -t tmpfs none memory");
+    let refusal = Recorder::open(rig.root().join("memory/record")).err().expect("it is refused");
+    assert!(refusal.to_string().contains("it is on a tmpfs"));
+    sh(rig.root(), "umount memory");
+}
+
+#[tokio::test]
+async fn a_spool_in_memory_is_not_used_unless_the_settings_ask_for_it() {
+    if !is_inside("volatile::a_spool_in_memory_is_not_used_unless_the_settings_ask_for_it") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    let (home, _node) = (rig.path(1, ""), rig.start(1, "").await);
+    sh(&home, "mkdir memory; mount -t tmpfs none memory");
+    let settings = "socket = 'api.sock'\nspool = 'memory/spool'\nexport.to = 'ipn:7.1'\nlisten = '127.0.0.1:4556'\n\
+                    peers = [{ id = 'ipn:7.0', accept_from = ['127.0.0.1'], plaintext = true }]";
+    for (more, words) in [("", "it is on a tmpfs"), ("volatile = true", "is open")] {
+        assert!(!home.join("memory/spool").exists());
+        fs::write(home.join("gateway.toml"), format!("{settings}\n{more}")).unwrap();
+        let _gateway = as_a_user(&home, "gateway --settings gateway.toml");
+        eventually(async || fs::read_to_string(home.join("log")).unwrap().contains(words)).await;
+    }
+    sh(&home, "umount --lazy memory");
 }

@@ -73,7 +73,7 @@ impl Bridge {
             .clone()
             .unwrap_or_else(|| format!("embermesh-{}-{:.8}", post.me, fleet.to_hex().as_str()));
         let earlier_id = Some(format!("embermesh-{}", post.me)).filter(|earlier| *earlier != client_id);
-        let recorder = Some(Recorder::open(folder.join("mqtt.record"))?);
+        let recorder = Some(Recorder::open_anywhere(folder.join("mqtt.record"))?);
         post.with(|picture, now| picture.intake.begin(!picture.bookmarks.is_empty(), now));
         let acks: [Arc<Acks>; 2] = Default::default();
         let door = Door::new(settings, post.troubles.clone(), sieve(post.clone(), &topic, acks.clone()))?;
