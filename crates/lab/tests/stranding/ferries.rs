@@ -149,16 +149,25 @@ fn such_a_backlog_for_a_burnt_device_does_not_fill_a_carrier() {
     assert_eq!(after_rounds(&mut mesh, &[task], 10, fly([POST, 3])), NOTHING);
 }
 
-#[test]
-#[should_panic(expected = "the live task stayed behind")]
-fn nor_do_those_for_five_burnt_devices() {
-    let mut mesh = with_a_small_drone_and(&[Role::Sensor; 5]);
-    for burnt in 8..13 {
+/// Returns how many flights a large task takes to arrive, and then its receipt to come back.
+fn flights_past_backlogs_for(burnt: u32) -> [u32; 2] {
+    let mut mesh = with_a_small_drone_and(&vec![Role::Sensor; burnt as usize]);
+    for burnt in 8..8 + burnt {
         (0..250).for_each(|_| _ = mesh.send(POST, burnt, Class::Task, &[7; 2000], DAY_S).unwrap());
     }
     mesh.run_for(60.0);
     contact(&mut mesh, &[(DRONE, POST)], 900.0, 20.0);
     let task = mesh.send(POST, 3, Class::Task, &[7; 60_000], DAY_S).unwrap();
     mesh.run_for(60.0);
-    assert_eq!(after_rounds(&mut mesh, &[task], 3, fly([POST, 3])), NOTHING, "the live task stayed behind");
+    let mut flights_until = |is_done: &dyn Fn(&Harness) -> bool| {
+        (1..=10).find(|_| (fly([POST, 3])(&mut mesh), is_done(&mesh)).1).expect("the live task stayed behind")
+    };
+    [flights_until(&|mesh| has_arrived(mesh, task)), flights_until(&|mesh| outstanding(mesh, &[task]).is_empty())]
+}
+
+#[test]
+fn nor_do_those_for_five_burnt_devices_or_for_twenty() {
+    let unhindered = flights_past_backlogs_for(0);
+    assert_eq!(unhindered[0], 1);
+    assert_eq!([5, 20].map(flights_past_backlogs_for), [unhindered; 2]);
 }

@@ -118,10 +118,17 @@ impl Wants {
             let mut lot = (*id, wanted.split_lowest(MOST_RANGES_LISTED));
             let Some(first) = lot.1.first() else { continue };
             if !fits(&lot, bytes_of(&lot)) {
-                // It may never fit whole. Its destination may also have burnt, so it leaves as much room as it takes.
+                // It may never fit whole, and its destination may have burnt. So the nth largest flow leaves n² times the
+                // room that it takes. Each then has some, and any number of them leave over a quarter.
                 want.is_full = true;
                 let held_bytes = view.flows.get(id).map_or(0, |flow| flow.bytes());
-                let leaves_room = |lot: &Lot| fits(lot, bytes + 2 * bytes_of(lot) + held_bytes);
+                let leaves_room = |lot: &Lot| {
+                    let own_bytes = held_bytes + bytes_of(lot);
+                    let leaves = |times: u64| fits(lot, bytes + bytes_of(lot) + own_bytes.saturating_mul(times));
+                    let rank =
+                        || 1 + rivals(view, &want, missing, *id).filter(|&bytes| 2 * bytes >= own_bytes).count() as u64;
+                    leaves(1) && leaves(rank().pow(2))
+                };
                 while !lot.1.is_empty() && !leaves_room(&lot) {
                     lot.1 = lot.1.intersection(&(first..first + lot.1.count() / 2).into());
                 }
@@ -151,4 +158,20 @@ impl Wants {
     pub fn forget_old(&mut self, now: Instant) {
         self.0.retain(|_, (_, until)| *until > now);
     }
+}
+
+/// The bytes of each other flow of the same cargo that is carried here, with what `want` asks for of it.
+fn rivals<'a>(view: &'a View, want: &'a Want, listed: &'a Manifest, id: FlowId) -> impl Iterator<Item = u64> + 'a {
+    let asked_bytes = |pieces: &Ranges| pieces.count() * u64::from(listed.bytes_each);
+    let is_asked = |other: &FlowId| want.pieces.0.iter().any(|(asked, _)| asked == other);
+    let is_rival = move |other: &FlowId| {
+        *other != id && Cargo::of(other.class) == listed.cargo && ![other.source, other.destination].contains(&view.me)
+    };
+    let held = view.flows.iter().filter(move |(other, _)| is_rival(other) && !is_asked(other));
+    let asked = want
+        .pieces
+        .0
+        .iter()
+        .map(move |(other, pieces)| asked_bytes(pieces) + view.flows.get(other).map_or(0, |flow| flow.bytes()));
+    held.map(|(_, flow)| flow.bytes()).chain(asked)
 }
