@@ -34,6 +34,8 @@ pub struct RadioReport {
     pub measured_bps: Option<u64>,
     /// What each datagram takes beyond its bytes.
     pub frame_price: Duration,
+    /// Microseconds of airtime to get 1,000 bytes across, if no frame is lost.
+    pub clean_cost: u32,
     /// The share of the last 10 s that the radio spent sending and receiving.
     pub load: f32,
     /// The share of the time for which the node lets itself send. It is below 1 while answers come late.

@@ -229,9 +229,11 @@ fn a_source_that_floods_a_looped_mesh_leaves_the_others_their_share() {
     let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor, Sensor]);
     workload.radios[0].rate_bps = 50_000;
     let mut mesh = Harness::of(workload, Options::default());
+    // Beside a neighbour it would refuse most of them.
+    let flood = mesh.readings(3, 1, 4000);
     [(1, 2), (2, 3), (2, 4), (3, 4), (4, 5), (5, 3)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
     mesh.run_for(60.0);
-    mesh.readings(3, 1, 3000);
+    assert!(flood.len() - mesh.delivered(1).len() >= 3000);
     for _ in 0..5 {
         let id = mesh.reading(5, 1, DAY_S);
         mesh.run_for(30.0);

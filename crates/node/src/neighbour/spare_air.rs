@@ -25,16 +25,18 @@ pub struct SpareAir {
     /// How long since the radio was busy, or held back by others.
     since_full: Duration,
     is_uncontested: bool,
+    clean_cost: Option<u32>,
 }
 
 impl SpareAir {
-    pub const ALL: Self = Self { share: 1.0, since_full: Duration::MAX, is_uncontested: false };
+    pub const ALL: Self = Self { share: 1.0, since_full: Duration::MAX, is_uncontested: false, clean_cost: None };
     pub const SAMPLED_EVERY: Duration = Duration::from_secs(1);
 
     pub fn sample(&mut self, radio: &RadioReport, since_last: Duration) {
         let is_full = radio.load > BUSY_FROM || radio.pace < HELD_BACK_BELOW;
         self.since_full = if is_full { Duration::ZERO } else { self.since_full.saturating_add(since_last) };
         self.is_uncontested = radio.contenders == 0;
+        self.clean_cost = Some(radio.clean_cost);
         let free = if radio.pace < LEAST_PACE { -1.0 } else { 1.0 - radio.load };
         self.share = free.min(self.share + since_last.div_duration_f32(RECOVERS_IN));
     }
@@ -47,6 +49,11 @@ impl SpareAir {
     /// Whether this radio is known to share its channel with no crowd, whatever the node's others do.
     pub fn is_uncontested(self) -> bool {
         self.is_uncontested
+    }
+
+    /// The most that the radio could carry in `span`, with no loss and nobody else on air. It is unknown until sampled.
+    pub fn most_bytes_in(self, span: Duration) -> Option<u64> {
+        Some(span.as_micros() as u64 * 1000 / u64::from(self.clean_cost?.max(1)))
     }
 
     pub fn was_full_lately(self) -> bool {

@@ -296,7 +296,8 @@ impl Source<'_> {
             && self.outbox.outflows.get_mut(&id).is_some_and(|outflow| {
                 let (began, used) = if now - outflow.fresh.0 < FRESH_WINDOW { outflow.fresh } else { (now, 0) };
                 outflow.fresh = (began, used + body.len() as u64);
-                used < FRESH_BYTES
+                // In an overload, the newest going first would leave the oldest on one disk.
+                used < FRESH_BYTES && !outflow.exposure.is_metered(now)
             });
         let (written, splits) = (self.vault.ticket(), may_split(self.tuning.policy, id.class, 0, 0));
         let age = self.clock.least_age(draft.stamp);

@@ -1,5 +1,8 @@
 //! A source takes readings no faster than the air carries them to a second disk.
 //!
+//! At first only a radio's rate says how fast that is, so what waits may need no more than 20 s of the best radio. A link can
+//! carry far less than that, so once some have had time to leave, the rate at which they did counts too.
+//!
 //! Only a shortage of air is a reason to refuse, since waiting would mend nothing else. So a source that is alone, or whose
 //! neighbours are full or deaf, goes on accepting, and what it accepted while alone is never held against it.
 
@@ -15,6 +18,10 @@ use crate::relay::MIRROR_AFTER_MS;
 
 /// A reading that is on one disk at this age is about to miss the 30 s.
 const LATE_AFTER: Duration = Duration::from_secs(20);
+/// After this long on its way, the oldest has shown how fast the others will follow.
+const MEASURED_AFTER: Duration = Duration::from_secs(4);
+/// Or after this many round trips, since on a far link a few repeats hold it up though the air is idle.
+const MEASURED_AFTER_TRIPS: u32 = 10;
 /// So much may wait however slow the air is, so that a sensor's usual readings ride out another's storm.
 const LEAST_WAITING_BYTES: u64 = 4 << 10;
 /// Beyond that, what waits should leave in this time. The rest of the 30 s is for the rate to fall.
@@ -31,6 +38,8 @@ pub struct Exposure {
     waiting: Ranges,
     /// How many pieces have lately left, fading over [`LEAVES_WITHIN`].
     left: f64,
+    /// For how many seconds any have lately been waiting, fading alike.
+    waited_s: f64,
     counted_at: Instant,
     metered_until: Instant,
     /// When an older backlog, which shares the air with them, should have gone.
@@ -38,12 +47,27 @@ pub struct Exposure {
 }
 
 impl Exposure {
+    /// Whether readings have lately been refused for leaving too slowly.
+    pub(super) fn is_metered(&self, now: Instant) -> bool {
+        now < self.metered_until
+    }
+
     fn count_departures(&mut self, on_one_disk: &Ranges, now: Instant) {
         let waited = self.waiting.count();
         self.waiting = self.waiting.intersection(on_one_disk);
-        let since = now - std::mem::replace(&mut self.counted_at, now);
-        self.left /= 1.0 + since.div_duration_f64(LEAVES_WITHIN);
+        self.waited_s += (now - self.counted_at).as_secs_f64();
+        self.fade(now);
         self.left += (waited - self.waiting.count()) as f64;
+    }
+
+    fn fade(&mut self, now: Instant) {
+        let fading = 1.0 + (now - std::mem::replace(&mut self.counted_at, now)).div_duration_f64(LEAVES_WITHIN);
+        (self.left, self.waited_s) = (self.left / fading, self.waited_s / fading);
+    }
+
+    /// Whether more are waiting than would leave in `span`, at the rate at which they lately have.
+    fn outlasts(&self, span: Duration) -> bool {
+        self.waiting.count() as f64 * self.waited_s >= self.left * span.as_secs_f64()
     }
 }
 
@@ -65,29 +89,58 @@ impl Source<'_> {
 
     pub(super) fn check_air(&mut self, id: FlowId) -> Result<(), Refusal> {
         self.review_exposure(id);
+        let Some((flow, outflow)) = self.flows.get(&id).zip(self.outbox.outflows.get(&id)) else { return Ok(()) };
+        let (now, Exposure { waiting, clear_at, .. }) = (self.now(), &outflow.exposure);
+        let oldest = flow.among(waiting).next().filter(|_| flow.bytes_of(waiting) >= LEAST_WAITING_BYTES);
+        let Some(oldest) = oldest else { return Ok(()) };
+        let waited = self.clock.least_age(oldest.stamp).min(now - *clear_at);
+        let window = LATE_AFTER + (*clear_at - now);
+        // A neighbour that lets the oldest wait longer on idle air is deaf, so its radio's rate means nothing.
+        let is_full = waited < LATE_AFTER && self.exposed_bytes() >= self.most_bytes_in(id, window);
+        if self.is_falling_behind(id, waited) || is_full { Err(Refusal::RateLimited) } else { Ok(()) }
+    }
+
+    /// The flows to all destinations share this node's radios.
+    fn exposed_bytes(&self) -> u64 {
+        let exposed = self.outbox.outflows.iter().filter(|(_, outflow)| !outflow.exposure.waiting.is_empty());
+        exposed.filter_map(|(id, outflow)| Some(self.flows.get(id)?.bytes_of(&outflow.exposure.waiting))).sum()
+    }
+
+    /// What the flow's best radio could carry in `span`. A link's price is no such bound, since an untried one's is raised.
+    fn most_bytes_in(&self, id: FlowId, span: Duration) -> u64 {
+        let most_bytes = |one: &Neighbour| one.spare_air.most_bytes_in(span).unwrap_or_else(|| one.bytes_in(span));
+        self.takers(id).map(most_bytes).max().unwrap_or(u64::MAX)
+    }
+
+    /// Whether the air is taking the flow's readings away too slowly. The oldest has `waited` so long.
+    fn is_falling_behind(&mut self, id: FlowId, waited: Duration) -> bool {
         let now = self.now();
         let is_short_of_air = |one: &Neighbour| {
             let is_taking = one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
             one.contenders > 0 || (is_taking && one.spare_air.was_full_lately())
         };
-        if !self.takers(id).any(is_short_of_air) {
-            return Ok(());
-        }
+        let is_air_full = self.takers(id).any(is_short_of_air);
+        let repeats = self.takers(id).map(|one| one.round_trip).min().unwrap_or_default() * MEASURED_AFTER_TRIPS;
         // With no route, each reading waits for its mirror on purpose.
-        let may_wait =
-            LEAVES_WITHIN + if self.router.route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
-        let Some((flow, outflow)) = self.flows.get(&id).zip(self.outbox.outflows.get_mut(&id)) else { return Ok(()) };
-        let exposure = &mut outflow.exposure;
-        let oldest = flow.among(&exposure.waiting).next();
-        let is_late = oldest.is_some_and(|held| self.clock.least_age(held.stamp) >= LATE_AFTER)
-            && now >= exposure.clear_at + LATE_AFTER;
-        let has_enough = flow.bytes_of(&exposure.waiting) >= LEAST_WAITING_BYTES
-            && exposure.waiting.count() as f64 >= exposure.left * may_wait.div_duration_f64(LEAVES_WITHIN);
-        if has_enough && (is_late || now < exposure.metered_until) {
+        let pause = if self.router.route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
+        let Some(Outflow { exposure, .. }) = self.outbox.outflows.get_mut(&id) else { return false };
+        // One of several on a full channel is itself seldom busy. So on a near link it is enough that they leave too slowly.
+        let span = match is_air_full {
+            true => LEAVES_WITHIN,
+            false if (repeats <= MEASURED_AFTER || exposure.is_metered(now)) && exposure.left >= 1.0 => {
+                2 * LEAVES_WITHIN
+            }
+            false => return false,
+        };
+        let is_measured = waited >= LATE_AFTER.min(pause + MEASURED_AFTER.max(repeats));
+        let will_be_late = is_measured && exposure.outlasts(LATE_AFTER.saturating_sub(waited));
+        let has_enough =
+            exposure.waiting.count() as f64 >= exposure.left * (pause + span).div_duration_f64(LEAVES_WITHIN);
+        let is_behind = has_enough && (will_be_late || exposure.is_metered(now));
+        if is_behind {
             exposure.metered_until = now + METERED_FOR;
-            return Err(Refusal::RateLimited);
         }
-        Ok(())
+        is_behind
     }
 
     pub(super) fn note_exposed(&mut self, draft: &Draft) {
@@ -95,6 +148,7 @@ impl Source<'_> {
         let cost = self.takers(id).map(|one| one.cost).min().filter(|_| id.class == Class::Reading);
         let Some((cost, outflow)) = cost.zip(self.outbox.outflows.get_mut(&id)) else { return };
         if let Some(flow) = self.flows.get(&id).filter(|_| outflow.exposure.waiting.is_empty()) {
+            outflow.exposure.fade(self.clock.now());
             let airtime = Duration::from_micros(flow.bytes_of(&flow.on_one_disk()) * u64::from(cost) / 1000);
             outflow.exposure.clear_at = self.clock.now() + 2 * airtime;
         }
