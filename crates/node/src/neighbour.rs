@@ -70,6 +70,8 @@ pub struct Neighbour {
     pub full_until: Instant,
     /// The same for mirrors of what waits at this node as its destination: first the ordinary, then the urgent.
     pub full_of_mine_until: [Instant; 2],
+    /// The same for spares of those.
+    pub full_of_spares_until: Instant,
     pub hello_due: bool,
     pub greeted_at: Instant,
     /// How often the pause between hellos that correct its idea of this clock has doubled.
@@ -118,6 +120,7 @@ impl Neighbour {
             may_want_copies: false,
             full_until: now,
             full_of_mine_until: [now; 2],
+            full_of_spares_until: now,
             hello_due: true,
             greeted_at: now,
             corrections: 0,

@@ -29,6 +29,8 @@ pub use quarantine::Footprint;
 
 /// Levels, in percent of the store.
 const COPIES: u64 = 42;
+/// Spares of what waits unread at a neighbour can stay for weeks, and a carrier must still have room to ferry copies.
+const UNREAD_ON_A_CARRIER: u64 = 32;
 const SPARES_EVICTED_TO: u64 = 45;
 const SPARES_EVICTED_FROM: u64 = 50;
 const IN_TRANSIT: u64 = 55;
@@ -68,7 +70,8 @@ const WINDOW_PIECES: u64 = 16;
 const FRONT_SHARE: u64 = 20;
 /// A task crosses a gap only as a spare. So many of those board a hub whatever else it holds, and stay there.
 const URGENT_SPARES_SHARE: u64 = 10;
-/// What another node's readings may take, so that one noisy source leaves room for the rest.
+/// What another node's readings may take on their way, so that one noisy source leaves room for the rest. Mirrors have no
+/// such share, since the source may have no other neighbour.
 const ONE_FLOW_SHARE: u64 = 40;
 /// What the placeholders of pieces in the escape buffer must leave for an entry, besides what any step asks for.
 const ENTRY_NOTE_BYTES: usize = 640;
@@ -252,6 +255,12 @@ impl Room<'_> {
         bytes.max(returned_bytes) < self.share(LODGED_SHARE) && self.fits(level, 0).is_ok()
     }
 
+    /// How many more bytes may be held as spares of what waits unread at a neighbour.
+    pub fn room_for_unread_spares(&self) -> u64 {
+        let level = if self.role.is_carrier() { UNREAD_ON_A_CARRIER } else { COPIES };
+        (self.share(level) + self.retained_bytes()).saturating_sub(self.vault.store().used_bytes())
+    }
+
     pub fn room_for_notices(&self) -> u64 {
         self.share(NOTICES_SHARE).min(MOST_FOR_NOTICES_BYTES)
     }
@@ -291,9 +300,9 @@ impl Room<'_> {
             _ if id.class.is_urgent() && (ends_here || flow_bytes < self.share(ONE_FLOW_SHARE)) => URGENT,
             _ if ends_here => PASSING,
             Purpose::Mirror if id.class == Class::Bulk => FILE_MIRRORS,
-            _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
             Purpose::Mirror if flow_bytes < self.share(SMALL_MIRRORS - FILE_MIRRORS) => SMALL_MIRRORS,
             Purpose::Mirror => MIRRORS,
+            _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
             _ => IN_TRANSIT,
         }
     }

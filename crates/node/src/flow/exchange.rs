@@ -3,8 +3,8 @@
 use embermesh_bundle::{Class, Instant, NodeId, Ranges, Seq};
 use smallvec::SmallVec;
 
-use super::Holdings;
 use super::refusals::Refusals;
+use super::{DatedRanges, Holdings};
 use crate::expiring::ExpiringRanges;
 use crate::wire::{Answer, Purpose, Reason, Terms};
 
@@ -37,6 +37,10 @@ pub struct Exchange {
     pub answers_for: Ranges,
     /// It and this node are each other's second disk for these.
     pub mirrors: Ranges,
+    /// The part of `has` that this node, as its destination, gave it with no promise.
+    pub spares: Ranges,
+    /// The part of `spares` that it has had since that time.
+    pub spares_checked: DatedRanges,
     /// It gave this node custody of these.
     pub precedes: Ranges,
     /// It has been asked for these, so nobody else is.
@@ -61,6 +65,8 @@ impl Exchange {
             succeeds: Ranges::default(),
             answers_for: Ranges::default(),
             mirrors: Ranges::default(),
+            spares: Ranges::default(),
+            spares_checked: DatedRanges::default(),
             precedes: Ranges::default(),
             expected: ExpiringRanges::default(),
             awaits_notice: ExpiringRanges::default(),
@@ -173,7 +179,9 @@ impl Exchange {
             self.stale_below = 0;
         }
         let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.precedes];
-        sets.into_iter().for_each(|set| set.subtract(pieces));
+        sets.into_iter()
+            .chain([&mut self.spares, &mut self.spares_checked.pieces])
+            .for_each(|set| set.subtract(pieces));
         [&mut self.expected, &mut self.awaits_notice, &mut self.awaits_go_ahead]
             .into_iter()
             .for_each(|set| set.subtract(pieces));

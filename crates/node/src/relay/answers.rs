@@ -31,7 +31,9 @@ impl Core {
         self.dirty.insert(id);
         if refused.as_ref().is_some_and(|(reason, _)| reason.is_full()) {
             self.counters.custody_refused_by_neighbours += 1;
-            if purpose == Purpose::Copy && id.class == Class::Reading {
+            if purpose == Purpose::Copy && id.destination == self.me {
+                neighbour.full_of_spares_until = now + FULL_FOR;
+            } else if purpose == Purpose::Copy && id.class == Class::Reading {
                 neighbour.full_until = now + FULL_FOR;
             } else if purpose == Purpose::Mirror && id.destination == self.me {
                 // Thousands of flows can wait here for weeks, and they all have one share there.
@@ -52,6 +54,8 @@ impl Core {
                 flow.holdings.set_mirrors(&taken.without(flow.kept()), |_| 0);
             } else if purpose == Purpose::Mirror {
                 self.gain_mirror(id, from, &taken);
+            } else if id.destination == self.me {
+                self.gain_spares(id, from, &taken);
             }
         }
         // A destination has checked the seals itself.

@@ -53,10 +53,15 @@ impl Outlook<'_> {
         Some(self.unpaired(&absence.pieces)).filter(|pieces| !pieces.is_empty())
     }
 
-    /// The pieces that need a new mirror now, and who should have them.
-    pub(super) fn next_mirror(&self) -> Option<(NodeId, Ranges)> {
+    /// Finds the pieces that need a new mirror now, and who should have them.
+    pub(super) fn choose_mirror(&mut self) -> Option<()> {
         let due = self.due_for_mirror()?;
-        Some((self.best_mirror(due.first()?)?, due))
+        match self.best_mirror(due.first()?) {
+            Some(peer) => self.mirror = Some((peer, due)),
+            None if self.id.destination == self.core.me => self.spare = self.next_spare(due),
+            None => self.unmirrored = due,
+        }
+        Some(())
     }
 
     /// The chosen mirror, if it cannot be asked because it has yet to answer for the same pieces.
@@ -186,7 +191,7 @@ impl Outlook<'_> {
             if exchange.peer == self.id.destination {
                 unpaired.subtract(&exchange.succeeds);
             } else if self.id.destination == self.core.me {
-                unpaired.subtract(&exchange.has);
+                unpaired.subtract(&exchange.second_copies());
             }
         }
         unpaired
@@ -257,15 +262,31 @@ impl Core {
         }
         flow.absences.retain(|absence| !absence.pieces.is_empty());
         flow.open_exchange(peer, self.relay.rounds).mirrors.add(pieces);
-        let is_paced = id.destination == self.me || self.router.route(id.destination).is_some();
-        if let Some(partner) = self.neighbours.get_mut(&peer).filter(|_| is_paced) {
-            let airtime_us = flow.bytes_of(&new) * u64::from(partner.cost) / 1000;
-            let price = Duration::from_micros(airtime_us * u64::from(partner.contenders) * CHANNEL_PARTS);
-            partner.mirrors_paid_at = partner.mirrors_paid_at.max(self.clock.now()) + price;
-        }
+        let bytes = flow.bytes_of(&new);
         flow.spend_mirror(&new);
+        if id.destination == self.me || self.router.route(id.destination).is_some() {
+            self.pay_for_air(peer, bytes);
+        }
         if peer == id.source {
             self.return_outdated(id, pieces);
+        }
+    }
+
+    /// `peer` has confirmed that it has spares of `pieces`, which wait at this node as their destination.
+    pub(super) fn gain_spares(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges) {
+        let flow = self.flows.get_mut(&id).expect("pieces were open in this flow");
+        let exchange = flow.open_exchange(peer, self.relay.rounds);
+        let new = pieces.without(&exchange.spares);
+        exchange.note_spares(pieces, self.clock.now());
+        let bytes = flow.bytes_of(&new);
+        self.pay_for_air(peer, bytes);
+    }
+
+    fn pay_for_air(&mut self, peer: NodeId, bytes: u64) {
+        if let Some(partner) = self.neighbours.get_mut(&peer) {
+            let airtime_us = bytes * u64::from(partner.cost) / 1000;
+            let price = Duration::from_micros(airtime_us * u64::from(partner.contenders) * CHANNEL_PARTS);
+            partner.mirrors_paid_at = partner.mirrors_paid_at.max(self.clock.now()) + price;
         }
     }
 

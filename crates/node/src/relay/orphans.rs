@@ -4,16 +4,19 @@
 //! custodian that is left alone with such a piece, and cannot move it on, becomes its keeper.
 //!
 //! A destination can be left alone too, with a message that it has not answered, or has in doubt. It cannot tell whether any keeper is
-//! left, so it makes mirrors of its own. Those may be needless, so they get little room, and make no more.
+//! left, so it makes mirrors of its own. Those may be needless, so they get little room, and make no more. What no neighbour
+//! will mirror goes to one as a spare, which uses only room that nobody else wants.
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::mirrors_for;
+use super::outlook::Outlook;
 use crate::clock::Clock;
 use crate::core::{Core, flows_to};
-use crate::flow::{Flow, Held};
+use crate::flow::{DatedRanges, Exchange, Flow, Held};
+use crate::neighbour::Neighbour;
 use crate::wire::{Purpose, Terms};
 
 /// Most are delivered sooner. With the wait for the chores, the second disk comes within two minutes.
@@ -23,6 +26,45 @@ const ADOPTED_AFTER: Duration = Duration::from_secs(60);
 const UNANSWERED_SHARE: u64 = 25;
 /// A carrier may take them far from the notice that frees their room. So there all neighbours have this between them.
 const CARRIERS_SHARE: u64 = 15;
+/// A spare is evicted without a word, so its destination offers it again this often.
+const SPARES_CHECKED_EVERY: Duration = Duration::from_secs(600);
+
+impl Exchange {
+    /// What the neighbour had before it came to its destination, or mirrors. A spare from there still needs a mirror.
+    pub(super) fn second_copies(&self) -> Ranges {
+        self.has.without(&self.spares).union(&self.mirrors)
+    }
+
+    pub(super) fn note_spares(&mut self, pieces: &Ranges, now: Instant) {
+        if self.spares_checked.pieces.is_empty() || now >= self.spares_checked.at + SPARES_CHECKED_EVERY {
+            self.spares_checked = DatedRanges { pieces: Ranges::default(), at: now };
+        }
+        self.spares_checked.pieces.add(pieces);
+        self.spares.add(pieces);
+    }
+}
+
+impl Outlook<'_> {
+    /// Who should have spares of `due`, which wait at their destination and which no neighbour will mirror.
+    pub(super) fn next_spare(&self, mut due: Ranges) -> Option<(NodeId, Ranges)> {
+        // The notice of a doubt clears spares away.
+        due.subtract(&self.flow.in_doubt);
+        for DatedRanges { pieces, at } in self.flow.exchanges.iter().map(|exchange| &exchange.spares_checked) {
+            if !pieces.is_empty() && !self.has_come(*at + SPARES_CHECKED_EVERY) {
+                due.subtract(pieces);
+            }
+        }
+        let suits = |one: &&Neighbour| {
+            !self.has_come(one.full_of_mine_until[usize::from(self.id.class.is_urgent())])
+                && self.has_come(one.full_of_spares_until)
+                && self.may_ask(one.node, Purpose::Copy)
+        };
+        let willing = self.core.neighbours.values().map(Box::as_ref).filter(suits);
+        let holds_some = |one: &Neighbour| self.flow.exchange(one.node).is_some_and(|it| !it.spares.is_empty());
+        let best = willing.max_by_key(|one| (holds_some(one), !one.role.is_carrier()))?;
+        (!due.is_empty()).then_some((best.node, due))
+    }
+}
 
 impl Flow {
     /// How many mirrors the taker of a piece may make.
@@ -38,8 +80,7 @@ impl Flow {
 
     /// Finds the whole messages that their destination has had alone at two chores running.
     fn review_alone(&mut self, clock: &Clock) {
-        let unshared =
-            self.exchanges.iter().fold(self.mirrorable(), |left, one| left.without(&one.has).without(&one.mirrors));
+        let unshared = self.exchanges.iter().fold(self.mirrorable(), |left, one| left.without(&one.second_copies()));
         let alone = match unshared.is_empty() {
             true => unshared,
             false => self.whole_messages(self.held()).map(Held::onward).collect::<Ranges>().intersection(&unshared),
@@ -53,10 +94,13 @@ impl Flow {
 }
 
 impl Core {
-    /// How many more bytes to mirror for `from`, if it asks that as their destination.
+    /// How many more bytes to hold for `from`, if it asks that as their destination.
     pub(super) fn room_for_unanswered(&self, from: NodeId, Terms { flow: id, purpose, .. }: Terms) -> Option<u64> {
-        if purpose != Purpose::Mirror || from != id.destination || id.source == self.me {
+        if purpose.moves_custody() || from != id.destination || id.source == self.me {
             return None;
+        }
+        if purpose != Purpose::Mirror {
+            return Some(self.room().room_for_unread_spares());
         }
         let is_alike = |other: &FlowId| other.source != self.me && other.class.is_urgent() == id.class.is_urgent();
         let (share, kept_bytes): (u64, u64) = if self.role.is_carrier() {

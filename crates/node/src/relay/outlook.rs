@@ -46,6 +46,10 @@ pub struct Outlook<'a> {
     awaits_meeting: bool,
     pub uplink: Option<NodeId>,
     pub(super) mirror: Option<(NodeId, Ranges)>,
+    /// What is due for a mirror, and no neighbour will take.
+    pub(super) unmirrored: Ranges,
+    /// At their destination, what goes as a spare for want of a mirror.
+    pub(super) spare: Option<(NodeId, Ranges)>,
     /// The soonest time at which something that is ruled out now would not be.
     wake_at: Cell<Option<Instant>>,
 }
@@ -65,6 +69,8 @@ impl<'a> Outlook<'a> {
             awaits_meeting: false,
             uplink: None,
             mirror: None,
+            unmirrored: Ranges::default(),
+            spare: None,
             wake_at,
         };
         let is_unmet = |_: &&Instant| !core.neighbours.contains_key(&id.destination);
@@ -78,7 +84,7 @@ impl<'a> Outlook<'a> {
             let is_late = || outlook.active.first().is_some_and(|first| outlook.is_old_enough(first, LATE));
             let far_way = core.relay.surroundings.way_to_far_carrier.filter(|_| outlook.hops.is_empty() && is_late());
             outlook.uplink = uplink.or(far_way).filter(|_| !outlook.awaits_mending());
-            outlook.mirror = outlook.next_mirror();
+            outlook.choose_mirror();
         }
         outlook
     }
@@ -130,7 +136,7 @@ impl<'a> Outlook<'a> {
         self.hops.contains(&peer)
             || (self.hops.is_empty() && (neighbour.may_want_copies || self.last_resort(neighbour).is_some()))
             || self.uplink == Some(peer)
-            || self.mirror.as_ref().is_some_and(|(partner, _)| *partner == peer)
+            || self.mirror.iter().chain(&self.spare).any(|(partner, _)| *partner == peer)
             || self.flow.absences.iter().any(|absence| absence.peer == peer)
             || self.flow.exchange(peer).is_some_and(|exchange| !exchange.transfers.is_empty())
     }
@@ -198,7 +204,9 @@ impl<'a> Outlook<'a> {
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
         if self.id.destination == self.core.me {
-            return (tier != Tier::Fresh).then(mirror)?;
+            let spare = self.spare.as_ref().filter(|(peer, _)| *peer == neighbour.node);
+            let spare = || attempt(Purpose::Copy, &spare?.1, Duration::ZERO);
+            return (tier != Tier::Fresh).then(|| mirror().or_else(spare))?;
         }
         let copy = || {
             let (purpose, pieces, min_age) = self.copies_for(neighbour)?;
@@ -221,10 +229,15 @@ impl<'a> Outlook<'a> {
     /// The tiers in which a step that was found for `tier` waits.
     pub fn ranks(&self, tier: Tier, step: &Step) -> impl Iterator<Item = Tier> + use<> {
         let is_spare = self.hops.is_empty() && matches!(step.purpose, Purpose::Copy | Purpose::Move);
-        let is_only_copy = self.id.class == Class::Reading
+        let is_only_copy = (self.id.class == Class::Reading || (self.id.class == Class::Bulk && !is_spare))
             && self.id.source == self.core.me
             && !step.pieces.intersection(&self.flow.on_one_disk()).is_empty();
-        let usual = if tier == Tier::Urgent && is_spare { Tier::Spare } else { tier };
+        let usual = match tier {
+            Tier::Urgent if is_spare => Tier::Spare,
+            // Until a file has its second disk, it takes turns with older readings.
+            Tier::Bulk if is_only_copy => Tier::Backlog,
+            tier => tier,
+        };
         std::iter::once(usual).chain(is_only_copy.then_some(Tier::OnlyCopy))
     }
 
@@ -278,8 +291,14 @@ impl<'a> Outlook<'a> {
         let yields = matches!(tier, Tier::Backlog | Tier::Bulk);
         let is_held_by =
             |one: &Neighbour| tier != Tier::Urgent && one.holds.contains(&Queue::of(self.id, tier == Tier::Fresh));
-        if self.active.is_empty() || is_held_by(neighbour) {
+        if self.active.is_empty() {
             return None;
+        }
+        if is_held_by(neighbour) {
+            // A hold stops no mirror, and here the destination is the only second disk that a file can have.
+            let is_last_disk =
+                tier == Tier::Bulk && (self.id.source, self.id.destination) == (self.core.me, neighbour.node);
+            return is_last_disk.then(|| (Purpose::Forward, self.active.intersection(&self.unmirrored)));
         }
         if self.uplink == Some(neighbour.node) {
             return Some((Purpose::Lift, self.worth_carrying(neighbour.node, self.active.without(&self.grounded()))));

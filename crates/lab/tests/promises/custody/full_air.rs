@@ -21,6 +21,17 @@ fn channel(rate_bps: u64, sensors: u32) -> Harness {
 /// Each of `sources` makes `a_second` readings for `seconds`, and offers all that it has made but not had accepted.
 /// Returns the accepted ones, each with when it was.
 fn offer(mesh: &mut Harness, sources: &[u32], a_second: f64, seconds: f64) -> Vec<(f64, MessageId)> {
+    offer_and_watch(mesh, sources, a_second, seconds, |_, _| {})
+}
+
+/// The same, with a look at the mesh and at the accepted readings every second.
+fn offer_and_watch(
+    mesh: &mut Harness,
+    sources: &[u32],
+    a_second: f64,
+    seconds: f64,
+    mut watch: impl FnMut(&mut Harness, &[(f64, MessageId)]),
+) -> Vec<(f64, MessageId)> {
     let (from_s, mut accepted, mut counts) = (mesh.mesh().now_s(), Vec::new(), vec![0; sources.len()]);
     while mesh.mesh().now_s() < from_s + seconds {
         for (&source, count) in sources.iter().zip(&mut counts) {
@@ -32,6 +43,7 @@ fn offer(mesh: &mut Harness, sources: &[u32], a_second: f64, seconds: f64) -> Ve
             *count += results.iter().flatten().map(|one| accepted.push((now_s, one.id))).count();
         }
         mesh.run_for(1.0);
+        watch(mesh, &accepted);
     }
     accepted
 }
@@ -126,7 +138,11 @@ fn a_source_with_no_route_takes_all_again_once_a_burst_has_gone() {
     let mut mesh = Harness::of(workload, Options::default());
     mesh.connect(2, 3);
     mesh.run_for(10.0);
-    mesh.readings(2, 1, 400);
+    let mut burst = 0;
+    while burst < 400 {
+        burst += (burst..400).take_while(|_| mesh.send(2, 1, Class::Reading, &READING, DAY_S).is_ok()).count();
+        mesh.run_for(0.1);
+    }
     let refused = (0..400).filter(|_| (mesh.run_for(0.5), mesh.send(2, 1, Class::Reading, &READING, DAY_S)).1.is_err());
     let last = refused.last();
     assert!(last.is_none_or(|turn| turn < 160), "{last:?}");
@@ -143,7 +159,6 @@ fn a_batch_that_the_air_can_just_copy_in_time_does_not_wait_for_a_route() {
 }
 
 #[test]
-#[should_panic(expected = "some are on one disk")]
 fn the_first_readings_of_an_overload_are_on_two_disks_in_time() {
     let mut mesh = channel(50_000, 1);
     let accepted = offer(&mut mesh, &[2], 100.0, 55.0);
@@ -151,11 +166,60 @@ fn the_first_readings_of_an_overload_are_on_two_disks_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "it is on one disk")]
 fn a_file_is_on_two_disks_in_time_during_an_overload() {
     let mut mesh = channel(50_000, 1);
     offer(&mut mesh, &[2], 40.0, 60.0);
     let file = mesh.send(2, 1, Class::Bulk, &[1; 60_000], DAY_S).unwrap();
     offer(&mut mesh, &[2], 40.0, 60.0);
     assert!(mesh.delivered(1).contains(&file), "it is on one disk");
+}
+
+/// Offers `load` times what the channel could carry, and returns the longest that any reading was on one disk.
+fn worst_wait_in_an_overload_s(rate_bps: u64, sensors: u32, load: f64) -> f64 {
+    let (mut mesh, sources) = (channel(rate_bps, sensors), Vec::from_iter(2..=sensors + 1));
+    let a_second = load * rate_bps as f64 / 8.0 / READING.len() as f64 / f64::from(sensors);
+    let mut worst_s = 0.0;
+    offer_and_watch(&mut mesh, &sources, a_second, 200.0, |mesh, accepted| {
+        worst_s = longest_on_one_disk_s(mesh, sensors + 1, accepted).max(worst_s);
+    });
+    worst_s
+}
+
+#[test]
+fn no_reading_is_late_for_its_second_disk_at_any_moment_of_an_overload() {
+    for (rate_bps, sensors, load) in [(10_000, 1, 2.0), (50_000, 1, 1.2), (50_000, 1, 5.0), (50_000, 5, 2.0)] {
+        let worst_s = worst_wait_in_an_overload_s(rate_bps, sensors, load);
+        assert!(worst_s < 30.0, "{sensors} sensors at {rate_bps} bit/s, with a load of {load}: {worst_s} s");
+    }
+}
+
+#[test]
+fn a_slow_radio_takes_every_reading_that_it_can_carry() {
+    for rate_bps in [3_000, 10_000, 50_000] {
+        let mut mesh = channel(rate_bps, 1);
+        mesh.readings(2, 1, 5);
+        let a_second = 0.3 * rate_bps as f64 / 8.0 / READING.len() as f64;
+        for _ in 0..200 {
+            mesh.run_for(1.0 / a_second);
+            mesh.reading(2, 1, DAY_S);
+        }
+    }
+}
+
+#[test]
+fn readings_for_several_destinations_share_one_window() {
+    let mut mesh = channel(50_000, 3);
+    let mut accepted = 0;
+    for to in [1, 3, 4] {
+        accepted += (0..300).filter(|_| mesh.send(2, to, Class::Reading, &READING, DAY_S).is_ok()).count();
+    }
+    assert!((320..400).contains(&accepted), "{accepted}");
+}
+
+#[test]
+fn a_fast_link_takes_a_large_batch_whole() {
+    let mut mesh = channel(10_000_000, 1);
+    let reading = Submission { envelope: envelope(1, Class::Reading, None), body: READING.to_vec() };
+    let Reply::Submitted(results) = mesh.call(2, Request::Submit(vec![reading; 6000])) else { panic!() };
+    assert_eq!(results.iter().flatten().count(), 6000);
 }

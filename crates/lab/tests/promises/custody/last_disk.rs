@@ -6,6 +6,8 @@ use embermesh_node::api::{Outcome, Read};
 
 use crate::*;
 
+const STORED_READING_BYTES: u64 = 400;
+
 /// Node 1 has `sensors` neighbours, and its application has stopped.
 fn unattended(role: Role, sensors: u32) -> Harness {
     let mut mesh = Harness::new(&[vec![role], vec![Sensor; sensors as usize], vec![Post]].concat());
@@ -70,7 +72,7 @@ fn a_destination_that_roams_leaves_only_a_few_mirrors() {
 
 #[test]
 fn a_destination_leaves_a_small_neighbour_room_for_others_only_copies() {
-    let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor, Sensor, Sensor], &[6]);
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor, Sensor, Sensor, Sensor, Post], &[6]);
     mesh.act(1, [StopApplication]);
     for source in 2..6 {
         mesh.connect(1, source);
@@ -80,9 +82,15 @@ fn a_destination_leaves_a_small_neighbour_room_for_others_only_copies() {
     }
     mesh.connect(1, 6);
     mesh.run_for(300.0);
-    let status = mesh.status(6);
-    let percent_full = 100 - 100 * status.store_free_bytes / status.store_capacity_bytes;
-    assert!((20..=32).contains(&percent_full), "{percent_full}");
+    let capacity_bytes = mesh.status(6).store_capacity_bytes;
+    let owed: u64 = mesh.holdings(6).iter().map(|holding| holding.owed.count()).sum();
+    let percent_owed = 100 * owed * STORED_READING_BYTES / capacity_bytes;
+    assert!((20..=32).contains(&percent_owed), "{percent_owed}");
+
+    // The rest is spares, which make way.
+    let ids = mesh.readings(7, 8, 35 * capacity_bytes as usize / 100 / STORED_READING_BYTES as usize);
+    mesh.meet(6, 7, 120.0);
+    assert!(ids.iter().all(|&id| mesh.holds(6, id)));
 }
 
 /// Post 1 is left alone with readings that would take under half of its only neighbour's store.
@@ -98,13 +106,11 @@ fn assert_all_get_a_new_mirror(neighbour: Role, count: usize) {
 }
 
 #[test]
-#[should_panic(expected = "some have no second disk")]
 fn unread_messages_are_mirrored_beyond_a_quarter_of_a_neighbours_store() {
     assert_all_get_a_new_mirror(Sensor, 100);
 }
 
 #[test]
-#[should_panic(expected = "some have no second disk")]
 fn unread_messages_are_mirrored_beyond_15_percent_of_a_carriers_store() {
     assert_all_get_a_new_mirror(Truck, 60);
 }
