@@ -509,16 +509,19 @@ fn a_file_gets_30_s_and_the_time_to_carry_what_is_under_way() {
 
 #[test]
 fn a_reading_may_be_refused_only_while_others_wait_for_the_air() {
-    let is_blamed = |other_bytes, delivered_s, busy_s| {
+    let is_blamed = |other_bytes, delivered_s, busy_s: [f64; 3]| {
         let run = faultless().moved(50.0, Accepted, READING).with(|run| {
             run.workload.traffic.push(Traffic { at_s: 1.0, bytes: other_bytes, ..run.workload.traffic[0] });
-            run.record.air.push(AirRow { start_s: 20, node: SENSOR, busy_s, ..run.record.air[0] });
+            let windows = [10, 20, 30].into_iter().zip(busy_s);
+            let air = run.record.air[0];
+            run.record.air.extend(windows.map(|(start_s, busy_s)| AirRow { start_s, node: SENSOR, busy_s, ..air }));
         });
         let broken = run.add(1.0, Accepted, 4).add(delivered_s, Delivered, 4).broken();
         broken.contains(&"kept waiting by a source with room")
     };
-    assert!(!is_blamed(5000, 102.0, 5.0));
-    assert!(is_blamed(5000, 102.0, 0.5));
-    assert!(is_blamed(3000, 102.0, 5.0));
-    assert!(is_blamed(5000, 30.0, 5.0));
+    assert!(!is_blamed(5000, 102.0, [5.0; 3]));
+    assert!(is_blamed(5000, 102.0, [2.0; 3]));
+    assert!(is_blamed(5000, 102.0, [0.0, 4.0, 0.0]));
+    assert!(is_blamed(3000, 102.0, [5.0; 3]));
+    assert!(is_blamed(5000, 30.0, [5.0; 3]));
 }

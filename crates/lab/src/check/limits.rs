@@ -8,7 +8,7 @@ use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_node::status::PIECE_BYTES;
 use embermesh_radio::WINDOW;
 use embermesh_workload::Message;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::history::Story;
 use super::{Case, Findings, Promise, SLACK_S};
@@ -18,8 +18,8 @@ const MOST_BUSY: f64 = 0.9;
 const PATIENCE_S: f64 = 30.0;
 /// A source may refuse readings while the air has yet to carry this much of them away, with their heads.
 const WAITING_BYTES: u64 = 4 << 10;
-/// A radio that is used less than this is not short of air, even if several share the neighbour that they send to.
-const LEAST_BUSY: f64 = 0.1;
+/// A source refuses readings for long only while its channel is in use for this much of the time.
+const LEAST_BUSY: f64 = 0.25;
 /// The rest of a store's cap is for compacting its log.
 const RECORDS_PERCENT: u64 = 80;
 /// What a store keeps for the notes that let it recover: a part of its records, and a fixed amount.
@@ -79,17 +79,25 @@ fn readings_by_flow<'a>(case: &'a Case) -> Flows<'a> {
     flows
 }
 
-/// Each node with the start of each window in which one of its channels was in use.
-fn busy_windows(case: &Case) -> FxHashSet<(NodeId, u32)> {
-    let busy = case.record.air.iter().filter(|row| row.busy_s + row.overheard_s >= LEAST_BUSY * WINDOW.as_secs_f64());
-    busy.map(|row| (row.node, row.start_s)).collect()
+/// By node and the start of a window, the seconds for which its busiest channel was in use.
+type BusyWindows = FxHashMap<(NodeId, u32), f64>;
+
+fn busy_windows(case: &Case) -> BusyWindows {
+    let mut busy = BusyWindows::default();
+    for row in &case.record.air {
+        let most_s = busy.entry((row.node, row.start_s)).or_default();
+        *most_s = most_s.max(row.busy_s + row.overheard_s);
+    }
+    busy
 }
 
-/// Whether its source's air was in use while it waited, and earlier readings of its flow were still undelivered in its
-/// last seconds. A record shows no second copies.
-fn waited_for_air(flows: &Flows, busy: &FxHashSet<(NodeId, u32)>, story: &Story, limit_s: f64) -> bool {
-    let since_s = story.sent.at_s - WINDOW.as_secs_f64();
-    let was_busy = (since_s as u32..=limit_s as u32).any(|start_s| busy.contains(&(story.sent.from, start_s)));
+/// Whether its source's air was busy over the whole of its last 30 s of waiting, and earlier readings of its flow were still
+/// undelivered in its last seconds. A record shows no second copies.
+fn waited_for_air(flows: &Flows, busy: &BusyWindows, story: &Story, limit_s: f64) -> bool {
+    let window_s = WINDOW.as_secs() as u32;
+    let starts = ((limit_s - PATIENCE_S).ceil() as u32..=limit_s as u32 - window_s).filter(|at_s| at_s % window_s == 0);
+    let busy_s: f64 = starts.clone().filter_map(|start_s| busy.get(&(story.sent.from, start_s))).sum();
+    let was_busy = busy_s >= LEAST_BUSY * WINDOW.as_secs_f64() * starts.count() as f64;
     let flow = flows.get(&(story.sent.from, story.sent.to)).filter(|_| story.sent.kind == Class::Reading);
     let is_waiting = |one: &&Story| one.life.accepted_s <= limit_s && one.life.delivered_s > limit_s - SLACK_S;
     let waiting = flow.into_iter().flatten().filter(is_waiting);
