@@ -4,6 +4,7 @@ import json
 import math
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import BinaryIO, Literal, TypeVar
@@ -39,6 +40,7 @@ USUAL_SOCKET = "/run/embermesh/api.sock"
 LONG_POLL_S = 30.0
 FIRST_WAIT_S = 0.01  # Not zero, since a nameless read with no position and no wait is only a look.
 STALE_PAGE_S = 1.0
+TASKS_REMEMBERED = 10_000  # The most that a page can hold.
 DOWNLOAD_STEP_BYTES = 1 << 20
 
 Item = TypeVar("Item", bound=Message | Skipped | Report)
@@ -65,6 +67,7 @@ class Node:
         reader: str | None = None,
     ) -> None:
         self._reader = reader
+        self._served_tasks: deque[str] = deque(maxlen=TASKS_REMEMBERED)
         address = address or os.environ.get("EMBERMESH_SOCKET") or USUAL_SOCKET
         pem_file = None if authorities is None else os.fspath(authorities)
         self._transport = Transport(os.fspath(address), token and token.strip(), patience_s, pem_file)
@@ -137,18 +140,25 @@ class Node:
             recorder.save(position)
         if recorder and not recorder.has_begun(position):
             wait_s = min(wait_s, FIRST_WAIT_S)
+        has_presented = False
         while True:
             asked_at = time.monotonic()
             page = self._read("/v1/inbox", position, most, wait_s, self._reader)
             if recorder:
                 if record := recorder.handle_page(position, page):
                     self.call("POST", "/v1/record", record)
+                    # The node may have held its entries back until now. After a loss, the position must be stored first.
+                    if not (page["entries"] or page.get("has_lost_a_disk", True) or has_presented):
+                        has_presented, wait_s = True, max(0.0, wait_s - (time.monotonic() - asked_at))
+                        continue
                 recorder.save_unsure()
             # The page may be that old, if this program was paused or its disk is slow.
             if time.monotonic() - asked_at < _time_left_s(page):
                 break
             wait_s = 0
-        return Page([entry_from(entry) for entry in page["entries"]], page["next"])
+        entries = [entry_from(entry) for entry in page["entries"]]
+        self._served_tasks.extend(it.id for it in entries if isinstance(it, Message) and it.class_ == "task")
+        return Page(entries, page["next"])
 
     def read_reports(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Report]:
         page = self._read("/v1/reports", position, most, wait_s, self._reader)
@@ -215,9 +225,14 @@ class Node:
             query = {"offset": offset, "max_bytes": DOWNLOAD_STEP_BYTES}
             into.write(self._transport.call("GET", f"{path}/body", query, b""))
 
-    def finish(self, task_id: str, result: Result) -> None:
-        """Tells the task's issuer how it went. If the call has to be repeated, the issuer may hear it twice."""
-        self.call("POST", f"{_path_of(task_id)}/result", {"succeeded": result.succeeded, "text": result.text})
+    def finish(self, task_id: str, result: Result, *, recorder: Recorder | None = None) -> None:
+        """Tells the task's issuer how it went. If the call has to be repeated, the issuer may hear it twice.
+
+        A node that has lost its disk takes the result only if this `Node` has read the task, or `recorder` has it.
+        """
+        was_served = task_id in self._served_tasks.copy() or (recorder is not None and recorder.was_handed(task_id))
+        body = {"succeeded": result.succeeded, "text": result.text}
+        self.call("POST", f"{_path_of(task_id)}/result", body, served="true" if was_served else None)
 
     def cancel(self, message_id: str) -> None:
         """Ends the message's lifetime now. A report says whether that was in time."""

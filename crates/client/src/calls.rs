@@ -87,6 +87,11 @@ impl Client {
         self.post_for_done(&format!("/v1/messages/{task}/result"), &json::TaskResult::from(result)).await
     }
 
+    /// The same, if your own record shows that you were served the task. A node that has lost its disk then takes your word.
+    pub async fn finish_served(&self, task: MessageId, result: TaskResult) -> Result<(), Error> {
+        self.post_for_done(&format!("/v1/messages/{task}/result?served=true"), &json::TaskResult::from(result)).await
+    }
+
     /// Sends a carrier its flight plan, in place of any earlier one.
     pub async fn plan(&self, carrier: NodeId, visits: Vec<Visit>) -> Result<(), Error> {
         let visits = visits.into_iter().map(Into::into).collect();
@@ -202,6 +207,7 @@ impl Client {
             Request::WatchReports(watch) => self.watch_reports(watch).await.map(Reply::ReportsView),
             Request::Resign(reader) => self.resign(reader).await.map(|()| Reply::Done),
             Request::Cancel(id) => self.cancel(id).await.map(|()| Reply::Done),
+            Request::FinishServed { task, result } => self.finish_served(task, result).await.map(|()| Reply::Done),
             Request::Finish { task, result } => self.finish(task, result).await.map(|()| Reply::Done),
             Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),
             Request::SettleDoubt { had, lacks } => self.settle_doubt(had, lacks).await.map(|()| Reply::Done),

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, MessageId};
-use embermesh_node::api::{Delivery, Entry, Page, Position, Read, Record};
+use embermesh_node::api::{Continuity, Delivery, Entry, Page, Position, Read, Record};
 use embermesh_trust::Draft;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -144,10 +144,19 @@ impl Recorder {
         if read.from.is_none() || ![self.place.from, self.place.next].contains(&read.from) {
             read.wait = read.wait.min(FIRST_WAIT);
         }
+        let (asked_at, mut has_presented) = (Instant::now(), false);
         loop {
             let (page, came_at) = (client.inbox(read).await?, Instant::now());
             if let Some(record) = self.handle_page(read.from, &page) {
                 client.present_record(&record).await?;
+                // The node may have held its entries back until now. After a loss, the caller must first store the position.
+                if page.items.is_empty()
+                    && !page.continuity.has_lost_a_disk
+                    && !std::mem::replace(&mut has_presented, true)
+                {
+                    read.wait = read.wait.saturating_sub(asked_at.elapsed());
+                    continue;
+                }
             }
             self.save_unsure().map_err(Error::Local)?;
             // A slow disk can outlast a task.
@@ -181,7 +190,8 @@ impl Recorder {
         let (start, uptime) = (page.next.start().to_string(), page.continuity.uptime);
         let last_uptime = if start == self.place.start { self.place.uptime_s.0 } else { Duration::ZERO };
         let follows_on = page.continuity.follows_on || (page.items.is_empty() && from == Some(page.next));
-        let is_unsure = std::mem::take(&mut self.may_have_been_replaced) && page.continuity.wants_record;
+        let Continuity { wants_record, has_lost_a_disk, .. } = page.continuity;
+        let is_unsure = std::mem::take(&mut self.may_have_been_replaced) && wants_record && has_lost_a_disk;
         if follows_on && !is_unsure && from.is_some() && [self.place.from, self.place.next].contains(&from) {
             self.halves[1].covers = self.halves[1].covers.map(|span| span + uptime.saturating_sub(last_uptime));
         } else {
@@ -200,7 +210,7 @@ impl Recorder {
         };
         self.served = page.items.iter().map(|(entry, next)| (without_body(entry), *next)).collect();
         self.last_of_page = Some(page.next);
-        page.continuity.wants_record.then(|| self.record())
+        wants_record.then(|| self.record())
     }
 
     /// Adds the entries of the last page up to `position`, and returns once that would survive a crash.
@@ -228,6 +238,12 @@ impl Recorder {
     pub fn save_unsure_of(&mut self, messages: Vec<(MessageId, u64)>) -> io::Result<()> {
         messages.into_iter().for_each(|(id, len)| self.last_save.note_unsure(id, len));
         self.append_for_good()
+    }
+
+    /// The same, for messages that did not come in a page. It writes only if one of them is new to the record.
+    pub fn save_in_hand(&mut self, messages: &[Delivery]) -> io::Result<()> {
+        let new: Vec<_> = messages.iter().filter(|one| !self.was_handed(one.id)).map(|one| (one.id, one.len)).collect();
+        if new.is_empty() { Ok(()) } else { self.save_unsure_of(new) }
     }
 
     /// Has the last save count whatever position the application presents, as a line does once another follows it.

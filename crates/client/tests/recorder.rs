@@ -32,7 +32,7 @@ fn page(start: u64, uptime_s: u64, seqs: impl IntoIterator<Item = u64>, end: u64
         })
     };
     let items = seqs.into_iter().map(|seq| (task(seq), position(start, seq + 1))).collect();
-    let continuity = Continuity { follows_on: true, uptime: Duration::from_secs(uptime_s), wants_record: false };
+    let continuity = Continuity { follows_on: true, uptime: Duration::from_secs(uptime_s), ..Continuity::default() };
     Page { items, next: position(start, end), continuity }
 }
 

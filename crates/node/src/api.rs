@@ -45,8 +45,8 @@ pub enum Request {
     ReadInbox(Read),
     /// The same, for a reader with a name.
     ReadInboxAs(Reader, Read),
-    /// Acknowledges these messages, which the reader of this name has been served or has in hand, before those ahead of
-    /// them. The inbox does not serve them again. Replies `Done` once that is synced.
+    /// Names messages that the reader of this name has dealt with before those ahead of them. Replies `Done` once that is
+    /// synced. They are acknowledged when it presents a position from a later page, and until then can be served again.
     AcknowledgeAhead(Reader, Vec<MessageId>),
     /// The reader of this name has never acted on these messages, which a page now shows as skipped. Those that only it was
     /// served, and only in this start, expire instead of ending in doubt. Replies `Done` once that is synced.
@@ -78,6 +78,8 @@ pub enum Request {
     CancelIfLost(MessageId),
     /// Tells a task's issuer how it went. Replies `Done` once that is synced.
     Finish { task: MessageId, result: TaskResult },
+    /// The same, from a caller whose own record shows that it was served the task. A disk that was lost or restored may not.
+    FinishServed { task: MessageId, result: TaskResult },
     /// Replies `InDoubt`.
     ListInDoubt { max_entries: usize },
     /// Settles messages in doubt from the application's own record: those that it `had` count as delivered, and
@@ -305,6 +307,10 @@ pub enum Refusal {
     FindingPost,
     #[error("this node does not hold that message")]
     UnknownMessage,
+    #[error(
+        "this node cannot tell yet whether it served that task; read the inbox and present the record, or say that it was served"
+    )]
+    NotKnownServed,
     #[error("{} owns this log; watch it, or take it over on purpose", reader_called(owner))]
     NotOwner { owner: String },
     #[error(
@@ -332,6 +338,7 @@ impl Refusal {
                 | Self::TooManyKeys
                 | Self::TooManyUnused
                 | Self::FindingPost
+                | Self::NotKnownServed
                 | Self::UploadInterrupted
         )
     }
@@ -390,8 +397,10 @@ pub struct Continuity {
     pub follows_on: bool,
     /// Of the start that the page's positions name.
     pub uptime: Duration,
-    /// The node has lost a disk, and has not been shown a record since it started.
+    /// The node has not been shown a record since it started, or since it found its disk to be old.
     pub wants_record: bool,
+    /// The node has at some time found its disk empty, old or badly damaged.
+    pub has_lost_a_disk: bool,
 }
 
 /// A look at the inbox or the reports by anyone. It changes nothing.

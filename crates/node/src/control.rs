@@ -112,14 +112,11 @@ impl Control {
 }
 
 impl Source<'_> {
-    pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
-        if task.flow.destination != self.me
-            || task.flow.class != Class::Task
-            || task.flow.source == self.me
-            || !self.inbox.may_have_served(task)
-        {
+    pub fn finish_task(&mut self, task: MessageId, result: TaskResult, says_served: bool) -> Result<(), Refusal> {
+        if task.flow.destination != self.me || task.flow.class != Class::Task || task.flow.source == self.me {
             return Err(Refusal::UnknownMessage);
         }
+        self.inbox.check_served(task, says_served, self.flows)?;
         if result.text.len() > MAX_RESULT_BYTES {
             return Err(Refusal::TooLarge { limit_bytes: MAX_RESULT_BYTES as u64 });
         }

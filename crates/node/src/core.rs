@@ -128,8 +128,12 @@ impl Core {
                 self.source().cancel(message).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::CancelIfLost(task) => self.source().cancel_if_lost(task).and_then(|()| at_once(Reply::Done)),
-            Request::Finish { task, result } => {
-                self.source().finish_task(task, result).map(|()| self.shared().reply_when_synced(id, Reply::Done))
+            Request::Finish { task, result } => self
+                .source()
+                .finish_task(task, result, false)
+                .map(|()| self.shared().reply_when_synced(id, Reply::Done)),
+            Request::FinishServed { task, result } => {
+                self.source().finish_task(task, result, true).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::ListInDoubt { max_entries } => {
                 at_once(Reply::InDoubt(self.inbox.in_doubt(self.me, &self.flows).take(max_entries).collect()))

@@ -87,6 +87,14 @@ pub enum Note {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// The inbox's owner keeps a record, and presents it when it is asked.
+    KeepsRecord,
+    /// The owner has named these by id. They are acknowledged by its first position that has this revision.
+    Named {
+        revision: u64,
+        flow: FlowId,
+        pieces: Ranges,
+    },
     /// The ledgers of finished starts.
     Pack(Pack),
     Decree(Box<Decree>),
@@ -198,6 +206,8 @@ wire_enum!(Note {
     111 => Generation(generation),
     112 => ForgottenStarts { log, count },
     115 => Published(decree),
+    125 => KeepsRecord,
+    126 => Named { revision, flow, pieces },
     130 => RevocationPage(page),
     131 => Dropped(dropped),
     132 => TurnedAway(sources),
@@ -219,6 +229,7 @@ impl Note {
                 self,
                 Self::Served(_)
                     | Self::OutOfTurn(_)
+                    | Self::Named { .. }
                     | Self::Pack(_)
                     | Self::MayHaveRun { .. }
                     | Self::Calendar(_)

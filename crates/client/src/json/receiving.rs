@@ -57,8 +57,10 @@ pub struct Inbox {
     pub follows_on: bool,
     /// How long the node has been running. The part of a position before its first dot names the start.
     pub uptime_s: Seconds,
-    /// The node has lost a disk, and can settle its doubts from the application's record.
+    /// The node has started, and has yet to be shown the application's record. An application that keeps none reads on.
     pub wants_record: bool,
+    /// The node has at some time found its disk empty, old or badly damaged. Releases before 0.5.0 do not say.
+    pub has_lost_a_disk: Option<bool>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -170,6 +172,7 @@ impl From<Page<api::Entry>> for Inbox {
             follows_on: page.continuity.follows_on,
             uptime_s: Seconds(page.continuity.uptime),
             wants_record: page.continuity.wants_record,
+            has_lost_a_disk: Some(page.continuity.has_lost_a_disk),
         }
     }
 }
@@ -183,6 +186,7 @@ impl From<Inbox> for Page<api::Entry> {
                 follows_on: inbox.follows_on,
                 uptime: inbox.uptime_s.0,
                 wants_record: inbox.wants_record,
+                has_lost_a_disk: inbox.has_lost_a_disk.unwrap_or(inbox.wants_record),
             },
         }
     }

@@ -96,17 +96,31 @@ pub async fn cancel(State(node): State<Handle>, Path(id): Path<MessageId>) -> Re
     done(node.call(Request::Cancel(id)).await?)
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ResultQuery {
+    /// Your own record shows that you were served the task. A node that has lost its disk then takes your word.
+    #[serde(default)]
+    served: bool,
+}
+
 /// Tell a task's issuer how it went
 #[utoipa::path(
-    post, path = "/v1/messages/{id}/result", params(("id" = String, Path)), request_body = TaskResult,
+    post, path = "/v1/messages/{id}/result", params(("id" = String, Path), ResultQuery), request_body = TaskResult,
     responses((status = 200, body = Done), Failure),
 )]
 pub async fn finish(
     State(node): State<Handle>,
     Path(task): Path<MessageId>,
+    Query(ResultQuery { served }): Query<ResultQuery>,
     Json(result): Json<TaskResult>,
 ) -> Result<Json<Done>, Failure> {
-    done(node.call(Request::Finish { task, result: result.into() }).await?)
+    let result = result.into();
+    done(
+        node.call(if served { Request::FinishServed { task, result } } else { Request::Finish { task, result } })
+            .await?,
+    )
 }
 
 /// Spread a decree of the fleet's authority

@@ -173,14 +173,31 @@ fn a_result_for_a_task_that_ran_is_taken_by_an_old_disk_before_the_first_read() 
     mesh.meet(1, 2, 30.0);
     mesh.act(2, [StopApplication, Kill, Restore(0), Start]);
     let result = TaskResult { succeeded: true, text: String::new() };
-    assert!(matches!(mesh.call(2, Request::Finish { task, result: result.clone() }), Reply::Done));
+    let unproven = mesh.call(2, Request::Finish { task, result: result.clone() });
+    assert!(matches!(unproven, Reply::Refused(Refusal::NotKnownServed)));
+    assert!(matches!(mesh.call(2, Request::FinishServed { task, result: result.clone() }), Reply::Done));
     mesh.meet(1, 2, 30.0);
     assert_eq!(mesh.outcomes(task), [Delivered, Finished(result)]);
 }
 
-/// An open bug. The device has the same disk and gets the same call as in the test above.
 #[test]
-#[should_panic(expected = "it was never served")]
+fn a_result_is_taken_after_a_lost_disk_once_the_record_has_the_task() {
+    let mut mesh = pair();
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, WIPE);
+    let result = TaskResult { succeeded: true, text: String::new() };
+    let finish = |mesh: &mut Harness, task| mesh.call(2, Request::Finish { task, result: result.clone() });
+    assert!(matches!(finish(&mut mesh, task), Reply::Refused(Refusal::NotKnownServed)));
+    records::present(&mut mesh, 2, None);
+    assert!(matches!(finish(&mut mesh, MessageId { seq: 1, ..task }), Reply::Refused(Refusal::UnknownMessage)));
+    assert!(matches!(finish(&mut mesh, task), Reply::Done));
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.outcomes(task), [Delivered, Finished(result)]);
+}
+
+/// The device has the same disk and gets the same call as one that was restored.
+#[test]
 fn a_result_for_a_task_that_never_came_is_refused_before_the_first_read_too() {
     let mut mesh = pair();
     let task = mesh.task(1, 2, DAY_S);
@@ -204,9 +221,12 @@ fn a_result_is_taken_only_for_a_task_that_may_have_run() {
     };
     assert_eq!([ran, cancelled, not_issued].map(|task| finish(&mut mesh, task)), [true, false, false]);
     mesh.run_for(30.0);
-    // Now only the issuer can tell.
     mesh.act(2, WIPE);
-    assert!([cancelled, not_issued].into_iter().all(|task| finish(&mut mesh, task)));
+    assert!(![cancelled, not_issued].into_iter().any(|task| finish(&mut mesh, task)));
+    // If the application is wrong about what it was served, only the issuer can tell.
+    for task in [cancelled, not_issued] {
+        assert!(matches!(mesh.call(2, Request::FinishServed { task, result: result.clone() }), Reply::Done));
+    }
     mesh.run_for(60.0);
     let outcomes = [ran, cancelled, not_issued].map(|task| mesh.outcomes(task));
     assert_eq!(outcomes, [vec![Delivered, Finished(result)], vec![Expired], vec![]]);

@@ -1,7 +1,7 @@
 //! A device goes back to a copy of its disk while its application has tasks in hand.
 
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::{Page, Position, Read, Reader, Record};
 
 use super::*;
@@ -146,4 +146,43 @@ fn a_task_that_ends_while_it_waits_before_a_reading_can_be_disclaimed() {
     device.position = Some(page.next);
     device.work();
     assert_eq!(device.mesh.outcomes(task), [Overdue, Expired]);
+}
+
+/// The application has only the position from before the task, which fits the copy.
+#[test]
+fn a_task_that_was_started_is_not_called_expired_by_a_copy_from_before_it_was_served() {
+    for (has_entry, is_cancelled) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut device = Device::new(Some(Record::default()));
+        device.mesh.run_for(1.0);
+        device.mesh.act(2, [Snapshot(0)]);
+        let [task] = device.send(Class::Task, [if is_cancelled { DAY_S } else { 10.0 }]);
+        device.mesh.act(2, [Snapshot(0)].into_iter().filter(|_| has_entry));
+        assert_eq!(device.read(10).items.len(), 1);
+        device.record.as_mut().unwrap().note_unsure(task, READING.len() as u64);
+        device.mesh.act(2, [Kill, Restore(0)]);
+        if is_cancelled {
+            device.mesh.call(1, Request::Cancel(task));
+        }
+        device.mesh.run_for(20.0);
+        device.mesh.act(2, [Start]);
+        device.mesh.run_for(30.0);
+        assert_eq!(device.work(), [(task, false)], "{has_entry} {is_cancelled}");
+        assert_eq!(device.mesh.outcomes(task).last(), Some(&InDoubt), "{has_entry} {is_cancelled}");
+    }
+}
+
+#[test]
+fn a_restart_costs_no_expiry_whether_or_not_the_record_comes() {
+    for (has_record, is_cancelled) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut device = Device::new(Some(Record::default()));
+        let [task] = device.send(Class::Task, [if is_cancelled { DAY_S } else { 10.0 }]);
+        device.mesh.act(2, POWER_CUT);
+        if is_cancelled {
+            device.mesh.call(1, Request::Cancel(task));
+        }
+        device.mesh.run_for(30.0);
+        device.record.take_if(|_| !has_record);
+        assert_eq!(device.work(), [(task, false)], "{has_record} {is_cancelled}");
+        assert_eq!(device.mesh.outcomes(task).last(), Some(&Expired), "{has_record} {is_cancelled}");
+    }
 }

@@ -1,23 +1,19 @@
-//! An owner may let an entry wait, and acknowledge later ones by id. The latest of those stay in the log for watchers,
+//! An owner may let an entry wait, and acknowledge later ones [by id](super::named). The latest of those stay in the log for watchers,
 //! and its own reads pass over them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
+use embermesh_bundle::{FlowId, Ranges, Seq, Wire, wire_struct};
 
 use super::Inbox;
 use super::serve::by_flow;
-use crate::api::{Position, Read, Reader, Refusal};
+use crate::api::{Position, Refusal};
 use crate::context::Destination;
-use crate::flow::Held;
 use crate::log::Batch;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
-/// In one flow, whose ledger must fit in one record.
-const MOST_GAPS: usize = 50_000;
 /// About what an entry takes in the store, if it shares no note.
 const ENTRY_BYTES: u64 = 32;
 
@@ -100,6 +96,19 @@ impl Ahead {
         is_news && self.save(vault)
     }
 
+    /// With no room, a later start knows most of them by their ledgers.
+    pub fn note_acknowledged(&mut self, indexes: &Ranges, revision: u64, vault: &mut Vault) {
+        self.entries.acknowledged.add(indexes);
+        self.entries.revision = self.entries.revision.max(revision);
+        if !indexes.is_empty() {
+            self.save(vault);
+        }
+    }
+
+    pub fn was_shown_as_skipped(&self, index: u64) -> bool {
+        self.entries.late.contains(index) || self.entries.shown.contains(index)
+    }
+
     pub fn erased_among(&self, indexes: Range<u64>) -> u64 {
         self.erased.intersection(&indexes.into()).count()
     }
@@ -170,53 +179,6 @@ impl Inbox {
 }
 
 impl Destination<'_> {
-    pub fn acknowledge_ahead(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
-        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
-        self.inbox.log.admit(reader, &read, now, self.vault)?;
-        let named = by_flow(messages.iter().map(|id| (id.flow, id.seq..id.seq.saturating_add(1))));
-        let is_named = |(_, id, pieces): &Listed| named.get(id).is_some_and(|seqs| seqs.contains(pieces.start));
-        let entries: Vec<Listed> = self.inbox.waiting().filter(is_named).collect();
-        let withdrawn: Vec<_> = named.iter().map(|(&id, seqs)| (id, self.served_and_withdrawn(id, seqs))).collect();
-        if entries.is_empty() && withdrawn.iter().all(|(_, pieces)| pieces.is_empty()) {
-            return Ok(());
-        }
-        let leaves_too_many_gaps = |(id, pieces): (&FlowId, &Ranges)| {
-            let before = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.arrived()).unwrap_or_default();
-            before.union(pieces).iter().len() > before.iter().len().max(MOST_GAPS)
-        };
-        if pieces_of(entries.clone()).iter().any(leaves_too_many_gaps) {
-            return Err(Refusal::StoreFull);
-        }
-        let acknowledged = self.inbox.ahead.entries.acknowledged.union(&entries.iter().map(|it| it.0).collect());
-        // An id does not say which serving of its message is meant.
-        let skipped = self.inbox.ahead.entries.late.union(&self.inbox.ahead.entries.shown);
-        let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|&(index, ..)| skipped.contains(index));
-        self.settle_entries(&pieces_of(late), Self::mark_late)?;
-        self.settle_entries(&pieces_of(had), Self::mark_delivered)?;
-        if !withdrawn.iter().all(|(id, pieces)| self.mark_delivered(*id, pieces)) {
-            return Err(self.vault.store().limit().into());
-        }
-        self.vault.room_to_acknowledge()?;
-        // The owner's next position then shows a disk from before this to be old, though it has not moved.
-        self.inbox.log.revise(self.vault);
-        let Inbox { ahead, log, .. } = &mut *self.inbox;
-        (ahead.entries.acknowledged, ahead.entries.revision) = (acknowledged, log.position(0).place.revision);
-        // With no room, a later start knows most of them by their ledgers.
-        ahead.save(self.vault);
-        Ok(())
-    }
-
-    /// The open messages that begin at `seqs`, and lost their entries after they were served.
-    fn served_and_withdrawn(&mut self, id: FlowId, seqs: &Ranges) -> Ranges {
-        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else {
-            return Ranges::default();
-        };
-        let open = ledger.may_have_run().map(|served| served.without(&ledger.placed())).unwrap_or_default();
-        let firsts: Vec<Held> = flow.among(&open.intersection(seqs)).filter(|held| held.is_first).copied().collect();
-        // One that is too late may have been shown as skipped.
-        firsts.iter().filter(|first| !self.is_too_late(id, first)).map(Held::onward).collect()
-    }
-
     /// Has sources told of early ends that were acknowledged by id, once the owner's `position` rules out an older disk.
     pub(super) fn confirm_acknowledged(&mut self, position: Position) {
         self.inbox.forget_before_erased(self.vault);
@@ -277,6 +239,6 @@ impl Destination<'_> {
     }
 }
 
-fn pieces_of(entries: Vec<Listed>) -> BTreeMap<FlowId, Ranges> {
+pub(super) fn pieces_of(entries: Vec<Listed>) -> BTreeMap<FlowId, Ranges> {
     by_flow(entries.into_iter().map(|(_, id, pieces)| (id, pieces)))
 }

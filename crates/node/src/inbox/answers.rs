@@ -61,7 +61,7 @@ impl Destination<'_> {
     }
 
     /// The pieces in doubt that can still be settled.
-    fn open_doubts(&self, id: FlowId) -> Ranges {
+    pub(super) fn open_doubts(&self, id: FlowId) -> Ranges {
         self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default()
     }
 

@@ -21,7 +21,7 @@ impl Destination<'_> {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return true;
         }
-        if !self.inbox.log.is_open() {
+        if !self.inbox.log.is_open() || self.asks_for_the_record() {
             return false;
         }
         self.make_room_for_ledger(id);
@@ -193,14 +193,28 @@ impl Destination<'_> {
         served.is_empty()
     }
 
-    /// Has those of `pieces` that the application's record is unsure of end in doubt. Returns whether there was room.
+    /// Has those of `pieces` end in doubt that the application's record shows it to have been handed. Returns false if it has
+    /// to wait for that record or for room.
     pub(super) fn keep_from_expiring(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let unsure = self.inbox.recall.unsure(id).intersection(pieces);
+        if self.asks_for_the_record() {
+            return false;
+        }
+        let unsure = self.inbox.recall.unsure(id).union(&self.inbox.recall.had(id)).intersection(pieces);
         let fits = unsure.is_empty() || self.can_amend(id, unsure.iter().len());
         if fits {
             self.note_may_have_run(id, &unsure);
         }
         fits
+    }
+
+    /// Whether the owner keeps a record, and has yet to present it. If so, its waiting read is answered, to ask for it.
+    fn asks_for_the_record(&mut self) -> bool {
+        let is_due = self.inbox.keeper.is_known() && self.inbox.recall.may_come();
+        if is_due {
+            self.inbox.keeper.is_awaited = true;
+            self.serve_inbox();
+        }
+        is_due
     }
 
     /// Ends the lifetimes of cancelled messages that have been served. The application can still acknowledge them, but

@@ -59,10 +59,17 @@ impl Destination<'_> {
             Some(position) => log.is_foreign(position) || position.place.index >= log.acknowledged(),
             None => log.acknowledged() == 0 && !has_lost,
         };
-        let (was_awaited, is_first) = (self.awaits_a_record(), !log.is_open());
+        let (was_awaited, is_first) = (self.awaits_a_record() || self.inbox.keeper.is_awaited, !log.is_open());
         let has_had_a_page = read.from.is_some_and(|position| position.start() == self.epoch);
         self.inbox.recall.handle_read(&reader.name, follows_on, has_had_a_page);
-        if was_awaited && !self.awaits_a_record() {
+        if !self.inbox.recall.may_come() && !self.inbox.recall.is_presented() {
+            if self.inbox.keeper.is_awaited {
+                // A cancellation that has waited goes before the page.
+                self.inbox.log.hold_until_synced(self.vault);
+            }
+            self.inbox.keeper.handle_no_record(self.vault);
+        }
+        if was_awaited && !self.inbox.recall.may_come() {
             self.dirty.extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id));
         }
         let is_urgent = (has_lost && is_first) || self.awaits_a_record();
@@ -76,18 +83,23 @@ impl Destination<'_> {
 
     pub(super) fn continuity(&self) -> Continuity {
         let recall = &self.inbox.recall;
-        let wants_record = self.inbox.lost_at.is_some() && !recall.is_presented();
-        Continuity { follows_on: recall.reader_follows_on(), uptime: self.clock.uptime(), wants_record }
+        Continuity {
+            follows_on: recall.reader_follows_on(),
+            uptime: self.clock.uptime(),
+            wants_record: !recall.is_presented(),
+            has_lost_a_disk: self.inbox.lost_at.is_some(),
+        }
     }
 
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.
     pub fn present_record(&mut self, record: Record) {
-        if self.inbox.lost_at.is_some() {
-            self.inbox.recall.present(record, self.clock);
-            let ids: Vec<FlowId> = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect();
-            ids.iter().for_each(|&id| self.reconsider(id));
-            self.dirty.extend(ids);
+        self.inbox.recall.present(record, self.clock);
+        self.inbox.keeper.handle_record(self.vault);
+        let ids: Vec<FlowId> = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect();
+        for &id in &ids {
+            self.reconsider(id);
         }
+        self.dirty.extend(ids);
     }
 
     /// Settles the doubts that the flow's source has cleared, and those that the record knows. Returns whether there was room.
@@ -297,7 +309,7 @@ impl Destination<'_> {
 
     /// It is too late for `pieces` to be handed over. Those in doubt stay so, unless the application has had its say.
     pub(super) fn end_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let doubted = self.flow_mut(id).in_doubt.intersection(pieces);
+        let doubted = self.open_doubts(id).intersection(pieces);
         if doubted.is_empty() {
             return true;
         }

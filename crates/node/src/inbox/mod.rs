@@ -16,6 +16,7 @@ mod lacks;
 mod ledger;
 mod ledgers;
 mod listed;
+mod named;
 mod order;
 mod precedence;
 mod quota;
@@ -54,9 +55,10 @@ use ledgers::Ledgers;
 pub use ledgers::Pack;
 pub use listed::Listing;
 use listed::Listings;
+use named::Named;
 pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
-use record::Recall;
+use record::{Keeper, Recall};
 use reserve::{Arriving, TurnedAway};
 use served::Served;
 pub use served::ServedSoFar;
@@ -111,12 +113,14 @@ pub struct Inbox {
     lacks: Lacks,
     listings: Listings,
     recall: Recall,
+    keeper: Keeper,
     /// When this node last found that its disk was empty or old.
     lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
     enrolment_slot: NoteSlot,
     served: Served,
     ahead: Ahead,
+    named: Named,
     inherited: Option<Inherited>,
     retained: Retained,
     requeued: Requeued,
@@ -138,10 +142,12 @@ impl Inbox {
             lacks: Lacks::new(),
             listings: Listings::new(),
             recall: Recall::default(),
+            keeper: Keeper::default(),
             lost_at,
             enrolment_slot,
             served: Served::default(),
             ahead: Ahead::default(),
+            named: Named::default(),
             inherited: None,
             retained: Retained::default(),
             requeued: Requeued::default(),

@@ -1,10 +1,15 @@
 //! The application's record is the ledger's second copy. Where it reaches, a lost disk leaves nothing in doubt.
+//!
+//! It is asked for after every start. A position shows nothing of the page that followed it, so only the record can tell a
+//! restart from a return to a copy that was made before that page.
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
 
 use crate::api::{Delivery, Entry, Record};
 use crate::clock::{Age, Clock, Stamp};
+use crate::notes::Note;
 use crate::piece::pieces_in;
+use crate::vault::{NoteSlot, Vault};
 
 /// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
 const READS_TO_ANSWER: u8 = 3;
@@ -25,6 +30,37 @@ impl Record {
     /// Adds a message of `len` bytes that the application may have acted on.
     pub fn note_unsure(&mut self, id: MessageId, len: u64) {
         self.unsure.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(len));
+    }
+}
+
+/// Whether the owner presented a record when it was last asked. One that keeps none is not waited for.
+#[derive(Default)]
+pub struct Keeper {
+    slot: NoteSlot,
+    /// Something cannot expire until the record has come.
+    pub is_awaited: bool,
+}
+
+impl Keeper {
+    pub fn recover(&mut self, slot: NoteSlot, vault: &mut Vault) {
+        vault.erase(std::mem::replace(&mut self.slot, slot));
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.slot.is_written()
+    }
+
+    pub fn handle_record(&mut self, vault: &mut Vault) {
+        self.is_awaited = false;
+        if !self.is_known() && vault.has_room_for(0) {
+            self.slot = vault.write(&Note::KeepsRecord);
+            vault.sync();
+        }
+    }
+
+    /// The owner has read on without presenting one.
+    pub fn handle_no_record(&mut self, vault: &mut Vault) {
+        vault.erase(std::mem::take(self).slot);
     }
 }
 

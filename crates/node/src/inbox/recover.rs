@@ -41,6 +41,8 @@ impl Destination<'_> {
             }
             Note::Pack(pack) => self.inbox.ledgers.shelve(pack, slot),
             Note::OutOfTurn(entries) => self.inbox.ahead.recover(entries, slot, self.vault),
+            Note::KeepsRecord => self.inbox.keeper.recover(slot, self.vault),
+            Note::Named { revision, flow, pieces } => self.inbox.named.recover(revision, flow, pieces, slot),
             Note::Served(index) => self.inbox.served.recover(index, slot, self.vault),
             Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, slot),
             note => return Some((note, slot)),

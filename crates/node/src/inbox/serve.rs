@@ -50,7 +50,11 @@ impl Destination<'_> {
         self.inbox.log.admit(reader, read, now, self.vault)?;
         self.vault.room_to_acknowledge()?;
         let was_open = self.inbox.log.is_open();
-        if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
+        let is_foreign = read.from.is_some_and(|position| self.inbox.log.is_foreign(position));
+        if let Some(position) = read.from.filter(|position| self.inbox.log.lost_position() != Some(position.reach())) {
+            self.acknowledge_named(if is_foreign { u64::MAX } else { position.place.revision })?;
+        }
+        if is_foreign {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
             let start = read.from.map_or(self.epoch, |position| position.place.epoch);
@@ -106,7 +110,8 @@ impl Destination<'_> {
         });
         for (index, id, pieces) in entries.take_while(|&(index, ..)| index < end).collect::<Vec<_>>() {
             let (count, bytes) = listed.entry(id.source).or_default();
-            if *count >= most || *bytes >= MOST_PAGE_BYTES || held_up.contains(&id.source) {
+            let is_full = *count >= most || *bytes >= MOST_PAGE_BYTES;
+            if is_full || held_up.contains(&id.source) || self.inbox.named.in_flow(id).contains(pieces.start) {
                 continue;
             }
             match self.standing(index, id, pieces) {
@@ -146,6 +151,10 @@ impl Destination<'_> {
         self.allow_next_page();
         let allowed = self.inbox.served.allowed();
         let end = self.inbox.log.readable(self.vault).map(|_| self.inbox.log.synced_end(self.vault))?;
+        if self.inbox.keeper.is_awaited {
+            // Only a page can ask for the record, and it must not hold a task whose cancellation is waiting for that.
+            return self.hand_over(self.inbox.log.empty_page(), 0);
+        }
         let entries: Vec<_> = self.inbox.waiting().take_while(|&(index, ..)| index < end).take(most).collect();
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
         let (first, mut late) = (self.inbox.log.acknowledged(), Ranges::default());

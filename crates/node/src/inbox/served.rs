@@ -6,6 +6,8 @@
 use embermesh_bundle::{Epoch, MessageId};
 
 use super::Inbox;
+use crate::api::Refusal;
+use crate::flow::Flows;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
@@ -33,17 +35,30 @@ impl Inbox {
         }
     }
 
-    /// Whether the application may have been given a message for this node, by this disk or a lost one.
-    pub fn may_have_served(&self, id: MessageId) -> bool {
+    /// Refuses a task unless this disk, the application's record or its word shows that it was served.
+    pub fn check_served(&self, id: MessageId, says_served: bool, flows: &Flows) -> Result<(), Refusal> {
         let ledger = self.ledgers.get(&id.flow);
+        if ledger.is_some_and(|ledger| ledger.tally.expired.contains(id.seq)) {
+            return Err(Refusal::UnknownMessage);
+        }
         let mut runs = self.log.unacknowledged().filter(|(stored, _)| stored.batch.flow == id.flow);
         let is_in_hand = runs.any(|(stored, items)| {
             stored.batch.pieces(0..items.end.min(self.served.end.saturating_sub(stored.index))).contains(&id.seq)
         });
-        let may_have_forgotten =
-            !self.log.is_open() || self.lost_at.is_some() || self.ledgers.forgotten_up_to(id.flow).is_some();
-        !ledger.is_some_and(|ledger| ledger.tally.expired.contains(id.seq))
-            && (is_in_hand || may_have_forgotten || ledger.is_some_and(|ledger| ledger.has_had_its_turn(id.seq)))
+        // A ledger forgets only outcomes that the issuer knows, and the issuer drops a result for a task that expired.
+        let is_in_ledger = ledger.is_some_and(|ledger| {
+            ledger.tally.is_closed(id.seq) || ledger.may_have_run().is_some_and(|served| served.contains(id.seq))
+        });
+        let is_on_record = self.recall.had(id.flow).union(&self.recall.unsure(id.flow)).contains(id.seq);
+        let may_come = self.recall.may_come() && (self.lost_at.is_some() || self.keeper.is_known());
+        let is_in_doubt = flows.get(&id.flow).is_some_and(|flow| flow.in_doubt.contains(id.seq));
+        if says_served || is_in_hand || is_in_ledger || is_on_record {
+            Ok(())
+        } else if !self.log.is_open() || may_come || is_in_doubt {
+            Err(Refusal::NotKnownServed)
+        } else {
+            Err(Refusal::UnknownMessage)
+        }
     }
 }
 

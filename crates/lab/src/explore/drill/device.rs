@@ -47,7 +47,7 @@ impl Device {
             if let Entry::Message(task) = entry {
                 let order = task.body.as_ref().expect("a task's body is inline")[0].into();
                 self.runs.push(Run { id: task.id, order, at_s: now_s });
-                self.to_ask.push_back(Request::Finish { task: task.id, result: result_of(order, self.node) });
+                self.to_ask.push_back(Request::FinishServed { task: task.id, result: result_of(order, self.node) });
             }
         }
         if self.to_ask.is_empty() && now_s >= self.settle_s {

@@ -132,7 +132,7 @@ fn a_disk_from_before_an_acknowledgement_is_known_for_old() {
         owner.mesh.connect(1, 2);
         owner.mesh.run_for(20.0);
         let page = owner.read(5);
-        assert!(page.continuity.wants_record && page.items.is_empty());
+        assert!(page.continuity.has_lost_a_disk && page.continuity.wants_record && page.items.is_empty());
         owner.mesh.call(2, Request::PresentRecord(Box::new(record)));
         owner.position = page.next;
         assert!(!owner.work().contains(&(task, false)) && !owner.mesh.outcomes(task).contains(&Expired));
@@ -170,6 +170,7 @@ fn what_is_acknowledged_while_a_wrong_clock_withholds_it_does_not_come_again() {
         owner.position = page.next;
     }
     owner.acknowledge(vec![owner.file]);
+    owner.read(0);
     owner.mesh.act(2, [SetClock { offset_s: 0.0 }]);
     owner.mesh.meet(1, 2, 120.0);
     assert_eq!(owner.entries(5), []);
@@ -210,6 +211,9 @@ fn the_gaps_of_one_flow_do_not_count_against_another() {
         let reply = mesh.call(1, Request::AcknowledgeAhead(Reader::default(), ids));
         assert!(matches!(reply, Reply::Done), "an acknowledgement was refused");
     }
+    let renewal = Request::ReadInbox(Read { from: None, max_entries: 0, wait: Duration::ZERO });
+    let Reply::Inbox(page) = mesh.call(1, renewal) else { panic!() };
+    mesh.call(1, Request::ReadInbox(Read { from: Some(page.next), max_entries: 0, wait: Duration::ZERO }));
     mesh.act(1, POWER_CUT);
     mesh.meet(1, 2, 900.0);
     assert_eq!(mesh.outcomes(alert), [Delivered]);

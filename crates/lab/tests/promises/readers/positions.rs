@@ -47,7 +47,7 @@ fn a_position_from_any_number_of_restarts_ago_shows_no_lost_disk() {
         mesh.run_for(30.0);
         let page = read_as(&mut mesh, "recv", Claim::TakeOver, Some(old)).unwrap();
         assert!(matches!(&page.items[..], [(Entry::Message(one), _)] if one.id == id), "{before} {after}");
-        assert!(!page.continuity.wants_record);
+        assert!(!page.continuity.has_lost_a_disk);
     }
 }
 
@@ -60,7 +60,7 @@ fn a_position_from_after_the_copy_of_a_disk_shows_it_to_be_old_however_many_star
         mesh.act(1, [Action::Snapshot(0)]);
         let latest = restart(&mut mesh, later_starts, copied);
         mesh.act(1, [Action::Kill, Action::Restore(0), Action::Start]);
-        assert!(read_as(&mut mesh, "", Claim::Own, Some(latest)).unwrap().continuity.wants_record, "{later_starts}");
+        assert!(read_as(&mut mesh, "", Claim::Own, Some(latest)).unwrap().continuity.has_lost_a_disk, "{later_starts}");
     }
 }
 
@@ -149,22 +149,40 @@ fn a_cancellation_does_not_wait_for_a_record_on_a_device_that_lost_a_disk_long_a
     assert_eq!(served, [Entry::Skipped(id)]);
 }
 
-/// The application keeps the position that it had before it acknowledged by id.
 #[test]
-#[should_panic(expected = "it comes again")]
 fn what_was_acknowledged_by_id_does_not_come_again_after_a_restore() {
-    let mut mesh = unread_post();
-    let position = Some(read_as(&mut mesh, "", Claim::Own, None).unwrap().next);
-    let ids = mesh.readings(2, 1, 2);
-    mesh.run_for(20.0);
-    mesh.act(1, [Action::Snapshot(0)]);
-    assert_eq!(read_as(&mut mesh, "", Claim::Own, position).unwrap().items.len(), 2);
-    assert!(matches!(mesh.call(1, Request::AcknowledgeAhead(Reader::default(), vec![ids[1]])), Reply::Done));
-    mesh.act(1, [Action::Kill, Action::Restore(0), Action::Start]);
-    mesh.run_for(20.0);
-    let page = read_as(&mut mesh, "", Claim::Own, position).unwrap();
-    let is_it = |(entry, _): &(Entry, _)| matches!(entry, Entry::Message(one) if one.id == ids[1]);
-    assert!(!page.items.iter().any(is_it), "it comes again");
+    for (is_copied_first, is_presented) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut mesh = unread_post();
+        let old = Some(read_as(&mut mesh, "", Claim::Own, None).unwrap().next);
+        let ids = [(); 2].map(|()| accepted(mesh.call(2, submit(envelope(1, Class::Reading, None)))));
+        mesh.run_for(20.0);
+        mesh.act(1, [Action::Snapshot(0)]);
+        assert_eq!(read_as(&mut mesh, "", Claim::Own, old).unwrap().items.len(), 2);
+        assert!(matches!(mesh.call(1, Request::AcknowledgeAhead(Reader::default(), vec![ids[1]])), Reply::Done));
+        mesh.act(1, [Action::Snapshot(0)].into_iter().filter(|_| !is_copied_first));
+        let renew = |mesh: &mut Harness, from| {
+            let read = Read { from, max_entries: 0, wait: Duration::ZERO };
+            let Reply::Inbox(page) = mesh.call(1, Request::ReadInbox(read)) else { panic!() };
+            mesh.run_for(20.0);
+            Some(page.next)
+        };
+        // Its source hears nothing while the application may have only the position from before the call.
+        let new = renew(&mut mesh, old);
+        assert!(mesh.outcomes(ids[1]).is_empty() && mesh.holds(2, ids[1]));
+        if is_presented {
+            renew(&mut mesh, new);
+            assert_eq!(mesh.outcomes(ids[1]), [Outcome::Delivered]);
+        }
+        mesh.act(1, [Action::Kill, Action::Restore(0), Action::Start]);
+        mesh.run_for(20.0);
+        for _ in 0..3 {
+            let page = read_as(&mut mesh, "", Claim::Own, new).unwrap();
+            let is_it = |(entry, _): &(Entry, _)| matches!(entry, Entry::Message(one) if one.id == ids[1]);
+            assert!(!page.items.iter().any(is_it), "it comes again");
+            mesh.run_for(20.0);
+        }
+        assert_eq!(mesh.outcomes(ids[1]).contains(&Outcome::Delivered), is_presented || !is_copied_first);
+    }
 }
 
 /// 0.2.0 takes nothing but a number for the third field.

@@ -1,0 +1,127 @@
+//! Acknowledging by id. The call only names messages, and the owner's next position acknowledges them. As with any other
+//! acknowledgement, no receipt then leaves before the owner holds a position that shows an earlier disk to be old.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, Wire};
+use embermesh_store::RECORD_OVERHEAD;
+
+use super::ahead::{Listed, pieces_of};
+use super::serve::by_flow;
+use crate::api::{Read, Reader, Refusal};
+use crate::context::Destination;
+use crate::flow::Held;
+use crate::notes::Note;
+use crate::vault::NoteSlot;
+
+/// In one flow, whose ledger must fit in one record.
+const MOST_GAPS: usize = 50_000;
+
+/// The pieces of what each call has named, by their flow and the log's revision after that call.
+#[derive(Debug, Default)]
+pub struct Named(BTreeMap<(FlowId, u64), (Ranges, NoteSlot)>);
+
+impl Named {
+    pub fn recover(&mut self, revision: u64, flow: FlowId, pieces: Ranges, slot: NoteSlot) {
+        self.0.insert((flow, revision), (pieces, slot));
+    }
+
+    pub fn in_flow(&self, id: FlowId) -> Ranges {
+        self.0.range((id, 0)..=(id, u64::MAX)).flat_map(|(_, (pieces, _))| pieces.iter()).collect()
+    }
+
+    fn up_to(&self, revision: u64) -> BTreeMap<FlowId, Ranges> {
+        let calls = self.0.iter().filter(|((_, at), _)| *at <= revision);
+        by_flow(calls.flat_map(|(&(id, _), (pieces, _))| pieces.iter().map(move |some| (id, some))))
+    }
+}
+
+impl Destination<'_> {
+    pub fn acknowledge_ahead(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
+        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
+        self.inbox.log.admit(reader, &read, now, self.vault)?;
+        let mut named = by_flow(messages.iter().map(|id| (id.flow, id.seq..id.seq.saturating_add(1))));
+        named.iter_mut().for_each(|(&id, pieces)| pieces.subtract(&self.inbox.named.in_flow(id)));
+        let entries = self.entries_named(&named);
+        let mut open = pieces_of(entries.clone());
+        for (&id, pieces) in &named {
+            open.entry(id).or_default().add(&self.served_and_withdrawn(id, pieces));
+        }
+        open.retain(|_, pieces| !pieces.is_empty());
+        if open.is_empty() {
+            return Ok(());
+        }
+        let leaves_too_many_gaps = |(id, pieces): (&FlowId, &Ranges)| {
+            let arrived = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.arrived()).unwrap_or_default();
+            let before = arrived.union(&self.inbox.named.in_flow(*id));
+            before.union(pieces).iter().len() > before.iter().len().max(MOST_GAPS)
+        };
+        if open.iter().any(leaves_too_many_gaps) {
+            return Err(Refusal::StoreFull);
+        }
+        let revision = self.inbox.log.position(0).place.revision + 1;
+        let (mut is_whole, calls) = (true, self.inbox.named.0.len());
+        for (flow, pieces) in open {
+            // It leaves room for the step that frees it.
+            let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;
+            is_whole &= self.vault.has_room_for(bytes + self.ledger_bytes(flow, 1) + self.inbox.log.marks_bytes());
+            if is_whole {
+                let slot = self.vault.write(&Note::Named { revision, flow, pieces: pieces.clone() });
+                self.inbox.named.recover(revision, flow, pieces, slot);
+            }
+        }
+        if self.inbox.named.0.len() > calls {
+            self.inbox.log.revise(self.vault);
+            // The owner may only have watched them, and they must not expire meanwhile.
+            let end = entries.last().map_or(0, |(index, ..)| index + 1);
+            self.inbox.served.handle_page_in_hand(end, self.vault);
+        }
+        if is_whole { Ok(()) } else { Err(self.vault.store().limit().into()) }
+    }
+
+    /// The owner has presented a position of this revision, which acknowledges what it had named by then.
+    pub(super) fn acknowledge_named(&mut self, revision: u64) -> Result<(), Refusal> {
+        let named = self.inbox.named.up_to(revision);
+        if named.is_empty() {
+            return Ok(());
+        }
+        let entries = self.entries_named(&named);
+        // An id does not say which serving of its message is meant.
+        let (late, had): (Vec<_>, Vec<_>) =
+            entries.iter().cloned().partition(|&(index, ..)| self.inbox.ahead.was_shown_as_skipped(index));
+        self.settle_entries(&pieces_of(late), Self::mark_late)?;
+        self.settle_entries(&pieces_of(had), Self::mark_delivered)?;
+        for (id, pieces) in named {
+            let withdrawn = self.served_and_withdrawn(id, &pieces);
+            if !self.mark_delivered(id, &withdrawn) {
+                return Err(self.vault.store().limit().into());
+            }
+        }
+        let mut latest = 0;
+        for ((_, at), (_, slot)) in self.inbox.named.0.extract_if(.., |(_, at), _| *at <= revision) {
+            latest = latest.max(at);
+            self.vault.erase(slot);
+        }
+        self.inbox.ahead.note_acknowledged(&entries.iter().map(|&(index, ..)| index).collect(), latest, self.vault);
+        // The reply confirms it, as it does what a position has passed.
+        self.inbox.log.hold_until_synced(self.vault);
+        Ok(())
+    }
+
+    fn entries_named(&self, named: &BTreeMap<FlowId, Ranges>) -> Vec<Listed> {
+        let is_named = |(_, id, pieces): &Listed| named.get(id).is_some_and(|seqs| seqs.contains(pieces.start));
+        self.inbox.waiting().filter(is_named).collect()
+    }
+
+    /// The open messages that begin at `seqs`, and lost their entries after they were served.
+    fn served_and_withdrawn(&mut self, id: FlowId, seqs: &Ranges) -> Ranges {
+        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else {
+            return Ranges::default();
+        };
+        let open = ledger.may_have_run().map(|served| served.without(&ledger.placed())).unwrap_or_default();
+        let firsts: Vec<Held> = flow.among(&open.intersection(seqs)).filter(|held| held.is_first).copied().collect();
+        // One that is too late may have been shown as skipped.
+        firsts.iter().filter(|first| !self.is_too_late(id, first)).map(Held::onward).collect()
+    }
+}
