@@ -81,10 +81,12 @@ def test_a_gateway_does_not_forward_a_bundle_that_expired_while_it_slept(rig, as
         with (rig.home(node) / "log").open("w") as log:
             rig.spawn([BINARY, "gateway", "--settings", "gateway.toml"], cwd=rig.home(node), stderr=log)
 
-    export = f"listen = '127.0.0.1:{port}'\nexport = {{ to = 'ipn:2.3', lifetime_s = {ASLEEP_S} }}"
+    export = f"listen = '127.0.0.1:{port}'\nexport.to = 'ipn:2.3'"
     start_gateway(3, export, "id = 'ipn:1.0'\naccept_from = ['127.0.0.1']\nreaches = ['ipn:2']")
-    post.send(Outgoing(3, "stale", "task"))
-    eventually(lambda: post.read_reports(None).items)
+    post.send(Outgoing(3, "stale", "task", lifetime_s=ASLEEP_S))
+    record = rig.home(3) / "spool/inbox.record"
+    eventually(lambda: record.exists() and "-task-" in record.read_text())
+    time.sleep(1)
     with asleep():
         start_gateway(1, "mesh = ['ipn:2']\nexport.to = 'ipn:3.1'", f"id = 'ipn:3.0'\nconnect = '127.0.0.1:{port}'")
 

@@ -1,26 +1,31 @@
 //! The bundle protocol agent: every decision that the gateway makes, free of sockets and clocks.
 //!
 //! The caller sets the time, hands in what arrived, and asks for what is to go out. Nothing goes out before it is on
-//! disk, and the caller acknowledges nothing before [`Agent::commits_needed`] commits have ended.
+//! disk, and the caller acknowledges nothing before [`Agent::commits_needed`] commits have ended. It acknowledges a
+//! message to the node only once that has been [passed on](Agent::passed_on), and a bundle to a peer only once it
+//! [may](Agent::may_acknowledge).
 
 mod ages;
+mod answers;
 mod arrivals;
+mod cache;
 mod custodian;
 mod dating;
 mod exports;
 mod handover;
+mod inherited;
 mod labels;
 mod offers;
 mod pace;
 mod parts;
 mod reassembly;
+mod records;
 mod to_mesh;
 mod to_peers;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::Display;
 use std::mem;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,31 +33,30 @@ use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Ranges};
 use embermesh_node::api::Position;
 use embermesh_store::{Commit, Committed, Failed, Store};
 
+pub use self::answers::Taken;
 pub use self::arrivals::Sender;
+use self::cache::Cache;
 use self::custodian::Custodian;
-use self::labels::{describe, identity, is_adopted, is_export, kind_of, slot};
-use self::offers::Offers;
+use self::labels::{describe, identity, is_export, is_marked, kind_of, slot};
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
 pub use self::to_mesh::Batch;
 pub use self::to_peers::{Outgoing, Transferred, Waiting};
 use crate::Settings;
-use crate::bp::custody::Signal;
+use crate::bp::custody::{Claim, Counter, Signal};
 use crate::bp::status::{Event, Subject};
-use crate::bp::{Bundle, CreationTimestamp, Eid, Id, ReasonCode, Unacceptable, millis};
-use crate::routes::{Hop, Routes, node_endpoint};
+use crate::bp::{Bundle, Eid, ReasonCode, Unacceptable, millis};
+use crate::routes::{Routes, node_endpoint};
 pub use crate::spool::Ticket;
 use crate::spool::{Digest, Lane, Moment, Origin, Parcel, Queues, Seen, Slot, Spool};
 
-/// The lifetime of the gateway's own reports and signals.
-const REPORT_LIFETIME: Duration = Duration::from_secs(86_400);
 /// A crash can cost the bundles in the spool this much of their age.
 const CLOCK_SAVED_EVERY_MS: u64 = 10_000;
 /// How long a bundle waits that only new settings, here or at the next hop, can let go. It doubles with each try.
 const FIRST_RETRY_MS: u64 = 2_000;
 const SLOWEST_RETRY_MS: u64 = 60_000;
 const DATE_AWAITED_MS: u64 = 1_000;
-const MOST_UNSPOOLED: usize = 20_000;
+const ROOM_AWAITED_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -84,35 +88,37 @@ pub struct Agent {
     custodians: Vec<Custodian>,
     paces: Vec<Pace>,
     unsent_signals: BTreeMap<Eid, Signal>,
-    /// The gateway's own records that wait for room in the spool.
-    unspooled: VecDeque<Bundle>,
+    cache: Cache,
+    /// Bundles that the node has accepted, and that stay for a receipt or a report.
+    with_the_node: HashSet<Ticket>,
+    unanswered_claims: HashMap<Ticket, (Counter, Claim)>,
+    /// Bundles that were lost to damage, and that their sender may not yet have been answered for.
+    damaged: HashSet<Digest>,
+    node_is_away: bool,
+    /// Bundles that have been passed on, and stay until their status reports have room. Each has its mesh message.
+    unreported: BTreeMap<Ticket, Option<MessageId>>,
     /// How long each bundle that was set aside last waited.
     set_aside_ms: HashMap<Ticket, u64>,
-    offers: HashMap<Ticket, Offers>,
-    /// Tasks that ended between their booking and the node's answer.
-    unconfirmed: BTreeSet<Ticket>,
+    /// How many transfers of each bundle the next node may have taken.
+    offers: HashMap<Ticket, u32>,
+    last_reports_due_ms: HashMap<Ticket, u64>,
     /// Bundles before this one have been through a time when the gateway was off.
     first_ticket: Ticket,
-    /// The node has yet to say whether the spool is an old copy.
-    may_be_old: bool,
     last_mesh_lane: Option<Lane>,
     batch_made_ms: u64,
     alerts_paid_by_ms: u64,
-    /// The node has had no room for more keys.
-    keyless_until_ms: u64,
-    /// `None` until the node has named them.
-    posts: Option<Vec<NodeId>>,
     /// As of when each bundle was stamped, in the batch that is with the node.
     stamped: HashMap<Ticket, Moment>,
-    next_sequence_number: u64,
+    /// ION keeps only 32 bits.
+    next_sequence_number: u32,
     /// Stored since the last commit began, and stored before it.
     uncommitted: Vec<Ticket>,
     committing: Vec<Ticket>,
     commits_begun: u64,
     commits_ended: u64,
     boot: Option<Digest>,
-    /// From when to when the gateway last stood still.
-    pause_ms: Range<u64>,
+    /// When the gateway will have read what gathered while it last stood still.
+    caught_up_ms: u64,
     opened: (Instant, u64),
     clock_ms: u64,
     wall_ms: i64,
@@ -123,7 +129,6 @@ impl Agent {
     /// `seed` must be fresh for each start. It keeps this start's numbers apart from those of a lost spool.
     pub fn open(settings: Arc<Settings>, node: NodeId, store: Box<dyn Store>, now: Now, seed: u64) -> Self {
         let spool = Spool::open(store, settings.spool_shares());
-        let offered = spool.tickets().into_iter().filter(|&ticket| spool.was_offered(ticket));
         let mut agent = Self {
             routes: settings.routes(Some(node)),
             custodians: (0..settings.peers.len() as u64).map(|peer| Custodian::new((seed >> 33) + peer + 1)).collect(),
@@ -133,26 +138,28 @@ impl Agent {
             queues: Queues::default(),
             joining: HashMap::new(),
             unsent_signals: BTreeMap::new(),
-            unspooled: VecDeque::new(),
+            cache: Cache::default(),
+            with_the_node: HashSet::new(),
+            unanswered_claims: HashMap::new(),
+            damaged: HashSet::new(),
+            node_is_away: false,
+            unreported: BTreeMap::new(),
             overrunning: HashMap::new(),
             set_aside_ms: HashMap::new(),
-            offers: offered.map(|ticket| (ticket, Offers::UNANSWERED)).collect(),
-            unconfirmed: BTreeSet::new(),
+            offers: HashMap::new(),
+            last_reports_due_ms: HashMap::new(),
             first_ticket: spool.next_ticket(),
-            may_be_old: false,
             last_mesh_lane: None,
             batch_made_ms: 0,
             alerts_paid_by_ms: 0,
-            keyless_until_ms: 0,
-            posts: None,
             stamped: HashMap::new(),
-            next_sequence_number: seed >> 2,
+            next_sequence_number: (seed ^ seed >> 32) as u32,
             uncommitted: Vec::new(),
             committing: Vec::new(),
             commits_begun: 0,
             commits_ended: 0,
             boot: None,
-            pause_ms: 0..0,
+            caught_up_ms: 0,
             opened: (now.mono, spool.state.clock_ms),
             clock_ms: spool.state.clock_ms,
             wall_ms: now.wall_ms,
@@ -164,7 +171,7 @@ impl Agent {
             if parcel.origin == Origin::Parts {
                 // Damage may have taken one of the others.
                 let part = agent.spool.part(ticket).filter(|_| !agent.spool.is_damaged());
-                if !part.is_some_and(|part| agent.resume_part(parcel, part)) {
+                if !part.is_some_and(|part| agent.resume_part(parcel, part, &bundle)) {
                     agent.discard(ticket);
                 }
                 continue;
@@ -175,6 +182,8 @@ impl Agent {
             agent.queues.release(ticket);
             if let (Some(set), Ok((span, _))) = (parcel.joins, bundle.span()) {
                 agent.joining.entry(set).or_default().insert(span);
+            } else if agent.spool.is_cached(ticket) {
+                agent.cache.make_dormant(ticket);
             }
         }
         agent
@@ -197,21 +206,23 @@ impl Agent {
 
     /// Call it a few times a second. Custody signals gather between calls.
     pub fn handle_timeout(&mut self) {
+        while let Some((&ticket, &message)) = self.unreported.first_key_value()
+            && self.has_room_for_a_report()
+            && self.complete(ticket, message)
+        {}
+        self.end_cached_messages();
         while let Some(ticket) = self.queues.first_expired(self.clock_ms) {
             self.delete(ticket, &expired());
         }
         self.queues.advance(self.clock_ms);
-        for (custodian, signal) in mem::take(&mut self.unsent_signals) {
-            self.originate(custodian, signal.encode());
-        }
-        self.spool_records();
+        self.send_signals();
         self.spool.forget_old(self.clock_ms);
         if !self.spool.is_empty() && self.clock_ms >= self.spool.state.clock_ms + CLOCK_SAVED_EVERY_MS {
             self.spool.touch();
         }
     }
 
-    /// Only tasks expire.
+    /// How many bundles made of mesh messages have ended in the spool.
     pub fn expired_exports(&self) -> u64 {
         self.spool.expired_exports()
     }
@@ -275,10 +286,22 @@ impl Agent {
         age: Duration,
         joins: Option<Digest>,
     ) -> Result<Ticket, Rejection> {
-        let parcel = self.parcel(identity(bundle), origin, millis(age), joins);
+        self.hold_as(identity(bundle), origin, bundle, age, joins)
+    }
+
+    fn hold_as(
+        &mut self,
+        name: Digest,
+        origin: Origin,
+        bundle: &Bundle,
+        age: Duration,
+        joins: Option<Digest>,
+    ) -> Result<Ticket, Rejection> {
+        let parcel = self.parcel(name, origin, millis(age), joins);
         self.spool.put(parcel, &bundle.encode()).map_err(|_| Rejection::Full)?;
         let slot = self.slot(&parcel, bundle);
-        if slot.is_task {
+        self.damaged.remove(&name);
+        if slot.is_task && !self.spool.is_cached(parcel.ticket) {
             self.note_arrival(&parcel).map_err(|_| Rejection::Full)?;
         }
         self.spool.count_as(parcel.ticket, kind_of(&self.routes, origin, bundle));
@@ -294,7 +317,7 @@ impl Agent {
 
     fn slot(&self, parcel: &Parcel, bundle: &Bundle) -> Slot {
         let slot = slot(&self.routes, parcel, bundle);
-        self.next_renewal_ms(parcel, bundle).map_or(slot, |expires_ms| Slot { expires_ms, is_renewable: true, ..slot })
+        if self.is_kept_for_good(parcel, bundle) { Slot { expires_ms: u64::MAX, ..slot } } else { slot }
     }
 
     fn parcel(&self, digest: Digest, origin: Origin, age_on_arrival_ms: u64, joins: Option<Digest>) -> Parcel {
@@ -303,13 +326,9 @@ impl Agent {
     }
 
     fn load(&mut self, ticket: Ticket) -> Option<(Parcel, Bundle)> {
-        self.load_as_of(ticket, self.now())
-    }
-
-    fn load_as_of(&mut self, ticket: Ticket, at: Moment) -> Option<(Parcel, Bundle)> {
         let (parcel, bytes) = self.spool.get(ticket)?;
         let mut bundle = Bundle::decode(&bytes).ok()?;
-        self.renew(&parcel, &mut bundle, at);
+        self.bring_up_to_date(&parcel, &mut bundle);
         Some((parcel, bundle))
     }
 
@@ -319,10 +338,13 @@ impl Agent {
             if whole != ticket {
                 self.discard_parts(whole);
                 self.queues.release(whole);
-            } else if self.spool.holds(ticket) {
-                tracing::error!("a bundle is damaged in the spool, and is lost");
-                if let Some(task) = self.spool.task(ticket).filter(|_| !self.may_have_left(ticket)) {
-                    self.tell_of_failure(task, None);
+            } else if let Some(name) = self.spool.name_of(ticket) {
+                if self.spool.is_cached(ticket) {
+                    tracing::warn!("a bundle is damaged in the spool, and will be made again of the node's message");
+                    self.hold_back_later_tasks(ticket);
+                } else {
+                    tracing::error!("a bundle is damaged in the spool, and is lost unless its sender still has it");
+                    self.damaged.insert(name);
                 }
                 self.discard(ticket);
             }
@@ -334,6 +356,10 @@ impl Agent {
     fn take(&mut self, lane: Lane) -> Option<(Parcel, Bundle)> {
         loop {
             let ticket = self.queues.take(lane)?;
+            if self.cache.hold_back(self.whole_of(ticket), ticket) {
+                self.queues.release_at(ticket, u64::MAX);
+                continue;
+            }
             let Some((parcel, bundle)) = self.load_or_drop(ticket) else { continue };
             if self.age(&parcel, self.now()) < bundle.primary.lifetime {
                 return Some((parcel, bundle));
@@ -341,6 +367,8 @@ impl Agent {
             // A date that nobody confirms only holds a task back, until a later task must pass it.
             let is_overtaken = self.queues.behind(self.whole_of(ticket)).next_back() >= Some(self.first_ticket);
             if is_overtaken
+                || !self.is_task(ticket)
+                || self.spool.is_cached(self.whole_of(ticket))
                 || self.timed_ms(&parcel, self.now()).is_some()
                 || self.witnesses.settle_the_date(self.now())
             {
@@ -373,68 +401,80 @@ impl Agent {
         Moment { clock_ms: self.clock_ms, wall_ms: self.wall_ms }
     }
 
-    /// The next node has the bundle; if that is in the mesh, as `message`.
-    fn complete(&mut self, ticket: Ticket, message: Option<MessageId>) {
+    /// The next node has the bundle; if that is in the mesh, as `message`. Returns false if it stays for its report.
+    fn complete(&mut self, ticket: Ticket, message: Option<MessageId>) -> bool {
         if let (Some(slot), Some((parcel, bundle))) = (self.queues.slot(ticket), self.load(ticket)) {
             let subject = Subject::of(&bundle);
-            self.report(&subject, Event::Forwarded);
-            // The mesh delivers a message once, but a bundle can reach another gateway twice.
-            if parcel.origin != Origin::Gateway && !is_export(parcel.origin, &bundle) {
+            self.handle_node_has(ticket);
+            if !self.report(&subject, Event::Forwarded) {
+                self.unreported.insert(ticket, message);
+                self.note_offer(ticket);
+                self.queues.hold_until(ticket, u64::MAX);
+                return false;
+            }
+            if is_export(parcel.origin, &bundle) {
+                // A crash must not make a new bundle of a message that the node has yet to let go.
+                if self.spool.is_cached(ticket) || self.cache.message_of(&parcel.digest).is_some() {
+                    self.spool.remember_left(parcel.digest);
+                }
+            } else if parcel.origin != Origin::Gateway {
                 let awaits = message.filter(|_| self.settings.status_reports && subject.wants_outcome());
                 let seen = Seen { digest: parcel.digest, until_ms: slot.expires_ms, awaits: awaits.zip(Some(subject)) };
                 let is_in_transit = slot.is_task && self.spool.has_room_to_remember_a_task_in_transit();
                 self.spool.remember(seen, is_in_transit || matches!(slot.lane, Lane::Mesh(_, Class::Task)));
             }
         }
+        self.spool.name_of(ticket).into_iter().for_each(|name| self.handle_left(name));
         self.discard(ticket);
+        true
     }
 
-    /// Gives the bundle up, unless it can be renewed or may have reached another gateway.
+    /// Gives the bundle up, unless another gateway may have it, or only its parts are too old.
     fn delete(&mut self, ticket: Ticket, cause: &Unacceptable) {
-        if self.may_be_old && self.spool.task(self.whole_of(ticket)).is_some() {
-            return self.queues.hold_until(ticket, self.clock_ms + DATE_AWAITED_MS);
-        }
-        let ticket = self.whole_of(ticket);
-        if self.is_task(ticket) && self.awaits_receipt(ticket) && self.spool.booked(ticket).is_some() {
-            return self.await_last_report(ticket);
-        }
-        match self.load(ticket) {
-            Some((parcel, bundle)) if self.is_renewable(&parcel, &bundle) => {
-                if !self.may_keep_parts(ticket, &bundle) {
-                    self.discard_parts(ticket);
-                }
-                self.unqueue(ticket);
-                self.queues.insert(ticket, self.slot(&parcel, &bundle));
-                // Not at once, since the caller may be emptying its lane.
-                let has_parts = self.spool.parts_of(ticket).next().is_some();
-                self.queues.release_at(ticket, if has_parts { u64::MAX } else { self.clock_ms });
-            }
-            _ => self.give_up(ticket, cause),
+        let whole = self.whole_of(ticket);
+        let outlives = |slot: Slot| !slot.is_task && slot.expires_ms == u64::MAX;
+        if whole != ticket && self.queues.slot(whole).is_some_and(outlives) {
+            self.discard_parts(whole);
+            self.queues.release(whole);
+        } else if !self.await_last_report(whole) {
+            self.give_up(whole, cause);
         }
     }
 
     fn give_up(&mut self, ticket: Ticket, cause: &Unacceptable) {
-        let (loaded, task, is_in_doubt) = (self.load(ticket), self.spool.task(ticket), self.may_have_left(ticket));
-        self.discard(ticket);
-        if let Some(task) = task.filter(|_| !is_in_doubt) {
-            self.tell_of_failure(task, loaded.as_ref().map(|(_, bundle)| bundle));
-        }
-        if let Some((parcel, bundle)) = loaded {
-            if is_export(parcel.origin, &bundle) || is_adopted(parcel.origin, &bundle) {
-                self.spool.count_expired_export();
+        if let Some((parcel, bundle)) = self.load(ticket).filter(|_| !self.unreported.contains_key(&ticket)) {
+            // Another gateway that has it sends its own reports.
+            let is_elsewhere = self.last_reports_due_ms.contains_key(&ticket) && self.spool.booked(ticket).is_some();
+            if !is_elsewhere && !self.report(&Subject::of(&bundle), Event::Deleted(cause.reason)) {
+                self.discard_parts(ticket);
+                self.queues.leave_line(ticket);
+                return self.queues.hold_until(ticket, self.clock_ms + ROOM_AWAITED_MS);
             }
-            let doubt = if is_in_doubt { ", and the next node may have it" } else { "" };
+            if is_export(parcel.origin, &bundle) || is_marked(parcel.origin, &bundle) {
+                self.spool.count_expired_export();
+            } else if cause.reason != ReasonCode::LifetimeExpired {
+                // The gateway that sent it only waits to hear that it is dealt with.
+                self.handle_left(parcel.digest);
+            }
+            let doubt = if self.may_have_left(ticket) { ", and the next node may have it" } else { "" };
             tracing::warn!("deleted {}: {cause}{doubt}", describe(&bundle));
-            self.report(&Subject::of(&bundle), Event::Deleted(cause.reason));
+        }
+        if !self.unreported.contains_key(&ticket) {
+            self.discard(ticket);
         }
     }
 
     fn discard(&mut self, ticket: Ticket) {
+        let (name, may_have_left) = (self.spool.name_of(ticket), self.may_have_left(ticket));
         self.discard_parts(ticket);
         self.unqueue(ticket);
         self.spool.remove(ticket);
         self.offers.remove(&ticket);
-        self.unconfirmed.remove(&ticket);
+        self.last_reports_due_ms.remove(&ticket);
+        self.with_the_node.remove(&ticket);
+        self.unanswered_claims.remove(&ticket);
+        self.unreported.remove(&ticket);
+        name.into_iter().for_each(|name| self.handle_removed(ticket, name, may_have_left));
     }
 
     fn unqueue(&mut self, ticket: Ticket) {
@@ -450,57 +490,6 @@ impl Agent {
                 drop(self.joining.remove(&set))
             }
             _ => {}
-        }
-    }
-
-    fn report(&mut self, subject: &Subject, event: Event) {
-        if self.settings.status_reports
-            && let Some(record) = subject.report(event, self.wall_ms)
-        {
-            self.originate(subject.report_to.clone(), record);
-        }
-    }
-
-    /// Sends an administrative record if there is a route.
-    fn originate(&mut self, to: Eid, record: Vec<u8>) {
-        self.record_for(to, record, REPORT_LIFETIME).into_iter().for_each(|bundle| self.send_record(bundle));
-    }
-
-    fn record_for(&mut self, to: Eid, record: Vec<u8>, lifetime: Duration) -> Option<Bundle> {
-        if !matches!(self.routes.hop(&to), Some(Hop::Peer(_) | Hop::Gateway(_))) {
-            tracing::warn!("no peer or other gateway reaches {to}, so it gets no reports or custody signals");
-            return None;
-        }
-        self.next_sequence_number += 1;
-        let timestamp = CreationTimestamp::from_parts(None, self.next_sequence_number);
-        let id = Id { source: self.own.clone(), timestamp, fragment_info: None };
-        let mut bundle = Bundle::new(id, to, Eid::Null, lifetime, record);
-        bundle.primary.flags.is_admin_record = true;
-        Some(bundle)
-    }
-
-    fn send_record(&mut self, bundle: Bundle) {
-        if self.unspooled.len() < MOST_UNSPOOLED {
-            self.unspooled.push_back(bundle);
-        } else {
-            tracing::warn!("no room in the spool for {}", describe(&bundle));
-        }
-        self.spool_records();
-    }
-
-    fn spool_records(&mut self) {
-        while self.spool.has_room_for(Origin::Gateway)
-            && let Some(mut bundle) = self.unspooled.front().cloned()
-        {
-            let age = if self.trusts_its_date() {
-                Duration::ZERO
-            } else {
-                dating::leave_undated(&mut bundle, Duration::ZERO)
-            };
-            if self.hold(Origin::Gateway, &bundle, age, None).is_err() {
-                return;
-            }
-            self.unspooled.pop_front();
         }
     }
 }

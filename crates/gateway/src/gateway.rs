@@ -93,7 +93,6 @@ async fn serve(
     let node = status.node;
     let gateway = Gateway::open(settings.clone(), node, Box::new(store))?;
     gateway.hear_clocks(&status);
-    gateway.with(Agent::await_continuity);
     // A disk that lets the spool open may still take no write.
     let proof = gateway.with(Agent::force_commit);
     let application = async {

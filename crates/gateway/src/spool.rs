@@ -18,9 +18,6 @@ use self::seen::SeenIndex;
 /// Added to what each record counts against a share, so that tiny bundles cannot fill memory with their index.
 const INDEX_BYTES: u64 = 1 << 10;
 const LEAST_MEMORY_BYTES: u64 = 48;
-/// How many exports may be ahead of their turn: one for each so many bytes of the spool, up to a limit.
-const BYTES_PER_EXPORT_AHEAD: u64 = 2 << 10;
-const MOST_AHEAD: u64 = 100_000;
 const BYTES_PER_RECORD: usize = MAX_RECORD_BYTES / 2;
 /// Kept free of bundles, for the bookings, memories and positions without which none could leave.
 const MOST_RESERVE_BYTES: u64 = 256 << 10;
@@ -43,14 +40,14 @@ struct Held {
     earlier_date_ms: Option<i64>,
     since_boot: Option<SinceBoot>,
     task: Option<MessageId>,
-    offered: Option<RecordId>,
+    is_cached: bool,
     kind: Option<Kind>,
 }
 
 pub struct Spool {
     store: Box<dyn Store>,
     held: HashMap<Ticket, Held>,
-    held_digests: HashSet<Digest>,
+    names: HashMap<Digest, Ticket>,
     booked_ids: HashMap<MessageId, Ticket>,
     /// Each bundle that has been cut, with each of its parts.
     parts: BTreeSet<(Ticket, Ticket)>,
@@ -59,14 +56,14 @@ pub struct Spool {
     share_bytes: u64,
     next_ticket: Ticket,
     seen: SeenIndex,
-    /// Exports that went before their turn. None may be forgotten until then. `None` if the disk had no room.
-    ahead: HashMap<Digest, Option<RecordId>>,
+    /// Exports that have left, and whose messages the node has yet to let go. `None` if the disk had no room.
+    left: HashMap<Digest, Option<RecordId>>,
     abandoned: BTreeMap<MessageId, Option<RecordId>>,
     /// Written with every commit.
     pub state: State,
     state_record: Option<RecordId>,
-    exporting: Option<(MessageId, Option<u64>)>,
-    exporting_record: Option<RecordId>,
+    /// The creation time of each message that goes in fragments.
+    dates: HashMap<MessageId, (Option<u64>, Option<RecordId>)>,
     expired_exports: u64,
     expired_exports_record: Option<RecordId>,
     dirty: bool,
@@ -85,25 +82,24 @@ impl Spool {
             share_bytes: (store.capacity_bytes() - memory_bytes) / shares,
             store,
             held: HashMap::new(),
-            held_digests: HashSet::new(),
+            names: HashMap::new(),
             booked_ids: HashMap::new(),
             parts: BTreeSet::new(),
             used_bytes: HashMap::new(),
             bytes_by_kind: HashMap::new(),
             next_ticket: Ticket(0),
             seen: SeenIndex::new(memory_bytes),
-            ahead: HashMap::new(),
+            left: HashMap::new(),
             abandoned: BTreeMap::new(),
             state: State::default(),
             state_record: None,
-            exporting: None,
-            exporting_record: None,
+            dates: HashMap::new(),
             expired_exports: 0,
             expired_exports_record: None,
             dirty: false,
         };
         records.sort_by_key(|(_, record, ..)| match record {
-            Record::Parcel(parcel) => (parcel.ticket.0, 0),
+            Record::Parcel(parcel) | Record::Cached(parcel) => (parcel.ticket.0, 0),
             Record::Continued { ticket, index } => (ticket.0, *index),
             Record::Seen(seen) => (seen.until_ms, 0),
             _ => (u64::MAX, 0),
@@ -113,7 +109,8 @@ impl Spool {
         for (id, record, len, record_bytes) in records {
             match record {
                 Record::State(state) => (spool.state, spool.state_record) = (state, Some(id)),
-                Record::Parcel(parcel) => spool.index(parcel, id, len),
+                Record::Parcel(parcel) => spool.index(parcel, false, id, len),
+                Record::Cached(parcel) => spool.index(parcel, true, id, len),
                 Record::Continued { ticket, .. } => spool.extend(ticket, id, len),
                 Record::Seen(seen) => {
                     let memory = Memory { number: earlier_numbers.next().unwrap_or_default(), is_task: false, seen };
@@ -124,15 +121,12 @@ impl Spool {
                 Record::Part(Part { ticket, .. })
                 | Record::EarlierDate { ticket, .. }
                 | Record::SinceBoot { ticket, .. }
+                | Record::Offered(ticket)
                 | Record::Task { ticket, .. } => spool.index_attached(id, ticket, record),
-                Record::Ahead(digest) => _ = spool.ahead.insert(digest, Some(id)),
+                Record::Left(digest) => _ = spool.left.insert(digest, Some(id)),
                 Record::Abandoned(task) => _ = spool.abandoned.insert(task, Some(id)),
-                Record::Offered(ticket) => match spool.held.get_mut(&ticket) {
-                    Some(held) => held.offered = Some(id),
-                    None => spool.store.remove(id),
-                },
                 Record::Exporting { id: message, created_ms } => {
-                    (spool.exporting, spool.exporting_record) = (Some((message, created_ms)), Some(id))
+                    _ = spool.dates.insert(message, (created_ms, Some(id)))
                 }
                 Record::ExpiredExports(count) => {
                     (spool.expired_exports, spool.expired_exports_record) = (count, Some(id))
@@ -147,8 +141,17 @@ impl Spool {
         self.held.keys().copied().collect()
     }
 
-    pub fn holds(&self, ticket: Ticket) -> bool {
-        self.held.contains_key(&ticket)
+    pub fn name_of(&self, ticket: Ticket) -> Option<Digest> {
+        Some(self.held.get(&ticket)?.parcel.digest)
+    }
+
+    pub fn ticket_of(&self, name: &Digest) -> Option<Ticket> {
+        self.names.get(name).copied()
+    }
+
+    /// Whether the node holds the message that the bundle was made of.
+    pub fn is_cached(&self, ticket: Ticket) -> bool {
+        self.held.get(&ticket).is_some_and(|held| held.is_cached)
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -187,7 +190,7 @@ impl Spool {
 
     /// Whether the bundle is here now, or was passed on.
     pub fn knows(&self, digest: &Digest) -> bool {
-        self.held_digests.contains(digest) || self.seen.contains(digest) || self.ahead.contains_key(digest)
+        self.names.contains_key(digest) || self.seen.contains(digest) || self.left.contains_key(digest)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -203,14 +206,22 @@ impl Spool {
 
     /// Stores all of the bundle or none of it.
     pub fn put(&mut self, parcel: Parcel, bundle: &[u8]) -> Result<(), Full> {
-        let ticket = parcel.ticket;
+        let (ticket, is_cached) = (parcel.ticket, parcel.origin == Origin::Mesh);
         if !self.fits(parcel.origin, bundle.len() as u64) {
             return Err(self.store.limit());
         }
         for (index, part) in (0..).zip(bundle.chunks(BYTES_PER_RECORD)) {
-            let head = if index == 0 { Record::Parcel(parcel) } else { Record::Continued { ticket, index } };
+            let head = match index {
+                0 if is_cached => Record::Cached(parcel),
+                0 => Record::Parcel(parcel),
+                _ => Record::Continued { ticket, index },
+            };
             let record = self.store.put(&[&head.to_bytes(), part].concat()).inspect_err(|_| self.remove(ticket))?;
-            if index == 0 { self.index(parcel, record, part.len()) } else { self.extend(ticket, record, part.len()) }
+            if index == 0 {
+                self.index(parcel, is_cached, record, part.len())
+            } else {
+                self.extend(ticket, record, part.len())
+            }
         }
         self.dirty = true;
         Ok(())
@@ -229,10 +240,6 @@ impl Spool {
         self.attach(ticket, Record::SinceBoot { ticket, reading })
     }
 
-    pub fn put_task(&mut self, ticket: Ticket, id: MessageId) -> Result<(), Full> {
-        self.attach(ticket, Record::Task { ticket, id })
-    }
-
     /// Adds a record to a bundle that has just been put. With no room, the bundle goes too.
     fn attach(&mut self, ticket: Ticket, record: Record) -> Result<(), Full> {
         let id = self.store.put(&record.to_bytes()).inspect_err(|_| self.remove(ticket))?;
@@ -244,28 +251,9 @@ impl Spool {
         self.held.get(&ticket)?.since_boot
     }
 
-    /// The mesh task that the bundle was made of.
+    /// The mesh task that 0.4.0 made the bundle of.
     pub fn task(&self, ticket: Ticket) -> Option<MessageId> {
         self.held.get(&ticket)?.task
-    }
-
-    pub fn was_offered(&self, ticket: Ticket) -> bool {
-        self.held.get(&ticket).is_some_and(|held| held.offered.is_some())
-    }
-
-    /// Returns whether it wrote that down now. It does not if even the reserve is used up.
-    pub fn note_offered(&mut self, ticket: Ticket) -> bool {
-        let Some(held) = self.held.get_mut(&ticket).filter(|held| held.offered.is_none()) else { return false };
-        held.offered = put_freeing(&mut *self.store, &Record::Offered(ticket).to_bytes(), 0).ok();
-        self.dirty |= held.offered.is_some();
-        held.offered.is_some()
-    }
-
-    pub fn forget_offered(&mut self, ticket: Ticket) {
-        if let Some(record) = self.held.get_mut(&ticket).and_then(|held| held.offered.take()) {
-            self.store.remove(record);
-            self.dirty = true;
-        }
     }
 
     /// Notes that an exported task will never be passed on.
@@ -315,10 +303,6 @@ impl Spool {
         booked_id(self.booked(ticket)?)
     }
 
-    pub fn booked_tickets(&self) -> Vec<Ticket> {
-        self.booked_ids.values().copied().collect()
-    }
-
     pub fn booked_as(&self, message: MessageId) -> Option<Ticket> {
         self.booked_ids.get(&message).copied()
     }
@@ -342,12 +326,13 @@ impl Spool {
 
     pub fn remove(&mut self, ticket: Ticket) {
         self.unbook(ticket);
-        self.forget_offered(ticket);
         let Some(Held { parcel, records, charge_bytes, part, kind, .. }) = self.held.remove(&ticket) else { return };
         kind.map(|kind| self.bytes_by_kind.entry(kind).and_modify(|used| *used -= charge_bytes));
         part.map(|part| self.parts.remove(&(part.whole, ticket)));
         records.into_iter().for_each(|record| self.store.remove(record));
-        self.held_digests.remove(&parcel.digest);
+        if self.ticket_of(&parcel.digest) == Some(ticket) {
+            self.names.remove(&parcel.digest);
+        }
         self.used_bytes.entry(parcel.origin).and_modify(|used| *used -= charge_bytes);
         self.dirty = true;
     }
@@ -360,36 +345,46 @@ impl Spool {
         self.dirty = true;
     }
 
-    /// Alerts have as much room again.
-    pub fn has_room_ahead(&self, is_alert: bool) -> bool {
-        let most = MOST_AHEAD.min(self.store.capacity_bytes() / BYTES_PER_EXPORT_AHEAD);
-        (self.ahead.len() as u64) < if is_alert { 2 * most } else { most }
-    }
-
-    pub fn remember_ahead(&mut self, digest: Digest) {
-        self.ahead.insert(digest, put_freeing(&mut *self.store, &Record::Ahead(digest).to_bytes(), 0).ok());
+    pub fn remember_left(&mut self, name: Digest) {
+        self.left.insert(name, put_freeing(&mut *self.store, &Record::Left(name).to_bytes(), 0).ok());
         self.dirty = true;
     }
 
-    pub fn exports_ahead(&self) -> Vec<Digest> {
-        self.ahead.keys().copied().collect()
+    pub fn forget_left(&mut self, name: &Digest) {
+        if let Some(Some(record)) = self.left.remove(name) {
+            self.store.remove(record);
+            self.dirty = true;
+        }
     }
 
-    /// If the export went ahead, it becomes an ordinary memory, since a crash can still bring its turn again.
-    pub fn handle_turn(&mut self, digest: Digest) {
-        if let Some(record) = self.ahead.remove(&digest) {
-            record.into_iter().for_each(|record| self.store.remove(record));
+    /// Forgets how far the exports of other messages had come. What has left becomes an ordinary memory, since a node
+    /// that has lost its disk can be sent the message again.
+    pub fn forget_progress_except(&mut self, names: &HashSet<&Digest>, is_open: impl Fn(MessageId) -> bool) {
+        for digest in self.left.keys().filter(|name| !names.contains(name)).copied().collect::<Vec<_>>() {
+            self.forget_left(&digest);
             self.remember(Seen { digest, until_ms: self.state.clock_ms, awaits: None }, false);
         }
+        let others: Vec<_> = self.dates.keys().copied().filter(|&message| !is_open(message)).collect();
+        others.into_iter().for_each(|message| self.forget_date(message));
     }
 
     /// The creation time of this message's fragments, which is `created_ms` unless they have one already.
     pub fn date_fragments(&mut self, id: MessageId, created_ms: Option<u64>) -> Option<u64> {
-        if self.exporting.is_none_or(|(last, _)| last != id) {
-            self.exporting = Some((id, created_ms));
-            replace(&mut *self.store, &mut self.exporting_record, &Record::Exporting { id, created_ms });
+        let put =
+            || (created_ms, put_freeing(&mut *self.store, &Record::Exporting { id, created_ms }.to_bytes(), 0).ok());
+        self.dates.entry(id).or_insert_with(put).0
+    }
+
+    /// `None` if it has no fragments yet.
+    pub fn date_of(&self, id: MessageId) -> Option<Option<u64>> {
+        self.dates.get(&id).map(|&(created_ms, _)| created_ms)
+    }
+
+    pub fn forget_date(&mut self, id: MessageId) {
+        if let Some((_, Some(record))) = self.dates.remove(&id) {
+            self.store.remove(record);
+            self.dirty = true;
         }
-        self.exporting?.1
     }
 
     pub fn expired_exports(&self) -> u64 {
@@ -402,13 +397,17 @@ impl Spool {
     }
 
     /// The bundle that went into the mesh as `message`, if it asked to hear the outcome.
-    pub fn take_awaited(&mut self, message: MessageId) -> Option<Seen> {
+    pub fn awaiting(&mut self, message: MessageId) -> Option<Seen> {
         let mut bytes = Vec::new();
-        self.store.get(self.seen.take_awaited(message)?, &mut bytes).ok()?;
+        self.store.get(self.seen.awaiting(message)?, &mut bytes).ok()?;
         let Ok((Record::Memory(Memory { seen, .. }) | Record::Seen(seen), _)) = Record::split(&bytes) else {
             return None;
         };
         Some(seen)
+    }
+
+    pub fn stop_awaiting(&mut self, message: MessageId) {
+        self.seen.stop_awaiting(message);
     }
 
     pub fn forget_old(&mut self, clock_ms: u64) {
@@ -441,7 +440,7 @@ impl Spool {
         self.store.end_commit(done)
     }
 
-    fn index(&mut self, parcel: Parcel, record: RecordId, len: usize) {
+    fn index(&mut self, parcel: Parcel, is_cached: bool, record: RecordId, len: usize) {
         let records = Vec::with_capacity(1);
         self.held.insert(
             parcel.ticket,
@@ -454,11 +453,11 @@ impl Spool {
                 earlier_date_ms: None,
                 since_boot: None,
                 task: None,
-                offered: None,
+                is_cached,
                 kind: None,
             },
         );
-        self.held_digests.insert(parcel.digest);
+        self.names.insert(parcel.digest, parcel.ticket);
         self.next_ticket = self.next_ticket.max(Ticket(parcel.ticket.0 + 1));
         self.extend(parcel.ticket, record, len);
     }

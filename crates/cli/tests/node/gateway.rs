@@ -7,9 +7,9 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_bundle::{Class, MessageId};
+use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::Client;
-use embermesh_node::api::{Entry, Envelope, Outcome, Submission, Watch};
+use embermesh_node::api::{Entry, Envelope, Outcome, Sighting, Submission, Watch};
 use embermesh_node::status::State;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -18,19 +18,27 @@ use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually, reading};
 const FIRST: Watch = Watch { from: None, max_entries: 1, wait: PATIENCE };
 const SMALL_SPOOL: &str = "spool_bytes = 1000000\nmax_bundle_bytes = 65536";
 
-/// Begins a TCPCL session as `ipn:8.0`, with no keepalives and segments and transfers of 64 KiB.
-fn dial(address: SocketAddr) -> Option<TcpStream> {
+/// Begins a TCPCL session as a peer with a number of one digit, with no keepalives and segments and transfers of 64 KiB.
+fn dial(address: SocketAddr, peer: u8) -> Option<TcpStream> {
     let (mut stream, limit) = (TcpStream::connect(address).ok()?, 65_536u64.to_be_bytes());
-    stream.write_all(&[&b"dtn!\x04\0\x07\0\0"[..], &limit, &limit, b"\0\x07ipn:8.0\0\0\0\0"].concat()).unwrap();
+    stream
+        .write_all(
+            &[&b"dtn!\x04\0\x07\0\0"[..], &limit, &limit, format!("\0\x07ipn:{peer}.0\0\0\0\0").as_bytes()].concat(),
+        )
+        .unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     Some(stream)
 }
 
-/// With the gateway of node 1.
 async fn session_with(rig: &Rig) -> TcpStream {
+    session_as(rig, 8).await
+}
+
+/// With the gateway of node 1.
+async fn session_as(rig: &Rig, peer: u8) -> TcpStream {
     let mut stream = None;
     eventually(async || {
-        stream = dial(rig.address(1));
+        stream = dial(rig.address(1), peer);
         stream.is_some()
     })
     .await;
@@ -59,12 +67,17 @@ fn settings_with_one_peer(rig: &Rig, more: &str) -> String {
 
 /// Reads and acknowledges a transfer of one segment.
 fn take_transfer(stream: &mut TcpStream) -> Vec<u8> {
+    let (head, bundle) = read_transfer(stream);
+    stream.write_all(&[&[2], &head[1..10], &head[14..]].concat()).unwrap();
+    bundle
+}
+
+fn read_transfer(stream: &mut TcpStream) -> ([u8; 22], Vec<u8>) {
     let mut head = [0; 22];
     stream.read_exact(&mut head).unwrap();
     let mut bundle = vec![0; u64::from_be_bytes(head[14..].try_into().unwrap()) as usize];
     stream.read_exact(&mut bundle).unwrap();
-    stream.write_all(&[&[2], &head[1..10], &head[14..]].concat()).unwrap();
-    bundle
+    (head, bundle)
 }
 
 #[tokio::test]
@@ -103,7 +116,7 @@ async fn a_task_that_ends_while_it_waits_for_room_is_reported_expired() {
     let _gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, SMALL_SPOOL));
     let large = Submission { envelope: envelope(1, Class::Task), body: vec![7; 60_000] };
     issuer.client.submit_batch(vec![large; 3]).await.unwrap();
-    eventually(async || post.client.status().await.unwrap().counters.delivered == 3).await;
+    eventually(async || post.client.status().await.unwrap().inbox_unread == 3).await;
     let task = issuer.client.submit(brief_task(b"land")).await.unwrap().id;
     let is_final = |outcome: &Outcome| *outcome != Outcome::Overdue;
     eventually(async || has_report(&issuer.client, task, is_final).await).await;
@@ -119,17 +132,20 @@ async fn tasks_pass_a_file_that_waits_for_room_in_order_and_never_late() {
     post.client.watch_inbox(Watch { wait: Duration::ZERO, ..FIRST }).await.unwrap();
     issuer.client.submit(Submission { envelope: envelope(1, Class::Bulk), body: vec![7; 600_000] }).await.unwrap();
     eventually(async || post.client.status().await.unwrap().inbox_unread == 1).await;
-    let lasting = |body: &[u8]| Submission { envelope: envelope(1, Class::Task), body: body.to_vec() };
-    let tasks = vec![lasting(b"climb"), brief_task(b"drop"), lasting(b"turn"), lasting(b"land")];
+    let tasks = vec![
+        lasting(Class::Task, b"climb"),
+        brief_task(b"drop"),
+        lasting(Class::Task, b"turn"),
+        lasting(Class::Task, b"land"),
+    ];
     let ids: Vec<_> = issuer.client.submit_batch(tasks).await.unwrap().into_iter().map(|it| it.unwrap().id).collect();
     eventually(async || post.client.trace(ids[3]).await.unwrap().state != State::Unknown).await;
     let _gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, SMALL_SPOOL));
-    eventually(async || has_report(&issuer.client, ids[3], |outcome| *outcome == Outcome::Delivered).await).await;
-    let has_ended = |outcome: &Outcome| *outcome != Outcome::Delivered;
-    eventually(async || has_report(&issuer.client, ids[1], has_ended).await).await;
+    eventually(async || has_report(&issuer.client, ids[1], |outcome| *outcome == Outcome::Expired).await).await;
     let before = take_until(&mut session_with(&rig).await, b"land");
     assert!(matches!(&before[..], [first, second, ..] if contains(first, b"climb") && !contains(second, b"climb")));
     assert!(before.iter().any(|it| contains(it, b"turn")) && !before.iter().any(|it| contains(it, b"drop")));
+    eventually(async || has_report(&issuer.client, ids[3], |outcome| *outcome == Outcome::Delivered).await).await;
 }
 
 #[tokio::test]
@@ -139,8 +155,8 @@ async fn a_task_that_ends_during_a_pause_of_the_gateway_is_not_exported() {
     let issuer = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
     let gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, ""));
     let mut session = session_with(&rig).await;
-    let lasting = |body: &[u8]| Submission { envelope: envelope(1, Class::Task), body: body.to_vec() };
-    let first = issuer.client.submit(lasting(b"climb")).await.unwrap().id;
+    let first = issuer.client.submit(lasting(Class::Task, b"climb")).await.unwrap().id;
+    take_until(&mut session, b"climb");
     eventually(async || has_report(&issuer.client, first, |outcome| *outcome == Outcome::Delivered).await).await;
     kill_process(Pid::from_child(&gateway.0), Signal::STOP).unwrap();
     let brief = issuer.client.submit(brief_task(b"drop")).await.unwrap().id;
@@ -148,7 +164,7 @@ async fn a_task_that_ends_during_a_pause_of_the_gateway_is_not_exported() {
     // The node has left the time on the air out of its age.
     tokio::time::sleep(Duration::from_secs(2)).await;
     kill_process(Pid::from_child(&gateway.0), Signal::CONT).unwrap();
-    issuer.client.submit(lasting(b"land")).await.unwrap();
+    issuer.client.submit(lasting(Class::Task, b"land")).await.unwrap();
     assert!(!take_until(&mut session, b"land").iter().any(|bundle| contains(bundle, b"drop")));
 }
 
@@ -167,13 +183,17 @@ async fn a_gateway_that_waits_with_a_file_settles_its_nodes_doubts() {
     let rig = Rig::new(&[Post, Sensor]);
     let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
     let sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
-    let gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, SMALL_SPOOL));
+    let settings = settings_with_one_peer(&rig, &format!("{SMALL_SPOOL}\nexport.bulk = 'ipn:7.4'"))
+        .replace("peers = [", "peers = [{ id = 'ipn:7.0', accept_from = ['127.0.0.1'], plaintext = true }, ");
+    let gateway = start_gateway(&rig, 1, settings);
+    let mut session = session_with(&rig).await;
     let with_receipt = |class, body| Submission { envelope: Envelope { receipt: true, ..envelope(1, class) }, body };
     let is_delivered = async |id| has_report(&sensor.client, id, |outcome| *outcome == Outcome::Delivered).await;
     let body = [vec![7; 600_000], b"the end".to_vec()].concat();
     let file = sensor.client.submit(with_receipt(Class::Bulk, body)).await.unwrap().id;
     eventually(async || post.client.status().await.unwrap().inbox_unread == 1).await;
     let early = sensor.client.submit(with_receipt(Class::Alert, b"smoke".to_vec())).await.unwrap().id;
+    take_until(&mut session, b"smoke");
     eventually(async || is_delivered(early).await).await;
 
     // No call fails, so only the node's answers tell of the loss.
@@ -184,8 +204,9 @@ async fn a_gateway_that_waits_with_a_file_settles_its_nodes_doubts() {
     let fire = sensor.client.submit(with_receipt(Class::Alert, b"fire".to_vec())).await.unwrap().id;
     let _post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
     kill_process(Pid::from_child(&gateway.0), Signal::CONT).unwrap();
+    assert!(take_until(&mut session, b"fire").is_empty());
     eventually(async || is_delivered(fire).await).await;
-    let mut session = session_with(&rig).await;
+    let mut session = session_as(&rig, 7).await;
     take_until(&mut session, b"the end");
     eventually(async || is_delivered(file).await).await;
 }
@@ -200,10 +221,13 @@ async fn kills_leave_no_gap_in_a_gateways_record() {
         let _gateway = start_gateway(&rig, 1, settings.clone());
         let (mut session, text) = (session_with(&rig).await, format!("round {round}."));
         sensor.client.submit(reading(1, text.as_bytes())).await.unwrap();
-        // It leaves as soon as its position is on disk.
         take_until(&mut session, text.as_bytes());
     }
     let _gateway = start_gateway(&rig, 1, settings);
+    // The last kill may have hidden an acknowledgement.
+    let mut session = session_with(&rig).await;
+    sensor.client.submit(reading(1, b"last")).await.unwrap();
+    take_until(&mut session, b"last");
     eventually(async || post.client.status().await.unwrap().inbox_unread == 0).await;
     let record = fs::read_to_string(rig.path(1, "spool/inbox.record")).unwrap();
     let last: serde_json::Value = record.lines().rev().find_map(|line| serde_json::from_str(line).ok()).unwrap();
@@ -218,24 +242,119 @@ fn brief_task(body: &[u8]) -> Submission {
 }
 
 #[tokio::test]
-async fn the_issuer_of_a_task_that_expires_in_the_spool_hears_that_it_failed() {
+async fn a_task_whose_peer_is_away_ends_expired_and_is_never_called_delivered() {
+    let rig = Rig::new(&[Post, Post]);
+    let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let issuer = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let _gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, ""));
+    let tasks = vec![lasting(Class::Task, b"climb"), brief_task(b"drop"), lasting(Class::Task, b"land")];
+    let ids: Vec<_> = issuer.client.submit_batch(tasks).await.unwrap().into_iter().map(|it| it.unwrap().id).collect();
+    assert_eq!(final_outcome(&issuer.client, ids[1]).await, Outcome::Expired);
+    assert_eq!(post.client.status().await.unwrap().counters.delivered, 0);
+    issuer.client.cancel(ids[0]).await.unwrap();
+    assert_eq!(final_outcome(&issuer.client, ids[0]).await, Outcome::Expired);
+    assert!(take_until(&mut session_with(&rig).await, b"land").is_empty());
+    assert_eq!(final_outcome(&issuer.client, ids[2]).await, Outcome::Delivered);
+}
+
+#[tokio::test]
+async fn a_spool_that_is_restored_from_a_copy_loses_no_export_and_repeats_none() {
     let rig = Rig::new(&[Post, Sensor]);
     let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
-    let _sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
-    let settings = format!(
-        "socket = 'api.sock'\nspool = 'spool'\nlisten = '{}'\nexport = {{ to = 'ipn:7.1', lifetime_s = 1 }}\n\
-         peers = [{{ id = 'ipn:7.0', accept_from = ['127.0.0.1'], plaintext = true }}]",
-        rig.address(2),
-    );
-    let _gateway = start_gateway(&rig, 2, settings);
-    let task = Submission { envelope: envelope(2, Class::Task), body: b"land".to_vec() };
-    let task = post.client.submit(task).await.unwrap().id;
-    let has_failed = |outcome: &Outcome| matches!(outcome, Outcome::Finished(result) if !result.succeeded);
-    eventually(async || has_report(&post.client, task, has_failed).await).await;
+    let sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let settings = settings_with_one_peer(&rig, "export.bulk = 'ipn:7.4'")
+        .replace("peers = [", "peers = [{ id = 'ipn:7.0', accept_from = ['127.0.0.1'], plaintext = true }, ");
+    let send = async |class, body| sensor.client.submit(lasting(class, body)).await.unwrap().id;
+    let has_unread = async |count| post.client.status().await.unwrap().inbox_unread == count;
+    let gateway = start_gateway(&rig, 1, settings.clone());
+    // This stays at the head of the inbox.
+    send(Class::Bulk, b"before the copy").await;
+    eventually(async || has_unread(1).await).await;
+    let gone = send(Class::Reading, b"gone").await;
+    eventually(async || has_unread(2).await).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(gateway);
+    copy_folder(&rig, "spool", "copy");
+
+    let gateway = start_gateway(&rig, 1, settings.clone());
+    let waiting = send(Class::Bulk, b"after the copy").await;
+    take_until(&mut session_with(&rig).await, b"gone");
+    assert_eq!(final_outcome(&sensor.client, gone).await, Outcome::Delivered);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(gateway);
+    copy_folder(&rig, "copy", "spool");
+
+    let _gateway = start_gateway(&rig, 1, settings);
+    assert_eq!(take_until(&mut session_as(&rig, 7).await, b"after the copy").len(), 1);
+    assert_eq!(final_outcome(&sensor.client, waiting).await, Outcome::Delivered);
+    send(Class::Reading, b"last").await;
+    assert!(take_until(&mut session_with(&rig).await, b"last").is_empty());
+}
+
+#[tokio::test]
+async fn a_spool_that_is_restored_from_a_copy_does_not_call_a_task_expired_that_its_peer_may_have() {
+    let rig = Rig::new(&[Post, Post]);
+    let _post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let issuer = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let start = || start_gateway(&rig, 1, settings_with_one_peer(&rig, ""));
+    let gateway = start();
+    drop(session_with(&rig).await);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(gateway);
+    copy_folder(&rig, "spool", "copy");
+    let (gateway, mut session) = (start(), session_with(&rig).await);
+    // The task's report must not wait for this, which stays at the head of the inbox.
+    issuer.client.submit(lasting(Class::Reading, b"wind")).await.unwrap();
+    read_transfer(&mut session);
+    let task = issuer.client.submit(brief_task(b"drop")).await.unwrap().id;
+    assert!(contains(&read_transfer(&mut session).1, b"drop"));
+    drop(gateway);
+    copy_folder(&rig, "copy", "spool");
+    let _gateway = start();
+    assert_eq!(final_outcome(&issuer.client, task).await, Outcome::InDoubt);
+}
+
+#[tokio::test]
+async fn an_export_by_way_of_a_second_gateway_is_delivered_only_once_its_peer_has_it() {
+    let rig = Rig::new(&[Post, Post, Post]);
+    let far = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let _near = rig.start(2, &rig.radio(2, 20_000_000, &[1, 3])).await;
+    let issuer = rig.start(3, &rig.radio(3, 20_000_000, &[2])).await;
+    let _far = start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]"));
+    let near =
+        "socket = 'api.sock'\nspool = 'spool'\nexport.to = 'ipn:8.3'\ngateways = [{ node = 1, reaches = ['ipn:8'] }]";
+    let _near = start_gateway(&rig, 2, near.into());
+    let send = async |Submission { envelope, body }| {
+        let envelope = Envelope { to: NodeId(2), ..envelope };
+        issuer.client.submit(Submission { envelope, body }).await.unwrap().id
+    };
+    let (alert, task) = (send(lasting(Class::Alert, b"fire")).await, send(brief_task(b"drop")).await);
+    assert_eq!(final_outcome(&issuer.client, task).await, Outcome::Expired);
+    assert!(!has_report(&issuer.client, alert, |_| true).await);
+    assert_eq!(far.client.status().await.unwrap().counters.delivered, 0);
+    assert!(take_until(&mut session_with(&rig).await, b"fire").is_empty());
+    assert_eq!(final_outcome(&issuer.client, alert).await, Outcome::Delivered);
+}
+
+fn lasting(class: Class, body: &[u8]) -> Submission {
+    Submission { envelope: Envelope { receipt: true, ..envelope(1, class) }, body: body.to_vec() }
+}
+
+fn copy_folder(rig: &Rig, from: &str, to: &str) {
+    fs::remove_dir_all(rig.path(1, to)).ok();
+    assert!(Command::new("cp").arg("-a").args([rig.path(1, from), rig.path(1, to)]).status().unwrap().success());
+}
+
+async fn final_outcome(source: &Client, id: MessageId) -> Outcome {
+    let finals = [Outcome::Delivered, Outcome::Expired, Outcome::InDoubt];
+    eventually(async || has_report(source, id, |outcome| finals.contains(outcome)).await).await;
+    let reports = source.watch_reports(Watch { max_entries: 10_000, ..FIRST }).await.unwrap().items.into_iter();
+    reports.map(|(report, _)| report).find(|it| it.id == id && finals.contains(&it.outcome)).unwrap().outcome
 }
 
 async fn has_report(source: &Client, id: MessageId, is_meant: impl Fn(&Outcome) -> bool) -> bool {
-    let reports = source.watch_reports(Watch { max_entries: 10_000, ..FIRST }).await.unwrap().items;
+    let reports =
+        source.watch_reports(Watch { from: None, max_entries: 10_000, wait: Duration::ZERO }).await.unwrap().items;
     reports.iter().any(|(report, _)| report.id == id && is_meant(&report.outcome))
 }
 
@@ -256,14 +375,13 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
     let file = Submission { envelope: envelope(1, Class::Bulk), body: vec![7; 1_200_000] };
     sensor.client.submit(file).await.unwrap();
     eventually(async || post.client.status().await.unwrap().inbox_unread == 2).await;
-    let peer =
-        |node| format!("{{ id = 'ipn:{node}.0', accept_from = ['127.0.0.1'], plaintext = true{peer_settings} }}");
+    let peer = |node, more| format!("{{ id = 'ipn:{node}.0', accept_from = ['127.0.0.1'], plaintext = true{more} }}");
     let settings = format!(
         "socket = 'api.sock'\nspool = 'spool'\nspool_bytes = 1000000\nmax_bundle_bytes = 20000\nlisten = '{}'\n\
          export = {{ to = 'ipn:7.3', {class} = 'ipn:8.3' }}\npeers = [{}, {}]",
         rig.address(1),
-        peer(7),
-        peer(8)
+        peer(7, peer_settings),
+        peer(8, "")
     );
     sensor
         .client
@@ -276,8 +394,12 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
     let _gateway = start_gateway(&rig, 1, settings);
 
     take_until(&mut session_with(&rig).await, b"fire");
-    // What was exported in its turn is no longer there to be found and exported ahead of the file.
-    let head = post.client.watch_inbox(FIRST).await.unwrap().items.remove(0).0.entry;
-    assert!(matches!(head, Entry::Message(message) if message.id != early));
     eventually(async || has_report(&sensor.client, fire, |outcome| *outcome == Outcome::Delivered).await).await;
+    // The first alert is acknowledged only if its peer is the one that is up.
+    let is_early = |seen: &Sighting| matches!(&seen.entry, Entry::Message(message) if message.id == early);
+    let waits = async || {
+        let head = post.client.watch_inbox(FIRST).await.unwrap().items;
+        head.iter().any(|(seen, _)| is_early(seen) && !seen.is_acknowledged)
+    };
+    eventually(async || waits().await == (class != Class::Alert)).await;
 }

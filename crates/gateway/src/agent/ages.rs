@@ -18,14 +18,13 @@ impl Agent {
         let before_ms = self.clock_ms;
         self.set_time(now);
         if self.clock_ms >= before_ms + SHORTEST_PAUSE_MS {
-            self.pause_ms = before_ms..self.clock_ms;
+            self.caught_up_ms = self.clock_ms + CATCHING_UP_MS;
         }
     }
 
-    /// How long what a peer has sent may have lain unread.
-    pub(super) fn unread_for(&self) -> Duration {
-        let is_recent = !self.pause_ms.is_empty() && self.clock_ms < self.pause_ms.end + CATCHING_UP_MS;
-        Duration::from_millis(if is_recent { self.clock_ms - self.pause_ms.start } else { 0 })
+    /// Whether what a peer has sent may have lain unread through a pause.
+    pub(super) fn has_just_paused(&self) -> bool {
+        self.clock_ms < self.caught_up_ms
     }
 
     /// Says that the monotonic clock has run since the machine's boot of this name. A restart within one boot is then
@@ -46,12 +45,15 @@ impl Agent {
     /// The time that the gateway was off counts only for a task, which must not run late.
     pub(super) fn age(&self, parcel: &Parcel, at: Moment) -> Duration {
         let mut held_ms = at.clock_ms.saturating_sub(parcel.arrived_ms);
-        if let Some(timed_ms) = self.timed_ms(parcel, at) {
+        let whole = self.whole_of(parcel.ticket);
+        if self.spool.is_cached(whole) {
+            held_ms += if parcel.ticket < self.first_ticket { self.cache.time_off_ms(whole) } else { 0 };
+        } else if let Some(timed_ms) = self.timed_ms(parcel, at) {
             held_ms = timed_ms;
         } else if parcel.ticket < self.first_ticket && self.is_task(parcel.ticket) {
             // A date of arrival that is later than today's allows was wrong. With no other, the time off is unknown.
             let today_ms = *self.witnesses.date_ms(at).end();
-            let by_date_ms = [Some(parcel.arrived_wall_ms), self.spool.earlier_date_ms(self.whole_of(parcel.ticket))]
+            let by_date_ms = [Some(parcel.arrived_wall_ms), self.spool.earlier_date_ms(whole)]
                 .into_iter()
                 .filter_map(|arrived_ms| Some(today_ms.saturating_sub(arrived_ms?)))
                 .find(|since_ms| since_ms.saturating_add_unsigned(dating::AGREE_WITHIN_MS) >= held_ms as i64);

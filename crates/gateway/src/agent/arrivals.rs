@@ -6,8 +6,8 @@ use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_node::api::Delivery;
 
 use super::handover::Mark;
-use super::labels::{class_of, is_adopted, kind_of};
-use super::{Agent, Rejection, describe, expired, identity};
+use super::labels::{class_of, is_marked, kind_of};
+use super::{Agent, Rejection, Taken, describe, expired, identity};
 use crate::bp::custody::{CUSTODY_BLOCK, Claim, Signal};
 use crate::bp::status::{Event, Subject};
 use crate::bp::{Block, Bundle, DTN_EPOCH_UNIX_MS, ReasonCode, Type, Unacceptable};
@@ -26,36 +26,61 @@ pub enum Sender {
     },
 }
 
+/// Each but a record has the name under which its bundle is spooled, or will be once it is whole.
+#[derive(Clone, Copy)]
 pub(super) enum Arrival {
-    New,
-    Copy,
+    Record,
+    New(Digest),
+    Copy(Digest),
     /// A fragment that waits for the rest.
     Part {
+        whole: Digest,
         is_new: bool,
     },
 }
 
+impl Arrival {
+    fn whole_bundle(self) -> Option<Digest> {
+        if let Self::New(name) | Self::Copy(name) = self { Some(name) } else { None }
+    }
+}
+
 impl Agent {
-    /// Takes a bundle, or a copy of one already taken. Tell its sender so only once it is on disk.
-    pub fn receive(&mut self, sender: Sender, bytes: &[u8]) -> Result<(), Rejection> {
+    /// Takes a bundle, or a copy of one already taken. Once it is on disk, ask [`Self::may_acknowledge`].
+    pub fn receive(&mut self, sender: Sender, bytes: &[u8]) -> Result<Taken, Rejection> {
         let bundle =
             Bundle::decode(bytes).inspect_err(|cause| tracing::warn!("refused a malformed bundle: {cause}"))?;
-        self.receive_decoded(sender, bundle)
+        Ok(Taken { name: self.receive_decoded(sender, bundle)?.whole_bundle(), at_ms: self.clock_ms })
     }
 
     /// Returns whether there was room, or `None` if the message's `body` is not a bundle.
     pub fn receive_from_gateway(&mut self, message: &Delivery, body: &[u8]) -> Option<bool> {
         let sender = Sender::Gateway { transit: message.age, left: message.lifetime.saturating_sub(message.age) };
-        Some(self.receive_decoded(sender, Bundle::decode(body).ok()?) != Err(Rejection::Full))
+        let bundle = Bundle::decode(body).ok()?;
+        let was_message = is_marked(Origin::Mesh, &bundle);
+        match self.receive_decoded(sender, bundle) {
+            Ok(Arrival::New(name) | Arrival::Copy(name)) => self.cache(message, Some(name), message.len),
+            Ok(Arrival::Part { whole, .. }) => {
+                self.cache(message, Some(whole), message.len);
+                // The fragment outlasts its message, and may yet be joined.
+                self.cache.note_offered(message.id);
+            }
+            Err(Rejection::Full) => return Some(false),
+            // Its source must not hear `delivered`, so it stays with the node until it ends.
+            Err(Rejection::Unacceptable(_)) if was_message => {}
+            Ok(Arrival::Record) | Err(Rejection::Unacceptable(_)) => self.cache(message, None, message.len),
+        }
+        Some(true)
     }
 
-    fn receive_decoded(&mut self, sender: Sender, mut bundle: Bundle) -> Result<(), Rejection> {
+    fn receive_decoded(&mut self, sender: Sender, mut bundle: Bundle) -> Result<Arrival, Rejection> {
         if let Sender::Peer(_) = sender {
             Mark::take_from(&mut bundle);
         }
         let (subject, name) = (Subject::of(&bundle), describe(&bundle));
         let asks_about_a_block =
             bundle.extensions.iter().any(|block| is_unknown(block) && block.flags.report_on_failure);
+        let received = if asks_about_a_block { Event::ReceivedUnknownBlock } else { Event::Received };
         // A custodian that cuts a bundle itself sends all of it this way. Other fragments may never all come.
         let is_from_custodian = |claim: &Claim| {
             self.peer(sender).is_some_and(|peer| claim.custodian.to_node_id().is_ok_and(|node| node == peer.id))
@@ -66,22 +91,27 @@ impl Agent {
         if let Sender::Peer(_) = sender {
             self.witnesses.hear_peer(&bundle, self.now());
         }
-        let outcome = self.admit(sender, bundle, claim.is_some());
+        let has_room = self.can_report(&subject, received) || self.spool.knows(&identity(&bundle));
+        let outcome = if has_room { self.admit(sender, bundle, claim.is_some()) } else { Err(Rejection::Full) };
         match &outcome {
-            Ok(Arrival::Copy | Arrival::Part { is_new: false }) => {}
-            Ok(_) if asks_about_a_block => self.report(&subject, Event::ReceivedUnknownBlock),
-            Ok(_) => self.report(&subject, Event::Received),
+            Ok(Arrival::Copy(_) | Arrival::Part { is_new: false, .. }) => {}
+            Ok(_) => _ = self.report(&subject, received),
             Err(Rejection::Full) => tracing::debug!("no room for {name}"),
             Err(Rejection::Unacceptable(cause)) => {
                 tracing::warn!("refused {name}: {cause}");
-                self.report(&subject, Event::Deleted(cause.reason));
+                if !self.report(&subject, Event::Deleted(cause.reason)) && self.peer(sender).is_none() {
+                    return Err(Rejection::Full);
+                }
             }
         }
-        if let Some((counter, claim)) = claim.filter(|_| !matches!(outcome, Ok(Arrival::Part { .. }))) {
-            // The signal is spooled after the bundle, so it cannot leave before the bundle is on disk.
-            self.unsent_signals.entry(claim.custodian).or_default().add(counter, claim.number, outcome.is_ok());
+        match (claim, &outcome) {
+            (None, _) | (_, Ok(Arrival::Part { .. })) => {}
+            (Some((counter, claim)), Ok(arrival)) => self.accept_custody(arrival.whole_bundle(), counter, claim),
+            (Some((counter, claim)), Err(_)) => {
+                self.unsent_signals.entry(claim.custodian).or_default().add(counter, claim.number, false);
+            }
         }
-        outcome.map(drop)
+        outcome
     }
 
     /// Whether it comes from another gateway's node, in a class that gateways use.
@@ -93,9 +123,9 @@ impl Agent {
         self.settings.gateways.iter().any(|gateway| gateway.node == node)
     }
 
-    fn admit(&mut self, sender: Sender, bundle: Bundle, is_claimed: bool) -> Result<Arrival, Rejection> {
+    fn admit(&mut self, sender: Sender, mut bundle: Bundle, is_claimed: bool) -> Result<Arrival, Rejection> {
         let hop = match (self.route(sender, &bundle), sender) {
-            // The other gateway has let it go, so it waits here for settings that give it a route.
+            // The mesh cannot take it back, so it waits here for settings that give it a route.
             (Err(cause), Sender::Gateway { .. }) => {
                 tracing::warn!("{} waits: {cause}", describe(&bundle));
                 None
@@ -103,8 +133,16 @@ impl Agent {
             (hop, _) => Some(hop?),
         };
         let age = self.age_on_arrival(sender, hop, &bundle)?;
-        // An adopted export is renewed, or if it is a task, given up with word to its issuer.
-        if age >= bundle.primary.lifetime && !is_adopted(self.origin(sender), &bundle) {
+        let (origin, primary) = (self.origin(sender), &bundle.primary);
+        if let Sender::Gateway { left, .. } = sender
+            && is_marked(origin, &bundle)
+            && class_of(&self.routes, origin, &bundle) != Some(Class::Task)
+        {
+            // An export may wait here for as long as its message lives.
+            let lifetime = primary.lifetime.max(age + left + self.settings.export.lifetime());
+            bundle.primary.readdress(primary.destination.clone(), lifetime);
+        }
+        if age >= bundle.primary.lifetime {
             return Err(expired().into());
         }
         if bundle.hops().is_some_and(|hops| hops.count > hops.limit) {
@@ -139,10 +177,11 @@ impl Agent {
         if hop == Some(Hop::Own) {
             self.handle_notice(sender, &bundle);
             self.consume(sender, &bundle.payload.data)?;
-            return Ok(Arrival::New);
+            return Ok(Arrival::Record);
         }
-        if self.spool.knows(&identity(&bundle)) {
-            return Ok(Arrival::Copy);
+        let name = identity(&bundle);
+        if self.spool.knows(&name) {
+            return Ok(Arrival::Copy(name));
         }
         let sealed = |why| Unacceptable::new(ReasonCode::UnexpectedSecurityOperation, why);
         if hop == Some(Hop::Application) && bundle.payload.is_encrypted() {
@@ -153,7 +192,7 @@ impl Agent {
         }
         let is_dispensable =
             |block: &Block| is_unknown(block) && block.flags.delete_block_on_failure && !block.is_protected();
-        let mark = Mark::of(&bundle).filter(|_| is_adopted(self.origin(sender), &bundle));
+        let mark = Mark::of(&bundle).filter(|_| is_marked(self.origin(sender), &bundle));
         bundle.extensions.retain(|block| block.kind != CUSTODY_BLOCK && !is_dispensable(block));
         mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
         // A peer can keep what is refused now. Another gateway cannot, so its bundle waits here.
@@ -169,13 +208,13 @@ impl Agent {
         if !replaces_fragments {
             self.require_room(kind_of(&self.routes, origin, &bundle))?;
         }
-        self.hold_export(origin, &bundle, age, mark.and_then(|mark| mark.task)).map(|()| Arrival::New)
+        self.hold(origin, &bundle, age, None).map(|_| Arrival::New(name))
     }
 
     /// An administrative record for the gateway. It asks for no status reports, so only custody signals matter.
     fn consume(&mut self, sender: Sender, record: &[u8]) -> Result<(), Unacceptable> {
         if let (Some(signal), Sender::Peer(peer)) = (Signal::decode(record)?, sender) {
-            self.custodians[peer].relieved_by(&signal).into_iter().for_each(|ticket| self.complete(ticket, None));
+            self.custodians[peer].relieved_by(&signal).into_iter().for_each(|ticket| _ = self.complete(ticket, None));
         }
         Ok(())
     }
@@ -210,6 +249,15 @@ impl Agent {
     /// of the block, so a task must be alive by both.
     fn age_on_arrival(&self, sender: Sender, hop: Option<Hop>, bundle: &Bundle) -> Result<Duration, Rejection> {
         let is_any_task = class_of(&self.routes, self.origin(sender), bundle) == Some(Class::Task);
+        if bundle.primary.id.timestamp.creation_time().is_none() && bundle.block(Type::BundleAge).is_none() {
+            // RFC 9171, 4.4.2.
+            let why = "its creation time is zero, and it has no age block";
+            return Err(Unacceptable::new(ReasonCode::BlockUnintelligible, why).into());
+        }
+        // Only a date could say whether it lay in the socket, and that may be wrong. Its sender will offer it again.
+        if is_any_task && self.peer(sender).is_some() && self.has_just_paused() {
+            return Err(Rejection::Full);
+        }
         let (transit, least) = match sender {
             Sender::Gateway { transit, left } if is_any_task => (transit, bundle.primary.lifetime.saturating_sub(left)),
             Sender::Gateway { transit, .. } => (transit, Duration::ZERO),
@@ -222,15 +270,10 @@ impl Agent {
             .map(|(created, now_ms)| Duration::from_millis(now_ms.saturating_sub(created.millisecs())));
         let by_block = bundle.age().map(|age| age + transit);
         let needs_both = is_task && self.witnesses.settle_the_date(self.now());
-        let age = if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit).max(least);
-        let unread = if is_any_task && self.peer(sender).is_some() { self.unread_for() } else { Duration::ZERO };
-        // Only its date can say whether it lay in the socket. If that may have ended it, its sender is to offer it again.
-        let by_date = by_date.filter(|_| age + unread < bundle.primary.lifetime);
-        let by_date = by_date.or(unread.is_zero().then_some(age)).ok_or(Rejection::Full)?;
-        Ok(by_date.clamp(age, age + unread))
+        Ok(if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit).max(least))
     }
 
-    /// Exports wait for ever, so none may keep out another kind.
+    /// Exports may wait for days, so none may keep out another kind.
     pub(super) fn require_room(&self, kind: Kind) -> Result<(), Rejection> {
         let may_pass = kind.origin == Origin::Mesh || kind.class == Some(Class::Alert);
         let has_room = self.spool.has_room_for(kind.origin) || (may_pass && self.spool.has_room_of_its_own(kind));

@@ -1,19 +1,18 @@
-//! Exports that leave by way of a second gateway.
+//! What a bundle needs to cross the mesh to a second gateway.
 //!
-//! The first keeps each until the mesh reports it delivered, and marks it as an export. The second then *adopts* it: it
-//! renews it as it does its own, or if it is a task that can go no further, has the first tell the issuer.
+//! The first keeps an export until the mesh reports it delivered, and the second lets its own node report that only once
+//! its peer has the bundle. So the export's source hears `delivered` only then.
 
-use embermesh_bundle::{MessageId, NodeId, Wire};
-use embermesh_node::api::MAX_LIFETIME;
+use embermesh_bundle::{MessageId, Wire};
+use embermesh_node::api::Delivery;
 
-use super::{Agent, Sender};
-use crate::bp::status::Subject;
-use crate::bp::{Bundle, ReasonCode, Type};
-use crate::routes::node_endpoint;
+use super::Agent;
+use crate::bp::{Bundle, Type};
 use crate::spool::Ticket;
 
-/// In the range that RFC 9171 leaves for private use. It never leaves the mesh.
+/// These are in the range that RFC 9171 leaves for private use. They never leave the mesh.
 const EXPORT_BLOCK: Type = Type::Unrecognised(229);
+const IN_TRANSIT_BLOCK: Type = Type::Unrecognised(230);
 /// Within a node's limit on alerts. The rest cross as readings.
 const ALERTS_APART_MS: u64 = 1_250;
 const ALERTS_IN_A_BURST: u64 = 20;
@@ -33,11 +32,8 @@ impl Mark {
         Some(Self { task: Wire::from_bytes(&block.data).ok()? })
     }
 
-    /// A gateway that does not know the block drops it.
     pub fn put_on(self, bundle: &mut Bundle) {
-        bundle.set_data(EXPORT_BLOCK, self.task.to_bytes());
-        let ours = bundle.extensions.iter_mut().filter(|block| block.kind == EXPORT_BLOCK);
-        ours.for_each(|block| block.flags.delete_block_on_failure = true);
+        put_private(bundle, EXPORT_BLOCK, self.task.to_bytes());
     }
 
     pub fn take_from(bundle: &mut Bundle) -> Option<Self> {
@@ -47,40 +43,26 @@ impl Mark {
     }
 }
 
-impl Agent {
-    pub fn hear_posts(&mut self, posts: Vec<NodeId>) {
-        self.posts = Some(posts);
-    }
+/// Tells a post that the alert which carries this bundle is no alarm for its people.
+pub(super) fn mark_in_transit(bundle: &mut Bundle) {
+    put_private(bundle, IN_TRANSIT_BLOCK, Delivery::IN_TRANSIT.to_vec());
+}
 
-    /// Whether an urgent bundle is to cross the mesh as an alert, which a node that is full of readings still takes.
-    /// A post would show it to its people as an alarm.
-    pub(super) fn crosses_as_an_alert(&mut self, ticket: Ticket, to: NodeId) -> bool {
+/// A gateway that does not know the block drops it.
+fn put_private(bundle: &mut Bundle, kind: Type, data: Vec<u8>) {
+    bundle.set_data(kind, data);
+    let ours = bundle.extensions.iter_mut().filter(|block| block.kind == kind);
+    ours.for_each(|block| block.flags.delete_block_on_failure = true);
+}
+
+impl Agent {
+    /// Whether an urgent bundle can cross the mesh as an alert, which a node that is full of readings still takes.
+    pub(super) fn crosses_as_an_alert(&mut self, ticket: Ticket) -> bool {
         let burst = if self.is_task(ticket) { TASKS_IN_A_BURST } else { ALERTS_IN_A_BURST };
-        let passes = self.posts.as_ref().is_some_and(|posts| !posts.contains(&to))
-            && self.alerts_paid_by_ms < self.clock_ms + burst * ALERTS_APART_MS;
+        let passes = self.alerts_paid_by_ms < self.clock_ms + burst * ALERTS_APART_MS;
         if passes {
             self.alerts_paid_by_ms = self.alerts_paid_by_ms.max(self.clock_ms) + ALERTS_APART_MS;
         }
         passes
-    }
-
-    /// Only the gateway that a task was addressed to can give its issuer a result.
-    pub(super) fn tell_of_failure(&mut self, task: MessageId, bundle: Option<&Bundle>) {
-        let first = node_endpoint(task.flow.destination);
-        if first == self.own {
-            return self.spool.abandon(task);
-        }
-        let deletion = |bundle| Subject::of(bundle).deletion_report(ReasonCode::NoAdditionalInformation);
-        if let Some(mut notice) = self.record_for(first, bundle.map(deletion).unwrap_or_default(), MAX_LIFETIME) {
-            Mark { task: Some(task) }.put_on(&mut notice);
-            self.send_record(notice);
-        }
-    }
-
-    pub(super) fn handle_notice(&mut self, sender: Sender, notice: &Bundle) {
-        let task = Mark::of(notice).and_then(|mark| mark.task).filter(|_| matches!(sender, Sender::Gateway { .. }));
-        if let Some(task) = task.filter(|task| node_endpoint(task.flow.destination) == self.own) {
-            self.spool.abandon(task);
-        }
     }
 }

@@ -51,7 +51,14 @@ pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
     let is_task = class == Some(Class::Task);
     let line = (is_task && matches!(lane, Lane::Peer(_) | Lane::Mesh(..)))
         .then(|| Digest::of(&hardy_cbor::encode::emit(&(&primary.id.source, &primary.destination)).0));
-    Slot { lane, rank, expires_ms: parcel.arrived_ms + left_ms, is_task, is_renewable: false, line }
+    Slot {
+        lane,
+        rank,
+        expires_ms: parcel.arrived_ms + left_ms,
+        is_task,
+        is_export: is_export(parcel.origin, bundle),
+        line,
+    }
 }
 
 /// An export's source names its class, and any other bundle's destination does. What is too large for that has none.
@@ -60,7 +67,7 @@ pub fn class_of(routes: &Routes, origin: Origin, bundle: &Bundle) -> Option<Clas
     let is_from_beyond =
         bundle.block(Type::PreviousNode).is_some() && matches!(routes.hop(&primary.id.source), Some(Hop::Gateway(_)));
     let was_message =
-        is_adopted(origin, bundle) || (origin == Origin::Mesh && primary.report_to.is_null() && !is_from_beyond);
+        is_marked(origin, bundle) || (origin == Origin::Mesh && primary.report_to.is_null() && !is_from_beyond);
     let (_, class) = node_and_class(if was_message { &primary.id.source } else { &primary.destination })?;
     let (_, len) = bundle.span().ok()?;
     (!primary.flags.is_admin_record && len <= largest_of(class)).then_some(class)
@@ -72,7 +79,7 @@ pub fn is_export(origin: Origin, bundle: &Bundle) -> bool {
 }
 
 /// Whether another gateway made it of a message.
-pub fn is_adopted(origin: Origin, bundle: &Bundle) -> bool {
+pub fn is_marked(origin: Origin, bundle: &Bundle) -> bool {
     origin == Origin::Mesh && !bundle.primary.flags.is_admin_record && Mark::of(bundle).is_some()
 }
 

@@ -14,10 +14,6 @@ use crate::bp::{Bundle, millis};
 use crate::routes::PeerIndex;
 use crate::spool::{Digest, Lane, Origin, Parcel, Part, Slot, Ticket};
 
-/// What an export's fragments get beyond its lifetime. Those that the peer has must outlive the wait for the rest, and
-/// a fresh copy cannot save them, since the peer may drop it as a repeat.
-pub const JOINING_TIME: Duration = MAX_LIFETIME;
-
 impl Agent {
     pub(super) fn has_room_to_cut(&self, ticket: Ticket) -> bool {
         self.spool.part(ticket).is_some() || self.spool.has_room_for(Origin::Parts)
@@ -47,9 +43,16 @@ impl Agent {
     }
 
     /// At a start. Returns false if the part no longer suits, and its bundle is to be cut anew.
-    pub(super) fn resume_part(&mut self, parcel: Parcel, part: Part) -> bool {
+    pub(super) fn resume_part(&mut self, parcel: Parcel, part: Part, fragment: &Bundle) -> bool {
         let lane = self.queues.slot(part.whole).map(|slot| slot.lane);
         let suits = matches!(lane, Some(Lane::Peer(peer)) if self.terms(peer) == part.terms);
+        let is_first = self.spool.parts_of(part.whole).next() == Some(part.ticket);
+        // An export follows new settings. If its first part no longer suits, that takes all the others with it.
+        let has_moved = |(_, whole): (_, Bundle)| whole.primary.destination != fragment.primary.destination;
+        if is_first && self.load(part.whole).is_some_and(has_moved) {
+            self.discard_parts(part.whole);
+            return false;
+        }
         if suits {
             self.queue_part(&parcel, part.whole);
             self.queues.release(parcel.ticket);
@@ -77,22 +80,12 @@ impl Agent {
         }
     }
 
-    /// Whether the parts of an export that has just been renewed can still complete it.
-    pub(super) fn may_keep_parts(&mut self, whole: Ticket, renewed: &Bundle) -> bool {
-        let part = self.spool.parts_of(whole).next();
-        part.and_then(|part| self.load(part)).is_some_and(|(parcel, part)| {
-            part.primary.destination == renewed.primary.destination
-                && self.clock_ms < parcel.arrived_ms + millis(JOINING_TIME)
-                && self.age(&parcel, self.now()) < part.primary.lifetime
-        })
-    }
-
     fn queue_part(&mut self, parcel: &Parcel, whole: Ticket) {
         if let Some(slot) = self.queues.slot(whole) {
-            // An export's renewals decide when its parts end.
-            let expires_ms = if slot.is_renewable { u64::MAX } else { slot.expires_ms };
+            // A peer may keep a fragment no longer than this, so after that all must go again.
+            let expires_ms = slot.expires_ms.min(parcel.arrived_ms + millis(MAX_LIFETIME));
             // It goes before others of its kind, so that they are not all cut at once.
-            let slot = Slot { rank: slot.rank & !1, line: None, is_renewable: false, expires_ms, ..slot };
+            let slot = Slot { rank: slot.rank & !1, line: None, expires_ms, ..slot };
             self.queues.insert(parcel.ticket, slot);
         }
     }

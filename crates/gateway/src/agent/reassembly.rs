@@ -36,11 +36,12 @@ impl Agent {
         let set = self.set_of(origin, &fragment);
         self.drop_lost_fragments(set, &span);
         let mut arrived = self.joining.get(&set).cloned().unwrap_or_default();
-        if self.spool.knows(&identity_of_whole(&fragment)) {
-            return Ok(Arrival::Copy);
+        let whole = identity_of_whole(&fragment);
+        if self.spool.knows(&whole) {
+            return Ok(Arrival::Copy(whole));
         } else if total > 0 && arrived.covers(span.clone()) {
             self.refresh_fragment(origin, set, &fragment, age);
-            return Ok(Arrival::Part { is_new: false });
+            return Ok(Arrival::Part { whole, is_new: false });
         }
         arrived.insert(span.clone());
         if !arrived.covers(0..total) {
@@ -48,7 +49,7 @@ impl Agent {
             room.or_else(|full| self.may_overrun(origin, set).then_some(()).ok_or(full))?;
             self.hold(origin, &fragment, age, Some(set))?;
             self.joining.insert(set, arrived);
-            return Ok(Arrival::Part { is_new: true });
+            return Ok(Arrival::Part { whole, is_new: true });
         }
 
         let others: Vec<_> = self.queues.ready_in(Lane::Joining(set)).collect();

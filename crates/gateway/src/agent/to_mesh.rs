@@ -4,10 +4,10 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission};
+use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission, Warning};
 use embermesh_node::status::PIECE_BYTES;
 
-use super::handover::Mark;
+use super::handover::{Mark, mark_in_transit};
 use super::labels::is_export;
 use super::{Agent, expired};
 use crate::bp::status::{Event, Subject};
@@ -17,11 +17,10 @@ use crate::spool::{Booked, Lane, Moment, Parcel, Ticket};
 const MOST_IN_A_BATCH: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
-const KEYLESS_FOR_MS: u64 = 600_000;
 const RESUBMIT_AFTER_MS: u64 = 60_000;
 const SLOWEST_RESUBMIT_MS: u64 = 3_600_000;
 /// More than a bundle gains as it is stamped and marked.
-const STAMPS_BYTES: usize = 128;
+const STAMPS_BYTES: usize = 168;
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 
 pub type Batch = Vec<(Ticket, Submission)>;
@@ -44,7 +43,7 @@ impl Agent {
         batch.retain_mut(|(ticket, Submission { envelope, .. })| {
             let (ticket, at) = (*ticket, self.stamped.get(ticket).copied().unwrap_or(self.now()));
             // The key finds what 0.2.0 submitted. Only a task's is worth the node's room, in case the spool is restored.
-            envelope.key.take_if(|_| envelope.class != Class::Task || self.clock_ms < self.keyless_until_ms);
+            envelope.key.take_if(|_| envelope.class != Class::Task);
             if envelope.booking.is_none() {
                 let kept = answers.next().expect("each has an answer").and_then(|booking| {
                     self.spool
@@ -76,7 +75,7 @@ impl Agent {
             if self.is_task(*ticket) {
                 envelope.lifetime = envelope.lifetime.saturating_sub(waited);
             }
-            let is_over = envelope.lifetime < SHORTEST_LIFETIME;
+            let is_over = envelope.lifetime < SHORTEST_LIFETIME || self.queues.slot(*ticket).is_none();
             is_over.then(|| self.queues.release(*ticket));
             !is_over
         });
@@ -85,6 +84,7 @@ impl Agent {
 
     /// The node's answer to each message of a batch, in order.
     pub fn submitted(&mut self, results: impl IntoIterator<Item = (Ticket, Result<MessageId, Refusal>)>) {
+        self.node_is_away = false;
         let mut stopped = HashSet::new();
         for (ticket, result) in results {
             match result {
@@ -95,27 +95,30 @@ impl Agent {
     }
 
     fn accepted(&mut self, ticket: Ticket, message: MessageId) {
-        if self.awaits_receipt(ticket) {
+        if self.last_reports_due_ms.contains_key(&ticket) {
+            self.handle_node_has(ticket);
+        } else if self.awaits_receipt(ticket) {
             // Its booking makes that the same message, and a node that has lost its disk then reports it again.
             let booked_ms = self.spool.booked(ticket).filter(|_| !self.is_task(ticket)).map(|it| it.at.clock_ms);
             let waited_ms = booked_ms.map_or(0, |booked_ms| self.clock_ms.saturating_sub(booked_ms));
             self.queues.release_at(ticket, self.clock_ms + waited_ms.clamp(RESUBMIT_AFTER_MS, SLOWEST_RESUBMIT_MS));
-            self.note_submitted(ticket);
+            self.handle_node_has(ticket);
         } else {
             self.complete(ticket, Some(message));
         }
     }
 
-    /// Bundles reach another gateway in no order, so a task keeps its place in line until that gateway has it. An export
-    /// stays to be sent afresh, in case its message expires.
+    /// Bundles reach another gateway in no order, so a task keeps its place in line until that has passed it on. An
+    /// export stays until then too, since only then may the node let its message go.
     pub(super) fn awaits_receipt(&self, ticket: Ticket) -> bool {
         self.queues.slot(ticket).is_some_and(|it| {
-            (it.is_task || it.is_renewable) && matches!(it.lane, Lane::Mesh(to, _) if self.is_gateway(to))
+            (it.is_task || it.is_export) && matches!(it.lane, Lane::Mesh(to, _) if self.is_gateway(to))
         })
     }
 
     /// The node gave no answer. The bookings make it safe to ask again.
     pub fn unanswered(&mut self, tickets: impl IntoIterator<Item = Ticket>) {
+        self.node_is_away = true;
         tickets.into_iter().for_each(|ticket| self.queues.release(ticket));
     }
 
@@ -126,15 +129,13 @@ impl Agent {
         if refusal.is_temporary() && matches!(lane, Lane::Mesh(to, Class::Alert) if self.is_gateway(to)) {
             return self.queues.release_at(ticket, self.clock_ms + NODE_REST_MS);
         }
-        if refusal == Refusal::TooManyKeys {
-            self.keyless_until_ms = self.clock_ms + KEYLESS_FOR_MS;
-        }
         let is_first = stopped.insert(lane);
         match refusal {
             // The key names this bundle, which was submitted when its age block read otherwise.
-            Refusal::KeyInUse { id } => self.complete(ticket, Some(id)),
+            Refusal::KeyInUse { id } => _ = self.complete(ticket, Some(id)),
             // A lapsed booking was never used. A wrong one was made under settings that gave another route.
             Refusal::BookingLapsed | Refusal::WrongBooking => {
+                (refusal == Refusal::WrongBooking).then(|| self.note_offer(ticket));
                 self.spool.unbook(ticket);
                 self.queues.release(ticket);
             }
@@ -148,29 +149,44 @@ impl Agent {
         }
     }
 
-    pub fn handle_report(&mut self, report: &Report) {
-        match (self.spool.booked_as(report.id), &report.outcome) {
+    /// Returns false if it must be handed in again, when there is room for a status report.
+    pub fn handle_report(&mut self, report: &Report) -> bool {
+        if let Some(ticket) = self.spool.booked_as(report.id) {
             // It may be one whose acceptance was lost in a crash.
-            (Some(ticket), outcome) if *outcome == Outcome::Delivered || !self.awaits_receipt(ticket) => {
-                self.complete(ticket, Some(report.id));
+            if report.outcome == Outcome::Delivered || !self.awaits_receipt(ticket) {
+                if !self.complete(ticket, Some(report.id)) {
+                    return false;
+                }
+            } else if !self.unreported.contains_key(&ticket) {
+                self.handle_undelivered(ticket, &report.outcome);
             }
-            (Some(ticket), Outcome::Expired) if self.is_task(ticket) => self.fail(ticket),
-            (Some(ticket), _) if self.is_task(ticket) => self.note_submitted(ticket),
-            // The other gateway drops a repeat.
-            (Some(ticket), Outcome::Expired | Outcome::InDoubt) => {
-                self.spool.unbook(ticket);
-                self.queues.release(ticket);
-            }
-            _ => {}
         }
         let event = match report.outcome {
             // Another gateway is not the bundle's destination, and sends reports of its own.
             Outcome::Delivered if !self.is_gateway(report.id.flow.destination) => Event::Delivered,
             Outcome::Expired => Event::Deleted(ReasonCode::LifetimeExpired),
-            _ => return,
+            _ => return true,
         };
-        if let Some((_, subject)) = self.spool.take_awaited(report.id).and_then(|seen| seen.awaits) {
-            self.report(&subject, event);
+        let subject = self.spool.awaiting(report.id).and_then(|seen| seen.awaits);
+        let is_reported = subject.is_none_or(|(_, subject)| self.report(&subject, event));
+        is_reported.then(|| self.spool.stop_awaiting(report.id)).is_some()
+    }
+
+    /// News of the message that was to take a bundle to another gateway.
+    fn handle_undelivered(&mut self, ticket: Ticket, outcome: &Outcome) {
+        let (is_task, is_over) = (self.is_task(ticket), self.last_reports_due_ms.contains_key(&ticket));
+        match outcome {
+            Outcome::Expired => {}
+            // A task stays one message while it lives, so that no later one passes it.
+            Outcome::InDoubt | Outcome::MayBeOutdated(Warning::InDoubt) if !is_task => self.note_offer(ticket),
+            _ => return,
+        }
+        self.spool.unbook(ticket);
+        if is_over || (is_task && !self.spool.is_cached(ticket)) {
+            self.give_up(ticket, &expired());
+        } else {
+            // The other gateway drops a repeat.
+            self.queues.release(ticket);
         }
     }
 
@@ -181,6 +197,12 @@ impl Agent {
             self.last_mesh_lane = self.queues.mesh_lane_after(self.last_mesh_lane);
             let Some(lane @ Lane::Mesh(to, class)) = self.last_mesh_lane else { return batch };
             while let Some((parcel, bundle)) = self.take(lane) {
+                // Its booking would take the room that the reports of those before it wait for.
+                if !self.unreported.is_empty() && !self.can_report(&Subject::of(&bundle), Event::Forwarded) {
+                    self.queues.release(parcel.ticket);
+                    self.queues.pause(lane, self.clock_ms + NODE_REST_MS);
+                    break;
+                }
                 let is_large = bundle.payload.data.len() >= BATCH_BYTES;
                 if is_large && !batch.is_empty() {
                     self.queues.release(parcel.ticket);
@@ -203,11 +225,12 @@ impl Agent {
         }
     }
 
-    fn class_to_cross_as(&mut self, ticket: Ticket, urgent: &Bundle, to: NodeId, is_renewable: bool) -> Class {
+    fn class_to_cross_as(&mut self, ticket: Ticket, urgent: &Bundle, may_repeat: bool) -> Class {
         let booked = self.spool.booked_id(ticket).map(|id| id.flow.class);
         // An alert may be caught in a backlog, so it goes again. A task must stay one message, for its report to be true.
-        let may_change = booked.is_none_or(|class| is_renewable && class == Class::Reading);
-        if may_change && urgent.encode().len() + STAMPS_BYTES <= PIECE_BYTES && self.crosses_as_an_alert(ticket, to) {
+        let may_change = booked.is_none_or(|class| may_repeat && class == Class::Reading);
+        if may_change && urgent.encode().len() + STAMPS_BYTES <= PIECE_BYTES && self.crosses_as_an_alert(ticket) {
+            booked.inspect(|_| self.note_offer(ticket));
             self.spool.unbook(ticket);
             return Class::Alert;
         }
@@ -222,16 +245,25 @@ impl Agent {
         class: Class,
     ) -> Result<Submission, Unacceptable> {
         let age = self.age(parcel, self.now());
-        let left =
-            bundle.primary.lifetime.checked_sub(age).filter(|&left| left >= SHORTEST_LIFETIME).ok_or_else(expired)?;
-        let is_renewable = self.is_renewable(parcel, &bundle);
+        let (is_export, is_task) = (is_export(parcel.origin, &bundle), self.is_task(parcel.ticket));
+        let message = self.cache.message_of(&parcel.digest).filter(|_| self.spool.is_cached(parcel.ticket));
+        let mut left = bundle.primary.lifetime.saturating_sub(age).min(MAX_LIFETIME);
+        if let Some((ends_ms, _)) = message {
+            left = left.min(Duration::from_millis(ends_ms.saturating_sub(self.clock_ms)));
+        }
+        if left < SHORTEST_LIFETIME {
+            return Err(expired());
+        } else if is_export && is_task {
+            left = left.min(self.settings.export.lifetime());
+        }
         let is_urgent = class == Class::Alert && self.is_gateway(to);
-        let class = if is_urgent { self.class_to_cross_as(parcel.ticket, &bundle, to, is_renewable) } else { class };
+        let class =
+            if is_urgent { self.class_to_cross_as(parcel.ticket, &bundle, is_export && !is_task) } else { class };
         let booked = self.spool.booked(parcel.ticket).cloned();
         let envelope = Envelope {
             to,
             class,
-            lifetime: if is_renewable { MAX_LIFETIME } else { left.min(MAX_LIFETIME) },
+            lifetime: left,
             key: Some(format!("bundle-{:032x}", parcel.digest.bits())),
             booking: booked.as_ref().and_then(|booked| booked.booking.parse().ok()),
             receipt: self.awaits_receipt(parcel.ticket)
@@ -244,14 +276,14 @@ impl Agent {
         let clock_ms = parcel.arrived_ms + (millis(age) - parcel.age_on_arrival_ms);
         let at = booked.as_ref().map_or(Moment { clock_ms, ..self.now() }, |booked| booked.at);
         self.stamped.insert(parcel.ticket, at);
-        if is_renewable && booked.is_some() {
-            bundle = self.load_as_of(parcel.ticket, at).map_or(bundle, |(_, as_booked)| as_booked);
-        }
-        let task = self.spool.task(parcel.ticket);
-        let mark = (is_renewable || (task.is_some() && is_export(parcel.origin, &bundle))).then_some(Mark { task });
+        let task = message.map(|(_, id)| id).filter(|_| is_task).or(self.spool.task(parcel.ticket));
+        let mark = is_export.then_some(Mark { task });
         let held_ms = at.clock_ms.saturating_sub(parcel.arrived_ms);
         self.stamp(parcel, &mut bundle, at, Duration::from_millis(parcel.age_on_arrival_ms + held_ms))?;
         mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
+        if is_urgent {
+            mark_in_transit(&mut bundle);
+        }
         Ok(Submission { envelope, body: bundle.encode() })
     }
 }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::handover::Mark;
 use super::labels::{SMALL_RANK, URGENT_RANK, is_export};
-use super::parts::JOINING_TIME;
 use super::{Agent, SHORT_TRANSFER_BYTES, dating, expired};
 use crate::bp::custody::CUSTODY_BLOCK;
 use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
@@ -85,11 +84,7 @@ impl Agent {
                 continue;
             }
             match self.prepare(peer, &parcel, bundle, may_be_cut, limit_bytes) {
-                Ok(Some(_)) if !self.begin_offer(self.whole_of(parcel.ticket)) => {
-                    self.queues.release(parcel.ticket);
-                    return None;
-                }
-                Ok(outgoing) => return outgoing,
+                Ok(outgoing) => return outgoing.inspect(|_| self.note_offer(self.whole_of(parcel.ticket))),
                 Err(why) => self.set_aside(parcel.ticket, why),
             }
         }
@@ -105,7 +100,7 @@ impl Agent {
                 Some(whole) if self.custodians[peer].has_claimed(whole) => {
                     self.queues.release_at(whole, self.clock_ms + self.settings.peers[peer].custody_retry_s * 1000);
                 }
-                Some(whole) => self.complete(whole, None),
+                Some(whole) => _ = self.complete(whole, None),
                 None => {}
             },
             Transferred::Interrupted => self.queues.release(ticket),
@@ -141,6 +136,10 @@ impl Agent {
                 return Err(Unacceptable::new(ReasonCode::HopLimitExceeded, "it has reached its hop limit"));
             }
             bundle.set(Type::HopCount, &HopInfo { limit, count: count + 1 });
+        }
+        if self.is_task(parcel.ticket) && is_export(parcel.origin, bundle) {
+            let lifetime = bundle.primary.lifetime.min(age + self.settings.export.lifetime());
+            bundle.primary.readdress(bundle.primary.destination.clone(), lifetime);
         }
         if dating::is_undated(parcel, bundle) {
             // A task under a new date would be another task.
@@ -181,10 +180,6 @@ impl Agent {
         let wanted_bytes = limit_bytes.min(paced_bytes);
         if may_be_cut && bundle.payload.data.len() + EXPORT_HEADER_BYTES > wanted_bytes {
             bundle.primary.flags.do_not_fragment = false;
-            if self.queues.slot(ticket).is_some_and(|slot| slot.is_renewable) && !bundle.primary.flags.is_fragment {
-                let primary = &mut bundle.primary;
-                primary.readdress(primary.destination.clone(), primary.lifetime + JOINING_TIME);
-            }
         }
         if whole == ticket {
             bundle = peer.keys.protect(bundle, &self.own).map_err(|cause| cause.why)?;

@@ -38,11 +38,6 @@ impl Subject {
         self.flags.delivery_report_requested || self.flags.delete_report_requested
     }
 
-    pub fn deletion_report(mut self, reason: ReasonCode) -> Vec<u8> {
-        self.flags = Flags { delete_report_requested: true, ..Flags::default() };
-        self.report(Event::Deleted(reason), 0).expect("it asks for this report")
-    }
-
     /// The administrative record, if the bundle asked to hear of this.
     pub fn report(&self, event: Event, wall_ms: i64) -> Option<Vec<u8>> {
         let mut report = BundleStatusReport { bundle_id: self.id.clone(), ..Default::default() };

@@ -28,8 +28,8 @@ pub struct Slot {
     pub rank: u64,
     pub expires_ms: u64,
     pub is_task: bool,
-    /// When it expires, it gets a new lifetime.
-    pub is_renewable: bool,
+    /// This gateway made it of a mesh message.
+    pub is_export: bool,
     /// Of the bundles in one line, only the oldest can be taken.
     pub line: Option<Digest>,
 }
@@ -97,6 +97,20 @@ impl Queues {
     pub fn behind(&self, ticket: Ticket) -> impl DoubleEndedIterator<Item = Ticket> {
         let line = self.slot(ticket).and_then(|slot| slot.line).into_iter();
         line.flat_map(move |line| self.in_line(line, Ticket(ticket.0 + 1)))
+    }
+
+    /// The bundles that this one waits in line behind.
+    pub fn ahead(&self, ticket: Ticket) -> impl Iterator<Item = Ticket> {
+        let line = self.slot(ticket).and_then(|slot| slot.line).into_iter();
+        line.flat_map(|line| self.in_line(line, Ticket(0))).take_while(move |&earlier| earlier < ticket)
+    }
+
+    /// Whether it, or the first in its line, waits for more than its turn.
+    pub fn is_held_up(&self, ticket: Ticket) -> bool {
+        let first = self.ahead(ticket).next().unwrap_or(ticket);
+        self.slots.get(&first).is_some_and(|(slot, stage)| {
+            matches!(stage, Stage::Waiting { .. }) || self.paused_until_ms.contains_key(&slot.lane)
+        })
     }
 
     /// Lets the next in its line go.

@@ -119,6 +119,8 @@ wire_struct!(SinceBoot { boot, ms });
 pub enum Record {
     State(State),
     Parcel(Parcel),
+    /// A bundle that was made of a message which the node still holds.
+    Cached(Parcel),
     /// More of a bundle that is too long for one record.
     Continued {
         ticket: Ticket,
@@ -136,23 +138,23 @@ pub enum Record {
         ticket: Ticket,
         wall_ms: i64,
     },
-    /// An export whose message has still to come in its turn.
-    Ahead(Digest),
-    /// The mesh task that this bundle was made of.
+    /// An export that has left, and whose message the node has yet to let go.
+    Left(Digest),
+    /// The mesh task that 0.4.0 made this bundle of.
     Task {
         ticket: Ticket,
         id: MessageId,
     },
-    /// An exported task that was given up, and whose issuer is still to be told.
+    /// An exported task that 0.4.0 gave up, and whose issuer is still to be told.
     Abandoned(MessageId),
-    /// A task that the next node may have.
+    /// A task that 0.4.0 had offered to the next node.
     Offered(Ticket),
     /// When a task came.
     SinceBoot {
         ticket: Ticket,
         reading: SinceBoot,
     },
-    /// The message that was last exported in fragments, and the creation time that they must all have.
+    /// A message that is exported in fragments, and the creation time that they must all have.
     Exporting {
         id: MessageId,
         created_ms: Option<u64>,
@@ -161,8 +163,8 @@ pub enum Record {
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
     5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
-    9 => Ahead(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket),
-    13 => SinceBoot { ticket, reading }, 14 => Exporting { id, created_ms }
+    9 => Left(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket),
+    13 => SinceBoot { ticket, reading }, 14 => Exporting { id, created_ms }, 15 => Cached(parcel)
 });
 
 impl Record {

@@ -92,12 +92,16 @@ impl SeenIndex {
         self.tasks.bytes < self.pool_bytes / 2
     }
 
-    pub fn take_awaited(&mut self, message: MessageId) -> Option<RecordId> {
-        let (number, record) = self.awaited.remove(&message)?;
-        if let Some(entry) = self.awaiting.remove((0, number)) {
+    pub fn awaiting(&self, message: MessageId) -> Option<RecordId> {
+        self.awaited.get(&message)?.1
+    }
+
+    pub fn stop_awaiting(&mut self, message: MessageId) {
+        if let Some((number, _)) = self.awaited.remove(&message)
+            && let Some(entry) = self.awaiting.remove((0, number))
+        {
             self.others.insert((0, number), entry);
         }
-        record
     }
 
     /// Drops what is too much, and returns its records.

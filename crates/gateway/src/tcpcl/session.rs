@@ -17,7 +17,7 @@ use super::Error;
 use super::handshake::{Connection, Terms};
 use super::message::{Codec, Message};
 use crate::Gateway;
-use crate::agent::Waiting;
+use crate::agent::{Taken, Waiting};
 
 /// Answers that wait for the disk or the socket. When they are this many, reading stops.
 const MOST_UNSENT_ANSWERS: usize = 1024;
@@ -31,6 +31,8 @@ const LOOK_FOR_URGENT_EVERY: Duration = Duration::from_secs(1);
 struct Answer {
     message: Message,
     after_commits: u64,
+    /// The bundle that it acknowledges, which may also have to wait for the node.
+    taken: Option<Taken>,
 }
 
 /// What the two halves share.

@@ -87,7 +87,7 @@ fn a_peer_with_keys_must_use_them() {
 #[test]
 fn a_protected_bundle_survives_being_cut_into_fragments() {
     let mut sender = rig_with_keys_for_the_first_peer();
-    sender.agent.export(&delivery(Class::Bulk, 0, 5000), 0, payload(5000)).unwrap();
+    sender.export(&delivery(Class::Bulk, 0, 5000), 0, payload(5000)).unwrap();
     let fragments = sender.sent_within(0, 1500);
     assert!(fragments.len() > 1 && !payload(5000).starts_with(&fragments[0].payload.data));
 
@@ -151,7 +151,7 @@ fn a_bundle_that_cannot_be_protected_is_refused_or_kept_and_never_acknowledged_a
         let Err(Rejection::Unacceptable(cause)) = rig.receive(0, &awkward) else { panic!("it was taken") };
         assert_eq!(cause.reason, ReasonCode::ConflictingSecurityOperation);
 
-        rig.agent.receive(Sender::Gateway { transit: HOUR / 60, left: HOUR }, &awkward.encode()).unwrap();
+        rig.carry(&awkward.encode(), HOUR / 60, HOUR);
         assert_eq!(rig.sent_to(1), []);
         rig.wait(HOUR / 60);
         rig.restart_with(load(&settings_text("", "", ""), &[]).unwrap());

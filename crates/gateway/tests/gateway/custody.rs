@@ -9,13 +9,13 @@ use crate::rig::*;
 
 const RETRY: Duration = Duration::from_secs(60);
 
-fn claimed(to: &str, number: u64, len: usize) -> Bundle {
+pub fn claimed(to: &str, number: u64, len: usize) -> Bundle {
     let mut bundle = bundle("ipn:100.1", to, number, &payload(len));
     bundle.set(CUSTODY_BLOCK, &Claim { number, sequence_id: 1, custodian: eid("ipn:100.0") });
     bundle
 }
 
-fn answer(sent: &Bundle, accepted: bool) -> Bundle {
+pub fn answer(sent: &Bundle, accepted: bool) -> Bundle {
     let claim = Claim::of(sent).unwrap().unwrap();
     let mut signal = Signal::default();
     signal.add(Counter::Id(claim.sequence_id), claim.number, accepted);
@@ -44,7 +44,7 @@ fn one_signal_answers_many_claims_in_the_layout_of_the_standard() {
 fn a_task_keeps_its_place_in_line_until_the_peer_has_custody() {
     let mut rig = Rig::new("", "custody = true", "");
     for (seq, body) in [(0, b"open"), (1, b"shut")] {
-        rig.agent.export(&delivery(Class::Task, seq, 4), 0, body.to_vec()).unwrap();
+        rig.export(&delivery(Class::Task, seq, 4), 0, body.to_vec()).unwrap();
     }
     for (body, is_accepted) in [(b"open", false), (b"open", true), (b"shut", true)] {
         let [sent] = &rig.sent_to(0)[..] else { panic!("one task at a time") };
@@ -78,7 +78,7 @@ fn a_full_spool_refuses_custody_explicitly() {
 #[test]
 fn only_the_peers_own_acceptance_of_this_starts_claim_releases_custody() {
     let mut rig = Rig::new("", "custody = true", "");
-    rig.agent.export(&delivery(Class::Reading, 0, 1), 0, vec![1]).unwrap();
+    rig.export(&delivery(Class::Reading, 0, 1), 0, vec![1]).unwrap();
     let before_the_crash = rig.sent_to(0).remove(0);
     assert!(before_the_crash.primary.flags.do_not_fragment);
     assert_eq!(rig.sent_to(0), [], "it waits for the signal");

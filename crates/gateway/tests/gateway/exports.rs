@@ -1,5 +1,6 @@
-//! An export's source has heard `delivered`. So the export waits for its peer, or if it is a task, its issuer is told.
+//! The node keeps a message until the peer has it, so the spool is only a cache of exports.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_bundle::Class;
@@ -9,31 +10,32 @@ use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
 use crate::rig::*;
 
 fn export(rig: &mut Rig, class: Class, body: &[u8]) {
-    rig.agent.export(&delivery(class, 0, body.len()), 0, body.to_vec()).unwrap();
+    rig.export(&delivery(class, 0, body.len()), 0, body.to_vec()).unwrap();
     rig.wait(SECOND);
 }
 
-/// A fragment has 30 days more, in which the others must leave.
-fn assert_has_half_a_day(rig: &Rig, bundle: &Bundle) {
-    let (lifetime, more) = (bundle.primary.lifetime, 720 * HOUR * bundle.primary.flags.is_fragment.into());
-    assert!((12 * HOUR + more..=24 * HOUR + more).contains(&(lifetime - bundle.age().unwrap())));
+fn assert_has_a_day(rig: &Rig, bundle: &Bundle) {
+    let lifetime = bundle.primary.lifetime;
+    assert!((24 * HOUR..=744 * HOUR).contains(&(lifetime - bundle.age().unwrap())));
     let created_ms = bundle.primary.id.timestamp.creation_time().map_or(0, |it| it.millisecs());
     let now_ms = (rig.now.wall_ms - DTN_EPOCH_UNIX_MS) as u64;
     assert!(created_ms + lifetime.as_millis() as u64 > now_ms, "a peer that goes by the date would delete it");
 }
 
 #[test]
-fn an_export_waits_however_long_its_peer_is_away_and_leaves_with_time_to_live() {
+fn an_export_waits_as_long_as_its_message_lives_and_leaves_with_time_to_live() {
     for class in [Class::Alert, Class::Reading, Class::Bulk] {
-        for (hours, hours_off) in [(23, 0), (25, 0), (1000, 0), (1007, 20)] {
+        for (hours, hours_off) in [(23, 0), (25, 0), (719, 0), (699, 20)] {
             let mut rig = Rig::new("", "", "");
             export(&mut rig, class, b"fire");
             (0..hours).for_each(|_| rig.wait(HOUR));
             if hours_off > 0 {
                 rig.stay_off(hours_off * HOUR);
             }
+            assert_eq!(rig.acknowledged(), []);
             let [sent] = &rig.sent_to(0)[..] else { panic!("the {class} was lost after {hours} hours") };
-            assert_has_half_a_day(&rig, sent);
+            assert_has_a_day(&rig, sent);
+            assert_eq!(rig.acknowledged(), [delivery(class, 0, 4).id]);
             rig.wait(25 * HOUR);
             assert!(rig.sent_to(0).is_empty());
         }
@@ -41,9 +43,9 @@ fn an_export_waits_however_long_its_peer_is_away_and_leaves_with_time_to_live() 
 }
 
 #[test]
-fn an_export_that_was_dated_as_it_was_spooled_is_renewed_too() {
+fn an_export_that_was_dated_as_it_was_spooled_lives_as_long() {
     let mut rig = Rig::new("", "", "");
-    rig.agent.export(&delivery(Class::Bulk, 0, 8), 0, b"half".to_vec()).unwrap();
+    rig.export(&delivery(Class::Bulk, 0, 8), 0, b"half".to_vec()).unwrap();
     rig.wait(SECOND);
     rig.wait(25 * HOUR);
     let sent = &rig.sent_to(0)[0];
@@ -51,23 +53,12 @@ fn an_export_that_was_dated_as_it_was_spooled_is_renewed_too() {
 }
 
 #[test]
-fn a_renewed_export_is_the_same_bundle_to_a_peer_that_had_it() {
+fn an_export_that_has_waited_is_the_same_bundle_to_a_peer_that_had_it() {
     let mut rig = Rig::new("", "", "");
     export(&mut rig, Class::Reading, b"wind");
     let first = rig.offer(0, usize::MAX, Transferred::Interrupted).unwrap();
-    rig.wait(25 * HOUR);
+    rig.stay_off(25 * HOUR);
     assert_eq!(rig.sent_to(0)[0].primary.id, first.primary.id);
-}
-
-#[test]
-fn a_file_whose_first_fragments_have_expired_at_the_peer_goes_again_whole() {
-    let mut rig = Rig::new("", "", "");
-    export(&mut rig, Class::Bulk, &payload(300_000));
-    rig.offer(0, 100_000, Transferred::Acknowledged).unwrap();
-    rig.wait(721 * HOUR);
-    let fragments = rig.sent_within(0, 100_000);
-    fragments.iter().for_each(|fragment| assert_has_half_a_day(&rig, fragment));
-    assert!(joined(fragments) == payload(300_000));
 }
 
 #[test]
@@ -118,8 +109,8 @@ fn a_file_that_needs_many_lifetimes_on_the_link_goes_once() {
 /// The peer takes the first of two fragments, and is then away.
 fn begin_large_export(rig: &mut Rig, joiner: &mut Rig, away: Duration) {
     let file = delivery(Class::Bulk, 0, 8);
-    rig.agent.export(&file, 0, b"fire".to_vec()).unwrap();
-    rig.agent.export(&file, 4, b"line".to_vec()).unwrap();
+    rig.export(&file, 0, b"fire".to_vec()).unwrap();
+    rig.export(&file, 4, b"line".to_vec()).unwrap();
     assert_eq!(pass_on(rig, joiner, 1), 1);
     [rig, joiner].into_iter().for_each(|it| it.wait(away));
 }
@@ -133,18 +124,14 @@ fn the_first_fragments_of_a_large_export_outlive_the_peers_absence() {
 }
 
 #[test]
-fn a_large_export_that_a_restart_begins_again_is_the_same_bundle() {
+fn a_large_export_goes_on_after_a_restart_as_the_same_bundle() {
     let (mut rig, mut joiner) = sender_and_joiner();
-    let file = delivery(Class::Bulk, 0, 8);
-    rig.agent.export(&file, 0, b"fire".to_vec()).unwrap();
-    let first = rig.sent_to(0).remove(0);
+    begin_large_export(&mut rig, &mut joiner, SECOND);
     rig.stay_off(HOUR);
-    rig.agent.export(&file, 0, b"fire".to_vec()).unwrap();
-    rig.agent.export(&file, 4, b"line".to_vec()).unwrap();
-    let again = rig.sent_to(0);
-    assert!(again.iter().all(|it| it.primary.id.timestamp == first.primary.id.timestamp), "the first is left over");
-    again.iter().for_each(|fragment| joiner.receive(0, fragment).unwrap());
+    assert_eq!(rig.acknowledged(), []);
+    assert_eq!(pass_on(&mut rig, &mut joiner, 9), 1);
     assert_eq!(joiner.bodies_sent_to_mesh(), [b"fireline"]);
+    assert_eq!(rig.acknowledged(), [delivery(Class::Bulk, 0, 8).id]);
 }
 
 #[test]
@@ -165,7 +152,7 @@ fn a_fragment_that_comes_again_with_longer_to_live_is_kept_for_that_long() {
 #[test]
 fn refused_exports_stay_and_keep_out_only_their_own_class() {
     let mut rig = Rig::new("spool_bytes = 1048576\nmax_bundle_bytes = 65536", "", "");
-    let is_taken = |seq: &u64| rig.agent.export(&delivery(Class::Bulk, *seq, 30_000), 0, payload(30_000)).is_ok();
+    let is_taken = |seq: &u64| rig.export(&delivery(Class::Bulk, *seq, 30_000), 0, payload(30_000)).is_ok();
     let count = (0..99).take_while(is_taken).count();
     for _ in 0..100 {
         while rig.offer(0, usize::MAX, Transferred::NotAcceptable).is_some() {}
@@ -186,81 +173,133 @@ fn an_export_that_cannot_leave_follows_new_settings() {
 }
 
 #[test]
-fn an_exported_task_that_expires_is_counted_and_remembered_until_its_issuer_is_told() {
-    let mut rig = Rig::new("", "", "");
-    export(&mut rig, Class::Task, b"land");
-    rig.receive(1, &bundle("ipn:200.1", "ipn:100.1", 1, b"not an export")).unwrap();
-    rig.wait(SECOND);
-    rig.lose_power();
-    rig.wait(25 * HOUR);
-    rig.lose_power();
-    let task = delivery(Class::Task, 0, 4).id;
-    assert_eq!((rig.agent.expired_exports(), rig.agent.abandoned_tasks()), (1, vec![task]));
-    rig.agent.handle_issuer_told(task);
-    assert!(rig.sent_to(0).is_empty());
-    rig.lose_power();
-    assert_eq!(rig.agent.abandoned_tasks(), []);
+fn a_file_of_which_the_peer_had_a_part_when_it_went_away_for_over_30_days_is_not_called_delivered() {
+    let (mut rig, mut joiner) = sender_and_joiner();
+    begin_large_export(&mut rig, &mut joiner, 800 * HOUR);
+    assert_eq!(pass_on(&mut rig, &mut joiner, 9), 0);
+    assert_eq!(rig.acknowledged(), []);
+    assert!(!rig.disclaims(delivery(Class::Bulk, 0, 8).id), "the peer may have some of it");
 }
 
 #[test]
-fn a_task_in_an_old_copy_of_the_spool_is_not_called_lost() {
-    for (follows_on, was_stopped_again) in [(true, false), (true, true), (false, false), (false, true)] {
+fn a_file_is_not_acknowledged_while_some_of_it_has_yet_to_be_spooled() {
+    let mut rig = Rig::new("", "", "");
+    let file = delivery(Class::Bulk, 0, 8);
+    rig.export(&file, 0, b"fire".to_vec()).unwrap();
+    assert_eq!((rig.sent_to(0).len(), rig.acknowledged(), rig.agent.wants_from(&file)), (1, vec![], Some(4)));
+}
+
+#[test]
+fn an_export_that_left_just_before_a_crash_is_acknowledged_and_not_sent_again() {
+    let mut rig = Rig::new("", "", "");
+    export(&mut rig, Class::Task, b"land");
+    assert_eq!(rig.sent_to(0).len(), 1);
+    rig.lose_power();
+    assert_eq!((rig.sent_to(0), rig.acknowledged()), (vec![], vec![delivery(Class::Task, 0, 4).id]));
+}
+
+#[test]
+fn nothing_leaves_an_old_copy_of_the_spool_that_the_node_no_longer_holds() {
+    for class in [Class::Task, Class::Reading] {
         let mut rig = Rig::new("", "", "");
-        export(&mut rig, Class::Task, b"land");
-        rig.wait(SECOND);
-        rig.lose_power();
-        rig.agent.await_continuity();
-        rig.wait(HOUR);
-        assert_eq!((rig.sent_to(0), rig.agent.abandoned_tasks()), (vec![], vec![]));
-        rig.agent.handle_continuity(follows_on);
-        rig.wait(std::time::Duration::ZERO);
-        was_stopped_again.then(|| rig.lose_power());
-        rig.wait(SECOND);
-        assert_eq!((rig.agent.abandoned_tasks().len(), rig.agent.expired_exports()), (follows_on.into(), 1));
+        export(&mut rig, class, b"land");
+        rig.lose_power_unseen();
+        assert_eq!(rig.sent_to(0), []);
+        rig.agent.handle_end_of_inbox();
+        rig.export(&delivery(class, 1, 4), 0, b"next".to_vec()).unwrap();
+        let sent: Vec<_> = rig.sent_to(0).into_iter().map(|it| it.payload.data).collect();
+        assert_eq!(sent, [b"next"]);
     }
 }
 
 #[test]
-fn an_exported_task_that_its_peer_has_is_not_called_lost() {
+fn a_task_leaves_only_while_the_node_lists_it_and_is_the_same_bundle_afterwards() {
+    let mut rig = Rig::new("", "", "");
+    let task = delivery(Class::Task, 0, 4);
+    rig.agent.handle_tasks_in_turn(std::slice::from_ref(&task));
+    export(&mut rig, Class::Task, b"land");
+    let first = rig.offer(0, usize::MAX, Transferred::Interrupted).unwrap();
+    rig.agent.handle_tasks_in_turn(&[]);
+    assert!(!rig.agent.withdraw(task.id));
+    assert_eq!(rig.sent_to(0), []);
+    export(&mut rig, Class::Task, b"land");
+    assert_eq!(rig.sent_to(0)[0].primary.id, first.primary.id);
+}
+
+#[test]
+fn an_exported_task_has_the_nodes_age_after_a_restart_whatever_the_date() {
+    for wrong_by_ms in [0, 7_200_000, -7_200_000] {
+        let mut rig = Rig::new("", "", "");
+        export(&mut rig, Class::Task, b"land");
+        rig.now.wall_ms += wrong_by_ms;
+        rig.stay_off(300 * SECOND);
+        assert_eq!(rig.sent_to(0)[0].age(), Some(306 * SECOND));
+    }
+}
+
+#[test]
+fn a_task_that_is_damaged_in_the_spool_comes_again_and_keeps_its_turn() {
+    let mut rig = Rig::new("", "", "");
+    let [first, second] = [(0, 30_000), (1, 4)].map(|(seq, len)| delivery(Class::Task, seq, len));
+    let show = |rig: &mut Rig| [&first, &second].map(|task| rig.export(task, 0, payload(task.len as usize)).unwrap());
+    show(&mut rig);
+    rig.wait(SECOND);
+    rig.disk.scramble_at(15_000, 16);
+    assert_eq!((rig.sent_to(0), rig.acknowledged()), (vec![], vec![]));
+    show(&mut rig);
+    assert_eq!(rig.sent_to(0).iter().map(|it| it.payload.data.len()).collect::<Vec<_>>(), [30_000, 4]);
+}
+
+#[test]
+fn an_exported_task_that_ends_is_counted_and_never_acknowledged() {
+    let mut rig = Rig::new("", "", "");
+    export(&mut rig, Class::Task, b"land");
+    rig.receive(1, &bundle("ipn:200.1", "ipn:100.1", 1, b"not an export")).unwrap();
+    rig.wait(25 * HOUR);
+    rig.lose_power();
+    assert_eq!((rig.agent.expired_exports(), rig.sent_to(0), rig.acknowledged()), (1, vec![], vec![]));
+}
+
+#[test]
+fn an_exported_task_that_its_peer_has_is_not_disclaimed() {
     let mut rig = Rig::new("", "", "");
     export(&mut rig, Class::Task, b"land");
     assert_eq!(rig.sent_to(0).len(), 1);
     rig.wait(25 * HOUR);
-    assert_eq!(rig.agent.abandoned_tasks(), []);
+    assert!(!rig.disclaims(delivery(Class::Task, 0, 4).id));
 }
 
 #[test]
-fn a_task_fails_only_if_its_peer_has_refused_every_transfer() {
+fn a_task_is_disclaimed_only_if_its_peer_has_refused_every_transfer() {
     use Transferred::{Interrupted, NotAcceptable, RefusedForNow};
-    for loses_power in [false, true] {
-        for (answers, fails) in [
-            (&[Interrupted][..], false),
-            (&[Interrupted, RefusedForNow], false),
-            (&[RefusedForNow, Interrupted], false),
-            (&[RefusedForNow, NotAcceptable], true),
-        ] {
-            let mut rig = Rig::new("", "", "");
-            export(&mut rig, Class::Task, b"land");
-            for &how in answers {
-                rig.offer(0, usize::MAX, how).unwrap();
-                (how != Interrupted).then(|| rig.wait(10 * SECOND));
-                loses_power.then(|| rig.lose_power());
-            }
-            rig.wait(HOUR);
-            assert_eq!(
-                (rig.agent.abandoned_tasks().len(), rig.agent.expired_exports()),
-                (fails.into(), 1),
-                "{answers:?}"
-            );
+    for (answers, is_disclaimed) in [
+        (&[][..], true),
+        (&[Interrupted], false),
+        (&[Interrupted, RefusedForNow], false),
+        (&[RefusedForNow, Interrupted], false),
+        (&[RefusedForNow, NotAcceptable], true),
+    ] {
+        let mut rig = Rig::new("", "", "");
+        export(&mut rig, Class::Task, b"land");
+        for &how in answers {
+            rig.offer(0, usize::MAX, how).unwrap();
+            rig.wait(10 * SECOND);
         }
+        rig.wait(HOUR);
+        assert_eq!(rig.disclaims(delivery(Class::Task, 0, 4).id), is_disclaimed, "{answers:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "its start has expired")]
-fn a_large_export_is_completed_after_its_peer_has_been_away_for_over_30_days() {
-    let (mut rig, mut joiner) = sender_and_joiner();
-    begin_large_export(&mut rig, &mut joiner, 800 * HOUR);
-    pass_on(&mut rig, &mut joiner, 9);
-    assert_eq!(joiner.bodies_sent_to_mesh(), [b"fireline"], "its start has expired");
+fn the_gateways_sequence_numbers_fit_32_bits() {
+    let mut rig = Rig::new("status_reports = true", "", "");
+    rig.lose_power();
+    for class in [Class::Task, Class::Alert, Class::Reading, Class::Bulk] {
+        (0..2).for_each(|seq| rig.export(&delivery(class, seq, 4), 0, b"fire".to_vec()).unwrap());
+    }
+    let mut asking = bundle("ipn:100.1", "ipn:200.3", 1, b"x");
+    asking.primary.flags.receipt_report_requested = true;
+    rig.receive(0, &asking).unwrap();
+    let numbers: BTreeSet<_> = rig.sent_to(0).iter().map(|it| it.primary.id.timestamp.sequence_number()).collect();
+    assert!(numbers.len() == 9 && numbers.iter().all(|&number| u32::try_from(number).is_ok()), "{numbers:?}");
 }

@@ -1,12 +1,14 @@
+use std::collections::VecDeque;
+
 use embermesh_bundle::{Class, NodeId};
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, HopInfo, Id, ReasonCode, Type};
-use embermesh_node::api::{Outcome, Refusal, Report};
+use embermesh_node::api::{Delivery, Outcome, Refusal, Report};
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::rig::*;
 
-fn reason(outcome: Result<(), Rejection>) -> ReasonCode {
+fn reason<T: std::fmt::Debug>(outcome: Result<T, Rejection>) -> ReasonCode {
     match outcome {
         Err(Rejection::Unacceptable(cause)) => cause.reason,
         other => panic!("{other:?} is not a final refusal"),
@@ -36,7 +38,7 @@ fn a_bundle_becomes_a_message_of_its_services_class_with_the_lifetime_that_is_le
 fn a_message_expands_to_the_same_bundle_every_time() {
     let export = || {
         let mut rig = Rig::new("", "", "");
-        rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+        rig.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
         rig.wait(SECOND);
         rig.sent_to(0).remove(0)
     };
@@ -52,7 +54,7 @@ fn a_message_expands_to_the_same_bundle_every_time() {
 fn an_alert_overtakes_readings_and_files() {
     let mut rig = Rig::new("", "", "");
     for (class, len) in [(Class::Bulk, 100_000), (Class::Reading, 300), (Class::Alert, 300)] {
-        rig.agent.export(&delivery(class, 0, len), 0, payload(len)).unwrap();
+        rig.export(&delivery(class, 0, len), 0, payload(len)).unwrap();
     }
     let sources: Vec<_> = rig.sent_to(0).into_iter().map(|sent| sent.primary.id.source.to_string()).collect();
     assert_eq!(sources, ["ipn:41.2", "ipn:41.3", "ipn:41.4"]);
@@ -117,6 +119,13 @@ fn a_bundle_past_its_lifetime_or_hop_limit_goes_no_further() {
     travelled.set(Type::HopCount, &HopInfo { limit: 3, count: 3 });
     rig.receive(0, &travelled).unwrap();
     assert_eq!(rig.sent_to(1), []);
+}
+
+#[test]
+fn a_bundle_with_neither_a_creation_time_nor_an_age_is_refused() {
+    let mut ageless = bundle("ipn:100.1", "ipn:200.3", 1, b"x");
+    ageless.extensions.clear();
+    assert_eq!(reason(Rig::new("", "", "").receive(0, &ageless)), ReasonCode::BlockUnintelligible);
 }
 
 #[test]
@@ -188,7 +197,7 @@ fn a_peer_that_fills_its_share_is_refused_and_takes_no_room_from_others() {
     assert!((10..=20).contains(&taken), "{taken}");
     assert_eq!(rig.receive(0, &flood(99)), Err(Rejection::Full));
     rig.receive(1, &bundle("ipn:200.1", "ipn:41.3", 1, b"x")).unwrap();
-    rig.agent.export(&delivery(Class::Reading, 0, 1), 0, vec![0]).unwrap();
+    rig.export(&delivery(Class::Reading, 0, 1), 0, vec![0]).unwrap();
     assert_eq!(rig.sent_to(1).len(), taken);
     rig.receive(0, &flood(99)).unwrap();
 }
@@ -211,12 +220,12 @@ fn fragments_join_in_any_order_with_overlaps_across_a_restart() {
     let whole = bundle("ipn:100.1", "ipn:41.4", 1, &payload(10_000));
     let cut = |limit| whole.clone().encode_fragments(limit).unwrap();
     let mut rig = Rig::new("", "", "");
-    cut(1000).iter().skip(1).step_by(2).rev().for_each(|it| rig.agent.receive(Sender::Peer(0), it).unwrap());
+    cut(1000).iter().skip(1).step_by(2).rev().for_each(|it| _ = rig.agent.receive(Sender::Peer(0), it).unwrap());
     assert!(rig.sent_to_mesh().is_empty());
     rig.lose_power();
-    cut(3000).iter().rev().for_each(|it| rig.agent.receive(Sender::Peer(1), it).unwrap());
+    cut(3000).iter().rev().for_each(|it| _ = rig.agent.receive(Sender::Peer(1), it).unwrap());
     assert_eq!(rig.bodies_sent_to_mesh(), [payload(10_000)]);
-    cut(700).iter().for_each(|it| rig.agent.receive(Sender::Peer(0), it).unwrap());
+    cut(700).iter().for_each(|it| _ = rig.agent.receive(Sender::Peer(0), it).unwrap());
     assert!(rig.sent_to_mesh().is_empty());
 }
 
@@ -233,7 +242,7 @@ fn a_file_is_cut_to_fit_both_the_gateways_limit_and_the_peers() {
     let (file, message) = (payload(100_000), delivery(Class::Bulk, 0, 100_000));
     let step = rig.agent.export_step_bytes(Class::Bulk, message.len) as usize;
     for (part, offset) in file.chunks(step).zip((0..).step_by(step)) {
-        rig.agent.export(&message, offset, part.to_vec()).unwrap();
+        rig.export(&message, offset, part.to_vec()).unwrap();
     }
     assert_eq!(joined(rig.sent_within(0, 9000)), file);
 }
@@ -252,7 +261,6 @@ fn status_reports_wait_for_room_on_the_spools_disk() {
 }
 
 #[test]
-#[should_panic(expected = "reports were lost")]
 fn status_reports_that_wait_for_room_outlast_a_restart() {
     no_status_report_is_lost_on_a_full_disk(Rig::lose_power);
 }
@@ -262,16 +270,20 @@ fn no_status_report_is_lost_on_a_full_disk(between_batches: fn(&mut Rig)) {
     rig.disk.set_size_limit(Some(3_000_000));
     let reading = |number| asking_for_reports(bundle("ipn:100.1", "ipn:41.3", number, &payload(300)));
     let taken = (0..).take_while(|&number| rig.receive(0, &reading(number)).is_ok()).count();
-    let mut seqs = 0..;
-    for _ in 0..100 {
+    let (mut seqs, mut unread, mut reports) = (0.., VecDeque::new(), 0);
+    // The peer takes no report until the disk has long been full of them.
+    for round in 0..200 {
         rig.wait(SECOND);
         between_batches(&mut rig);
-        let batch = rig.agent.next_for_mesh().into_iter().zip(&mut seqs);
-        let sent: Vec<_> = batch.map(|((ticket, _), seq)| (ticket, message_id(9, 41, Class::Reading, seq))).collect();
+        let batch = rig.agent.next_for_mesh();
+        let bookings = (&mut seqs).map(|seq| Ok(booking_of(message_id(9, 41, Class::Reading, seq))));
+        let batch = rig.agent.booked(batch, bookings);
+        let sent: Vec<_> = batch.iter().map(|(ticket, it)| (*ticket, it.envelope.booking.unwrap().id())).collect();
         rig.agent.submitted(sent.iter().map(|&(ticket, id)| (ticket, Ok(id))));
-        sent.iter().for_each(|&(_, id)| rig.agent.handle_report(&Report { id, outcome: Outcome::Delivered }));
+        unread.extend(sent.iter().map(|&(_, id)| Report { id, outcome: Outcome::Delivered }));
+        while unread.pop_front_if(|report| rig.agent.handle_report(report)).is_some() {}
+        reports += if round < 100 { 0 } else { rig.sent_to(0).len() };
     }
-    let reports: usize = (0..100).map(|_| rig.sent_to(0).len()).sum();
     assert_eq!(reports, 3 * taken, "reports were lost");
 }
 
@@ -318,8 +330,12 @@ fn a_peer_cannot_add_a_fragment_to_a_task_that_it_could_not_send() {
     let mut rig = Rig::new("", r#"classes = ["task"]"#, "");
     let cut = |to, byte| bundle("ipn:100.1", to, 1, &[byte; 1000]).encode_fragments(700).unwrap();
     rig.agent.receive(Sender::Peer(1), &cut("ipn:41.3", 0)[1]).unwrap();
-    cut("ipn:41.1", 1).iter().for_each(|it| rig.agent.receive(Sender::Peer(0), it).unwrap());
+    cut("ipn:41.1", 1).iter().for_each(|it| _ = rig.agent.receive(Sender::Peer(0), it).unwrap());
     assert_eq!(rig.bodies_sent_to_mesh(), [[1; 1000]]);
+}
+
+fn brief_reading() -> Delivery {
+    Delivery { lifetime: 600 * SECOND, ..delivery(Class::Reading, 7, 4) }
 }
 
 fn created_unix_ms(bundle: &Bundle) -> Option<i64> {
@@ -330,13 +346,13 @@ fn created_unix_ms(bundle: &Bundle) -> Option<i64> {
 fn an_export_is_dated_and_keeps_its_identity_when_it_is_sent_again() {
     let mut rig = Rig::new("", "", "");
     let accepted_ms = rig.now.wall_ms - 5000;
-    rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+    rig.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
     rig.wait(SECOND);
     let first = Bundle::decode(&rig.agent.next_for_peer(0, usize::MAX).unwrap().bytes).unwrap();
     assert_eq!(created_unix_ms(&first), Some(accepted_ms));
     rig.now.wall_ms += 3_600_000;
     rig.lose_power();
-    rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+    rig.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
     let [again] = &rig.sent_to(0)[..] else { panic!("one bundle") };
     assert_eq!(again.primary, first.primary);
 }
@@ -347,7 +363,7 @@ fn a_wrong_date_at_the_gateway_does_not_expire_an_export_at_the_peer() {
         let mut rig = Rig::new("", "", "");
         rig.now.wall_ms -= wrong_by_ms;
         rig.wait(SECOND);
-        rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+        rig.export(&brief_reading(), 0, b"wind".to_vec()).unwrap();
         rig.now.wall_ms += wrong_by_ms;
         assert!(created_unix_ms(&rig.sent_to(0)[0]).unwrap().abs_diff(rig.now.wall_ms) < 66_000);
     }
@@ -367,13 +383,13 @@ fn an_export_is_dated_only_by_a_clock_that_others_bear_out() {
             dated.primary.set_creation_time(Some(hardy_bpv7::dtn_time::DtnTime::new(since_2000_ms as u64)));
             rig.receive(0, &dated).unwrap();
         }
-        rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+        rig.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
         rig.wait(SECOND);
         // The new start has heard no clocks, and must not judge afresh.
         rig.lose_power();
         let sent = rig.sent_to(0).remove(0);
         let left = sent.primary.lifetime - sent.age().unwrap();
-        assert!((24 * HOUR - 9 * SECOND..=24 * HOUR).contains(&left), "{left:?}");
+        assert!((744 * HOUR - 9 * SECOND..=744 * HOUR).contains(&left), "{left:?}");
         let created = created_unix_ms(&sent);
         assert!(created == Some(wall_ms - 5000) || (created.is_none() && sent.primary.lifetime > 876_000 * HOUR));
         created.is_some()
@@ -391,7 +407,7 @@ fn the_fragments_of_an_export_share_a_date_even_across_a_crash() {
     for parts in [2, 3] {
         rig.lose_power();
         for (part, offset) in file.chunks(40_000).zip((0..).step_by(40_000)).take(parts) {
-            rig.agent.export(&message, offset, part.to_vec()).unwrap();
+            rig.export(&message, offset, part.to_vec()).unwrap();
             rig.wait(SECOND);
         }
     }

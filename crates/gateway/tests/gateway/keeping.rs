@@ -5,7 +5,7 @@ use std::ops::Range;
 use embermesh_bundle::Class;
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, Type};
-use embermesh_node::api::{Booking, Delivery, Outcome, Refusal, Report};
+use embermesh_node::api::{Booking, Outcome, Refusal, Report};
 
 use crate::rig::*;
 
@@ -54,8 +54,8 @@ fn what_the_node_refuses_waits_for_its_settings_to_be_mended() {
 #[test]
 fn an_export_that_the_peer_refuses_holds_up_nothing_and_is_offered_at_the_next_session() {
     let mut rig = Rig::new("", "", "");
-    rig.agent.export(&delivery(Class::Alert, 0, 4), 0, b"fire".to_vec()).unwrap();
-    rig.agent.export(&delivery(Class::Reading, 0, 4), 0, b"wind".to_vec()).unwrap();
+    rig.export(&delivery(Class::Alert, 0, 4), 0, b"fire".to_vec()).unwrap();
+    rig.export(&delivery(Class::Reading, 0, 4), 0, b"wind".to_vec()).unwrap();
     let refused = rig.offer(0, usize::MAX, Transferred::NotAcceptable).unwrap();
     assert_eq!(rig.sent_to(0).len(), 1);
     rig.agent.handle_new_session(0);
@@ -68,7 +68,7 @@ fn what_another_gateway_sends_waits_for_a_route_and_goes_on_once() {
     let mut lost = bundle("ipn:300.1", "ipn:777.3", 1, b"x");
     lost.set(Type::PreviousNode, &eid("ipn:20.0"));
     for expected in [1, 0] {
-        rig.agent.receive(Sender::Gateway { transit: SECOND, left: HOUR }, &lost.encode()).unwrap();
+        rig.carry(&lost.encode(), SECOND, HOUR);
         rig.wait(SECOND);
         rig.restart_with(load(&settings_text("", "", "reaches = ['ipn:777']"), &[]).unwrap());
         assert_eq!(rig.sent_to(1).len(), expected);
@@ -108,7 +108,7 @@ fn a_task_for_another_peer_is_remembered_through_any_number_of_readings() {
 fn memories_never_fill_a_small_spool() {
     let mut rig = Rig::new(SMALL_SPOOL, "", "");
     pass_on_readings(&mut rig, 0..40_000);
-    rig.agent.export(&delivery(Class::Reading, 0, 10_000), 0, payload(10_000)).unwrap();
+    rig.export(&delivery(Class::Reading, 0, 10_000), 0, payload(10_000)).unwrap();
     rig.receive(0, &reading(39_999)).unwrap();
     assert!(rig.sent_to_mesh().is_empty());
 }
@@ -127,7 +127,7 @@ fn a_task_that_could_not_be_remembered_is_refused() {
 }
 
 #[test]
-fn only_a_task_takes_a_key_and_only_while_the_node_has_room() {
+fn only_a_task_takes_a_key_and_it_waits_while_the_node_has_no_room_for_that() {
     for (to, has_a_key) in [("ipn:41.1", true), ("ipn:41.3", false)] {
         let mut rig = Rig::new("", EVERY_CLASS, "");
         rig.receive(0, &bundle("ipn:100.1", to, 1, b"land")).unwrap();
@@ -138,7 +138,7 @@ fn only_a_task_takes_a_key_and_only_while_the_node_has_room() {
         rig.agent.submitted([(booked[0].0, Err(Refusal::TooManyKeys))]);
         rig.wait(SECOND);
         let batch = rig.agent.next_for_mesh();
-        assert_eq!(rig.agent.booked(batch, [])[0].1.envelope.key, None);
+        assert_eq!(rig.agent.booked(batch, [])[0].1.envelope.key, booked[0].1.envelope.key);
     }
 }
 
@@ -161,42 +161,23 @@ fn a_spool_that_is_over_its_cap_drains_into_the_mesh() {
 }
 
 #[test]
-fn a_message_that_was_exported_before_its_turn_is_not_exported_again() {
-    let mut rig = Rig::new("", "", "");
-    let mut alert = delivery(Class::Alert, 0, 4);
-    alert.body = Some(b"fire".to_vec());
-    assert!(rig.agent.export_ahead(&alert));
-    assert_eq!(rig.sent_to(0).len(), 1);
-    rig.agent.export(&alert, 0, b"fire".to_vec()).unwrap();
-    assert_eq!(rig.sent_to(0), []);
-}
-
-#[test]
-fn nothing_that_went_before_its_turn_is_forgotten_until_then() {
+fn nothing_that_has_left_is_forgotten_until_the_node_has_let_it_go() {
     let mut rig = Rig::new(SMALL_SPOOL, "", "");
-    let message = |class, seq| Delivery { body: Some(vec![0]), ..delivery(class, seq, 1) };
     let mut sent = 0;
     for seq in 0..3000 {
-        rig.agent.export_ahead(&message(Class::Reading, seq));
+        rig.export(&delivery(Class::Reading, seq, 1), 0, vec![0]).unwrap();
         sent += rig.sent_to(0).len();
     }
-    assert!(rig.agent.export_ahead(&message(Class::Alert, 0)));
-    assert_eq!(rig.sent_to(0).len(), 1);
     rig.lose_power();
-    for seq in 0..3000 {
-        rig.agent.export(&message(Class::Reading, seq), 0, vec![0]).unwrap();
-        sent += rig.sent_to(0).len();
-    }
-    assert_eq!(sent, 3000);
-    assert!(rig.agent.export_ahead(&message(Class::Reading, 3000)));
+    assert_eq!((sent + rig.sent_to(0).len(), rig.acknowledged().len()), (3000, 3000));
 }
 
 #[test]
 fn an_alert_gets_into_a_share_that_is_full() {
     let mut rig = Rig::new(SMALL_SPOOL, "", "");
-    rig.agent.export(&delivery(Class::Reading, 1, 300_000), 0, payload(300_000)).unwrap();
-    assert_eq!(rig.agent.export(&delivery(Class::Reading, 0, 1), 0, vec![0]), Err(Rejection::Full));
-    let taken = (0..1000).take_while(|&seq| rig.agent.export(&delivery(Class::Alert, seq, 1), 0, vec![0]).is_ok());
+    rig.export(&delivery(Class::Reading, 1, 300_000), 0, payload(300_000)).unwrap();
+    assert_eq!(rig.export(&delivery(Class::Reading, 0, 1), 0, vec![0]), Err(Rejection::Full));
+    let taken = (0..1000).take_while(|&seq| rig.export(&delivery(Class::Alert, seq, 1), 0, vec![0]).is_ok());
     assert!((1..20).contains(&taken.count()));
 }
 

@@ -1,3 +1,4 @@
+mod answers;
 mod bpsec;
 mod custody;
 mod exports;

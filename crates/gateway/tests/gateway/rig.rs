@@ -5,12 +5,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Now};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Now, Wire};
 use embermesh_gateway::Settings;
 use embermesh_gateway::agent::{Agent, Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, Eid, Id};
 use embermesh_gateway::settings::SettingsError;
-use embermesh_node::api::{Delivery, Submission};
+use embermesh_node::api::{Booking, Delivery, Submission};
 use embermesh_store::{LogStore, SimDisk, Store};
 use hardy_bpv7::status_report::{AdministrativeRecord, BundleStatusReport};
 
@@ -77,13 +77,20 @@ pub fn message_id(source: u32, destination: u32, class: Class, seq: u64) -> Mess
     MessageId { flow, seq }
 }
 
+/// In the form of [`BOOKING`], which ends in a checksum.
+pub fn booking_of(id: MessageId) -> Booking {
+    let digest = blake3::hash(&((id, 5u64), ([0u8; 8], 0u32)).to_bytes());
+    let checksum = u32::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
+    format!("{id}.5.{checksum:032x}").parse().unwrap()
+}
+
 pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
     Delivery {
         id: message_id(41, NODE.0, class, seq),
         len: len as u64,
         body: None,
         hops: 3,
-        lifetime: Duration::from_secs(600),
+        lifetime: if class == Class::Task { 600 * SECOND } else { 720 * HOUR },
         later_start: None,
         health: None,
         age: Duration::from_secs(5),
@@ -109,6 +116,17 @@ pub struct Rig {
     pub disk: SimDisk,
     starts: u64,
     pub submitted: u64,
+    /// Unlike the agent's clocks, this is always right.
+    elapsed: Duration,
+    inbox: Vec<InboxEntry>,
+}
+
+/// A message that the node holds, or one part of it.
+struct InboxEntry {
+    message: Delivery,
+    came_at: Duration,
+    offset: u64,
+    part: Vec<u8>,
 }
 
 impl Rig {
@@ -124,7 +142,7 @@ impl Rig {
         let (settings, disk) = (Arc::new(settings), SimDisk::new());
         let now = Now { mono: Instant::ZERO, wall_ms: 1_800_000_000_000 };
         let agent = Agent::open(settings.clone(), node, store(&disk, &settings), now, 0);
-        Self { agent, now, node, settings, disk, starts: 0, submitted: 0 }
+        Self { agent, now, node, settings, disk, starts: 0, submitted: 0, elapsed: Duration::ZERO, inbox: Vec::new() }
     }
 
     pub fn restart_with(&mut self, settings: Settings) {
@@ -132,7 +150,53 @@ impl Rig {
         self.lose_power();
     }
 
+    /// The node then shows the agent what it still holds.
     pub fn lose_power(&mut self) {
+        self.lose_power_unseen();
+        for InboxEntry { message, came_at, offset, part } in &self.inbox {
+            let message = Delivery { age: message.age + (self.elapsed - *came_at), ..message.clone() };
+            let may_be_a_bundle = self.agent.may_be_a_bundle(message.id);
+            if message.age < message.lifetime
+                && !(may_be_a_bundle && self.agent.receive_from_gateway(&message, part).is_some())
+            {
+                self.agent.export(&message, *offset, part.clone()).ok();
+            }
+        }
+        self.agent.handle_end_of_inbox();
+    }
+
+    pub fn export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<(), Rejection> {
+        self.agent.export(message, offset, part.clone())?;
+        self.inbox.push(InboxEntry { message: message.clone(), came_at: self.elapsed, offset, part });
+        Ok(())
+    }
+
+    /// Plays a node that shows the agent a bundle from another gateway. Returns the message's id.
+    pub fn carry(&mut self, body: &[u8], age: Duration, lifetime: Duration) -> MessageId {
+        assert!(age < lifetime, "it has expired in the mesh");
+        self.submitted += 1;
+        let id = message_id(self.settings.gateways[0].node.0, self.node.0, Class::Reading, self.submitted);
+        let message = Delivery { id, age, lifetime, ..delivery(Class::Reading, 0, body.len()) };
+        assert_eq!(self.agent.receive_from_gateway(&message, body), Some(true));
+        self.inbox.push(InboxEntry { message, came_at: self.elapsed, offset: 0, part: body.to_vec() });
+        self.wait(Duration::ZERO);
+        id
+    }
+
+    /// Plays a node that is acknowledged all that has been passed on.
+    pub fn acknowledged(&mut self) -> Vec<MessageId> {
+        let ids: Vec<_> = self.agent.passed_on().map(|message| message.id).collect();
+        ids.iter().for_each(|&id| self.agent.handle_acknowledged(id));
+        self.inbox.retain(|entry| !ids.contains(&entry.message.id));
+        ids
+    }
+
+    /// Whether the agent would tell its node that a message which has ended never left.
+    pub fn disclaims(&mut self, message: MessageId) -> bool {
+        self.agent.handle_end(message) && self.agent.withdraw(message)
+    }
+
+    pub fn lose_power_unseen(&mut self) {
         self.starts += 1;
         self.disk.power_loss(self.starts);
         self.agent = Agent::open(
@@ -146,12 +210,14 @@ impl Rig {
 
     pub fn stay_off(&mut self, span: Duration) {
         self.now.wall_ms += span.as_millis() as i64;
+        self.elapsed += span;
         self.lose_power();
     }
 
     /// Lets time pass, then commits.
     pub fn wait(&mut self, span: Duration) {
         self.now = Now { mono: self.now.mono + span, wall_ms: self.now.wall_ms + span.as_millis() as i64 };
+        self.elapsed += span;
         self.agent.set_time(self.now);
         self.agent.handle_timeout();
         while self.agent.wants_commit() {
@@ -161,7 +227,7 @@ impl Rig {
     }
 
     pub fn receive(&mut self, peer: usize, bundle: &Bundle) -> Result<(), Rejection> {
-        self.agent.receive(Sender::Peer(peer), &bundle.encode())
+        self.agent.receive(Sender::Peer(peer), &bundle.encode()).map(drop)
     }
 
     /// Commits, and plays a peer that acknowledges every transfer.

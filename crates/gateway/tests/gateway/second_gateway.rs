@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, NodeId};
-use embermesh_gateway::agent::{Sender, Transferred};
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_gateway::agent::Transferred;
 use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
 use embermesh_node::api::{Booking, Delivery, Outcome, Refusal, Report, Submission};
 
@@ -35,15 +35,12 @@ fn submit(rig: &mut Rig) -> Option<Submission> {
 }
 
 fn exported(near: &mut Rig, class: Class) -> Submission {
-    near.agent.export(&delivery(class, 0, 4), 0, b"fire".to_vec()).unwrap();
+    near.export(&delivery(class, 0, 4), 0, b"fire".to_vec()).unwrap();
     submit(near).unwrap()
 }
 
-fn carry(sent: &Submission, age: Duration, to: &mut Rig) {
-    assert!(age < sent.envelope.lifetime, "it has expired in the mesh");
-    let message = Delivery { age, lifetime: sent.envelope.lifetime, ..delivery(sent.envelope.class, 0, 0) };
-    assert_eq!(to.agent.receive_from_gateway(&message, &sent.body), Some(true));
-    to.wait(Duration::ZERO);
+fn carry(sent: &Submission, age: Duration, to: &mut Rig) -> MessageId {
+    to.carry(&sent.body, age, sent.envelope.lifetime)
 }
 
 fn report(rig: &mut Rig, outcome: Outcome) {
@@ -51,26 +48,27 @@ fn report(rig: &mut Rig, outcome: Outcome) {
 }
 
 #[test]
-fn an_export_outlasts_any_wait_on_the_way_to_a_second_gateway_and_there() {
-    for (on_the_way, there, off) in [(0, 100, 0), (100, 0, 0), (500, 1000, 0), (1, 1, 100)] {
+fn an_export_outlasts_any_wait_within_its_lifetime_on_the_way_to_a_second_gateway_and_there() {
+    for (on_the_way, there, off) in [(0, 100, 0), (100, 0, 0), (500, 219, 0), (1, 1, 100)] {
         let (sent, mut far) = (exported(&mut near(), Class::Alert), far("", ""));
         far.wait(on_the_way * HOUR);
-        carry(&sent, on_the_way * HOUR, &mut far);
+        let message = carry(&sent, on_the_way * HOUR, &mut far);
         (0..there).for_each(|_| far.wait(HOUR));
         far.stay_off(off * HOUR);
+        assert_eq!(far.acknowledged(), []);
         let [bundle] = &far.sent_to(0)[..] else { panic!("lost after {on_the_way} and {there} hours") };
         assert_eq!((&bundle.primary.destination, &bundle.payload.data[..]), (&eid("ipn:300.8"), &b"fire"[..]));
         assert_eq!(bundle.extensions.len(), 3, "it has more than its age, its hops and its previous node");
         assert!(bundle.primary.lifetime >= bundle.age().unwrap() + 12 * HOUR);
         let created_ms = bundle.primary.id.timestamp.creation_time().unwrap().millisecs() as i64 + DTN_EPOCH_UNIX_MS;
         assert!(created_ms + bundle.primary.lifetime.as_millis() as i64 > far.now.wall_ms, "it is over by its date");
-        carry(&sent, on_the_way * HOUR, &mut far);
-        assert!(far.sent_to(0).is_empty());
+        let repeat = carry(&sent, on_the_way * HOUR, &mut far);
+        assert_eq!((far.sent_to(0), far.acknowledged()), (vec![], vec![message, repeat]));
     }
 }
 
 #[test]
-fn an_export_stays_until_the_second_gateway_has_it() {
+fn an_export_stays_until_the_second_gateway_has_passed_it_on() {
     for outcome in [Outcome::Expired, Outcome::InDoubt] {
         let mut near = near();
         let first = exported(&mut near, Class::Reading);
@@ -85,32 +83,59 @@ fn an_export_stays_until_the_second_gateway_has_it() {
         assert_eq!(afresh.envelope.booking, None);
         near.agent.unanswered([*ticket]);
         submit(&mut near).unwrap();
+        assert_eq!(near.acknowledged(), []);
         report(&mut near, Outcome::Delivered);
+        assert_eq!(near.acknowledged(), [delivery(Class::Reading, 0, 4).id]);
         near.wait(100 * HOUR);
         assert!(submit(&mut near).is_none());
     }
 }
 
 #[test]
-fn the_issuer_hears_of_a_task_that_ends_at_the_second_gateway_unless_its_peer_may_have_it() {
+fn a_receipt_that_comes_before_the_node_shows_the_message_again_still_counts() {
+    let mut near = near();
+    exported(&mut near, Class::Task);
+    near.lose_power_unseen();
+    report(&mut near, Outcome::Delivered);
+    near.wait(SECOND);
+    near.lose_power();
+    assert!(submit(&mut near).is_none());
+    assert_eq!(near.acknowledged(), [delivery(Class::Task, 0, 4).id]);
+}
+
+#[test]
+fn the_second_gateway_disclaims_a_task_that_ends_there_unless_its_peer_may_have_it() {
     for may_have_left in [false, true] {
         let (mut near, mut far) = (near(), far("", ""));
-        carry(&exported(&mut near, Class::Task), SECOND, &mut far);
-        report(&mut near, Outcome::Delivered);
+        let message = carry(&exported(&mut near, Class::Task), SECOND, &mut far);
         may_have_left.then(|| far.offer(0, usize::MAX, Transferred::Interrupted).unwrap());
-        far.lose_power();
         far.wait(HOUR);
-        assert!(far.sent_to(0).is_empty());
-        far.sent_to_mesh().iter().for_each(|(_, notice)| carry(notice, 100 * HOUR, &mut near));
-        let failed = if may_have_left { vec![] } else { vec![delivery(Class::Task, 0, 4).id] };
-        assert_eq!((near.agent.abandoned_tasks(), far.agent.abandoned_tasks()), (failed, vec![]));
+        assert_eq!((far.sent_to(0), far.acknowledged(), far.disclaims(message)), (vec![], vec![], !may_have_left));
     }
+}
+
+#[test]
+fn an_export_that_came_in_two_messages_is_acknowledged_in_neither_until_it_has_left() {
+    let (sent, mut far) = (exported(&mut near(), Class::Alert), far("", ""));
+    let messages = [(); 2].map(|()| carry(&sent, SECOND, &mut far));
+    assert_eq!((far.acknowledged(), far.sent_to(0).len(), far.acknowledged()), (vec![], 1, messages.to_vec()));
+}
+
+/// Release 0.4.0 gave the message 30 days, whatever the bundle had left, and counted on the second gateway to renew it.
+#[test]
+fn an_export_waits_at_the_second_gateway_for_as_long_as_its_message_lives() {
+    let (mut near, mut far) = (near(), far("", ""));
+    near.export(&Delivery { lifetime: HOUR, ..delivery(Class::Reading, 0, 4) }, 0, b"fire".to_vec()).unwrap();
+    far.carry(&submit(&mut near).unwrap().body, 100 * HOUR, 720 * HOUR);
+    far.wait(600 * HOUR);
+    let sent = &far.sent_to(0)[0];
+    assert!(sent.primary.lifetime >= sent.age().unwrap() + 24 * HOUR);
 }
 
 #[test]
 fn a_task_that_was_booked_long_before_its_node_took_it_does_not_run_late() {
     let (mut near, mut far) = (near(), far("", ""));
-    near.agent.export(&delivery(Class::Task, 0, 4), 0, b"land".to_vec()).unwrap();
+    near.export(&delivery(Class::Task, 0, 4), 0, b"land".to_vec()).unwrap();
     near.wait(SECOND);
     let batch = near.agent.next_for_mesh();
     let batch = near.agent.booked(batch, [Ok(booking())]);
@@ -122,76 +147,64 @@ fn a_task_that_was_booked_long_before_its_node_took_it_does_not_run_late() {
 }
 
 #[test]
-fn a_booked_task_fails_if_its_node_never_had_it() {
-    for (is_known, has_lost_its_disk) in [(false, false), (true, false), (false, true)] {
-        let mut near = near();
-        let task = delivery(Class::Task, 0, 4);
-        near.agent.export(&task, 0, b"land".to_vec()).unwrap();
-        near.wait(SECOND);
-        let batch = near.agent.next_for_mesh();
-        near.agent.booked(batch, [Ok(booking())]);
-        has_lost_its_disk.then(|| near.agent.handle_nodes_lost_disk());
-        near.wait(SECOND);
-        near.lose_power();
-        near.wait(HOUR);
-        near.agent.unconfirmed_tasks().into_iter().for_each(|message| near.agent.handle_trace(message, is_known));
-        assert_eq!(near.agent.abandoned_tasks().is_empty(), is_known || has_lost_its_disk);
-        // The other gateway may be out of reach for long.
-        near.wait(100 * HOUR);
-        report(&mut near, Outcome::Expired);
-        assert_eq!(near.agent.abandoned_tasks(), [task.id]);
-    }
-}
-
-#[test]
 fn a_peer_cannot_pass_its_bundle_off_as_an_export() {
     let (marked, mut near, mut far) = (exported(&mut near(), Class::Reading), near(), far("", ""));
-    near.agent.receive(Sender::Peer(0), &marked.body).unwrap();
-    carry(&near.sent_to_mesh()[0].1, SECOND, &mut far);
+    let mut forged = Bundle::decode(&marked.body).unwrap();
+    forged.primary.readdress(eid("ipn:300.7"), 24 * HOUR);
+    near.receive(0, &forged).unwrap();
+    far.carry(&near.sent_to_mesh()[0].1.body, SECOND, 720 * HOUR);
     far.wait(25 * HOUR);
     assert!(far.sent_to(0).is_empty());
 }
 
 #[test]
-fn a_file_that_the_second_gateway_must_join_is_adopted_whole() {
+fn a_file_that_the_second_gateway_must_join_is_acknowledged_only_once_its_peer_has_custody() {
     let (mut near, mut far) = (near(), far("", "custody = true"));
-    for (offset, part) in [(0, b"fire"), (4, b"line")] {
-        near.agent.export(&delivery(Class::Bulk, 0, 8), offset, part.to_vec()).unwrap();
-        carry(&submit(&mut near).unwrap(), SECOND, &mut far);
-        report(&mut near, Outcome::Delivered);
-        far.wait(100 * HOUR);
-    }
-    far.wait(1000 * HOUR);
+    let messages = [(0, b"fire"), (4, b"line")].map(|(offset, part)| {
+        near.export(&delivery(Class::Bulk, 0, 8), offset, part.to_vec()).unwrap();
+        let message = carry(&submit(&mut near).unwrap(), SECOND, &mut far);
+        far.stay_off(100 * HOUR);
+        message
+    });
+    far.wait(500 * HOUR);
     let sent: Vec<Bundle> = far.sent_to(0);
-    assert_eq!(sent[0].payload.data, b"fireline");
+    assert_eq!((&sent[0].payload.data[..], far.acknowledged()), (&b"fireline"[..], vec![]));
+    far.receive(0, &crate::custody::answer(&sent[0], true)).unwrap();
+    assert_eq!(far.acknowledged(), messages);
 }
 
 #[test]
 fn a_gateway_whose_share_is_full_of_its_own_exports_takes_anothers() {
     let mut far = far("spool_bytes = 1048576\nmax_bundle_bytes = 65536", "");
-    (0..).find(|&seq| far.agent.export(&delivery(Class::Reading, seq, 1000), 0, payload(1000)).is_err());
+    (0..).find(|&seq| far.export(&delivery(Class::Reading, seq, 1000), 0, payload(1000)).is_err());
     let mut near = near();
-    near.agent.export(&delivery(Class::Reading, 1_000_000, 4), 0, b"wind".to_vec()).unwrap();
+    near.export(&delivery(Class::Reading, 1_000_000, 4), 0, b"wind".to_vec()).unwrap();
     carry(&submit(&mut near).unwrap(), SECOND, &mut far);
     assert_eq!(far.sent_to(0).len(), 1);
 }
 
 #[test]
-fn urgent_exports_cross_as_alerts_unless_that_would_alarm_a_post() {
-    use Class::{Alert, Reading, Task};
-    for (class, post, crosses_as) in [(Alert, 1, Alert), (Alert, 20, Reading), (Task, 1, Alert), (Task, 20, Reading)] {
-        let mut near = near();
-        near.agent.hear_posts(vec![NodeId(post)]);
-        assert_eq!(exported(&mut near, class).envelope.class, crosses_as);
+fn urgent_exports_cross_as_alerts_that_alarm_no_post() {
+    for class in [Class::Alert, Class::Task] {
+        let sent = exported(&mut behind_a_backlog(), class);
+        assert_eq!(sent.envelope.class, Class::Alert, "it waits among the readings");
+        let shown = |body: &[u8]| Delivery { body: Some(body.to_vec()), ..delivery(Class::Alert, 0, body.len()) };
+        assert!(!shown(&sent.body).is_an_alarm());
+        assert!(shown(b"\x9ffire").is_an_alarm() && shown(Delivery::IN_TRANSIT).is_an_alarm());
     }
 }
 
 #[test]
 fn an_alert_that_a_backlog_has_caught_goes_again_as_an_alert() {
     let mut near = near();
-    assert_eq!(exported(&mut near, Class::Alert).envelope.class, Class::Reading);
-    near.agent.hear_posts(vec![]);
-    exported(&mut near, Class::Reading);
+    (1..30).for_each(|seq| near.receive(0, &bundle("ipn:100.1", "ipn:300.2", seq, b"fire")).unwrap());
+    near.sent_to_mesh();
+    near.export(&delivery(Class::Alert, 0, 4), 0, b"fire".to_vec()).unwrap();
+    near.wait(Duration::ZERO);
+    let batch = near.agent.next_for_mesh();
+    let [(ticket, caught)] = &near.agent.booked(batch, [Ok(booking())])[..] else { panic!("one message") };
+    assert_eq!(caught.envelope.class, Class::Reading);
+    near.agent.submitted([(*ticket, Ok(booking().id()))]);
     near.wait(60 * SECOND);
     let again = near.agent.next_for_mesh();
     assert!(again.iter().any(|(_, it)| it.envelope.class == Class::Alert && it.envelope.booking.is_none()));
@@ -199,7 +212,6 @@ fn an_alert_that_a_backlog_has_caught_goes_again_as_an_alert() {
 
 fn behind_a_backlog() -> Rig {
     let mut near = near();
-    near.agent.hear_posts(vec![]);
     exported(&mut near, Class::Reading);
     near.wait(20 * SECOND);
     near
@@ -208,24 +220,16 @@ fn behind_a_backlog() -> Rig {
 #[test]
 fn a_task_crosses_as_an_alert_though_alerts_have_used_their_share() {
     let mut near = behind_a_backlog();
-    (0..200).for_each(|seq| near.agent.export(&delivery(Class::Alert, seq, 4), 0, b"fire".to_vec()).unwrap());
-    near.agent.export(&delivery(Class::Task, 0, 4), 0, b"land".to_vec()).unwrap();
+    (0..200).for_each(|seq| near.export(&delivery(Class::Alert, seq, 4), 0, b"fire".to_vec()).unwrap());
+    near.export(&delivery(Class::Task, 0, 4), 0, b"land".to_vec()).unwrap();
     let (_, task) = near.sent_to_mesh().pop().unwrap();
     assert_eq!((task.envelope.class, Bundle::decode(&task.body).unwrap().payload.data), (Class::Alert, b"land".into()));
 }
 
 #[test]
-#[should_panic(expected = "it waits among the readings")]
-fn an_alert_passes_a_backlog_for_a_gateway_on_a_post() {
-    let mut near = behind_a_backlog();
-    near.agent.hear_posts(vec![NodeId(20)]);
-    assert_ne!(exported(&mut near, Class::Alert).envelope.class, Class::Reading, "it waits among the readings");
-}
-
-#[test]
 fn alerts_beyond_the_nodes_limit_cross_as_readings() {
     let mut near = behind_a_backlog();
-    (0..200).for_each(|seq| near.agent.export(&delivery(Class::Alert, seq, 4), 0, b"fire".to_vec()).unwrap());
+    (0..200).for_each(|seq| near.export(&delivery(Class::Alert, seq, 4), 0, b"fire".to_vec()).unwrap());
     let sent = near.sent_to_mesh();
     assert_eq!(sent.len(), 200);
     assert!((1..30).contains(&sent.iter().filter(|(id, _)| id.flow.class == Class::Alert).count()));
@@ -235,7 +239,7 @@ fn alerts_beyond_the_nodes_limit_cross_as_readings() {
 fn an_alert_that_must_cross_as_a_reading_holds_up_no_other() {
     let mut near = behind_a_backlog();
     for (seq, len) in [(0, 1950), (1, 4)] {
-        near.agent.export(&delivery(Class::Alert, seq, len), 0, payload(len)).unwrap();
+        near.export(&delivery(Class::Alert, seq, len), 0, payload(len)).unwrap();
     }
     near.wait(SECOND);
     let batch = near.agent.next_for_mesh();

@@ -3,7 +3,7 @@
 use embermesh_bundle::Class;
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id, Type};
-use embermesh_node::api::{Booking, Outcome, Report};
+use embermesh_node::api::{Booking, Delivery, Outcome, Report};
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::rig::*;
@@ -90,36 +90,21 @@ fn a_restart_within_one_boot_is_timed_whatever_becomes_of_the_date() {
 }
 
 #[test]
-fn a_task_that_is_read_just_after_a_pause_may_have_waited_through_it() {
+fn no_task_is_taken_that_may_have_lain_unread_through_a_pause() {
     let mut rig = Rig::new("", TASKS, "");
     rig.now.mono += HOUR / 2;
     rig.agent.keep_time(rig.now);
-    let undated = bundle("ipn:100.1", "ipn:41.1", 1, b"land");
-    assert_eq!(rig.receive(0, &undated), Err(Rejection::Full));
-    rig.receive(0, &bundle("ipn:100.1", "ipn:41.3", 2, b"wind")).unwrap();
-    for (number, made_ms_ago, lifetime) in [(3, HOUR_MS / 4, HOUR), (4, 0, HOUR), (5, -HOUR_MS, HOUR / 4)] {
-        let mut task = dated("ipn:42.1", number, rig.now.wall_ms - made_ms_ago);
-        task.primary.readdress(eid("ipn:42.1"), lifetime);
-        task.set_age(std::time::Duration::ZERO);
-        assert_eq!(rig.receive(0, &task).is_ok(), lifetime == HOUR);
+    let mut tasks = vec![bundle("ipn:100.1", "ipn:41.1", 1, b"land")];
+    // The last is from a peer whose clock is ahead, so its date hides the pause.
+    for (number, made_ms_ago) in [(3, HOUR_MS / 4), (4, 0), (5, -HOUR_MS)] {
+        tasks.push(dated("ipn:42.1", number, rig.now.wall_ms - made_ms_ago));
+        tasks.last_mut().unwrap().set_age(std::time::Duration::ZERO);
     }
-    let lifetimes: Vec<_> = rig.sent_to_mesh().iter().map(|(_, it)| it.envelope.lifetime).collect();
-    assert_eq!(lifetimes, [HOUR, 3 * HOUR / 4, HOUR]);
+    tasks.iter().for_each(|task| assert_eq!(rig.receive(0, task), Err(Rejection::Full), "it has gained the pause"));
+    rig.receive(0, &bundle("ipn:100.1", "ipn:41.3", 2, b"wind")).unwrap();
+    assert_eq!(rig.bodies_sent_to_mesh(), [b"wind"]);
     rig.wait(2 * SECOND);
-    rig.receive(0, &undated).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "it has gained the pause")]
-fn a_task_from_a_peer_whose_clock_is_ahead_ages_through_a_pause() {
-    let mut rig = Rig::new("", TASKS, "");
-    let mut task = dated("ipn:42.1", 1, rig.now.wall_ms + HOUR_MS);
-    task.set_age(std::time::Duration::ZERO);
-    rig.now.mono += HOUR / 2;
-    rig.now.wall_ms += HOUR_MS / 2;
-    rig.agent.keep_time(rig.now);
-    rig.receive(0, &task).unwrap();
-    assert!(rig.sent_to_mesh()[0].1.envelope.lifetime <= task.primary.lifetime - HOUR / 2, "it has gained the pause");
+    tasks.iter().for_each(|task| rig.receive(0, task).unwrap());
 }
 
 #[test]
@@ -140,8 +125,13 @@ fn a_task_ages_while_the_node_is_slow_to_book_it() {
 fn an_exported_task_keeps_its_own_lifetime() {
     let mut rig = Rig::new("", "", "");
     let task = delivery(Class::Task, 0, 4);
-    rig.agent.export(&task, 0, b"land".to_vec()).unwrap();
+    rig.export(&task, 0, b"land".to_vec()).unwrap();
     assert_eq!(rig.sent_to(0)[0].primary.lifetime, task.lifetime);
+    let lasting = Delivery { lifetime: 100 * HOUR, ..delivery(Class::Task, 1, 4) };
+    rig.export(&lasting, 0, b"lift".to_vec()).unwrap();
+    rig.wait(50 * HOUR);
+    let sent = &rig.sent_to(0)[0];
+    assert_eq!(sent.primary.lifetime - sent.age().unwrap(), 24 * HOUR);
 }
 
 #[test]
@@ -244,28 +234,28 @@ fn a_task_for_another_gateway_is_retried_with_the_same_booking_and_the_same_byte
 }
 
 #[test]
-fn only_the_mesh_can_say_that_a_task_for_another_gateway_failed() {
+fn only_the_mesh_can_say_what_became_of_a_task_for_another_gateway() {
     let booking: Booking = BOOKING.parse().unwrap();
-    for outcome in [Outcome::Delivered, Outcome::Expired, Outcome::InDoubt] {
+    for outcome in [Outcome::Delivered, Outcome::Expired, Outcome::InDoubt, Outcome::Overdue] {
         let mut rig = Rig::with(load(&settings_text("", "", "").replace("ipn:100.7", "ipn:300.1"), &[]).unwrap());
         let [first, second] = [0, 1].map(|seq| delivery(Class::Task, seq, 4));
-        rig.agent.export(&first, 0, b"land".to_vec()).unwrap();
+        rig.export(&first, 0, b"land".to_vec()).unwrap();
         assert_eq!(submit_under(&mut rig, booking).len(), 1);
         rig.wait(HOUR);
-        rig.lose_power();
         assert_eq!(submit_under(&mut rig, booking), [0; 0], "it would run late");
-        assert_eq!(rig.agent.abandoned_tasks(), []);
+        assert!(!rig.agent.handle_end(first.id), "its report may be on the way");
 
-        rig.agent.export(&second, 0, b"lift".to_vec()).unwrap();
+        rig.export(&second, 0, b"lift".to_vec()).unwrap();
         rig.wait(SECOND);
         let [(next, _)] = rig.agent.next_for_mesh()[..] else { panic!("an ended task holds up its line") };
         rig.agent.unanswered([next]);
-        let mut failed = if outcome == Outcome::Expired { vec![first.id] } else { vec![] };
-        rig.agent.handle_report(&Report { id: booking.id(), outcome });
+        rig.agent.handle_report(&Report { id: booking.id(), outcome: outcome.clone() });
         rig.wait(48 * HOUR);
+        assert!(rig.agent.handle_end(first.id));
+        assert_eq!(rig.agent.withdraw(first.id), outcome == Outcome::Expired);
+        assert_eq!(rig.agent.has_passed_on(first.id), outcome == Outcome::Delivered);
         // The second was never booked, so it cannot have left.
-        failed.push(second.id);
-        assert_eq!(rig.agent.abandoned_tasks(), failed);
+        assert!(rig.disclaims(second.id));
     }
 }
 

@@ -18,7 +18,7 @@ fn keyed(first_peer: &str, second_peer: &str, key: &str) -> Settings {
 }
 
 fn export_file(rig: &mut Rig, len: usize) {
-    rig.agent.export(&delivery(Class::Bulk, 0, len), 0, payload(len)).unwrap();
+    rig.export(&delivery(Class::Bulk, 0, len), 0, payload(len)).unwrap();
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn cuts_never_split_a_bundle_that_a_peer_which_joins_no_fragments_could_take() {
     for _ in 0..10 {
         rig.offer(0, 64_000, Transferred::CutShort { len: 40_100 }).unwrap();
     }
-    rig.agent.export(&delivery(Class::Reading, 0, 20_000), 0, payload(20_000)).unwrap();
+    rig.export(&delivery(Class::Reading, 0, 20_000), 0, payload(20_000)).unwrap();
     let lens: Vec<_> = rig.sent_within(0, 64_000).iter().map(|it| it.payload.data.len()).collect();
     assert_eq!(lens, [20_000, 40_000]);
 }
@@ -149,7 +149,7 @@ fn an_alert_passes_between_the_fragments_of_a_file() {
     let mut rig = Rig::new("", "", "");
     export_file(&mut rig, 9000);
     rig.offer(0, 2000, Transferred::Acknowledged);
-    rig.agent.export(&delivery(Class::Alert, 0, 4), 0, b"fire".to_vec()).unwrap();
+    rig.export(&delivery(Class::Alert, 0, 4), 0, b"fire".to_vec()).unwrap();
     let sent = rig.sent_within(0, 2000);
     assert_eq!((&sent[0].payload.data[..], sent.len()), (&b"fire"[..], 5));
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Now};
 use embermesh_gateway::agent::{Agent, Transferred};
@@ -12,11 +13,13 @@ use embermesh_store::{FolderDisk, LogStore};
 use crate::rig::{load, settings_text};
 
 #[test]
-fn what_was_in_the_spool_before_the_upgrade_is_sent_after_it() {
-    ["0.2.0", "0.3.0"].into_iter().for_each(send_what_was_spooled_by);
+fn what_was_in_the_spool_before_the_upgrade_is_sent_after_it_however_long_its_peer_is_away() {
+    for release in ["0.2.0", "0.3.0"] {
+        [0, 1000].into_iter().for_each(|days_away| send_what_was_spooled_by(release, days_away));
+    }
 }
 
-fn send_what_was_spooled_by(release: &str) {
+fn send_what_was_spooled_by(release: &str, days_away: u32) {
     let folder = tempfile::tempdir().unwrap();
     let archive = format!("{}/../../fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(&folder).status().unwrap().success());
@@ -25,9 +28,16 @@ fn send_what_was_spooled_by(release: &str) {
     let store = LogStore::open(FolderDisk::open(folder.path().join("spool")).unwrap(), settings.spool_bytes).unwrap();
     let now = Now { mono: Instant::ZERO, wall_ms: (written_at + 60) * 1000 };
     let mut agent = Agent::open(settings, NodeId(5), Box::new(store), now, 0);
+    // The node no longer holds any of it.
+    agent.handle_end_of_inbox();
+    let away = Duration::from_secs(86_400) * days_away;
+    agent.set_time(Now { mono: now.mono + away, wall_ms: now.wall_ms + away.as_millis() as i64 });
+    agent.handle_timeout();
     let mut sent = Vec::new();
     while let Some(outgoing) = agent.next_for_peer(0, usize::MAX) {
-        sent.push(Bundle::decode(&outgoing.bytes).unwrap().payload.data);
+        let bundle = Bundle::decode(&outgoing.bytes).unwrap();
+        assert!(bundle.primary.lifetime > bundle.age().unwrap() + Duration::from_secs(86_400));
+        sent.push(bundle.payload.data);
         agent.transferred(0, outgoing.ticket, Transferred::Acknowledged);
     }
     sent.sort();

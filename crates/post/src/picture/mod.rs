@@ -113,7 +113,7 @@ impl Picture {
         message.health.iter().for_each(|health| self.nodes.hear_health(heard.id, heard.at, health));
         let moves = self.nodes.get(source).is_some_and(|known| known.moves());
         heard.place.inspect(|&fix| self.alerts.learn_place(source, moves, fix));
-        if message.id.flow.class == Class::Alert {
+        if message.is_an_alarm() {
             // An alert is small, and its last words may be those that matter.
             heard.body.text = message.body.clone().and_then(|body| String::from_utf8(body).ok());
             let borrowed = || self.nodes.place_at(source, heard.at).filter(|_| heard.may_borrow_place(moves));

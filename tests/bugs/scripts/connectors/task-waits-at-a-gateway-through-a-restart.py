@@ -11,9 +11,9 @@ reports = Follower(post, "reports")
 Gateway("gateway", edge, listens(top="spool_bytes = 1000000\nmax_bundle_bytes = 65536"))
 for _ in range(3):
     submit(post, 2, "task", "x" * 60_000)
-need(lambda: len(reports.items) == 3, 30, "a full spool")
+need(lambda: edge.status()["inbox_unread"] == 3, 30, "a full spool")
 task = submit(post, 2, "task", "land", lifetime_s=15)
-need(lambda: edge.status()["inbox_unread"], 10, "the task")
+need(lambda: edge.status()["inbox_unread"] == 4, 10, "the task")
 time.sleep(2)
 if not CONTROL:
     stop(edge.process)

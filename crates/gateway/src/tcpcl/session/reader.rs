@@ -160,8 +160,8 @@ impl Session<'_> {
         }
         // For a peer without custody the last acknowledgement is the handover, so it waits for the disk.
         let sender = Sender::Peer(self.terms.peer);
-        match self.gateway.with(|agent| agent.receive(sender, &bytes).map(|()| agent.commits_needed())) {
-            Ok(after_commits) => Ok(Answer { message, after_commits }),
+        match self.gateway.with(|agent| agent.receive(sender, &bytes).map(|taken| (taken, agent.commits_needed()))) {
+            Ok((taken, after_commits)) => Ok(Answer { message, after_commits, taken: Some(taken) }),
             Err(Rejection::Full) => refuse(incoming, refusal::NO_RESOURCES),
             Err(Rejection::Unacceptable(_)) => refuse(incoming, refusal::NOT_ACCEPTABLE),
         }
@@ -169,5 +169,5 @@ impl Session<'_> {
 }
 
 fn at_once(message: Message) -> Answer {
-    Answer { message, after_commits: 0 }
+    Answer { message, after_commits: 0, taken: None }
 }

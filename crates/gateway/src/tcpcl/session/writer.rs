@@ -9,7 +9,7 @@ use tokio_util::codec::FramedWrite;
 use super::{Answer, PATIENCE, Session};
 use crate::tcpcl::Error;
 use crate::tcpcl::handshake::Terms;
-use crate::tcpcl::message::{Codec, Message, Segment, ending};
+use crate::tcpcl::message::{Codec, Message, Segment, ending, refusal};
 
 impl Session<'_> {
     /// Ends when the reader has, or when the gateway stops.
@@ -20,7 +20,7 @@ impl Session<'_> {
     ) -> Result<(), Error> {
         let mut changes = self.gateway.changes();
         let mut last_sent = Instant::now();
-        // Bundles go out while an answer waits for the disk, or a peer that never pauses would get none.
+        // Bundles go out while an answer waits for the disk or the node, or a peer that never pauses would get none.
         let mut next_answer = None;
         loop {
             next_answer = next_answer.or_else(|| answers.try_recv().ok());
@@ -33,7 +33,8 @@ impl Session<'_> {
             }
             // At half the agreed interval, because some nodes hang up after one interval of silence.
             let keepalive_is_due = self.terms.keepalive.is_some_and(|interval| last_sent.elapsed() >= interval / 2);
-            let message = (next_answer.take_if(|it| self.gateway.has_committed(it.after_commits)).map(|it| it.message))
+            let message = self
+                .take_if_due(&mut next_answer)
                 .or_else(|| if is_ending { None } else { self.next_segment().map(Message::Segment) })
                 .or(keepalive_is_due.then_some(Message::Keepalive));
             if let Some(message) = message {
@@ -52,6 +53,17 @@ impl Session<'_> {
             output.feed(Message::Terminate { reply: false, reason: ending::UNKNOWN }).await?;
         }
         timeout(PATIENCE, output.flush()).await?
+    }
+
+    fn take_if_due(&self, answer: &mut Option<Answer>) -> Option<Message> {
+        let taken = answer.as_ref().filter(|it| self.gateway.has_committed(it.after_commits))?.taken;
+        let is_accepted = taken.map_or(Some(true), |taken| self.gateway.with(|agent| agent.may_acknowledge(taken)))?;
+        Some(match answer.take()?.message {
+            Message::Ack { transfer, .. } if !is_accepted => {
+                Message::Refuse { reason: refusal::NO_RESOURCES, transfer }
+            }
+            message => message,
+        })
     }
 
     fn next_segment(&self) -> Option<Segment> {

@@ -1,0 +1,203 @@
+//! The node's inbox is the queue of what is to leave the mesh. A message stays in it until it has been passed on.
+//!
+//! Messages leave in any order. Those at the head are acknowledged by the position, and the others by their ids.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Instant, MessageId};
+use embermesh_client::{Client, Error, Recorder};
+use embermesh_daemon::Fault;
+use embermesh_node::api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Reply, Request};
+use tokio::sync::Mutex;
+
+use super::finding::Search;
+use super::{RETRY, next_read, owner};
+use crate::Gateway;
+use crate::agent::Log;
+
+/// In one call.
+const MOST_IDS: usize = 4096;
+
+pub struct Inbox<'a> {
+    pub(super) gateway: &'a Gateway,
+    pub(super) client: &'a Client,
+    /// What has left or may have, from which a node that loses its disk settles its doubts. It is never held across a wait.
+    pub(super) recorder: &'a Mutex<Recorder>,
+    pub(super) search: Search,
+    /// Messages that the record shows to have left, and that the node has shown again.
+    pub(super) repeats: Vec<Delivery>,
+    pub(super) spooling: Fault,
+    /// The node had no room for the last acknowledgement by id.
+    pub(super) is_refused: bool,
+    clocks_heard: Option<Instant>,
+    has_taken_over: bool,
+}
+
+impl<'a> Inbox<'a> {
+    pub fn new(gateway: &'a Gateway, client: &'a Client, recorder: &'a Mutex<Recorder>) -> Self {
+        let (search, spooling) = (Search::default(), Fault::new("spooling the node's messages"));
+        Self {
+            gateway,
+            client,
+            recorder,
+            search,
+            repeats: Vec::new(),
+            spooling,
+            is_refused: false,
+            clocks_heard: None,
+            has_taken_over: false,
+        }
+    }
+
+    /// Acknowledges what has left, spools what there is room for, and waits a little for more of either.
+    pub async fn go_round(&mut self) -> Result<(), Error> {
+        self.take_over().await?;
+        // A task that has just ended would be shown as skipped, and could then only end in doubt.
+        let mut is_busy = self.acknowledge(|message| message.id.flow.class == Class::Task).await?;
+        let is_full_page = self.pass_head().await?;
+        is_busy |= is_full_page || self.acknowledge(|_| true).await?;
+        let position = self.renew_position().await?;
+        is_busy |= self.search(position).await?;
+        if !is_busy {
+            self.wait_for_news(position).await;
+        }
+        Ok(())
+    }
+
+    /// The spool may be an old copy, which cannot say what a later one passed on. So the gateway takes the inbox over
+    /// from its former self, and the node then lets it disclaim nothing that was served before.
+    async fn take_over(&mut self) -> Result<(), Error> {
+        if !self.has_taken_over {
+            // This read is refused if the inbox is another application's.
+            let from = Some(self.renew_position().await?);
+            let (heir, read) = (Reader { claim: Claim::TakeOver, ..owner() }, self.next_look().await);
+            self.client.reading_as(heir).inbox(Read { from, ..read }).await?;
+            self.has_taken_over = true;
+        }
+        Ok(())
+    }
+
+    /// Moves the position past what has left or ended. Returns whether that was a whole page, so that more may follow.
+    async fn pass_head(&mut self) -> Result<bool, Error> {
+        let read = Read { wait: Duration::ZERO, ..next_read(self.gateway, Log::Inbox).await };
+        let (asked, page) = (self.gateway.now(), self.read_and_record(read).await?);
+        let (mut passed, mut ended, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
+        let recorder = self.recorder.lock().await;
+        let (count, mut is_at_head) = (page.items.len(), true);
+        for (entry, next) in page.items {
+            let (id, is_over) = match entry {
+                Entry::Message(message) => {
+                    let id = message.id;
+                    let has_left = recorder.has_had(id) || self.gateway.with(|agent| agent.has_passed_on(id));
+                    waiting.extend((!has_left).then_some(message));
+                    (id, has_left)
+                }
+                Entry::Skipped(id) => {
+                    let is_over = self.gateway.with(|agent| agent.handle_end(id));
+                    ended.extend(is_over.then_some(id));
+                    (id, is_over)
+                }
+            };
+            is_at_head &= is_over;
+            passed.extend(is_at_head.then_some((id, next)));
+        }
+        drop(recorder);
+        self.disclaim(ended.clone()).await?;
+        let next = if is_at_head { Some(page.next) } else { passed.last().map(|&(_, next)| next) };
+        // The record has them before the agent forgets them.
+        if let Some(next) = next {
+            self.recorder.lock().await.save(next).map_err(Error::Local)?;
+        }
+        self.gateway.with(|agent| {
+            next.into_iter().for_each(|next| agent.set_position(Log::Inbox, next));
+            passed.iter().for_each(|&(id, _)| agent.handle_acknowledged(id));
+        });
+        ended.retain(|id| !passed.iter().any(|(passed, _)| passed == id));
+        self.pass_skipped(ended, page.next).await?;
+        self.take_found(waiting, asked).await?;
+        Ok(is_at_head && count > 0)
+    }
+
+    /// Lets the node close what its page at `shown` has skipped behind a message that waits.
+    async fn pass_skipped(&self, skipped: Vec<MessageId>, shown: Position) -> Result<(), Error> {
+        // Only the start that has shown them as skipped is sure not to take this for a delivery.
+        if skipped.is_empty() || self.renew_position().await?.start() != shown.start() {
+            return Ok(());
+        }
+        // After a refusal, the position passes them in their turn.
+        self.client.call(Request::AcknowledgeAhead(owner(), skipped)).await.map(drop)
+    }
+
+    /// Acknowledges by their ids those that have left and are `meant`. Returns whether there were any.
+    async fn acknowledge(&mut self, is_meant: impl Fn(&Delivery) -> bool) -> Result<bool, Error> {
+        let mut left: Vec<_> = self.repeats.extract_if(.., |message| is_meant(message)).take(MOST_IDS).collect();
+        self.gateway.with(|agent| left.extend(agent.passed_on().filter(|it| is_meant(it)).take(MOST_IDS).cloned()));
+        let ids: Vec<_> = left.iter().map(|message| message.id).collect();
+        if ids.is_empty() {
+            return Ok(false);
+        }
+        // The node may have restarted, and must first be shown the position and the record.
+        self.renew_position().await?;
+        self.recorder.lock().await.save_ahead(left).map_err(Error::Local)?;
+        let reply = self.client.call(Request::AcknowledgeAhead(owner(), ids.clone())).await?;
+        self.is_refused = matches!(reply, Reply::Refused(_));
+        if let Reply::Refused(refusal) = reply {
+            // Reading on is what frees a full node, and the position passes these in their turn.
+            tracing::debug!("the node takes no acknowledgement by id: {refusal}");
+            return Ok(false);
+        }
+        self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged(id)));
+        // The acknowledgement counts once a later position is presented.
+        self.renew_position().await?;
+        Ok(true)
+    }
+
+    /// These were served, so the node would leave them in doubt. Those that never left are to expire instead.
+    pub(super) async fn disclaim(&self, mut ended: Vec<MessageId>) -> Result<(), Error> {
+        let recorder = self.recorder.lock().await;
+        ended.retain(|&id| !recorder.has_had(id) && self.gateway.with(|agent| agent.withdraw(id)));
+        drop(recorder);
+        if !ended.is_empty() {
+            // A refusal leaves them in doubt, and reading on is what frees a full node.
+            self.client.call(Request::Disclaim(owner(), ended)).await?;
+        }
+        Ok(())
+    }
+
+    async fn renew_position(&self) -> Result<Position, Error> {
+        let position = self.read_and_record(self.next_look().await).await?.next;
+        self.gateway.with(|agent| agent.set_position(Log::Inbox, position));
+        Ok(position)
+    }
+
+    async fn next_look(&self) -> Read {
+        Read { max_entries: 0, wait: Duration::ZERO, ..next_read(self.gateway, Log::Inbox).await }
+    }
+
+    /// The recorder forgets the page in hand, so no position of that may be stored afterwards.
+    async fn read_and_record(&self, read: Read) -> Result<Page<Entry>, Error> {
+        if let Some(from) = read.from {
+            self.recorder.lock().await.save(from).map_err(Error::Local)?;
+        }
+        let page = self.client.inbox(read).await?;
+        let wanted = self.recorder.lock().await.handle_page(read.from, &page);
+        if let Some(record) = wanted {
+            self.client.present_record(&record).await?;
+        }
+        Ok(page)
+    }
+
+    /// Learns the neighbours' clocks, and tells the posts of exports that have ended here. The neighbour that has just
+    /// brought a message is most likely still there.
+    pub(super) async fn exchange_news(&mut self) -> Result<(), Error> {
+        if self.clocks_heard.is_none_or(|at| self.gateway.now() - at > RETRY) {
+            let status = self.client.status().await?;
+            self.gateway.hear_clocks(&status);
+            if let expired @ 1.. = self.gateway.with(|agent| agent.expired_exports()) {
+                self.client.set_health(&[("exports_expired".into(), expired as f32)].into()).await?;
+            }
+            self.clocks_heard = status.neighbours.first().map(|_| self.gateway.now());
+        }
+        Ok(())
+    }
+}

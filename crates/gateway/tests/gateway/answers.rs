@@ -1,0 +1,87 @@
+//! A peer may let go of a bundle for the mesh only once the node has accepted it.
+
+use embermesh_gateway::agent::{Sender, Taken};
+use embermesh_gateway::bp::Bundle;
+use embermesh_gateway::bp::custody::{Counter, Signal};
+use embermesh_node::api::Refusal;
+
+use crate::custody::claimed;
+use crate::rig::*;
+
+fn offer(rig: &mut Rig, bundle: &Bundle) -> Taken {
+    let taken = rig.agent.receive(Sender::Peer(0), &bundle.encode()).unwrap();
+    rig.wait(SECOND);
+    taken
+}
+
+#[test]
+fn a_bundle_for_the_mesh_is_acknowledged_once_the_node_has_it_and_one_for_a_peer_at_once() {
+    for (to, at_once) in [("ipn:41.3", None), ("ipn:300.3", None), ("ipn:300.1", None), ("ipn:200.3", Some(true))] {
+        let mut rig = Rig::new("", "", "");
+        let taken = offer(&mut rig, &bundle("ipn:100.1", to, 1, b"x"));
+        assert_eq!(rig.agent.may_acknowledge(taken), at_once, "{to}");
+        rig.sent_to_mesh();
+        assert_eq!(rig.agent.may_acknowledge(taken), Some(true), "{to}");
+    }
+}
+
+#[test]
+fn what_the_node_does_not_take_is_refused_for_now_and_still_goes_once_and_in_order() {
+    for refusal in [None, Some(Refusal::StoreFull), Some(Refusal::UnknownNode)] {
+        let mut rig = Rig::new("", r#"classes = ["task"]"#, "");
+        let tasks = [1, 2].map(|number| bundle("ipn:100.1", "ipn:41.1", number, &[number as u8]));
+        let taken = tasks.each_ref().map(|task| offer(&mut rig, task));
+        let [(ticket, _)] = rig.agent.next_for_mesh()[..] else { panic!("one task at a time") };
+        match refusal {
+            Some(refusal) => rig.agent.submitted([(ticket, Err(refusal))]),
+            None => rig.agent.unanswered([ticket]),
+        }
+        assert_eq!(taken.map(|it| rig.agent.may_acknowledge(it)), [Some(false); 2]);
+        rig.lose_power();
+        let repeat = offer(&mut rig, &tasks[1]);
+        assert_eq!(rig.agent.may_acknowledge(repeat), None, "only the spool has it");
+        assert_eq!(rig.bodies_sent_to_mesh(), [[1], [2]]);
+        let repeat = offer(&mut rig, &tasks[0]);
+        assert_eq!((rig.agent.may_acknowledge(repeat), rig.sent_to_mesh().len()), (Some(true), 0));
+    }
+}
+
+#[test]
+fn a_node_that_hangs_holds_up_the_peers_answers_for_20_seconds() {
+    let mut rig = Rig::new("", "", "");
+    let taken = offer(&mut rig, &bundle("ipn:100.1", "ipn:41.3", 1, b"x"));
+    assert_eq!(rig.agent.next_for_mesh().len(), 1);
+    rig.wait(20 * SECOND);
+    assert_eq!(rig.agent.may_acknowledge(taken), Some(false));
+}
+
+#[test]
+fn the_last_fragment_of_a_bundle_for_the_mesh_waits_for_the_node() {
+    let mut rig = Rig::new("", "", "");
+    let fragments = bundle("ipn:100.1", "ipn:41.4", 1, &payload(3000)).encode_fragments(2000).unwrap();
+    let taken: Vec<_> = fragments.iter().map(|it| offer(&mut rig, &Bundle::decode(it).unwrap())).collect();
+    assert_eq!(taken.iter().map(|&it| rig.agent.may_acknowledge(it)).collect::<Vec<_>>(), [Some(true), None]);
+}
+
+#[test]
+fn a_bundle_that_is_damaged_before_the_node_has_it_is_not_acknowledged() {
+    let mut rig = Rig::new("", "", "");
+    let file = bundle("ipn:100.1", "ipn:41.4", 1, &payload(30_000));
+    let taken = offer(&mut rig, &file);
+    rig.disk.scramble_at(15_000, 16);
+    assert_eq!((rig.sent_to_mesh().len(), rig.agent.may_acknowledge(taken)), (0, Some(false)));
+    let repeat = offer(&mut rig, &file);
+    assert_eq!((rig.sent_to_mesh().len(), rig.agent.may_acknowledge(repeat)), (1, Some(true)));
+}
+
+#[test]
+fn custody_of_a_bundle_for_the_mesh_is_taken_only_once_the_node_has_it() {
+    let mut rig = Rig::new("", "", "");
+    for _ in 0..2 {
+        offer(&mut rig, &claimed("ipn:41.3", 5, 1));
+        assert_eq!(rig.sent_to(0), []);
+    }
+    rig.sent_to_mesh();
+    let signal = Signal::decode(&rig.sent_to(0)[0].payload.data).unwrap().unwrap();
+    assert!(signal.accepted[&Counter::Id(1)].contains(5));
+}
