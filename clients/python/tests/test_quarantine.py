@@ -11,7 +11,7 @@ def test_a_revoked_sensors_unread_messages_are_listed_read_and_dropped(rig):
     post, sensor = rig.enrol().start(1), rig.start(2)
     photo = bytes(range(256)) * 400
     (rig.folder / "photo").write_bytes(photo)
-    reading = sensor.send(Outgoing(1, "smoke=41")).id
+    reading = sensor.send(Outgoing(1, "smoke=41"))
     rig.run("send", "--socket", rig.home(2) / "api.sock", "--to", "1", "--file", "photo")
     eventually(lambda: post.status()["store_use"]["inbox"] > len(photo) and sensor.status()["on_one_disk"] == 0)
     rig.run("revoke", "fleet", "2")

@@ -133,3 +133,23 @@ fn unpack_a_backup_with(backlog: usize, has_the_note: bool) {
     mesh.run_for(60.0);
     assert_eq!([first, later].map(|id| mesh.outcomes(id)), [vec![Delivered], vec![Overdue]], "{backlog}");
 }
+
+#[test]
+fn an_empty_disk_warns_of_what_its_mirror_has_given_back() {
+    for restarts in [false, true] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let id = mesh.reading(2, 1, 300.0);
+        mesh.meet(2, 3, 30.0);
+        mesh.act(2, WIPE);
+        mesh.meet(2, 3, 120.0);
+        mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        mesh.run_for(200.0);
+        assert_eq!(
+            mesh.reports(2).iter().map(|one| &one.outcome).collect::<Vec<_>>(),
+            [&MayBeOutdated(Warning::Overdue)]
+        );
+        mesh.connect(1, 2);
+        mesh.run_for(600.0);
+        assert_eq!(mesh.outcomes(id), [Overdue, Expired]);
+    }
+}

@@ -111,11 +111,18 @@ impl Source<'_> {
         done
     }
 
-    /// Raises `overdue` where it is news. A copy that has come back may be of a message that was settled long ago.
+    /// Raises `overdue` where it is news. A copy that has come back is of a message that was settled long ago, unless a
+    /// disk has been lost since. Then nobody here can tell, so its warning is marked.
     fn warn_of(&mut self, id: FlowId, firsts: &[Held]) -> bool {
-        let overdue = &self.flow_mut(id).overdue;
-        let news = firsts.iter().filter(|held| held.origin != Origin::Received && !overdue.contains(held.seq));
-        let reports = news.map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Overdue });
+        let overdue = self.flow_mut(id).overdue.clone();
+        let was_lost = |held: &Held| id.epoch != self.epoch && self.may_predate_loss(held.stamp, 0);
+        let may_be_open = |held: &&Held| held.origin != Origin::Received || was_lost(held);
+        let news: Vec<&Held> = firsts.iter().filter(may_be_open).filter(|held| !overdue.contains(held.seq)).collect();
+        if news.iter().any(|held| held.origin == Origin::Received) && !self.note_outdated_start(id.epoch) {
+            return false;
+        }
+        let reports =
+            news.iter().map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Overdue });
         let reports = reports.collect();
         self.report(reports)
     }

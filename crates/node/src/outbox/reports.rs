@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire};
 
-use super::Awaited;
 use super::alike::as_ranges;
 use super::numbering::BookingState;
+use super::{Awaited, Told};
 use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
 use crate::context::Source;
 use crate::flow::Held;
 use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
-use crate::notes::Note;
+use crate::notes::{Note, Origin};
 
 pub const PER_BATCH: usize = 32;
 const BRAND_BITS: u8 = 63;
@@ -181,10 +181,23 @@ impl Source<'_> {
         self.stored_at(id) >= Some(self.clock.start_stamp().at)
     }
 
-    /// The steady time at which an open message was stored.
+    /// The steady time at which an open message was stored. A copy that has come back has none.
     fn stored_at(&self, id: MessageId) -> Option<u64> {
-        let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(|held| held.stamp);
-        self.outbox.awaiting(id).map(|one| one.stamp).or(held).map(|stamp| stamp.at)
+        let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq));
+        match self.outbox.awaiting(id) {
+            Some(one) => (!matches!(one.told, Told::Hearsay | Told::Unknown)).then_some(one.stamp.at),
+            None => held.filter(|held| held.origin != Origin::Received).map(|held| held.stamp.at),
+        }
+    }
+
+    /// Has the warnings about a lost start's messages marked. Returns whether there was room.
+    pub(super) fn note_outdated_start(&mut self, start: Epoch) -> bool {
+        let (outdated, slot) = &mut self.outbox.outdated;
+        if !outdated.contains(&start) && self.vault.can_settle(outdated.to_bytes().len() + MARKS_BYTES) {
+            outdated.push(start);
+            self.vault.rewrite(slot, &Note::Outdated(outdated.clone()));
+        }
+        outdated.contains(&start)
     }
 
     /// Nothing on an empty disk is outdated, until the application has read from it and the disk comes back as a copy.
