@@ -35,3 +35,4 @@ The reference `real-day`, before and after both changes and the [small store's r
 | 2 | 646.9 to 646.7 | 4.4 to 5.4 | 267 to 232 |
 | 3 | 843.4 to 835.0 | 14.3 to 18.1 | 458 to 454 |
 | 4 | 832.2 to 833.9 | 75.7 to 73.6 | 631 to 630 |
+| 5 | 706.4 to 705.8 | 25.6 to 25.1 | 183 to 161 |
