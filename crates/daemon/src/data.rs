@@ -33,6 +33,7 @@ impl DataFolder {
         let config = Config {
             credentials: credentials.clone(),
             enrolled_ms: written.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as i64),
+            has_battery_clock: settings.battery_clock.unwrap_or_else(Clock::has_battery),
             radios,
             tuning: settings.tuning,
             memory_bytes: crate::memory::budget_bytes(),

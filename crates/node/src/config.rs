@@ -11,6 +11,8 @@ pub struct Config {
     pub credentials: Credentials,
     /// The Unix time at which those were written. A clock that showed less was not yet set.
     pub enrolled_ms: i64,
+    /// Whether the wall clock runs while the machine is switched off.
+    pub has_battery_clock: bool,
     pub radios: Vec<RadioSpec>,
     pub tuning: Tuning,
     /// What its backlog may take of memory.

@@ -138,6 +138,9 @@ impl Source<'_> {
         let body = control.to_bytes();
         let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
         draft.mirrors = mirrors;
+        // What these are answered depends on their ages, which a relay could falsify.
+        let is_timed = matches!(control, Control::Close { .. } | Control::Vouch { .. });
+        draft.head.accepted_s = is_timed.then(|| self.clock.date_to_seal_s());
         if !cancels_for.is_zero() {
             // Relays act on it too, so it must have a seal that they can check.
             draft.head.seal = SealKind::Signature(self.keyring.introduction());
@@ -162,8 +165,9 @@ impl Core {
                 continue;
             }
             // The room is checked on both sides, since obeying can use some.
+            let sent = self.destination().dated(&first);
             let is_obeyed = self.destination().can_amend(id, 32)
-                && self.obey_control(message, &body, first.stamp)
+                && self.obey_control(message, &body, sent)
                 && self.destination().handle_obeyed(id, &first);
             done &= is_obeyed || self.outbox.leaves_unanswered(message);
         }

@@ -28,7 +28,7 @@ impl Held {
     /// Whether it may be handed to an application: even the upper bound on its age is within its lifetime.
     pub fn is_in_time(&self, class: Class, clock: &Clock) -> bool {
         // A board with no clock of its own resumes from the time at which it stopped, however long ago that was.
-        let may_be_stale = class == Class::Task && clock.is_unsure_of(self.stamp);
+        let may_be_stale = class == Class::Task && clock.may_undercount(self.stamp);
         class == Class::Control || (!may_be_stale && clock.age(self.stamp).most < self.lifetime_ms.into())
     }
 }

@@ -37,6 +37,8 @@ pub struct Held {
     pub stamp: Stamp,
     pub record: RecordId,
     pub lifetime_ms: u32,
+    /// See [`Head::date_s`](crate::piece::Head::date_s).
+    pub date_s: u32,
     /// Pieces from this one to the end of its message.
     pub to_end: u32,
     pub bytes: u16,
@@ -56,6 +58,7 @@ impl Held {
             stamp: stored.stamp,
             record,
             lifetime_ms: piece.head.lifetime_ms,
+            date_s: piece.head.date_s(),
             to_end: (message.end - piece.seq) as u32,
             bytes: bytes as u16,
             is_first: piece.seq == message.start,

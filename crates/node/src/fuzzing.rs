@@ -127,6 +127,7 @@ impl Mesh {
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
             enrolled_ms: 0,
+            has_battery_clock: true,
         };
         let store = LogStore::open(self.disks[node].0.clone(), MIN_CAP_BYTES).unwrap();
         Core::open(config, Box::new(store), self.clocks(), &[self.starts; 32]).unwrap()
@@ -248,6 +249,7 @@ impl Mesh {
         let (lifetime_ms, floor) = (dice.number() as u32 ^ 0xffff, dice.number().min(seq));
         let head = Head {
             extensions: Vec::new(),
+            accepted_s: None,
             lifetime_ms,
             floor,
             len,

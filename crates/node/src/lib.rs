@@ -50,6 +50,7 @@ mod vault;
 mod wire;
 mod witnesses;
 
+pub use clock::{Bookmark, Passed};
 pub use config::{Config, Custody, Tuning};
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;

@@ -13,7 +13,7 @@ use embermesh_trust::Certificate;
 
 use crate::decrees::DecreeQueue;
 use crate::relay::Suspicion;
-use crate::wire::{Queue, RecentAlerts, Record, SharedNotice};
+use crate::wire::{Queue, RecentAlerts, Record, SharedNotice, Traits};
 
 pub use spare_air::SpareAir;
 pub use turns::{Action, Tier, lane_of};
@@ -30,6 +30,7 @@ pub struct LastHello {
     pub profile: Profile,
     pub monotonic_ms: u64,
     pub wall_ms: i64,
+    pub traits: Traits,
     pub heard_at: Instant,
     /// About how long it was held up on its way.
     pub delay: Duration,

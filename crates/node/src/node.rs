@@ -9,6 +9,7 @@ use embermesh_link::{Copies, Event, Link, Transmit};
 use embermesh_store::{Commit, Committed, Failed, Full, Store};
 
 use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
+use crate::clock::{Bookmark, Passed};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
 use crate::inbox::ServedSoFar;
@@ -64,6 +65,16 @@ impl Node {
     pub fn backdate_loss(&mut self, idle: Duration) {
         self.core.destination().backdate_loss(idle);
         self.settle();
+    }
+
+    /// The moment of the last `handle_` call, and what the monotonic clock showed then.
+    pub fn bookmark(&self) -> (Bookmark, Instant) {
+        (Bookmark { start: self.core.epoch, steady_ms: self.core.clock.steady_ms() }, self.core.now())
+    }
+
+    /// Up to that same moment, and with time off. It is `None` if the disk does not know the bookmark's start.
+    pub fn time_since(&self, then: Bookmark) -> Option<Passed> {
+        self.core.clock.place(then.start, then.steady_ms).map(|then| self.core.clock.time_since(then))
     }
 
     /// For the node that is opened in its place after a failed commit.

@@ -15,7 +15,7 @@ use crate::inbox::{EntryRange, Issuer, Listing, OutOfTurn, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
 use crate::outbox::{Alike, Awaited, Ended, Fold, Guessed, Holdup, Tasked, Unsent, Unused};
-use crate::piece::{Head, Piece};
+use crate::piece::{DateForm, Head, Piece};
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
 pub use outline::{OUTLINE_BYTES, Outline};
@@ -194,10 +194,10 @@ wire_enum!(Note {
     81 => Tasked(tasked),
     82 => HeldUp { device, holdup },
     83 => Listed(listings),
-    84 => Unused(unused),
     85 => OutOfTurn(entries),
-    86 => GuessedRetries(guessed),
     90 => Ended(ended),
+    91 => Unused(unused),
+    92 => GuessedRetries(guessed),
     100 => Fold(fold),
     101 => PackedReports(reports),
     102 => ThinnedLedger { flow, tally, touched, forgotten },
@@ -253,6 +253,7 @@ impl Note {
             Self::Fold(fold) => Some(fold.newest_at),
             Self::Unsent(unsent) => Some(unsent.noted.at),
             Self::Unused(unused) => Some(unused.noted.at),
+            Self::GuessedRetries(guessed) => Some(guessed.unused.at),
             Self::Ended(ended) => Some(ended.noted.at),
             Self::Listed(listings) => listings.iter().map(|one| one.stamp.at).max(),
             Self::Pack(pack) => Some(pack.packed.at),
@@ -296,15 +297,20 @@ impl<'a> StoredPiece<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         ((PIECE_TAG, self.flow), (self.stamp, self.origin)).encode(out);
         (self.piece.seq, self.piece.travel).encode(out);
-        self.piece.head.encode(out);
+        self.piece.head.encode_with(DateForm::Short, out);
         out.extend_from_slice(self.piece.sealed);
     }
 
     /// The Unix time of its stamp, which follows the piece in case the calendar is lost. Releases up to 0.3.0 stored none.
     pub fn date_s(record: &'a [u8]) -> Option<u32> {
         let mut input = Reader::new(record);
-        Self::read(&mut input).ok()?;
-        input.get().ok().map(u32::from_be_bytes).filter(|&unix_s| unix_s > 0)
+        let stored = Self::read(&mut input).ok()?;
+        input.get().ok().map(u32::from_be_bytes).filter(|&unix_s| unix_s > 0).or(stored.own_date_s())
+    }
+
+    /// The date that this node has sealed into it, which need not be stored twice.
+    pub fn own_date_s(&self) -> Option<u32> {
+        self.piece.head.accepted_s.filter(|_| self.origin != Origin::Received)
     }
 
     pub fn decode(record: &'a [u8]) -> Result<Self, Malformed> {

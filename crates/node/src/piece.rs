@@ -14,7 +14,10 @@ pub const SIGNATURE_BYTES: usize = 64;
 pub const MAX_SEQ: Seq = 1 << 60;
 /// The depth of a piece that is not one of the routing copies, and so can never be split.
 pub const NO_SHARE: u8 = u8::MAX;
+const DATED_BIT: u8 = 6;
 const EXTENDED_BIT: u8 = 7;
+/// The extension in which releases up to 0.4.0 pass a head's date on.
+const DATE_KIND: u16 = 8;
 const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
@@ -42,6 +45,8 @@ pub struct Head {
     /// Only on a first piece.
     pub mark: Option<Mark>,
     pub retry: Option<Retry>,
+    /// The source's Unix time. A task has it in its order, and releases up to 0.4.0 sealed none with anything else.
+    pub accepted_s: Option<u32>,
     pub seal: SealKind,
     pub extensions: Vec<Extension>,
 }
@@ -51,7 +56,7 @@ pub struct Head {
 pub struct Retry {
     /// The start that accepted it, if its disk shows that no earlier try is still open. Otherwise the one that booked it.
     pub start: Epoch,
-    /// No try was accepted earlier than this before it, by the source's wall clock.
+    /// No try was accepted earlier than this before it. It is the largest number if the source cannot tell.
     pub booked_s_ago: u32,
 }
 wire_struct!(Retry { start, booked_s_ago });
@@ -106,8 +111,21 @@ pub enum SealKind {
     Signature(Option<Box<Certificate>>),
 }
 
-impl Wire for Head {
-    fn encode(&self, out: &mut Vec<u8>) {
+/// How a head's date is written. Either is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DateForm {
+    /// As its first extension, in seven bytes. Every release reads this, and seals are made over it.
+    #[default]
+    Extension,
+    /// In four bytes, or in a run as a step from the last.
+    Short,
+}
+
+impl Head {
+    pub fn encode_with(&self, form: DateForm, out: &mut Vec<u8>) {
+        let date = self.accepted_s.map(u32::to_be_bytes);
+        let (short_date, long_date) = if form == DateForm::Short { (date, None) } else { (None, date) };
+        let extensions = usize::from(long_date.is_some()) + self.extensions.len();
         let (signed, certificate) = match &self.seal {
             SealKind::Tag => (false, None),
             SealKind::Signature(certificate) => (true, certificate.as_ref()),
@@ -119,18 +137,28 @@ impl Wire for Head {
             certificate.is_some(),
             self.mark.is_some(),
             self.retry.is_some(),
+            short_date.is_some(),
+            extensions > 0,
         ];
-        let flags = flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag));
-        out.push(if self.extensions.is_empty() { flags } else { flags | 1 << EXTENDED_BIT });
+        out.push(flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag)));
         (self.lifetime_ms, (self.floor, self.len)).encode(out);
         self.first.iter().for_each(|first| first.encode(out));
         self.order.iter().for_each(|order| order.encode(out));
         certificate.iter().for_each(|certificate| certificate.encode(out));
         self.mark.iter().for_each(|mark| mark.encode(out));
         self.retry.iter().for_each(|retry| retry.encode(out));
-        if !self.extensions.is_empty() {
-            self.extensions.encode(out);
+        short_date.iter().for_each(|date| date.encode(out));
+        if extensions > 0 {
+            extensions.encode(out);
+            long_date.iter().for_each(|date| ((DATE_KIND, date.len()), *date).encode(out));
+            self.extensions.iter().for_each(|extension| extension.encode(out));
         }
+    }
+}
+
+impl Wire for Head {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.encode_with(DateForm::Extension, out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -142,15 +170,21 @@ impl Wire for Head {
         let certificate = flag(3).then(|| input.get()).transpose()?;
         let mark = flag(4).then(|| input.get()).transpose()?;
         let retry = flag(5).then(|| input.get()).transpose()?;
-        let extensions: Vec<Extension> = flag(EXTENDED_BIT).then(|| input.get()).transpose()?.unwrap_or_default();
+        let mut date: Option<[u8; 4]> = flag(DATED_BIT).then(|| input.get()).transpose()?;
+        let mut extensions: Vec<Extension> = flag(EXTENDED_BIT).then(|| input.get()).transpose()?.unwrap_or_default();
         if extensions.iter().map(|one| 2 + one.value.len()).sum::<usize>() > MOST_EXTENSION_BYTES {
             return Err(Malformed("a head's extensions are too long"));
         }
+        if let Some(first) = extensions.first().filter(|first| date.is_none() && first.kind == DATE_KIND) {
+            date = first.value.as_slice().try_into().ok();
+            extensions.drain(..usize::from(date.is_some()));
+        }
+        let accepted_s = date.map(u32::from_be_bytes);
         let seal = if flag(2) { SealKind::Signature(certificate) } else { SealKind::Tag };
         if len > MAX_MESSAGE_BYTES || first.is_some() != (pieces_in(len) > 1) {
             return Err(Malformed("a message's length is out of range"));
         }
-        Ok(Self { lifetime_ms, floor, len, first, order, mark, retry, seal, extensions })
+        Ok(Self { lifetime_ms, floor, len, first, order, mark, retry, accepted_s, seal, extensions })
     }
 }
 
@@ -158,6 +192,11 @@ impl Head {
     /// Whether this release may deliver the message. It knows no odd kind of extension.
     pub fn is_understood(&self) -> bool {
         self.extensions.iter().all(|one| one.kind % 2 == 0)
+    }
+
+    /// The Unix time at which its source accepted it, or zero if that is not sealed.
+    pub fn date_s(&self) -> u32 {
+        self.accepted_s.or(self.order.as_ref().map(|order| order.issued_s)).unwrap_or(0)
     }
 
     /// The pieces of the message that `seq` belongs to.
@@ -281,6 +320,20 @@ impl<'a> Piece<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_date_is_sealed_as_an_extension_that_older_releases_pass_on_and_is_stored_in_four_bytes() {
+        let plain = Head::from_bytes(&[0, 9, 0, 5]).unwrap();
+        let (other, date) = (Extension { kind: 4, value: vec![1] }, Extension { kind: 8, value: vec![1, 2, 3, 4] });
+        let dated = Head { accepted_s: Some(0x0102_0304), extensions: vec![other.clone()], ..plain.clone() };
+        let as_older_releases_see_it = Head { extensions: vec![date, other], ..plain };
+        assert!(as_older_releases_see_it.is_understood());
+        assert_eq!(dated.to_bytes(), as_older_releases_see_it.to_bytes());
+        let mut short = Vec::new();
+        dated.encode_with(DateForm::Short, &mut short);
+        assert_eq!(short, [0xc0, 9, 0, 5, 1, 2, 3, 4, 1, 4, 1, 1]);
+        assert_eq!([dated.to_bytes(), short].map(|bytes| Head::from_bytes(&bytes).unwrap()), [dated.clone(), dated]);
+    }
 
     #[test]
     fn the_age_of_a_booking_is_never_rounded_down_and_within_a_day_hardly_up() {

@@ -103,6 +103,11 @@ impl Vault {
         ticket <= self.synced
     }
 
+    /// Whether the disk has this start's first commit, and so its name.
+    pub fn has_committed(&self) -> bool {
+        self.is_synced(Ticket(1))
+    }
+
     pub fn demand(&mut self, ticket: Ticket) {
         self.demanded = self.demanded.max(ticket);
     }
@@ -149,7 +154,8 @@ impl Vault {
         stored.encode(&mut self.buffer);
         self.untidy = true;
         if !self.escape_buffer.pieces_of(stored.flow).contains(stored.piece.seq) {
-            self.buffer.extend(self.dater.date_s(stored.stamp).to_be_bytes());
+            let date_s = Some(self.dater.date_s(stored.stamp)).filter(|&date_s| Some(date_s) != stored.own_date_s());
+            self.buffer.extend(date_s.into_iter().flat_map(u32::to_be_bytes));
             let bytes = self.buffer.len();
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;

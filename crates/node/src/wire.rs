@@ -14,9 +14,10 @@ use embermesh_bundle::{
 use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Generations, RevocationPage, Signature};
 
-use crate::clock::{RunName, TimeReport};
+use crate::clock::{RunName, TimeReport, Timekeeping};
 use crate::decrees::{DecreeSums, PageName, PageOffer};
 use crate::outbox::Checkup;
+use crate::piece::DateForm;
 use crate::relay::{Card, Parcel, Query};
 use crate::tally::Tally;
 
@@ -35,6 +36,7 @@ const LONGEST_RECORD_BYTES: usize = embermesh_link::MAX_RECORD_BYTES - 1024;
 pub enum Record {
     /// The pieces follow, as [`RunWriter`] packs them.
     Run(RunHeader),
+    /// The sender's [`Traits`] follow.
     Hello(Hello),
     Gossip(Gossip),
     Offer(Offer),
@@ -152,6 +154,32 @@ pub struct Hello {
     pub decrees: u64,
 }
 wire_struct!(Hello { time, monotonic_ms, former_runs, card, decrees });
+
+/// One byte that ends a hello or a want list. Releases up to 0.4.0 send none and ignore it, and have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traits {
+    /// The shortest that the sender reads.
+    pub date_form: DateForm,
+    pub timekeeping: Timekeeping,
+}
+
+impl Traits {
+    pub fn to_byte(self) -> u8 {
+        u8::from(self.date_form == DateForm::Short) | (self.timekeeping as u8) << 1
+    }
+
+    /// From what follows the record. A later release may add more.
+    pub fn read(rest: &[u8]) -> Self {
+        let bits = rest.first().copied().unwrap_or(0);
+        let date_form = if bits & 1 != 0 { DateForm::Short } else { DateForm::Extension };
+        let timekeeping = match bits >> 1 & 3 {
+            1 => Timekeeping::Battery,
+            2 => Timekeeping::Lost,
+            _ => Timekeeping::WhileOn,
+        };
+        Self { date_form, timekeeping }
+    }
+}
 
 /// The pieces that wait together at a relay. Fresh readings pass the backlog, so they have a queue of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

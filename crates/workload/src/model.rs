@@ -23,6 +23,8 @@ pub struct Workload {
     pub contacts: Vec<Contact>,
     pub traffic: Vec<Traffic>,
     pub faults: Vec<Fault>,
+    /// The nodes whose wall clocks have no battery. Only tests and the fault search name any, so no file format has it.
+    pub without_battery: Vec<NodeId>,
     pub plans: Vec<PlannedVisit>,
     pub targets: Vec<Target>,
     pub scene: Option<Scene>,

@@ -122,5 +122,6 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
     let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers, areas });
     let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
-    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, plans, targets, scene })
+    let rest = Workload { plans, targets, scene, ..Workload::default() };
+    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, ..rest })
 }

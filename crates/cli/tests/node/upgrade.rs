@@ -36,7 +36,9 @@ impl Upgraded {
             let peers: Vec<u32> = numbers.iter().copied().filter(|&peer| peer != node).collect();
             let post = if node == 1 { "[post]" } else { "" };
             let more = format!("[faults]\nclock_offset_file = \"../../offset\"\n{post}");
-            nodes.push(rig.start(node, &(rig.radio(node, 10_000_000, &peers) + &more)).await);
+            // The offset stands for a clock that has run since, whether or not this machine's has a battery.
+            let settings = format!("battery_clock = true\n{}{more}", rig.radio(node, 10_000_000, &peers));
+            nodes.push(rig.start(node, &settings).await);
         }
         Self { nodes, rig }
     }

@@ -29,6 +29,8 @@ pub struct Settings {
     pub volatile: bool,
     /// The fleet's list of members with their positions, which enrolment gives to posts.
     pub members: PathBuf,
+    /// Whether the wall clock runs while the machine is off. Left out, the node finds that out at each start.
+    pub battery_clock: Option<bool>,
     pub api: Api,
     #[serde(deserialize_with = "radio::checked")]
     pub radios: BTreeMap<String, Radio>,
@@ -44,6 +46,7 @@ impl Default for Settings {
             storage_bytes: 1 << 30,
             volatile: false,
             members: "members.csv".into(),
+            battery_clock: None,
             api: Api::default(),
             radios: BTreeMap::new(),
             tuning: Tuning::default(),

@@ -87,14 +87,13 @@ fn check_warnings(case: &Case, findings: &mut Findings) {
 /// A doubt that comes of a guessed age may be reported, but it must be cleared once the age is known.
 fn stays_in_needless_doubt(case: &Case, story: &Story) -> bool {
     let is_cleared = story.delivered() || story.life.expired_s.is_finite();
-    !(is_cleared || case.troubles.destination_lost_s(story).is_finite() || lost_its_page(case, story))
+    !(is_cleared || case.troubles.doubted_from_s(story).is_finite() || lost_its_page(case, story))
 }
 
 /// Its age, and the time since the loss, are guesses only once some node has restarted.
 fn is_plainly_newer(case: &Case, story: &Story, at_s: f64) -> bool {
     let troubles = &case.troubles;
-    let may_be_older =
-        troubles.destination_lost_s(story).is_finite() || troubles.restarts_since_loss(story.sent.to, at_s);
+    let may_be_older = troubles.doubted_from_s(story).is_finite() || troubles.restarts_since_loss(story.sent.to, at_s);
     !(may_be_older || lost_its_page(case, story))
 }
 
@@ -120,7 +119,12 @@ fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 6] {
 }
 
 fn delivered_late(case: &Case, story: &Story) -> bool {
-    let unmeasured_s = case.troubles.unmeasured_within(story.life.offered_s..story.life.delivered_s);
+    let (alive, without_battery) =
+        (story.life.offered_s..story.life.delivered_s, &case.script.workload.without_battery);
+    // A board with no battery knows that its clock has stood still, and must hold back its tasks.
+    let is_excused =
+        story.sent.kind != Class::Task || case.troubles.has_misleading_outage(alive.clone(), without_battery);
+    let unmeasured_s = if is_excused { case.troubles.unmeasured_within(alive) } else { 0.0 };
     let limit_s = story.latest_end_s() + SLACK_S + unmeasured_s;
     story.life.delivered_s > limit_s
         && case.troubles.written_as_early_as(story.sent.to, story.life.delivered_s) > limit_s

@@ -100,7 +100,7 @@ fn gap_closed_s(case: &Case, task: &Story, later: &[Story]) -> f64 {
         let ended_s = task.life.skipped_s.min(task.life.receipt_s).min(task.earliest_end_s());
         return if is_known { ended_s } else { f64::NEG_INFINITY };
     }
-    if troubles.destination_lost_s(task).is_finite() && (task.life.in_doubt || task.life.receipt_s.is_finite()) {
+    if troubles.doubted_from_s(task).is_finite() && (task.life.in_doubt || task.life.receipt_s.is_finite()) {
         // An issuer that knows this outcome no longer lists the task, so the device cannot name it.
         return task.life.skipped_s.min(task.earliest_end_s());
     }

@@ -191,7 +191,7 @@ fn orphan_duty(case: &Case, story: &Story) -> Option<Duty> {
     (survived && case.troubles.source_lost_s(story).is_finite()).then(|| Duty {
         from: None,
         begins: last_loss_s + TAKEOVER_S..f64::INFINITY,
-        ..delivery_duty(story, case.troubles.destination_lost_s(story))
+        ..delivery_duty(story, case.troubles.doubted_from_s(story))
     })
 }
 
@@ -239,7 +239,7 @@ fn own_trouble_s(case: &Case, story: &Story) -> f64 {
     let is_still_there =
         story.sent.kind != Class::Task && story.life.accepted_s.is_finite() && case.troubles.source_keeps(story);
     let source_lost_s = if is_still_there { f64::INFINITY } else { case.troubles.source_lost_s(story) };
-    source_lost_s.min(case.troubles.destination_lost_s(story))
+    source_lost_s.min(case.troubles.doubted_from_s(story))
 }
 
 /// What the earlier tasks of its issuer may rightly do to one.

@@ -109,6 +109,12 @@ impl Troubles {
         outages.map(|outage| outage.end - outage.start).sum()
     }
 
+    /// Whether any of that time off was on a clock with a battery. Only such a clock may be believed about it.
+    pub(super) fn has_misleading_outage(&self, during: Span, without_battery: &[NodeId]) -> bool {
+        let mut believed = self.by_node.keys().filter(|node| !without_battery.contains(node));
+        believed.any(|&node| self.unmeasured_outages(node, during.clone()).next().is_some())
+    }
+
     /// `limit_s`, put off by the outages on wrong clocks from `since_s` that begin before it has come.
     pub fn put_off(&self, since_s: f64, limit_s: f64) -> f64 {
         let next = |&at_s: &f64| Some(limit_s + self.unmeasured_within(since_s..at_s)).filter(|&next_s| next_s > at_s);
@@ -137,6 +143,20 @@ impl Troubles {
         losses
             .find(|loss| story.life.offered_s <= self.back_s(node, loss))
             .map_or(f64::INFINITY, |loss| loss.span.start)
+    }
+
+    /// The same, or its first loss of all if the message is a retry of any age. That is one whose booking came from a start
+    /// of which its source's disk has lost every trace.
+    pub(super) fn doubted_from_s(&self, story: &Story) -> f64 {
+        let (source, tries) = (story.sent.from, story.life.offered_s..story.life.accepted_s);
+        let takes_the_start = |loss: &Trouble| {
+            let since_copy = loss.span.start - loss.value..=loss.span.start;
+            loss.kind != FaultKind::Rollback
+                || self.outages(source).any(|off| off != loss.span && since_copy.contains(&off.end))
+        };
+        let mut losses = self.of(source).filter(|one| one.loses_disk() && tries.contains(&one.span.start));
+        let first_loss = self.of(story.sent.to).find(|one| one.loses_disk()).filter(|_| losses.any(takes_the_start));
+        first_loss.map_or_else(|| self.destination_lost_s(story), |loss| loss.span.start)
     }
 
     /// Whether every loss of the node's disk is surely over by `at_s`.

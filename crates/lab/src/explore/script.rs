@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
+use embermesh_bundle::NodeId;
 use embermesh_node::Tuning;
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, Node, Radio, Traffic, Workload};
@@ -20,6 +21,7 @@ enum Line {
     Mischief { duplicate: f64, reorder: f64, most_lateness_ms: u64 },
     Radio(Radio),
     Node(Node),
+    WithoutBattery(NodeId),
     Contact(Contact),
     OneWay(Contact),
     Traffic(Traffic),
@@ -47,6 +49,7 @@ impl Case {
                 }
                 Line::Radio(radio) => case.workload.radios.push(radio),
                 Line::Node(node) => case.workload.nodes.push(node),
+                Line::WithoutBattery(node) => case.workload.without_battery.push(node),
                 Line::Contact(contact) => case.workload.contacts.push(contact),
                 Line::OneWay(contact) => case.one_way.push(contact),
                 Line::Traffic(row) => case.workload.traffic.push(row),
@@ -60,7 +63,7 @@ impl Case {
 
     pub fn write_script(&self, out: &mut impl Write) -> io::Result<()> {
         let Self { workload, options, heal_s, settled_s, mischief, one_way, twists, demand, orders } = self.clone();
-        let Workload { seed, duration_s, radios, nodes, contacts, traffic, faults, .. } = workload;
+        let Workload { seed, duration_s, radios, nodes, contacts, traffic, faults, without_battery, .. } = workload;
         let [commit_us, call_us] = [options.commit_time, options.call_time].map(|span| span.as_micros() as u64);
         let Mischief { duplicate, reorder, most_lateness } = mischief;
         let mut lines = vec![
@@ -70,6 +73,7 @@ impl Case {
         ];
         lines.extend(radios.into_iter().map(Line::Radio));
         lines.extend(nodes.into_iter().map(Line::Node));
+        lines.extend(without_battery.into_iter().map(Line::WithoutBattery));
         lines.extend(contacts.into_iter().map(Line::Contact));
         lines.extend(one_way.into_iter().map(Line::OneWay));
         lines.extend(traffic.into_iter().map(Line::Traffic));

@@ -1,11 +1,27 @@
 //! Wrong clocks change neither identity nor order, and delete nothing early.
 
+mod batteries;
+
 use embermesh_lab::faults::Action::{Kill, SetClock, Start, StartApplication, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
 
 const WRONG_BY_S: [f64; 4] = [-7000.0 * DAY_S, -HOUR_S, HOUR_S, 200.0 * DAY_S];
+
+/// Plays a case of the fault search with 20 timings.
+fn passes(script: &str) {
+    let mut case = embermesh_lab::explore::Case::from_script(script, Default::default()).unwrap();
+    for seed in 1..=20 {
+        case.workload.seed = seed;
+        assert_eq!(case.symptoms(), [], "timing {seed}");
+    }
+}
+
+#[test]
+fn a_date_that_is_ahead_and_cannot_be_put_back_is_not_passed_on() {
+    passes(include_str!("cases/true-correction.jsonl"));
+}
 
 #[test]
 fn a_clock_that_steps_or_boots_wrong_at_either_end_loses_nothing() {

@@ -141,6 +141,17 @@ impl Starts {
         }
     }
 
+    /// Whether some time off has been given up as unknown.
+    pub(super) fn has_unknown(&self) -> bool {
+        self.later.iter().any(|start| start.basis == Basis::Unknown)
+    }
+
+    /// Gives up waiting for a second clock for the starts up to steady time `at`.
+    pub(super) fn give_up_to(&mut self, at: u64) {
+        let guessed = self.later.iter_mut().filter(|start| start.at <= at && start.basis == Basis::Guessed);
+        guessed.for_each(|start| start.basis = Basis::Unknown);
+    }
+
     /// Records that the node has been off for `total_ms` since steady time `since`. If it has started several times,
     /// only what is older than all of those starts is sure to have aged by that much. Returns how much of it is news.
     pub(super) fn prove(&mut self, since: u64, total_ms: u64) -> u64 {

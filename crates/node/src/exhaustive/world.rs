@@ -276,6 +276,7 @@ impl<'a> World<'a> {
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
             enrolled_ms: 0,
+            has_battery_clock: true,
         };
         let store = Box::new(LogStore::open(disk.clone(), CAP_BYTES).unwrap());
         Host { core: Core::open(config, store, self.clocks(), &[self.starts; 32]).unwrap(), disk, commit: None }

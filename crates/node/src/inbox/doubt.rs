@@ -37,6 +37,18 @@ impl Inbox {
 }
 
 impl Destination<'_> {
+    /// The stamp by which to judge whether a message came before a loss. A captured relay can make one that was delivered
+    /// look new, but cannot change the date under its seal.
+    pub fn dated(&self, held: &Held) -> Stamp {
+        self.allow_for_date(held.stamp, held.date_s)
+    }
+
+    pub(super) fn allow_for_date(&self, stamp: Stamp, date_s: u32) -> Stamp {
+        let start = self.clock.start_stamp();
+        let is_just_lost = self.inbox.lost_at.is_some_and(|lost_at| lost_at.at.min(stamp.at) >= start.at);
+        self.clock.allow_for_date(stamp, date_s, is_just_lost)
+    }
+
     /// Whether a former self may have seen it, at a time that the application's record does not reach.
     pub(super) fn may_have_delivered(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
         (self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, self.clock))
@@ -46,8 +58,9 @@ impl Destination<'_> {
     /// Whether a former self may have given an entry to the message that begins with `first`.
     pub(super) fn is_doubtful(&self, id: FlowId, first: &Held) -> bool {
         let is_cleared = || self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.cleared(id).contains(first.seq));
-        (self.may_have_delivered(id, first.stamp, first.retried.earlier_s()) && !is_cleared())
-            || self.may_be_forgotten(id, first.stamp, first.retried.earlier_s())
+        let stamp = self.dated(first);
+        (self.may_have_delivered(id, stamp, first.retried.earlier_s()) && !is_cleared())
+            || self.may_be_forgotten(id, stamp, first.retried.earlier_s())
             || self.inbox.recall.seen(id).contains(first.seq)
     }
 
@@ -137,7 +150,7 @@ impl Destination<'_> {
             match (handed.contains(first.seq), seen.contains(first.seq)) {
                 (true, _) => had.insert(first.onward()),
                 (false, true) => skipped.insert(first.onward()),
-                (false, false) if recall.covers(first.stamp, first.retried.earlier_s(), self.clock) => {
+                (false, false) if recall.covers(self.dated(first), first.retried.earlier_s(), self.clock) => {
                     lacks.insert(first.onward())
                 }
                 (false, false) => {}

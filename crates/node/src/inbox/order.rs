@@ -140,7 +140,7 @@ impl Destination<'_> {
             return Turn::Taken;
         }
         let may_have_run = !self.doubtful_among(id, task, span).is_empty();
-        if self.may_predate_loss(task.stamp, span.oldest_s) {
+        if self.may_predate_loss(self.dated(task), span.oldest_s) {
             let settled = self.ledger_mut(id).vouching.settled(task.seq, flow.epoch, span.pieces().into());
             if !self.stop_awaiting(flow, &settled) {
                 return Turn::Waits(Some(now + STALL));
@@ -175,7 +175,7 @@ impl Destination<'_> {
     /// this leaves out those that their issuer, or their own age, shows to be newer.
     fn doubtful_among(&mut self, id: FlowId, task: &Held, span: &Span) -> Ranges {
         let flow = span.flow(id);
-        if !self.may_have_delivered(id, task.stamp, span.oldest_s) {
+        if !self.may_have_delivered(id, self.dated(task), span.oldest_s) {
             return Ranges::default();
         }
         let since_loss = self.ledger_mut(id).vouching.since_loss(flow.epoch);

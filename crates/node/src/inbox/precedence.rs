@@ -142,7 +142,7 @@ impl Destination<'_> {
     /// The start of the last task that the application had from this issuer, on this disk or a lost one, and where `task`
     /// stands beside it.
     fn precedence(&self, id: FlowId, task: &Held, descent: &Descent) -> (Option<Epoch>, Precedence) {
-        let is_old = self.may_predate_loss(task.stamp, task.retried.earlier_s());
+        let is_old = self.may_predate_loss(self.dated(task), task.retried.earlier_s());
         let before_loss = self.inbox.recall.last_start(id.source).filter(|_| is_old);
         let issuers = &self.inbox.issuers;
         (issuers.last_start(id.source).or(before_loss), issuers.precedence(descent, before_loss))

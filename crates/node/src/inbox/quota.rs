@@ -85,7 +85,8 @@ impl Destination<'_> {
     pub(super) fn may_doubt_forgotten(&self, id: FlowId, piece: &Piece, age: Age) -> bool {
         let of_source = self.flows.range(every_epoch_of(id));
         let bytes = || of_source.map(|(_, flow)| flow.bytes() + LOOSE_BYTES).sum::<u64>();
-        !self.may_be_forgotten(id, self.clock.stamp(age), Retried::of(piece.head.retry).earlier_s())
+        let stamp = self.allow_for_date(self.clock.stamp(age), piece.head.date_s());
+        !self.may_be_forgotten(id, stamp, Retried::of(piece.head.retry).earlier_s())
             || bytes() < self.vault.store().capacity_bytes() / STORE_FOR_DOUBT
     }
 

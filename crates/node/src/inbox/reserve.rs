@@ -100,9 +100,10 @@ impl Destination<'_> {
     pub(super) fn begin_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Full> {
         let message = piece.head.message(piece.seq);
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
-        let is_doubtful = self.may_have_delivered(id, self.clock.stamp(age), Retried::of(piece.head.retry).earlier_s());
+        let stamp = self.allow_for_date(self.clock.stamp(age), piece.head.date_s());
+        let is_doubtful = self.may_have_delivered(id, stamp, Retried::of(piece.head.retry).earlier_s());
         let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
-        let may_have_run = |span: &Span| self.may_have_delivered(id, self.clock.stamp(age), span.oldest_s);
+        let may_have_run = |span: &Span| self.may_have_delivered(id, stamp, span.oldest_s);
         let is_behind_a_doubt =
             predecessors.clone().any(|span| may_have_run(span) && !self.is_past(span.flow(id), span));
         // One that a lost disk may have run may never come. If it finds no room, its issuer is told to cancel it.

@@ -38,6 +38,7 @@ impl Outline {
     /// The entry of a piece that is lost. Its `record` is the outline's, which reads as a damaged piece.
     pub fn stand_in(self, record: RecordId) -> Held {
         let Self { seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin, .. } = self;
-        Held { seq, stamp, record, lifetime_ms, to_end, bytes, is_first, retried, origin, depth: NO_SHARE, mirrors: 0 }
+        let (date_s, depth, mirrors) = (0, NO_SHARE, 0);
+        Held { seq, stamp, record, lifetime_ms, date_s, to_end, bytes, is_first, retried, origin, depth, mirrors }
     }
 }

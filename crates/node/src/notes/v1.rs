@@ -9,7 +9,7 @@ use super::Note;
 use crate::clock::{Basis, Calendar, Stamp, Start, Starts};
 use crate::inbox::Issuer;
 use crate::keys::{KeyBatch, decode_keys};
-use crate::outbox::Awaited;
+use crate::outbox::{Awaited, Unused};
 use crate::piece::Retried;
 
 pub const LAST_TAG: u8 = 24;
@@ -36,6 +36,12 @@ pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {
             let ((node, epoch), (_first_task, _uptime_s)): (_, (Stamp, u32)) = Wire::from_bytes(rest)?;
             Note::Issuer(Issuer { node, epoch, earlier: Vec::new() })
         }
+        [84, rest @ ..] => {
+            let ((flow, pieces), (_unix_s, noted)): (_, (u32, _)) = Wire::from_bytes(rest)?;
+            Note::Unused(Unused { flow, pieces, noted })
+        }
+        // Tag 86 held the dates of bookings, which nothing trusts now. Their retries keep the ages in their seals.
+        [86, ..] => Note::Placeholder,
         // Tag 17 held the marks by which a destination guessed at retries.
         [16] | [17, ..] => Note::Placeholder,
         _ => Note::from_bytes(bytes)?,

@@ -250,6 +250,7 @@ impl Source<'_> {
             self.outbox.outflows.entry(flow).or_default().numbering.take(seq..seq + pieces_in(len), now);
         }
         let (lifetime_ms, first) = (lifetime.as_millis() as u32, (pieces_in(len) > 1).then_some(seq));
+        let accepted_s = (![Class::Task, Class::Control].contains(&class)).then(|| self.clock.date_to_seal_s());
         Ok(Draft {
             id,
             mirrors: mirrors_for(class),
@@ -262,6 +263,7 @@ impl Source<'_> {
                 order,
                 mark: None,
                 retry,
+                accepted_s,
                 seal: self.keyring.seal_kind(&flow),
             },
             next_seq: seq,

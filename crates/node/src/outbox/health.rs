@@ -187,9 +187,10 @@ mod tests {
     use crate::piece::SealKind;
 
     fn read(value: Vec<u8>) -> Option<Box<Health>> {
-        let (lifetime_ms, floor, len, first, order, mark, retry) = Default::default();
+        let (lifetime_ms, floor, len, first, order, mark, retry, accepted_s) = Default::default();
         let extensions = vec![Extension { kind: KIND, value }];
-        Health::in_head(&Head { lifetime_ms, floor, len, first, order, mark, retry, seal: SealKind::Tag, extensions })
+        let seal = SealKind::Tag;
+        Health::in_head(&Head { lifetime_ms, floor, len, first, order, mark, retry, accepted_s, seal, extensions })
     }
 
     #[test]

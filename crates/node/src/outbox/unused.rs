@@ -4,20 +4,19 @@
 //! over. And one that waited for room was sent no earlier than it was last seen unused, which narrows the doubt about its retry.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
 
 use super::Booking;
 use super::numbering::LAPSES_AFTER;
 use super::unsent::KEPT_FOR;
-use crate::clock::{Age, Stamp};
+use crate::clock::{Age, Moment, Stamp};
 use crate::context::Source;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
-/// A booking that goes on being refused is dated afresh this often.
-const REDATED_AFTER: Duration = Duration::from_secs(5);
+/// A booking that goes on being refused is noted afresh this often.
+const NOTED_AGAIN_AFTER_MS: u64 = 5000;
 /// The stretches between so few cannot fill a ledger, so they may hold the floor down for good.
 const HARMLESS_RANGES: usize = 4;
 const STORE_BYTES_A_FLOW: u64 = 8192;
@@ -25,12 +24,11 @@ const STORE_BYTES_A_FLOW: u64 = 8192;
 /// What was booked and unused in one flow, at one moment. So it stays true on a disk of any age.
 #[derive(Clone, Debug)]
 pub struct Unused {
-    flow: FlowId,
-    pieces: Ranges,
-    unix_s: u32,
+    pub flow: FlowId,
+    pub pieces: Ranges,
     pub noted: Stamp,
 }
-wire_struct!(Unused { flow, pieces, unix_s, noted });
+wire_struct!(Unused { flow, pieces, noted });
 
 #[derive(Default)]
 pub struct UnusedBookings(BTreeMap<FlowId, (Unused, NoteSlot)>);
@@ -48,10 +46,11 @@ impl UnusedBookings {
         self.get(flow).map(|unused| unused.pieces.clone()).unwrap_or_default()
     }
 
-    /// The same booking, with the latest date at which it is known to have been unused.
-    pub fn redate(&self, booking: Booking) -> Booking {
-        let unused = self.get(booking.id.flow).filter(|unused| unused.pieces.covers(booking.pieces()));
-        booking.unused_at(unused.map_or(0, |unused| unused.unix_s))
+    /// When the booking was last noted as unused.
+    pub fn last_seen(&self, booking: Booking) -> Option<Moment> {
+        self.get(booking.id.flow)
+            .filter(|unused| unused.pieces.covers(booking.pieces()))
+            .map(|unused| unused.noted.into())
     }
 
     fn get(&self, flow: FlowId) -> Option<&Unused> {
@@ -74,8 +73,9 @@ impl Source<'_> {
     }
 
     pub(super) fn save_refused_booking(&mut self, booking: Booking) {
-        let waited_s = self.booking_date_s().saturating_sub(self.outbox.unused.redate(booking).booked_s);
-        let (flow, has_waited) = (booking.id.flow, u64::from(waited_s) >= REDATED_AFTER.as_secs());
+        let has_waited =
+            self.unused_until(booking).is_some_and(|then| self.clock.steady_ms() >= then.at + NOTED_AGAIN_AFTER_MS);
+        let flow = booking.id.flow;
         if has_waited && self.outbox.yet_to_send(flow).covers(booking.pieces()) && self.save_unused(flow) {
             self.vault.sync();
         }
@@ -84,7 +84,7 @@ impl Source<'_> {
     /// Returns whether it has written anything.
     fn save_unused(&mut self, flow: FlowId) -> bool {
         let pieces = self.outbox.yet_to_send(flow).intersection(&(0..self.outbox.next_seq(flow)).into());
-        let unused = Unused { flow, pieces, unix_s: self.booking_date_s(), noted: self.clock.stamp(Age::default()) };
+        let unused = Unused { flow, pieces, noted: self.clock.stamp(Age::default()) };
         let all = &mut self.outbox.unused;
         if unused.pieces.is_empty() {
             return false;

@@ -8,7 +8,8 @@ use embermesh_routing::Encounter;
 
 use crate::core::{Core, LinkCall};
 use crate::neighbour::LastHello;
-use crate::wire::Hello;
+use crate::piece::DateForm;
+use crate::wire::{Hello, Traits};
 
 const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
@@ -32,6 +33,10 @@ impl Core {
         Some(Hello { time, monotonic_ms: now.as_millis(), former_runs: self.clock.former_runs(), card, decrees })
     }
 
+    pub(super) fn traits(&self) -> Traits {
+        Traits { date_form: DateForm::Short, timekeeping: self.clock.timekeeping() }
+    }
+
     /// Keeps long meetings up to date with this node's prospects.
     pub fn refresh_hellos(&mut self) {
         let now = self.now();
@@ -51,7 +56,7 @@ impl Core {
         }
     }
 
-    pub(super) fn hear_hello(&mut self, from: NodeId, mut hello: Hello) {
+    pub(super) fn hear_hello(&mut self, from: NodeId, mut hello: Hello, traits: Traits) {
         let (now, stands_still) = (self.now(), self.stands_where_it_began());
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
         // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
@@ -69,6 +74,7 @@ impl Core {
             profile: hello.card.profile.clone(),
             monotonic_ms: hello.monotonic_ms,
             wall_ms: hello.time.wall_ms(),
+            traits,
             heard_at: now,
             delay,
         };
@@ -82,7 +88,8 @@ impl Core {
         neighbour.may_want_copies = may_want_copies;
         let role = neighbour.role;
         self.clock.hear_former_runs((from, role), &hello.former_runs);
-        if self.clock.hear((from, role), hello.time, hello.monotonic_ms, lateness + neighbour.round_trip) {
+        let delay = lateness + neighbour.round_trip;
+        if self.clock.hear((from, role), (hello.time, traits.timekeeping), hello.monotonic_ms, delay) {
             self.save_calendar();
         }
         if is_first {

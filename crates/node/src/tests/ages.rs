@@ -1,12 +1,13 @@
-//! A relay can say that a message is older than it is. That must never end the message.
+//! A relay can lie about a message's age. That must never end the message, or have it delivered twice.
 
-use embermesh_bundle::Class::{Reading, Task};
-use embermesh_bundle::NodeId;
+use embermesh_bundle::Class::{self, Control, Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::{MessageId, NodeId};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::{Conduct, Voice};
-use crate::api::Outcome::Delivered;
+use crate::api::Outcome::{Delivered, Expired};
+use crate::api::Request;
 use crate::clock::Age;
 use crate::piece::Piece;
 use crate::wire::{Purpose, Record};
@@ -41,9 +42,7 @@ fn a_message_that_is_made_to_lapse_in_the_inbox_is_still_delivered() {
     }
 }
 
-/// A known failure: journal/bug-understated-age-delivers-twice.md.
 #[test]
-#[should_panic(expected = "delivered twice")]
 fn a_replay_that_is_made_to_look_new_is_not_delivered_again_after_a_lost_disk() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     let mut kept = None;
@@ -77,6 +76,57 @@ fn a_replay_that_is_made_to_look_new_is_not_delivered_again_after_a_lost_disk() 
     mesh.connect(1, ROGUE);
     mesh.run_for(60);
     assert!(mesh.bodies(1).is_empty(), "delivered twice");
+}
+
+/// The rogue takes what one node holds for another, and gives it to that one with an age of its own choice.
+fn carry(mesh: &mut Mesh, (from, to): (u32, u32), class: Class, age_ms: u64) {
+    let core = mesh.core(from);
+    let flows = core.flows.iter().filter(|(id, _)| (id.destination, id.class) == (NodeId(to), class));
+    let held: Vec<_> = flows.flat_map(|(&id, flow)| flow.all().map(move |held| (id, held.record))).collect();
+    assert!(!held.is_empty(), "node {from} holds no {class}, so this tests nothing");
+    for (id, record) in held {
+        let Piece { seq, head, travel, sealed } = mesh.core(from).vault.get_piece(record).unwrap().piece;
+        let piece = Piece { seq, head, travel, sealed: &sealed.to_vec() };
+        mesh.rogue().voice.pass(NodeId(to), id, Purpose::Forward, piece, Age::default().plus(age_ms));
+    }
+    mesh.run_for(5);
+}
+
+/// Node 2 has had a message through the rogue, which kept the receipt back, and has then lost its disk.
+fn after_a_loss(class: Class) -> (Mesh, MessageId) {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    mesh.capture(&[1, 2], |_: &mut Voice, _: NodeId, _: &Record, _: &[Piece]| {});
+    let id = mesh.send(1, 2, class, b"fire");
+    mesh.run_for(30);
+    carry(&mut mesh, (1, 2), class, 30_000);
+    assert_eq!(mesh.bodies(2), ["fire"]);
+    mesh.burn(2);
+    mesh.start(2);
+    mesh.run_for(60);
+    (mesh, id)
+}
+
+#[test]
+fn nor_does_its_source_clear_a_replay_because_the_question_is_made_to_look_old() {
+    for class in [Reading, Task] {
+        let (mut mesh, _) = after_a_loss(class);
+        carry(&mut mesh, (1, 2), class, 0);
+        assert!(mesh.bodies(2).is_empty(), "{class} delivered twice");
+        carry(&mut mesh, (2, 1), Control, 300_000);
+        carry(&mut mesh, (1, 2), Control, 0);
+        assert!(mesh.bodies(2).is_empty(), "{class} cleared, and delivered twice");
+    }
+}
+
+#[test]
+fn a_cancellation_that_is_made_to_look_new_does_not_have_a_task_that_ran_called_expired() {
+    let (mut mesh, id) = after_a_loss(Task);
+    mesh.call(1, Request::Cancel(id));
+    mesh.run_for(300);
+    carry(&mut mesh, (1, 2), Control, 0);
+    mesh.connect(1, 2);
+    mesh.run_for(60);
+    assert!(!mesh.outcomes(id).is_empty() && !mesh.outcomes(id).contains(&Expired), "{:?}", mesh.outcomes(id));
 }
 
 #[test]

@@ -93,6 +93,7 @@ fn a_piece_too_long_to_pass_on_and_a_notice_too_large_to_keep_are_refused() {
     let order = Some(Box::new(Order { uptime_s: 1, after: vec![span; 2720], ..Order::default() }));
     let head = Head {
         extensions: Vec::new(),
+        accepted_s: None,
         lifetime_ms: 1 << 30,
         floor: 0,
         len: 0,

@@ -119,6 +119,7 @@ fn a_posts_revoked_key_cannot_forge_readings_for_its_successor() {
     let flow = mesh.send(2, 1, Reading, b"").flow;
     let head = Head {
         extensions: Vec::new(),
+        accepted_s: None,
         lifetime_ms: 9,
         floor: 0,
         len: 0,

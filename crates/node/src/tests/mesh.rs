@@ -129,6 +129,7 @@ impl Mesh {
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
             enrolled_ms: self.enrolled_ms,
+            has_battery_clock: true,
         };
         let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));

@@ -46,7 +46,8 @@ impl Rogue {
                 Event::Record { peer, bytes, .. } => {
                     let mut input = Reader::new(&bytes);
                     let record = input.get().unwrap();
-                    let mut run = RunReader::new(input);
+                    let mut run =
+                        RunReader::new(if matches!(record, Record::Run(_)) { input } else { Reader::new(&[]) });
                     let pieces: Vec<_> = std::iter::from_fn(|| Some(run.next_piece().unwrap()?.0)).collect();
                     (self.conduct)(&mut self.voice, peer, &record, &pieces);
                 }
@@ -110,6 +111,7 @@ impl Voice {
         let floor = if id.flow.source == self.keyring.me().node { 0 } else { id.seq };
         let head = Head {
             extensions: Vec::new(),
+            accepted_s: None,
             lifetime_ms: 1 << 30,
             floor,
             len,
@@ -127,7 +129,7 @@ impl Voice {
 
     fn greet(&mut self, peer: NodeId) {
         let (time, monotonic_ms) =
-            (Clock::start(Default::default(), self.now).0.report_time(), self.now.mono.as_millis());
+            (Clock::start(Default::default(), Default::default(), self.now).0.report_time(), self.now.mono.as_millis());
         self.say(
             peer,
             &Record::Hello(Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 }),

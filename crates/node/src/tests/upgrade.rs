@@ -57,6 +57,7 @@ fn open(disk: &SimDisk, credentials: &Credentials, now: Now) -> Option<Node> {
         tuning: Tuning::default(),
         memory_bytes: u64::MAX,
         enrolled_ms: 0,
+        has_battery_clock: true,
     };
     let store = LogStore::open(disk.clone(), CAP_BYTES).ok()?;
     let mut node = Node::open(config, Box::new(store), now, [1; 32]).ok()?;

@@ -3,12 +3,14 @@
 use embermesh_bundle::{Malformed, Reader, Seq, Wire};
 
 use crate::clock::Age;
-use crate::piece::{Head, MAX_SEQ, Piece, Travel};
+use crate::piece::{DateForm, Head, MAX_SEQ, Piece, Travel};
 
 const SKIPS: u8 = 1;
 const NEW_HEAD: u8 = 2;
 const NEW_TRAVEL: u8 = 4;
 const NEW_AGE: u8 = 8;
+/// The head is the last one with another date. Only in [`DateForm::Short`].
+const NEW_DATE: u8 = 16;
 
 /// What the next piece of a run shares with the last, unless its flags say otherwise.
 #[derive(Default)]
@@ -19,21 +21,32 @@ struct Previous {
     least_age: u64,
 }
 
-/// Packs pieces in rising order. In a backlog each costs its body, its seal and one to four bytes.
+/// Packs pieces in rising order. In a backlog each costs its body, its seal and one to six bytes.
 #[derive(Default)]
-pub struct RunWriter(Previous);
+pub struct RunWriter(Previous, DateForm);
 
 impl RunWriter {
+    pub fn new(form: DateForm) -> Self {
+        Self(Previous::default(), form)
+    }
+
     pub fn push(&mut self, piece: Piece, age: Age, out: &mut Vec<u8>) {
-        let (last, flags_at) = (&mut self.0, out.len());
+        let (Self(last, form), flags_at) = (self, out.len());
         out.push(0);
         if piece.seq != last.next_seq {
             out[flags_at] |= SKIPS;
             (piece.seq - last.next_seq).encode(out);
         }
+        let last_date = last.head.as_mut().and_then(|head| head.accepted_s.as_mut());
+        let dates = last_date.zip(piece.head.accepted_s).filter(|_| *form == DateForm::Short);
+        let step_s =
+            dates.map_or(0, |(last_s, date_s)| i64::from(date_s) - i64::from(std::mem::replace(last_s, date_s)));
         if last.head.as_ref() != Some(&piece.head) {
             out[flags_at] |= NEW_HEAD;
-            piece.head.encode(out);
+            piece.head.encode_with(*form, out);
+        } else if step_s != 0 {
+            out[flags_at] |= NEW_DATE;
+            step_s.encode(out);
         }
         let travel = (piece.travel, age.slack());
         if travel != last.travel {
@@ -69,6 +82,11 @@ impl<'a> RunReader<'a> {
         let seq = last.next_seq + skipped.min(MAX_SEQ);
         if flags & NEW_HEAD != 0 {
             last.head = Some(input.get()?);
+        }
+        if flags & NEW_DATE != 0 {
+            let date_s = last.head.as_mut().and_then(|head| head.accepted_s.as_mut());
+            let date_s = date_s.ok_or(Malformed("a run steps from no date"))?;
+            *date_s = date_s.wrapping_add(input.get::<i64>()? as u32);
         }
         if flags & NEW_TRAVEL != 0 {
             last.travel = input.get()?;

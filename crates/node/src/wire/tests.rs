@@ -6,6 +6,10 @@ use crate::control::Control;
 use crate::notes::{Note, StoredPiece};
 use crate::piece::{Head, Piece, SealKind, TAG_BYTES, Travel};
 
+fn date() -> impl Strategy<Value = Option<u32>> {
+    prop::option::of(prop_oneof![1_800_000_000..1_800_000_003u32, any::<u32>()])
+}
+
 proptest! {
     #[test]
     fn both_ends_remember_the_same_alerts_however_many_have_passed(
@@ -30,17 +34,18 @@ proptest! {
 
     #[test]
     fn a_run_gives_back_its_pieces_and_their_ages(
-        drawn in prop::collection::vec((0..3u64, 0..=2048usize, any::<u8>(), any::<u64>(), any::<u32>()), 0..12),
+        drawn in prop::collection::vec((0..3u64, prop_oneof![Just(40), 0..=2048usize], any::<u8>(), any::<u64>(), any::<u32>(), date()), 0..12),
+        form in prop::sample::select(vec![DateForm::Extension, DateForm::Short]),
     ) {
         let bytes = [9; 2048 + TAG_BYTES];
         let (mut seq, mut pieces) = (0, Vec::new());
-        for (gap, len, hops, least, slack) in drawn {
+        for (gap, len, hops, least, slack, accepted_s) in drawn {
             seq += 1 + gap;
-            let head = Head { extensions: Vec::new(), lifetime_ms: 1, floor: 0, len: len as u64, first: None, order: None, mark: None, retry: None, seal: SealKind::Tag };
+            let head = Head { extensions: Vec::new(), lifetime_ms: 1, floor: 0, len: len as u64, first: None, order: None, mark: None, retry: None, accepted_s, seal: SealKind::Tag };
             let piece = Piece { seq, head, travel: Travel { hops, ..Travel::default() }, sealed: &bytes[..len + TAG_BYTES] };
             pieces.push((piece, Age::with_slack(least >> 1, slack)));
         }
-        let (mut writer, mut out) = (RunWriter::default(), Vec::new());
+        let (mut writer, mut out) = (RunWriter::new(form), Vec::new());
         pieces.iter().for_each(|(piece, age)| writer.push(piece.clone(), *age, &mut out));
         let mut reader = RunReader::new(Reader::new(&out));
         prop_assert_eq!(std::iter::from_fn(|| reader.next_piece().unwrap()).collect::<Vec<_>>(), pieces);

@@ -65,6 +65,8 @@ impl<'a> Enroller<'a> {
             credentials: home.join("credentials"),
             data: home.join("data"),
             storage_bytes: node.storage_bytes,
+            // The machine's clock runs through a faked power cut.
+            battery_clock: Some(true),
             api: Api { socket: self.site.sockets.join(node.id.to_string()), ..Api::default() },
             radios: node.radios.iter().map(radio).collect(),
             tuning: self.options.tuning,

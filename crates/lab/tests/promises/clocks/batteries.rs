@@ -1,0 +1,111 @@
+//! A clock with no battery stands still while its board is off, so it vouches for no time off.
+
+use embermesh_lab::faults::Action::{Kill, SetClock, Start, StartApplication, StopApplication};
+use embermesh_node::api::Outcome::{Delivered, Expired};
+
+use crate::*;
+
+/// Post 1 and sensors 2 and 3, which have met.
+fn fleet(without_battery: &[u32]) -> Harness {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor]);
+    workload.without_battery = without_battery.iter().copied().map(NodeId).collect();
+    let mut mesh = Harness::of(workload, Options::default());
+    [(1, 2), (1, 3)].into_iter().for_each(|(a, b)| mesh.meet(a, b, 20.0));
+    mesh
+}
+
+/// Nodes 1 and 2 are off together, and the clocks of those that `stand_still` count none of it.
+fn black_out(mesh: &mut Harness, for_s: f64, stand_still: &[u32]) {
+    [1, 2].into_iter().for_each(|node| mesh.act(node, [Kill]));
+    mesh.run_for(for_s);
+    stand_still.iter().for_each(|&node| mesh.act(node, [SetClock { offset_s: -for_s }]));
+    [1, 2].into_iter().for_each(|node| mesh.act(node, [Start]));
+}
+
+#[test]
+fn two_clocks_that_stood_still_run_no_stale_task_and_a_third_frees_the_live_one() {
+    for (off_s, has_arrived) in [(300.0, false), (300.0, true), (HOUR_S, false), (HOUR_S, true)] {
+        let mut mesh = fleet(&[1, 2]);
+        mesh.act(2, [StopApplication]);
+        let (stale, live) = (mesh.task(1, 2, 200.0), mesh.task(1, 2, DAY_S));
+        let reading = mesh.reading(2, 1, DAY_S);
+        has_arrived.then(|| mesh.meet(1, 2, 10.0));
+        black_out(&mut mesh, off_s, &[1, 2]);
+        mesh.act(2, [StartApplication]);
+        mesh.connect(1, 2);
+        mesh.run_for(90.0);
+        assert_eq!((mesh.delivered(2), mesh.delivered(1)), (vec![], vec![reading]), "{off_s} {has_arrived}");
+        mesh.meet(1, 3, 300.0);
+        assert_eq!(
+            (mesh.delivered(2), mesh.outcomes(stale).pop()),
+            (vec![live], Some(Expired)),
+            "{off_s} {has_arrived}"
+        );
+    }
+}
+
+#[test]
+fn the_checker_finds_no_late_task_between_two_clocks_that_stood_still() {
+    super::passes(include_str!("../cases/clocks-stand-still.jsonl"));
+}
+
+#[test]
+fn one_battery_is_enough_at_either_end() {
+    for (without_battery, off_s) in [(1, 300.0), (2, 300.0), (1, HOUR_S), (2, HOUR_S)] {
+        let mut mesh = fleet(&[without_battery]);
+        let (stale, live) = (mesh.task(1, 2, 200.0), mesh.task(1, 2, DAY_S));
+        black_out(&mut mesh, off_s, &[without_battery]);
+        mesh.meet(1, 2, 300.0);
+        let ends = (mesh.delivered(2), mesh.outcomes(stale).pop());
+        assert_eq!(ends, (vec![live], Some(Expired)), "{without_battery} {off_s}");
+        assert!(!mesh.status(1).time_is_guessed && !mesh.status(2).time_is_guessed);
+    }
+}
+
+#[test]
+fn a_task_that_nobody_can_time_is_named_and_cancelling_it_frees_the_next() {
+    for has_arrived in [false, true] {
+        let mut mesh = fleet(&[1, 2]);
+        mesh.act(2, [StopApplication]);
+        let untimed = mesh.task(1, 2, DAY_S);
+        has_arrived.then(|| mesh.meet(1, 2, 10.0));
+        black_out(&mut mesh, 300.0, &[1, 2]);
+        mesh.act(2, [StartApplication]);
+        let next = mesh.task(1, 2, DAY_S);
+        mesh.connect(1, 2);
+        mesh.run_for(90.0);
+        let named = mesh.status(1).blocking_tasks;
+        assert_eq!((mesh.delivered(2), named), (vec![], vec![untimed]), "{has_arrived}");
+        mesh.call(1, Request::Cancel(untimed));
+        mesh.run_for(30.0);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(untimed).pop()), (vec![next], Some(Expired)), "{has_arrived}");
+    }
+}
+
+#[test]
+fn a_fleet_that_never_learns_the_date_still_times_its_later_restarts() {
+    let mut mesh = fleet(&[1, 2, 3]);
+    let stale = mesh.task(1, 3, 200.0);
+    mesh.act(3, [Kill]);
+    black_out(&mut mesh, 300.0, &[1, 2, 3]);
+    for _ in 0..2 {
+        mesh.meet(1, 2, 10.0);
+        let task = mesh.task(1, 2, DAY_S);
+        mesh.act(1, POWER_CUT);
+        mesh.meet(1, 2, 20.0);
+        assert_eq!(mesh.outcomes(task), [Delivered]);
+    }
+    mesh.act(3, [Start]);
+    mesh.meet(1, 3, 60.0);
+    assert!(!mesh.delivered(3).contains(&stale) && mesh.status(3).time_is_guessed);
+}
+
+#[test]
+fn a_new_disk_on_a_clock_that_stood_still_confirms_nothing() {
+    let mut mesh = fleet(&[1, 2]);
+    mesh.task(1, 2, 200.0);
+    black_out(&mut mesh, 300.0, &[1, 2]);
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 60.0);
+    assert!(mesh.status(1).time_is_guessed);
+}
