@@ -131,7 +131,8 @@ impl Daemon {
         self.server.mount_without_token(routes);
     }
 
-    pub fn observe(&mut self, observer: Box<dyn Observer>) {
+    pub fn observe(&mut self, mut observer: Box<dyn Observer>) {
+        self.node.iter().for_each(|node| observer.read_clock(node));
         self.world.observers.push(observer);
     }
 

@@ -225,7 +225,10 @@ impl<'a> Driver<'a> {
                 status.faults.extend(around);
                 status.radios.iter_mut().zip(&self.world.radio_names).for_each(|(it, name)| it.name.clone_from(name));
             }
-            self.world.observers.iter_mut().for_each(|observer| observer.reply(id, &reply));
+            for observer in &mut self.world.observers {
+                observer.read_clock(&self.node);
+                observer.reply(id, &reply);
+            }
             if let Some(Reply::Uploading(upload)) = self.waiting.remove(&id).and_then(|caller| caller.send(reply).err())
             {
                 // The caller left without learning the upload's name, so nobody else can free its space.

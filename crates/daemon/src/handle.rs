@@ -1,5 +1,6 @@
 //! How the rest of the process talks to the node.
 
+use embermesh_node::Node;
 use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
 use futures_util::future::BoxFuture;
@@ -30,6 +31,8 @@ pub trait Observer: Send {
     /// Shows what a submission will be told once it is synced. If the observer must save something first, it returns a
     /// channel, and the node's sync waits a short while for that to be used or closed.
     fn foresee(&mut self, id: RequestId, reply: &Reply) -> Option<oneshot::Receiver<()>>;
+    /// Called as the observer is added, if the node is open, and before each reply.
+    fn read_clock(&mut self, _node: &Node) {}
     /// Called before the reply is handed over, even if its caller has left.
     fn reply(&mut self, id: RequestId, reply: &Reply);
     /// What is failing in its service, for the node's status.

@@ -13,7 +13,7 @@ import * as layers from "./layers.js";
 import { FleetMap } from "./map.js";
 import { showNode, showSummary } from "./summary.js";
 import { showOrders, showTasks } from "./tasks.js";
-import { ago, byId, count } from "./text.js";
+import { ago, byId, count, doubtAgesBeyond } from "./text.js";
 
 const POLL_MS = 1500;
 /** A view that is older than this says so, even while a call is still waiting. */
@@ -77,6 +77,7 @@ async function refresh() {
 
 function showOverview(overview, taskCounts, groupSizes, spanS) {
   const { status } = overview;
+  doubtAgesBeyond(overview.unsure_beyond_s);
   const nodes = overview.nodes.map(([node, role, heardS, place, name]) => ({ node, role, heardS, place, name }));
   document.body.classList.toggle("without-controls", overview.hide_controls);
   byId("name").textContent = status ? `${status.role} ${status.node}` : "";

@@ -40,7 +40,12 @@ export function duration(seconds) {
   return seconds < 172_800 ? `${number(seconds / 3600)} h` : `${number(seconds / 86_400)} days`;
 }
 
-export const ago = (seconds) => `${duration(seconds)} ago`;
+let unsureBeyondS = Infinity;
+
+/** Greater ages span time off that the post has not counted in full. It is null if there is none. */
+export const doubtAgesBeyond = (seconds) => (unsureBeyondS = seconds ?? Infinity);
+
+export const ago = (seconds) => `${seconds > unsureBeyondS ? "at least " : ""}${duration(seconds)} ago`;
 
 /** Where an alert or a file came from. */
 export function wherePlaced({ latitude, longitude, position_s_before }) {

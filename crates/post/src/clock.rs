@@ -1,11 +1,19 @@
 //! The post's time, which a jammed GPS cannot move.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use embermesh_bundle::Now;
+use anyhow::Result;
+use embermesh_bundle::Instant;
+use embermesh_node::{Bookmark, Node, Passed};
 use serde::{Deserialize, Serialize};
 
-/// Milliseconds since 1970, by the wall clock as it was when the process started, or later if moments were saved.
+use crate::shelf::{Row, Table, Which};
+
+/// Two clocks that agree can be this far apart.
+const COUNTED_WITHIN: Duration = Duration::from_secs(5);
+
+/// Milliseconds since 1970, by the wall clock as it was when the post first started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub u64);
 
@@ -27,24 +35,121 @@ impl Moment {
     }
 }
 
-/// Reads the wall clock once, so that a step in it ages nothing. From then on it keeps the node's own time, which
-/// goes on while the machine is suspended.
+/// Ties the post's time to its node's, for the next start.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Anchor {
+    at: Moment,
+    bookmark: Bookmark,
+    /// It stands in for the bookmark if the node loses its disk.
+    wall_ms: i64,
+    unsure_before: Option<Moment>,
+}
+
+/// Runs on the node's monotonic clock, so a step in the wall clock ages nothing, and takes time off from the node.
 #[derive(Clone)]
 pub struct Clock {
-    node: embermesh_daemon::Clock,
-    started: Now,
+    machine: embermesh_daemon::Clock,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    /// The post's time less the monotonic clock's.
+    lead_ms: i64,
+    /// It never goes before this. A moment that was left in the future would outrank all news.
+    floor: Moment,
+    /// The last start's, until the node has said for sure how long ago that was.
+    former: Option<Anchor>,
+    phase: Phase,
+    /// What happened before this may be older than it looks.
+    unsure_before: Option<Moment>,
+    saved: Table<(), Anchor>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The node has said nothing yet.
+    Unread,
+    /// The clock can still leap over more time off.
+    Open,
+    /// This start has dated news, which a leap would make look old.
+    Fixed,
 }
 
 impl Clock {
-    /// It never starts before `saved`. A moment that a wrong clock left in the future would outrank all news.
-    pub fn start(node: embermesh_daemon::Clock, saved: Option<Moment>) -> Self {
-        let now = node.now();
-        Self { started: Now { wall_ms: now.wall_ms.max(saved.map_or(0, |last| last.0 as i64)), ..now }, node }
+    pub fn start(machine: embermesh_daemon::Clock, saved: &[Row], latest: Option<Moment>) -> Result<Self> {
+        let (now, saved) = (machine.now(), Table::<(), Anchor>::load("clock", saved)?);
+        let former = saved.get(&()).copied();
+        let floor = latest.max(former.map(|anchor| anchor.at)).unwrap_or(Moment(0));
+        let by_wall_ms = now.wall_ms + former.map_or(0, |anchor| anchor.at.0.cast_signed() - anchor.wall_ms);
+        let lead_ms = by_wall_ms.max(floor.0.cast_signed()) - now.mono.as_millis().cast_signed();
+        let unsure_before = former.and_then(|anchor| anchor.unsure_before);
+        let state = State { lead_ms, floor, former, phase: Phase::Unread, unsure_before, saved };
+        Ok(Self { machine, state: Arc::new(Mutex::new(state)) })
     }
 
     pub fn now(&self) -> Moment {
-        let running_ms = (self.node.now().mono.as_micros() - self.started.mono.as_micros()) / 1000;
-        Moment(running_ms.saturating_add_signed(self.started.wall_ms))
+        self.state().at(self.machine.now().mono)
+    }
+
+    pub fn unsure_before(&self) -> Option<Moment> {
+        self.state().unsure_before
+    }
+
+    /// Takes the node's word on how long the post was off.
+    pub fn follow(&self, node: &Node) {
+        let mut state = self.state();
+        if state.former.is_none() && state.phase != Phase::Unread {
+            return;
+        }
+        let (bookmark, mono) = node.bookmark();
+        let passed = state.former.and_then(|anchor| node.time_since(anchor.bookmark));
+        if state.count(passed, mono) {
+            let now = self.machine.now();
+            let wall_ms = now.wall_ms - (now.mono - mono).as_millis() as i64;
+            let anchor = Anchor { at: state.at(mono), bookmark, wall_ms, unsure_before: state.unsure_before };
+            state.saved.insert((), anchor);
+        }
+    }
+
+    /// Call it before news is dated.
+    pub fn fix(&self) {
+        self.state().phase = Phase::Fixed;
+    }
+
+    pub fn take_rows(&self, which: Which, out: &mut Vec<Row>) {
+        self.state().saved.take_rows(which, out);
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn at(&self, mono: Instant) -> Moment {
+        Moment(mono.as_millis().saturating_add_signed(self.lead_ms))
+    }
+
+    /// Counts what had `passed` at `mono` since the former anchor. Returns whether to drop a new one.
+    fn count(&mut self, passed: Option<Passed>, mono: Instant) -> bool {
+        let (phase, shown) = (self.phase, self.at(mono));
+        self.phase = if phase == Phase::Unread { Phase::Open } else { phase };
+        let Some(former) = self.former else { return true };
+        let due = passed.map_or(shown, |passed| former.at.plus(passed.time).max(self.floor));
+        if phase == Phase::Unread || (phase == Phase::Open && due > shown) {
+            self.lead_ms += due.0.cast_signed() - shown.0.cast_signed();
+        }
+        if phase == Phase::Unread {
+            self.unsure_before = Some(self.at(mono));
+        }
+        let is_sure = passed.is_some_and(|passed| passed.is_sure);
+        if is_sure && due.since(self.at(mono)) <= COUNTED_WITHIN {
+            self.unsure_before = former.unsure_before;
+        }
+        self.former.take_if(|_| is_sure || passed.is_none());
+        // Until then, the next start can learn more from the former anchor.
+        let is_anchored = self.saved.get(&()).is_some_and(|anchor| anchor.at > former.at);
+        self.former.is_none() || (phase == Phase::Fixed && !is_anchored)
     }
 }
 

@@ -43,7 +43,7 @@ pub struct Post {
     pub(crate) silent_after: Duration,
     pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
     pub(crate) progress: Sender<Progress>,
-    clock: Clock,
+    pub(crate) clock: Clock,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
 }
@@ -63,9 +63,13 @@ impl Post {
             site.look_or_begin()?;
             let (shelf, saved) = Shelf::open(&folder)?;
             remember(&mut site);
-            anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?))
+            let picture = Picture::load(roles, &members, &saved)?;
+            let clock =
+                Clock::start(daemon.clock(), &saved, picture.nodes.all().filter_map(|known| known.alive).max())?;
+            anyhow::Ok((shelf, picture, clock))
         };
-        let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
+        let (shelf, picture, clock) =
+            open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         let (save_requests, requests) = mpsc::unbounded_channel();
         let post = Self {
             me,
@@ -77,7 +81,7 @@ impl Post {
             picture_bytes: settings.picture_bytes.unwrap_or(DEFAULT_PICTURE_BYTES),
             silent_after: settings.silent_after_s.map_or(DEFAULT_SILENT_AFTER, |after| after.0),
             layers: Arc::new(Cupboard::new(folder.join("layers"), |name| name.parse::<blake3::Hash>().is_ok()).into()),
-            clock: Clock::start(daemon.clock(), picture.nodes.all().filter_map(|known| known.alive).max()),
+            clock,
             progress: Sender::default(),
             picture: Arc::new(Mutex::new(picture)),
             save_requests,
@@ -181,7 +185,9 @@ impl Keeper {
 
     fn rows(&self) -> Vec<Row> {
         let which = if self.shelf.is_some() { Which::Changed } else { Which::All };
-        self.post.with(|picture, _| picture.take_rows(which))
+        let mut rows = self.post.with(|picture, _| picture.take_rows(which));
+        self.post.clock.take_rows(which, &mut rows);
+        rows
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId};
 use embermesh_daemon::{Observer, Unavailable};
+use embermesh_node::Node;
 use embermesh_node::api::{Entry, Envelope, Position, Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
 use futures_util::future::{BoxFuture, try_join_all};
@@ -79,7 +80,18 @@ impl Observer for Watcher {
         self.post.with(|picture, now| picture.tasks.draft(drafts, now)).then(|| self.post.save_soon())
     }
 
+    fn read_clock(&mut self, node: &Node) {
+        self.post.clock.follow(node);
+    }
+
     fn reply(&mut self, id: RequestId, reply: &Reply) {
+        let has_news = match reply {
+            Reply::Inbox(page) => !page.items.is_empty(),
+            Reply::InboxView(view) => !view.items.is_empty(),
+            Reply::Health(all) => !all.is_empty(),
+            _ => matches!(reply, Reply::Booked(_) | Reply::Submitted(_)),
+        };
+        has_news.then(|| self.post.clock.fix());
         if let Reply::Inbox(page) = reply {
             self.page_end = page.items.last().map(|&(_, next)| next).or(self.page_end);
         }

@@ -35,6 +35,8 @@ pub struct OverviewQuery {
 struct Overview<'a> {
     hide_controls: bool,
     missed: u64,
+    /// A greater age spans time off that the post has not counted in full.
+    unsure_beyond_s: Option<f64>,
     status: Option<&'a Status>,
     /// It grows while the node itself hangs, and so takes in no alerts.
     status_s_ago: Option<f64>,
@@ -82,6 +84,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
         let overview = Overview {
             hide_controls: post.hide_controls,
             missed: picture.missed,
+            unsure_beyond_s: post.clock.unsure_before().map(|at| now.seconds_since(at)),
             status: picture.history.latest.as_ref(),
             status_s_ago: picture.history.sampled().map(|at| now.seconds_since(at)),
             nodes: dots.collect(),
