@@ -34,3 +34,10 @@ the audit ignore a *marked* warning that follows a final report, as the manual t
 
 **A forgotten message still gets no `overdue`, and cannot.** Take a source that accepts a message while it is alone and then loses its disk, and one that accepts nothing and loses its disk. The successor's disk, its neighbours and the application's position
 are the same in both, and a report needs an id. Only the application has the id. If it retries under its booking, the message and its reports are owed afresh. A copy that a mirror brings back is not this case: the node then knows the id.
+
+**Two more places withheld a warning**, and a first version missed both.
+
+- A copy that a mirror gave back raised none. It now raises a marked one if it may predate a lost disk (`an_empty_disk_warns_of_what_its_mirror_has_given_back`). After a plain crash it still raises none, since the disk then shows that the message has ended.
+- A lodged warning was dropped if the application's position was from another start than the one that lodged it. It now goes back, marked (`an_unread_warning_comes_back_though_the_application_last_read_in_an_earlier_start`).
+
+**Cost.** A marked warning of a message that ended long ago can be the last report, since its destination has forgotten the outcome. An application that asked for no receipt then sees an `overdue` for a reading that was delivered.

@@ -80,10 +80,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 count += page.len();
                 Ok(client.drop_quarantined(page.iter().map(|one| one.id).collect()).await?)
             };
-            match source {
-                Some(_) => each_page(&client, source, drop_page).await?,
-                None => client.drop_quarantined(ids).await?,
+            if source.is_some() {
+                each_page(&client, source, drop_page).await?;
             }
+            // Even with no ids, this ends the warning of what was turned away.
+            client.drop_quarantined(ids).await?;
             target.print(&json!({ "dropped": count }), || format!("told the node to drop {count}"))
         }),
     }

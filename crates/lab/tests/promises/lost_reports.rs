@@ -182,3 +182,22 @@ fn receipts_that_have_never_been_read_outlive_the_disk_however_many_are_asked_fo
 fn expiries_that_have_never_been_read_outlive_the_disk_however_many_they_are() {
     lose_reports_that_were_never_read(false, false);
 }
+
+#[test]
+fn an_unread_warning_comes_back_though_the_application_last_read_in_an_earlier_start() {
+    let mut mesh = unattended();
+    // The application takes a position from this start, and reads in no later one.
+    mesh.act(1, [Action::StartApplication]);
+    mesh.task(1, 2, HOUR_S);
+    mesh.run_for(10.0);
+    mesh.act(1, [Action::StopApplication]);
+    // It is over before it can be copied, so only its report has a second disk.
+    let task = mesh.task(1, 3, 3.0);
+    mesh.act(1, POWER_CUT);
+    mesh.run_for(90.0);
+    assert_eq!((mesh.outcomes(task), mesh.status(1).reports_unread), (vec![], 1));
+    mesh.act(1, WIPE);
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.outcomes(task), [Outcome::Overdue]);
+}

@@ -266,26 +266,28 @@ impl Source<'_> {
             keeping.unanswered.insert(message, Kept { epoch, unread: Ranges::default(), bytes: 0 });
             return false;
         }
-        // A warning goes back only if the application is known to have had no final report since: from the lost disk,
+        // A warning is marked unless the application is known to have had no final report since: from the lost disk,
         // by its position or its having none, and from this disk, by what this start remembers.
         let read_to = log.lost_position().filter(|place| place.epoch == epoch).map(|place| place.index);
         let has_ended = |id: MessageId| {
             keeping.restored.contains(&id)
                 || self.outbox.remembered.get(&id.flow).is_some_and(|one| one.is_closed(id.seq))
         };
-        let may_warn = |id| read_to.is_some() == log.lost_position().is_some() && log.began_empty() && !has_ended(id);
+        let is_sure = read_to.is_some() == log.lost_position().is_some() && log.began_empty();
         let finals =
             reports.iter().filter(|(_, report)| matches!(report.outcome, Outcome::Delivered | Outcome::Expired));
         let ended: Vec<MessageId> = finals.map(|(_, report)| report.id).collect();
         reports
-            .retain(|(index, report)| *index >= read_to.unwrap_or(0) && (!is_warning(report) || may_warn(report.id)));
+            .retain(|(index, report)| *index >= read_to.unwrap_or(0) && !(is_warning(report) && has_ended(report.id)));
         let known = keeping.restored_indexes.get(&epoch);
         let (indexes, reports): (Vec<u64>, Vec<Report>) =
             reports.into_iter().filter(|&(index, _)| !known.is_some_and(|known| known.contains(index))).unzip();
         if log.began_empty() {
             keeping.restored.extend(reports.iter().filter(|report| !is_warning(report)).map(|report| report.id));
         }
-        let is_done = self.vault.can_note(2 * reports.to_bytes().len())
+        let is_done = (is_sure
+            || reports.iter().all(|one| !is_warning(one) || self.note_outdated_start(one.id.flow.epoch)))
+            && self.vault.can_note(2 * reports.to_bytes().len())
             && reports.chunks(PER_BATCH).all(|batch| self.report(batch.to_vec()));
         // An old disk may still have these as open, and would warn of them.
         if is_done {
