@@ -1,5 +1,7 @@
 # A broker loses what it has acknowledged
 
+Release 0.5.0 mends or replaces what follows: see [Only a consumer's word delivers](mqtt-consumers-acknowledge.md).
+
 - **Found by** the tester of the connectors, a model.
 - **How it showed.** Of 1,500 readings that were reported `delivered`, a consumer that was away got none after mosquitto was killed, 1,000 with its
   default queue, and none if the access list let it read nothing.

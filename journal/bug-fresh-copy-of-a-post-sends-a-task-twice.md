@@ -1,4 +1,6 @@
-# Open: a fresh copy of a post can send an MQTT task twice
+# A fresh copy of a post can send an MQTT task twice
+
+Release 0.5.0 mends or replaces what follows: see [Only a consumer's word delivers](mqtt-consumers-acknowledge.md).
 
 - **Found by** the developer of [the earlier fix](bug-restored-post-sends-a-task-twice.md), a model.
 - **How it showed.** A running post was copied. Within 5 s it sent a task, and was lost before the broker had its acknowledgement. The copy was given

@@ -1,4 +1,6 @@
-# Open: a killed broker loses a task that ends before it is back
+# A killed broker loses a task that ends before it is back
+
+Release 0.5.0 mends or replaces what follows: see [Only a consumer's word delivers](mqtt-consumers-acknowledge.md).
 
 - **Found by** the developer of the replay, a model, by reading.
 - **How it shows.** A task is `delivered` while its consumer is away. Mosquitto is killed, and is off until the lifetime is over. The consumer never gets the task.

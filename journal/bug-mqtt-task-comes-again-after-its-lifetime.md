@@ -1,4 +1,6 @@
-# A broker holds the repeat of a task past its lifetime (open)
+# A broker holds the repeat of a task past its lifetime
+
+Release 0.5.0 mends or replaces what follows: see [Only a consumer's word delivers](mqtt-consumers-acknowledge.md).
 
 Found by the tester of the clients and connectors, a model, with real processes.
 

@@ -1,5 +1,7 @@
 # MQTT as one more custody hand-off
 
+Release 0.5.0 mends or replaces what follows: see [Only a consumer's word delivers](mqtt-consumers-acknowledge.md).
+
 **Problem.** Nothing may be lost while the broker is down, and the post may crash at any point.
 
 | option | outcome |

@@ -6,17 +6,20 @@ import re
 import shutil
 import signal
 import sys
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import test_mqtt
-from rig import eventually
+from rig import await_growth, eventually
 from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, troubles
 from test_mqtt_expiry import end_of
 from test_mqtt_faults import Link, await_published, outcomes, start_device
 from test_mqtt_rollback import (
+    have_the_broker_save,
     joined,
     leave_and_have_the_broker_save,
     restart_the_broker_and_return,
@@ -202,3 +205,34 @@ def test_what_a_consumer_has_had_without_answering_is_not_called_expired_after_a
     eventually(lambda: "overdue" in outcomes(source, sent))
     rig.restart(1)
     assert end_of(source, sent) == ["in_doubt"]
+
+
+def test_under_load_and_kills_of_the_broker_and_the_post_all_arrives_and_tasks_keep_their_order(rig, broker):
+    def send():
+        while not enough.wait(0.05):
+            readings.extend(post.send_batch([Outgoing(3, f"{number:300}", receipt=True) for number in range(30)]))
+            tasks.append(post.send(Outgoing(3, f"step {len(tasks)}", "task")))
+
+    post, _ = start_device(rig, broker)
+    have_the_broker_save(rig, broker)
+    readings, tasks, enough, picture = [], [], threading.Event(), os.urandom(3_000_000)
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(send)
+        try:
+            post.send(Outgoing(3, picture, "bulk", receipt=True))
+            for _ in range(4):
+                await_growth(broker.seen, 300)
+                broker.process.kill()
+                broker.process.wait()
+                broker.start()
+                await_growth(broker.seen, 300)
+                rig.kill(3)
+                rig.restart(3)
+        finally:
+            enough.set()
+        sending.result()
+    eventually(lambda: post.status()["reports_unread"] == len(readings) + len(tasks) + 1)
+    assert {one["id"] for one in broker.on("reading/1")} == set(readings)
+    assert list(dict.fromkeys(one["id"] for one in broker.on("task/1"))) == tasks
+    assert joined(broker.on("bulk/1"), len(picture)) == picture
+    print(f"{len(readings)} readings in {len(broker.on('reading/1'))} publications, and {len(tasks)} tasks")

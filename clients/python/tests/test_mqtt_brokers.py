@@ -96,8 +96,13 @@ def assert_carries_both_ways_through_a_restart(rig, broker, post):
     ],
 )
 def test_the_bridge_works_with_a_broker_that(rig, broker, habit):
-    post = broker.start_post(more="client_id = 'the-post'", port=Disguise(broker, habit).port)
+    kinds = []
+    disguise = Disguise(broker, lambda kind, body: kinds.append(kind) or habit(kind, body))
+    post = broker.start_post(more="client_id = 'the-post'", port=disguise.port)
     assert_carries_both_ways_through_a_restart(rig, broker, post)
+    kinds.clear()
+    time.sleep(3)
+    assert CONNECT not in kinds
 
 
 def test_the_bridge_works_with_a_broker_that_takes_the_username_for_the_client_id(rig, broker):

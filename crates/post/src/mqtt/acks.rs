@@ -101,7 +101,7 @@ struct State {
     /// The messages, or the reports on them, of which a consumer may have had a part or all. It outlasts `awaited`.
     published: BTreeMap<FlowId, Ranges>,
     topics: HashMap<String, Allowance>,
-    /// When each kind last had an acknowledgement, and when what it acknowledged was first published.
+    /// When each kind last had an acknowledgement, and when what it acknowledged was last published.
     progress: HashMap<Kind, (Instant, Instant)>,
     swept_at: Option<Instant>,
 }
@@ -149,7 +149,7 @@ impl Acks {
         let State { awaited, topics, progress, .. } = &mut *self.state();
         for name in ack.names() {
             let Some(it) = awaited.get_mut(&name).and_then(|it| it.hear(ack.offset).then_some(it)) else { continue };
-            progress.insert(it.item.kind(), (now, it.first_at));
+            progress.insert(it.item.kind(), (now, it.last_at));
             if let Some(topic) = topics.get_mut(&it.topic) {
                 (topic.left, topic.answered_at, topic.is_silent) = (MOST_REPEATS.min(topic.left + 2), Some(now), false);
             }
@@ -183,7 +183,10 @@ impl Acks {
     pub fn expect(&self, item: &Item, topic: &str, part: Option<Range<u64>>, is_last: bool, now: Instant) -> bool {
         let (state, name) = (&mut *self.state(), Name::of(item));
         let is_first = !state.has_published(item) && !state.awaited.contains_key(&name);
-        if item.kind() != Kind::Skipped {
+        if item.kind() == Kind::Skipped {
+            // A consumer may answer the notice with its `id` alone, and never have had the message.
+            state.awaited.remove(&Name::Message(item.id));
+        } else {
             state.published.entry(item.id.flow).or_default().insert_one(item.id.seq);
         }
         let it = state.awaited.entry(name).or_insert_with(|| Awaited::new(item, topic, now));
@@ -191,7 +194,7 @@ impl Acks {
         let allowance = state.topics.entry(topic.to_owned()).or_insert(new);
         if !is_first && it.pass_began.is_none() {
             allowance.left = allowance.left(now).saturating_sub(1);
-            allowance.is_silent = allowance.answered_at.is_none_or(|at| now >= at + FIRST_WAIT);
+            allowance.is_silent = allowance.answered_at.is_none_or(|at| now >= at + LONGEST_WAIT);
         }
         let is_first_part = part.as_ref().is_none_or(|part| part.start == 0);
         if let Some(Range { start, end }) = part {
@@ -364,6 +367,27 @@ mod tests {
         hear(&acks, &json!({ "id": id(0), "outcome": "delivered", "offset": null, "skipped": null }), now);
         acks.hear(&Ack::parse(format!("{}\n", id(1)).as_bytes()).unwrap(), now);
         assert_eq!(acks.acknowledged(now).len(), 2);
+    }
+
+    #[test]
+    fn a_bare_id_that_may_answer_a_notice_does_not_deliver_its_message() {
+        let (acks, now) = (Acks::default(), Instant::now());
+        let notice = Item::of_entry(Entry::Skipped(id(0)), None, Moment(0));
+        acks.expect(&message(0, 5), "reading", None, true, now);
+        acks.expect(&notice, "skipped", None, true, now);
+        hear(&acks, &json!({ "id": id(0) }), now);
+        assert!(acks.acknowledged(now).is_empty());
+        assert_eq!(acks.standing(&notice, "skipped", now), Standing::Acknowledged);
+    }
+
+    #[test]
+    fn an_acknowledged_repeat_does_not_hold_back_the_others_that_were_lost() {
+        let (acks, began) = (Acks::default(), Instant::now());
+        let (lost, later) = ([message(0, 5), message(1, 5)], began + LONGEST_WAIT);
+        lost.iter().for_each(|item| _ = acks.expect(item, "reading", None, true, began));
+        acks.expect(&lost[0], "reading", None, true, later);
+        hear(&acks, &json!({ "id": id(0) }), later);
+        assert_eq!(acks.standing(&lost[1], "reading", later), Standing::Due);
     }
 
     /// How many publications 500 readings take in ten minutes, if a consumer answers one in every `pace`.

@@ -123,20 +123,20 @@ impl Inward {
     }
 
     async fn read_claim(&self, broker: &Broker, publications: &mut Publications) -> Result<Option<Publish>> {
-        let (is_subscribed, mut claim) = (broker.overhear(&self.claim_topic).await?.is_taken(), None);
-        self.await_answer(broker).await?;
-        // What a broker has retained need not come before its answers.
-        let until = Instant::now() + QUIET;
-        while let Ok(next) = timeout_at(until, publications.recv()).await {
-            claim = Some(next.context("it hung up")?).filter(|it| it.topic == self.claim_topic && it.retain);
-            if claim.is_some() {
-                break;
+        let mut claim_within = async |wait| {
+            let until = Instant::now() + wait;
+            while let Ok(Some(next)) = timeout_at(until, publications.recv()).await {
+                if next.topic == self.claim_topic && next.retain {
+                    return Some(next);
+                }
             }
-        }
-        if is_subscribed {
-            broker.unsubscribe(&self.claim_topic).await?;
-        }
-        Ok(claim.filter(|claim| !claim.payload.is_empty()))
+            None
+        };
+        broker.overhear(&self.claim_topic).await?;
+        // One broker sends what it has retained before its next answer, and another in its own time.
+        let early = claim_within(QUIET).await;
+        broker.unsubscribe(&self.claim_topic).await?;
+        Ok(early.or(claim_within(Duration::ZERO).await).filter(|claim| !claim.payload.is_empty()))
     }
 
     /// An earlier post leaves all that follows the claim to this one, and answers all that comes before it.

@@ -10,6 +10,7 @@ mod marks;
 mod outward;
 mod packets;
 mod publisher;
+mod requests;
 mod session;
 mod unclaimed;
 

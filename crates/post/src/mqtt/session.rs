@@ -25,6 +25,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::codec::{FramedRead, FramedWrite};
 
 use super::packets::{Incoming, Packets, Verdict};
+use super::requests::{Awaited, Request};
 use crate::settings;
 use crate::troubles::{Part, Troubles};
 
@@ -160,43 +161,6 @@ impl Door {
             incoming,
             outgoing,
         })
-    }
-}
-
-/// A request that the broker has yet to answer.
-struct Awaited {
-    request: Request,
-    sent_at: Instant,
-    /// How many pings were sent before it.
-    pings_before: u64,
-    done: oneshot::Sender<Verdict>,
-}
-
-enum Request {
-    Publication { bytes: usize },
-    Subscription { topic: String, qos: QoS },
-    Unsubscription,
-}
-
-impl Request {
-    /// With the place for its packet id.
-    fn of(packet: &mut Packet) -> Option<(Self, &mut u16)> {
-        match packet {
-            Packet::Publish(it) => Some((Self::Publication { bytes: it.payload.len() }, &mut it.pkid)),
-            Packet::Subscribe(Subscribe { pkid, filters, .. }) => {
-                Some((Self::Subscription { topic: filters[0].path.clone(), qos: filters[0].qos }, pkid))
-            }
-            Packet::Unsubscribe(it) => Some((Self::Unsubscription, &mut it.pkid)),
-            _ => None,
-        }
-    }
-
-    fn complaint(&self) -> String {
-        match self {
-            Self::Publication { .. } => "it leaves a publication unanswered".into(),
-            Self::Subscription { topic, .. } => format!("it leaves a subscription to {topic} unanswered"),
-            Self::Unsubscription => "it leaves a ping unanswered".into(),
-        }
     }
 }
 
