@@ -95,6 +95,8 @@ pub enum Note {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// A task of this flow that is in the inbox has the place of a later start, which retried it.
+    Moved(FlowId),
     /// The ledgers of finished starts.
     Pack(Pack),
     Decree(Box<Decree>),
@@ -208,6 +210,7 @@ wire_enum!(Note {
     115 => Published(decree),
     125 => KeepsRecord,
     126 => Named { revision, flow, pieces },
+    127 => Moved(flow),
     130 => RevocationPage(page),
     131 => Dropped(dropped),
     132 => TurnedAway(sources),
@@ -230,6 +233,7 @@ impl Note {
                 Self::Served(_)
                     | Self::OutOfTurn(_)
                     | Self::Named { .. }
+                    | Self::Moved(_)
                     | Self::Pack(_)
                     | Self::MayHaveRun { .. }
                     | Self::Calendar(_)

@@ -175,3 +175,30 @@ fn what_a_record_is_unsure_of_is_delivered_again_or_ends_in_doubt() {
         assert_eq!([unsure, other].map(|id| mesh.outcomes(id).pop().unwrap()), ends, "{is_task}");
     }
 }
+
+#[test]
+fn a_record_does_not_take_a_later_starts_unread_task_for_the_last_that_ran() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    mesh.act(2, [Action::StopApplication]);
+    let read = |mesh: &mut Harness, from, max_entries| {
+        let read = embermesh_node::api::Read { from, max_entries, wait: Duration::from_secs(1) };
+        let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
+        page
+    };
+    let start = read(&mut mesh, None, 0).next;
+    let [ran, second] = [(); 2].map(|()| mesh.task(1, 2, DAY_S));
+    mesh.act(1, POWER_CUT);
+    let third = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 30.0);
+    mesh.meet(1, 2, 30.0);
+    let (page, mut record) = (read(&mut mesh, Some(start), 1), Record::default());
+    assert!(matches!(&page.items[..], [(Entry::Message(task), _)] if task.id == ran));
+    record.note(&page.items[0].0);
+    mesh.act(2, WIPE);
+    read(&mut mesh, Some(page.next), 0);
+    mesh.call(2, Request::PresentRecord(Box::new(record)));
+    mesh.act(2, [Action::StartApplication]);
+    // Their issuer stays out of reach.
+    mesh.meet(2, 3, 60.0);
+    assert_eq!(mesh.delivered(2), [second, third]);
+}

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, Epoch, FlowId, NodeId, wire_struct};
 
+use crate::flow::Held;
 use crate::notes::Note;
 use crate::outbox::first_names;
 use crate::piece::{Order, Retry};
@@ -63,15 +64,19 @@ impl Descent {
 }
 
 #[derive(Default)]
-pub struct Issuers(BTreeMap<NodeId, (Issuer, NoteSlot)>);
+pub struct Issuers {
+    last: BTreeMap<NodeId, (Issuer, NoteSlot)>,
+    /// The flows that have a task in the inbox with the place of a later start.
+    moved: BTreeMap<FlowId, NoteSlot>,
+}
 
 impl Issuers {
     pub fn recover(&mut self, issuer: Issuer, slot: NoteSlot) {
-        self.0.insert(issuer.node, (issuer, slot));
+        self.last.insert(issuer.node, (issuer, slot));
     }
 
     pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {
-        self.0.get(&issuer).map(|(last, _)| last.epoch)
+        self.last.get(&issuer).map(|(last, _)| last.epoch)
     }
 
     /// For a flow that has a task in the inbox: the start that has overtaken it, if any.
@@ -79,12 +84,31 @@ impl Issuers {
         self.last_start(id.source).filter(|&last| id.class == Class::Task && last != id.epoch)
     }
 
+    /// The latest place that a task in the inbox can have, if that is not its own start. Only a retry has another: a
+    /// record that named a start whose tasks merely wait behind it would shut out those in between.
+    pub fn later_place(&self, id: FlowId, task: &Held) -> Option<Epoch> {
+        self.later_than(id).filter(|_| task.retried.is_one() || self.moved.contains_key(&id))
+    }
+
+    pub fn recover_move(&mut self, id: FlowId, slot: NoteSlot, vault: &mut Vault) {
+        self.moved.insert(id, slot).into_iter().for_each(|other| vault.erase(other));
+    }
+
+    pub fn note_move(&mut self, id: FlowId, vault: &mut Vault) {
+        self.moved.entry(id).or_insert_with(|| vault.write(&Note::Moved(id)));
+    }
+
+    /// The flow has no task in the inbox any more.
+    pub fn forget_move(&mut self, id: FlowId, vault: &mut Vault) {
+        self.moved.remove(&id).into_iter().for_each(|slot| vault.erase(slot));
+    }
+
     /// `ran_before_loss` counts only if no task of this issuer's has run since the loss.
     pub fn precedence(&self, task: &Descent, ran_before_loss: Option<Epoch>) -> Precedence {
         let Some(last) = self.last_start(task.issuer).or(ran_before_loss) else { return Precedence::SameOrLater };
         if last == task.start || task.earlier.contains(&last) {
             Precedence::SameOrLater
-        } else if self.0.get(&task.issuer).is_some_and(|(last, _)| last.earlier.contains(&task.start)) {
+        } else if self.last.get(&task.issuer).is_some_and(|(last, _)| last.earlier.contains(&task.start)) {
             Precedence::Earlier
         } else {
             Precedence::Unknown
@@ -93,7 +117,7 @@ impl Issuers {
 
     /// Whether `task` is later than all that has had an entry, apart from the last start's own tasks.
     pub fn follows_the_rest(&self, task: &Descent) -> bool {
-        let before_last = self.0.get(&task.issuer).and_then(|(last, _)| last.earlier.first());
+        let before_last = self.last.get(&task.issuer).and_then(|(last, _)| last.earlier.first());
         before_last.is_none_or(|&start| start == task.start || task.names(start))
     }
 
@@ -118,7 +142,7 @@ impl Issuers {
     }
 
     fn put_first(&mut self, issuer: NodeId, start: Epoch, vault: &mut Vault) {
-        if let Some((last, _)) = self.0.get(&issuer).filter(|(last, _)| last.earlier.first() != Some(&start)) {
+        if let Some((last, _)) = self.last.get(&issuer).filter(|(last, _)| last.earlier.first() != Some(&start)) {
             let Issuer { epoch, earlier, .. } = last.clone();
             self.save(issuer, epoch, [start].iter().chain(&earlier), vault);
         }
@@ -127,11 +151,11 @@ impl Issuers {
     fn save<'a>(&mut self, node: NodeId, epoch: Epoch, names: impl Iterator<Item = &'a Epoch>, vault: &mut Vault) {
         let issuer = Issuer { node, epoch, earlier: first_names(names.copied()) };
         let slot = vault.write(&Note::Issuer(issuer.clone()));
-        self.0.insert(node, (issuer, slot)).into_iter().for_each(|(_, replaced)| vault.erase(replaced));
+        self.last.insert(node, (issuer, slot)).into_iter().for_each(|(_, replaced)| vault.erase(replaced));
     }
 
     /// What an old disk says is out of date. Nor is it needed: a task that is not in doubt is newer than all that ran.
     pub fn forget(&mut self, vault: &mut Vault) {
-        std::mem::take(&mut self.0).into_values().for_each(|(_, slot)| vault.erase(slot));
+        std::mem::take(&mut self.last).into_values().for_each(|(_, slot)| vault.erase(slot));
     }
 }

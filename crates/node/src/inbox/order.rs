@@ -36,6 +36,9 @@ impl Destination<'_> {
         }
         self.expire_rest_of_skipped(id);
         self.tidy_lacked(id);
+        if self.inbox.ledgers.get(&id).is_none_or(|ledger| ledger.queued.is_empty()) {
+            self.inbox.issuers.forget_move(id, self.vault);
+        }
         self.tidy_listed(id.source);
         let wake_at = [waits.flatten(), self.review_tasks_in_doubt(id), self.name_blockers(id, waits.is_some())];
         wake_at.into_iter().flatten().min()
@@ -102,6 +105,7 @@ impl Destination<'_> {
             return Turn::Taken;
         };
         let leave = self.leave_for(id, task, &claim);
+        tracing::debug!(?id, task.seq, ?leave, "a task asks for its turn");
         match leave {
             Leave::Given | Leave::GivenBehind => {}
             Leave::Refused => return taken_if(self.skip(id, [task.onward()])),
@@ -125,7 +129,10 @@ impl Destination<'_> {
         } else if !self.can_amend(id, 32) {
             return taken_if(false);
         }
-        self.ledger_mut(id).vouching.retry_of(task.seq).into_iter().for_each(|retry| claim.descent.move_to(retry));
+        if let Some(retry) = self.ledger_mut(id).vouching.retry_of(task.seq) {
+            claim.descent.move_to(retry);
+            self.inbox.issuers.note_move(id, self.vault);
+        }
         match leave {
             Leave::GivenBehind => self.inbox.issuers.note_run_behind(&claim.descent, self.vault),
             _ => self.inbox.issuers.note_run(&claim.descent, self.vault),

@@ -30,6 +30,7 @@ impl Destination<'_> {
                 self.recover_ledger(flow, Ledger::new(Tally { forgotten, ..tally }, touched, slot))
             }
             Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, slot),
+            Note::Moved(flow) => self.inbox.issuers.recover_move(flow, slot, self.vault),
             Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.vault),
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, slot),
             Note::LogOwner { log: Kind::Inbox, owner } => self.inbox.log.ownership.recover(owner, slot, self.vault),

@@ -276,7 +276,7 @@ impl Destination<'_> {
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
         let (body, (len, hops, health)) = self.read_pieces(id.flow, pieces)?;
-        let (later_start, age) = (self.inbox.issuers.later_than(id.flow), self.clock.age(first.stamp));
+        let (later_start, age) = (self.inbox.issuers.later_place(id.flow, &first), self.clock.age(first.stamp));
         Some(Delivery {
             id,
             len,
