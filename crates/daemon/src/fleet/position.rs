@@ -6,9 +6,13 @@ use embermesh_workload::number::{self, Axis};
 
 /// Words that a name may have beside its axis, and still mean where the node is, in degrees on WGS 84.
 const PLAIN_WORDS: &str = "gps gnss geo pos position loc location coord coords coordinate coordinates node sensor \
-    device site station in deg degree degrees dec decimal dd dm ddm dms wgs 84 1984 nad 83 epsg 4326 x y \
-    n s e w north south east west";
-const HEMISPHERE_WORDS: &str = "hemisphere hemi hem";
+    device site station in deg degree degrees dec decimal dd dm ddm dms wgs 84 1984 nad 83 epsg 4326 x y";
+/// In a drone's message, a place under one of these is where it flew from.
+const BASE_WORDS: &str = "site station";
+const HEMISPHERE_WORDS: &str = "hemisphere hemi hem hemisferio hemisfério hémisphère hemisphäre emisfero";
+const AXES: [Axis; 2] = [Axis::Latitude, Axis::Longitude];
+/// Two spellings of one angle may differ by this much, which is about 100 m.
+const ROUNDING_DEGREES: f64 = 0.001;
 /// These name a hemisphere only beside an axis, as in EXIF's `GPSLatitudeRef`.
 const SIDE_WORDS: &str = "dir direction ref ns ew indicator";
 /// The names of positions that are not in degrees, or do not say which number comes first.
@@ -36,11 +40,7 @@ impl Position {
     /// `None` if the values give no position, or blanks or zeros for one. An error if they give one that might be misread.
     pub fn among<'a>(values: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Option<Self>, String> {
         let fields: Vec<_> = values.into_iter().map(|(name, value)| Field::new(name, value)).collect();
-        let [north, east] = [Axis::Latitude, Axis::Longitude].map(|axis| {
-            let named = fields.iter().filter(|field| field.is_angle(axis) && field.has_value());
-            named.min_by_key(|field| field.words.len())
-        });
-        let (north, east) = match (north, east) {
+        let (north, east) = match (angle_among(&fields, Axis::Latitude)?, angle_among(&fields, Axis::Longitude)?) {
             (Some(north), Some(east)) => (north, east),
             (None, None) => return in_one_field(&fields),
             _ => return Err(unclear(&fields).unwrap_or("a position needs both `latitude` and `longitude`".into())),
@@ -61,17 +61,27 @@ impl Position {
             ));
         }
         // Minutes go by many names, and have none under a heading that was merged across three columns.
-        let is_minutes = |next: &&Field| {
-            (next.words.is_empty() || next.axis() == Some(Axis::Latitude) || next.has("m min minutes"))
-                && next.value.starts_with(|c: char| c.is_ascii_digit())
+        let is_minutes = |field: &Field| {
+            let is_named_so = field.words.iter().all(|it| axis_of(it).is_some() || is_in("m min mins minutes", it));
+            let has_its_place = field.axis().is_some() && field.has("m min mins minutes")
+                || after(north).is_some_and(|next| std::ptr::eq(next, field));
+            is_named_so && has_its_place && field.axis() != Some(Axis::Longitude) && field.has_digits()
         };
-        if latitude.fract() == 0.0 && after(north).filter(is_minutes).is_some() {
+        if latitude.fract() == 0.0 && longitude.fract() == 0.0 && fields.iter().any(is_minutes) {
             return Err(format!("`{}` seems to have only the degrees; put each angle whole in one column", north.name));
         }
         // NMEA puts each hemisphere just after its angle, and such columns go by any name or none.
-        let side_after = |angle, axis| after(angle).filter(|next| next.side(axis).is_some());
+        let side_after = |angle, axis| after(angle).filter(|next| next.side(axis).is_some() || next.is_letter_o(axis));
         let sides = side_after(north, Axis::Latitude).zip(side_after(east, Axis::Longitude));
         let side = |axis| fields.iter().filter(|field| field.is_side(axis)).max_by_key(|it| it.side(axis).is_some());
+        for (axis, angle) in AXES.into_iter().zip([north, east]) {
+            let would_flip = |field: &&Field| {
+                side(axis).is_none() && !angle.is_signed() && field.offers_sides(axis) && field.side(axis) == Some(-1.0)
+            };
+            if let Some(Field { name, .. }) = fields.iter().find(would_flip) {
+                return Err(format!("`{name}` may be the hemisphere of `{}`; put a letter in the angle", angle.name));
+            }
+        }
         Ok(Some(Self {
             latitude: north.signed(Axis::Latitude, latitude, side(Axis::Latitude).or(sides.unzip().0))?,
             longitude: east.signed(Axis::Longitude, longitude, side(Axis::Longitude).or(sides.unzip().1))?,
@@ -84,11 +94,29 @@ impl Position {
     }
 }
 
+/// The field with the plainest name. An error if another is as plain, and gives another angle.
+fn angle_among<'a>(fields: &'a [Field<'a>], axis: Axis) -> Result<Option<&'a Field<'a>>, String> {
+    let named = || fields.iter().filter(move |field| field.is_angle(axis));
+    let has_own = named().any(|field| !field.has(BASE_WORDS));
+    let given = || named().filter(|field| field.has_value() && !(has_own && field.has(BASE_WORDS)));
+    let Some(best) = given().min_by_key(|field| field.words.len()) else { return Ok(None) };
+    let size = |field: &Field| axis.degrees(field.value).map_or(f64::NAN, f64::abs);
+    match given().find(|it| it.words.len() == best.words.len() && (size(it) - size(best)).abs() > ROUNDING_DEGREES) {
+        Some(rival) => Err(format!("`{}` and `{}` give different places; keep one", best.name, rival.name)),
+        None => Ok(Some(best)),
+    }
+}
+
 /// Both angles in one value, as a map copies them.
 fn in_one_field(fields: &[Field]) -> Result<Option<Position>, String> {
     let Some(pair) = fields.iter().find(|field| field.is_pair()) else { return unclear(fields).map_or(Ok(None), Err) };
     if pair.words.iter().find_map(|word| axis_of(word)) == Some(Axis::Longitude) {
         return Err(format!("`{}` has the longitude first; give each angle a column of its own", pair.name));
+    }
+    let is_qualified = pair.has("dms dm ddm")
+        || AXES.into_iter().any(|axis| pair.has(sides_of(axis)[1]) || fields.iter().any(|it| it.is_side(axis)));
+    if is_qualified && !pair.value.contains(char::is_alphabetic) {
+        return Err(format!("`{}` may not be in signed degrees; give each angle a column of its own", pair.name));
     }
     number::position(pair.value).map(Position::unless_zero).map_err(|cause| format!("`{}`: {cause}", pair.name))
 }
@@ -103,8 +131,8 @@ fn unclear(fields: &[Field]) -> Option<String> {
         Some(axis) => {
             !field.is_angle(axis)
                 && !field.is_side(axis)
-                && field.value.contains(|c: char| c.is_ascii_digit())
-                && (!field.has("long") || has_latitude)
+                && field.has_digits()
+                && (!field.has("long longitud") || has_latitude)
         }
         None => field.has(OTHER_SYSTEMS) || field.is_unlabelled_pair() || (field.is_plain() && field.has("x") && has_y),
     };
@@ -135,8 +163,20 @@ impl<'a> Field<'a> {
         !self.value.is_empty() && !is_in(BLANKS, self.value)
     }
 
+    fn has_digits(&self) -> bool {
+        self.value.contains(|c: char| c.is_ascii_digit())
+    }
+
     fn is_plain(&self) -> bool {
-        self.words.iter().all(|word| axis_of(word).is_some() || is_in(PLAIN_WORDS, word))
+        self.words.iter().all(|word| axis_of(word).is_some() || is_plain_word(word))
+    }
+
+    fn is_lettered(&self) -> bool {
+        [self.value.chars().next(), self.value.chars().last()].iter().flatten().any(char::is_ascii_alphabetic)
+    }
+
+    fn is_signed(&self) -> bool {
+        self.is_lettered() || Axis::Longitude.degrees(self.value).is_ok_and(|degrees| degrees < 0.0)
     }
 
     /// `None` if the name has neither axis, or both.
@@ -165,19 +205,41 @@ impl<'a> Field<'a> {
     fn is_unlabelled_pair(&self) -> bool {
         self.has("gps position location coords coordinates")
             && self.value.matches(['.', '°']).count() >= 2
+            && self.value.contains([',', ';', ' '])
             && !self.value.contains(|c: char| c.is_ascii_alphabetic() && !"NSEW".contains(c))
     }
 
     /// Whether it says in which hemisphere the angle of this axis lies.
     fn is_side(&self, axis: Axis) -> bool {
         let Some(named) = self.axis() else {
-            let [positive, negative] = sides_of(axis);
-            let is_one_word = self.has(if axis == Axis::Latitude { "ns" } else { "ew" });
-            return is_one_word && !self.value.contains(|c: char| c.is_ascii_digit())
-                || (self.has(positive) && self.has(negative))
-                || (self.has(HEMISPHERE_WORDS) && self.side(axis).is_some());
+            let is_given = self.side(axis).is_some();
+            let is_unknown = self.has_value() && AXES.into_iter().all(|axis| self.side(axis).is_none());
+            let is_about_nothing_else = (self.words.iter()).all(|it| {
+                is_plain_word(it) || [HEMISPHERE_WORDS, SIDE_WORDS, "or o"].iter().any(|list| is_in(list, it))
+            });
+            // `S/N` is more often a serial number, and `ns` a namespace.
+            return match self.words.join(" ").as_str() {
+                "s n" | "ns" => is_given,
+                _ if self.offers_sides(axis) => is_about_nothing_else && !self.has_digits(),
+                _ => self.has(HEMISPHERE_WORDS) && (is_given || is_unknown),
+            };
         };
-        named == axis && (self.has(HEMISPHERE_WORDS) || self.has(SIDE_WORDS) || self.side(axis).is_some())
+        let is_named_so = self.has(HEMISPHERE_WORDS) || self.has(SIDE_WORDS) && !self.has_digits();
+        named == axis && (is_named_so || self.side(axis).is_some())
+    }
+
+    /// Whether the name has both sides, like `N/S`. In Spanish, `Activo (S/N)` asks for yes or no.
+    fn offers_sides(&self, axis: Axis) -> bool {
+        let [positive, negative] = sides_of(axis).map(|side| self.words.iter().position(|word| is_in(side, word)));
+        match axis {
+            Axis::Latitude => self.has("ns") || positive.zip(negative).is_some_and(|(north, south)| north < south),
+            Axis::Longitude => self.has("ew") || positive.and(negative).is_some() || self.has("o") && self.has("e w"),
+        }
+    }
+
+    /// That is west in Spanish and French, and east in German.
+    fn is_letter_o(&self, axis: Axis) -> bool {
+        axis == Axis::Longitude && self.value.eq_ignore_ascii_case("o")
     }
 
     /// The sign of the hemisphere that the value names, alone or as in `NW`.
@@ -194,8 +256,7 @@ impl<'a> Field<'a> {
         if self.has("dms dm ddm") && value.replace(',', ".").trim_matches(char::is_alphabetic).parse::<f64>().is_ok() {
             return Err(format!("`{name}`: {value:?} is one number; put spaces between degrees, minutes and seconds"));
         }
-        let is_lettered = [value.chars().next(), value.chars().last()].iter().flatten().any(char::is_ascii_alphabetic);
-        let is_signed = is_lettered || degrees < 0.0;
+        let (is_lettered, is_signed) = (self.is_lettered(), self.is_signed());
         let [positive, negative] = sides_of(axis);
         match side.map(|side| (side, side.side(axis))) {
             Some((_, Some(sign))) if !is_signed || sign == degrees.signum() => Ok(sign * degrees.abs()),
@@ -213,18 +274,27 @@ impl<'a> Field<'a> {
 
     /// A receiver that has lost its fix often goes on giving the last position.
     fn denies_a_fix(&self) -> bool {
-        let is_about_fix = self.has("fix") && self.words.iter().all(|it| is_in("fix gps gnss has type quality", it));
+        let is_about_fix = (self.has("fix") || self.has("gps gnss") && self.has("valid lock"))
+            && self.words.iter().all(|it| is_in("fix gps gnss has is type quality valid lock", it));
         is_about_fix && (is_in("0 false no none nofix no_fix", self.value) || self.value.eq_ignore_ascii_case("no fix"))
     }
 }
 
 fn axis_of(word: &str) -> Option<Axis> {
-    let names = [("lat latitude", Axis::Latitude), ("lon long lng longitude", Axis::Longitude)];
-    names.into_iter().find_map(|(names, axis)| is_in(names, word).then_some(axis))
+    let names =
+        ["lat latitude latitud latitudine breitengrad", "lon long lng longitude longitud longitudine längengrad"];
+    names.into_iter().zip(AXES).find_map(|(names, axis)| is_in(names, word).then_some(axis))
 }
 
 fn sides_of(axis: Axis) -> [&'static str; 2] {
-    if axis == Axis::Latitude { ["n north", "s south"] } else { ["e east", "w west"] }
+    match axis {
+        Axis::Latitude => ["n north northern norte nord", "s south southern sur sud sul süd"],
+        Axis::Longitude => ["e east eastern este est ost", "w west western oeste ouest ovest"],
+    }
+}
+
+fn is_plain_word(word: &str) -> bool {
+    is_in(PLAIN_WORDS, word) || AXES.into_iter().flat_map(sides_of).any(|side| is_in(side, word))
 }
 
 fn is_in(list: &str, word: &str) -> bool {
@@ -273,6 +343,12 @@ mod tests {
             ("lat|lon|facing", "38.5|-122.75|E"),
             ("home lat|home lon|lat|lon|X|Y", "1|2|38.5|-122.75|526000|4261000"),
             ("Lat/Long", "38.5, -122.75"),
+            ("Latitud Norte|Longitud Oeste", "38,5|122,75"),
+            ("lat|lon|Hemisferio", "38.5|122.75|Oeste"),
+            ("lat|lon|Hemisphere", "38.5|122.75|Western"),
+            ("station lat|station lon|gps lat|gps lon", "10|20|38.5|-122.75"),
+            ("station lat|station lon", "38.5|-122.75"),
+            ("Lat (DMS)|Lon (DMS)|Lat (DD)|Lon (DD)", "38 30 00 N|122 45 00 W|38.50001|-122.75"),
         ] {
             assert_eq!(read(names, values), Ok(Some(Position { latitude: 38.5, longitude: -122.75 })), "{names}");
         }
@@ -281,7 +357,27 @@ mod tests {
     }
 
     #[test]
+    fn a_column_about_something_else_neither_moves_a_position_nor_refuses_it() {
+        for (name, value) in [
+            ("S/N", "A1234"),
+            ("S/N", ""),
+            ("Activo (S/N)", "S"),
+            ("ns", "fire"),
+            ("wind_n_s", "3.5"),
+            ("Facing (E/W)", "E"),
+            ("Elevation (m)", "120"),
+            ("lat error", "0.5"),
+            ("Lat ref", "38.4"),
+        ] {
+            let position = Position::among([("lon", "12"), ("lat", "38"), (name, value)]);
+            assert_eq!(position, Ok(Some(Position { latitude: 38.0, longitude: 12.0 })), "{name}");
+        }
+        assert_eq!(read("Location", "10.0.0.1"), Ok(None));
+    }
+
+    #[test]
     fn no_fix_is_no_position() {
+        assert_eq!(read("lat|lon|station lat|station lon", "null|null|10|20"), Ok(None));
         for values in ["|", "0|0.000", "-0.0|0", "NaN|nan", "NULL|null", "#N/A|#N/A", "0|0|0"] {
             assert_eq!(read("lat|lon|fix", values), Ok(None), "{values}");
         }
@@ -306,6 +402,17 @@ mod tests {
             ("lat|N/S|lon|E/W", "38.5|N|-122.75|E", "`E/W`: \"E\" is not the hemisphere"),
             ("lat|N/S|lon|E/W", "38.5|N|122.75|", "`E/W`: \"\" is not the hemisphere"),
             ("lat|N/S|lon|E/W", "38.5|N|122.75|O", "`E/W`: \"O\" is not the hemisphere"),
+            ("lat|N/S|lon|E/O", "38.5|N|122.75|O", "`E/O`: \"O\" is not the hemisphere"),
+            ("lat||lon|", "38.5|N|122.75|O", "\"O\" is not the hemisphere"),
+            ("lat|lon|Hemisphere", "33.5|151|Södra", "is not the hemisphere"),
+            ("lat|lon|Facing (E/W)", "48.1|11.5|W", "`Facing (E/W)` may be the hemisphere"),
+            ("Lat (N)/Long (W)", "38.5, 122.75", "may not be in signed degrees"),
+            ("Lat/Long|E/W", "38.5, 122.75|W", "may not be in signed degrees"),
+            ("Lat/Long (DMS)", "38.3000, -122.4500", "may not be in signed degrees"),
+            ("Lat deg|Lon deg|Lat min|Lon min", "38|-122|30|45", "only the degrees"),
+            ("lat|lon|station lat|station lon", "38.5||10|20", "needs both"),
+            ("location lat|location lon|gps lat|gps lon", "10|20|38.5|-122.75", "different places"),
+            ("lat|lon|gps_valid", "38.5|-122.75|false", "there was no fix"),
             ("lon/lat", "-77.0, 38.9", "longitude first"),
             ("Coordinates", "-77.0, 38.9", "`Coordinates` may be"),
             ("lat|lon", "NaN|-122.75", "needs both"),

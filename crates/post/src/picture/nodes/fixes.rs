@@ -21,12 +21,19 @@ pub fn speaks_of_a_place(text: &str) -> bool {
     let words: Vec<_> = text.split(|c: char| !c.is_alphanumeric() && c != '.').filter(|it| !it.is_empty()).collect();
     let is_angle = |word: &str| word.contains(|c| matches!(c, '1'..='9'));
     let is_decimal = |word: &&str| word.contains('.') && is_angle(word);
+    // Few measurements have as many decimals as an angle needs.
+    let is_fine = |word: &&str| is_decimal(word) && word.split_once('.').is_some_and(|(_, tail)| tail.len() >= 4);
     let is_place = |rest: &[&str]| match rest[0].trim_end_matches('.') {
-        "lat" | "latitude" => rest.get(1).is_some_and(|next| is_angle(next)),
-        "at" | "gps" | "position" | "location" | "coords" | "coordinates" => {
+        name if matches!(name, "lat" | "gpslat") || name.contains("latitud") => {
+            rest.get(1).is_some_and(|next| is_angle(next))
+        }
+        "at" | "gps" | "pos" | "position" | "loc" | "location" | "coords" | "coordinates" | "lonlat" | "lnglat" => {
             rest.get(1..3).is_some_and(|pair| pair.iter().all(is_decimal))
         }
-        _ => false,
+        "n" | "s" if rest.get(1).is_some_and(|next| is_angle(next)) => {
+            rest.iter().skip(2).take(3).any(|word| matches!(*word, "e" | "w" | "o"))
+        }
+        _ => rest.get(..2).is_some_and(|pair| pair.iter().all(is_fine)),
     };
     (0..words.len()).any(|at| is_place(&words[at..]))
 }
@@ -103,7 +110,14 @@ mod tests {
                 .into_iter()
                 .all(speaks_of_a_place)
         );
-        assert!(!["smoke at 41.5 ppm", r#"{"gps": {"lat": null}}"#, "latency 12"].into_iter().any(speaks_of_a_place));
+        for text in ["FIRE 38.6012,-122.7034", "38°36'N 122°42'W", r#"{"pos": [38.6, -122.7]}"#, "latitud=38.6"] {
+            assert!(speaks_of_a_place(text), "{text}");
+        }
+        assert!(
+            !["wind S 12 km/h", "smoke at 41.5 ppm", r#"{"gps": {"lat": null}}"#, "latency 12"]
+                .into_iter()
+                .any(speaks_of_a_place)
+        );
     }
 
     #[test]
