@@ -27,8 +27,10 @@ def simulate(workload, out):
     verdicts = json.loads((out / "summary.json").read_text())["verdicts"]
     broken = {verdict["promise"] for verdict in verdicts if not verdict["kept"]}
     assert broken <= {"prompt"}, done.stdout
+    assert "needless doubt" not in done.stdout, done.stdout
     if broken:
         raise BugShows("messages are late")
+    assert done.returncode == 0, done.stdout + done.stderr
 
 
 def replay(case, may_show):

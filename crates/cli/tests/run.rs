@@ -98,10 +98,11 @@ fn signal(name: &str, pid: u32) {
     assert!(Command::new("/bin/sh").args(["-c", &format!("kill -s {name} {pid}")]).status().unwrap().success());
 }
 
-/// Whether it succeeded, and all that it printed.
+/// Whether it succeeded with no needless doubt, and all that it printed.
 fn finish(child: Child) -> (bool, String) {
     let Output { status, stdout, stderr } = child.wait_with_output().unwrap();
-    (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
+    let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+    (status.success() && !text.contains("needless doubt"), text)
 }
 
 #[test]

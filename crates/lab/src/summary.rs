@@ -116,6 +116,11 @@ impl Summary {
         self.verdicts.iter().flat_map(|verdict| &verdict.findings).filter(|finding| !finding.over_capacity)
     }
 
+    /// Whether every promise was kept, and with no needless doubt.
+    pub fn is_flawless(&self) -> bool {
+        self.failings().next().is_none()
+    }
+
     /// Writes `summary.json`.
     pub fn save(&self, folder: &Path) -> Result<(), Error> {
         write_file(folder, "summary.json", |out| {

@@ -130,7 +130,7 @@ impl Run {
 #[test]
 fn a_faultless_record_passes_with_its_waits_against_the_floor() {
     let summary = faultless().summary();
-    assert!(summary.kept(), "{summary}");
+    assert!(summary.is_flawless(), "{summary}");
     let (readings, tasks) = (&summary.kinds[&Class::Reading], &summary.kinds[&Class::Task]);
     assert_eq!((readings.wait_s.max, readings.floor_s.max, readings.over_floor_s.max), (92.0, 90.0, 2.0));
     assert_eq!((tasks.accepted, tasks.delivered, tasks.missed, tasks.over_floor_s.mean), (3, 2, 0, 4.5));
@@ -200,7 +200,7 @@ fn needless_doubt_breaks_no_promise_only_if_its_destination_has_restarted() {
     let is_needless = |summary: &Summary| summary.failings().map(|finding| finding.needless_doubt).collect::<Vec<_>>();
     let doubted = |at_s| faultless().add(at_s, ReportInDoubt, NEXT_TASK);
     let wiped = doubted(103.0).fault(1.0, SENSOR, FaultKind::Wipe, 1.0).summary();
-    assert!(is_needless(&wiped) == [true] && wiped.kept());
+    assert!(is_needless(&wiped) == [true] && wiped.kept() && !wiped.is_flawless());
     for run in [
         doubted(103.0).fault(1.0, SENSOR, FaultKind::Pause, 1.0),
         doubted(103.0).fault(1.0, RELAY, FaultKind::Kill, 1.0),

@@ -221,7 +221,7 @@ fn a_scenario_gives_the_wait_until_the_first_post_has_an_alert() {
     let (all, first) = (summary.kinds[&Class::Alert].real, summary.first_post.unwrap());
     assert_eq!([all.due, all.delivered, first.due, first.delivered], [12, 4, 4, 4]);
     assert_eq!(summary.targets.iter().map(|one| (one.judged, one.in_time)).collect::<Vec<_>>(), [(4, 4), (4, 0)]);
-    assert!(summary.kept() && all.max.at_least && !first.max.at_least && first.max.seconds < 30.0, "{summary}");
+    assert!(summary.is_flawless() && all.max.at_least && !first.max.at_least && first.max.seconds < 30.0, "{summary}");
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn a_scenario_sends_readings_to_the_best_post_and_they_follow_an_evacuation() {
     mesh.run_until(400.0).unwrap();
     let (mut record, inside) = mesh.finish().unwrap();
     let summary = Summary::new(&script, &record, Some(&inside));
-    assert!(summary.kept() && summary.kinds[&Class::Reading].real.delivered >= 26, "{summary}");
+    assert!(summary.is_flawless() && summary.kinds[&Class::Reading].real.delivered >= 26, "{summary}");
     record.save(&script, folder.path()).unwrap();
     let played = Workload::load(&folder.path().join("as-played")).unwrap();
     assert_eq!(played.traffic.iter().map(|row| row.to.0).collect::<Vec<_>>(), [2, 1]);

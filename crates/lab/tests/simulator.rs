@@ -88,7 +88,7 @@ fn play_on_one_thread_and_three(workload: &Workload) {
         rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| play(workload.clone(), |_| {}))
     };
     let (record, summary) = on(1);
-    assert!(summary.kept() && summary.kinds.values().all(|kind| kind.delivered == kind.due), "{summary}");
+    assert!(summary.is_flawless() && summary.kinds.values().all(|kind| kind.delivered == kind.due), "{summary}");
     assert!(record == on(3).0);
 }
 
@@ -99,7 +99,10 @@ fn everything_arrives_through_each_fault_of_a_relay() {
         workload.faults = vec![Fault { at_s: 21.0, node: TRUCK, kind, for_s: 10.0, value: 15.0 }];
         workload.contacts.push(Contact { start_s: 100.0, a: SENSOR, b: POST, ..workload.contacts[0] });
         let (_, summary) = play(workload, |_| {});
-        assert!(summary.kept() && summary.kinds.values().all(|kind| kind.delivered == kind.due), "{kind}: {summary}");
+        assert!(
+            summary.is_flawless() && summary.kinds.values().all(|kind| kind.delivered == kind.due),
+            "{kind}: {summary}"
+        );
     }
 }
 

@@ -20,7 +20,7 @@ fn play(scenario: &Path) -> (Record, Summary) {
 #[test]
 fn the_heal_storm_keeps_every_promise() {
     let (_, summary) = play(Path::new("../../scenarios/heal-storm.toml"));
-    assert!(summary.kept(), "{summary}");
+    assert!(summary.is_flawless(), "{summary}");
 }
 
 #[test]
