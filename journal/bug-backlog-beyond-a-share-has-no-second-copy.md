@@ -11,3 +11,5 @@ Found by the tester of the final code, a model, in seed 868012965 and on real no
 **Test.** The seed is in `tests/bugs/seeds.txt`.
 
 **Cost.** None.
+
+What this left open was [mended in 0.5.0](rationed-second-copies.md).

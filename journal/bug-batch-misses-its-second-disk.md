@@ -27,3 +27,5 @@ a reading in 13 timings of 100, where it did in 67, and 3,000 other seeds end as
 `a_source_that_floods_a_looped_mesh_leaves_the_others_their_share`. A refused reading burns with its source just the same, and is also lost in a mere power cut, which an accepted one survives.
 
 The promise allows a batch its time to send. Two tests in `full_air.rs` are expected to fail, for an overload's first readings and for a file that waits behind them.
+
+In 0.5.0 [a window](window-for-readings.md) refuses from the first reading, and [a file](rationed-second-copies.md) takes turns with readings.

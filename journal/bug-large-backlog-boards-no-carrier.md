@@ -24,3 +24,5 @@ One task is late on seed 4, where none was.
 | before | 196, 207, 186, 204 | 10,021, 11,063, 11,761, 11,193 |
 | the first version | 198, 194, 181 | 11,925, 9,450, 9,256 |
 | as kept | 201, 203, 191, 196 | 12,615, 11,912, 10,738, 12,478 |
+
+What this left open was [mended in 0.5.0](rationed-second-copies.md).

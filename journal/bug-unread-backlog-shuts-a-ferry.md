@@ -11,3 +11,5 @@
 **Test.** `a_drone_that_calls_at_an_unattended_post_goes_on_carrying_for_others` and `a_destination_leaves_a_small_neighbour_room_for_others_only_copies` in `crates/lab/tests/promises/custody/last_disk.rs`.
 
 **Cost.** More of a large unread backlog whose keepers are all lost stays on one disk.
+
+What this left open was [mended in 0.5.0](rationed-second-copies.md).

@@ -13,6 +13,6 @@ The test is `reports_that_found_no_room_go_to_a_new_neighbour_within_a_minute` i
 A 128 kB sensor lost 6,715 of 20,000 receipts. A message that asks for a receipt, as every task does, is now refused once the second copies take 20% of the store, read before or not.
 The test is `receipts_that_have_never_been_read_outlive_the_disk_however_many_are_asked_for`. The cost: a program that asks for receipts and never reads them gets `store_full` about ten times sooner.
 
-**Open: expiry reports for an application that has never read a report, and asks for no receipt.** `experiments/refuse-for-reports-never-read.patch` refuses its messages too, and then loses no report.
+**Later [fixed](rationed-second-copies.md): expiry reports for an application that has never read a report, and asks for no receipt.** A trial refused its messages too, and then loses no report.
 But a sensor whose program has no use for reports would [stop for good](bug-unread-reports-fill-the-store.md) in a long partition, and every later reading would be lost to protect reports that nobody wants.
 `expiries_that_have_never_been_read_outlive_the_disk_however_many_they_are` is expected to fail: 17,001 of 20,000 come back.

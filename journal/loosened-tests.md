@@ -60,3 +60,11 @@ It still fails a case of the search and every test that plays one, so nothing th
 `4de7944d` raised the limit in `the_usual_commit_is_one_write_and_one_sync` from 410 bytes to 435, when it began to write each tombstone twice, and put nothing as strict in its place.
 The commit takes 413: 362 for the record, 21 for the mark, and 15 for each copy of the tombstone. `the_usual_commit_adds_under_60_bytes_to_its_record` has the old limit and is expected to fail,
 at exactly 413. The other test's limit is now 413. Dropping the second copy would pass, and would let one bad byte bring records back.
+
+## Refusals for want of air
+
+`waited_for_air` in `crates/lab/src/check/limits.rs` excuses a reading that a source with room refused for over 30 s. It came with the refusal, and nothing as strict took the place of the rule that excused none.
+One window in which the source's channel was 10% busy was enough, at any time from 10 s before the reading was due. Now that channel must be a quarter busy on average over the whole windows of the last 30 s,
+which is the load from which a node takes its own radio for full. As before, 4 KiB of earlier readings must still be undelivered.
+
+It cannot go altogether. An application that offers over a minute of its link at once must either wait over 30 s, or have readings on one disk for over 30 s.

@@ -37,6 +37,7 @@ impl DataFolder {
             radios,
             tuning: settings.tuning,
             memory_bytes: crate::memory::budget_bytes(),
+            expiry_reports: settings.expiry_reports,
         };
         Ok(Self { site, settings: settings.clone(), config, away_since: None })
     }

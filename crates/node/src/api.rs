@@ -270,6 +270,10 @@ pub enum Refusal {
     #[error("the keys of the last hour fill their share of the store; send under a booking, which takes no room")]
     TooManyKeys,
     #[error(
+        "unread reports fill their share of the store; read them, or ask for none with `expiry_reports = false` and no receipts"
+    )]
+    ReportsUnread,
+    #[error(
         "too many ids were booked for this destination and left unused, and the messages among them are still open"
     )]
     TooManyUnused,
@@ -336,6 +340,7 @@ impl Refusal {
                 | Self::TooManyUnsettled
                 | Self::RateLimited
                 | Self::TooManyKeys
+                | Self::ReportsUnread
                 | Self::TooManyUnused
                 | Self::FindingPost
                 | Self::NotKnownServed

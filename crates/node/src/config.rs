@@ -17,6 +17,8 @@ pub struct Config {
     pub tuning: Tuning,
     /// What its backlog may take of memory.
     pub memory_bytes: u64,
+    /// Whether to report the readings and files that are overdue, in doubt or expired. Reports stay until they are read.
+    pub expiry_reports: bool,
 }
 
 /// Alternatives that are kept for comparison. The defaults are the ones to deploy.

@@ -42,13 +42,10 @@ impl Node {
     pub fn open(config: Config, store: Box<dyn Store>, now: Now, seed: [u8; 32]) -> Result<Self, OpenError> {
         let link_seed = blake3::derive_key("embermesh 1 link seed", &seed);
         let link = Link::new(config.credentials.clone(), &config.radios, now.mono, link_seed);
-        let mut node = Self {
-            link,
-            ties: Ties::default(),
-            air_sampled_at: Instant::ZERO,
-            core: Core::open(config, store, now, &seed)?,
-            tapped: None,
-        };
+        let expiry_reports = config.expiry_reports;
+        let mut core = Core::open(config, store, now, &seed)?;
+        core.outbox.set_expiry_reports(expiry_reports);
+        let mut node = Self { link, ties: Ties::default(), air_sampled_at: Instant::ZERO, core, tapped: None };
         node.settle();
         Ok(node)
     }

@@ -22,6 +22,8 @@ pub struct Settings {
     pub data: PathBuf,
     #[serde(deserialize_with = "storage_bytes")]
     pub storage_bytes: u64,
+    /// Turn it off for an application that never reads its reports, or the node stops taking its messages in the end.
+    pub expiry_reports: bool,
     /// Allows a data folder and a post's folder in memory, such as a tmpfs, which spares a trial the need for a disk. It is off
     /// because a reboot then loses accepted messages with no report. Turn it on only where they may be lost. See
     /// journal/disk-that-forgets.md.
@@ -44,6 +46,7 @@ impl Default for Settings {
             credentials: "credentials".into(),
             data: "data".into(),
             storage_bytes: 1 << 30,
+            expiry_reports: true,
             volatile: false,
             members: "members.csv".into(),
             battery_clock: None,

@@ -41,6 +41,8 @@ pub struct Options {
     pub counts_kinds: bool,
     /// What each node is told that it may use.
     pub memory_bytes: u64,
+    /// The checker demands these reports, so only a scripted test can do without.
+    pub expiry_reports: bool,
 }
 
 impl Default for Options {
@@ -51,6 +53,7 @@ impl Default for Options {
             call_time: Duration::from_micros(100),
             counts_kinds: false,
             memory_bytes: u64::MAX,
+            expiry_reports: true,
         }
     }
 }

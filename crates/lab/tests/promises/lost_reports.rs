@@ -151,6 +151,17 @@ fn reports_that_found_no_room_go_to_a_new_neighbour_within_a_minute() {
     assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
 }
 
+/// Sensor 2 sends `reading` twice a second, up to 20,000 times. Returns how many were accepted.
+fn send_until_refused_for_reports(mesh: &mut Harness, reading: &Envelope) -> usize {
+    let is_accepted = |_: &u32| {
+        mesh.run_for(0.5);
+        let Reply::Submitted(results) = mesh.call(2, submit(reading.clone())) else { panic!() };
+        assert!(matches!(results[0], Ok(_) | Err(Refusal::ReportsUnread)), "{results:?}");
+        results[0].is_ok()
+    };
+    (0..20_000).take_while(is_accepted).count()
+}
+
 /// Sensor 2, which has never read its reports, sends up to 20,000 readings of 2 s and then loses its disk.
 fn lose_reports_that_were_never_read(post_is_in_reach: bool, receipt: bool) {
     let mut mesh = with_small_stores(&[Role::Post, Role::Sensor, Role::Sensor], &[2, 3]);
@@ -158,12 +169,8 @@ fn lose_reports_that_were_never_read(post_is_in_reach: bool, receipt: bool) {
     mesh.connect(2, if post_is_in_reach { 1 } else { 3 });
     mesh.run_for(20.0);
     let reading = Envelope { receipt, lifetime: Duration::from_secs(2), ..envelope(1, Class::Reading, None) };
-    let is_accepted = |_: &u32| {
-        mesh.run_for(0.5);
-        matches!(mesh.call(2, submit(reading.clone())), Reply::Submitted(results) if results[0].is_ok())
-    };
-    let sent = (0..20_000).take_while(is_accepted).count();
-    assert!(sent > if receipt { 5000 } else { 19_999 }, "only {sent} were accepted");
+    let sent = send_until_refused_for_reports(&mut mesh, &reading);
+    assert!(sent > 5000, "only {sent} were accepted");
     mesh.run_for(60.0);
     mesh.act(2, WIPE);
     mesh.act(2, [Action::StartApplication]);
@@ -178,7 +185,6 @@ fn receipts_that_have_never_been_read_outlive_the_disk_however_many_are_asked_fo
 }
 
 #[test]
-#[should_panic(expected = "some reports were on one disk")]
 fn expiries_that_have_never_been_read_outlive_the_disk_however_many_they_are() {
     lose_reports_that_were_never_read(false, false);
 }
@@ -200,4 +206,22 @@ fn an_unread_warning_comes_back_though_the_application_last_read_in_an_earlier_s
     mesh.act(1, [Action::StartApplication]);
     mesh.run_for(60.0);
     assert_eq!(mesh.outcomes(task), [Outcome::Overdue]);
+}
+
+#[test]
+fn a_sensor_that_wants_no_expiry_reports_never_stops_for_them_and_still_gets_the_others() {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor]);
+    workload.nodes[1..].iter_mut().for_each(|node| node.storage_bytes = 128_000);
+    let mut mesh = Harness::of(workload, Options { expiry_reports: false, ..Options::default() });
+    mesh.act(2, [Action::StopApplication]);
+    mesh.connect(2, 3);
+    let reading = Envelope { receipt: false, lifetime: Duration::from_secs(2), ..envelope(1, Class::Reading, None) };
+    assert_eq!(send_until_refused_for_reports(&mut mesh, &reading), 20_000);
+    let alert = mesh.send(2, 1, Class::Alert, b"fire", 2.0).unwrap();
+    let with_receipt = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(30.0);
+    mesh.act(2, [Action::StartApplication]);
+    mesh.meet(1, 2, 60.0);
+    let reported: BTreeSet<_> = mesh.reports(2).iter().map(|report| report.id).collect();
+    assert_eq!(reported, [alert, with_receipt].into());
 }

@@ -275,6 +275,7 @@ impl<'a> World<'a> {
             radios: Vec::new(),
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
+            expiry_reports: true,
             enrolled_ms: 0,
             has_battery_clock: true,
         };

@@ -198,9 +198,7 @@ impl Source<'_> {
             return Err(Refusal::TooManyKeys);
         }
         let origin = Origin::of(envelope);
-        if self.room().has_too_much_lodged(class, origin == Origin::AcceptedWithReceipt) {
-            return Err(Refusal::StoreFull);
-        }
+        self.room().check_lodged(class, origin == Origin::AcceptedWithReceipt)?;
         let mut draft = Draft { origin, ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
             self.outbox.alert_limit.charge(self.keyring.is_post(to).then_some(to), now);

@@ -47,6 +47,7 @@ pub(super) fn one_by_one<'a>(
 impl Source<'_> {
     /// Appends at most [`PER_BATCH`] reports, if there is room. It alone decides which may be made.
     pub fn report(&mut self, mut reports: Vec<Report>) -> bool {
+        reports.retain(|one| self.outbox.is_wanted(one));
         reports.retain(|one| !(self.outbox.ended.rules_out(one) || self.is_unused(one.id)));
         if reports.is_empty() {
             return true;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
+use embermesh_bundle::{Class, Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
 use embermesh_trust::Signature;
 
 use super::Outbox;
@@ -64,6 +64,8 @@ struct Kept {
 
 #[derive(Debug, Default)]
 pub struct Safekeeping {
+    /// The application has said that it has no use for them.
+    forgoes_expiry_reports: bool,
     lodge_at: Option<Instant>,
     /// The indexes that have been lodged and have not come back, and when to give up on them.
     away: (Ranges, Instant),
@@ -137,6 +139,19 @@ impl Safekeeping {
 }
 
 impl Outbox {
+    pub fn set_expiry_reports(&mut self, are_wanted: bool) {
+        self.safekeeping.forgoes_expiry_reports = !are_wanted;
+    }
+
+    /// Whether a message of this class is reported even if it is not delivered.
+    pub fn reports_expiry_of(&self, class: Class) -> bool {
+        !(self.safekeeping.forgoes_expiry_reports && matches!(class, Class::Reading | Class::Bulk))
+    }
+
+    pub(super) fn is_wanted(&self, report: &Report) -> bool {
+        report.outcome == Outcome::Delivered || self.reports_expiry_of(report.id.flow.class)
+    }
+
     /// What the lodgings that have come back take here, and as much at the neighbours that keep them.
     pub fn lodged_bytes(&self) -> u64 {
         self.safekeeping.unanswered.values().map(|kept| kept.bytes).sum()

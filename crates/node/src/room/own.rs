@@ -50,12 +50,12 @@ impl Room<'_> {
         trickle_bytes + keys_bytes.saturating_sub(self.outbox.keys().stored_bytes())
     }
 
-    /// Whether the message's reports would be left on one disk. An application that has never read any, and asks for no
-    /// receipt, has no use for them and goes on regardless.
-    pub fn has_too_much_lodged(&self, class: Class, wants_receipt: bool) -> bool {
-        !matches!(class, Class::Control | Class::Alert)
-            && (wants_receipt || self.outbox.reports().last_served_in().is_some())
-            && self.outbox.lodged_bytes() >= self.share(LODGED_REFUSING_FROM)
+    /// Refuses a message whose reports would be left on one disk.
+    pub fn check_lodged(&self, class: Class, wants_receipt: bool) -> Result<(), Refusal> {
+        let is_too_much = !matches!(class, Class::Control | Class::Alert)
+            && (wants_receipt || self.outbox.reports_expiry_of(class))
+            && self.outbox.lodged_bytes() >= self.share(LODGED_REFUSING_FROM);
+        if is_too_much { Err(Refusal::ReportsUnread) } else { Ok(()) }
     }
 
     /// Whether the cancellations that wait for `destination` are so few that another may have a message to itself.
@@ -83,13 +83,6 @@ impl Room<'_> {
 
 impl Source<'_> {
     pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        if self.room().has_too_much_lodged(id.class, false) {
-            return Err(Full::Cap);
-        }
-        self.admit_at_level(id, bytes)
-    }
-
-    fn admit_at_level(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
         let (level, left_bytes) = match id.class {
             Class::Control => (FINISHING, 0),
             Class::Task | Class::Alert => (URGENT, self.room().left_by_own_task(bytes)),
@@ -113,7 +106,7 @@ impl Source<'_> {
     /// What may stay for as long as a message does stops where this node's readings do, and leaves room for alerts.
     pub fn admit_lasting_control(&mut self, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
         let id = FlowId { destination, source: self.me, class: Class::Reading, epoch: self.epoch };
-        self.admit_at_level(id, bytes + PIECE_OVERHEAD).map_err(|full| self.room().refusal_for(full, bytes))
+        self.admit_own(id, bytes + PIECE_OVERHEAD).map_err(|full| self.room().refusal_for(full, bytes))
     }
 
     /// A question or an answer may be all that can empty this store or another. So one to each destination passes at any

@@ -128,6 +128,7 @@ impl Mesh {
             radios: vec![RADIO],
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
+            expiry_reports: true,
             enrolled_ms: self.enrolled_ms,
             has_battery_clock: true,
         };

@@ -56,6 +56,7 @@ fn open(disk: &SimDisk, credentials: &Credentials, now: Now) -> Option<Node> {
         radios: vec![RADIO],
         tuning: Tuning::default(),
         memory_bytes: u64::MAX,
+        expiry_reports: true,
         enrolled_ms: 0,
         has_battery_clock: true,
     };

@@ -9,7 +9,12 @@ use crate::*;
 
 /// Post 1 and `sensors` more nodes, all in earshot on one channel.
 fn channel(rate_bps: u64, sensors: u32) -> Harness {
+    retimed_channel(rate_bps, sensors, 0)
+}
+
+fn retimed_channel(rate_bps: u64, sensors: u32, timing: u64) -> Harness {
     let mut workload = Harness::workload(&[vec![Post], vec![Sensor; sensors as usize]].concat());
+    workload.seed += timing;
     let ideal = Radio::ideal("field", rate_bps, 10.0, 1200);
     workload.radios[0] = Radio { shared: true, overhead_us: 1000.0, ..ideal };
     let mut mesh = Harness::of(workload, Options::default());
@@ -175,11 +180,11 @@ fn a_file_is_on_two_disks_in_time_during_an_overload() {
 }
 
 /// Offers `load` times what the channel could carry, and returns the longest that any reading was on one disk.
-fn worst_wait_in_an_overload_s(rate_bps: u64, sensors: u32, load: f64) -> f64 {
-    let (mut mesh, sources) = (channel(rate_bps, sensors), Vec::from_iter(2..=sensors + 1));
+fn worst_wait_in_an_overload_s(rate_bps: u64, sensors: u32, load: f64, timing: u64) -> f64 {
+    let (mut mesh, sources) = (retimed_channel(rate_bps, sensors, timing), Vec::from_iter(2..=sensors + 1));
     let a_second = load * rate_bps as f64 / 8.0 / READING.len() as f64 / f64::from(sensors);
     let mut worst_s = 0.0;
-    offer_and_watch(&mut mesh, &sources, a_second, 200.0, |mesh, accepted| {
+    offer_and_watch(&mut mesh, &sources, a_second, 400.0, |mesh, accepted| {
         worst_s = longest_on_one_disk_s(mesh, sensors + 1, accepted).max(worst_s);
     });
     worst_s
@@ -188,8 +193,10 @@ fn worst_wait_in_an_overload_s(rate_bps: u64, sensors: u32, load: f64) -> f64 {
 #[test]
 fn no_reading_is_late_for_its_second_disk_at_any_moment_of_an_overload() {
     for (rate_bps, sensors, load) in [(10_000, 1, 2.0), (50_000, 1, 1.2), (50_000, 1, 5.0), (50_000, 5, 2.0)] {
-        let worst_s = worst_wait_in_an_overload_s(rate_bps, sensors, load);
-        assert!(worst_s < 30.0, "{sensors} sensors at {rate_bps} bit/s, with a load of {load}: {worst_s} s");
+        let worst_s =
+            Vec::from_iter((0..12).map(|timing| worst_wait_in_an_overload_s(rate_bps, sensors, load, timing)));
+        let is_in_time = worst_s.iter().all(|&seconds| seconds < 30.0);
+        assert!(is_in_time, "{sensors} sensors at {rate_bps} bit/s, with a load of {load}: {worst_s:?}");
     }
 }
 
