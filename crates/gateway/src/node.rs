@@ -123,7 +123,7 @@ impl Application<'_> {
         let (tasks, mut outcome) = (self.gateway.when(next).await, Ok(()));
         for task in tasks {
             let text = "a gateway gave it up, and had not passed it on".into();
-            match self.client.finish(task, TaskResult { succeeded: false, text }).await {
+            match self.client.finish_served(task, TaskResult { succeeded: false, text }).await {
                 Err(Error::Refused(refusal)) if !refusal.is_temporary() => {
                     tracing::warn!("the issuer of {task} cannot be told that it was given up: {refusal}");
                 }

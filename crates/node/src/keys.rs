@@ -1,8 +1,11 @@
 //! The idempotency keys of the last hour, so that a retry after a lost reply or a crash yields the same message.
 //!
+//! A task that is booked too keeps its key as long as it lives, since the key then stands in for a booking that its
+//! application has lost.
+//!
 //! No key makes way for another. They are kept in notes, and memory holds only which note has each.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use embermesh_bundle::{Class, Malformed, MessageId, Reader, Wire};
 
@@ -13,6 +16,7 @@ use crate::vault::{NoteSlot, Vault};
 
 /// Counted while the node runs, so a long outage does not use it up.
 const KEPT_FOR_MS: u64 = 3_600_000;
+const ROOM_AWAITED_MS: u64 = 60_000;
 const PER_NOTE: usize = 64;
 /// A note of one key is three times the size of its share of a longer one, so a note is rewritten until it has this many.
 const GATHERED: usize = 20;
@@ -40,16 +44,30 @@ pub struct Keyed {
     pub id: MessageId,
     /// 0.2.0 kept none.
     pub body: Option<Fingerprint>,
+    /// For how long after its note was written it is kept, or zero if that is the usual hour.
+    kept_for_s: u32,
+}
+
+impl Keyed {
+    /// It is kept for `at_least_ms`, if that is over an hour.
+    pub fn new(id: MessageId, body: Option<Fingerprint>, at_least_ms: u64) -> Self {
+        let is_lasting = body.is_some() && at_least_ms > KEPT_FOR_MS;
+        Self { id, body, kept_for_s: if is_lasting { at_least_ms.div_ceil(1000) as u32 } else { 0 } }
+    }
 }
 
 impl Wire for Keyed {
     fn encode(&self, out: &mut Vec<u8>) {
         self.id.encode(out);
         self.body.iter().for_each(|body| body.encode(out));
+        if self.kept_for_s > 0 {
+            self.kept_for_s.encode(out);
+        }
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self { id: input.get()?, body: (!input.is_empty()).then(|| input.get()).transpose()? })
+        let (id, body) = (input.get()?, (!input.is_empty()).then(|| input.get()).transpose()?);
+        Ok(Self { id, body, kept_for_s: if input.is_empty() { 0 } else { input.get()? } })
     }
 }
 
@@ -96,8 +114,10 @@ pub fn decode_keys<K: Wire>(input: &mut Reader, count: usize) -> Result<Vec<(K, 
 pub struct Keys {
     /// The number of the note that has each key.
     index: HashMap<Digest, u32>,
-    /// Each with the time of its last key.
+    /// Each with the time from which it is kept for an hour.
     notes: BTreeMap<u32, (u64, NoteSlot)>,
+    /// Those of the notes that have a key which is kept for longer.
+    lasting: BTreeSet<u32>,
     /// The note that new keys join, and the time of its first.
     open: KeyBatch,
     open_number: u32,
@@ -148,6 +168,7 @@ impl Keys {
             self.opened_ms = clock.steady_ms();
         }
         self.index.insert(key, self.open_number);
+        self.lasting.extend((keyed.kept_for_s > 0).then_some(self.open_number));
         self.open.keys.push((key, keyed));
         self.is_saved = false;
         if self.open.keys.len() == PER_NOTE {
@@ -172,18 +193,45 @@ impl Keys {
 
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
         assert!(self.is_saved(), "keys are saved before their request ends");
-        let old = self.notes.extract_if(.., |_, (at_ms, _)| clock.steady_ms() > *at_ms + KEPT_FOR_MS);
-        if old.map(|(_, (_, slot))| vault.erase(slot)).count() > 0 {
+        let old: Vec<_> = self.notes.extract_if(.., |_, (at_ms, _)| clock.steady_ms() > *at_ms + KEPT_FOR_MS).collect();
+        if !old.is_empty() {
             self.close();
+            for (number, (_, slot)) in old {
+                match self.lasting.contains(&number).then(|| self.carry_over(&slot, clock, vault)).flatten() {
+                    Some(until_ms) => _ = self.notes.insert(number, (until_ms - KEPT_FOR_MS, slot)),
+                    None => vault.erase(slot),
+                }
+            }
+            self.lasting.retain(|number| self.notes.contains_key(number));
             self.index.retain(|_, number| self.notes.contains_key(number));
             self.inherited.retain(|number, _| self.notes.contains_key(number));
             self.index.shrink_to(2 * self.index.len());
         }
     }
 
+    /// Moves the keys that still last out of an old note, so that they keep no others and share their notes. Returns until
+    /// when the note must stay instead.
+    fn carry_over(&mut self, slot: &NoteSlot, clock: &Clock, vault: &mut Vault) -> Option<u64> {
+        let (Note::Keys(batch), now_ms) = (vault.read(slot)?, clock.steady_ms()) else { return None };
+        let left_ms = |keyed: &Keyed| (batch.steady_ms + u64::from(keyed.kept_for_s) * 1000).saturating_sub(now_ms);
+        let alive: Vec<_> = batch.keys.iter().filter(|(_, keyed)| left_ms(keyed) > 0).collect();
+        let least_ms = alive.iter().map(|(_, keyed)| left_ms(keyed)).min()?;
+        if alive.len() == batch.keys.len() && alive.len() >= GATHERED {
+            return Some(now_ms + least_ms);
+        } else if !vault.can_note(self.note_bytes() + alive.len() * MOST_KEY_BYTES) {
+            return Some(now_ms + ROOM_AWAITED_MS);
+        }
+        for &(key, keyed) in alive {
+            self.insert(key, Keyed::new(keyed.id, keyed.body, left_ms(&keyed)), clock, vault);
+        }
+        self.save(clock, vault);
+        None
+    }
+
     pub fn recover(&mut self, batch: &KeyBatch, slot: NoteSlot) {
         self.index.extend(batch.keys.iter().map(|&(key, _)| (key, self.open_number)));
         self.notes.insert(self.open_number, (batch.steady_ms, slot));
+        self.lasting.extend(batch.keys.iter().any(|(_, keyed)| keyed.kept_for_s > 0).then_some(self.open_number));
         if batch.keys.iter().all(|(_, keyed)| keyed.body.is_none()) {
             self.inherited.insert(self.open_number, batch.keys.len() as u64);
         }
@@ -205,7 +253,7 @@ mod tests {
     #[test]
     fn keys_that_came_with_an_upgrade_leave_room_for_an_alerts() {
         let vault = Vault::new(Box::new(LogStore::open(SimDisk::new(), 128_000).unwrap()), 0);
-        let keyed = Keyed { id: "41-1-reading-00c0ffee1234-7".parse().unwrap(), body: None };
+        let keyed = Keyed::new("41-1-reading-00c0ffee1234-7".parse().unwrap(), None, 0);
         let batch = KeyBatch { steady_ms: 0, keys: (0..2000).map(|key| (digest(&key.to_string()), keyed)).collect() };
         let mut keys = Keys::default();
         keys.recover(&batch, NoteSlot::default());

@@ -216,10 +216,7 @@ impl Inbox<'_> {
         }
         let mut recorder = self.recorder.lock().await;
         self.repeats.extend(found.extract_if(.., |message| recorder.has_had(message.id)));
-        let new: Vec<_> = found.iter().filter(|it| !recorder.was_handed(it.id)).map(|it| (it.id, it.len)).collect();
-        if !new.is_empty() {
-            recorder.save_unsure_of(new).map_err(Error::Local)?;
-        }
+        recorder.save_in_hand(&found).map_err(Error::Local)?;
         Ok(found)
     }
 

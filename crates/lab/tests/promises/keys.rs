@@ -65,6 +65,33 @@ fn a_key_makes_a_new_message_after_a_lost_disk_or_an_hour() {
 }
 
 #[test]
+fn a_booked_task_keeps_its_key_as_long_as_it_lives_and_keeps_no_other() {
+    for tasks in [1, 30] {
+        let mut mesh = pair();
+        let send = |mesh: &mut Harness, key: &str, class| {
+            let mut message = keyed(key, class, 300);
+            message.envelope.lifetime = Duration::from_secs_f64(3.5 * HOUR_S);
+            message.envelope.booking = Some(crate::bookings::book(mesh, &message).unwrap());
+            answer(mesh, &message).unwrap().id
+        };
+        let reading = send(&mut mesh, "wind", Class::Reading);
+        let send_tasks = |mesh: &mut Harness| -> Vec<_> {
+            (0..tasks).map(|number| send(mesh, &number.to_string(), Class::Task)).collect()
+        };
+        let ids = send_tasks(&mut mesh);
+        mesh.meet(1, 2, 30.0);
+        for _ in 0..3 {
+            mesh.run_for(1.15 * HOUR_S);
+            assert_eq!(send_tasks(&mut mesh), ids, "a task was sent twice");
+            mesh.act(1, POWER_CUT);
+        }
+        assert_ne!(answer(&mut mesh, &keyed("wind", Class::Reading, 300)).unwrap().id, reading);
+        mesh.run_for(1.2 * HOUR_S);
+        assert!(send_tasks(&mut mesh).iter().all(|id| !ids.contains(id)));
+    }
+}
+
+#[test]
 fn a_small_busy_store_keeps_every_key_for_its_hour_and_refuses_more() {
     let mut mesh = with_small_stores(&[Post, Sensor], &[1]);
     mesh.connect(1, 2);

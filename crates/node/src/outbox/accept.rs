@@ -111,7 +111,9 @@ impl Source<'_> {
             self.router.expedite_lookup(flow.destination);
         }
         if let Some(key) = key {
-            self.outbox.keys.insert(key, Keyed { id, body }, self.clock, self.vault);
+            let is_lasting = flow.class == Class::Task && draft.place != IdSource::Next;
+            let at_least_ms = if is_lasting { draft.head.lifetime_ms.into() } else { 0 };
+            self.outbox.keys.insert(key, Keyed::new(id, body, at_least_ms), self.clock, self.vault);
         }
         Ok(Accepted { id, is_repeat: false, outcome: None })
     }
