@@ -1,4 +1,4 @@
-# Open: a device takes a result for a task that it never served
+# A device took a result for a task that it never served
 
 **Found by** the developers. It is what is left of [a result that revived an expired task](bug-result-revives-an-expired-task.md).
 
@@ -9,4 +9,4 @@ The device has the same disk and gets the same call, and to refuse it in the sec
 
 Refusing for now, until the first read, was weighed. An application that sends its last result before it reads on would then wait for ever.
 
-**Tests.** `final_reports::a_result_for_a_task_that_never_came_is_refused_before_the_first_read_too` is expected to fail, and the test before it plays the twin.
+**Mended in 0.5.0** by [asking for the record or the caller's word](served-across-a-restore.md#results-k49-k50).

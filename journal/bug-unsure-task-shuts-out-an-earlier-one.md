@@ -12,3 +12,5 @@ unsure is ready to be served it again. A record counts only in the start that it
 **Test.** `lost_tasks::a_task_that_the_record_is_unsure_of_does_not_shut_out_an_earlier_one_of_which_it_is_too`.
 
 **Cost.** The earlier task can be repeated after the later has run, as it already could when it came back first.
+
+Since 0.5.0, a task that only may have run is [never proof](served-across-a-restore.md).

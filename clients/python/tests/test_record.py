@@ -6,7 +6,7 @@ import time
 import pytest
 from rig import BINARY, eventually
 
-from embermesh import FileBookmark, Outgoing, Recorder, Skipped
+from embermesh import FileBookmark, Node, Outgoing, Recorder, Refused, Result, Skipped
 
 
 def test_a_device_on_an_empty_disk_gets_what_it_lacks_and_nothing_twice(rig):
@@ -164,3 +164,29 @@ def test_the_record_of_a_new_device_begins_before_anything_has_come(rig):
         file.unlink()
     rig.restart(2)
     eventually(lambda: [entry.id for entry in ran] == [task])
+
+
+@pytest.mark.parametrize("teller", ["reader", "recorder", "command"])
+def test_a_device_on_an_empty_disk_takes_a_result_only_for_what_it_is_shown_to_have_served(rig, teller):
+    post, device = rig.enrol().start(1), rig.start(2)
+    bookmark, socket = FileBookmark(rig.folder / "position"), rig.home(2) / "api.sock"
+    task = post.send(Outgoing(2, b"climb", class_="task"))
+    entries = device.follow_inbox(bookmark)
+    assert next(entries).id == task
+    entries.close()
+    rig.kill(2)
+    for file in (rig.home(2) / "data").iterdir():
+        file.unlink()
+    rig.restart(2)
+
+    stranger, result = Node(socket, patience_s=0), Result(True, "up")
+    with pytest.raises(Refused) as refusal:
+        stranger.finish(task, result)
+    assert (refusal.value.cause, refusal.value.retry) == ("not_known_served", True)
+    if teller == "reader":
+        device.finish(task, result)
+    elif teller == "recorder":
+        stranger.finish(task, result, recorder=Recorder(f"{bookmark.path}.record"))
+    else:
+        rig.run("finish", "-s", socket, "--position", bookmark.path, task, "up")
+    eventually(lambda: [report for report in post.read_reports(None).items if report.result == result])

@@ -1,0 +1,67 @@
+# What was served, across a restore
+
+**The problem.** Six scripts on real processes (`restore/` among the finds, N1 to N6) showed that one restore of a device lost live tasks, ran a cancelled one, and called a started one `expired`.
+The fault search never saw them, because its applications act on a whole page at once. They never hold a task that is served and not started.
+
+| case | cause | change |
+| --- | --- | --- |
+| N1, N2 | After a start, every served task is owed an answer. A restore put them in doubt, and the answer signed each doubt as skipped for good. The issuer let go, so later tasks passed and a cancellation sent nothing. | An answer leaves out a doubt that can still be settled, of any class (`tell_outcomes`). An issuer also asks again when a given-up task is cancelled, for devices of 0.4.0. That last part has no test. |
+| N3 | A position shows nothing of the page after it, so a copy from before that page passed for a restart. | The record is asked for after every start. |
+| N4 | A later task that only may have run counted as proof against an earlier one. | It is no proof. The earlier runs if it was served too, or its issuer vouches for it. Otherwise it waits, and is named. |
+| N5 | Between the two bounds on its age a served task is neither live nor late. It was moved out of the way, and what has been moved cannot be disclaimed. | It keeps its place if it will be late within 10 s. |
+| N6 | The first read waited 30 s, and only its page began the record. | The read that begins a record waits 10 ms, in Python and Rust. `follow_inbox` stores a position before it takes anything. |
+
+**Tests.** `restores::` in `promises`, of which the five for N1 to N5 failed before, and `test_the_record_of_a_new_device_begins_before_anything_has_come`.
+
+## Options for N3
+
+- *A position that names the page in hand.* It needs no change in the node, but helps no program that keeps its own record as 0.4.0 described.
+- *Wait for a record from everyone.* A device that boots, reads once and stops would never be served anything.
+- *Wait only for an owner that presented one last time* (chosen). That takes one note. Nothing is held back unless something is about to expire or a source has asked a question, and then the first page is empty. The clients read again by themselves.
+
+With no record it cannot be done. In one history the task never came, and in the other it started and the disk went back. The disk and the position are the same in both.
+
+## Options for N5
+
+Keeping a moved task open to disclaiming would need no bound. But its owner may have read past the old entry and forgotten that it passed the task on, and `expired` would then be false. A task whose age is less certain than 10 s is still moved, and ends `in_doubt`.
+
+## Results (K49, K50)
+
+A device took a result for any id before its first read, and for good after a lost disk. It now needs its disk, the record, or the caller's word (`?served=true`). Until the owner has had its say, the refusal is the temporary `not_known_served`.
+I first meant the clients to present position and record from inside `finish`. That disturbs a page that is half handled, and displaces another thread's read. The caller's word needs no state, and the clients give it only for a task that they have read or have on record.
+
+## Acknowledging by id (K53)
+
+The call now only names messages, in a note. The first position of a later revision acknowledges them (`inbox/named.rs`).
+
+- *Return a position from the call.* The node does not know how far the owner has got, so storing it could move the owner back. The read with `max=0` that 0.4.0 asked for already gives the right one.
+- *Hide the entries at once, and hold back only the receipt.* That makes a repeat likelier, since the source still has the message, and hides the caller's mistake until a restore.
+
+It costs a note for each flow in a call, and the receipt waits for the next read.
+
+An id does not say which serving is meant. If the disk is restored between a page that shows a task as skipped and the call that names it, and the position does not show that, the task is called delivered. If the position does show it, what was named in that start goes to doubt.
+
+## Two starts of an issuer (K57)
+
+I expected a forgotten order of starts. The trace showed a wrong record: an entry had a `later_start` whenever a later start had a task *behind* it in the inbox, so the record said that the later start had run. Only a retry has a later place, and a note now marks the flows that have one.
+In the script 37 of 60 tasks run, where at most 20 did. The rest are in the hole or behind it. A record that 0.4.0 wrote stays too careful until that issuer's next task.
+
+## An order that was cancelled despite a record (K58, seed 1150014913)
+
+No doubt is involved, and the device never notices its rollback. A task of 5 kB is crossing a link of 20 kbit/s that loses 29%, among four others. The next task is small and arrives at 31 s. The device names the missing one, as it must, and the operator
+cancels it at 62 s. With the device's fault taken out of the case, the task arrives at 65 s. Hiding tasks that are on their way from `blocking_tasks` would make a long wait silent, so nothing was changed, and the seed stays listed.
+
+## A hang
+
+`end_doubt` marked its flow as changed even when it did nothing. If the task behind then had to wait, the node planned that flow for ever. Waiting for the record made case 1000014599 hang. By reading, a store with no room could do the same in 0.4.0.
+
+## Tests that were changed
+
+| test | why, and what it now demands |
+| --- | --- |
+| `a_task_that_the_record_is_unsure_of_does_not_shut_out_…`, second half | It demanded the guess of N4. The task now neither runs nor is skipped for an hour, is named, and a cancellation frees the next within 30 s. |
+| `what_was_acknowledged_by_id_does_not_come_again_after_a_restore` | It kept the position from before the call, which no node can tell from a call never made. It now demands no receipt until the new position is presented, and no repeat after either of two restores. |
+| `what_is_acknowledged_while_a_wrong_clock_withholds_it_…`, `the_gaps_of_one_flow_…` | They now present the new position. Their assertions are the same. |
+| `a_result_for_a_task_that_ran_is_taken_by_an_old_disk_…`, the end of `a_result_is_taken_only_…` | They demanded the guess. They now demand a refusal, and then the same outcomes on the caller's word. |
+| two in `readers::positions`, one in `readers::ahead` | They took `wants_record` for a lost disk, which `has_lost_a_disk` now says. |
+| the drill's device | It gives its word with each result, since it keeps a list of what it ran. |
