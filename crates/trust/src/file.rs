@@ -15,10 +15,6 @@ use crate::credentials::Filed;
 use crate::keys::{Secret, derive};
 use crate::{Authority, Credentials, DecreeFile, Draft};
 
-/// A file is written in the oldest format that can hold it. Every release reads format 1.
-const CREDENTIALS_WITH_DECREES: u32 = 2;
-const DECREE_WITH_A_LIST: u32 = 3;
-const VERSION: u32 = DECREE_WITH_A_LIST;
 const CHECKSUM_BYTES: usize = 8;
 /// Encodes to lines of 76 characters.
 const BYTES_PER_LINE: usize = 57;
@@ -36,7 +32,7 @@ pub enum FileProblem {
     Io(#[from] io::Error),
     #[error("line 1 should begin \"embermesh {0}\"; this is some other kind of file")]
     WrongKind(&'static str),
-    #[error("line 1 gives format {0}, but this program reads formats up to {VERSION}; use a newer embermesh")]
+    #[error("line 1 gives format {0}, which this program cannot read; use a newer embermesh")]
     UnknownVersion(u32),
     #[error("the content is damaged or cut short; copy the file again")]
     Damaged,
@@ -66,14 +62,18 @@ pub fn ensure_private(path: &Path) -> Result<(), FileError> {
 #[derive(Clone, Copy)]
 struct Kind {
     name: &'static str,
+    /// A file is written in the oldest format that can hold it, so that earlier releases can read it.
     version: u32,
+    newest_version: u32,
     mode: u32,
     replaceable: bool,
 }
 
-const AUTHORITY: Kind = Kind { name: "authority", version: 1, mode: 0o600, replaceable: false };
-const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, mode: 0o600, replaceable: true };
-const DECREE: Kind = Kind { name: "decree", version: 1, mode: 0o644, replaceable: true };
+const AUTHORITY: Kind = Kind { name: "authority", version: 1, newest_version: 1, mode: 0o600, replaceable: false };
+/// Format 2 has decrees.
+const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 2, mode: 0o600, replaceable: true };
+/// Format 3 has the list of revoked keys. There is no format 2, which release 0.4.0 would have called damaged.
+const DECREE: Kind = Kind { name: "decree", version: 1, newest_version: 3, mode: 0o644, replaceable: true };
 
 impl Authority {
     /// Refuses to replace a file, because a lost authority means enrolling the whole fleet again.
@@ -88,7 +88,7 @@ impl Authority {
 
 impl Credentials {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let version = if self.decrees().is_empty() { CREDENTIALS.version } else { CREDENTIALS_WITH_DECREES };
+        let version = if self.decrees().is_empty() { CREDENTIALS.version } else { CREDENTIALS.newest_version };
         Kind { version, ..CREDENTIALS }.save(path, &Filed(self.clone()))
     }
 
@@ -99,7 +99,7 @@ impl Credentials {
 
 impl DecreeFile {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let version = if self.list.is_empty() { DECREE.version } else { DECREE_WITH_A_LIST };
+        let version = if self.list.is_empty() { DECREE.version } else { DECREE.newest_version };
         Kind { version, ..DECREE }.save(path, self)
     }
 
@@ -133,7 +133,7 @@ impl Kind {
             return Err(FileProblem::WrongKind(self.name));
         }
         let version = words.next().and_then(|word| word.parse().ok()).ok_or(FileProblem::Damaged)?;
-        if !(1..=VERSION).contains(&version) {
+        if !(1..=self.newest_version).contains(&version) {
             return Err(FileProblem::UnknownVersion(version));
         }
         let bytes = BASE64_STANDARD.decode(words.collect::<String>()).map_err(|_| FileProblem::Damaged)?;
