@@ -76,6 +76,6 @@ The tests' consumer acknowledges, and the access lists in `test_mqtt_faults.py` 
 | those in `test_mqtt_rollback.py` that awaited receipts while the consumer was away | They await the publication instead. Later tasks of an issuer are then not yet published. |
 | `test_a_broker_that_was_stopped_in_good_order…` | Now `test_what_a_consumer_has_acknowledged_is_not_published_again`, for a kill as well. |
 | `test_a_task_that_was_cancelled_as_the_broker_took_it…`, `test_an_alert_whose_lifetime_is_over…` | They demanded a replay of what had been called `delivered`. They now demand `in_doubt`, and no late publication. |
-| `test_a_task_that_expired_while_the_post_was_off…` | The task is now still in the node, and nothing timed the cut. It must be withheld, and its issuer cancels it. |
+| `test_a_task_that_expired_while_the_post_was_off…` | The task is now still in the node, and nothing timed the cut. It must be withheld, and its issuer cancels it. Its nodes have `battery_clock`, without which the live tasks are withheld too. |
 | `test_a_kill_is_noticed_though…` (two) | They cut at the subscription to `ack`, or at any topic, since publications have no marks. |
 | the unit tests of `copies.rs` and `checkpoints.rs` | Gone with their code. |

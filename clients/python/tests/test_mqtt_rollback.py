@@ -193,8 +193,9 @@ def test_a_task_that_expired_while_the_post_was_off_is_not_published_again(rig, 
 def restart_later(rig, node, seconds):
     rig.secret(node, "offset", str(seconds))
     settings = rig.home(node) / "node.toml"
-    # With an undo journal, the node takes its machine to have been off too.
-    settings.write_text(f"faults = {{ clock_offset_file = 'offset', undo_journal = 'undo' }}\n{settings.read_text()}")
+    # With an undo journal, the node takes its machine to have been off too. Its clock has run meanwhile.
+    faults = "faults = { clock_offset_file = 'offset', undo_journal = 'undo' }"
+    settings.write_text(f"battery_clock = true\n{faults}\n{settings.read_text()}")
     return rig.restart(node)
 
 
