@@ -1,6 +1,6 @@
 # A captured relay can have a message delivered again after its destination has lost its disk
 
-Found by a model that read the journal. It is open.
+Found by a model that read the journal. It has since been [mended with a sealed date](dates-and-identity.md), at the cost that the table gives.
 
 **How it shows.** A relay keeps a piece that has been delivered. The destination loses its disk. The relay sends the piece again and says that it is new, so it is not put in doubt.
 `crates/node/src/tests/ages.rs` shows it, as a test that is expected to fail: `a_replay_that_is_made_to_look_new_is_not_delivered_again_after_a_lost_disk`. The same goes for a start whose ledger has been forgotten.

@@ -93,7 +93,7 @@ fn a_copy_that_returns_to_its_source_casts_no_doubt_on_a_final_report() {
 #[test]
 fn a_backup_that_is_unpacked_over_the_store_takes_back_no_final_report() {
     // The backlog decides how much of the backup's last file was still to be written.
-    (0..200).step_by(20).for_each(|backlog| unpack_a_backup_with(backlog, true));
+    (0..200).for_each(|backlog| unpack_a_backup_with(backlog, true));
 }
 
 #[test]

@@ -1,0 +1,49 @@
+# Who may vouch for time off
+
+## The problem
+
+A board with no battery resumes from the time at which it stopped. Two of them agreed that no time had passed, and a task of 120 s ran at 315 s (K22). The checker excused it.
+Two clocks that stepped back alike put a confirmed date back, which shortened a later time off (K23). The console read the wall clock for itself (K29).
+
+## Batteries
+
+A hello says whether its sender has a battery, or has none and has lost track. A node with none takes its time off only from a stopwatch, a confirmed date or a battery. Until then its older tasks wait, are named, and can be cancelled.
+
+| question | answer |
+| --- | --- |
+| How does a node know? | Finding `/sys/class/rtc` is not enough, since many boards have the chip and no cell. The chip must show the system's time at this start. No chip means no battery. This was tested only on made-up folders. |
+| Are readings held back too? | No. A fleet with no battery would lose its whole backlog in every blackout, so as to avoid a late reading. |
+| One battery among many boards? | They take its time, and it hears that echoed. Otherwise their clocks never agree, and all guess for ever. |
+| No battery at all? | The blackout stays unknown. But every later restart would then be a guess too, so a stopwatch that times one gives the earlier gap up as unknown, and the node goes on with no confirmed date. |
+| Is one bit enough? | No. A new disk on a stopped clock would agree with its neighbour, call that confirmed, and hand it back. So "lost" is a state of its own. |
+
+My first version still ran the stale task, just after a third node had supplied the right time. The rule that two clocks which were ahead have come back fits two stopped clocks exactly. It now needs a battery, or a jump that was seen.
+
+## A confirmed date never goes back
+
+By itself this mends case 72334625. In the trial it cost a live reading 150 s after a true correction, since the date that was ahead was passed on. So a node whose wall clock and neighbour both dispute its date keeps it, and stops calling it confirmed. Both cases then pass 20 timings of 20.
+
+## The console
+
+The post keeps a bookmark of the node's time, and asks how long ago that was before it dates anything.
+
+| option | fault |
+| --- | --- |
+| Leap whenever the time off is learnt | An alert that came meanwhile would look a day old. |
+| Keep the gap apart, and add it to each age | A message that was accepted during the gap would get it twice. |
+| Count only what is proven | A post with a right clock that sends a task before it meets anybody would lose its time off for good. |
+| **Take the node's least guess, leap only until news is dated, and otherwise say "at least"** | chosen |
+
+## What no design can do
+
+I checked five arguments, and all hold. In each, two histories leave the same disks and clocks.
+
+- Every battery clock in reach loses the time off (K24). Its twin is a quick reboot. A task is late in one and alive in the other.
+- A first start's clock is behind, and is set while off (K25, K26). Its twin is a right clock and a longer time off. Only the date of the credentials can tell, and is used.
+- No running clock timed the cut (K27, K28). Its twin is that all clocks jumped, when the old task is alive and may not be passed. It may be withheld, but not ended.
+
+## Tests that changed
+
+- The checker excuses a late task only by the time off of a wrong clock that has a battery.
+- `time-off-is-lost-after-a-clock-was-ahead.py` moved the clock within one boot, and demanded that this count as time off. `test_post_clock.py` does the same across faked power cuts, with the same bounds, and demands that a move within one boot counts for nothing.
+- The upgrade tests and `run` set `battery_clock = true`, since their clocks do run on.
