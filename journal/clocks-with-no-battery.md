@@ -17,11 +17,19 @@ A hello says whether its sender has a battery, or has none and has lost track. A
 | No battery at all? | The blackout stays unknown. But every later restart would then be a guess too, so a stopwatch that times one gives the earlier gap up as unknown, and the node goes on with no confirmed date. |
 | Is one bit enough? | No. A new disk on a stopped clock would agree with its neighbour, call that confirmed, and hand it back. So "lost" is a state of its own. |
 
+With no battery but the posts', 1,500 seeds all pass. With none at all, 34 fail and none loses anything or answers wrongly: tasks wait for a cancellation, and are offered again meanwhile.
+
 My first version still ran the stale task, just after a third node had supplied the right time. The rule that two clocks which were ahead have come back fits two stopped clocks exactly. It now needs a battery, or a jump that was seen.
 
 ## A confirmed date never goes back
 
 By itself this mends case 72334625. In the trial it cost a live reading 150 s after a true correction, since the date that was ahead was passed on. So a node whose wall clock and neighbour both dispute its date keeps it, and stops calling it confirmed. Both cases then pass 20 timings of 20.
+
+| `true-correction.jsonl`, in the timings that meet the wrong date first | the reading comes after |
+| --- | --- |
+| 0.4.0 | 1 s |
+| the date stays, and is passed on | 152 s, which fails 9 of 20 |
+| the date stays, and is not called confirmed | 47 s. I did not trace that wait |
 
 ## The console
 

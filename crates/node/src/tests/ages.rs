@@ -86,7 +86,8 @@ fn carry(mesh: &mut Mesh, (from, to): (u32, u32), class: Class, age_ms: u64) {
     assert!(!held.is_empty(), "node {from} holds no {class}, so this tests nothing");
     for (id, record) in held {
         let Piece { seq, head, travel, sealed } = mesh.core(from).vault.get_piece(record).unwrap().piece;
-        let piece = Piece { seq, head, travel, sealed: &sealed.to_vec() };
+        let sealed = sealed.to_vec();
+        let piece = Piece { seq, head, travel, sealed: &sealed };
         mesh.rogue().voice.pass(NodeId(to), id, Purpose::Forward, piece, Age::default().plus(age_ms));
     }
     mesh.run_for(5);
