@@ -44,6 +44,26 @@ def test_no_alert_is_acknowledged_unseen_and_the_banner_counts_those_out_of_sigh
     assert unacknowledged(post) == sorted({*batches[0], "FIRE"} - set(seen))
 
 
+def test_a_page_from_before_the_post_was_replaced_acknowledges_no_other_alert(rig, page):
+    rig.enrol(FLEET).start(1, "[post]")
+    sensor = rig.start(2)
+    for text in "battery low", "door open":
+        alert_from(sensor, text)
+    log_in(page, rig)
+    expect(page.locator("#banner li")).to_have_count(2)
+    # The page stands still for as long as its question is open, and here for as long as its request is held.
+    held = []
+    page.route("**/alerts/acknowledge", lambda route: held.append(route))
+    page.get_by_text("Acknowledge all").click()
+    eventually(lambda: page.title() and held)
+    rig.kill(2)
+    post = rig.replace_post()
+    alert_from(rig.start(4), "FIRE")
+    eventually(lambda: "FIRE" in unacknowledged(post))
+    assert held[0].fetch().ok
+    assert [(alert["number"], alert["acknowledged"]) for alert in post.alerts()] == [(0, False)]
+
+
 def test_the_end_of_a_long_alert_is_in_sight_with_its_button(rig, page):
     rig.enrol().start(1, "[post]")
     alert_from(rig.start(2), "smoke\n" * 30 + "FIRE")
@@ -104,6 +124,19 @@ def test_a_page_that_can_hear_of_no_alerts_is_loud(rig, page, how):
     if how == "killed":
         rig.restart(1)
         expect(page).to_have_title("post 1")
+
+
+def test_a_page_is_loud_while_its_posts_store_is_away_and_shows_the_alert_that_waited(rig, page):
+    rig.enrol().start(1, "[post]")
+    sensor = rig.start(2)
+    log_in(page, rig)
+    data = rig.home(1) / "data"
+    away = data.rename(rig.folder / "away")
+    alert_from(sensor, "fire")
+    expect(page).to_have_title("NO CONTACT · post 1")
+    expect(page.locator("#pulse")).to_contain_text("disk")
+    away.rename(data)
+    expect(page).to_have_title("ALERT (1) node 2 · post 1")
 
 
 def test_a_picture_is_announced_has_its_time_and_place_and_gives_way_to_the_map(rig, page):

@@ -107,7 +107,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             })
         }),
         Action::Acknowledge { through, node, target } => at_post(&target, async |client| {
-            let seen = Acknowledgement { through: Some(through), node, numbers: Vec::new() };
+            let seen = Acknowledgement { through: Some(through), node, numbers: Vec::new(), ids: Vec::new() };
             let done: Done = client.json("POST", "/v1/post/alerts/acknowledge", Some(&seen)).await?;
             target.print(&done, || "acknowledged".into())
         }),

@@ -30,7 +30,7 @@ function settle(className) {
 }
 
 /** A row's oldest alert names it, since more of the same can join it. */
-const nameOf = (row) => row?.numbers.at(-1);
+const nameOf = (row) => row?.ids.at(-1);
 
 /** Rows keep their order. A node's first goes on top and its others below, so a noisy node buries no other's alert. */
 function arrange(banner) {
@@ -44,14 +44,14 @@ function arrange(banner) {
   return [...first, ...kept, ...further];
 }
 
-function bannerRow({ latest, first, numbers }) {
-  const when = numbers.length > 1 ? `${number(numbers.length)} times, first ${ago(first.raised_s_ago)}, last ${ago(latest.raised_s_ago)}` : ago(latest.raised_s_ago);
+function bannerRow({ latest, first, ids }) {
+  const when = ids.length > 1 ? `${number(ids.length)} times, first ${ago(first.raised_s_ago)}, last ${ago(latest.raised_s_ago)}` : ago(latest.raised_s_ago);
   return element(
     "li",
     {},
     source(latest),
     element("div", {}, words(latest.body), " ", repeatMark(latest), note(`${when} · ${wherePlaced(latest)}`)),
-    button("", "acknowledge", numbers.join(" "), "Acknowledge"),
+    button("", "acknowledge", ids.join(" "), "Acknowledge"),
   );
 }
 
@@ -61,9 +61,9 @@ function showWhatIsInSight() {
   inSight = lineUp.filter((_, index) => isWhole(list.children[index].getBoundingClientRect()));
   if (inSight.some((row) => !before.has(nameOf(row)))) settle("settling-head");
 
-  const numbers = inSight.flatMap((row) => row.numbers);
-  const [hidden, nodes] = [waiting - numbers.length, new Set(lineUp.map((row) => row.latest.node)).size];
-  const these = button("", "acknowledgeSeveral", numbers.join(" "), hidden ? `Acknowledge these ${number(numbers.length)}` : "Acknowledge all");
+  const ids = inSight.flatMap((row) => row.ids);
+  const [hidden, nodes] = [waiting - ids.length, new Set(lineUp.map((row) => row.latest.node)).size];
+  const these = button("", "acknowledgeSeveral", ids.join(" "), hidden ? `Acknowledge these ${number(ids.length)}` : "Acknowledge all");
   const head = [element("h2", {}, count(waiting, "new alert")), note(nodes > 2 ? `from ${number(nodes)} nodes` : "")];
   fill(byId("banner-head"), inSight.length > 1 ? [...head, these] : head);
 

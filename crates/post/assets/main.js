@@ -53,8 +53,11 @@ async function refresh() {
     if (thisRound !== round) return;
     if (document.body.classList.contains("out-of-touch")) notePostIsBack();
     [byId("login").hidden, byId("console").hidden, hasBeenLive] = [true, false, true];
-    trouble = overview.status_s_ago > HUNG_S ? "the post's node has stopped answering" : null;
-    answeredAt = Date.now() - (trouble ? overview.status_s_ago * 1000 : 0);
+    // A node whose disk hangs or is away still gives its status, but takes in no alerts.
+    const disklessS = overview.status?.faults.find((fault) => fault.part === "disk")?.for_s ?? 0;
+    const deafS = Math.max(overview.status_s_ago, disklessS);
+    trouble = deafS <= HUNG_S ? null : disklessS ? "the post's disk is failing, so no alerts come in" : "the post's node has stopped answering";
+    answeredAt = Date.now() - (trouble ? deafS * 1000 : 0);
     showOverview(overview, tasks.counts, sizes, spanS);
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
     showFiles(files, { ...only, last: lastFile.files[0], hasMore: files.length === mostFiles });
@@ -153,7 +156,8 @@ async function cancel(path, { cells: [, to, task] }) {
   }
 }
 
-const acknowledge = (numbers) => call("POST", "/v1/post/alerts/acknowledge", { numbers: numbers.split(" ").map(Number) });
+// By id, because the post may have been replaced since this page was drawn, and then its numbers mean other alerts.
+const acknowledge = (ids) => call("POST", "/v1/post/alerts/acknowledge", { ids: ids.split(" ") });
 
 const ACTIONS = {
   select: (node) => select([Number(node)]),
@@ -164,7 +168,7 @@ const ACTIONS = {
   },
   address: (node) => (address(node), byId("text").focus()),
   acknowledge,
-  acknowledgeSeveral: (numbers) => confirm("Acknowledge the alerts that are in sight, at every console of this post?") && acknowledge(numbers),
+  acknowledgeSeveral: (ids) => confirm("Acknowledge the alerts that are in sight, at every console of this post?") && acknowledge(ids),
   alertsMode() {
     everyAlert = !everyAlert && selected.length !== 1;
     if (selected.length === 1) select([]);

@@ -65,9 +65,13 @@ pub struct Acknowledgement {
     pub through: Option<u64>,
     /// Of those, only this node's.
     pub node: Option<u32>,
-    /// The alerts with just these numbers. Give this or `through`.
+    /// The alerts with just these numbers. A post whose folder is replaced or restored gives its numbers out again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub numbers: Vec<u64>,
+    /// The alerts with just these ids, which never mean another alert. Give this, `numbers` or `through`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub ids: Vec<MessageId>,
 }
 
 /// The alerts that have come to this post
@@ -93,12 +97,15 @@ pub(crate) async fn acknowledge(
     State(post): State<Post>,
     Json(seen): Json<Acknowledgement>,
 ) -> Result<Json<Done>, Failure> {
-    if seen.through.is_none() == seen.numbers.is_empty() {
-        return Err(Failure::bad_request("give either `through` or `numbers`"));
+    if [seen.through.is_some(), !seen.numbers.is_empty(), !seen.ids.is_empty()].iter().filter(|&&it| it).count() != 1 {
+        return Err(Failure::bad_request("give either `ids`, `numbers` or `through`"));
     }
-    post.with(|picture, _| match seen.through {
-        Some(through) => picture.alerts.acknowledge(through, seen.node.map(NodeId)),
-        None => seen.numbers.iter().for_each(|&number| picture.alerts.acknowledge_one(number)),
+    post.with(|Picture { alerts, .. }, _| {
+        if let Some(through) = seen.through {
+            alerts.acknowledge(through, seen.node.map(NodeId));
+        }
+        let named: Vec<_> = seen.ids.iter().filter_map(|id| alerts.number_of(id)).collect();
+        named.into_iter().chain(seen.numbers).for_each(|number| alerts.acknowledge_one(number));
     });
     post.save().await.map(|()| Json(Done {}))
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use embermesh_bundle::{NodeId, Role};
+use embermesh_bundle::{MessageId, NodeId, Role};
 use embermesh_client::json::Seconds;
 use embermesh_daemon::http::{Json, Query};
 use embermesh_node::status::Status;
@@ -68,7 +68,7 @@ struct Alarm {
 struct BannerRow {
     latest: AlertView,
     first: AlertView,
-    numbers: Vec<u64>,
+    ids: Vec<MessageId>,
 }
 
 /// A node, where it raised alerts, and whether they are acknowledged.
@@ -119,7 +119,7 @@ fn banner(picture: &Picture, now: Moment) -> Vec<BannerRow> {
     let row = |(_, _, alerts): (_, _, Vec<Numbered>)| {
         let view = |pick| Some(AlertView::of(alerts.iter().copied().reduce(pick)?, picture, now));
         let [latest, first] = [later, earlier].map(view);
-        Some(BannerRow { latest: latest?, first: first?, numbers: alerts.iter().map(|&(number, _)| number).collect() })
+        Some(BannerRow { latest: latest?, first: first?, ids: alerts.iter().map(|(_, it)| it.heard.id).collect() })
     };
     rows.into_iter().take(MOST_ALARMS).filter_map(row).collect()
 }

@@ -51,6 +51,10 @@ impl Alerts {
         self.table.get(&number)
     }
 
+    pub fn number_of(&self, id: &MessageId) -> Option<u64> {
+        self.numbers.get(id).copied()
+    }
+
     pub fn newest_first(&self) -> impl Iterator<Item = (u64, &Alert)> {
         self.table.iter().rev().map(|(&number, alert)| (number, alert))
     }
