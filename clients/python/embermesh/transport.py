@@ -3,12 +3,13 @@
 import json
 import os
 import random
+import selectors
 import socket
 import ssl
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import closing
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from contextlib import ExitStack, closing
+from http.client import HTTP_PORT, HTTPS_PORT, HTTPConnection, HTTPException
 from typing import BinaryIO
 from urllib.parse import urlencode
 
@@ -16,6 +17,50 @@ from .errors import Error, NotSent, Refused, Unreachable
 
 REPLY_TIMEOUT_S = 60.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 2.0
+HEAD_START_S = 0.25  # How long each address of a name is tried before the next joins it (RFC 8305).
+
+
+def dial(host: str, port: int, timeout_s: float) -> socket.socket:
+    """Connects to whichever address of a name answers first. `socket.create_connection` waits out each silent one."""
+    untried = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    deadline, failure = time.monotonic() + timeout_s, OSError("the name has no address")
+    with selectors.DefaultSelector() as under_way, ExitStack() as opened:
+        while untried or under_way.get_map():
+            if untried:
+                family, kind, protocol, _, address = untried.pop(0)
+                try:
+                    attempt = opened.enter_context(socket.socket(family, kind, protocol))
+                    attempt.setblocking(False)
+                    attempt.connect(address)
+                except BlockingIOError:
+                    pass
+                except OSError as error:
+                    failure = error
+                    continue
+                under_way.register(attempt, selectors.EVENT_WRITE, attempt)
+            if (left_s := deadline - time.monotonic()) <= 0:
+                raise TimeoutError("timed out")
+            for ended, _ in under_way.select(HEAD_START_S if untried else left_s):
+                attempt = under_way.unregister(ended.fileobj).data
+                if code := attempt.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                    failure = OSError(code, os.strerror(code))
+                    continue
+                attempt.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                attempt.settimeout(timeout_s)
+                return attempt.dup()
+    raise failure
+
+
+class TcpConnection(HTTPConnection):
+    def __init__(self, host_and_port: str, timeout_s: float, tls: ssl.SSLContext | None) -> None:
+        self.default_port = HTTPS_PORT if tls else HTTP_PORT
+        super().__init__(host_and_port)
+        self.timeout_s, self.tls = timeout_s, tls
+
+    def connect(self) -> None:
+        self.sock = dial(self.host, self.port, self.timeout_s)
+        if self.tls:
+            self.sock = self.tls.wrap_socket(self.sock, server_hostname=self.host)
 
 
 class UnixConnection(HTTPConnection):
@@ -83,11 +128,7 @@ class Transport:
         if self.token is None:
             connection: HTTPConnection = UnixConnection(self.address, timeout_s)
         else:
-            connection = (
-                HTTPSConnection(self.host_and_port, timeout=timeout_s, context=self.tls)
-                if self.tls
-                else HTTPConnection(self.host_and_port, timeout=timeout_s)
-            )
+            connection = TcpConnection(self.host_and_port, timeout_s, self.tls)
             headers["Authorization"] = f"Bearer {self.token}"
         with closing(connection):
             try:
