@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 
+import pytest
 from rig import eventually
 from test_client import PACKAGE, example
 
@@ -28,10 +29,10 @@ def test_the_sensor_still_raises_an_alert_once_its_readings_are_refused(rig):
     eventually(lambda: any(backlog["class"] == "alert" for backlog in sensor.status()["owed"]))
 
 
-def import_runner():
-    spec = importlib.util.spec_from_file_location("task_runner", PACKAGE / "examples/task_runner.py")
-    spec.loader.exec_module(runner := importlib.util.module_from_spec(spec))
-    return runner
+def load(name):
+    spec = importlib.util.spec_from_file_location(name, PACKAGE / f"examples/{name}.py")
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    return module
 
 
 def test_a_result_that_is_refused_for_now_holds_up_none_for_another_issuer():
@@ -40,7 +41,7 @@ def test_a_result_that_is_refused_for_now_holds_up_none_for_another_issuer():
             if task.startswith("1-"):
                 raise Refused({"cause": "store_full", "message": "full", "retry": True})
 
-    runner, record = import_runner(), sqlite3.connect(":memory:")
+    runner, record = load("task_runner"), sqlite3.connect(":memory:")
     record.executescript(runner.SCHEMA)
     tasks = [("1-3-task-00c0ffee1234-0",), ("2-3-task-00c0ffee1234-0",)]
     record.executemany("INSERT INTO untold VALUES (?, 1, '')", tasks)
@@ -49,7 +50,7 @@ def test_a_result_that_is_refused_for_now_holds_up_none_for_another_issuer():
 
 
 def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
-    runner = import_runner()
+    runner = load("task_runner")
     post, _ = rig.enrol().start(1), rig.start(3)
     post.send(Outgoing(3, "drop", "task"))
     has_started = threading.Event()
@@ -109,3 +110,36 @@ def test_a_loop_that_is_closed_late_does_not_move_the_position_back(rig):
     position = bookmark.load()
     left.close()
     assert bookmark.load() == position
+
+
+def test_the_manuals_loop_prints_or_saves_every_body_that_it_acknowledges(rig):
+    post, _ = rig.enrol().start(1), rig.start(3)
+    large = bytes(range(256)) * 1000
+    sent = post.send_batch([Outgoing(3, "fire", "alert", receipt=True), Outgoing(3, large, "bulk", receipt=True)])
+    program = (PACKAGE / "../../docs/python.md").read_text().split("```python\n")[1].split("```")[0]
+    settings = {"PYTHONPATH": str(PACKAGE), "EMBERMESH_SOCKET": str(rig.home(3) / "api.sock")}
+    loop = rig.spawn(
+        [sys.executable, "-c", program], env=rig.environment | settings, cwd=rig.folder, stdout=subprocess.PIPE
+    )
+    eventually(lambda: {it.id for it in post.read_reports(None).items if it.outcome == "delivered"} == set(sent))
+    loop.kill()
+    assert (loop.communicate()[0], (rig.folder / sent[1]).read_bytes()) == (b"1 b'fire'\n", large)
+
+
+def test_the_sensor_keeps_every_alert_that_it_raised_while_its_node_was_away(rig, monkeypatch):
+    post, _ = rig.enrol().start(1, "[post]"), rig.start(2)
+    rig.kill(2)
+    sensor = load("sensor")
+
+    def loads():
+        yield from [7, 0, 8, 0]
+        rig.restart(2)
+        yield 0
+
+    monkeypatch.setattr(sensor, "measure", loads().__next__)
+    monkeypatch.setattr(sensor, "log_reports", lambda *_: None)
+    options = [f"--socket={rig.home(2)}/api.sock", f"--state={rig.folder}/sensor", "--every-s=0", "--alert-above=5"]
+    monkeypatch.setattr(sys, "argv", ["sensor.py", *options])
+    with pytest.raises(StopIteration):
+        sensor.main()
+    eventually(lambda: sorted(alert["body"]["text"] for alert in post.alerts()) == ['{"load": 7}', '{"load": 8}'])
