@@ -120,7 +120,16 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
     let turned_away = Some(&status.quarantine_turned_away).filter(|sources| !sources.is_empty()).map(|sources| {
         format!("the quarantine has turned away messages from {}; empty it before their lifetimes end", list(sources))
     });
+    let unannounced = status
+        .unannounced
+        .iter()
+        .map(|node| format!("node {node} is not announced here, so its messages wait (see `embermesh publish`)"));
+    let refused = status.seals_refused_by.iter().map(|node| {
+        format!("node {node} refuses this node's messages: most likely this node is not announced there (see `embermesh publish`)")
+    });
     faults
+        .chain(unannounced)
+        .chain(refused)
         .chain(turned_away)
         .chain(limits)
         .chain(blocking)

@@ -131,6 +131,8 @@ pub struct Flow {
     pub put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
     pub reseals: bool,
+    /// When its seals were last refused, unless the destination has taken a piece from this node since.
+    pub seals_refused_at: Option<Instant>,
     /// Their seals may be of no use. A relay takes a copy with another seal in their place, and a source expects a refusal.
     pub outdated: Ranges,
     /// Their seals were refused at that time, so they rest.

@@ -1,5 +1,6 @@
 //! Answers to "how is this node?" and "where is this message?".
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
@@ -13,6 +14,8 @@ use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;
 
 const PROMISED: Duration = Duration::from_secs(30);
+/// Longer than the pause before refused pieces are offered again.
+const REFUSAL_STANDS_FOR: Duration = Duration::from_secs(120);
 const BLOCKERS_SPELT_OUT: usize = 8;
 
 impl Node {
@@ -44,6 +47,7 @@ impl Core {
         for (_, task) in self.inbox.stalled(&self.flows, &self.clock).values().flatten() {
             tasks_behind_a_gap += u64::from(task.is_in_time(Class::Task, &self.clock));
         }
+        let mut seals_refused_by = BTreeSet::new();
         for (&id, flow) in &self.flows {
             let pieces = flow.owed();
             let age_of_first = |pieces: &Ranges| flow.among(pieces).next().map(|held| self.clock.age(held.stamp).least);
@@ -60,6 +64,10 @@ impl Core {
             }
             if id.source == self.me && id.class != Class::Control {
                 on_one_disk += messages_in(flow, &flow.on_one_disk());
+            }
+            if !pieces.is_empty() && flow.seals_refused_at.is_some_and(|at| now - at < REFUSAL_STANDS_FOR) {
+                seals_refused_by.extend((id.source == self.me).then_some(id.destination));
+                continue;
             }
             let is_long_live =
                 self.relay.reachable_since.get(&id.destination).is_some_and(|&since| now - since > PROMISED);
@@ -104,6 +112,8 @@ impl Core {
             inbox_owner: self.inbox.log().ownership.name().map(Into::into),
             reports_owner: self.outbox.reports().ownership.name().map(Into::into),
             over_capacity,
+            unannounced: self.inbox.unannounced.recent(now).filter(|&node| !self.keyring.knows(node)).collect(),
+            seals_refused_by: seals_refused_by.into_iter().collect(),
             time_is_guessed: self.clock.is_guessing(),
             reachable_posts: self.router.reachable_posts().collect(),
             neighbours: neighbours.collect(),

@@ -92,6 +92,11 @@ impl Keyring {
         }
     }
 
+    /// Whether it has a certificate of `node`, from enrolment or from an announcement.
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.certificates(node).next().is_some()
+    }
+
     /// The other posts that are not revoked, in order.
     pub fn other_posts(&self) -> Vec<NodeId> {
         let announced = self.announced.iter().filter(|one| one.role == Role::Post).map(|one| one.node);

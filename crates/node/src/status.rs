@@ -45,6 +45,12 @@ pub struct Status {
     pub reports_owner: Option<String>,
     /// It has had a live path for more than 30 s and still has not cleared what was queued for it.
     pub over_capacity: bool,
+    /// The sources, unknown to this node, that messages for it have named in the last five minutes. Announce them.
+    #[serde(default)]
+    pub unannounced: Vec<NodeId>,
+    /// The destinations that are refusing this node's messages, most likely because nobody has announced its keys.
+    #[serde(default)]
+    pub seals_refused_by: Vec<NodeId>,
     /// It restarted, and no neighbour has yet confirmed how long it was off.
     pub time_is_guessed: bool,
     pub reachable_posts: Vec<NodeId>,
@@ -86,6 +92,8 @@ impl Status {
             inbox_owner: None,
             reports_owner: None,
             over_capacity: false,
+            unannounced: Vec::new(),
+            seals_refused_by: Vec::new(),
             time_is_guessed: false,
             reachable_posts: Vec::new(),
             radios: Vec::new(),

@@ -40,6 +40,8 @@ function warnings(status, missed, history) {
       "No application is taking messages from the inbox. They show here, but they fill the store and get no receipts.",
     missed > 0 && `The store was short of room, so ${number(missed)} delivered messages or reports may not show here.`,
     status.over_capacity && "The links cannot carry this post's queue in time.",
+    status.unannounced.length > 0 &&
+      `Messages from node ${status.unannounced.join(", ")} wait, because nobody has announced it. Use: embermesh publish`,
     status.in_doubt > 0 && `${number(status.in_doubt)} messages are in doubt here. Settle them with: embermesh doubt`,
     status.damaged_records > 0 && `${number(status.damaged_records)} records were damaged. The disk may be failing.`,
     status.time_is_guessed && "No neighbour has yet confirmed how long this post was off.",

@@ -52,6 +52,8 @@ fn add_gauges(registry: &mut Registry, status: &Status) {
     add("inbox_unread", "Entries that the application has not acknowledged", status.inbox_unread as f64);
     add("reports_unread", "Reports that the application has not acknowledged", status.reports_unread as f64);
     add("over_capacity", "1 if a live path has not cleared its queue in 30 s", status.over_capacity.into());
+    add("unannounced_sources", "Sources of messages that nobody has announced here", status.unannounced.len() as f64);
+    add("destinations_refusing_seals", "Destinations that do not take its keys", status.seals_refused_by.len() as f64);
     add("time_is_guessed", "1 until a neighbour confirms how long it was off", status.time_is_guessed.into());
     add("reachable_posts", "Posts that it has a live route to", status.reachable_posts.len() as f64);
     add("faults", "Parts that are failing now, such as the disk or a radio", status.faults.len() as f64);

@@ -9,7 +9,7 @@ use crate::clock::Age;
 use crate::context::Destination;
 use crate::core::STALL;
 use crate::flow::{Held, Proof};
-use crate::piece::Piece;
+use crate::piece::{Piece, SealKind};
 use crate::room::Arrival;
 use crate::wire::Reason;
 
@@ -41,7 +41,10 @@ impl Destination<'_> {
     /// Checks a piece that has reached its destination, before it is stored.
     pub fn check_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
         if piece.head.len > largest_of(id.class) || !self.keyring.is_genuine(&id, piece) {
-            self.counters.rejected += 1;
+            match self.keyring.knows(id.source) || matches!(piece.head.seal, SealKind::Signature(Some(_))) {
+                true => self.counters.rejected += 1,
+                false => self.inbox.unannounced.note(id.source, self.clock.now()),
+            }
             return Err(Reason::Invalid);
         }
         if !piece.head.is_understood() {

@@ -28,6 +28,7 @@ mod served;
 mod stalled;
 mod stranded;
 mod timer;
+mod unannounced;
 mod vouching;
 mod watch;
 mod withdraw;
@@ -129,6 +130,7 @@ pub struct Inbox {
     turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
     shut_out: BTreeMap<NodeId, blockers::ShutOut>,
     stranded: BTreeMap<MessageId, Stranded>,
+    pub unannounced: unannounced::Unannounced,
 }
 
 impl Inbox {
@@ -156,6 +158,7 @@ impl Inbox {
             turned_away,
             shut_out: BTreeMap::new(),
             stranded: BTreeMap::new(),
+            unannounced: Default::default(),
         }
     }
 

@@ -46,6 +46,7 @@ impl Core {
         }
         if !taken.is_empty() {
             neighbour.last_progress = Some(now);
+            flow.seals_refused_at.take_if(|_| from == id.destination);
             // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
             flow.sole_copy.subtract(&taken);
             if purpose.moves_custody() {

@@ -27,6 +27,7 @@ impl Core {
     pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         self.dirty.insert(id);
+        flow.seals_refused_at = Some(self.clock.now());
         let is_revoked = self.keyring.may_have_outdated_seals(&id);
         // These pieces will rest or have new seals, so the others need not wait.
         if is_revoked && (id.source != self.me || flow.outdated.extract(pieces) == *pieces) {

@@ -184,3 +184,26 @@ fn an_issuer_that_has_no_roster_refuses_no_device() {
     mesh.run_for(90);
     assert_eq!(mesh.outcomes(id), [Delivered]);
 }
+
+#[test]
+fn a_sensor_that_nobody_has_announced_and_its_post_both_name_that_cause() {
+    for neighbour in [1, 2] {
+        let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+        let newcomer = mesh.authority.certify(NodeId(3), Sensor, false, 0);
+        mesh.roster.insert(newcomer.clone());
+        mesh.start(3);
+        mesh.connect(neighbour, 3);
+        let id = mesh.send(3, 1, Reading, b"reading");
+        for _ in 0..60 {
+            mesh.run_for(20);
+            let (post, relay, sensor) = (mesh.status(1), mesh.status(2), mesh.status(3));
+            assert_eq!((post.unannounced, post.counters.rejected), (vec![NodeId(3)], 0));
+            assert_eq!(sensor.seals_refused_by, [NodeId(1)]);
+            assert!(!sensor.over_capacity && !relay.over_capacity);
+        }
+        mesh.publish(2, Ruling::Announce(newcomer));
+        mesh.run_for(120);
+        assert_eq!(mesh.outcomes(id), [Delivered]);
+        assert_eq!((mesh.status(1).unannounced, mesh.status(3).seals_refused_by), (vec![], vec![]));
+    }
+}
