@@ -22,3 +22,11 @@
 - **Ending the runtime without waiting** (`shutdown_background`) also cures the slow stop, but would abandon any other work on those threads, and had to be repeated in each command.
 - **A user time-out on every connection.** Linux also applies it to a peer that is alive and not reading. A node may rightly stop reading an upload for longer, and the gateway and the clients have keep-alives of their own.
 - **Choosing one address for TAK over UDP.** Nothing shows which one works, so each gets a copy. TAK keeps one marker for a uid, so repeats do no harm.
+
+## A node that nobody has announced
+
+Its post cannot check its tag, and called that a forgery. The post now lists each source that it has no certificate for. It cannot tell a newcomer from a made-up number,
+so it keeps 64 for five minutes. The sensor hears only that its seals are refused, as it always did, and now says that in place of "over capacity".
+A new reason on the wire would make it certain, but 0.4.0 could not read one.
+
+The Python client did try every address of a name, but waited a minute for each silent one. It now races them, as the Rust client does.

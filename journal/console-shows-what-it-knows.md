@@ -30,6 +30,13 @@ The title and the sound follow the time since the last answer, whatever its caus
 behind a live web server shows in the age of its last status. Silencing lasts for one outage, because an operator who turned the sound
 off for it would leave it off.
 
+## What a second reader broke
+
+- A replaced post numbers its alerts from 0 again. A page whose question was still open then acknowledged a new fire. The page now names alerts by id,
+  which costs about 30 bytes for each waiting alert in each poll. `through` and `numbers` stay for programs, and have the same weakness.
+- The hang above was tested with a mock. A node whose store is really away still gives its status, so the page said "live" while an alert waited outside.
+  A fault of the disk now counts as lost contact.
+
 ## Tests that changed
 
 - `test_an_alert_that_nobody_reads_stays_on_top_…` cleared 59 rows with one "Acknowledge all", which is the fault. It now

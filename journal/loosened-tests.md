@@ -53,7 +53,17 @@ Each now has one that is expected to fail. Two findings came of writing them.
 | The late post in `crowds.rs` went from no late message to 20, with nothing as strict in its place. | The strict test is back as an expected failure, beside the looser one. |
 
 Needless doubt is now counted apart. `sim` and `run` no longer call it a broken promise, but only if the destination had restarted and no final report came first.
-It still fails a case of the search and every test that plays one, so nothing that CI demanded before is let through.
+It still fails a case of the search and every test that plays one.
+
+A second reader checked these changes:
+
+| change | verdict |
+| --- | --- |
+| Needless doubt is counted apart. | Looser. Tests that asked for `kept()` or for the exit status of `sim` or `run` let it through: `storms.rs`, `posts.rs`, `simulator.rs`, `checker.rs`, `run.rs` and the listed scenarios. They now refuse it again. |
+| Open bugs fail only as listed. | Stricter, except that a listed scenario passed whatever its exit status. It must be 0 again. |
+| The flood in `test_console.py` is acknowledged by the screenful. | As strict. All 61 must still be acknowledged after a crash. |
+| Its stray node is at 1, 1 and not at 0, 0. | As strict. It is as far off, and 0, 0 has its own test. |
+| The TAK tests in `post.rs` match only the end of a uid. | As strict together with `two-fleets-share-tak-uids.py`, which checks the rest. |
 
 ## A commit's size
 

@@ -18,6 +18,13 @@ Of 64 variants of a list as people save it, 44 give the clean result, 16 are ref
 
 A reading with five fields takes 10 µs, and a hostile one with 10,000 takes 25 ms.
 
+## What a second reader broke
+
+Of 34 further lists, 12 gave a wrong place, and 10 that 0.4.0 had taken rightly were refused. Most came of taking any name with both `N` and `S` in it for a hemisphere.
+`S/N` is a serial number, and `Activo (S/N)` is yes or no, so an active node moved to the south. A name now counts only if it is about nothing else, and one such as
+`Facing (E/W)` refuses the row only where it would change the sign. `E/O` and `Southern` were passed over. The two angles could come from different pairs of fields,
+so a drone with half a fix took its station's longitude. `Elevation (m)` after a whole latitude passed for minutes.
+
 ## Tests that changed
 
 - `test_an_alert_is_ringed_where_it_was_raised_and_a_wrong_position_does_not_shrink_the_map` enrolled its stray node at 0, 0, which is now
