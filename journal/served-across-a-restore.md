@@ -19,6 +19,8 @@ The fault search never saw them, because its applications act on a whole page at
 - *Wait for a record from everyone.* A device that boots, reads once and stops would never be served anything.
 - *Wait only for an owner that presented one last time* (chosen). That takes one note. Nothing is held back unless something is about to expire or a source has asked a question, and then the first page is empty. The clients read again by themselves.
 
+A search over what an application may do with its pages (`restores::search`) then failed at its 28th seed: a copy from before the first record lacks that note. So the first record revises the log, and the next position shows such a copy. 2,000 seeds pass.
+
 With no record it cannot be done. In one history the task never came, and in the other it started and the disk went back. The disk and the position are the same in both.
 
 ## Options for N5

@@ -1,5 +1,7 @@
 //! A device goes back to a copy of its disk while its application has tasks in hand.
 
+mod search;
+
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::{Page, Position, Read, Reader, Record};
@@ -21,6 +23,8 @@ impl Device {
         mesh.connect(1, 2);
         mesh.run_for(10.0);
         let mut device = Self { mesh, position: None, record };
+        // As the clients do, it reads again once it has presented its record.
+        device.take(0);
         device.take(0);
         device
     }
@@ -172,6 +176,22 @@ fn a_task_that_was_started_is_not_called_expired_by_a_copy_from_before_it_was_se
 }
 
 #[test]
+fn nor_by_a_copy_from_before_the_first_record() {
+    let mut device = Device::new(None);
+    device.mesh.act(2, [Snapshot(0)]);
+    device.mesh.call(2, Request::PresentRecord(Box::default()));
+    device.take(0);
+    let ([task], mut record) = (device.send(Class::Task, [10.0]), Record::default());
+    assert_eq!(device.read(10).items.len(), 1);
+    record.note_unsure(task, READING.len() as u64);
+    device.record = Some(record);
+    device.mesh.act(2, [Kill, Restore(0), Start]);
+    device.mesh.run_for(30.0);
+    assert_eq!(device.work(), [(task, false)]);
+    assert_eq!(device.mesh.outcomes(task), [Overdue, InDoubt]);
+}
+
+#[test]
 fn a_restart_costs_no_expiry_whether_or_not_the_record_comes() {
     for (has_record, is_cancelled) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut device = Device::new(Some(Record::default()));
@@ -185,4 +205,20 @@ fn a_restart_costs_no_expiry_whether_or_not_the_record_comes() {
         assert_eq!(device.work(), [(task, false)], "{has_record} {is_cancelled}");
         assert_eq!(device.mesh.outcomes(task).last(), Some(&Expired), "{has_record} {is_cancelled}");
     }
+}
+
+#[test]
+fn a_skipped_task_that_is_acknowledged_by_id_to_an_old_disk_is_not_called_delivered() {
+    let mut device = Device::new(None);
+    let [_, task] = device.send(Class::Task, [DAY_S; 2]);
+    assert_eq!(device.read(10).items.len(), 2);
+    device.mesh.act(2, [Snapshot(0)]);
+    device.mesh.call(1, Request::Cancel(task));
+    device.mesh.run_for(5.0);
+    assert!((0..3).any(|_| device.read(10).items.iter().any(|(entry, _)| *entry == Entry::Skipped(task))));
+    device.take(0);
+    device.mesh.act(2, [Kill, Restore(0), Start]);
+    assert!(matches!(device.mesh.call(2, Request::AcknowledgeAhead(Reader::default(), vec![task])), Reply::Done));
+    device.work();
+    assert_eq!(device.mesh.outcomes(task), [InDoubt]);
 }

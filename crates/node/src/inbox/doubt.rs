@@ -107,7 +107,10 @@ impl Destination<'_> {
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.
     pub fn present_record(&mut self, record: Record) {
         self.inbox.recall.present(record, self.clock);
-        self.inbox.keeper.handle_record(self.vault);
+        if self.inbox.keeper.handle_record(self.vault) {
+            // A copy of the disk from before this would not wait for the record, so the next position must show it to be old.
+            self.inbox.log.revise(self.vault);
+        }
         let ids: Vec<FlowId> = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect();
         for &id in &ids {
             self.reconsider(id);

@@ -20,19 +20,24 @@ const MOST_GAPS: usize = 50_000;
 
 /// The pieces of what each call has named, by their flow and the log's revision after that call.
 #[derive(Debug, Default)]
-pub struct Named(BTreeMap<(FlowId, u64), (Ranges, NoteSlot)>);
+pub struct Named {
+    calls: BTreeMap<(FlowId, u64), (Ranges, NoteSlot)>,
+    /// The revision of the last call before this start.
+    inherited: u64,
+}
 
 impl Named {
     pub fn recover(&mut self, revision: u64, flow: FlowId, pieces: Ranges, slot: NoteSlot) {
-        self.0.insert((flow, revision), (pieces, slot));
+        self.calls.insert((flow, revision), (pieces, slot));
+        self.inherited = self.inherited.max(revision);
     }
 
     pub fn in_flow(&self, id: FlowId) -> Ranges {
-        self.0.range((id, 0)..=(id, u64::MAX)).flat_map(|(_, (pieces, _))| pieces.iter()).collect()
+        self.calls.range((id, 0)..=(id, u64::MAX)).flat_map(|(_, (pieces, _))| pieces.iter()).collect()
     }
 
     fn up_to(&self, revision: u64) -> BTreeMap<FlowId, Ranges> {
-        let calls = self.0.iter().filter(|((_, at), _)| *at <= revision);
+        let calls = self.calls.iter().filter(|((_, at), _)| *at <= revision);
         by_flow(calls.flat_map(|(&(id, _), (pieces, _))| pieces.iter().map(move |some| (id, some))))
     }
 }
@@ -61,17 +66,17 @@ impl Destination<'_> {
             return Err(Refusal::StoreFull);
         }
         let revision = self.inbox.log.position(0).place.revision + 1;
-        let (mut is_whole, calls) = (true, self.inbox.named.0.len());
+        let (mut is_whole, calls) = (true, self.inbox.named.calls.len());
         for (flow, pieces) in open {
             // It leaves room for the step that frees it.
             let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;
             is_whole &= self.vault.has_room_for(bytes + self.ledger_bytes(flow, 1) + self.inbox.log.marks_bytes());
             if is_whole {
                 let slot = self.vault.write(&Note::Named { revision, flow, pieces: pieces.clone() });
-                self.inbox.named.recover(revision, flow, pieces, slot);
+                self.inbox.named.calls.insert((flow, revision), (pieces, slot));
             }
         }
-        if self.inbox.named.0.len() > calls {
+        if self.inbox.named.calls.len() > calls {
             self.inbox.log.revise(self.vault);
             // The owner may only have watched them, and they must not expire meanwhile.
             let end = entries.last().map_or(0, |(index, ..)| index + 1);
@@ -99,13 +104,21 @@ impl Destination<'_> {
             }
         }
         let mut latest = 0;
-        for ((_, at), (_, slot)) in self.inbox.named.0.extract_if(.., |(_, at), _| *at <= revision) {
+        for ((_, at), (_, slot)) in self.inbox.named.calls.extract_if(.., |(_, at), _| *at <= revision) {
             latest = latest.max(at);
             self.vault.erase(slot);
         }
         self.inbox.ahead.note_acknowledged(&entries.iter().map(|&(index, ..)| index).collect(), latest, self.vault);
         // The reply confirms it, as it does what a position has passed.
         self.inbox.log.hold_until_synced(self.vault);
+        Ok(())
+    }
+
+    /// The disk is old. What was named before it was copied is acknowledged. What has been named since is left in doubt, since
+    /// this disk cannot know whether a lost one had shown it as skipped.
+    pub(super) fn acknowledge_named_before_loss(&mut self) -> Result<(), Refusal> {
+        self.acknowledge_named(self.inbox.named.inherited)?;
+        std::mem::take(&mut self.inbox.named).calls.into_values().for_each(|(_, slot)| self.vault.erase(slot));
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
 
 use crate::api::{Delivery, Entry, Record};
 use crate::clock::{Age, Clock, Stamp};
+use crate::log::MARKS_BYTES;
 use crate::notes::Note;
 use crate::piece::pieces_in;
 use crate::vault::{NoteSlot, Vault};
@@ -50,12 +51,14 @@ impl Keeper {
         self.slot.is_written()
     }
 
-    pub fn handle_record(&mut self, vault: &mut Vault) {
+    /// Returns whether that is news.
+    pub fn handle_record(&mut self, vault: &mut Vault) -> bool {
         self.is_awaited = false;
-        if !self.is_known() && vault.has_room_for(0) {
+        let is_news = !self.is_known() && vault.can_settle(MARKS_BYTES);
+        if is_news {
             self.slot = vault.write(&Note::KeepsRecord);
-            vault.sync();
         }
+        is_news
     }
 
     /// The owner has read on without presenting one.

@@ -50,11 +50,8 @@ impl Destination<'_> {
         self.inbox.log.admit(reader, read, now, self.vault)?;
         self.vault.room_to_acknowledge()?;
         let was_open = self.inbox.log.is_open();
-        let is_foreign = read.from.is_some_and(|position| self.inbox.log.is_foreign(position));
-        if let Some(position) = read.from.filter(|position| self.inbox.log.lost_position() != Some(position.reach())) {
-            self.acknowledge_named(if is_foreign { u64::MAX } else { position.place.revision })?;
-        }
-        if is_foreign {
+        if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
+            self.acknowledge_named_before_loss()?;
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
             let start = read.from.map_or(self.epoch, |position| position.place.epoch);
@@ -63,6 +60,8 @@ impl Destination<'_> {
             self.unqueue_since_loss();
             self.note_served_ahead();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
+        } else if let Some(position) = read.from.filter(|it| self.inbox.log.lost_position() != Some(it.reach())) {
+            self.acknowledge_named(position.place.revision)?;
         }
         // A read that this one displaces is told of itself, and not of this one.
         let continuity = self.continuity();
