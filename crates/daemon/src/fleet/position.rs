@@ -73,7 +73,10 @@ impl Position {
         // NMEA puts each hemisphere just after its angle, and such columns go by any name or none.
         let side_after = |angle, axis| after(angle).filter(|next| next.side(axis).is_some() || next.is_letter_o(axis));
         let sides = side_after(north, Axis::Latitude).zip(side_after(east, Axis::Longitude));
-        let side = |axis| fields.iter().filter(|field| field.is_side(axis)).max_by_key(|it| it.side(axis).is_some());
+        // A row that has a minus leaves the columns for hemispheres empty.
+        let has_minus = [north, east].iter().any(|angle| angle.is_signed() && !angle.is_lettered());
+        let given = || fields.iter().filter(|field| field.has_value() || !has_minus);
+        let side = |axis| given().filter(|field| field.is_side(axis)).max_by_key(|it| it.side(axis).is_some());
         for (axis, angle) in AXES.into_iter().zip([north, east]) {
             let would_flip = |field: &&Field| {
                 side(axis).is_none() && !angle.is_signed() && field.offers_sides(axis) && field.side(axis) == Some(-1.0)
@@ -343,6 +346,7 @@ mod tests {
             ("lat|lon|facing", "38.5|-122.75|E"),
             ("home lat|home lon|lat|lon|X|Y", "1|2|38.5|-122.75|526000|4261000"),
             ("Lat/Long", "38.5, -122.75"),
+            ("lat|N/S|lon|E/W", "38.5||-122.75|"),
             ("Latitud Norte|Longitud Oeste", "38,5|122,75"),
             ("lat|lon|Hemisferio", "38.5|122.75|Oeste"),
             ("lat|lon|Hemisphere", "38.5|122.75|Western"),
