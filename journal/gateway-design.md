@@ -1,5 +1,7 @@
 # The gateway is an application with a spool
 
+Since 0.5.0 the spool is only [a cache](gateway-spool-is-a-cache.md) of what the node holds.
+
 ## Where it runs
 
 | Option | Why not, or why |

@@ -203,8 +203,18 @@ impl Recorder {
         }
         self.place = Place { from, next: from, start, uptime_s: json::Seconds(uptime.max(last_uptime)) };
         let without_body = |entry: &Entry| match entry {
-            &Entry::Message(Delivery { id, len, hops, age, lifetime, later_start, .. }) => {
-                Entry::Message(Delivery { id, len, hops, age, lifetime, later_start, body: None, health: None })
+            &Entry::Message(Delivery { id, len, hops, age, lifetime, later_start, source_date_s, .. }) => {
+                Entry::Message(Delivery {
+                    id,
+                    len,
+                    hops,
+                    age,
+                    lifetime,
+                    later_start,
+                    source_date_s,
+                    body: None,
+                    health: None,
+                })
             }
             skipped => skipped.clone(),
         };

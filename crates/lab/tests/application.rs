@@ -85,6 +85,7 @@ fn message(seq: u64, len: usize, body: Option<Vec<u8>>) -> Entry {
         hops: 3,
         lifetime: std::time::Duration::from_secs(600),
         later_start: None,
+        source_date_s: None,
         health: None,
         age: Default::default(),
     })

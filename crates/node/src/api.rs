@@ -462,6 +462,8 @@ pub struct Delivery {
     pub lifetime: Duration,
     /// The issuer's start that this task, or one after it, came from, if its id names an earlier one. A retry's does.
     pub later_start: Option<Epoch>,
+    /// The Unix time at which its source accepted it, by a clock that may be wrong. It is the same at every reading.
+    pub source_date_s: Option<u32>,
     /// Its source's, on a few of the readings that come to a post.
     pub health: Option<Box<Health>>,
 }

@@ -59,6 +59,7 @@ fn time_watching(nodes: u32) -> Result<()> {
                 hops: 3,
                 lifetime: Duration::from_secs(600),
                 later_start: None,
+                source_date_s: None,
                 health: None,
                 age,
             })

@@ -99,6 +99,9 @@ pub struct Item {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub later_start: Option<Epoch>,
+    /// The Unix time at which its source accepted it, by a clock that may be wrong. It is the same at every reading.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_date_s: Option<u32>,
     /// Its source's, on a few of the readings that come to a post.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub health: Option<Box<Health>>,
@@ -127,14 +130,26 @@ impl From<api::Entry> for Item {
                 lifetime_s: None,
                 base64: None,
                 later_start: None,
+                source_date_s: None,
                 health: None,
             }
         };
         match entry {
             api::Entry::Skipped(id) => bare(EntryKind::Skipped, id),
-            api::Entry::Message(Delivery { id, len, body, hops, age, lifetime, later_start, health }) => Self {
+            api::Entry::Message(Delivery {
+                id,
+                len,
+                body,
+                hops,
+                age,
+                lifetime,
+                later_start,
+                source_date_s,
+                health,
+            }) => Self {
                 health,
                 later_start,
+                source_date_s,
                 bytes: Some(len),
                 hops: Some(hops),
                 age_s: Some(Seconds(age)),
@@ -158,6 +173,7 @@ impl From<Item> for api::Entry {
                 age: json.age_s.unwrap_or_default().0,
                 lifetime: json.lifetime_s.map_or(api::MAX_LIFETIME, |it| it.0),
                 later_start: json.later_start,
+                source_date_s: json.source_date_s,
                 health: json.health,
             }),
         }

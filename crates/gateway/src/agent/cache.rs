@@ -114,7 +114,8 @@ impl Agent {
     /// The node says that the message is over. Returns false while another gateway may yet say what became of it.
     pub fn handle_end(&mut self, message: MessageId) -> bool {
         let tickets = self.tickets_of(message);
-        let is_open = tickets.iter().filter(|&&ticket| self.await_last_report(ticket)).count() > 0;
+        let is_open = tickets.iter().any(|&ticket| self.keeps_its_turn(ticket))
+            || tickets.iter().filter(|&&ticket| self.await_last_report(ticket)).count() > 0;
         if !is_open && !self.has_passed_on(message) {
             self.uncache(message);
         }
@@ -178,7 +179,10 @@ impl Agent {
 
     fn wake(&mut self, ticket: Ticket, ends_ms: u64) {
         // Tasks are shown in their order, so an earlier one that is still dormant is over, or will be shown after this.
-        let earlier = self.queues.ahead(ticket).filter(|earlier| self.cache.dormant.contains_key(earlier));
+        let earlier = self
+            .queues
+            .ahead(ticket)
+            .filter(|earlier| self.cache.dormant.contains_key(earlier) && !self.keeps_its_turn(*earlier));
         earlier.collect::<Vec<_>>().into_iter().for_each(|earlier| self.discard(earlier));
         let Some(held_back) = self.cache.dormant.remove(&ticket) else { return };
         held_back.into_iter().for_each(|ticket| self.queues.release(ticket));
@@ -244,6 +248,13 @@ impl Agent {
         };
         let later: Vec<_> = self.queues.behind(ticket).filter(is_from_the_inbox).collect();
         later.into_iter().for_each(|later| self.cache.make_dormant(later));
+    }
+
+    /// A cancellation cannot stop a task that is on its way to another gateway, so no later one may pass that.
+    fn keeps_its_turn(&self, ticket: Ticket) -> bool {
+        let message = self.spool.name_of(ticket).and_then(|name| self.cache.message_of(&name));
+        let is_alive = message.is_some_and(|(ends_ms, _)| self.clock_ms < ends_ms);
+        is_alive && self.is_task(ticket) && self.spool.booked(ticket).is_some()
     }
 
     fn tickets_of(&self, message: MessageId) -> Vec<Ticket> {

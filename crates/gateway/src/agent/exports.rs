@@ -1,5 +1,7 @@
 //! What comes in from mesh applications, and leaves as bundles.
 
+use std::time::Duration;
+
 use embermesh_bundle::{Class, MessageId, Wire};
 use embermesh_node::api::Delivery;
 use hardy_bpv7::dtn_time::DtnTime;
@@ -13,6 +15,8 @@ use crate::settings::Peer;
 use crate::spool::{Digest, Kind, Origin, Parcel};
 
 const EXPORT_HOP_LIMIT: u64 = 64;
+/// A creation time in the future would let a task run late at a peer that goes by the date.
+const SOURCE_MAY_BE_AHEAD: Duration = Duration::from_secs(10);
 const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
 
 impl Agent {
@@ -52,20 +56,21 @@ impl Agent {
             return Ok(());
         }
         self.has_room_for_exports(class).then_some(()).ok_or(Rejection::Full)?;
-        let is_fragment = len != message.len;
-        let created = if is_fragment { self.date_fragments_of(message) } else { None };
+        let (is_fragment, backdated) = (len != message.len, self.backdating_of(message));
+        let (age, lifetime) = (message.age + backdated, message.lifetime + backdated);
+        let created = if is_fragment { self.date_fragments_of(message.id, age) } else { None };
         let fragment = is_fragment.then_some(FragmentInfo { offset, total_adu_length: message.len });
         // ION keeps only 32 bits of a sequence number.
         let timestamp = CreationTimestamp::from_parts(created, (long_number(message.id) as u32).into());
         let id = Id { source: class_endpoint(message.id.flow.source, class), timestamp, fragment_info: fragment };
         let export = &self.settings.export;
         // It leaves while its message lives, so its first fragment outlives the wait for its last. No task may run late.
-        let lifetime = message.lifetime + export.lifetime() * (class != Class::Task).into();
+        let lifetime = lifetime + export.lifetime() * (class != Class::Task).into();
         let mut bundle = Bundle::new(id, export.destination(class).clone(), Eid::Null, lifetime, part);
         bundle.primary.flags.do_not_fragment = self.export_peer(class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
         let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
-        let age = if stays_undated { dating::leave_undated(&mut bundle, message.age) } else { message.age };
+        let age = if stays_undated { dating::leave_undated(&mut bundle, age) } else { age };
         let name = self.export_name(message, offset, len);
         self.hold_as(name, Origin::Mesh, &bundle, age, None)?;
         self.cache(message, Some(name), offset + len);
@@ -94,12 +99,21 @@ impl Agent {
         }
         let timestamp = CreationTimestamp::from_parts(None, long_number(id));
         let id = Id { source: class_endpoint(flow.source, flow.class), timestamp, fragment_info: None };
-        identity(&Bundle::new(id, Eid::Null, Eid::Null, Default::default(), Vec::new()))
+        identity(&Bundle::new(id, Eid::Null, Eid::Null, Duration::ZERO, Vec::new()))
     }
 
-    fn date_fragments_of(&mut self, message: &Delivery) -> Option<DtnTime> {
-        let created = dating::created(self.wall_ms, message.age).filter(|_| self.trusts_its_date());
-        self.spool.date_fragments(message.id, created.map(|it| it.millisecs())).map(DtnTime::new)
+    /// A peer knows a repeat by its creation time, and an old copy of the spool does not know which that was. So the
+    /// time follows from the date that the source sealed. This is added to both age and lifetime to arrive at it.
+    fn backdating_of(&self, message: &Delivery) -> Duration {
+        let sealed = |date_s| dating::created(i64::from(date_s) * 1000, SOURCE_MAY_BE_AHEAD);
+        let dates = dating::created(self.wall_ms, message.age).zip(message.source_date_s.and_then(sealed));
+        let by_ms = dates.and_then(|(own, sealed)| own.millisecs().checked_sub(sealed.millisecs()));
+        Duration::from_millis(by_ms.filter(|_| self.trusts_its_date()).unwrap_or(0))
+    }
+
+    fn date_fragments_of(&mut self, message: MessageId, age: Duration) -> Option<DtnTime> {
+        let created = dating::created(self.wall_ms, age).filter(|_| self.trusts_its_date());
+        self.spool.date_fragments(message, created.map(|it| it.millisecs())).map(DtnTime::new)
     }
 
     fn export_peer(&self, class: Class) -> Option<&Peer> {

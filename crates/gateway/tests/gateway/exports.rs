@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::Class;
 use embermesh_gateway::agent::Transferred;
 use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
+use embermesh_node::api::Delivery;
 
 use crate::rig::*;
 
@@ -209,6 +210,26 @@ fn nothing_leaves_an_old_copy_of_the_spool_that_the_node_no_longer_holds() {
         rig.export(&delivery(class, 1, 4), 0, b"next".to_vec()).unwrap();
         let sent: Vec<_> = rig.sent_to(0).into_iter().map(|it| it.payload.data).collect();
         assert_eq!(sent, [b"next"]);
+    }
+}
+
+#[test]
+fn a_spool_that_has_forgotten_an_export_makes_the_same_bundle_of_it_with_the_same_time_left() {
+    for (class, len, source_ahead_s) in [(Class::Task, 4, 0), (Class::Task, 4, 8), (Class::Bulk, 8, -86_400)] {
+        let [first, again] = [(5_000, 0), (200_321, 195_300)].map(|(age_ms, later_ms)| {
+            let mut rig = Rig::new("", "", "");
+            let source_date_s = Some((rig.now.wall_ms / 1000 - 5 + source_ahead_s) as u32);
+            let message = Delivery { age: Duration::from_millis(age_ms), source_date_s, ..delivery(class, 0, len) };
+            rig.wait(Duration::from_millis(later_ms));
+            rig.export(&message, 0, b"land".to_vec()).unwrap();
+            let sent = rig.sent_to(0).remove(0);
+            let left = message.lifetime - message.age + 24 * HOUR * (class != Class::Task).into();
+            assert_eq!(sent.primary.lifetime - sent.age().unwrap(), left);
+            let created_ms = sent.primary.id.timestamp.creation_time().unwrap().millisecs() as i64 + DTN_EPOCH_UNIX_MS;
+            assert_eq!(created_ms + sent.age().unwrap().as_millis() as i64, rig.now.wall_ms);
+            sent.primary.id
+        });
+        assert_eq!(first, again);
     }
 }
 

@@ -260,6 +260,23 @@ fn only_the_mesh_can_say_what_became_of_a_task_for_another_gateway() {
 }
 
 #[test]
+fn no_task_passes_a_cancelled_one_that_is_on_its_way_to_another_gateway() {
+    let booking: Booking = BOOKING.parse().unwrap();
+    let mut rig = Rig::with(load(&settings_text("", "", "").replace("ipn:100.7", "ipn:300.1"), &[]).unwrap());
+    let tasks = [0, 1].map(|seq| delivery(Class::Task, seq, 4));
+    rig.agent.handle_tasks_in_turn(&tasks[..1]);
+    rig.export(&tasks[0], 0, b"land".to_vec()).unwrap();
+    assert_eq!(submit_under(&mut rig, booking).len(), 1);
+    rig.agent.handle_tasks_in_turn(&tasks[1..]);
+    rig.export(&tasks[1], 0, b"lift".to_vec()).unwrap();
+    assert!(!rig.agent.handle_end(tasks[0].id));
+    rig.wait(100 * SECOND);
+    assert_eq!(submit_under(&mut rig, booking), [0; 0]);
+    rig.agent.handle_report(&Report { id: booking.id(), outcome: Outcome::Delivered });
+    assert_eq!(submit_under(&mut rig, booking).len(), 1);
+}
+
+#[test]
 fn tasks_from_another_gateway_leave_in_order_whatever_their_sources_service() {
     let mut rig = Rig::new("", "", "");
     for number in [1, 2] {

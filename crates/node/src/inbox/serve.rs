@@ -32,8 +32,8 @@ enum EntryState {
     Damaged,
 }
 
-/// A message's length, its hops, and any health that it carries.
-type About = (u64, u8, Option<Box<Health>>);
+/// A message's length, its hops, any health that it carries, and its sealed date or zero.
+type About = (u64, u8, Option<Box<Health>>, u32);
 
 /// Deals with the open pieces of one flow, and returns whether there was room.
 type Settle<Part> = fn(&mut Part, FlowId, &Ranges) -> bool;
@@ -258,14 +258,15 @@ impl Destination<'_> {
 
     /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
     pub fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
-        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None));
+        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0));
         for seq in pieces {
             let Some(stored) = self.vault.get_piece(self.piece_here(id, seq)?.record) else {
                 self.lose_to_damage(id, &(seq..seq + 1).into());
                 return None;
             };
             body.extend_from_slice(stored.piece.body());
-            about = (stored.piece.head.len, about.1.min(stored.piece.travel.hops), Health::in_head(&stored.piece.head));
+            let (head, hops) = (&stored.piece.head, about.1.min(stored.piece.travel.hops));
+            about = (head.len, hops, Health::in_head(head), about.3.max(head.date_s()));
         }
         Some((body, about))
     }
@@ -274,7 +275,7 @@ impl Destination<'_> {
         let first = self.piece_here(id.flow, id.seq)?;
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
-        let (body, (len, hops, health)) = self.read_pieces(id.flow, pieces)?;
+        let (body, (len, hops, health, date_s)) = self.read_pieces(id.flow, pieces)?;
         let (later_start, age) = (self.inbox.issuers.later_place(id.flow, &first), self.clock.age(first.stamp));
         Some(Delivery {
             id,
@@ -284,6 +285,7 @@ impl Destination<'_> {
             age: Duration::from_millis(age.most.min(first.lifetime_ms.into()).max(age.least)),
             lifetime: Duration::from_millis(first.lifetime_ms.into()),
             later_start,
+            source_date_s: (date_s > 0).then_some(date_s),
             health,
         })
     }

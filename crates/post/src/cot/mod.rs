@@ -280,6 +280,7 @@ mod tests {
                 hops: 1,
                 lifetime: Duration::from_secs(600),
                 later_start: None,
+                source_date_s: None,
                 health: None,
                 age: Duration::from_secs(age_s),
             },

@@ -332,8 +332,17 @@ mod tests {
 
     fn message(seq: u64, len: u64) -> Item {
         let (age, lifetime) = (Duration::ZERO, Duration::from_secs(600));
-        let message =
-            Delivery { id: id(seq), len, body: None, hops: 1, age, lifetime, later_start: None, health: None };
+        let message = Delivery {
+            id: id(seq),
+            len,
+            body: None,
+            hops: 1,
+            age,
+            lifetime,
+            later_start: None,
+            source_date_s: None,
+            health: None,
+        };
         Item::of_entry(Entry::Message(message), None, Moment(0))
     }
 

@@ -154,6 +154,7 @@ mod tests {
             hops: 2,
             lifetime: Duration::from_secs(600),
             later_start: None,
+            source_date_s: None,
             health: None,
             age: Duration::from_secs(age_s),
         }
