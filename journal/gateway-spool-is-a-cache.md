@@ -30,6 +30,7 @@ On 0.4.0, `old-copy-of-a-spool.py` shows a peer's acknowledged reading lost (`HO
 - We thought that an old spool could at worst repeat a bundle under the same id. But the creation time came from the gateway's clock, so the repeat was a new bundle.
   `gateway-under-faults.py HOW=copies WAY=second` had 835 of 5,795 messages leave twice, since exports wait long at a second gateway. The time now comes from the date that the source sealed.
 - What ended behind a waiting head got no final report until the head moved, which can now take days. Skipped entries are acknowledged by id.
+- The first version of that script stopped at the first report for each message, and so took a passing `in_doubt` after a lost disk for the last word. It now waits for `delivered`.
 - A watch showed what had been acknowledged by id as if it still waited. A sighting now says so.
 - With status reports waiting for room, new bookings took whatever room was freed: 5,833 of 13,080 reports came. Nothing is booked now while reports wait.
 

@@ -154,6 +154,10 @@ impl Agent {
         if let Some(ticket) = self.spool.booked_as(report.id) {
             // It may be one whose acceptance was lost in a crash.
             if report.outcome == Outcome::Delivered || !self.awaits_receipt(ticket) {
+                // A node that its inbox has filled takes a few messages at a time, and this has made room for the next.
+                if let Some(slot) = self.queues.slot(ticket).filter(|slot| slot.is_export) {
+                    self.queues.pause(slot.lane, self.clock_ms);
+                }
                 if !self.complete(ticket, Some(report.id)) {
                     return false;
                 }

@@ -147,6 +147,20 @@ fn a_task_that_was_booked_long_before_its_node_took_it_does_not_run_late() {
 }
 
 #[test]
+fn a_full_node_is_offered_the_next_export_as_soon_as_a_receipt_has_made_room() {
+    let mut near = near();
+    exported(&mut near, Class::Reading);
+    near.export(&delivery(Class::Reading, 1, 4), 0, b"wind".to_vec()).unwrap();
+    near.wait(Duration::ZERO);
+    let batch = near.agent.next_for_mesh();
+    near.agent.booked(batch, [Err(Refusal::StoreFull)]);
+    assert!(near.agent.next_for_mesh().is_empty());
+    report(&mut near, Outcome::Delivered);
+    near.wait(Duration::ZERO);
+    assert_eq!(near.agent.next_for_mesh().len(), 1);
+}
+
+#[test]
 fn a_peer_cannot_pass_its_bundle_off_as_an_export() {
     let (marked, mut near, mut far) = (exported(&mut near(), Class::Reading), near(), far("", ""));
     let mut forged = Bundle::decode(&marked.body).unwrap();

@@ -87,7 +87,10 @@ def finals():
 
 
 def is_settled():
-    return len(finals()) == len(sent) and len(acknowledged) == len(offered) == len(set(inbox.bodies()))
+    # After a lost disk, `in_doubt` gives way to `delivered` once the record has settled the message.
+    outcomes = finals()
+    is_final = lambda name, id: outcomes.get(id) == "delivered" or (name in brief and id in outcomes)
+    return all(is_final(*it) for it in sent.items()) and len(acknowledged) == len(offered) == len(set(inbox.bodies()))
 
 
 until(is_settled, 150)
