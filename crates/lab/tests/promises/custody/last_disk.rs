@@ -115,6 +115,65 @@ fn unread_messages_are_mirrored_beyond_15_percent_of_a_carriers_store() {
     assert_all_get_a_new_mirror(Truck, 60);
 }
 
+/// Node 1 is left alone with 90 unread messages, of which its small neighbour 3 has the last as spares.
+fn with_spares(class: Class) -> (Harness, Vec<MessageId>) {
+    let mut mesh = with_small_stores(&[Post, Post, Sensor, Sensor, Sensor, Post], &[3]);
+    mesh.act(1, [StopApplication]);
+    let body = if class == Class::Task { &READING[..220] } else { &READING };
+    let ids: Vec<_> = (0..90).map(|_| mesh.send(2, 1, class, body, DAY_S).unwrap()).collect();
+    mesh.meet(1, 2, 20.0);
+    mesh.act(2, [Kill]);
+    mesh.connect(1, 3);
+    mesh.run_for(300.0);
+    let holding = &mesh.holdings(3)[0];
+    assert!(holding.held.count() == 90 && holding.owed.count() < 90, "{class:?}: {holding:?}");
+    (mesh, ids)
+}
+
+#[test]
+fn spares_of_unread_messages_outlive_their_destinations_disk() {
+    for class in [Class::Reading, Class::Task] {
+        let (mut mesh, ids) = with_spares(class);
+        mesh.act(1, WIPE);
+        mesh.act(1, [StartApplication]);
+        mesh.run_for(120.0);
+        let back = [mesh.delivered(1), mesh.in_doubt(1)].concat();
+        assert!(ids.iter().all(|id| back.contains(id)), "{class:?}: {} came back", back.len());
+    }
+}
+
+#[test]
+fn such_spares_are_sent_once_and_go_when_they_are_read() {
+    for class in [Class::Reading, Class::Task] {
+        let (mut mesh, _) = with_spares(class);
+        let pieces_sent = mesh.status(1).counters.pieces_sent;
+        mesh.run_for(HOUR_S);
+        assert_eq!(mesh.status(1).counters.pieces_sent, pieces_sent, "{class:?}");
+        mesh.act(1, [StartApplication]);
+        mesh.run_for(60.0);
+        assert_eq!(mesh.holdings(3), [], "{class:?}");
+    }
+}
+
+#[test]
+fn such_spares_get_a_mirror_when_a_neighbour_with_room_comes() {
+    let (mut mesh, ids) = with_spares(Class::Reading);
+    mesh.connect(1, 4);
+    mesh.run_for(90.0);
+    let owed = [3, 4].into_iter().flat_map(|node| mesh.holdings(node)).map(|holding| holding.owed.count());
+    assert_eq!(owed.sum::<u64>(), ids.len() as u64);
+}
+
+#[test]
+fn such_spares_come_again_after_they_have_made_way() {
+    let (mut mesh, ids) = with_spares(Class::Reading);
+    (0..80).for_each(|_| _ = mesh.reading(5, 6, 200.0));
+    mesh.meet(3, 5, 100.0);
+    assert!(!mesh.holds(3, ids[89]));
+    mesh.run_for(900.0);
+    assert!(ids.iter().all(|&id| mesh.holds(3, id)));
+}
+
 /// Post 1 has 400 unread readings from sensors that are gone. Drone 2 and sensor 3 are small, and sensor 4 has a post 5.
 fn with_a_backlog_alone() -> Harness {
     let mut mesh = with_small_stores(&[Post, Drone, Sensor, Sensor, Post, Sensor, Sensor, Sensor, Sensor], &[2, 3]);
