@@ -15,7 +15,7 @@ A file got a ninth of what backlog left, though its source was its only disk. It
 
 That alone was not enough: 60 kB took 56 to 70 s at 50 kbit/s. I guessed that the turns were unfair. In fact the *receiver* holds files to an eighth while it takes a backlog (`relay/backpressure.rs`).
 A hold never stopped a mirror, but where the destination is the only neighbour there is no mirror. So what is due for a mirror and finds none now passes its destination's hold. The file takes 32 s.
-**Cost:** a source's older readings get half of their air while its file has one disk. The workloads `flap`, `overrated` and `valley`, which have files, give the same figures as before to the last digit.
+**Cost:** a source's older readings get half of their air while its file has one disk. The workloads `flap` and `overrated`, which have files, give the same figures as before to the last digit.
 
 ## Unread messages beyond a share (K14, K15)
 

@@ -125,17 +125,14 @@ impl Source<'_> {
         let pause = if self.router.route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
         let Some(Outflow { exposure, .. }) = self.outbox.outflows.get_mut(&id) else { return false };
         // One of several on a full channel is itself seldom busy. So on a near link it is enough that they leave too slowly.
-        let span = match is_air_full {
-            true => LEAVES_WITHIN,
-            false if (repeats <= MEASURED_AFTER || exposure.is_metered(now)) && exposure.left >= 1.0 => {
-                2 * LEAVES_WITHIN
-            }
-            false => return false,
-        };
+        let is_slow = (repeats <= MEASURED_AFTER || exposure.is_metered(now)) && exposure.left >= 1.0;
+        if !(is_air_full || is_slow) {
+            return false;
+        }
         let is_measured = waited >= LATE_AFTER.min(pause + MEASURED_AFTER.max(repeats));
         let will_be_late = is_measured && exposure.outlasts(LATE_AFTER.saturating_sub(waited));
         let has_enough =
-            exposure.waiting.count() as f64 >= exposure.left * (pause + span).div_duration_f64(LEAVES_WITHIN);
+            exposure.waiting.count() as f64 >= exposure.left * (pause + LEAVES_WITHIN).div_duration_f64(LEAVES_WITHIN);
         let is_behind = has_enough && (will_be_late || exposure.is_metered(now));
         if is_behind {
             exposure.metered_until = now + METERED_FOR;
