@@ -41,7 +41,7 @@ The refusal has a cause of its own, `reports_unread`, since "the store is at its
 
 ## Backlogs for burnt devices (K56)
 
-Each backlog that did not fit took half of what a carrier had left, so five shut out a task of 60 kB.
+Each backlog that did not fit took half of what a carrier had left, so behind five a task of 60 kB took five flights, and now takes one.
 
 | design | verdict |
 | --- | --- |

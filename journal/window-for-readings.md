@@ -47,7 +47,7 @@ and six of 30 s or more, the worst 43 s. The usual allowance gives 16 s, two and
 
 ## Cost
 
-These were measured with twice the allowance on an idle-looking radio, against 0.4.0, on seed 1 of each reference workload.
+These were measured with twice the allowance on an idle-looking radio, against 0.4.0, on seed 1 of each reference workload. As kept, valley, the three heal storms, chaos and camp again refuse none.
 
 | workloads | messages refused, before and after |
 | --- | --- |
