@@ -66,4 +66,5 @@ cancels it at 62 s. With the device's fault taken out of the case, the task arri
 | `what_is_acknowledged_while_a_wrong_clock_withholds_it_…`, `the_gaps_of_one_flow_…` | They now present the new position. Their assertions are the same. |
 | `a_result_for_a_task_that_ran_is_taken_by_an_old_disk_…`, the end of `a_result_is_taken_only_…` | They demanded the guess. They now demand a refusal, and then the same outcomes on the caller's word. |
 | two in `readers::positions`, one in `readers::ahead` | They took `wants_record` for a lost disk, which `has_lost_a_disk` now says. |
+| the page of an empty disk in the client's `recorder.rs` | It now says `has_lost_a_disk`, as a node does. |
 | the drill's device | It gives its word with each result, since it keeps a list of what it ran. |

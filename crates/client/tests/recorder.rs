@@ -47,7 +47,7 @@ fn take(path: &Path, from: Option<Position>, page: &Page<Entry>) -> Option<Posit
 /// What `recorder` tells a node that has just started on an empty disk.
 fn presented(mut recorder: Recorder, from: Option<Position>) -> Record {
     let mut first = page(99, 0, [], 0);
-    first.continuity.wants_record = true;
+    (first.continuity.wants_record, first.continuity.has_lost_a_disk) = (true, true);
     recorder.handle_page(from, &first).unwrap()
 }
 
