@@ -42,6 +42,7 @@ and six of 30 s or more, the worst 43 s. The usual allowance gives 16 s, two and
 
 - Several sources that burst at once on one channel each see it idle, and cannot know of the others until they have tried.
 - On a full channel a link can be taken for poor, and a source's share then falls to a third. What it had accepted can be a few seconds late. `nor_at_any_timing_when_five_sources_share_the_channel` is expected to fail.
+- A batch that fits the window can still be late over a lossy link. In seed 860000279, 100 readings cross 20 kbit/s with 30% loss, the radio is only a third busy, and 11 go with their source after 55 s. 0.4.0 fails it too. The link's pace is the likely cause, and was not traced. It was the only loss in 4,000 further seeds.
 - 4 KiB may always wait, and at 3 kbit/s that takes 25 s alone. A smaller floor would refuse a sensor's usual readings during another's storm.
 - What was accepted while alone takes the time that it takes, and so do readings that queue behind it.
 
