@@ -37,3 +37,24 @@ The same cause lost readings when the *post's* key was revoked, and when a wiped
 
 `crates/node/src/tests/quarantine.rs`, and the manual's procedure on real processes in `crates/cli/tests/node/keys.rs`. The two tests that were expected to fail demanded that the reading be *delivered*, which the proof rules out.
 They keep their names, and now demand that 200 readings, an alert and a file cross three hops, outlive a restart and be read back byte for byte, with no entry and no ledger.
+
+## What a second look found
+
+The choice for a full quarantine was wrong. It assumed that a keeper always remains, but a source and its mirror often burn together, and a custodian drops what is `Invalid`.
+Of 100 readings that only a truck had, 27 reached a small post's quarantine and 73 were lost. So were 73 that had come back to a wiped source.
+
+| option | verdict |
+| --- | --- |
+| Relays never drop what is refused under a revoked key. | A carrier would keep every forgery for its lifetime, though the quarantine had it. |
+| Answer `StoreFull` alone. | Safe, but the pieces cross the air again every 4 s. |
+| The giver rests whatever is outdated and refused for room. | A successor's first seals count as outdated too, so a full destination would delay them by up to half an hour. |
+| **Answer `StoreFull`, and add the optional record `TurnedAway`.** | Chosen. The giver treats it as `Invalid` but drops nothing. One of 0.4.0 skips it, keeps the pieces, and offers them every 4 s. |
+
+A carrier now keeps forgeries while the quarantine is full, until someone empties that or their lifetime ends.
+
+An answer has one reason, and the last refusal of a run set it for all. So a piece that only lacked room could be called `Invalid`, and dropped. `Invalid` now goes in an answer of its own.
+
+Unread messages were moved into the quarantine only within its share: 28 of 150, in a store that was a quarter full. They take no new room, so the share no longer applies.
+
+**Open.** They are copied in one step, and the originals' room comes back only later. So those beyond the store's free room are dropped, and come again only if a keeper has them
+(`so_do_unread_messages_that_take_more_than_the_room_that_is_free`). Moving them in steps needs a state in which a piece is in its flow and must not be served.

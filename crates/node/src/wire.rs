@@ -75,6 +75,11 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// From the destination, after it has refused these for want of room: their keys are revoked, and its quarantine is full.
+    TurnedAway {
+        flow: FlowId,
+        pieces: Ranges,
+    },
     /// Whether the sender has a use for the meeting. It starts with one.
     Needed(bool),
     /// A record with alerts follows, as [`RecentAlerts`] shortens it.
@@ -109,6 +114,7 @@ wire_enum!(Record {
     150 => PagesOffered(offers),
     151 => PagesWanted(names),
     152 => Page { page, revoked },
+    153 => TurnedAway { flow, pieces },
 });
 
 impl Record {

@@ -1,8 +1,8 @@
 //! Readings, alerts and files for this node whose seals were good until a key was revoked.
 //!
 //! Nobody can tell a burnt sensor's backlog from its captor's forgeries, so such a message is refused, and no ledger or
-//! floor hears of it. But a copy stays here until someone drops it, or the same message comes with a seal in force. A
-//! keeper goes on offering its copy, so what finds no room comes again.
+//! floor hears of it. But a copy stays here until someone drops it, or the same message comes with a seal in force. What
+//! finds no room stays with whoever brought it, and comes again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
@@ -12,7 +12,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq, Wire, wire
 use embermesh_store::RECORD_OVERHEAD;
 
 use crate::api::{MAX_INLINE_BYTES, Quarantined, Refusal};
-use crate::clock::Stamp;
+use crate::clock::{Age, Stamp};
 use crate::core::Core;
 use crate::flow::Held;
 use crate::inbox::largest_of;
@@ -136,7 +136,7 @@ impl Quarantine {
     fn turn_away(&mut self, source: NodeId, vault: &mut Vault) {
         let (sources, slot) = &mut self.turned_away;
         if sources.len() < MOST_SOURCES_NAMED && sources.insert(source) {
-            tracing::warn!(%source, "the quarantine cannot take a message; its keeper will offer it again");
+            tracing::warn!(%source, "the quarantine cannot take a message; its holder will offer it again");
             let note = Note::TurnedAway(sources.iter().copied().collect());
             if vault.can_note(note.to_bytes().len()) {
                 vault.rewrite(slot, &note);
@@ -166,8 +166,16 @@ impl Quarantine {
 }
 
 impl Core {
-    /// Whether a piece that has reached this node belongs in the quarantine.
-    pub fn is_for_quarantine(&mut self, flow: FlowId, piece: &Piece) -> bool {
+    /// If a piece that has arrived belongs in the quarantine, returns whether its giver may let it go.
+    pub fn quarantine_arrival(&mut self, flow: FlowId, piece: &Piece, age: Age) -> Option<bool> {
+        if age.least >= piece.head.lifetime_ms.into() || !self.is_for_quarantine(flow, piece) {
+            return None;
+        }
+        self.counters.rejected += 1;
+        Some(self.quarantine(flow, piece.clone(), self.clock.stamp(age), false))
+    }
+
+    fn is_for_quarantine(&mut self, flow: FlowId, piece: &Piece) -> bool {
         flow.destination == self.me
             && may_be_quarantined(flow.class)
             && piece.head.len <= largest_of(flow.class)
@@ -175,36 +183,39 @@ impl Core {
             && self.keyring.was_genuine_until_revoked(&flow, piece)
     }
 
-    /// Keeps a copy of the piece if there is room. One that `is_stored` already is about to give its own room back.
-    pub fn quarantine(&mut self, flow: FlowId, piece: Piece, stamp: Stamp, is_stored: bool) {
+    /// Keeps a copy of the piece, or returns false if it is turned away. One that `is_stored` already is about to give its
+    /// own room back and may have no other holder, so no share limits it.
+    fn quarantine(&mut self, flow: FlowId, piece: Piece, stamp: Stamp, is_stored: bool) -> bool {
         let (message, quarantine) = (piece.head.message(piece.seq), &mut self.decrees.quarantine);
         let id = MessageId { flow, seq: message.start };
         if quarantine.dropped.get(&flow).is_some_and(|(dropped, _)| dropped.pieces.contains(id.seq)) {
-            return;
+            return true;
         }
         if let Some(known) = quarantine.pieces.get(&(id, piece.seq)).and_then(|held| self.vault.get_piece(held.record))
         {
-            // One of the two is a forgery.
-            if known.piece.body() != piece.body() {
+            let is_same = known.piece.body() == piece.body();
+            if !is_same {
+                // One of the two is a forgery.
                 quarantine.turn_away(flow.source, &mut self.vault);
             }
-            return;
+            return is_same;
         }
         // A message that cannot fit whole is not begun.
         let pieces = if quarantine.has(id) { 1 } else { message.end - message.start };
         let more = Footprint { bytes: pieces * (piece.sealed.len() as u64 + HEAD_BYTES), pieces };
         let (all, its_own) = (quarantine.all, quarantine.by_source.get(&flow.source).copied().unwrap_or_default());
-        let fits = self.room().is_within_quarantine_share(all, its_own, more)
-            && (is_stored || self.room().may_grow_quarantine(more.bytes));
+        let fits = is_stored
+            || (self.room().is_within_quarantine_share(all, its_own, more)
+                && self.room().may_grow_quarantine(more.bytes));
         let stored = StoredPiece { flow, stamp, origin: Origin::Quarantined, piece };
         let quarantine = &mut self.decrees.quarantine;
-        match fits.then(|| self.vault.put_quarantined(&stored)) {
-            Some(Ok((record, bytes))) => {
-                quarantine.insert(id, Held::new(&stored, record, bytes), &mut self.vault);
-                quarantine.written = self.vault.sync();
-            }
-            _ => quarantine.turn_away(flow.source, &mut self.vault),
-        }
+        let Some(Ok((record, bytes))) = fits.then(|| self.vault.put_quarantined(&stored)) else {
+            quarantine.turn_away(flow.source, &mut self.vault);
+            return false;
+        };
+        quarantine.insert(id, Held::new(&stored, record, bytes), &mut self.vault);
+        quarantine.written = self.vault.sync();
+        true
     }
 
     /// Copies pieces that a revocation is about to take out of the inbox.

@@ -85,16 +85,23 @@ impl Core {
         }
     }
 
-    /// Drops those `among` some pieces that came from elsewhere with a seal of their source's revoked keys.
-    pub fn drop_revoked_pieces(&mut self, id: FlowId, among: &Ranges) {
+    /// Those `among` some pieces that came from elsewhere with a seal of their source's revoked keys.
+    pub fn revoked_among(&mut self, id: FlowId, among: &Ranges) -> Vec<Held> {
         let Some(flow) = self.flows.get(&id).filter(|_| self.keyring.revoked_up_to(id.source).is_some()) else {
-            return;
+            return Vec::new();
         };
         let is_revoked = |held: &&Held| {
             held.origin == Origin::Received
                 && self.vault.get_piece(held.record).is_some_and(|one| self.keyring.has_revoked_seal(&id, &one.piece))
         };
-        let revoked: Vec<Held> = flow.among(among).filter(is_revoked).copied().collect();
+        flow.among(among).filter(is_revoked).copied().collect()
+    }
+
+    pub fn drop_revoked_pieces(&mut self, id: FlowId, among: &Ranges) {
+        let revoked = self.revoked_among(id, among);
+        if revoked.is_empty() {
+            return;
+        }
         let mut pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
         if id.destination == self.me && !self.destination().await_again(id, &pieces) {
             pieces.subtract(&self.flows[&id].in_doubt);

@@ -61,7 +61,7 @@ impl Core {
         }
         // A destination has checked the seals itself.
         if let Some((Reason::Invalid, pieces)) = refused.filter(|_| id.destination != self.me) {
-            self.dispute(id, from, &pieces);
+            self.dispute(id, from, &pieces, false);
         }
     }
 }

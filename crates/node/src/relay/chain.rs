@@ -59,7 +59,7 @@ impl Core {
         let is_stale = |held: &&Held| self.clock.most_age_whatever_the_date(held.stamp) >= held.lifetime_ms.into();
         let stale: Ranges = flow.among(returned).filter(is_stale).map(|held| held.seq).collect();
         if !stale.is_empty() {
-            self.dispute(id, from, &stale);
+            self.dispute(id, from, &stale, false);
         }
     }
 }

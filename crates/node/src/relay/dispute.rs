@@ -9,7 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
 use crate::core::Core;
-use crate::flow::{DatedRanges, Proof};
+use crate::flow::{DatedRanges, Flow, Proof};
 use crate::keyring::Standing;
 use crate::neighbour::lane_of;
 use crate::piece::Piece;
@@ -22,21 +22,35 @@ const RESTS_FOR: Duration = Duration::from_secs(60);
 /// A revoked node's pieces are most likely refused for good, but it may have new keys that this node has not heard of.
 const RESTS_IF_REVOKED: Duration = Duration::from_secs(1800);
 
+impl Flow {
+    fn rest(&mut self, pieces: &Ranges, now: Instant) {
+        if !pieces.is_empty() {
+            self.disowned = DatedRanges { pieces: self.disowned.pieces.union(pieces), at: now };
+        }
+    }
+}
+
 impl Core {
-    /// `accuser` says that the seals of `pieces`, which it had from this node, are false.
-    pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges) {
+    /// `accuser` says that the seals of `pieces`, which it had from this node, are false. If they `are_turned_away`
+    /// from its quarantine, these may be their only copies.
+    pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges, are_turned_away: bool) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         self.dirty.insert(id);
         flow.seals_refused_at = Some(self.clock.now());
-        let is_revoked = self.keyring.may_have_outdated_seals(&id);
+        let is_revoked = are_turned_away || self.keyring.may_have_outdated_seals(&id);
         // These pieces will rest or have new seals, so the others need not wait.
         if is_revoked && (id.source != self.me || flow.outdated.extract(pieces) == *pieces) {
             flow.exchange_mut(accuser).into_iter().for_each(|exchange| exchange.refusals.pause_all(self.clock.now()));
         }
         if id.source == self.me {
             flow.reseals = true;
-            // What came back under a revoked key cannot be sealed again. It has now had its chance of the quarantine.
-            return self.drop_revoked_pieces(id, pieces);
+            // What came back under a revoked key cannot be sealed again, so only the quarantine has a use for it.
+            if !are_turned_away {
+                return self.drop_revoked_pieces(id, pieces);
+            }
+            let resting = self.revoked_among(id, pieces).iter().map(|held| held.seq).collect();
+            let now = self.now();
+            return self.flow_mut(id).rest(&resting, now);
         }
         let (mut replaceable, mut disowned) = (Ranges::default(), Vec::new());
         for exchange in flow.exchanges.iter_mut().filter(|exchange| exchange.peer != accuser) {
@@ -47,13 +61,13 @@ impl Core {
                 disowned.push((exchange.peer, theirs.split_lowest(MOST_RANGES)));
             }
         }
-        let condemned = if accuser == id.destination { pieces } else { &replaceable };
-        flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.vault);
-        let resting = if is_revoked { pieces } else { &replaceable }.intersection(flow.held());
-        if !resting.is_empty() {
-            flow.outdated.add(&resting);
-            flow.disowned = DatedRanges { pieces: flow.disowned.pieces.union(&resting), at: self.clock.now() };
+        if !are_turned_away {
+            let condemned = if accuser == id.destination { pieces } else { &replaceable };
+            flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.vault);
         }
+        let resting = if is_revoked { pieces } else { &replaceable }.intersection(flow.held());
+        flow.outdated.add(&resting);
+        flow.rest(&resting, self.clock.now());
         for (peer, pieces) in disowned {
             self.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
         }
@@ -125,6 +139,12 @@ impl Core {
         exchange.forget(&given);
         exchange.refusals.pause(Purpose::Forward, now + RESEND_AFTER);
         flow.take_custody(&given.intersection(flow.held()), || self.relay.new_round());
-        self.dispute(id, from, &given);
+        self.dispute(id, from, &given, false);
+    }
+
+    pub(super) fn hear_turned_away(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
+        if let Some(flow) = self.flows.get(&id).filter(|_| from == id.destination) {
+            self.dispute(id, from, &pieces.intersection(flow.held()), true);
+        }
     }
 }

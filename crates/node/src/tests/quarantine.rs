@@ -212,3 +212,99 @@ fn a_mirror_offers_a_replaced_sensors_backlog_ever_more_rarely() {
     mesh.run_for(4 * HALF_AN_HOUR);
     assert!((2..=10).contains(&mesh.status(1).counters.rejected));
 }
+
+/// Empties the quarantine every half hour, as an operator would, and returns what was in it.
+fn take_for_three_hours(mesh: &mut Mesh) -> Vec<MessageId> {
+    let mut taken = Vec::new();
+    for _ in 0..6 {
+        taken.extend(drop_all(mesh, 1));
+        mesh.run_for(HALF_AN_HOUR);
+    }
+    taken.sort();
+    taken
+}
+
+/// Sensor 4 burns together with its mirror, and truck 2 has only custody of their backlog.
+#[test]
+fn what_a_full_quarantine_turns_away_stays_with_a_custodian_that_is_its_only_holder() {
+    for destination in [Post, Truck] {
+        let roles = [destination, Truck, Sensor, Sensor, Post];
+        let mut mesh = Mesh::with_caps(&roles, &[(3, 4)], &[(1, 256_000)]);
+        let sent: Vec<_> = (0..100).map(|_| mesh.send(4, 1, Reading, &[b'x'; 300])).collect();
+        mesh.run_for(90);
+        mesh.cut(3, 4);
+        mesh.publish(1, revocation(4));
+        mesh.connect(2, 3);
+        mesh.connect(1, 2);
+        mesh.run_for(2);
+        mesh.cut(2, 3);
+        mesh.run_for(600);
+        assert!(mesh.core(2).flows.get(&sent[0].flow).is_none_or(|flow| flow.kept().is_empty()));
+        assert_eq!(mesh.status(1).quarantine_turned_away, [NodeId(4)]);
+        assert!(mesh.status(1).counters.rejected <= 200, "it is offered too often");
+        let taken = take_for_three_hours(&mut mesh);
+        assert!(taken == sent, "{} of {} reached a {destination:?}", taken.len(), sent.len());
+        assert!(sent.iter().all(|&id| !mesh.owes(2, id)));
+    }
+}
+
+#[test]
+fn and_with_a_wiped_source_that_cannot_seal_it_again() {
+    let mut mesh = Mesh::with_caps(&[Post, Truck, Sensor], &[(2, 3)], &[(1, 256_000)]);
+    let sent: Vec<_> = (0..100).map(|_| mesh.send(3, 1, Reading, &[b'x'; 300])).collect();
+    mesh.run_for(60);
+    mesh.burn(3);
+    mesh.start(3);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    mesh.publish(3, revocation(3));
+    rekey(&mut mesh, 3, 1);
+    mesh.connect(1, 3);
+    mesh.run_for(600);
+    assert!(mesh.status(1).counters.rejected <= 500, "it is offered too often");
+    let taken = take_for_three_hours(&mut mesh);
+    assert!(taken == sent, "{} of {}", taken.len(), sent.len());
+}
+
+#[test]
+fn a_live_source_seals_again_what_a_full_quarantine_has_turned_away() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor, Sensor], &[(3, 4)], &[(1, 256_000)]);
+    let sent: Vec<_> = (0..100).map(|_| mesh.send(4, 1, Reading, &[b'x'; 300])).collect();
+    mesh.run_for(90);
+    mesh.cut(3, 4);
+    rekey(&mut mesh, 4, 1);
+    [(1, 2), (2, 3)].into_iter().for_each(|(one, other)| mesh.connect(one, other));
+    mesh.run_for(90);
+    assert_eq!(mesh.status(1).quarantine_turned_away, [NodeId(4)]);
+    mesh.connect(3, 4);
+    mesh.run_for(90);
+    assert!(sent.iter().all(|&id| mesh.outcomes(id) == [Delivered]) && ids(&mut mesh, 1).is_empty());
+}
+
+/// They are on the disk already, and no other may have them.
+#[test]
+fn unread_messages_go_into_the_quarantine_beyond_its_share() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(1, 256_000)]);
+    mesh.set_application_stuck(1, true);
+    let sent: Vec<_> = (0..150).map(|_| mesh.send(2, 1, Reading, &[b'x'; 300])).collect();
+    mesh.run_for(90);
+    mesh.cut(1, 2);
+    mesh.publish(1, revocation(2));
+    mesh.start(1);
+    assert_eq!(ids(&mut mesh, 1).len(), sent.len());
+}
+
+/// A known failure: journal/quarantine.md.
+#[test]
+#[should_panic(expected = "had no room to be moved")]
+fn so_do_unread_messages_that_take_more_than_the_room_that_is_free() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(1, 256_000)]);
+    mesh.set_application_stuck(1, true);
+    let sent: Vec<_> = (0..400).map(|_| mesh.send(2, 1, Reading, &[b'x'; 300])).collect();
+    mesh.run_for(90);
+    let stored = mesh.core(1).flows[&sent[0].flow].held().count() as usize;
+    mesh.cut(1, 2);
+    mesh.publish(1, revocation(2));
+    mesh.run_for(60);
+    assert_eq!(ids(&mut mesh, 1).len(), stored, "some had no room to be moved");
+}
