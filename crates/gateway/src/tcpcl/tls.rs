@@ -10,7 +10,7 @@ use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use x509_parser::asn1_rs::{FromDer, Ia5String, TaggedExplicit};
+use x509_parser::asn1_rs::{Any, FromDer, TaggedExplicit};
 use x509_parser::extensions::GeneralName;
 
 /// `id-kp-bundleSecurity`, 1.3.6.1.5.5.7.3.35: the only key usage that RFC 9174 asks a certificate to have.
@@ -82,8 +82,9 @@ impl Proof {
 fn node_named(name: &GeneralName) -> Option<eid::NodeId> {
     match name {
         GeneralName::OtherName(kind, value) if kind.as_bytes() == BUNDLE_EID => {
-            let (_, text) = TaggedExplicit::<Ia5String, _, 0>::from_der(value).ok()?;
-            text.into_inner().as_ref().parse().ok()
+            // The RFC asks for an IA5String, but some tools can only write UTF-8.
+            let (_, text) = TaggedExplicit::<Any, _, 0>::from_der(value).ok()?;
+            str::from_utf8(text.into_inner().data).ok()?.parse().ok()
         }
         // The RFC's drafts put it here.
         GeneralName::URI(uri) => uri.parse().ok(),

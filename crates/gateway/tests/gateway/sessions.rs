@@ -305,8 +305,14 @@ async fn a_certificate_that_names_another_node_is_refused_though_its_host_name_f
         CustomExtension::from_oid_content(&[2, 5, 29, 17], [&[0x30, 38][..], &host, &id].concat())
     };
     let by_draft = |id: &str| SanType::URI(id.try_into().unwrap());
+    let in_utf8 = SanType::OtherName((vec![1, 3, 6, 1, 5, 5, 7, 8, 11], "ipn:3.0".into()));
     let (issued, mut senders) = (
-        [(None, Some(by_draft("ipn:3.0"))), (Some(by_rfc("ipn:3.0")), None), (Some(by_rfc("ipn:1.0")), None)],
+        [
+            (None, Some(in_utf8)),
+            (None, Some(by_draft("ipn:3.0"))),
+            (Some(by_rfc("ipn:3.0")), None),
+            (Some(by_rfc("ipn:1.0")), None),
+        ],
         Vec::new(),
     );
     for (number, (names, uri)) in (0..).zip(issued) {
@@ -315,7 +321,7 @@ async fn a_certificate_that_names_another_node_is_refused_though_its_host_name_f
         senders.push(Peer::join(start(west, 1, &SimDisk::new()).await, "ipn:100.0").await);
         senders.last_mut().unwrap().hand_over(&bundle("ipn:100.1", "ipn:200.1", number, b"x")).await;
     }
-    assert_eq!(Peer::join(east, "ipn:200.0").await.collect().await.primary.id.timestamp.sequence_number(), 2);
+    assert_eq!(Peer::join(east, "ipn:200.0").await.collect().await.primary.id.timestamp.sequence_number(), 3);
 }
 
 #[tokio::test]
