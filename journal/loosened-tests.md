@@ -65,6 +65,8 @@ A second reader checked these changes:
 | Its stray node is at 1, 1 and not at 0, 0. | As strict. It is as far off, and 0, 0 has its own test. |
 | The TAK tests in `post.rs` match only the end of a uid. | As strict together with `two-fleets-share-tak-uids.py`, which checks the rest. |
 
+`a_sensor_enrolled_later_is_heard_by_a_running_post_once_it_is_announced` waited for its post to count a forgery, which was the false cause. It now waits for the post to list the sensor as unannounced.
+
 ## A commit's size
 
 `4de7944d` raised the limit in `the_usual_commit_is_one_write_and_one_sync` from 410 bytes to 435, when it began to write each tombstone twice, and put nothing as strict in its place.
