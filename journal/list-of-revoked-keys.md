@@ -29,7 +29,8 @@ Pages are not decrees, because 0.4.0 could never match the digest of a node that
 - In a fleet with any revocation, each meeting offers the pages' names: 9 bytes for up to 256 nodes, and about 290 for 4,162.
 - One more revocation sends one page, which with its offer is under 1,500 bytes on air at 3,000 revoked nodes (`one_more_revocation_takes_one_page_of_air_and_no_more_room`).
 - Pages take up to an eighth of a store. A 128 kB store holds most of a list of 4,162, and six of them hold it all between them.
-- `publish` of 0.4.0 refuses the new file, and says to use a newer release.
+- `publish` of 0.4.0 refuses the new file, and says to use a newer release. A *node* of 0.4.0 refused the list too, so an operator who had upgraded only the fleet's folder
+  could not revoke at all. The new `publish` now gives such a node the decree alone, and says so. On real processes, a revocation then shuts its node out through any mix of the two releases.
 
 ## What no design can mend
 
