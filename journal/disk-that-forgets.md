@@ -24,6 +24,9 @@ The probe is made only on an overlay. A ramfs shows in `statfs` by having no blo
 One run as root left segments that the service could not open, and its error named no file. Giving each new file the folder's owner would refuse nobody, but root would then `chown` paths that the service's user controls.
 So root is refused on another user's folder, and the error for a closed segment names it and its owner. A folder whose tag is root's is let through: that node already runs as root, and an upgrade must not stop it.
 
+That missed file systems that give every file one owner, as FAT does with `uid=`. Root's tag is not root's there, so a node that ran under 0.4.0 was refused after the upgrade, and `chown` could not help.
+Root is now refused only if a new file would be its own. This was tried with `bindfs --force-user`, since the machine had no FAT.
+
 ## `RequiresMountsFor`
 
 With it, a mount that fails once fails the unit's start job, and `Restart=` does not apply. The node waits for a listed disk by itself, so the unit is now only ordered after the mount. By the manual, `StateDirectory=` still requires

@@ -30,3 +30,15 @@ async fn a_node_that_has_been_running_as_root_in_another_users_folder_still_star
     sh(&rig.path(2, ""), "chown 4556 data");
     assert!(rig.start(2, "").await.client.status().await.unwrap().faults.is_empty());
 }
+
+/// As FAT does when it is mounted with `uid=`. There `chown` cannot give the folder to root.
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and bindfs"]
+async fn root_may_use_a_file_system_that_gives_every_file_one_owner() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let home = rig.path(2, "");
+    sh(&home, "mv data card; mkdir data; bindfs --force-user=4556 --chown-ignore card data");
+    let opened = embermesh_store::FolderDisk::open(home.join("data")).map(drop);
+    sh(&home, "umount -l data");
+    opened.unwrap();
+}
