@@ -189,15 +189,14 @@ impl Harness {
     }
 
     /// What the source has been told about a message, in order. As the manual says, a warning that may be outdated counts
-    /// only if there has been no final report.
+    /// only if there has been no final report. It keeps its mark, so that a needless one fails a test.
     pub fn outcomes(&self, id: MessageId) -> Vec<Outcome> {
         let reports = self.reports(id.flow.source.0).iter();
         reports.filter(|report| report.id == id).fold(Vec::new(), |mut told, report| {
             let has_ended = told.iter().any(|one| matches!(one, Outcome::Delivered | Outcome::Expired));
-            told.extend(match report.outcome {
-                Outcome::MayBeOutdated(warning) => (!has_ended).then(|| warning.into()),
-                ref outcome => Some(outcome.clone()),
-            });
+            if !(has_ended && matches!(report.outcome, Outcome::MayBeOutdated(_))) {
+                told.push(report.outcome.clone());
+            }
             told
         })
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use embermesh_node::api::{Outcome, TaskResult};
+use embermesh_node::api::{Outcome, TaskResult, Warning};
 
 use super::*;
 
@@ -205,7 +205,7 @@ fn an_unread_warning_comes_back_though_the_application_last_read_in_an_earlier_s
     mesh.act(1, WIPE);
     mesh.act(1, [Action::StartApplication]);
     mesh.run_for(60.0);
-    assert_eq!(mesh.outcomes(task), [Outcome::Overdue]);
+    assert_eq!(mesh.outcomes(task), [Outcome::MayBeOutdated(Warning::Overdue)]);
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn an_old_disk_at_the_source_still_reports_what_was_open() {
         |id| mesh.reports(2).iter().filter(|one| one.id == id).map(|one| one.outcome.clone()).collect::<Vec<_>>();
     assert_eq!([told(open), told(new)], [[MayBeOutdated(Warning::Overdue)], [Overdue]]);
     mesh.meet(1, 2, 30.0);
-    assert_eq!(mesh.outcomes(open), [Overdue, Expired]);
+    assert_eq!(mesh.outcomes(open), [MayBeOutdated(Warning::Overdue), Expired]);
 }
 
 #[test]
@@ -150,6 +150,6 @@ fn an_empty_disk_warns_of_what_its_mirror_has_given_back() {
         );
         mesh.connect(1, 2);
         mesh.run_for(600.0);
-        assert_eq!(mesh.outcomes(id), [Overdue, Expired]);
+        assert_eq!(mesh.outcomes(id), [MayBeOutdated(Warning::Overdue), Expired]);
     }
 }

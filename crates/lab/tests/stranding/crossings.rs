@@ -143,3 +143,32 @@ fn messages_pass_between_such_carriers_to_a_device_that_sends_readings() {
 fn messages_pass_between_such_carriers_to_a_device_that_sends_nothing() {
     assert_eq!(between_carriers(false, &outward(BEYOND_THE_CARRIERS)), NOTHING, "stranded");
 }
+
+/// Copies have gone to a post in search of a track, and the device then turns up somewhere else.
+#[test]
+fn what_went_to_a_post_for_want_of_a_track_is_delivered_once_and_cleared_away() {
+    const DEVICE: u32 = 43;
+    for (turns_up_at, sender_burns) in [(20, false), (41, false), (2, false), (20, true), (41, true)] {
+        let mut mesh = Harness::new(&[vec![Role::Post; 2], vec![Role::Sensor; 41]].concat());
+        connect(&mut mesh, &line([POST].into_iter().chain(3..=42).chain([2])));
+        mesh.run_for(20.0);
+        let mut ids = vec![send(&mut mesh, 20, DEVICE, Class::Reading), send(&mut mesh, 20, DEVICE, Class::Bulk)];
+        ids.extend([POST, 2].map(|post| send(&mut mesh, post, DEVICE, Class::Task)));
+        mesh.run_for(3600.0);
+        let sent = |mesh: &mut Harness| (1..DEVICE).map(|node| mesh.status(node).counters.pieces_received).sum::<u64>();
+        let before = sent(&mut mesh);
+        mesh.run_for(3600.0);
+        assert_eq!(sent(&mut mesh), before, "copies go round");
+        if sender_burns {
+            cut(&mut mesh, &[(19, 20), (20, 21)]);
+            mesh.connect(19, 21);
+        }
+        mesh.connect(if sender_burns && turns_up_at == 20 { 19 } else { turns_up_at }, DEVICE);
+        mesh.run_for(3600.0);
+        let mut delivered = mesh.delivered(DEVICE);
+        [&mut delivered, &mut ids].into_iter().for_each(|all| all.sort());
+        assert_eq!(delivered, ids, "at {turns_up_at}");
+        let holds = |node: &u32| mesh.holdings(*node).iter().any(|one| one.flow.destination.0 == DEVICE);
+        assert!((1..DEVICE).filter(holds).all(|node| sender_burns && node == 20), "at {turns_up_at}");
+    }
+}
