@@ -58,12 +58,9 @@ class Owner:
     def read_reports(self, client: Client) -> None:
         self._application.reads_reports.wait()
         page = client.page("reports", self._positions.get("reports"), **self._name)
-        for report in page["reports"]:
-            if (
-                report.get("may_be_outdated")
-                and report["id"] in self._application.ended
-            ):
-                continue
+        warnings = page.get("may_be_outdated", [])
+        news = [it for it in warnings if it["id"] not in self._application.ended]
+        for report in news + page["reports"]:
             text = (report.get("result") or {}).get("text")
             self._note("report", id=report["id"], outcome=report["outcome"], text=text)
             if report["outcome"] in ("delivered", "expired", "finished"):

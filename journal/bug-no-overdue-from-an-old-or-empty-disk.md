@@ -41,3 +41,16 @@ are the same in both, and a report needs an id. Only the application has the id.
 - A lodged warning was dropped if the application's position was from another start than the one that lodged it. It now goes back, marked (`an_unread_warning_comes_back_though_the_application_last_read_in_an_earlier_start`).
 
 **Cost.** A marked warning of a message that ended long ago can be the last report, since its destination has forgotten the outcome. An application that asked for no receipt then sees an `overdue` for a reading that was delivered.
+
+## A mark was not enough
+
+The marked warnings first went among the other reports. Two testers' scripts of earlier bugs then failed (`in-doubt-after-delivered`, twice), and the outside audit found four `overdue` after a final report on one seed.
+They were right: 0.4.0 promised that nothing follows a final report, and a program written for that never looks at a new field.
+
+| option | verdict |
+| --- | --- |
+| A new word for `outcome` | An old program still takes it for the message's latest state, or fails on it. |
+| Withhold them unless a reader asks | Safe, but the default is again silence. |
+| **A list of their own in the page** | Always given, and an old program cannot mistake them. The command prints them on standard error, and Python logs them. |
+
+Watchers and MQTT consumers still get them in line, marked. `test_outdated_warnings.py` and both scripts guard it.

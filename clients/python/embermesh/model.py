@@ -154,6 +154,8 @@ class Report:
 class Page(Generic[T]):
     items: list[T]
     next: str
+    may_be_outdated: list[T] = field(default_factory=list)
+    """Warnings from a node on an old disk. Each may follow a final report that you have."""
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """The calls that an application makes of its node."""
 
 import json
+import logging
 import math
 import os
 import time
@@ -44,6 +45,10 @@ TASKS_REMEMBERED = 10_000  # The most that a page can hold.
 DOWNLOAD_STEP_BYTES = 1 << 20
 
 Item = TypeVar("Item", bound=Message | Skipped | Report)
+
+
+def _log_outdated(report: Report) -> None:
+    logging.getLogger("embermesh").warning("%s is %s, unless you have its final report", report.id, report.outcome)
 
 
 class Node:
@@ -162,7 +167,10 @@ class Node:
 
     def read_reports(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Report]:
         page = self._read("/v1/reports", position, most, wait_s, self._reader)
-        return Page([Report.from_json(report) for report in page["reports"]], page["next"])
+        reports, warnings = (
+            [Report.from_json(it) for it in page.get(name, [])] for name in ("reports", "may_be_outdated")
+        )
+        return Page(reports, page["next"], warnings)
 
     def follow_inbox(
         self, bookmark: Bookmark, *, most: int | None = None, recorder: Recorder | None = None
@@ -199,9 +207,18 @@ class Node:
 
         return _follow(bookmark, read, recorder)
 
-    def follow_reports(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Report]:
-        """Like `follow_inbox`. It needs a bookmark of its own."""
-        return _follow(bookmark, lambda position: self.read_reports(position, most=most, wait_s=LONG_POLL_S))
+    def follow_reports(
+        self, bookmark: Bookmark, *, most: int = 1000, on_outdated: Callable[[Report], object] = _log_outdated
+    ) -> Iterator[Report]:
+        """Like `follow_inbox`. It needs a bookmark of its own. A warning that may be outdated goes to `on_outdated`."""
+
+        def read(position: str | None) -> Page[Report]:
+            page = self.read_reports(position, most=most, wait_s=LONG_POLL_S)
+            for warning in page.may_be_outdated:
+                on_outdated(warning)
+            return page
+
+        return _follow(bookmark, read)
 
     def watch_inbox(self, after: str | None, *, most: int = 1000, wait_s: float = 0) -> View[Message | Skipped]:
         """Looks at the inbox, whoever owns it, and acknowledges nothing. `after` is the last view's `next`."""

@@ -1,5 +1,6 @@
 //! `embermesh reports`
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -38,6 +39,10 @@ impl Feed for Args {
 
     async fn take(&self, _: &Client, _: &Bookmark, report: Report, next: Position) -> Result<()> {
         let report = json::Report::from((report, next));
+        if report.outcome.may_be_outdated {
+            // A program that reads the output counts on nothing following a final report.
+            return Ok(writeln!(io::stderr(), "{} {}", report.id, describe(&report.outcome))?);
+        }
         self.target.print(&report, || format!("{} {}", report.id, describe(&report.outcome)))
     }
 

@@ -80,6 +80,11 @@ impl Position {
         self.place.epoch
     }
 
+    /// Orders the positions of one page.
+    pub fn rank(self) -> u64 {
+        self.place.index
+    }
+
     /// For an owner that is about to act on what it has only watched. Once it has presented this, no entry before
     /// `vantage` is reported expired. `None` unless both are from one start.
     pub fn having_seen(self, vantage: Vantage) -> Option<Self> {

@@ -222,6 +222,9 @@ pub struct BodyQuery {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Reports {
     pub reports: Vec<Report>,
+    /// Warnings from a node on an old disk. They stand apart, since each may follow a final report that you have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub may_be_outdated: Vec<Report>,
     /// Where to read from next, even if there are no reports.
     #[schema(value_type = String)]
     pub next: Position,
@@ -303,17 +306,18 @@ impl From<Report> for (api::Report, Position) {
 
 impl From<Page<api::Report>> for Reports {
     fn from(page: Page<api::Report>) -> Self {
-        Self { reports: page.items.into_iter().map(Into::into).collect(), next: page.next }
+        let (may_be_outdated, reports) =
+            page.items.into_iter().map(Report::from).partition(|it| it.outcome.may_be_outdated);
+        Self { reports, may_be_outdated, next: page.next }
     }
 }
 
 impl From<Reports> for Page<api::Report> {
     fn from(json: Reports) -> Self {
-        Self {
-            items: json.reports.into_iter().map(Into::into).collect(),
-            next: json.next,
-            continuity: Continuity::default(),
-        }
+        let mut items: Vec<(_, Position)> =
+            json.reports.into_iter().chain(json.may_be_outdated).map(Into::into).collect();
+        items.sort_by_key(|(_, next)| next.rank());
+        Self { items, next: json.next, continuity: Continuity::default() }
     }
 }
 
