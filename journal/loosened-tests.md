@@ -80,3 +80,18 @@ One window in which the source's channel was 10% busy was enough, at any time fr
 which is the load from which a node takes its own radio for full. As before, 4 KiB of earlier readings must still be undelivered.
 
 It cannot go altogether. An application that offers over a minute of its link at once must either wait over 30 s, or have readings on one disk for over 30 s.
+
+## MQTT consumers acknowledge
+
+The tests are listed in [the design's entry](mqtt-consumers-acknowledge.md).
+
+| test | verdict |
+| --- | --- |
+| `test_tasks_published_while_the_post_is_away…` | Looser, and it must be. The refused must now be one unbroken run. `test_a_backlog_that_no_earlier_start_was_given…` allows no refusal, and `test_a_task_that_was_on_its_way…` keeps the old demand as an expected failure. |
+| `test_a_broker_with_a_size_limit…` | Looser than needed. It again allows no repeat where the broker states its limit, and so never hangs up. |
+| the two deleted scripts, and `test_the_post_says_when_the_broker_drops…` | Stricter: their successors have the same faults, and also forbid an early receipt. |
+| those in `test_mqtt_rollback.py` that awaited receipts | As strict on loss and order. They allow repeats of what is unacknowledged, which is now the design. |
+| `test_what_a_consumer_has_acknowledged…`, `test_a_broker_does_not_hold_the_repeat…` | Stricter. |
+| the cancelled task, and the alert whose lifetime is over | As strict: each demands the exact outcome, and no late publication. |
+| `test_a_task_that_expired_while_the_post_was_off…` | As strict on what is published. It now needs a cancellation before later tasks go. |
+| `test_a_kill_is_noticed_though…` (two) | As strict, though repeats now pass them with no need to notice anything. |

@@ -219,6 +219,35 @@ def test_a_file_is_published_in_parts(rig, broker):
     assert b"".join(base64.b64decode(part["base64"]) for part in parts) == photograph
 
 
+def test_a_backlog_that_no_earlier_start_was_given_is_sent_whole_and_in_order(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    time.sleep(1)
+    keys = [f"task {number}" for number in range(300)]
+    for key in [*keys, keys[0]]:
+        broker.publish(task(key))
+    post = rig.restart(1)
+    eventually(lambda: broker.replies(keys[0])[1:])
+    assert texts_of_tasks(post) == keys
+    assert [reply["key"] for reply in broker.on("reply") if "refused" in reply and reply["key"] != "probe"] == []
+
+
+@pytest.mark.xfail(reason="a limit: a post cannot tell a crash from a restored copy", raises=AssertionError)
+def test_a_task_that_was_on_its_way_to_a_post_that_crashed_is_not_passed_by_the_next(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    broker.publish(task("climb"))
+    time.sleep(1)
+    rig.kill(1)
+    post = rig.restart(1)
+    eventually(lambda: broker.replies("climb"))
+    broker.publish(task("land"))
+    eventually(lambda: broker.replies("land"))
+    assert texts_of_tasks(post) == ["climb", "land"]
+
+
 def test_tasks_published_while_the_post_is_away_run_once_in_order_and_are_reported(rig, broker):
     broker.start_post().set_group("wing", [3])
     broker.await_subscription()
@@ -237,6 +266,7 @@ def test_tasks_published_while_the_post_is_away_run_once_in_order_and_are_report
     refused = [key for key in [*keys, "all"] if all("refused" in reply for reply in broker.replies(key))]
     assert {reply["refused"]["cause"] for key in refused for reply in broker.replies(key)} <= {"in_doubt"}
     assert not set(keys[:21]) & set(refused)
+    assert "|".join(refused) in "|".join([*keys, "all"]), "they are not one unbroken run"
     for key in refused:
         broker.publish(order if key == "all" else task(key))
     in_turn = [key for key in [*keys, "all"] if key not in refused] + refused
@@ -476,7 +506,8 @@ def test_a_broker_with_a_size_limit_gets_every_byte_in_smaller_parts(rig, broker
         joined, parts = b"", broker.on(f"{kind}/3")
         # Mosquitto hangs up on what is too large, and that can cost the acknowledgement of a part.
         firsts = {part["offset"]: part["base64"] for part in parts}
-        assert len(parts) - len(firsts) <= 2 and all(firsts[part["offset"]] == part["base64"] for part in parts)
+        assert len(parts) - len(firsts) <= (0 if "max_packet_size" in limit else 2)
+        assert all(firsts[part["offset"]] == part["base64"] for part in parts)
         for offset, text in firsts.items():
             assert offset == len(joined)
             joined += base64.b64decode(text)

@@ -104,7 +104,11 @@ def test_a_task_outlives_both_a_killed_broker_and_the_posts_folder(rig, broker):
 
 
 def test_a_copy_of_a_running_post_does_not_send_again_what_the_post_sent_a_moment_later(rig, broker):
-    link = Link(broker, lambda sent, _: b'"key":"land"' not in sent or link.cut_for_good())
+    assert_a_copy_refuses_what_its_original_sent(rig, broker, broker)
+
+
+def assert_a_copy_refuses_what_its_original_sent(rig, broker, way_to_broker):
+    link = Link(way_to_broker, lambda sent, _: b'"key":"land"' not in sent or link.cut_for_good())
     broker.start_post(port=link.port)
     broker.await_subscription()
     drone = rig.start(3)
@@ -134,6 +138,38 @@ def test_only_the_parts_that_were_not_acknowledged_are_published_again(rig, brok
     drone = rig.start(3)
     assert end_of(drone, drone.send(Outgoing(1, os.urandom(300_000), "bulk", receipt=True))) == ["delivered"]
     assert [part["offset"] >> 16 for part in broker.on("bulk/3")] == [0, 1, 2, 3, 4, 2]
+
+
+def test_a_file_is_not_called_delivered_to_a_consumer_that_missed_a_part_and_answers_by_id_alone(rig, broker):
+    def miss_the_third_part(message):
+        if "/bulk/" in message.topic and (part := json.loads(message.payload))["offset"] != 2 << 16:
+            broker.client.publish("embermesh/1/ack", part["id"])
+
+    broker.answers = miss_the_third_part
+    post, drone = broker.start_post(may_send=False), rig.start(3)
+    file = drone.send(Outgoing(1, os.urandom(300_000), "bulk", receipt=True))
+    eventually(lambda: outcomes(drone, file) or "`offset`" in troubles(post))
+    assert outcomes(drone, file) == []
+
+
+def test_a_consumer_may_acknowledge_the_parts_of_a_file_once_it_has_them_all(rig, broker):
+    broker.answers = lambda _: False
+    broker.start_post(may_send=False)
+    drone = rig.start(3)
+    file = drone.send(Outgoing(1, os.urandom(300_000), "bulk", receipt=True))
+    for part in eventually(lambda: broker.on("bulk/3")[4:] and broker.on("bulk/3")):
+        broker.client.publish("embermesh/1/ack", json.dumps({"id": file, "offset": part["offset"]}))
+    assert end_of(drone, file) == ["delivered"]
+
+
+def test_an_alert_that_its_consumer_missed_is_repeated_behind_many_that_it_never_answers(rig, broker):
+    broker.answers = lambda message: (
+        b"fire" in message.payload and [it["text"] for it in broker.on("alert/2")].count("fire") > 1
+    )
+    broker.start_post(may_send=False)
+    sensor = rig.start(2)
+    sensor.send_batch([Outgoing(1, "garbled", "alert") for _ in range(40)])
+    assert end_of(sensor, sensor.send(Outgoing(1, "fire", "alert", receipt=True))) == ["delivered"]
 
 
 def test_a_task_that_is_not_acknowledged_holds_up_only_its_issuers_later_ones(rig, broker):

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 import pytest
 import test_mqtt
+import test_mqtt_acks
 from rig import eventually, free_port
 from test_mqtt import subscribe_only_to, task, texts_of_tasks, troubles
 from test_mqtt_expiry import end_of
@@ -17,13 +18,15 @@ from embermesh import Outgoing
 
 broker = test_mqtt.broker
 
-CONNECT, PUBACK, SUBSCRIBE, SUBACK, UNSUBACK = 1, 4, 8, 9, 11
+CONNECT, PUBLISH, PUBACK, SUBSCRIBE, SUBACK, UNSUBACK = 1, 3, 4, 8, 9, 11
+DUP = 0x08
 
 
 class Disguise:
     """A way to mosquitto. `change` gets each packet's type and body, and returns a body, None to lose it, or raises OSError."""
 
-    def __init__(self, broker, change):
+    def __init__(self, broker, change=lambda _, body: body, hides_repeats=False):
+        self.hides_repeats = hides_repeats
         self.listener, self.broker, self.change = socket.create_server(("127.0.0.1", 0)), broker, change
         self.port = self.listener.getsockname()[1]
         threading.Thread(target=self.accept, daemon=True).start()
@@ -40,6 +43,8 @@ class Disguise:
                 while head[-1] & 0x80:
                     head += stream.read(1)
                 length = sum((byte & 0x7F) << 7 * index for index, byte in enumerate(head[1:]))
+                if self.hides_repeats and head[0] >> 4 == PUBLISH:
+                    head = bytes([head[0] & ~DUP]) + head[1:]
                 if (body := self.change(head[0] >> 4, stream.read(length))) is not None:
                     sink.sendall(head + body)
         for end in source, sink:
@@ -109,6 +114,11 @@ def test_the_bridge_works_with_a_broker_that_takes_the_username_for_the_client_i
     port = free_port()
     broker.restart(f"listener {port} 127.0.0.1\nuse_username_as_clientid true")
     assert_carries_both_ways_through_a_restart(rig, broker, broker.start_post(port=port))
+
+
+@pytest.mark.xfail(reason="a limit: only the broker knows that it repeats a publication", raises=AssertionError)
+def test_a_copy_of_a_post_sends_no_task_again_though_the_broker_marks_no_repeats(rig, broker):
+    test_mqtt_acks.assert_a_copy_refuses_what_its_original_sent(rig, broker, Disguise(broker, hides_repeats=True))
 
 
 def test_an_alert_waits_though_the_broker_never_says_that_nobody_subscribes(rig, broker):

@@ -3,6 +3,7 @@
 import socket
 import time
 
+import pytest
 import test_mqtt
 from rig import eventually
 from test_mqtt import subscribe_only_to, troubles
@@ -50,6 +51,22 @@ def test_a_task_that_is_cancelled_while_it_waits_for_a_subscriber_is_reported_ex
     eventually(lambda: "nobody has subscribed" in troubles(drone))
     post.cancel(task)
     assert end_of(post, task) == ["expired"]
+
+
+BEHIND_A_PAGE = pytest.mark.xfail(reason="an open bug: it waits for those before it", raises=AssertionError)
+
+
+@pytest.mark.parametrize("backlog", [1, pytest.param(600, marks=BEHIND_A_PAGE)])
+def test_an_alert_that_ends_unanswered_behind_unanswered_readings_is_reported_in_doubt(rig, broker, backlog):
+    broker.answers = lambda _: False
+    post, drone = start_device(rig, broker)
+    post.send_batch([Outgoing(3, f"smoke={number}") for number in range(backlog)])
+    eventually(lambda: drone.status()["inbox_unread"] == backlog)
+    alert = post.send(Outgoing(3, "fire", "alert", receipt=True, lifetime_s=10))
+    await_published(broker, "alert/1")
+    deadline = time.monotonic() + 40
+    eventually(lambda: "in_doubt" in outcomes(post, alert) or time.monotonic() > deadline)
+    assert set(outcomes(post, alert)) - {"overdue"} == {"in_doubt"}
 
 
 def test_a_task_tells_its_consumer_how_long_it_lives(rig, broker):

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::allowance::Allowance;
 use super::items::{Content, Item, Kind};
 
 /// The wait for an acknowledgement doubles with each repeat, from the first of these to the second.
@@ -21,9 +22,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const REST_PER_PASS: u32 = 4;
 /// For so long, the publisher looks out for an acknowledgement before it turns to something else.
 const EXPECTED_FOR: Duration = Duration::from_secs(1);
-/// A topic on which nobody answers gets this many repeats in each [`LONGEST_WAIT`]. Each acknowledgement allows two more.
-const LEAST_REPEATS: u32 = 16;
-const MOST_REPEATS: u32 = 1000;
 /// The timer of an item that has been due for so long is dropped, since an absent consumer's backlog can be millions.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 
@@ -31,7 +29,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 #[derive(Deserialize)]
 pub struct Ack {
     id: MessageId,
-    /// Without it, the consumer has the whole message.
+    /// Without it, no part is acknowledged. A consumer that answers each part with its `id` alone may have missed one.
     offset: Option<u64>,
     outcome: Option<String>,
     skipped: Option<bool>,
@@ -118,29 +116,12 @@ struct Awaited {
     pause_until: Option<Instant>,
     /// How often its last part has left.
     passes: u32,
+    has_left_whole: bool,
     wait: Duration,
     /// Where the shortest part that was published at each offset ends, and the bytes that a consumer has acknowledged.
     part_ends: HashMap<u64, u64>,
     had: Ranges,
     is_acknowledged: bool,
-}
-
-/// How many repeats a topic may have.
-struct Allowance {
-    left: u32,
-    renewed_at: Instant,
-    answered_at: Option<Instant>,
-    /// Nothing has been acknowledged since a while before the last repeat.
-    is_silent: bool,
-}
-
-impl Allowance {
-    fn left(&mut self, now: Instant) -> &mut u32 {
-        if now >= self.renewed_at + LONGEST_WAIT {
-            (self.left, self.renewed_at) = (self.left.max(LEAST_REPEATS), now);
-        }
-        &mut self.left
-    }
 }
 
 impl Acks {
@@ -150,20 +131,19 @@ impl Acks {
         for name in ack.names() {
             let Some(it) = awaited.get_mut(&name).and_then(|it| it.hear(ack.offset).then_some(it)) else { continue };
             progress.insert(it.item.kind(), (now, it.last_at));
-            if let Some(topic) = topics.get_mut(&it.topic) {
-                (topic.left, topic.answered_at, topic.is_silent) = (MOST_REPEATS.min(topic.left + 2), Some(now), false);
-            }
+            topics.get_mut(&it.topic).into_iter().for_each(|allowance| allowance.handle_answer(now));
             self.news.notify_one();
         }
     }
 
     pub fn standing(&self, item: &Item, topic: &str, now: Instant) -> Standing {
         let state = &mut *self.state();
-        let allowance = state.topics.get_mut(topic);
-        let (may_repeat, is_silent) = allowance.map_or((true, false), |it| (*it.left(now) > 0, it.is_silent));
-        let repeat = if may_repeat { Standing::Due } else { Standing::Resting };
+        let (has_published, allowance) = (state.has_published(item), state.topics.get_mut(topic));
+        let is_silent = allowance.as_ref().is_some_and(|it| it.is_silent);
+        let repeat =
+            || if allowance.is_none_or(|it| it.allows(item.id, now)) { Standing::Due } else { Standing::Resting };
         match state.awaited.get(&Name::of(item)) {
-            None if state.has_published(item) => repeat,
+            None if has_published => repeat(),
             None => Standing::Due,
             Some(it) if it.is_acknowledged => Standing::Acknowledged,
             Some(it) if it.pass_began.is_some() => match it.pause_until.filter(|&until| now < until) {
@@ -173,7 +153,7 @@ impl Acks {
             Some(it) => match it.waits_since(&state.progress) {
                 since if now < since + EXPECTED_FOR && !is_silent => Standing::Expected(since + EXPECTED_FOR),
                 since if now < since + it.wait => Standing::Resting,
-                _ => repeat,
+                _ => repeat(),
             },
         }
     }
@@ -190,17 +170,16 @@ impl Acks {
             state.published.entry(item.id.flow).or_default().insert_one(item.id.seq);
         }
         let it = state.awaited.entry(name).or_insert_with(|| Awaited::new(item, topic, now));
-        let new = Allowance { left: LEAST_REPEATS, renewed_at: now, answered_at: None, is_silent: false };
-        let allowance = state.topics.entry(topic.to_owned()).or_insert(new);
+        let allowance = state.topics.entry(topic.to_owned()).or_insert_with(|| Allowance::new(now));
         if !is_first && it.pass_began.is_none() {
-            allowance.left = allowance.left(now).saturating_sub(1);
-            allowance.is_silent = allowance.answered_at.is_none_or(|at| now >= at + LONGEST_WAIT);
+            allowance.spend(item.id, now);
         }
         let is_first_part = part.as_ref().is_none_or(|part| part.start == 0);
+        it.has_left_whole |= part.is_none();
         if let Some(Range { start, end }) = part {
             it.part_ends.entry(start).and_modify(|known| *known = end.min(*known)).or_insert(end);
         }
-        // The first part finds out whether the consumer acknowledges parts, or only the whole.
+        // The first part finds out whether the consumer acknowledges parts as they come, or only once it has them all.
         let goes_by_parts = !it.had.is_empty();
         it.pause_until = (goes_by_parts || is_first_part).then_some(now + EXPECTED_FOR);
         let began = *it.pass_began.get_or_insert(now);
@@ -285,6 +264,7 @@ impl Awaited {
             pass_began: None,
             pause_until: None,
             passes: 0,
+            has_left_whole: false,
             wait: FIRST_WAIT,
             part_ends: HashMap::new(),
             had: Ranges::default(),
@@ -302,7 +282,7 @@ impl Awaited {
                 self.had.count() == message.len && self.passes > 0
             }
             (Some(_), _) => false,
-            (None, _) => self.passes > 0,
+            (None, _) => self.has_left_whole,
         };
         before != (self.is_acknowledged, self.had.count())
     }
@@ -325,6 +305,7 @@ mod tests {
 
     use super::*;
     use crate::clock::Moment;
+    use crate::mqtt::allowance::LEAST_REPEATS;
 
     fn id(seq: u64) -> MessageId {
         format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap()
@@ -397,6 +378,21 @@ mod tests {
         acks.expect(&lost[0], "reading", None, true, later);
         hear(&acks, &json!({ "id": id(0) }), later);
         assert_eq!(acks.standing(&lost[1], "reading", later), Standing::Due);
+    }
+
+    #[test]
+    fn messages_that_nobody_answers_leave_a_later_one_its_repeats() {
+        let (acks, began, mut repeats) = (Acks::default(), Instant::now(), [0; 101]);
+        let readings: Vec<_> = (0..=100).map(|seq| message(seq, 5)).collect();
+        readings.iter().for_each(|item| _ = acks.expect(item, "reading", None, true, began));
+        for now in (0..300).map(|seconds| began + Duration::from_secs(seconds)) {
+            for item in readings.iter().filter(|item| acks.standing(item, "reading", now) == Standing::Due) {
+                acks.expect(item, "reading", None, true, now);
+                repeats[item.id.seq as usize] += 1;
+            }
+            acks.acknowledged(now);
+        }
+        assert!(repeats.iter().all(|count| (4..=6).contains(count)), "{repeats:?}");
     }
 
     /// How many publications 500 readings take in ten minutes, if a consumer answers one in every `pace`.

@@ -3,6 +3,7 @@
 
 mod acceptances;
 mod acks;
+mod allowance;
 mod inward;
 mod items;
 mod leftovers;
