@@ -37,7 +37,8 @@ impl Clock {
 
     /// Whether the wall clock has run while the machine was off.
     pub fn has_battery() -> bool {
-        has_kept_time(Path::new("/sys/class/rtc"), clock_gettime(ClockId::Realtime).tv_sec)
+        is_set_by_a_host(Path::new("/sys/devices/system/clocksource/clocksource0/available_clocksource"))
+            || has_kept_time(Path::new("/sys/class/rtc"), clock_gettime(ClockId::Realtime).tv_sec)
     }
 
     /// Makes the wall clock wrong by the number of seconds in a file, or right if there is no such file.
@@ -57,9 +58,25 @@ fn has_kept_time(clocks: &Path, wall_s: i64) -> bool {
     readings.any(|shown_s: i64| shown_s.abs_diff(wall_s) <= SET_FROM_WITHIN_S)
 }
 
+/// A virtual machine may have no hardware clock. With this clock source, it takes its host's time as it boots.
+fn is_set_by_a_host(sources: &Path) -> bool {
+    fs::read_to_string(sources).is_ok_and(|names| names.split_whitespace().any(|name| name == "kvm-clock"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_virtual_machine_that_takes_its_hosts_time_counts_as_having_a_battery() {
+        let folder = tempfile::tempdir().unwrap();
+        let sources = folder.path().join("available_clocksource");
+        assert!(!is_set_by_a_host(&sources));
+        for (names, is_set) in [("arch_sys_counter \n", false), ("tsc kvm-clock \n", true)] {
+            fs::write(&sources, names).unwrap();
+            assert_eq!(is_set_by_a_host(&sources), is_set, "{names}");
+        }
+    }
 
     #[test]
     fn only_a_hardware_clock_that_shows_the_systems_time_counts_as_having_a_battery() {
