@@ -11,6 +11,7 @@ use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Profile};
 use embermesh_trust::Certificate;
 
+use crate::clock::RunName;
 use crate::decrees::DecreeQueue;
 use crate::relay::Suspicion;
 use crate::wire::{Queue, RecentAlerts, Record, SharedNotice, Traits};
@@ -30,6 +31,7 @@ pub struct LastHello {
     pub profile: Profile,
     pub monotonic_ms: u64,
     pub wall_ms: i64,
+    pub run: RunName,
     pub traits: Traits,
     pub heard_at: Instant,
     /// About how long it was held up on its way.

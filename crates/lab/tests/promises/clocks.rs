@@ -1,6 +1,7 @@
 //! Wrong clocks change neither identity nor order, and delete nothing early.
 
 mod batteries;
+mod dates;
 
 use embermesh_lab::faults::Action::{Kill, SetClock, Start, StartApplication, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};

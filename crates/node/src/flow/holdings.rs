@@ -197,6 +197,11 @@ impl Holdings {
         self.get_mut(seq).expect("only a piece that is here is split").depth = depth;
     }
 
+    /// The age of this piece is beyond any relay's lies, so its sealed date can add only needless doubt.
+    pub fn disregard_date(&mut self, seq: Seq) {
+        self.get_mut(seq).into_iter().for_each(|held| held.date_s = 0);
+    }
+
     /// Changes how many more mirrors each of `pieces` may make, and returns those that may still make one.
     pub fn set_mirrors(&mut self, pieces: &Ranges, change: impl Fn(u8) -> u8) -> Ranges {
         let mut may_make_more = Ranges::default();

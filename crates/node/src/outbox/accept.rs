@@ -250,7 +250,7 @@ impl Source<'_> {
             self.outbox.outflows.entry(flow).or_default().numbering.take(seq..seq + pieces_in(len), now);
         }
         let (lifetime_ms, first) = (lifetime.as_millis() as u32, (pieces_in(len) > 1).then_some(seq));
-        let accepted_s = (![Class::Task, Class::Control].contains(&class)).then(|| self.clock.date_to_seal_s());
+        let accepted_s = self.clock.plausible_date_s().filter(|_| ![Class::Task, Class::Control].contains(&class));
         Ok(Draft {
             id,
             mirrors: mirrors_for(class),

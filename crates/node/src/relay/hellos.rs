@@ -74,6 +74,7 @@ impl Core {
             profile: hello.card.profile.clone(),
             monotonic_ms: hello.monotonic_ms,
             wall_ms: hello.time.wall_ms(),
+            run: hello.time.run,
             traits,
             heard_at: now,
             delay,

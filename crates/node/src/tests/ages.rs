@@ -9,6 +9,7 @@ use super::rogue::{Conduct, Voice};
 use crate::api::Outcome::{Delivered, Expired};
 use crate::api::Request;
 use crate::clock::Age;
+use crate::flow::Proof;
 use crate::piece::Piece;
 use crate::wire::{Purpose, Record};
 
@@ -117,6 +118,22 @@ fn nor_does_its_source_clear_a_replay_because_the_question_is_made_to_look_old()
         carry(&mut mesh, (1, 2), Control, 0);
         assert!(mesh.bodies(2).is_empty(), "{class} cleared, and delivered twice");
     }
+}
+
+#[test]
+fn a_replay_does_not_become_first_hand_by_going_through_its_source() {
+    let (mut mesh, id) = after_a_loss(Reading);
+    let record = mesh.core(1).flows[&id.flow].get(id.seq).unwrap().record;
+    let Piece { seq, head, travel, sealed } = mesh.core(1).vault.get_piece(record).unwrap().piece;
+    let (sealed, pieces) = (sealed.to_vec(), (seq..seq + 1).into());
+    // The source lets go of its own copy, as it would for a notice that it has since forgotten.
+    let core = mesh.core(1);
+    core.flows.get_mut(&id.flow).unwrap().discard(&pieces, Proof::Floor(seq + 1), &mut core.vault);
+    let piece = Piece { seq, head, travel, sealed: &sealed };
+    mesh.rogue().voice.pass(NodeId(1), id.flow, Purpose::Forward, piece, Age::default());
+    mesh.run_for(5);
+    let record = mesh.core(1).flows[&id.flow].get(id.seq).expect("it was not taken back, so this tests nothing").record;
+    assert_eq!((travel.hops, mesh.core(1).vault.get_piece(record).unwrap().piece.travel.hops), (0, 1));
 }
 
 #[test]
