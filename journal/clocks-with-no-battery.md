@@ -21,6 +21,17 @@ With no battery but the posts', 1,500 seeds all pass. With none at all, 34 fail 
 
 My first version still ran the stale task, just after a third node had supplied the right time. The rule that two clocks which were ahead have come back fits two stopped clocks exactly. It now needs a battery, or a jump that was seen.
 
+## What a second reader found
+
+A virtual machine with no hardware clock counted as having no battery. With plain settings and right clocks, a reboot of all three nodes then withheld every task, old and new, where 0.4.0 ran them all.
+Two blackout runs of the outside audit left 235 and 61 tasks stuck. Such a machine takes its host's time through `kvm-clock`, which is as good as an emulated chip, so it now counts as having a battery.
+Real boards with no battery keep that cost.
+
+Could a clock that shows a long time off be believed, since it has not stood still? No: running time that an idle node never wrote down looks the same.
+
+One more cost stays. If no node has a battery, the age of a backlog from before a blackout is never known. A post that has ever lost its disk holds all of it in doubt, and its sources cannot clear that
+(`a_backlog_outlasts_a_blackout_with_no_battery…`). Its twin is a source that was off for longer, while the post's old disk had those messages.
+
 ## A confirmed date never goes back
 
 By itself this mends case 72334625. In the trial it cost a live reading 150 s after a true correction, since the date that was ahead was passed on. So a node whose wall clock and neighbour both dispute its date keeps it, and stops calling it confirmed. Both cases then pass 20 timings of 20.

@@ -39,6 +39,21 @@ The index entry stays at 48 bytes. A source's record does not grow, since it had
 
 What is left: a date that is wrong at either end, the last 3.5 s before the new disk's start, and messages that 0.4.0 sealed.
 
+## What a wrong date cost
+
+A second reader gave one node a clock that was 700 days out, and sent an alert a day after the post had lost its disk. With the source behind or the post ahead, every message was in doubt, for as
+long as the clocks stayed so. A live path cleared that in a round trip. An alert that a truck brought from a burnt sensor was never delivered. One blackout did the same to a board with no battery, if its post came back with a new disk.
+
+| change | what it gains by itself | what it costs |
+| --- | --- | --- |
+| The date is disregarded on what comes straight from the start that accepted it. No relay has had its age, and one monotonic clock timed it. | Seeds 620007796, 620010379 and 872000500 pass. | A piece that comes back to its source must count a hop. The mark is in memory, so a restart brings the doubt back. |
+| A source seals no date that is before its enrolment, or while it has no battery and has lost track. | Both carried alerts are delivered. | A captor can replay those messages after a lost disk, as in 0.4.0. |
+| Seal a neighbour's date if it is later. Not built. | A source that is only a little behind. | The captor is often that neighbour, and could switch the guard off. |
+
+A relayed message is still in doubt until its source answers, if the destination's date is ahead or the source's is behind unnoticed (`a_post_whose_clock_is_ahead…`, and seed 872004690 for a task).
+That looks just like a replay. By reading, the same holds with no lost disk where the destination has had to forget a start of that source, and there no answer clears it.
+Seed 872004597 has no wrong clock: its messages are retries from a restored disk.
+
 ## Tests that changed
 
 - Two tests that were expected to fail are plain: `nor_if_it_was_booked_on_a_clock_that_was_ahead` and `a_replay_that_is_made_to_look_new…`.
