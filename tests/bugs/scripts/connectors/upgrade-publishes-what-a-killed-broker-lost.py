@@ -49,5 +49,11 @@ joined = bytearray(len(picture))
 for part in user.on("bulk"):
     body = base64.b64decode(part["base64"])
     joined[part["offset"] : part["offset"] + len(body)] = body
-got = len({it["id"] for it in user.on("reading")}), joined == picture, tasks(), {it["id"] for it in user.on("report")}, copies()
+got = (
+    len({it["id"] for it in user.on("reading")}),
+    joined == picture,
+    tasks(),
+    {it["id"] for it in user.on("report")},
+    copies(),
+)
 finish(got == (1200, True, ["climb", "turn", "land"], {own}, []), f"readings, file, tasks, reports and copies: {got}")
