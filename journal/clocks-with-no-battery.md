@@ -32,6 +32,9 @@ Could a clock that shows a long time off be believed, since it has not stood sti
 One more cost stays. If no node has a battery, the age of a backlog from before a blackout is never known. A post that has ever lost its disk holds all of it in doubt, and its sources cannot clear that
 (`a_backlog_outlasts_a_blackout_with_no_battery…`). Its twin is a source that was off for longer, while the post's old disk had those messages.
 
+A board with no battery also takes the word of one battery clock that has come back from the cut far ahead, and withholds its backlog (`nor_does_a_board_with_none`). With a battery of its own it goes by the shorter time off.
+The twin is a cut that was that long. A bound on what it believes would have last season's readings delivered as fresh, so this stays.
+
 ## A confirmed date never goes back
 
 By itself this mends case 72334625. In the trial it cost a live reading 150 s after a true correction, since the date that was ahead was passed on. So a node whose wall clock and neighbour both dispute its date keeps it, and stops calling it confirmed. Both cases then pass 20 timings of 20.

@@ -109,3 +109,26 @@ fn a_new_disk_on_a_clock_that_stood_still_confirms_nothing() {
     mesh.meet(1, 2, 60.0);
     assert!(mesh.status(1).time_is_guessed);
 }
+
+/// The post comes back from a blackout 200 days ahead. To a sensor with no battery, that is a cut of 200 days.
+fn a_backlog_outlasts_a_post_that_boots_ahead(without_battery: &[u32]) -> bool {
+    let mut mesh = fleet(without_battery);
+    let reading = mesh.reading(2, 1, DAY_S);
+    black_out(&mut mesh, 300.0, &[2]);
+    mesh.act(1, [Kill, SetClock { offset_s: 200.0 * DAY_S }, Start]);
+    mesh.meet(1, 2, 300.0);
+    assert!(mesh.holds(2, reading) || mesh.delivered(1) == [reading], "it was deleted");
+    mesh.delivered(1) == [reading]
+}
+
+#[test]
+fn a_board_with_a_battery_does_not_take_the_word_of_one_clock_that_is_ahead() {
+    assert!(a_backlog_outlasts_a_post_that_boots_ahead(&[]));
+}
+
+/// A known failure: journal/clocks-with-no-battery.md.
+#[test]
+#[should_panic(expected = "withheld")]
+fn nor_does_a_board_with_none() {
+    assert!(a_backlog_outlasts_a_post_that_boots_ahead(&[2]), "withheld");
+}
