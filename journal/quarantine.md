@@ -56,5 +56,7 @@ An answer has one reason, and the last refusal of a run set it for all. So a pie
 
 Unread messages were moved into the quarantine only within its share: 28 of 150, in a store that was a quarter full. They take no new room, so the share no longer applies.
 
-**Open.** They are copied in one step, and the originals' room comes back only later. So those beyond the store's free room are dropped, and come again only if a keeper has them
-(`so_do_unread_messages_that_take_more_than_the_room_that_is_free`). Moving them in steps needs a state in which a piece is in its flow and must not be served.
+They are copied in one step, and the originals' room comes back only later, so a store that was over half full still lost some. Now the quarantine takes over the inbox's own record when there is no room for a copy.
+Nothing on the disk says so: the next start finds the revoked seal and moves the piece again, as it would after a crash just behind the revocation.
+
+**Left.** A forgery that reaches the quarantine first, under a real message's id, keeps the real one out, and dropping it drops both. The manual says so. Telling them apart would take a digest of each dropped message.

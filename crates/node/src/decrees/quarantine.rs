@@ -172,7 +172,7 @@ impl Core {
             return None;
         }
         self.counters.rejected += 1;
-        Some(self.quarantine(flow, piece.clone(), self.clock.stamp(age), false))
+        Some(self.quarantine(flow, piece.clone(), self.clock.stamp(age), None))
     }
 
     fn is_for_quarantine(&mut self, flow: FlowId, piece: &Piece) -> bool {
@@ -183,9 +183,9 @@ impl Core {
             && self.keyring.was_genuine_until_revoked(&flow, piece)
     }
 
-    /// Keeps a copy of the piece, or returns false if it is turned away. One that `is_stored` already is about to give its
-    /// own room back and may have no other holder, so no share limits it.
-    fn quarantine(&mut self, flow: FlowId, piece: Piece, stamp: Stamp, is_stored: bool) -> bool {
+    /// Keeps a copy of the piece, or returns false if it is turned away. One that is `in_inbox` takes no new room and
+    /// may have no other holder, so no share limits it.
+    fn quarantine(&mut self, flow: FlowId, piece: Piece, stamp: Stamp, in_inbox: Option<Held>) -> bool {
         let (message, quarantine) = (piece.head.message(piece.seq), &mut self.decrees.quarantine);
         let id = MessageId { flow, seq: message.start };
         if quarantine.dropped.get(&flow).is_some_and(|(dropped, _)| dropped.pieces.contains(id.seq)) {
@@ -204,30 +204,38 @@ impl Core {
         let pieces = if quarantine.has(id) { 1 } else { message.end - message.start };
         let more = Footprint { bytes: pieces * (piece.sealed.len() as u64 + HEAD_BYTES), pieces };
         let (all, its_own) = (quarantine.all, quarantine.by_source.get(&flow.source).copied().unwrap_or_default());
-        let fits = is_stored
+        let fits = in_inbox.is_some()
             || (self.room().is_within_quarantine_share(all, its_own, more)
                 && self.room().may_grow_quarantine(more.bytes));
         let stored = StoredPiece { flow, stamp, origin: Origin::Quarantined, piece };
         let quarantine = &mut self.decrees.quarantine;
-        let Some(Ok((record, bytes))) = fits.then(|| self.vault.put_quarantined(&stored)) else {
+        let copy = fits.then(|| self.vault.put_quarantined(&stored).ok()).flatten();
+        // With no room for a copy, the inbox's record serves. The next start finds its seal revoked, and moves it again.
+        let original = in_inbox.filter(|_| !self.vault.escape_buffer.pieces_of(flow).contains(stored.piece.seq));
+        let Some(held) = copy.map(|(record, bytes)| Held::new(&stored, record, bytes)).or(original) else {
             quarantine.turn_away(flow.source, &mut self.vault);
             return false;
         };
-        quarantine.insert(id, Held::new(&stored, record, bytes), &mut self.vault);
+        quarantine.insert(id, held, &mut self.vault);
         quarantine.written = self.vault.sync();
         true
     }
 
-    /// Copies pieces that a revocation is about to take out of the inbox.
-    pub(super) fn quarantine_stored(&mut self, flow: FlowId, pieces: &Ranges) {
+    /// Keeps pieces that a revocation is about to take out of the inbox. Returns those whose very records it has taken over.
+    pub(super) fn quarantine_stored(&mut self, flow: FlowId, pieces: &Ranges) -> Ranges {
+        let mut taken_over = Ranges::default();
         for held in self.flows[&flow].among(pieces).copied().collect::<Vec<_>>() {
             if let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) =
                 self.vault.get_piece(held.record)
             {
-                let sealed = &sealed.to_vec();
-                self.quarantine(flow, Piece { seq, head, travel, sealed }, held.stamp, true);
+                let (id, sealed) = (MessageId { flow, seq: head.message(seq).start }, &sealed.to_vec());
+                self.quarantine(flow, Piece { seq, head, travel, sealed }, held.stamp, Some(held));
+                if self.decrees.quarantine.pieces.get(&(id, seq)).is_some_and(|kept| kept.record == held.record) {
+                    taken_over.insert_one(seq);
+                }
             }
         }
+        taken_over
     }
 
     /// Lets go of the messages that have come again with seals in force, or that the application has had.

@@ -110,9 +110,8 @@ impl Core {
             return;
         }
         tracing::warn!(?id, count = pieces.count(), "dropping pieces that were sealed with a revoked key");
-        if id.destination == self.me && may_be_quarantined(id.class) {
-            self.quarantine_stored(id, &pieces);
-        }
+        let is_for_quarantine = id.destination == self.me && may_be_quarantined(id.class);
+        let taken_over = if is_for_quarantine { self.quarantine_stored(id, &pieces) } else { Ranges::default() };
         if id.source == self.me && id.class == Class::Task {
             // This node's own tasks may already name these as their predecessors.
             for first in revoked.iter().filter(|held| held.is_first) {
@@ -121,7 +120,11 @@ impl Core {
         }
         self.relay.copies.forget_seen(&id, &pieces);
         let flow = self.flows.entry(id).or_default();
-        flow.discard(&pieces, Proof::Revoked, &mut self.vault);
+        flow.discard_with(&pieces, Proof::Revoked, &mut self.vault, |held, vault| {
+            if !taken_over.contains(held.seq) {
+                vault.remove(held.record);
+            }
+        });
         flow.cleared.subtract(&pieces);
         self.dirty.insert(id);
         self.shared().give_back(id, &pieces);

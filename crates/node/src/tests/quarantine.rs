@@ -294,17 +294,56 @@ fn unread_messages_go_into_the_quarantine_beyond_its_share() {
     assert_eq!(ids(&mut mesh, 1).len(), sent.len());
 }
 
-/// A known failure: journal/quarantine.md.
-#[test]
-#[should_panic(expected = "had no room to be moved")]
-fn so_do_unread_messages_that_take_more_than_the_room_that_is_free() {
-    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(1, 256_000)]);
+/// Sensor 2 fills the post with unread readings, is cut off and is revoked. Returns those that the post has.
+fn revoke_a_full_inbox() -> (Mesh, Vec<MessageId>) {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor], &[(1, 2)], &[(1, 256_000)]);
     mesh.set_application_stuck(1, true);
-    let sent: Vec<_> = (0..400).map(|_| mesh.send(2, 1, Reading, &[b'x'; 300])).collect();
+    let mut sent: Vec<_> = (0..400).map(|_| mesh.send(2, 1, Reading, &[b'x'; 300])).collect();
     mesh.run_for(90);
-    let stored = mesh.core(1).flows[&sent[0].flow].held().count() as usize;
+    sent.retain(|id| mesh.core(1).flows[&id.flow].held().contains(id.seq));
+    let store = mesh.core(1).vault.store();
+    assert!(store.used_bytes() > 2 * store.free_bytes());
     mesh.cut(1, 2);
     mesh.publish(1, revocation(2));
-    mesh.run_for(60);
-    assert_eq!(ids(&mut mesh, 1).len(), stored, "some had no room to be moved");
+    (mesh, sent)
+}
+
+#[test]
+fn so_do_unread_messages_that_take_more_than_the_room_that_is_free() {
+    for (restarts, waits_s) in [(0, 0), (1, 0), (3, 0), (1, 100_000)] {
+        let (mut mesh, stored) = revoke_a_full_inbox();
+        let served = mesh.hosts[&1].inbox.len();
+        mesh.set_application_stuck(1, false);
+        mesh.run_for(waits_s);
+        for _ in 0..restarts {
+            mesh.start(1);
+            mesh.run_for(60);
+        }
+        assert_eq!(ids(&mut mesh, 1), stored);
+        assert!(stored.iter().all(|&id| body(&mut mesh, 1, id) == [b'x'; 300]));
+        drop_all(&mut mesh, 1);
+        mesh.start(1);
+        mesh.run_for(60);
+        assert_eq!((ids(&mut mesh, 1), mesh.hosts[&1].inbox.len()), (vec![], served));
+        assert!(mesh.core(1).vault.store().used_bytes() < 10_000);
+    }
+}
+
+#[test]
+fn a_quarantine_beyond_its_share_shuts_out_neither_others_nor_new_seals() {
+    for restarts in [false, true] {
+        let (mut mesh, stored) = revoke_a_full_inbox();
+        mesh.set_application_stuck(1, false);
+        if restarts {
+            mesh.start(1);
+        }
+        mesh.connect(1, 3);
+        let honest = mesh.send(3, 1, Reading, b"honest");
+        mesh.run_for(30);
+        assert_eq!(mesh.outcomes(honest), [Delivered]);
+        rekey(&mut mesh, 2, 1);
+        mesh.connect(1, 2);
+        mesh.run_for(600);
+        assert!(stored.iter().all(|&id| mesh.outcomes(id) == [Delivered]) && ids(&mut mesh, 1).is_empty());
+    }
 }
