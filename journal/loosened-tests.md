@@ -95,3 +95,18 @@ The tests are listed in [the design's entry](mqtt-consumers-acknowledge.md).
 | the cancelled task, and the alert whose lifetime is over | As strict: each demands the exact outcome, and no late publication. |
 | `test_a_task_that_expired_while_the_post_was_off…` | As strict on what is published. It now needs a cancellation before later tasks go. |
 | `test_a_kill_is_noticed_though…` (two) | As strict, though repeats now pass them with no need to notice anything. |
+
+## Revocations, old sources and disks, checked by a second reader
+
+| test or rule | verdict |
+| --- | --- |
+| `a_burnt_sources_reading_outlives_the_revocation_of_its_own_key` and `…_of_its_posts_key` | They ask for the quarantine in place of the inbox, which the proof rules out. Otherwise stricter: every byte, three hops and a restart. |
+| `a_post_that_has_lost_its_disk_learns_from_small_nodes…` | As strict, and it adds an outright revocation. It publishes the list, as `publish` does. |
+| `another_message_under_a_key_of_0_2_0…that_was_delivered` | Stricter: the command must fail and name the first id. |
+| `an_old_disk_at_the_source_still_reports_what_was_open` | Stricter: it demands both a marked and an unmarked warning. |
+| `Harness::outcomes` | It was looser. It took the mark off, so a needless mark passed where a withheld warning had failed. It now keeps the mark, and just three tests expect one. |
+| The exhaustive invariants | They were looser in the same way. A mark is now false unless the source was wiped. |
+| The applications of `sim` and of the audit ignore a marked warning after a final report. | That follows the manual, and an unmarked one still fails. The outside judge uses only the first `overdue`, to see that it is neither early nor missing. **Still looser in one way:** the record has no marks, so a needless mark passes there, and an ignored warning is not checked for being early. |
+| `a_listed_card_is_given_up_only_by_removing_its_line…` | As strict: `lost` alone no longer excuses a listed card, and the next card is waited for under either name. |
+| `a_gateway_waits_for_a_spool_that_was_moved_to_a_card` | As strict. Only its setup changed, to move hidden files too. |
+| A commit's size in `space.rs` | Stricter: 413 bytes in place of 434, with the old limit kept as an expected failure. |

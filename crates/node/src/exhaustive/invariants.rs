@@ -44,6 +44,7 @@ impl World<'_> {
             );
             for (report, at) in self.applications[0].reports.iter().filter(|(report, _)| report.id == id) {
                 let is_true = match report.outcome {
+                    Outcome::MayBeOutdated(_) if self.wiped != Some(0) => false,
                     Outcome::Delivered => !delivered.is_empty(),
                     Outcome::Expired => delivered.is_empty() && *at >= message.ends_at,
                     Outcome::InDoubt | Outcome::MayBeOutdated(Warning::InDoubt) => {
