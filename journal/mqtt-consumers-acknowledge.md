@@ -86,10 +86,11 @@ The tests' consumer acknowledges, and the access lists in `test_mqtt_faults.py` 
   since one that had the whole file before a restart gives the same. So the rule is gone: a bare `id` acknowledges only what was published in one piece. A consumer that saves whole files acknowledges every offset at the end.
 - **Messages that are never answered took all of a topic's repeats,** because the oldest went first. Behind 40 such alerts, one that the consumer had missed was not repeated in 100 s. While the allowance is short, items now take turns,
   and that alert comes in 10 s. The rate is the same, so behind 1,200 it takes over 12 minutes.
+- **A new task passed 0.4.0's copies while their folder could not be opened,** as on a read-only disk, and the older tasks came after it. Tasks and reports now wait until the folder has been read, and `status` says how to give it up. Alerts and readings pass.
 - **Held.** Behind 40,000 unanswered readings a new alert took at most 0.7 s and a new reading 4 s, the repeats were 50 in 20 s, and all drained in 10 s once the consumer answered. Ten unanswered files of 2 MB cost 2 MB/s on loopback.
   Stale, retained and foreign acknowledgements changed nothing. A claim was handed over under a stream of tasks where the username is the client id, and none was sent twice or left unanswered.
   A consumer that answers its own acknowledgements makes 12,000 a second, and an alert still took 0.2 s.
 - **A crash cannot be told from a restore.** Take a copy, let the original send a task, and lose it before its acknowledgement leaves. Folder and broker are then exactly as after a crash at the moment of the copy. A clean stop is no better,
   since the stopped folder can be copied. Mosquitto 2.0.11 gives its whole backlog at once, so a restart 25 tasks into 600 refused the other 575.
 - **Open.** What ends unanswered behind a page of 500 others gets its `in_doubt` only when they go, because the node takes an id for `delivered` unless it has shown that entry as skipped.
-- **Open, from reading.** While 0.4.0's copies cannot be read, new tasks pass those among them. And a late acknowledgement of a small part, from before a restart, counts for a larger part at the same offset.
+- **Open, from reading.** A late acknowledgement of a small part, from before a restart, counts for a larger part at the same offset.

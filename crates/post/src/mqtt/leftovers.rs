@@ -67,7 +67,8 @@ pub struct Leftovers {
     archive: Arc<Mutex<Option<Archive>>>,
     is_finished: bool,
     /// For each line, the numbers of its copies in their order. Nothing newer in the line may pass them.
-    lines: HashMap<Line, Vec<u64>>,
+    /// `None` until the folder has been read, since any line may have copies.
+    lines: Option<HashMap<Line, Vec<u64>>>,
     /// The number at which the next page begins.
     next: u64,
 }
@@ -76,7 +77,7 @@ impl Leftovers {
     pub fn new(post: Post, log: Log, post_folder: &Path) -> Self {
         let folder = post_folder.join(format!("mqtt-{}", log.items()));
         let is_finished = !folder.is_dir();
-        Self { post, log, folder, archive: Arc::default(), is_finished, lines: HashMap::new(), next: 0 }
+        Self { post, log, folder, archive: Arc::default(), is_finished, lines: is_finished.then(HashMap::new), next: 0 }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -84,13 +85,14 @@ impl Leftovers {
     }
 
     pub fn hold_up(&self, item: &Item) -> bool {
-        let first = item.line().and_then(|line| self.lines.get(&line)?.first());
+        let Some(lines) = &self.lines else { return item.line().is_some() };
+        let first = item.line().and_then(|line| lines.get(&line)?.first());
         first.is_some_and(|&first| Some(first) != item.leftover)
     }
 
     /// The copy no longer holds up its line.
     pub fn pass(&mut self, item: &Item) {
-        if let Some(numbers) = item.line().and_then(|line| self.lines.get_mut(&line)) {
+        if let Some(numbers) = item.line().and_then(|line| self.lines.as_mut()?.get_mut(&line)) {
             numbers.retain(|&number| Some(number) != item.leftover);
         }
     }
@@ -100,9 +102,10 @@ impl Leftovers {
     pub async fn page(&mut self, most: usize) -> Vec<Item> {
         let from = self.next;
         let read = self.work(move |archive| Ok((archive.read(from, most), archive.lines()))).await;
-        // A folder that has failed must not stop the bridge.
-        let (copies, mut items);
-        ((copies, self.lines), items) = (read.unwrap_or_default(), Vec::new());
+        // A folder that has failed holds up only what must keep its order.
+        let Some((copies, lines)) = read else { return Vec::new() };
+        self.lines = Some(lines);
+        let mut items = Vec::new();
         for (mut item, timer) in copies {
             if self.count_time_off(&mut item, timer).await {
                 item.is_taken = item.kind() == Kind::Task && !item.is_alive(self.post.now());
@@ -123,7 +126,7 @@ impl Leftovers {
         let last = self.work(move |archive| archive.remove(&taken, &folder)).await;
         if last == Some(None) {
             info!("the MQTT bridge has no more copies of {} from release 0.4.0", self.log.items());
-            (self.is_finished, self.archive, self.lines) = (true, Arc::default(), HashMap::new());
+            (self.is_finished, self.archive, self.lines) = (true, Arc::default(), Some(HashMap::new()));
         }
         let has_more = last.flatten().is_some_and(|last| last >= self.next);
         self.next = if has_more { self.next } else { 0 };
@@ -171,7 +174,10 @@ impl Leftovers {
         let (part, done) = (Part::Leftovers(self.log), done.await.ok()?);
         match &done {
             Ok(_) => self.post.troubles.end(part),
-            Err(cause) => self.post.troubles.begin(part, format!("cannot use {}: {cause:#}", self.folder.display())),
+            Err(cause) => {
+                let advice = "later tasks and reports may wait for it, so mend it, or remove it and restart";
+                self.post.troubles.begin(part, format!("cannot use {}: {cause:#}; {advice}", self.folder.display()));
+            }
         }
         done.ok()
     }

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 """$RELEASED is release 0.4.0, which calls messages delivered while their consumer is away. The broker is killed, and the post
-is upgraded. The consumer must get all that is live, the tasks in order and before a new one, and the copies must then go."""
+is upgraded. The consumer must get all that is live, the tasks in order and before a new one, and the copies must then go.
+With HOW=unusable, the upgraded post cannot open the copies at first."""
+
+import fcntl
 
 from kit import *
 
@@ -27,10 +30,14 @@ stop(broker.process, signal.SIGKILL)
 stop(post.process)
 time.sleep(12)
 rig.BINARY = new
+held = os.open(f"{post.folder}/post/mqtt-messages", os.O_RDONLY)
+if os.environ.get("HOW") == "unusable":
+    fcntl.flock(held, fcntl.LOCK_EX)
 post.start(settings(1, 2) + bridge())
 submit(source, 1, "task", "land")
 broker.start()
 time.sleep(5)
+os.close(held)
 
 
 def take(client, _, publication):
