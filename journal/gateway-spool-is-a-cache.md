@@ -57,6 +57,33 @@ An upgrade of two gateways with exports and files waiting in both, and each mixe
 - **A peer's task after a reboot that mends every clock (K42).** Clocks two hours ahead and a cut of half an hour leave the same disk and the same clocks as clocks five hours ahead and a cut of three and a half.
   The task lives in one and is over in the other, so it is not passed on. Exported tasks no longer have this case, since the node gives their age.
 
+## What a second reader found
+
+**A task could leave under two ids.** Its creation time depended on the gateway's clock if its issuer's was ahead or unset, and on whether that clock was confirmed. Now only the message enters it.
+
+| option | why not, or why |
+| --- | --- |
+| Hold back a task that an earlier start was served and the spool does not know | Every task that waits for room through a restart would be lost to doubt. |
+| Creation time zero for every task | Tasks would have only 32 bits to tell them apart, and a far gateway could no longer check a task's age block against its date. |
+| **The issuer's date less a day, or 30 more bits of the id as a time in January 2000** | Chosen. With a confirmed clock, a peer finds the same time left by the date as by the age. |
+
+It costs this: with an unconfirmed clock, a peer that goes by the date whenever there is one keeps a task too long. Only dtn7 did so before. The same holds for an issuer that is over a day ahead.
+Readings keep their true creation times, which consumers use, so they can still leave under two ids (`a_reading_is_the_same_bundle_to_every_spool…` is expected to fail).
+
+**Sequence numbers.** No task is undated now, so no two share an id. An undated reading has only the 32 bits that ION keeps, which cannot name every start of a source, and a counter would be lost with the spool.
+`two_undated_readings_with_one_sequence_number…` is expected to fail.
+
+**After a restart, a later task passed a cancelled one that was on its way to a second gateway.** The node no longer showed it, so its bundle was dropped from the line. It now keeps its turn until the mesh
+reports on it, or it ends. An old spool would wait for that report in vain, so the gateway also traces the message that carries it.
+
+**A cancellation still does not reach a second gateway** (`a_task_that_is_cancelled_while_it_waits_at_a_second_gateway…` is expected to fail). The first could cancel the carrying message.
+But if the second has restarted, that ends `in_doubt`, which does not say whether the task can still leave, and later tasks would wait out its whole lifetime. That needs a word from the second gateway.
+
+**`a_gateway_that_waits_with_a_file…` hung in 4 of 11 runs.** Its peer stopped reading at the file's last bytes, but a short last fragment passes the others. It now reads until it has every byte, and compares them.
+Two other tests now keep their sessions open while they wait for a receipt.
+
+`an_exported_task_keeps_its_own_lifetime` and `an_exported_task_has_the_nodes_age…` compared a task's lifetime or age, which are now raised alike. They compare the time left, as exactly.
+
 ## Tests that were replaced
 
 The rig now plays a node that shows its messages again after a restart, and a reading's lifetime there is 30 days.

@@ -4,7 +4,7 @@
 //! spool looks like a restart. So after a start, a cached bundle is *dormant* until the node shows its message again,
 //! and nothing that the gateway says of a message rests on the spool alone.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use embermesh_bundle::{Class, MessageId};
 use embermesh_node::api::{Delivery, MAX_LIFETIME};
@@ -37,6 +37,8 @@ pub(super) struct Cache {
     forgetting: BTreeSet<(u64, MessageId)>,
     /// Each with itself or those of its parts, if their turn to leave has come.
     dormant: HashMap<Ticket, Vec<Ticket>>,
+    /// Dormant tasks that have a booking, though no message carries them.
+    not_under_way: HashSet<Ticket>,
     /// By how much a task is older than the spool's clock says, since that stands still while the gateway is off.
     time_off_ms: HashMap<Ticket, u64>,
 }
@@ -142,6 +144,22 @@ impl Agent {
         self.cache.listed_tasks = listed;
     }
 
+    /// The messages that carry, to another gateway, tasks which the node has not shown since the gateway started.
+    pub fn tasks_that_may_be_under_way(&self) -> Vec<MessageId> {
+        self.cache.dormant.keys().filter_map(|&ticket| self.spool.booked_id(self.unshown_task(ticket)?)).collect()
+    }
+
+    /// The node never had this one of [`Self::tasks_that_may_be_under_way`], or has reported on it. An old copy of the
+    /// spool would wait for that report in vain.
+    pub fn handle_not_under_way(&mut self, carrier: MessageId) {
+        self.cache.not_under_way.extend(self.spool.booked_as(carrier).and_then(|ticket| self.unshown_task(ticket)));
+    }
+
+    fn unshown_task(&self, ticket: Ticket) -> Option<Ticket> {
+        let is_unshown = self.cache.message_of(&self.spool.name_of(ticket)?).is_none();
+        (is_unshown && self.is_task(ticket) && !self.cache.not_under_way.contains(&ticket)).then_some(ticket)
+    }
+
     /// The node has shown its whole inbox, so what is still dormant is stale. A task stays for its lifetime, since the
     /// node may be withholding it, and a new bundle would look like a second task to a peer that has had this one.
     pub fn handle_end_of_inbox(&mut self) {
@@ -203,6 +221,7 @@ impl Agent {
     /// Call it as a bundle leaves the spool. If it was not passed on, its messages must be cached afresh.
     pub(super) fn handle_removed(&mut self, ticket: Ticket, name: Digest, may_have_left: bool) {
         self.cache.dormant.remove(&ticket);
+        self.cache.not_under_way.remove(&ticket);
         self.cache.time_off_ms.remove(&ticket);
         for id in self.cache.waiting.remove(&name).unwrap_or_default() {
             may_have_left.then(|| self.cache.note_offered(id));
@@ -253,7 +272,8 @@ impl Agent {
     /// A cancellation cannot stop a task that is on its way to another gateway, so no later one may pass that.
     fn keeps_its_turn(&self, ticket: Ticket) -> bool {
         let message = self.spool.name_of(ticket).and_then(|name| self.cache.message_of(&name));
-        let is_alive = message.is_some_and(|(ends_ms, _)| self.clock_ms < ends_ms);
+        // After a start, the node no longer shows one that was cancelled. Its bundle leaves the line as it ends.
+        let is_alive = message.map_or(self.unshown_task(ticket).is_some(), |(ends_ms, _)| self.clock_ms < ends_ms);
         is_alive && self.is_task(ticket) && self.spool.booked(ticket).is_some()
     }
 

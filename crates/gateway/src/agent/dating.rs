@@ -19,7 +19,7 @@ const MINUTE_MS: u64 = 60_000;
 pub const AGREE_WITHIN_MS: u64 = MINUTE_MS;
 /// They are compared in pairs, for each bundle.
 const MOST_NEIGHBOURS: usize = 16;
-const CENTURY: Duration = Duration::from_secs(36_525 * 86_400);
+pub const CENTURY: Duration = Duration::from_secs(36_525 * 86_400);
 
 /// What other clocks have said of the date. Each reading is kept less the gateway's running time, so it stays current.
 #[derive(Default)]

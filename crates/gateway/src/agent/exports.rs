@@ -15,8 +15,10 @@ use crate::settings::Peer;
 use crate::spool::{Digest, Kind, Origin, Parcel};
 
 const EXPORT_HOP_LIMIT: u64 = 64;
-/// A creation time in the future would let a task run late at a peer that goes by the date.
+/// An export whose source is further ahead is dated by the gateway's clock.
 const SOURCE_MAY_BE_AHEAD: Duration = Duration::from_secs(10);
+/// A creation time in the future would let a task run late at a peer that goes by the date. This covers every time zone.
+const ISSUER_MAY_BE_AHEAD: Duration = Duration::from_secs(86_400);
 const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
 
 impl Agent {
@@ -56,9 +58,10 @@ impl Agent {
             return Ok(());
         }
         self.has_room_for_exports(class).then_some(()).ok_or(Rejection::Full)?;
-        let (is_fragment, backdated) = (len != message.len, self.backdating_of(message));
+        let (is_fragment, task_date) = (len != message.len, (class == Class::Task).then(|| date_of_task(message)));
+        let backdated = self.backdating_of(message, task_date);
         let (age, lifetime) = (message.age + backdated, message.lifetime + backdated);
-        let created = if is_fragment { self.date_fragments_of(message.id, age) } else { None };
+        let created = task_date.or_else(|| is_fragment.then(|| self.date_fragments_of(message.id, age))?);
         let fragment = is_fragment.then_some(FragmentInfo { offset, total_adu_length: message.len });
         // ION keeps only 32 bits of a sequence number.
         let timestamp = CreationTimestamp::from_parts(created, (long_number(message.id) as u32).into());
@@ -69,7 +72,7 @@ impl Agent {
         let mut bundle = Bundle::new(id, export.destination(class).clone(), Eid::Null, lifetime, part);
         bundle.primary.flags.do_not_fragment = self.export_peer(class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
-        let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
+        let stays_undated = created.is_none() && (is_fragment || !self.trusts_its_date());
         let age = if stays_undated { dating::leave_undated(&mut bundle, age) } else { age };
         let name = self.export_name(message, offset, len);
         self.hold_as(name, Origin::Mesh, &bundle, age, None)?;
@@ -104,11 +107,13 @@ impl Agent {
 
     /// A peer knows a repeat by its creation time, and an old copy of the spool does not know which that was. So the
     /// time follows from the date that the source sealed. This is added to both age and lifetime to arrive at it.
-    fn backdating_of(&self, message: &Delivery) -> Duration {
-        let sealed = |date_s| dating::created(i64::from(date_s) * 1000, SOURCE_MAY_BE_AHEAD);
-        let dates = dating::created(self.wall_ms, message.age).zip(message.source_date_s.and_then(sealed));
-        let by_ms = dates.and_then(|(own, sealed)| own.millisecs().checked_sub(sealed.millisecs()));
-        Duration::from_millis(by_ms.filter(|_| self.trusts_its_date()).unwrap_or(0))
+    fn backdating_of(&self, message: &Delivery, task_date: Option<DtnTime>) -> Duration {
+        let Some(own) = dating::created(self.wall_ms, message.age).filter(|_| self.trusts_its_date()) else {
+            // A task keeps its date, and a peer that goes by that must not delete it early.
+            return dating::CENTURY * task_date.is_some().into();
+        };
+        let date = task_date.or_else(|| sealed_date(message, SOURCE_MAY_BE_AHEAD));
+        Duration::from_millis(date.map_or(0, |date| own.millisecs().saturating_sub(date.millisecs())))
     }
 
     fn date_fragments_of(&mut self, message: MessageId, age: Duration) -> Option<DtnTime> {
@@ -119,6 +124,16 @@ impl Agent {
     fn export_peer(&self, class: Class) -> Option<&Peer> {
         self.next_peer(self.routes.hop(self.settings.export.destination(class))?)
     }
+}
+
+fn sealed_date(message: &Delivery, earlier_by: Duration) -> Option<DtnTime> {
+    dating::created(i64::from(message.source_date_s?) * 1000, earlier_by)
+}
+
+/// A task under a second creation time would run twice, so nothing but the message enters it. If its issuer had no
+/// date, it is a time in January 2000 that holds the bits which the sequence number has no room for.
+fn date_of_task(task: &Delivery) -> DtnTime {
+    sealed_date(task, ISSUER_MAY_BE_AHEAD).unwrap_or(DtnTime::new(1 + (long_number(task.id) >> 32)))
 }
 
 /// Each flow counts from a place of its own, so that a source's starts and gateways do not share numbers.

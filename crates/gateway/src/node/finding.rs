@@ -7,6 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Instant, MessageId};
 use embermesh_client::{Error, Lookout, json};
 use embermesh_node::api::{Delivery, Position, Refusal};
+use embermesh_node::status::State;
 use tokio::time::sleep;
 
 use super::inbox::Inbox;
@@ -83,6 +84,7 @@ impl Inbox<'_> {
             let mut patrol = std::mem::take(&mut self.search.patrol);
             self.look(&mut patrol, position, None).await?;
             self.exchange_news().await?;
+            self.trace_tasks_under_way().await?;
             self.search.patrol = if patrol.is_at_end() { Lookout::default() } else { patrol };
             (self.search.patrolled_at, self.search.has_new_tasks) = (Some(self.gateway.now()), true);
         }
@@ -193,6 +195,16 @@ impl Inbox<'_> {
             }
         }
         Ok(refused)
+    }
+
+    /// Later tasks wait behind these.
+    async fn trace_tasks_under_way(&self) -> Result<(), Error> {
+        for carrier in self.gateway.with(|agent| agent.tasks_that_may_be_under_way()) {
+            if matches!(self.client.trace(carrier).await?.state, State::Delivered | State::Expired | State::Unknown) {
+                self.gateway.with(|agent| agent.handle_not_under_way(carrier));
+            }
+        }
+        Ok(())
     }
 
     async fn take_tasks(&mut self) -> Result<(), Error> {

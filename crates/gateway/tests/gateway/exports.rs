@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embermesh_bundle::Class;
+use embermesh_bundle::{Class, Epoch};
 use embermesh_gateway::agent::Transferred;
-use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
+use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS, Id};
 use embermesh_node::api::Delivery;
 
 use crate::rig::*;
@@ -233,6 +233,73 @@ fn a_spool_that_has_forgotten_an_export_makes_the_same_bundle_of_it_with_the_sam
     }
 }
 
+/// What a new spool makes of one message, `later_s` after its source accepted it.
+fn sent_from_a_new_spool(class: Class, source_ahead_s: Option<i64>, is_confirmed: bool, later_s: u32) -> (Rig, Bundle) {
+    let mut rig = Rig::new("", "", "");
+    let source_date_s = source_ahead_s.map(|ahead_s| (rig.now.wall_ms / 1000 + ahead_s) as u32);
+    // The node's ages are not exact.
+    let message = Delivery { age: later_s * SECOND * 99 / 100, source_date_s, ..delivery(class, 0, 4) };
+    rig.wait(later_s * SECOND);
+    rig.agent.hear_clocks([rig.now.wall_ms + if is_confirmed { 0 } else { 7_200_000 }].into_iter());
+    rig.export(&message, 0, b"land".to_vec()).unwrap();
+    let sent = rig.sent_to(0).remove(0);
+    (rig, sent)
+}
+
+#[test]
+fn a_task_is_the_same_bundle_to_every_spool_whatever_the_clocks() {
+    const YEAR_S: i64 = 365 * 86_400;
+    for source_ahead_s in [None, Some(-50 * YEAR_S), Some(-3600), Some(0), Some(60), Some(50_000), Some(YEAR_S)] {
+        let ids = [(true, 100), (true, 200), (false, 100), (false, 300)].map(|(is_confirmed, later_s)| {
+            let (rig, sent) = sent_from_a_new_spool(Class::Task, source_ahead_s, is_confirmed, later_s);
+            let (lifetime, left) = (sent.primary.lifetime, 600 * SECOND - later_s * SECOND * 99 / 100);
+            assert_eq!(lifetime - sent.age().unwrap(), left);
+            let created_ms = sent.primary.id.timestamp.creation_time().map_or(0, |it| it.millisecs());
+            let ends_ms = DTN_EPOCH_UNIX_MS + created_ms as i64 + lifetime.as_millis() as i64;
+            let late_ms = ends_ms - rig.now.wall_ms - left.as_millis() as i64;
+            assert!(late_ms >= 0, "a peer that goes by the date would delete it early");
+            assert!(late_ms == 0 || !is_confirmed || source_ahead_s == Some(YEAR_S), "it could run late");
+            sent.primary.id
+        });
+        assert!(ids.iter().all(|id| *id == ids[0]), "{source_ahead_s:?}: {ids:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is a new bundle")]
+fn a_reading_is_the_same_bundle_to_every_spool_though_its_source_has_no_date() {
+    let [first, again] = [100, 200].map(|later_s| sent_from_a_new_spool(Class::Reading, None, true, later_s).1);
+    assert!(first.primary.id == again.primary.id, "it is a new bundle");
+}
+
+/// Messages of two starts of one source, from a gateway whose clock nobody confirms, that have one sequence number.
+fn ids_with_one_number(class: Class) -> [Id; 2] {
+    let sent = |epoch, seq| {
+        let (mut rig, mut message) = (Rig::new("", "", ""), delivery(class, seq, 4));
+        message.id.flow.epoch = Epoch::new(epoch);
+        rig.agent.hear_clocks(std::iter::empty());
+        rig.export(&message, 0, b"land".to_vec()).unwrap();
+        rig.sent_to(0).remove(0).primary.id
+    };
+    let [first, other] = [1, 2].map(|epoch| sent(epoch, 0));
+    let apart = first.timestamp.sequence_number().wrapping_sub(other.timestamp.sequence_number()) as u32;
+    [first, sent(2, apart.into())]
+}
+
+#[test]
+fn two_tasks_with_one_sequence_number_are_two_bundles() {
+    let [first, second] = ids_with_one_number(Class::Task);
+    assert_eq!(first.timestamp.sequence_number(), second.timestamp.sequence_number());
+    assert_ne!(first, second);
+}
+
+#[test]
+#[should_panic(expected = "they are one bundle to the peer")]
+fn two_undated_readings_with_one_sequence_number_are_two_bundles() {
+    let [first, second] = ids_with_one_number(Class::Reading);
+    assert!(first != second, "they are one bundle to the peer");
+}
+
 #[test]
 fn a_task_leaves_only_while_the_node_lists_it_and_is_the_same_bundle_afterwards() {
     let mut rig = Rig::new("", "", "");
@@ -254,7 +321,8 @@ fn an_exported_task_has_the_nodes_age_after_a_restart_whatever_the_date() {
         export(&mut rig, Class::Task, b"land");
         rig.now.wall_ms += wrong_by_ms;
         rig.stay_off(300 * SECOND);
-        assert_eq!(rig.sent_to(0)[0].age(), Some(306 * SECOND));
+        let sent = &rig.sent_to(0)[0];
+        assert_eq!(sent.primary.lifetime - sent.age().unwrap(), (600 - 306) * SECOND);
     }
 }
 

@@ -1,6 +1,6 @@
 //! A task crosses the gateway in order and within its lifetime, whatever the clocks say.
 
-use embermesh_bundle::Class;
+use embermesh_bundle::{Class, MessageId};
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id, Type};
 use embermesh_node::api::{Booking, Delivery, Outcome, Report};
@@ -126,7 +126,8 @@ fn an_exported_task_keeps_its_own_lifetime() {
     let mut rig = Rig::new("", "", "");
     let task = delivery(Class::Task, 0, 4);
     rig.export(&task, 0, b"land".to_vec()).unwrap();
-    assert_eq!(rig.sent_to(0)[0].primary.lifetime, task.lifetime);
+    let sent = &rig.sent_to(0)[0];
+    assert_eq!(sent.primary.lifetime - sent.age().unwrap(), task.lifetime - task.age);
     let lasting = Delivery { lifetime: 100 * HOUR, ..delivery(Class::Task, 1, 4) };
     rig.export(&lasting, 0, b"lift".to_vec()).unwrap();
     rig.wait(50 * HOUR);
@@ -274,6 +275,36 @@ fn no_task_passes_a_cancelled_one_that_is_on_its_way_to_another_gateway() {
     assert_eq!(submit_under(&mut rig, booking), [0; 0]);
     rig.agent.handle_report(&Report { id: booking.id(), outcome: Outcome::Delivered });
     assert_eq!(submit_under(&mut rig, booking).len(), 1);
+}
+
+#[test]
+fn no_task_passes_a_cancelled_one_for_another_gateway_after_a_restart() {
+    let booking: Booking = BOOKING.parse().unwrap();
+    let endings: [fn(&mut Rig, MessageId); 4] = [
+        |rig, id| _ = rig.agent.handle_report(&Report { id, outcome: Outcome::Delivered }),
+        |rig, id| _ = rig.agent.handle_report(&Report { id, outcome: Outcome::Expired }),
+        // An old copy of the spool gets no second report.
+        |rig, id| rig.agent.handle_not_under_way(id),
+        |rig, _| rig.wait(500 * SECOND),
+    ];
+    for end in endings {
+        let mut rig = Rig::with(load(&settings_text("", "", "").replace("ipn:100.7", "ipn:300.1"), &[]).unwrap());
+        rig.export(&delivery(Class::Task, 0, 4), 0, b"land".to_vec()).unwrap();
+        assert_eq!(submit_under(&mut rig, booking).len(), 1);
+        rig.lose_power_unseen();
+        let later = Delivery { lifetime: HOUR, ..delivery(Class::Task, 1, 4) };
+        let show = |rig: &mut Rig| {
+            rig.agent.handle_tasks_in_turn(std::slice::from_ref(&later));
+            rig.export(&later, 0, b"lift".to_vec()).unwrap();
+        };
+        (0..2).for_each(|_| show(&mut rig));
+        rig.wait(100 * SECOND);
+        assert_eq!(submit_under(&mut rig, booking), [0; 0], "it has passed");
+        assert_eq!(rig.agent.tasks_that_may_be_under_way(), [booking.id()]);
+        end(&mut rig, booking.id());
+        show(&mut rig);
+        assert_eq!(submit_under(&mut rig, booking).len(), 1);
+    }
 }
 
 #[test]
