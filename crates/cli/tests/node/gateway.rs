@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::Client;
+use embermesh_gateway::bp::Bundle;
 use embermesh_node::api::{Entry, Envelope, Outcome, Sighting, Submission, Watch};
 use embermesh_node::status::State;
 use rustix::process::{Pid, Signal, kill_process};
@@ -17,6 +18,8 @@ use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually, reading};
 
 const FIRST: Watch = Watch { from: None, max_entries: 1, wait: PATIENCE };
 const SMALL_SPOOL: &str = "spool_bytes = 1000000\nmax_bundle_bytes = 65536";
+const BY_WAY_OF_NODE_1: &str =
+    "socket = 'api.sock'\nspool = 'spool'\nexport.to = 'ipn:8.3'\ngateways = [{ node = 1, reaches = ['ipn:8'] }]";
 
 /// Begins a TCPCL session as a peer with a number of one digit, with no keepalives and segments and transfers of 64 KiB.
 fn dial(address: SocketAddr, peer: u8) -> Option<TcpStream> {
@@ -54,6 +57,20 @@ fn contains(bundle: &[u8], text: &[u8]) -> bool {
 /// Returns the bundles that came before the one with `text`.
 fn take_until(stream: &mut TcpStream, text: &[u8]) -> Vec<Vec<u8>> {
     std::iter::repeat_with(|| take_transfer(stream)).take_while(|bundle| !contains(bundle, text)).collect()
+}
+
+/// Takes fragments until it has every byte. They keep no order: a short last one passes the others.
+fn take_file(stream: &mut TcpStream) -> Vec<u8> {
+    let mut file = Vec::new();
+    loop {
+        let fragment = Bundle::decode(&take_transfer(stream)).unwrap();
+        let (span, len) = fragment.span().unwrap();
+        file.resize(len as usize, None);
+        span.zip(fragment.payload.data).for_each(|(at, byte)| file[at as usize] = Some(byte));
+        if let Some(whole) = file.iter().copied().collect() {
+            return whole;
+        }
+    }
 }
 
 /// For the gateway of node 1, which exports everything to `ipn:8.0`.
@@ -142,7 +159,9 @@ async fn tasks_pass_a_file_that_waits_for_room_in_order_and_never_late() {
     eventually(async || post.client.trace(ids[3]).await.unwrap().state != State::Unknown).await;
     let _gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, SMALL_SPOOL));
     eventually(async || has_report(&issuer.client, ids[1], |outcome| *outcome == Outcome::Expired).await).await;
-    let before = take_until(&mut session_with(&rig).await, b"land");
+    // It stays open, since closing a socket that has unread bytes drops the acknowledgements that it has yet to send.
+    let mut session = session_with(&rig).await;
+    let before = take_until(&mut session, b"land");
     assert!(matches!(&before[..], [first, second, ..] if contains(first, b"climb") && !contains(second, b"climb")));
     assert!(before.iter().any(|it| contains(it, b"turn")) && !before.iter().any(|it| contains(it, b"drop")));
     eventually(async || has_report(&issuer.client, ids[3], |outcome| *outcome == Outcome::Delivered).await).await;
@@ -190,7 +209,7 @@ async fn a_gateway_that_waits_with_a_file_settles_its_nodes_doubts() {
     let with_receipt = |class, body| Submission { envelope: Envelope { receipt: true, ..envelope(1, class) }, body };
     let is_delivered = async |id| has_report(&sensor.client, id, |outcome| *outcome == Outcome::Delivered).await;
     let body = [vec![7; 600_000], b"the end".to_vec()].concat();
-    let file = sensor.client.submit(with_receipt(Class::Bulk, body)).await.unwrap().id;
+    let file = sensor.client.submit(with_receipt(Class::Bulk, body.clone())).await.unwrap().id;
     eventually(async || post.client.status().await.unwrap().inbox_unread == 1).await;
     let early = sensor.client.submit(with_receipt(Class::Alert, b"smoke".to_vec())).await.unwrap().id;
     take_until(&mut session, b"smoke");
@@ -207,7 +226,7 @@ async fn a_gateway_that_waits_with_a_file_settles_its_nodes_doubts() {
     assert!(take_until(&mut session, b"fire").is_empty());
     eventually(async || is_delivered(fire).await).await;
     let mut session = session_as(&rig, 7).await;
-    take_until(&mut session, b"the end");
+    assert!(take_file(&mut session) == body);
     eventually(async || is_delivered(file).await).await;
 }
 
@@ -321,9 +340,7 @@ async fn an_export_by_way_of_a_second_gateway_is_delivered_only_once_its_peer_ha
     let _near = rig.start(2, &rig.radio(2, 20_000_000, &[1, 3])).await;
     let issuer = rig.start(3, &rig.radio(3, 20_000_000, &[2])).await;
     let _far = start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]"));
-    let near =
-        "socket = 'api.sock'\nspool = 'spool'\nexport.to = 'ipn:8.3'\ngateways = [{ node = 1, reaches = ['ipn:8'] }]";
-    let _near = start_gateway(&rig, 2, near.into());
+    let _near = start_gateway(&rig, 2, BY_WAY_OF_NODE_1.into());
     let send = async |Submission { envelope, body }| {
         let envelope = Envelope { to: NodeId(2), ..envelope };
         issuer.client.submit(Submission { envelope, body }).await.unwrap().id
@@ -334,6 +351,52 @@ async fn an_export_by_way_of_a_second_gateway_is_delivered_only_once_its_peer_ha
     assert_eq!(far.client.status().await.unwrap().counters.delivered, 0);
     assert!(take_until(&mut session_with(&rig).await, b"fire").is_empty());
     assert_eq!(final_outcome(&issuer.client, alert).await, Outcome::Delivered);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cancelled task has left")]
+async fn a_task_that_is_cancelled_while_it_waits_at_a_second_gateway_does_not_leave() {
+    let rig = Rig::new(&[Post, Post, Post]);
+    let far = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let _near = rig.start(2, &rig.radio(2, 20_000_000, &[1, 3])).await;
+    let issuer = rig.start(3, &rig.radio(3, 20_000_000, &[2])).await;
+    let _far = start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]"));
+    let _near = start_gateway(&rig, 2, BY_WAY_OF_NODE_1.into());
+    let task = |body: &[u8]| Submission { envelope: envelope(2, Class::Task), body: body.to_vec() };
+    let cancelled = issuer.client.submit(task(b"drop")).await.unwrap().id;
+    eventually(async || far.client.status().await.unwrap().inbox_unread == 1).await;
+    issuer.client.cancel(cancelled).await.unwrap();
+    issuer.client.submit(task(b"land")).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(take_until(&mut session_with(&rig).await, b"land").is_empty(), "the cancelled task has left");
+}
+
+#[tokio::test]
+async fn an_old_copy_of_the_spool_holds_up_no_task_for_a_second_gateway() {
+    let rig = Rig::new(&[Post, Post, Post]);
+    let far = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let near = rig.start(2, &rig.radio(2, 20_000_000, &[1, 3])).await;
+    let issuer = rig.start(3, &rig.radio(3, 20_000_000, &[2])).await;
+    let _far = start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]"));
+    let start = || start_gateway(&rig, 2, BY_WAY_OF_NODE_1.into());
+    let task = |body: &[u8]| Submission { envelope: envelope(2, Class::Task), body: body.to_vec() };
+    let gateway = start();
+    let first = issuer.client.submit(task(b"climb")).await.unwrap().id;
+    eventually(async || far.client.status().await.unwrap().inbox_unread == 1).await;
+    drop(gateway);
+    assert!(Command::new("cp").arg("-a").args([rig.path(2, "spool"), rig.path(2, "copy")]).status().unwrap().success());
+
+    let (gateway, mut session) = (start(), session_with(&rig).await);
+    take_until(&mut session, b"climb");
+    assert_eq!(final_outcome(&issuer.client, first).await, Outcome::Delivered);
+    eventually(async || near.client.status().await.unwrap().reports_unread == 0).await;
+    drop(gateway);
+    fs::remove_dir_all(rig.path(2, "spool")).unwrap();
+    fs::rename(rig.path(2, "copy"), rig.path(2, "spool")).unwrap();
+
+    let _gateway = start();
+    issuer.client.submit(task(b"land")).await.unwrap();
+    assert!(take_until(&mut session, b"land").is_empty());
 }
 
 fn lasting(class: Class, body: &[u8]) -> Submission {
@@ -393,7 +456,8 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
     let fire = sensor.client.submit(fire).await.unwrap().id;
     let _gateway = start_gateway(&rig, 1, settings);
 
-    take_until(&mut session_with(&rig).await, b"fire");
+    let mut session = session_with(&rig).await;
+    take_until(&mut session, b"fire");
     eventually(async || has_report(&sensor.client, fire, |outcome| *outcome == Outcome::Delivered).await).await;
     // The first alert is acknowledged only if its peer is the one that is up.
     let is_early = |seen: &Sighting| matches!(&seen.entry, Entry::Message(message) if message.id == early);
