@@ -7,7 +7,7 @@ use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
-use embermesh_node::api::{Envelope, Refusal, Request, Submission};
+use embermesh_node::api::{Envelope, Refusal, Reply, Request, Submission};
 
 const POST: u32 = 1;
 const RELAY: u32 = 2;
@@ -28,7 +28,8 @@ fn star() -> Harness {
     mesh
 }
 
-/// About 2 MB: five times the relay's store, and a quarter of an hour of its airtime.
+/// About 2 MB: five times the relay's store, and a quarter of an hour of its airtime. A source takes so many
+/// readings at once only while it is alone.
 fn flood(mesh: &mut Harness, to: u32, class: Class) {
     let envelope = Envelope {
         to: NodeId(to),
@@ -38,7 +39,12 @@ fn flood(mesh: &mut Harness, to: u32, class: Class) {
         booking: None,
         receipt: false,
     };
-    mesh.call(NOISY, Request::Submit(vec![Submission { envelope, body: vec![0; 1000] }; 2000]));
+    mesh.cut(NOISY, RELAY);
+    assert!(mesh.run_until(120.0, |mesh| mesh.status(NOISY).neighbours.is_empty()));
+    let reply = mesh.call(NOISY, Request::Submit(vec![Submission { envelope, body: vec![0; 1000] }; 2000]));
+    assert!(matches!(reply, Reply::Submitted(results) if results.iter().all(Result::is_ok)));
+    mesh.connect(NOISY, RELAY);
+    assert!(mesh.run_until(60.0, |mesh| !mesh.status(NOISY).neighbours.is_empty()));
 }
 
 #[track_caller]
