@@ -27,3 +27,11 @@ The variants are in `experiments/late-frames.patch`. Those marked * slowed a 64 
 
 **Still open.** `experiments/open-cases/second-copy-late-on-a-slow-link.jsonl` has one of the three. No design brings this to none: the meeting and the copy are several round trips in a row, and each copy of a frame
 is late with some chance, so any number of repeats can all be.
+
+## Offers cost more than the readings
+
+The misses had crept up to 95 in 1,000 timings on 0.4.0, and the test's first hundred passed by luck. In the misses, the older readings arrived one at a time, some 10 s apart. After a restart a source cannot tell who has a copy, so it offered them first,
+and an offer and its answer can each be late. All four need under 2 s of air.
+
+So where a round trip takes a second or more, outside a crowd, a source sends its only copies of readings with no offer, if together they need less air than that round trip. Misses fall from 50 to 8 in 600 timings. Allowing twice the air also gives 8.
+**Cost:** at most one round trip of air for duplicates, if the neighbour has them from another way. The test is unchanged.

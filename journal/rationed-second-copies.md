@@ -17,6 +17,9 @@ That alone was not enough: 60 kB took 56 to 70 s at 50 kbit/s. I guessed that th
 A hold never stopped a mirror, but where the destination is the only neighbour there is no mirror. So what is due for a mirror and finds none now passes its destination's hold. The file takes 32 s.
 **Cost:** a source's older readings get half of their air while its file has one disk. The workloads `flap` and `overrated`, which have files, give the same figures as before to the last digit.
 
+**That exception was too wide.** Two files of 1 MB, from two other sensors, passed the post's hold at once, and a backlog that was itself on one disk took 18.4 s where it may take 11 (`files_from_other_neighbours_yield_a_posts_radio_to_a_backlog`).
+A file now passes only 12 s into the meeting, which is the wait that a mirror has, and only if what is left needs under 18 s of the radio. A larger one misses the 30 s whatever is done, and thirty of them would take nearly all of a post's air.
+
 ## Unread messages beyond a share (K14, K15)
 
 A destination cannot tell whether its unread messages still have keepers, so its mirrors get 25% of a neighbour and 15% of a carrier. Deleting those shares breaks the tests of room for others.

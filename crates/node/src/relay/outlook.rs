@@ -7,8 +7,8 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_routing::{Demand, LATE};
 use smallvec::SmallVec;
 
-use super::ROUTES_SETTLE;
 use super::plan::SHARES_REVIEWED_EVERY;
+use super::{MIRROR_AFTER_MS, ROUTES_SETTLE};
 use crate::core::Core;
 use crate::flow::{DatedRanges, Flow};
 use crate::neighbour::{Action, Neighbour, Tier};
@@ -25,6 +25,10 @@ const SHORT_HAUL: Duration = Duration::from_secs(40);
 const LONGEST_PROOF: Duration = Duration::from_secs(55);
 /// A file that has found no better route by now takes any.
 const CHOOSY_FOR: Duration = Duration::from_secs(1200);
+/// What is left of the 30 s for a second disk, once a mirror is due.
+const COPIED_WITHIN: Duration = Duration::from_secs(18);
+/// On a nearer link an offer costs too little of those 30 s to risk sending a duplicate.
+const FAR_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 pub struct Step {
     pub action: Action,
@@ -278,6 +282,7 @@ impl<'a> Outlook<'a> {
                     // A mirror in earshot leaves them to their source.
                     let own = own_few();
                     flow.exchanges.iter().for_each(|partner| unasked.add(&partner.mirrors.intersection(&own)));
+                    unasked.add(&self.not_worth_an_offer(neighbour, pieces));
                 }
                 if lacks_them {
                     unasked.add(&pieces.intersection(&flow.cleared.at(self.core.now())));
@@ -285,6 +290,17 @@ impl<'a> Outlook<'a> {
                 unasked
             }
         }
+    }
+
+    /// Over a far link, a source's only copies of readings, if all of them take less air than an offer takes time.
+    fn not_worth_an_offer(&self, neighbour: &Neighbour, pieces: &Ranges) -> Ranges {
+        let is_own = self.id.source == self.core.me && self.id.class == Class::Reading;
+        if !is_own || neighbour.round_trip < FAR_ROUND_TRIP || neighbour.contenders > 0 {
+            return Ranges::default();
+        }
+        let only_copies = self.flow.on_one_disk();
+        let is_few = self.flow.bytes_of(&only_copies) <= neighbour.bytes_in(neighbour.round_trip);
+        if is_few { pieces.intersection(&only_copies) } else { Ranges::default() }
     }
 
     fn custody_for(&self, neighbour: &Neighbour, tier: Tier) -> Option<(Purpose, Ranges)> {
@@ -295,9 +311,7 @@ impl<'a> Outlook<'a> {
             return None;
         }
         if is_held_by(neighbour) {
-            // A hold stops no mirror, and here the destination is the only second disk that a file can have.
-            let is_last_disk =
-                tier == Tier::Bulk && (self.id.source, self.id.destination) == (self.core.me, neighbour.node);
+            let is_last_disk = tier == Tier::Bulk && self.passes_hold_of(neighbour);
             return is_last_disk.then(|| (Purpose::Forward, self.active.intersection(&self.unmirrored)));
         }
         if self.uplink == Some(neighbour.node) {
@@ -316,6 +330,15 @@ impl<'a> Outlook<'a> {
         };
         (neighbour.node == best || is_large || best_refuses() || best_holds())
             .then(|| (Purpose::Forward, worth_sending()))
+    }
+
+    /// A hold stops no mirror, and a file's destination may be the only second disk that it can have. But the backlog that the
+    /// hold protects can be on one disk too. So the file first waits as it would for a mirror, and goes only if that saves it soon.
+    fn passes_hold_of(&self, neighbour: &Neighbour) -> bool {
+        let most_bytes = neighbour.spare_air.most_bytes_in(COPIED_WITHIN).unwrap_or(0);
+        (self.id.source, self.id.destination) == (self.core.me, neighbour.node)
+            && self.flow.bytes_of(&self.unmirrored) <= most_bytes
+            && self.has_come(neighbour.met_at + Duration::from_millis(MIRROR_AFTER_MS))
     }
 
     /// The pieces that have used their copies, and may not leave this island.
