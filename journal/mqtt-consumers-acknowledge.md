@@ -12,6 +12,8 @@ saved (K1 to K4). Release 0.4.0 answered with copies, checkpoints and a replay, 
 
 Reports and notices are acknowledged too, because without the copies a killed broker would lose them. A report is named by `id` and `outcome`: a late answer to `overdue` must not pass for an answer to `delivered`.
 
+A part's acknowledgement names both its `offset` and its `end`. With the offset alone, the bridge had to remember how long each part was, and after a restart a late answer to a short part counted for a longer one.
+
 ## What each part gains
 
 - **Acknowledgements on the bridge's one connection, at QoS 0.** The trial's second connection ends the first where the username stands for the client id. At QoS 1 they would queue behind a backlog of tasks, and could

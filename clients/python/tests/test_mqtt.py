@@ -30,7 +30,7 @@ FROM_THE_BRIDGE = re.compile(r"(.*)/(alert|task|reading|bulk|skipped|report)/\d+
 def acknowledge(client, message):
     if match := FROM_THE_BRIDGE.fullmatch(message.topic):
         item = json.loads(message.payload)
-        answer = {name: item[name] for name in ("id", "offset", "outcome", "skipped") if name in item}
+        answer = {name: item[name] for name in ("id", "offset", "end", "outcome", "skipped") if name in item}
         client.publish(f"{match[1]}/ack", json.dumps(answer))
 
 

@@ -29,8 +29,9 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 #[derive(Deserialize)]
 pub struct Ack {
     id: MessageId,
-    /// Without it, no part is acknowledged. A consumer that answers each part with its `id` alone may have missed one.
+    /// Without both, no part is acknowledged. An `id` alone can hide a missed part, and parts at one offset differ in size.
     offset: Option<u64>,
+    end: Option<u64>,
     outcome: Option<String>,
     skipped: Option<bool>,
 }
@@ -40,7 +41,7 @@ impl Ack {
     pub fn parse(payload: &[u8]) -> serde_json::Result<Self> {
         let payload = crate::without_byte_order_mark(payload);
         match str::from_utf8(payload).ok().and_then(|text| text.trim().parse().ok()) {
-            Some(id) => Ok(Self { id, offset: None, outcome: None, skipped: None }),
+            Some(id) => Ok(Self { id, offset: None, end: None, outcome: None, skipped: None }),
             None => serde_json::from_slice(payload),
         }
     }
@@ -118,8 +119,7 @@ struct Awaited {
     passes: u32,
     has_left_whole: bool,
     wait: Duration,
-    /// Where the shortest part that was published at each offset ends, and the bytes that a consumer has acknowledged.
-    part_ends: HashMap<u64, u64>,
+    /// The bytes that a consumer has acknowledged.
     had: Ranges,
     is_acknowledged: bool,
 }
@@ -129,7 +129,7 @@ impl Acks {
     pub fn hear(&self, ack: &Ack, now: Instant) {
         let State { awaited, topics, progress, .. } = &mut *self.state();
         for name in ack.names() {
-            let Some(it) = awaited.get_mut(&name).and_then(|it| it.hear(ack.offset).then_some(it)) else { continue };
+            let Some(it) = awaited.get_mut(&name).and_then(|it| it.hear(ack).then_some(it)) else { continue };
             progress.insert(it.item.kind(), (now, it.last_at));
             topics.get_mut(&it.topic).into_iter().for_each(|allowance| allowance.handle_answer(now));
             self.news.notify_one();
@@ -176,9 +176,6 @@ impl Acks {
         }
         let is_first_part = part.as_ref().is_none_or(|part| part.start == 0);
         it.has_left_whole |= part.is_none();
-        if let Some(Range { start, end }) = part {
-            it.part_ends.entry(start).and_modify(|known| *known = end.min(*known)).or_insert(end);
-        }
         // The first part finds out whether the consumer acknowledges parts as they come, or only once it has them all.
         let goes_by_parts = !it.had.is_empty();
         it.pause_until = (goes_by_parts || is_first_part).then_some(now + EXPECTED_FOR);
@@ -266,18 +263,17 @@ impl Awaited {
             passes: 0,
             has_left_whole: false,
             wait: FIRST_WAIT,
-            part_ends: HashMap::new(),
             had: Ranges::default(),
             is_acknowledged: false,
         }
     }
 
     /// Returns whether that was news.
-    fn hear(&mut self, offset: Option<u64>) -> bool {
+    fn hear(&mut self, ack: &Ack) -> bool {
         let before = (self.is_acknowledged, self.had.count());
-        self.is_acknowledged |= match (offset, &self.item.content) {
+        self.is_acknowledged |= match (ack.offset, &self.item.content) {
             (Some(offset), Content::Message(message, _)) => {
-                self.part_ends.get(&offset).inspect(|&&end| self.had.insert(offset..end));
+                ack.end.filter(|&end| offset < end && end <= message.len).inspect(|&end| self.had.insert(offset..end));
                 self.pause_until.take_if(|_| self.had.count() > before.1);
                 self.had.count() == message.len && self.passes > 0
             }
@@ -338,9 +334,15 @@ mod tests {
         hear(&acks, &json!({ "id": id(0) }), now);
         acks.expect(&file, "bulk", Some(100..200), false, now);
         acks.expect(&file, "bulk", Some(200..300), true, now);
-        [0, 200, 150].into_iter().for_each(|offset| hear(&acks, &json!({ "id": id(0), "offset": offset }), now));
+        let part = |offset: u64, end: Option<u64>| json!({ "id": id(0), "offset": offset, "end": end });
+        for ack in [part(0, Some(100)), part(200, Some(300)), part(100, None), part(100, Some(301))] {
+            hear(&acks, &ack, now);
+        }
         assert_eq!((acks.acknowledged(now).len(), acks.first_lacked(&file, 0)), (0, 100));
-        hear(&acks, &json!({ "id": id(0), "offset": 100 }), now);
+        // A late answer to a shorter part, from before a restart.
+        hear(&acks, &part(100, Some(150)), now);
+        assert_eq!((acks.acknowledged(now).len(), acks.first_lacked(&file, 0)), (0, 150));
+        hear(&acks, &part(100, Some(200)), now);
         assert_eq!(acks.standing(&file, "bulk", now), Standing::Acknowledged);
     }
 

@@ -164,6 +164,8 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         #[serde(skip_serializing_if = "Option::is_none")]
         offset: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
+        end: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         text: Option<&'a str>,
         #[serde(skip_serializing_if = "Option::is_none")]
         base64: Option<Base64>,
@@ -178,6 +180,7 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         hops: message.hops,
         bytes: message.len,
         offset,
+        end: offset.map(|offset| offset + body.len() as u64),
         text,
         base64: text.is_none().then(|| Base64(body.to_vec())),
     })

@@ -191,7 +191,7 @@ impl Publisher {
     fn show_if_unanswered(&self, item: &Item) {
         if self.acks.unanswered_for(item, Instant::now()).is_some_and(|waited| waited >= UNANSWERED_SHOWN_AFTER) {
             let (root, kind) = (&self.root, item.kind());
-            let fields = if kind == Kind::Report { "`id` and `outcome`" } else { "`id`, and any `offset`," };
+            let fields = if kind == Kind::Report { "`id` and `outcome`" } else { "`id`, and any `offset` and `end`," };
             let trouble = format!(
                 "messages wait here, since no consumer acknowledges all of {root}/{kind}/#; have one publish the \
                  {fields} of each on {root}/ack, or add \"{kind}\" to `may_drop`"

@@ -42,7 +42,7 @@ os.close(held)
 
 def take(client, _, publication):
     user.got.append((publication.topic, item := json.loads(publication.payload)))
-    ack = {name: item[name] for name in ("id", "offset", "outcome", "skipped") if name in item}
+    ack = {name: item[name] for name in ("id", "offset", "end", "outcome", "skipped") if name in item}
     client.publish("embermesh/1/ack", json.dumps(ack))
 
 
