@@ -103,7 +103,11 @@ for found in seen:
 is_whole = lambda name: any(sum(spans[key].values()) >= key[-1] for key in stamps.get(name, ()))
 tasks = [name for name in stamps if "-task-" in sent[name]]
 ended = lambda outcome: [name for name, id in sent.items() if outcomes.get(id) == outcome]
+ever = lambda *some: [it for it in list(reports.items) if it["outcome"] in some]
+lasting = {sent[name] for name in set(sent) - brief}
 faults = {
+    "final, and taken back": [it["id"] for it in ever("delivered", "expired") if outcomes[it["id"]] != it["outcome"]],
+    "in doubt with no disk lost": [it["id"] for it in ever("in_doubt") if it["id"] in lasting and HOW != "disks"],
     "unsettled": [id for id in sent.values() if id not in outcomes],
     "falsely delivered": [sent[name] for name in ended("delivered") if not is_whole(name)],
     "falsely expired": [sent[name] for name in ended("expired") if name in stamps],
