@@ -124,3 +124,16 @@ A second reader checked these changes:
 | The upgrade tests, the MQTT tests of reboots and `run` set `battery_clock = true`. | As strict. Their clocks do run on. No real-process test of tasks has a board with none. |
 | The scripted rogue reads pieces only after a run's header. The unpacked backup is tried with 200 backlogs, not 10. | As strict, and stricter. |
 | `readings_seldom_miss_their_second_disk…` was not changed, and fails. | It allows 7 misses in seeds 0 to 99. Release 0.4.0 has 5 there and 95 in 1,000. With dates there are 9 and 86. So 0.4.0 did not meet that rate either. |
+
+## What was served, across a restore
+
+[Its journal](served-across-a-restore.md) lists these.
+
+| test | verdict |
+| --- | --- |
+| `a_task_that_the_record_is_unsure_of_does_not_shut_out_…` | As strict. It still forbids the run, and adds that the task is named and that a cancellation frees the next. |
+| `what_was_acknowledged_by_id_does_not_come_again_after_a_restore` | It was expected to fail. It now presents the later position, which is the new rule, and also forbids a receipt before that. |
+| `what_is_acknowledged_while_a_wrong_clock_withholds_it_…`, `the_gaps_of_one_flow_…` | As strict: one more step, and the same assertions. |
+| the two tests of results | Stricter: a refusal first, and then the same outcomes. |
+| the three that took `wants_record` for a lost disk, and the page in `recorder.rs` | As strict. `has_lost_a_disk` has the condition that `wants_record` had before a record was presented. |
+| the drill's device | Its word is true, and its checks are the same. The drill no longer tries a result without it, which `final_reports::` does. |

@@ -41,7 +41,25 @@ The call now only names messages, in a note. The first position of a later revis
 
 It costs a note for each flow in a call, and the receipt waits for the next read.
 
-An id does not say which serving is meant. If the disk is restored between a page that shows a task as skipped and the call that names it, and the position does not show that, the task is called delivered. If the position does show it, what was named in that start goes to doubt.
+An id does not say which serving is meant. If the disk was restored between a page that showed a task as skipped and the call that named it, and the position did not show that, the task was called delivered.
+So the call can say `?skipped=true`, as the gateway's and the bridge's do, and the note keeps that word (`nor_if_the_restore_does_not_show`). Doubting every id that a start has not served itself would need no word,
+but any restart between a page and its call would then cost a receipt. If the position does show the restore, what was named in that start goes to doubt.
+
+The notes could at first take the very last of the room. After some 150 calls with gaps between them, a full store of 128 kB refused every read for good, since the read needed more room than the calls had left.
+A call now leaves room for the largest step of that read (`calls_by_id_leave_a_full_store_the_room_to_read_on`).
+
+## Programs written for 0.4.0
+
+On real processes, 0.4.0's `follow_inbox` and `task_runner.py` keep working through restarts and cancellations, and the runner through a wipe. So does a program that stops keeping a record, after two empty pages.
+A cancellation after a restore works with a device or an issuer of 0.4.0, though not with both. Two kinds of program wait for ever. Each has an upgrade step, and a test in `restores::` that is expected to fail.
+
+- One presents a record and reads once in each start, and something waits to expire each time. Not waiting for its record would bring back N3.
+- One retries a result after a lost disk, and does not read meanwhile. A final refusal would make 0.4.0's `task_runner.py` drop the result, which it now gets through.
+
+## The wait for a late mount
+
+The audit's `field` 90412 had two messages in doubt that were accepted 16.1 s after their post had started on an empty disk. The wait of 15 s lasted 16, since the node looked every 2 s. It now looks every second.
+Dating that loss from the start of the wait would clear more, but a spare machine may wait for its disk while the node still runs on another.
 
 ## Two starts of an issuer (K57)
 

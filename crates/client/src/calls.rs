@@ -198,6 +198,10 @@ impl Client {
                 let acknowledgement = json::Acknowledgement { reader: reader.name, ids };
                 self.post_for_done("/v1/inbox/acknowledge", &acknowledgement).await.map(|()| Reply::Done)
             }
+            Request::AcknowledgeSkipped(reader, ids) => {
+                let acknowledgement = json::Acknowledgement { reader: reader.name, ids };
+                self.post_for_done("/v1/inbox/acknowledge?skipped=true", &acknowledgement).await.map(|()| Reply::Done)
+            }
             Request::Disclaim(reader, ids) => {
                 let disclaimer = json::Acknowledgement { reader: reader.name, ids };
                 self.post_for_done("/v1/inbox/disclaim", &disclaimer).await.map(|()| Reply::Done)

@@ -24,7 +24,8 @@ use crate::radio::Radio;
 use crate::settings::Settings;
 use crate::{Fault, Handle, Observer};
 
-const REOPEN_EVERY: Duration = Duration::from_secs(2);
+/// It divides the wait for a late mount, which would otherwise last longer than the manual says.
+const REOPEN_EVERY: Duration = Duration::from_secs(1);
 /// Time for the last replies to reach their clients.
 const LINGER: Duration = Duration::from_millis(20);
 

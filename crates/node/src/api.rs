@@ -48,6 +48,9 @@ pub enum Request {
     /// Names messages that the reader of this name has dealt with before those ahead of them. Replies `Done` once that is
     /// synced. They are acknowledged when it presents a position from a later page, and until then can be served again.
     AcknowledgeAhead(Reader, Vec<MessageId>),
+    /// The same, for messages that a page has shown as skipped. They are never called delivered, even by a disk from before
+    /// that page.
+    AcknowledgeSkipped(Reader, Vec<MessageId>),
     /// The reader of this name has never acted on these messages, which a page now shows as skipped. Those that only it was
     /// served, and only in this start, expire instead of ending in doubt. Replies `Done` once that is synced.
     Disclaim(Reader, Vec<MessageId>),

@@ -139,7 +139,11 @@ impl Core {
                 at_once(Reply::InDoubt(self.inbox.in_doubt(self.me, &self.flows).take(max_entries).collect()))
             }
             Request::AcknowledgeAhead(reader, messages) => {
-                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages);
+                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, false);
+                acknowledged.map(|()| self.shared().reply_when_synced(id, Reply::Done))
+            }
+            Request::AcknowledgeSkipped(reader, messages) => {
+                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, true);
                 acknowledged.map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::Disclaim(reader, messages) => self

@@ -94,6 +94,8 @@ pub enum Note {
         revision: u64,
         flow: FlowId,
         pieces: Ranges,
+        /// The owner says that a page showed them as skipped.
+        are_skipped: bool,
     },
     /// A task of this flow that is in the inbox has the place of a later start, which retried it.
     Moved(FlowId),
@@ -209,7 +211,7 @@ wire_enum!(Note {
     112 => ForgottenStarts { log, count },
     115 => Published(decree),
     125 => KeepsRecord,
-    126 => Named { revision, flow, pieces },
+    126 => Named { revision, flow, pieces, are_skipped },
     127 => Moved(flow),
     130 => RevocationPage(page),
     131 => Dropped(dropped),

@@ -27,19 +27,31 @@ pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) ->
     }
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AcknowledgementQuery {
+    /// A page showed these messages as skipped. They are then never reported `delivered`.
+    #[serde(default)]
+    skipped: bool,
+}
+
 /// Acknowledge messages before their turn
 ///
 /// For an owner that cannot take the head of its inbox yet. Their sources hear `delivered`, and reads pass over them.
-/// Afterwards, read with `max=0` and store the `next`, so that a disk from before this call shows as old.
+/// Afterwards, read with `max=0`, store the `next`, and read from it. It is that read which acknowledges them.
 #[utoipa::path(
-    post, path = "/v1/inbox/acknowledge", operation_id = "acknowledge_ahead", request_body = Acknowledgement,
+    post, path = "/v1/inbox/acknowledge", operation_id = "acknowledge_ahead", params(AcknowledgementQuery),
+    request_body = Acknowledgement,
     responses((status = 200, body = Done), Failure),
 )]
 pub async fn acknowledge(
     State(node): State<Handle>,
+    Query(AcknowledgementQuery { skipped }): Query<AcknowledgementQuery>,
     Json(Acknowledgement { reader, ids }): Json<Acknowledgement>,
 ) -> Result<Json<Done>, Failure> {
-    done(node.call(Request::AcknowledgeAhead(Reader { name: reader, claim: Claim::Own }, ids)).await?)
+    let request = if skipped { Request::AcknowledgeSkipped } else { Request::AcknowledgeAhead };
+    done(node.call(request(Reader { name: reader, claim: Claim::Own }, ids)).await?)
 }
 
 /// Say that skipped messages were never acted on

@@ -120,12 +120,12 @@ impl<'a> Inbox<'a> {
 
     /// Lets the node close what its page at `shown` has skipped behind a message that waits.
     async fn pass_skipped(&self, skipped: Vec<MessageId>, shown: Position) -> Result<(), Error> {
-        // Only the start that has shown them as skipped is sure not to take this for a delivery.
+        // A node of 0.4.0 takes this for a delivery, unless it is still in the start that has shown them as skipped.
         if skipped.is_empty() || self.renew_position().await?.start() != shown.start() {
             return Ok(());
         }
         // After a refusal, the position passes them in their turn.
-        self.client.call(Request::AcknowledgeAhead(owner(), skipped)).await.map(drop)
+        self.client.call(Request::AcknowledgeSkipped(owner(), skipped)).await.map(drop)
     }
 
     /// Acknowledges by their ids those that have left and are `meant`. Returns whether there were any.

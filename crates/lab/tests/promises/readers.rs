@@ -159,6 +159,31 @@ fn what_is_acknowledged_by_id_does_not_fill_the_store_for_a_watcher() {
     assert_eq!(view.missed as usize + seen(&view).len(), 1 + sent.len());
 }
 
+/// The calls take room, and so does the read that frees it.
+#[test]
+fn calls_by_id_leave_a_full_store_the_room_to_read_on() {
+    for (gap, are_skipped) in [3, 4, 5, 7, 1000].into_iter().flat_map(|gap| [(gap, false), (gap, true)]) {
+        let mut mesh = with_small_stores(&[Role::Post, Role::Sensor, Role::Sensor], &[1]);
+        mesh.act(1, [Action::StopApplication]);
+        let mut position = read_as(&mut mesh, "", Claim::default(), None).unwrap().next;
+        let sent = [2, 3].map(|sensor| mesh.readings(sensor, 1, 3000)).concat();
+        [2, 3].into_iter().for_each(|sensor| mesh.connect(1, sensor));
+        mesh.run_for(300.0);
+        let call = if are_skipped { Request::AcknowledgeSkipped } else { Request::AcknowledgeAhead };
+        let named = sent.iter().filter(|id| id.seq % gap != 0);
+        let replies: Vec<_> = named.map(|&id| mesh.call(1, call(Reader::default(), vec![id]))).collect();
+        assert!(replies.iter().any(|reply| matches!(reply, Reply::Refused(_))), "the calls do not fill the store");
+        for max_entries in [0].into_iter().chain([500; 300]) {
+            let read = Read { from: Some(position), max_entries, wait: Duration::ZERO };
+            let Reply::Inbox(page) = mesh.call(1, Request::ReadInbox(read)) else { panic!("{gap} {are_skipped}") };
+            position = page.next;
+            mesh.run_for(2.0);
+        }
+        assert!(sent.iter().all(|&id| !mesh.outcomes(id).is_empty()), "{gap} {are_skipped}");
+        assert!(are_skipped || sent.iter().all(|&id| mesh.outcomes(id) == [Outcome::Delivered]), "{gap}");
+    }
+}
+
 #[test]
 fn the_entries_of_what_is_acknowledged_by_id_do_not_fill_the_store() {
     let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);

@@ -2,9 +2,10 @@
 
 mod search;
 
+use embermesh_bundle::FlowId;
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_node::api::{Page, Position, Read, Reader, Record};
+use embermesh_node::api::{Page, Position, Read, Reader, Record, TaskResult};
 
 use super::*;
 
@@ -221,4 +222,85 @@ fn a_skipped_task_that_is_acknowledged_by_id_to_an_old_disk_is_not_called_delive
     assert!(matches!(device.mesh.call(2, Request::AcknowledgeAhead(Reader::default(), vec![task])), Reply::Done));
     device.work();
     assert_eq!(device.mesh.outcomes(task), [InDoubt]);
+}
+
+/// The application's position is from before the copy, so nothing shows that the disk has gone back.
+#[test]
+fn nor_if_the_restore_does_not_show() {
+    for restarts in [false, true] {
+        let mut device = Device::new(None);
+        let [head, task] = device.send(Class::Task, [DAY_S; 2]);
+        assert_eq!(device.read(10).items.len(), 2);
+        device.mesh.act(2, [Snapshot(0)]);
+        device.mesh.call(1, Request::Cancel(task));
+        device.mesh.run_for(5.0);
+        assert!((0..3).any(|_| device.read(10).items.iter().any(|(entry, _)| *entry == Entry::Skipped(task))));
+        device.mesh.cut(1, 2);
+        device.mesh.act(2, [Kill, Restore(0), Start]);
+        assert!(matches!(device.mesh.call(2, Request::AcknowledgeSkipped(Reader::default(), vec![task])), Reply::Done));
+        device.mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        device.take(0);
+        device.take(0);
+        device.mesh.connect(1, 2);
+        assert_eq!(device.work(), [(head, true)]);
+        device.mesh.run_for(120.0);
+        assert_eq!([head, task].map(|id| device.mesh.outcomes(id)), [[Delivered], [InDoubt]]);
+    }
+}
+
+#[test]
+fn damage_anywhere_forgets_neither_what_was_named_nor_that_a_record_is_kept() {
+    const PLACES: u64 = 60;
+    for (place, length) in (0..PLACES).flat_map(|place| [(place, 1), (place, 512)]) {
+        let mut device = Device::new(Some(Record::default()));
+        let [head, had, skipped] = device.send(Class::Reading, [DAY_S; 3]);
+        assert_eq!(device.read(10).items.len(), 3);
+        device.mesh.call(2, Request::AcknowledgeAhead(Reader::default(), vec![had]));
+        device.mesh.call(2, Request::AcknowledgeSkipped(Reader::default(), vec![skipped]));
+        device.take(0);
+        device.mesh.act(2, [Kill]);
+        device.mesh.disk(2).scramble_at(device.mesh.disk(2).data_bytes() * place / PLACES, length);
+        device.mesh.act(2, [Start]);
+        let result = TaskResult { succeeded: true, text: String::new() };
+        let task = MessageId { flow: FlowId { class: Class::Task, ..head.flow }, ..head };
+        let read = Read { from: device.position, max_entries: 0, wait: Duration::ZERO };
+        device.mesh.call(2, Request::ReadInbox(read));
+        // Only a node that expects a record refuses for now.
+        assert!(
+            matches!(device.mesh.call(2, Request::Finish { task, result }), Reply::Refused(Refusal::NotKnownServed)),
+            "{place} {length}"
+        );
+        assert_eq!(device.work(), [(head, true)], "{place} {length}");
+        device.mesh.run_for(120.0);
+        let ends = [head, had, skipped].map(|id| device.mesh.outcomes(id));
+        assert_eq!(ends, [[Delivered], [Delivered], [InDoubt]], "{place} {length}");
+    }
+}
+
+/// An open bug. Only a page can ask for the record, and that page is empty if something waits to expire.
+#[test]
+#[should_panic(expected = "it is never served")]
+fn an_application_that_presents_its_record_and_reads_once_in_each_start_is_served() {
+    let mut device = Device::new(Some(Record::default()));
+    let is_served = (0..5).any(|_| {
+        device.mesh.act(2, POWER_CUT);
+        device.send(Class::Task, [1.0, DAY_S]);
+        device.mesh.run_for(30.0);
+        !device.take(10).is_empty()
+    });
+    assert!(is_served, "it is never served");
+}
+
+/// An open bug. The refusal says to retry, and only a read or the caller's word can end it.
+#[test]
+#[should_panic(expected = "it retries for ever")]
+fn an_application_that_retries_a_result_after_a_lost_disk_gets_to_read_again() {
+    let mut device = Device::new(None);
+    let [task] = device.send(Class::Task, [DAY_S]);
+    assert_eq!(device.take(1), [(task, true)]);
+    device.mesh.act(2, WIPE);
+    device.mesh.run_for(HOUR_S);
+    let result = TaskResult { succeeded: true, text: String::new() };
+    let reply = device.mesh.call(2, Request::Finish { task, result });
+    assert!(!matches!(reply, Reply::Refused(refusal) if refusal.is_temporary()), "it retries for ever");
 }

@@ -1,7 +1,7 @@
 //! Acknowledging by id. The call only names messages, and the owner's next position acknowledges them. As with any other
 //! acknowledgement, no receipt then leaves before the owner holds a position that shows an earlier disk to be old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Wire};
@@ -18,32 +18,45 @@ use crate::vault::NoteSlot;
 /// In one flow, whose ledger must fit in one record.
 const MOST_GAPS: usize = 50_000;
 
-/// The pieces of what each call has named, by their flow and the log's revision after that call.
+/// What one call has named in one flow.
+#[derive(Debug)]
+pub struct Call {
+    pub pieces: Ranges,
+    pub are_skipped: bool,
+    pub slot: NoteSlot,
+}
+
+/// Each call, by its flow and the log's revision after it.
 #[derive(Debug, Default)]
 pub struct Named {
-    calls: BTreeMap<(FlowId, u64), (Ranges, NoteSlot)>,
+    calls: BTreeMap<(FlowId, u64), Call>,
     /// The revision of the last call before this start.
     inherited: u64,
 }
 
 impl Named {
-    pub fn recover(&mut self, revision: u64, flow: FlowId, pieces: Ranges, slot: NoteSlot) {
-        self.calls.insert((flow, revision), (pieces, slot));
+    pub fn recover(&mut self, revision: u64, flow: FlowId, call: Call) {
+        self.calls.insert((flow, revision), call);
         self.inherited = self.inherited.max(revision);
     }
 
     pub fn in_flow(&self, id: FlowId) -> Ranges {
-        self.calls.range((id, 0)..=(id, u64::MAX)).flat_map(|(_, (pieces, _))| pieces.iter()).collect()
+        self.calls.range((id, 0)..=(id, u64::MAX)).flat_map(|(_, call)| call.pieces.iter()).collect()
     }
 
-    fn up_to(&self, revision: u64) -> BTreeMap<FlowId, Ranges> {
-        let calls = self.calls.iter().filter(|((_, at), _)| *at <= revision);
-        by_flow(calls.flat_map(|(&(id, _), (pieces, _))| pieces.iter().map(move |some| (id, some))))
+    fn up_to(&self, revision: u64, is_meant: impl Fn(&Call) -> bool) -> BTreeMap<FlowId, Ranges> {
+        let calls = self.calls.iter().filter(|((_, at), call)| *at <= revision && is_meant(call));
+        by_flow(calls.flat_map(|(&(id, _), call)| call.pieces.iter().map(move |some| (id, some))))
     }
 }
 
 impl Destination<'_> {
-    pub fn acknowledge_ahead(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
+    pub fn acknowledge_ahead(
+        &mut self,
+        reader: &Reader,
+        messages: &[MessageId],
+        are_skipped: bool,
+    ) -> Result<(), Refusal> {
         let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
         self.inbox.log.admit(reader, &read, now, self.vault)?;
         let mut named = by_flow(messages.iter().map(|id| (id.flow, id.seq..id.seq.saturating_add(1))));
@@ -67,13 +80,16 @@ impl Destination<'_> {
         }
         let revision = self.inbox.log.position(0).place.revision + 1;
         let (mut is_whole, calls) = (true, self.inbox.named.calls.len());
+        // Only the read that acknowledges these frees any room, so they leave enough for its largest step.
+        let flows: BTreeSet<_> = open.keys().chain(self.inbox.named.calls.keys().map(|(flow, _)| flow)).collect();
+        let ledger_bytes = flows.into_iter().map(|&flow| self.ledger_bytes(flow, usize::MAX)).max().unwrap_or(0);
+        let step_bytes = 2 * ledger_bytes + self.inbox.log.marks_bytes();
         for (flow, pieces) in open {
-            // It leaves room for the step that frees it.
             let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;
-            is_whole &= self.vault.has_room_for(bytes + self.ledger_bytes(flow, 1) + self.inbox.log.marks_bytes());
+            is_whole &= self.vault.can_settle(bytes + step_bytes);
             if is_whole {
-                let slot = self.vault.write(&Note::Named { revision, flow, pieces: pieces.clone() });
-                self.inbox.named.calls.insert((flow, revision), (pieces, slot));
+                let slot = self.vault.write(&Note::Named { revision, flow, pieces: pieces.clone(), are_skipped });
+                self.inbox.named.calls.insert((flow, revision), Call { pieces, are_skipped, slot });
             }
         }
         if self.inbox.named.calls.len() > calls {
@@ -87,26 +103,30 @@ impl Destination<'_> {
 
     /// The owner has presented a position of this revision, which acknowledges what it had named by then.
     pub(super) fn acknowledge_named(&mut self, revision: u64) -> Result<(), Refusal> {
-        let named = self.inbox.named.up_to(revision);
+        let named = self.inbox.named.up_to(revision, |_| true);
         if named.is_empty() {
             return Ok(());
         }
         let entries = self.entries_named(&named);
-        // An id does not say which serving of its message is meant.
-        let (late, had): (Vec<_>, Vec<_>) =
-            entries.iter().cloned().partition(|&(index, ..)| self.inbox.ahead.was_shown_as_skipped(index));
+        let skipped = self.inbox.named.up_to(revision, |call| call.are_skipped);
+        // An id alone does not say which serving of its message is meant.
+        let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|(index, id, pieces)| {
+            self.inbox.ahead.was_shown_as_skipped(*index) || skipped.get(id).is_some_and(|it| it.contains(pieces.start))
+        });
         self.settle_entries(&pieces_of(late), Self::mark_late)?;
         self.settle_entries(&pieces_of(had), Self::mark_delivered)?;
         for (id, pieces) in named {
-            let withdrawn = self.served_and_withdrawn(id, &pieces);
-            if !self.mark_delivered(id, &withdrawn) {
+            let mut withdrawn = self.served_and_withdrawn(id, &pieces);
+            let late = skipped.get(&id).map(|pieces| self.served_and_withdrawn(id, pieces)).unwrap_or_default();
+            withdrawn.subtract(&late);
+            if !(self.mark_late(id, &late) && self.mark_delivered(id, &withdrawn)) {
                 return Err(self.vault.store().limit().into());
             }
         }
         let mut latest = 0;
-        for ((_, at), (_, slot)) in self.inbox.named.calls.extract_if(.., |(_, at), _| *at <= revision) {
+        for ((_, at), call) in self.inbox.named.calls.extract_if(.., |(_, at), _| *at <= revision) {
             latest = latest.max(at);
-            self.vault.erase(slot);
+            self.vault.erase(call.slot);
         }
         self.inbox.ahead.note_acknowledged(&entries.iter().map(|&(index, ..)| index).collect(), latest, self.vault);
         // The reply confirms it, as it does what a position has passed.
@@ -118,7 +138,7 @@ impl Destination<'_> {
     /// this disk cannot know whether a lost one had shown it as skipped.
     pub(super) fn acknowledge_named_before_loss(&mut self) -> Result<(), Refusal> {
         self.acknowledge_named(self.inbox.named.inherited)?;
-        std::mem::take(&mut self.inbox.named).calls.into_values().for_each(|(_, slot)| self.vault.erase(slot));
+        std::mem::take(&mut self.inbox.named).calls.into_values().for_each(|call| self.vault.erase(call.slot));
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use embermesh_bundle::{Class, Ranges};
 
 use super::Ledger;
+use super::named::Call;
 use super::serve::by_flow;
 use crate::context::Destination;
 use crate::core::flows_to;
@@ -43,7 +44,9 @@ impl Destination<'_> {
             Note::Pack(pack) => self.inbox.ledgers.shelve(pack, slot),
             Note::OutOfTurn(entries) => self.inbox.ahead.recover(entries, slot, self.vault),
             Note::KeepsRecord => self.inbox.keeper.recover(slot, self.vault),
-            Note::Named { revision, flow, pieces } => self.inbox.named.recover(revision, flow, pieces, slot),
+            Note::Named { revision, flow, pieces, are_skipped } => {
+                self.inbox.named.recover(revision, flow, Call { pieces, are_skipped, slot })
+            }
             Note::Served(index) => self.inbox.served.recover(index, slot, self.vault),
             Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, slot),
             note => return Some((note, slot)),

@@ -298,14 +298,15 @@ impl Reader {
         // A message that ended unanswered is in doubt, and its source must not wait for the head of the inbox to hear that.
         let is_unanswered =
             |item: &Item| item.kind() == Kind::Skipped && self.publisher.acks.may_have_published(item.id);
-        let mut ids: Vec<_> = early.iter().filter(|item| is_unanswered(item)).map(|item| item.id).collect();
-        if !ids.is_empty() {
+        let skipped: Vec<_> = early.iter().filter(|item| is_unanswered(item)).map(|item| item.id).collect();
+        let passes_any = !(skipped.is_empty() && messages.is_empty());
+        if !skipped.is_empty() {
             // Their notices have been put by.
             let _ = self.post.save().await;
+            let _ = self.post.node.call(Request::AcknowledgeSkipped(self.owner(), skipped)).await;
         }
-        ids.extend(messages.iter().map(|message| message.id));
-        let passes_any = !ids.is_empty();
-        if passes_any {
+        if !messages.is_empty() {
+            let ids = messages.iter().map(|message| message.id).collect();
             self.record(|recorder| recorder.save_ahead(messages)).await;
             // Should this fail, their receipts only wait for their turn.
             let _ = self.post.node.call(Request::AcknowledgeAhead(self.owner(), ids)).await;
