@@ -86,3 +86,8 @@ cancels it at 62 s. With the device's fault taken out of the case, the task arri
 | two in `readers::positions`, one in `readers::ahead` | They took `wants_record` for a lost disk, which `has_lost_a_disk` now says. |
 | the page of an empty disk in the client's `recorder.rs` | It now says `has_lost_a_disk`, as a node does. |
 | the drill's device | It gives its word with each result, since it keeps a list of what it ran. |
+
+## An issuer that is wiped twice and then restored
+
+In one run of the audit's `issuer` 95502, 14 live tasks waited until they were cancelled. The application's position named only the short start between the wipes, so the tasks did not name the start whose tasks had last run.
+The link was cut before the devices could ask, and after the restore the issuer could no longer vouch for them. A script with those steps gives the same on 0.4.0: the task waits, and is listed in `blocking_tasks`. Nothing was changed.
