@@ -137,3 +137,19 @@ A second reader checked these changes:
 | the two tests of results | Stricter: a refusal first, and then the same outcomes. |
 | the three that took `wants_record` for a lost disk, and the page in `recorder.rs` | As strict. `has_lost_a_disk` has the condition that `wants_record` had before a record was presented. |
 | the drill's device | Its word is true, and its checks are the same. The drill no longer tries a result without it, which `final_reports::` does. |
+
+## The gateway's spool as a cache
+
+A second reader checked the table in `gateway-spool-is-a-cache.md`.
+
+| change | verdict |
+| --- | --- |
+| The tests of renewal, and of files that are completed after 30 days | They demand less, since an export now ends with its message. They also forbid an acknowledgement before the peer has it, so no loss passes. `upgrade.rs` keeps the old demand, and now opens 0.4.0's spool too. |
+| `a_large_export_goes_on_after_a_restart…`, the tests of turns, of adoption, of keys and of pauses | As strict or stricter. |
+| Failed results became `disclaims` | As strict within one start. The cases with a power cut went, since the node now answers for them; two tests of restored spools on real nodes check that. What waited through a restart ends `in_doubt`, which says less. |
+| `a_booked_task_fails_if_its_node_never_had_it`, deleted | Looser: such a task ends `in_doubt`, and no longer as failed. The `Overdue` case of `only_the_mesh_can_say…` checks that it is called neither delivered nor expired. |
+| Marked alerts | Stricter: they cross as alerts to a post too. |
+| `no_status_report_is_lost_on_a_full_disk` | As strict on the count. It no longer demands that bundles leave while their reports have no room. |
+| The new lifetimes | As strict. `assert_has_a_day` allows up to 31 days, but `a_spool_that_has_forgotten_an_export…` checks the exact time left. |
+| The command's tests, `test_suspend.py` and the scripts that waited for `delivered` | As strict or stricter. `a_gateway_that_waits_with_a_file…` had become wrong and could hang; it now compares the whole file. |
+| `gateway-under-faults.py` waits past `in_doubt` | Looser: it let a lasting message be in doubt for a while though no disk was lost, and it never saw a final report that was taken back. It now refuses both. |
