@@ -37,12 +37,16 @@ and six of 30 s or more, the worst 43 s. The usual allowance gives 16 s, two and
 - **Rule 3 seemed to make five sensors worse.** The cause was older. One of five is on air a fifth of the time, so its radio looked idle, and it took its application's whole queue. On 0.4.0 that depended on the timing. Rule 4 mends it.
 - **Mirroring at once what a relay holds back** moved none of the first 80 of 100 timings by more than 2 s, and still left late ones.
 - **Forecasting after 4 s on any link** refused for 32 s on idle air, behind 30% loss and a delay of 1 s (case 15892). Hence the ten round trips. Without full air, a forecast starts metering only where they take under 4 s.
+- **The forecast refused on idle air** for over 30 s where a link was slow for another reason: 60% loss at 100 Mbit/s (seed 620018284), and late frames on a radio of 1 Mbit/s that took over from a full one (140011216). Their shrunk cases failed at 45 and 69 timings
+  of 300, and on 0.4.0 at 14 and none. Nothing is now refused for what needs under half a second of the node's share of its radio. Below 65 kbit/s that is less than the 4 KiB, so nothing changes there.
+  Doing so only with no contenders left 32 failures of the first case, because the governor takes its late frames for a queue. See `a_source_on_idle_air_keeps_no_reading_waiting`.
 
 ## What is left
 
 - Several sources that burst at once on one channel each see it idle, and cannot know of the others until they have tried.
 - On a full channel a link can be taken for poor, and a source's share then falls to a third. What it had accepted can be a few seconds late. `nor_at_any_timing_when_five_sources_share_the_channel` is expected to fail.
-- A batch that fits the window can still be late over a lossy link. In seed 860000279, 100 readings cross 20 kbit/s with 30% loss, the radio is only a third busy, and 11 go with their source after 55 s. 0.4.0 fails it too. The link's pace is the likely cause, and was not traced. It was the only loss in 4,000 further seeds.
+- A batch that fits the window can still be late over a lossy link. In seed 860000279, 100 readings cross 20 kbit/s with 30% loss, and 11 go with their source after 55 s. 0.4.0 fails it too. The batch comes 6 s into the meeting, when the link is still priced as clean, so the source cannot know better.
+  The post's disk then fails a sync, and the first 14 s are lost to its restart. After that the radio is 60% busy, not 88%, because the sender waits for credit, and it moves 2.3 readings a second. A full radio would need about 28 s, which after the restart is late too. It was the only loss in 4,000 further seeds.
 - 4 KiB may always wait, and at 3 kbit/s that takes 25 s alone. A smaller floor would refuse a sensor's usual readings during another's storm.
 - What was accepted while alone takes the time that it takes, and so do readings that queue behind it.
 
@@ -69,4 +73,5 @@ Of 12,000 seeds with full stores none lost a message. In four a source with room
 | `a_source_with_no_route_takes_all_again_once_a_burst_has_gone` | The burst of 400 is offered until it is accepted. | It needs 24 s of the radio, so its end is refused at first. |
 | `a_source_that_floods_a_looped_mesh_leaves_the_others_their_share` | The flood is accepted before the links come up. At least 3,000 must be left when the test begins. | Beside a neighbour the flood is refused. |
 | `no_reading_is_late_for_its_second_disk_at_any_moment_of_an_overload`, which is new | Its case of five sources is now a test of its own, with the same limit and more timings, and is expected to fail. | One timing in twelve took 33 s after a change elsewhere. |
+| `flood` in `fairness.rs` | The source takes its 2,000 messages while alone, and the test demands that it takes them all. Limits are unchanged. | Beside its relay it took only about 110 readings. Two tests failed because no store filled, and two more passed with no flood. |
 | the checker's `waited_for_air`, and its test | See [loosened tests](loosened-tests.md#refusals-for-want-of-air). | It is stricter. |

@@ -106,3 +106,17 @@ fn readings_seldom_miss_their_second_disk_over_a_far_link_with_late_frames() {
     });
     assert!(misses.count() < 8);
 }
+
+/// Each link is slow for its loss or its late frames, and its radio is almost idle.
+#[test]
+fn a_source_on_idle_air_keeps_no_reading_waiting() {
+    let scripts =
+        [include_str!("cases/refused-on-a-fast-lossy-link.jsonl"), include_str!("cases/refused-on-a-far-link.jsonl")];
+    for script in scripts {
+        let mut case = embermesh_lab::explore::Case::from_script(script, Default::default()).unwrap();
+        for seed in 0..40 {
+            case.workload.seed = seed;
+            assert!(case.symptoms().is_empty(), "seed {seed}: {:?}", case.symptoms());
+        }
+    }
+}

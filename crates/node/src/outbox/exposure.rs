@@ -24,6 +24,8 @@ const MEASURED_AFTER: Duration = Duration::from_secs(4);
 const MEASURED_AFTER_TRIPS: u32 = 10;
 /// So much may wait however slow the air is, so that a sensor's usual readings ride out another's storm.
 const LEAST_WAITING_BYTES: u64 = 4 << 10;
+/// What waits is slight if it needs less than this of a node's share of its radio.
+const SLIGHT_AIRTIME: Duration = Duration::from_millis(500);
 /// Beyond that, what waits should leave in this time. The rest of the 30 s is for the rate to fall.
 const LEAVES_WITHIN: Duration = Duration::from_secs(6);
 const MIRROR_AFTER: Duration = Duration::from_millis(MIRROR_AFTER_MS);
@@ -97,7 +99,9 @@ impl Source<'_> {
         let window = LATE_AFTER + (*clear_at - now);
         // A neighbour that lets the oldest wait longer on idle air is deaf, so its radio's rate means nothing.
         let is_full = waited < LATE_AFTER && self.exposed_bytes() >= self.most_bytes_in(id, window);
-        if self.is_falling_behind(id, waited) || is_full { Err(Refusal::RateLimited) } else { Ok(()) }
+        // A link that is slow to carry so little is lossy or far, and its air is idle.
+        let is_slight = self.takers(id).any(|one| is_slight_for(one, flow.bytes_of(waiting)));
+        if (!is_slight && self.is_falling_behind(id, waited)) || is_full { Err(Refusal::RateLimited) } else { Ok(()) }
     }
 
     /// The flows to all destinations share this node's radios.
@@ -159,4 +163,8 @@ impl Source<'_> {
             flow.and_then(|flow| flow.exchange(one.node)).is_none_or(|exchange| !exchange.refusals.any())
         })
     }
+}
+
+fn is_slight_for(neighbour: &Neighbour, bytes: u64) -> bool {
+    neighbour.spare_air.most_bytes_in(SLIGHT_AIRTIME / neighbour.contenders.max(1)).is_some_and(|most| bytes < most)
 }
