@@ -168,6 +168,6 @@ fn flights_past_backlogs_for(burnt: u32) -> [u32; 2] {
 #[test]
 fn nor_do_those_for_five_burnt_devices_or_for_twenty() {
     let unhindered = flights_past_backlogs_for(0);
-    assert_eq!(unhindered[0], 1);
+    assert!(unhindered[0] == 1 && unhindered[1] <= 3, "{unhindered:?}");
     assert_eq!([5, 20].map(flights_past_backlogs_for), [unhindered; 2]);
 }

@@ -143,14 +143,16 @@ fn a_source_with_no_route_takes_all_again_once_a_burst_has_gone() {
     let mut mesh = Harness::of(workload, Options::default());
     mesh.connect(2, 3);
     mesh.run_for(10.0);
-    let mut burst = 0;
+    let (began_s, mut burst) = (mesh.mesh().now_s(), 0);
     while burst < 400 {
+        assert!(mesh.mesh().now_s() < began_s + 30.0, "only {burst} were accepted");
         burst += (burst..400).take_while(|_| mesh.send(2, 1, Class::Reading, &READING, DAY_S).is_ok()).count();
         mesh.run_for(0.1);
     }
+    let burst_s = mesh.mesh().now_s() - began_s;
     let refused = (0..400).filter(|_| (mesh.run_for(0.5), mesh.send(2, 1, Class::Reading, &READING, DAY_S)).1.is_err());
     let last = refused.last();
-    assert!(last.is_none_or(|turn| turn < 160), "{last:?}");
+    assert!(last.is_none_or(|turn| burst_s + 0.5 * f64::from(turn) < 80.0), "{last:?} after {burst_s} s");
 }
 
 #[test]
