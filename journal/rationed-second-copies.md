@@ -40,7 +40,10 @@ They stop at 42% of a store, and at 32% of a carrier's, which must go on ferryin
 
 The node guessed that an application which had never read a report wanted none, and left them on one disk: 17,001 of 20,000 came back. It now refuses for them as for any others, and all come back.
 The refusal has a cause of its own, `reports_unread`, since "the store is at its cap" was false. A program that wants none says so with `expiry_reports = false`, and then none is made, so that sensor never stops.
-**Cost:** a program that never reads reports, on a node without that setting, is stopped in the end, and stays stopped after the partition. The refusal names the remedy.
+**Cost:** a program that never reads reports, on a node without that setting, is stopped in the end while its partition lasts. The refusal names the remedy.
+
+At first it stayed stopped for good. On real processes, a sensor of 128 kB that had let 46,000 readings expire refused every reading after the heal, where 0.4.0 took them all. A delivered reading makes no report, so that refusal protected nothing.
+A node whose application has never read a report now takes what asks for no receipt, if it has a route. **Left:** those that expire in spite of a route, say at a post whose application has stopped, add reports beyond the share, as on 0.4.0.
 
 ## Backlogs for burnt devices (K56)
 

@@ -40,6 +40,7 @@ and six of 30 s or more, the worst 43 s. The usual allowance gives 16 s, two and
 - **The forecast refused on idle air** for over 30 s where a link was slow for another reason: 60% loss at 100 Mbit/s (seed 620018284), and late frames on a radio of 1 Mbit/s that took over from a full one (140011216). Their shrunk cases failed at 45 and 69 timings
   of 300, and on 0.4.0 at 14 and none. Nothing is now refused for what needs under half a second of the node's share of its radio. Below 65 kbit/s that is less than the 4 KiB, so nothing changes there.
   Doing so only with no contenders left 32 failures of the first case, because the governor takes its late frames for a queue. See `a_source_on_idle_air_keeps_no_reading_waiting`.
+  They now fail at 9 and none. In the two of those nine that were read, [the radio was gauged](../docs/internals/link.md#limits) at a thousandth of its rate.
 
 ## What is left
 

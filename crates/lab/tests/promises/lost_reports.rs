@@ -225,3 +225,19 @@ fn a_sensor_that_wants_no_expiry_reports_never_stops_for_them_and_still_gets_the
     let reported: BTreeSet<_> = mesh.reports(2).iter().map(|report| report.id).collect();
     assert_eq!(reported, [alert, with_receipt].into());
 }
+
+#[test]
+fn a_sensor_that_never_reads_its_reports_stops_for_them_only_while_it_has_no_route() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor, Role::Sensor], &[2, 3]);
+    mesh.act(2, [Action::StopApplication]);
+    mesh.connect(2, 3);
+    let reading = Envelope { receipt: false, lifetime: Duration::from_secs(2), ..envelope(1, Class::Reading, None) };
+    assert!(send_until_refused_for_reports(&mut mesh, &reading) < 20_000);
+    mesh.connect(1, 3);
+    mesh.run_for(60.0);
+    let reading = Envelope { lifetime: Duration::from_secs(60), ..reading };
+    assert!(send_until_refused_for_reports(&mut mesh, &Envelope { receipt: true, ..reading.clone() }) < 20_000);
+    assert_eq!(send_until_refused_for_reports(&mut mesh, &reading), 20_000);
+    mesh.run_for(10.0);
+    assert!(mesh.delivered(1).len() >= 20_000 && mesh.status(2).on_one_disk == 0);
+}

@@ -200,7 +200,7 @@ impl Source<'_> {
             return Err(Refusal::TooManyKeys);
         }
         let origin = Origin::of(envelope);
-        self.room().check_lodged(class, origin == Origin::AcceptedWithReceipt)?;
+        self.room().check_lodged(to, class, origin == Origin::AcceptedWithReceipt)?;
         let mut draft = Draft { origin, ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
             self.outbox.alert_limit.charge(self.keyring.is_post(to).then_some(to), now);

@@ -51,9 +51,12 @@ impl Room<'_> {
     }
 
     /// Refuses a message whose reports would be left on one disk.
-    pub fn check_lodged(&self, class: Class, wants_receipt: bool) -> Result<(), Refusal> {
+    pub fn check_lodged(&self, to: NodeId, class: Class, wants_receipt: bool) -> Result<(), Refusal> {
+        // What is delivered makes no report unless it asks for one. An application that has never read any would
+        // otherwise stay stopped for good after a partition.
+        let is_let_through = self.outbox.reports().last_served_in().is_none() && self.router.route(to).is_some();
         let is_too_much = !matches!(class, Class::Control | Class::Alert)
-            && (wants_receipt || self.outbox.reports_expiry_of(class))
+            && (wants_receipt || (self.outbox.reports_expiry_of(class) && !is_let_through))
             && self.outbox.lodged_bytes() >= self.share(LODGED_REFUSING_FROM);
         if is_too_much { Err(Refusal::ReportsUnread) } else { Ok(()) }
     }
