@@ -123,7 +123,7 @@ A second reader checked these changes:
 | `test_post_clock.py` replaces `time-off-is-lost-after-a-clock-was-ahead.py`. | As strict. The bounds are the same, and the script's time off was only a clock that was set. |
 | The upgrade tests, the MQTT tests of reboots and `run` set `battery_clock = true`. | As strict. Their clocks do run on. No real-process test of tasks has a board with none. |
 | The scripted rogue reads pieces only after a run's header. The unpacked backup is tried with 200 backlogs, not 10. | As strict, and stricter. |
-| `readings_seldom_miss_their_second_disk…` was not changed, and fails. | It allows 7 misses in seeds 0 to 99. Release 0.4.0 has 5 there and 95 in 1,000. With dates there are 9 and 86. So 0.4.0 did not meet that rate either. |
+| `readings_seldom_miss_their_second_disk…` was not changed, and fails. | It allows 7 misses in seeds 0 to 99. Release 0.4.0 has 5 there and 95 in 1,000. With dates there are 9 and 86. So 0.4.0 did not meet that rate either. It passes since [offers are skipped](bug-second-copy-late-on-a-slow-link.md#offers-cost-more-than-the-readings). |
 
 ## What was served, across a restore
 
@@ -153,3 +153,17 @@ A second reader checked the table in `gateway-spool-is-a-cache.md`.
 | The new lifetimes | As strict. `assert_has_a_day` allows up to 31 days, but `a_spool_that_has_forgotten_an_export…` checks the exact time left. |
 | The command's tests, `test_suspend.py` and the scripts that waited for `delivered` | As strict or stricter. `a_gateway_that_waits_with_a_file…` had become wrong and could hang; it now compares the whole file. |
 | `gateway-under-faults.py` waits past `in_doubt` | Looser: it let a lasting message be in doubt for a while though no disk was lost, and it never saw a final report that was taken back. It now refuses both. |
+
+## Second copies and the window for readings
+
+A second reader checked these changes:
+
+| change | verdict |
+| --- | --- |
+| `a_source_with_no_route_takes_all_again…` | It was looser, since its 80 s began only when the burst had been accepted, however long that took. They now begin with the burst. |
+| `a_source_that_floods_a_looped_mesh…` | As strict. At least 3,000 are still left, and the limits are the same. |
+| `a_destination_leaves_a_small_neighbour…` | As strict, and it now tries the room. It does not restart the neighbour, which makes the spares owed, up to 42%. |
+| `expiries_that_have_never_been_read…` | As strict with its companion, which demands all 20,000 with the setting. Neither saw that the sensor stayed stopped after the heal, and a third test now does. |
+| `nor_do_those_for_five_burnt_devices_or_for_twenty` | Stricter for the task. The receipt was held only to the case with no burnt device, which is now held to four flights in all. |
+| `waited_for_air` | Stricter: a quarter of the air on average, where a tenth of one window would do. |
+| `flood` in `fairness.rs` | The window had cut it to about a twentieth, unseen. The second reader [restored it](window-for-readings.md#tests-that-changed), so that change is for a third to check. |

@@ -65,6 +65,9 @@ These were measured with twice the allowance on an idle-looking radio, against 0
 The p99 waits of the three heal storms on fast radios are unchanged. On a link of 100 Mbit/s, 300,000 readings that are offered at once are accepted in the same 1.41 s of virtual time, with no refusal.
 That takes 3.5 to 4.7 s of processor, and took 4.2 to 5.4 s, on a busy machine.
 
+Seed 860002503 first failed after these changes, but only by its timing: its shrunk case fails at 10 timings of 300 on 0.4.0, and now at 3. At 60% loss a hello comes 26 s late, so the question about an expired file
+may be that much older, and older than its destination's lost disk. The answer is a needless `in_doubt`, and the source does not ask again.
+
 Of 12,000 seeds with full stores none lost a message. In four a source with room refused for over 30 s. One of those that were read had 60% loss, and the other a full link that held up the answers.
 
 ## Tests that changed
