@@ -1,6 +1,6 @@
 # Acknowledging by id hid the inbox, and gave wrong answers
 
-**Found by** the tester of the core, a model. The last three rows were found by a tester of this round's fixes.
+**Found by** the tester of the core, a model. The last three rows were found by a tester of the latest fixes.
 
 The call changed only the ledger. The log, the pages and the positions knew nothing of it.
 

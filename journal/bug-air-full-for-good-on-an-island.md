@@ -1,6 +1,6 @@
 # After one burst, a source with no route refused half its readings for good
 
-**Found by** the tester of the second round's fixes, a model. The [refusal itself](bug-backlog-stays-on-one-disk.md) caused it.
+**Found by** the tester of the second set of fixes, a model. The [refusal itself](bug-backlog-stays-on-one-disk.md) caused it.
 
 **Cause.** With no route a reading waits 12 s for its mirror on purpose, but only 6 s of readings were let wait. So the metering kept itself going, with the air 6% busy.
 

@@ -1,6 +1,6 @@
 # A source refused readings on idle air
 
-**Found by** the tester of the second round's fixes, a model. The [refusal itself](bug-backlog-stays-on-one-disk.md) caused it.
+**Found by** the tester of the second set of fixes, a model. The [refusal itself](bug-backlog-stays-on-one-disk.md) caused it.
 
 **How it showed.** After a mirror had left earshot, 13 of 20 readings were refused. [After an outage](bug-air-full-after-every-outage.md), all were for the whole drain.
 

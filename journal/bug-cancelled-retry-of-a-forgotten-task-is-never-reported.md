@@ -1,6 +1,6 @@
 # The retry of a cancelled task was never reported, if its device had forgotten it
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the latest fixes, a model.
 
 **Showed as** a retry that was accepted and got no report. The task had run long before, and its issuer had since lost its disk and cancelled it by its id.
 

@@ -1,6 +1,6 @@
 # Cancelling a large task by its id alone left its rest stored
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the latest fixes, a model.
 
 **Showed as** room that three nodes kept for a task that its device had skipped. Later tasks ran.
 

@@ -1,6 +1,6 @@
 # A refused MQTT claim was made again and again
 
-- **Found by** a run of CI, traced by the lead developer, a model.
+- **Found by** a run of CI, traced by a developer, a model.
 - **How it showed.** With an access list that forbids the claim and the replies, four tasks had not all been taken after two minutes. Run 24 at once,
   the test took over 25 s in 36 of 48 runs.
 - **Cause.** Mosquitto hangs up just after it refuses a publication. When the refusal and the hang-up were read together, the claim's work finished,

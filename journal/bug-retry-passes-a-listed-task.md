@@ -1,6 +1,6 @@
 # A retry passed a task that its device had seen listed
 
-**Found by** the tester of this round's fixes, a model. It was a hole in [that fix](bug-new-task-passes-one-that-was-listed.md).
+**Found by** the tester of the latest fixes, a model. It was a hole in [that fix](bug-new-task-passes-one-that-was-listed.md).
 
 **Showed as** a live task that came as `skipped`. The task that listed it and the booking of the retry were from one start, and the issuer had lost its disk since.
 
