@@ -60,3 +60,20 @@ They are copied in one step, and the originals' room comes back only later, so a
 Nothing on the disk says so: the next start finds the revoked seal and moves the piece again, as it would after a crash just behind the revocation.
 
 **Left.** A forgery that reaches the quarantine first, under a real message's id, keeps the real one out, and dropping it drops both. The manual says so. Telling them apart would take a digest of each dropped message.
+
+## A forgery in a real message's place
+
+This is still open. Three tests at the end of `crates/node/src/tests/quarantine.rs` are expected to fail, and a fourth shows that the same messages are taken when there is no forgery. There are two causes.
+
+- **What was dropped is remembered by id.** A piece with other bytes is already turned away while the forgery is there, so its holders keep it. But after the drop it is refused as `Invalid`, and never stored.
+- **A file is put together by id too.** A forgery of its first piece turns away only that piece. The others are stored beside the forgery, their custodian lets them go, and they are dropped with it.
+
+| option | verdict |
+| --- | --- |
+| Forget what was dropped. | Tried. Both readings then arrive, but the file is still lost, and dropped messages come back, which fails `a_full_quarantine_says_so_shuts_out_nobody_else_and_gets_the_rest_later`. |
+| Do not remember an id that two bodies have claimed. | Not built. It misses a forgery that is dropped before the real one comes. |
+| Remember a digest of each dropped piece. | Not built. A flow's few ranges become an entry for each piece, which needs a share of the store and of memory, and a captor can overrun any such share. The file is still lost. |
+
+A whole fix has to keep rival versions of an id apart, and to let the operator name one. No seal covers a whole file, so a captor who copies the real head can still mix pieces into it.
+
+`an_invalid_piece_does_not_make_invalid_those_of_its_run_that_lack_room` tests the answer with one reason, from the second look. With the refusals merged again, it fails: both pieces are called `Invalid`.

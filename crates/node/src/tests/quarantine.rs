@@ -1,5 +1,8 @@
 //! A revocation loses no reading, alert or file, and gives a captor no way into the inbox.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
@@ -7,11 +10,13 @@ use embermesh_trust::Ruling;
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
-use super::rogue::silent;
+use super::rogue::{Conduct, Voice, silent};
 use crate::api::Outcome::Delivered;
 use crate::api::{Quarantined, Reply, Request};
+use crate::keyring::Keyring;
+use crate::piece::Piece;
 use crate::status::State;
-use crate::wire::Purpose;
+use crate::wire::{Purpose, Reason, Record};
 
 const HALF_AN_HOUR: u64 = 1900;
 
@@ -346,4 +351,107 @@ fn a_quarantine_beyond_its_share_shuts_out_neither_others_nor_new_seals() {
         mesh.run_for(600);
         assert!(stored.iter().all(|&id| mesh.outcomes(id) == [Delivered]) && ids(&mut mesh, 1).is_empty());
     }
+}
+
+/// The rogue seals with the key that `source` has now, which the post then revokes.
+fn capture_and_revoke(mesh: &mut Mesh, source: u32, conduct: impl Conduct) {
+    mesh.capture(&[1], conduct);
+    mesh.rogue().voice.keyring = Keyring::new(mesh.credentials(source));
+    mesh.publish(1, revocation(source));
+    mesh.run_for(30);
+}
+
+/// Sensor 4 leaves a message with its mirror, node 3. Its captor's forgery of that id, if any, reaches the post first.
+fn leave_with_a_mirror(class: Class, real: &[u8], forgery: Option<&[u8]>) -> (Mesh, MessageId) {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor, Sensor], &[(3, 4)]);
+    let id = mesh.send(4, 1, class, real);
+    mesh.run_for(90);
+    mesh.cut(3, 4);
+    capture_and_revoke(&mut mesh, 4, silent);
+    if let Some(forgery) = forgery {
+        mesh.rogue().voice.forge(1, id, Purpose::Forward, forgery);
+        mesh.run_for(30);
+        assert_eq!(body(&mut mesh, 1, id), forgery);
+    }
+    (mesh, id)
+}
+
+/// Brings the mirror within the post's reach, and takes whatever comes under `id` for three hours.
+fn assert_the_real_one_is_taken(mesh: &mut Mesh, id: MessageId, real: &[u8]) {
+    mesh.connect(1, 2);
+    mesh.connect(2, 3);
+    let mut taken = Vec::new();
+    for _ in 0..6 {
+        mesh.run_for(HALF_AN_HOUR);
+        if listed(mesh, 1).iter().any(|one| one.id == id && one.is_whole) {
+            taken.push(body(mesh, 1, id));
+            drop_all(mesh, 1);
+        }
+    }
+    assert!(taken.iter().any(|body| body == real), "the real message is lost");
+}
+
+fn burn_the_mirror_after_a_minute(mesh: &mut Mesh) {
+    mesh.connect(1, 2);
+    mesh.connect(2, 3);
+    mesh.run_for(60);
+    mesh.burn(3);
+    mesh.start(3);
+}
+
+#[test]
+fn with_no_forgery_the_real_message_is_taken() {
+    for (class, real) in [(Reading, &b"real"[..]), (Bulk, &[b'x'; 10_000])] {
+        let (mut mesh, id) = leave_with_a_mirror(class, real, None);
+        burn_the_mirror_after_a_minute(&mut mesh);
+        assert_the_real_one_is_taken(&mut mesh, id, real);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the real message is lost")]
+fn a_reading_outlives_a_forgery_that_had_its_place() {
+    let (mut mesh, id) = leave_with_a_mirror(Reading, b"real", Some(b"forged"));
+    assert_the_real_one_is_taken(&mut mesh, id, b"real");
+}
+
+#[test]
+#[should_panic(expected = "the real message is lost")]
+fn a_reading_outlives_a_forgery_that_was_dropped_before_it_came() {
+    let (mut mesh, id) = leave_with_a_mirror(Reading, b"real", Some(b"forged"));
+    drop_all(&mut mesh, 1);
+    assert_the_real_one_is_taken(&mut mesh, id, b"real");
+}
+
+/// The file's other pieces are stored under the forgery's id, and go with it.
+#[test]
+#[should_panic(expected = "the real message is lost")]
+fn a_file_whose_mirror_burns_outlives_a_forgery_of_its_first_piece() {
+    let (mut mesh, id) = leave_with_a_mirror(Bulk, &[b'x'; 10_000], Some(b"forged"));
+    burn_the_mirror_after_a_minute(&mut mesh);
+    assert_the_real_one_is_taken(&mut mesh, id, &[b'x'; 10_000]);
+}
+
+/// A custodian drops what is refused as invalid, and an answer has only one reason.
+#[test]
+fn an_invalid_piece_does_not_make_invalid_those_of_its_run_that_lack_room() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(1, 256_000)]);
+    mesh.set_application_stuck(1, true);
+    let refusals = Rc::new(RefCell::new(Vec::new()));
+    let heard = refusals.clone();
+    mesh.capture(&[1], move |_: &mut Voice, _, record: &Record, _: &[Piece]| {
+        if let Record::Answer(answer) = record {
+            heard.borrow_mut().extend(answer.refused.clone());
+        }
+    });
+    let flow = mesh.send(2, 1, Reading, b"first").flow;
+    for _ in 0..200 {
+        mesh.send(2, 1, Reading, &[b'x'; 2000]);
+    }
+    mesh.run_for(90);
+    mesh.cut(1, 2);
+    // The post checks a seal only if it has room for the piece, and only the short one still fits.
+    mesh.rogue().voice.forge_run(1, flow, Purpose::Forward, &[(1000, &[b'x'; 2048]), (1001, b"x")]);
+    mesh.run_for(5);
+    assert_eq!(*refusals.borrow(), [(Reason::StoreFull, (1000..1001).into()), (Reason::Invalid, (1001..1002).into())]);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Now, Ranges, Reader, Role, Wire};
+use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Now, Ranges, Reader, Role, Seq, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound, Transmit};
 use embermesh_routing::Router;
 use embermesh_trust::Credentials;
@@ -97,14 +97,46 @@ impl Voice {
     }
 
     pub fn pass(&mut self, to: NodeId, flow: FlowId, purpose: Purpose, piece: Piece, age: Age) {
+        self.pass_run(to, flow, purpose, [piece], age);
+    }
+
+    fn pass_run<'a>(
+        &mut self,
+        to: NodeId,
+        flow: FlowId,
+        purpose: Purpose,
+        pieces: impl IntoIterator<Item = Piece<'a>>,
+        age: Age,
+    ) {
         let (terms, takers_ms) = (Terms { flow, purpose, round: 0 }, self.now.mono.as_millis());
         let mut bytes = Record::Run(RunHeader { terms, sole_copy: true, fresh: true, takers_ms }).to_bytes();
-        RunWriter::default().push(piece, age, &mut bytes);
+        let mut run = RunWriter::default();
+        for piece in pieces {
+            run.push(piece, age, &mut bytes);
+        }
         self.queues.entry(to).or_default().push_back(bytes);
     }
 
     /// Makes up message `id`, and seals it as well as the rogue's keys allow.
     pub fn forge(&mut self, to: u32, id: MessageId, purpose: Purpose, body: &[u8]) {
+        self.forge_run(to, id.flow, purpose, &[(id.seq, body)]);
+    }
+
+    /// Makes up several messages of one flow, and sends them in one run.
+    pub fn forge_run(&mut self, to: u32, flow: FlowId, purpose: Purpose, bodies: &[(Seq, &[u8])]) {
+        let made: Vec<_> =
+            bodies.iter().map(|&(seq, body)| (seq, self.make_up(MessageId { flow, seq }, body))).collect();
+        let pieces = made.iter().map(|(seq, (head, sealed))| Piece {
+            seq: *seq,
+            head: head.clone(),
+            travel: Travel::default(),
+            sealed,
+        });
+        self.pass_run(NodeId(to), flow, purpose, pieces, Age::default());
+    }
+
+    /// Returns the head and the sealed body.
+    fn make_up(&mut self, id: MessageId, body: &[u8]) -> (Head, Vec<u8>) {
         let order = id.flow.class.is_urgent().then(|| Box::new(Order { uptime_s: 1, ..Order::default() }));
         let (len, seal) = (body.len() as u64, self.keyring.seal_kind(&id.flow));
         // A floor in another's name tries to make the destination forget. Its own flows it leaves full of holes.
@@ -123,8 +155,7 @@ impl Voice {
         };
         let mut sealed = Vec::new();
         self.keyring.seal(&id.flow, id.seq, &head, body, &mut sealed);
-        let piece = Piece { seq: id.seq, head, travel: Travel::default(), sealed: &sealed };
-        self.pass(NodeId(to), id.flow, purpose, piece, Age::default());
+        (head, sealed)
     }
 
     fn greet(&mut self, peer: NodeId) {
