@@ -1,5 +1,6 @@
 """Only a consumer's acknowledgement delivers what the MQTT bridge publishes."""
 
+import base64
 import json
 import os
 import re
@@ -158,6 +159,7 @@ def test_a_consumer_may_acknowledge_the_parts_of_a_file_once_it_has_them_all(rig
     drone = rig.start(3)
     file = drone.send(Outgoing(1, os.urandom(300_000), "bulk", receipt=True))
     for part in eventually(lambda: broker.on("bulk/3")[4:] and broker.on("bulk/3")):
+        assert part["end"] == part["offset"] + len(base64.b64decode(part["base64"]))
         broker.client.publish("embermesh/1/ack", json.dumps({"id": file, "offset": part["offset"], "end": part["end"]}))
     assert end_of(drone, file) == ["delivered"]
 

@@ -8,7 +8,7 @@ use std::sync::mpsc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_bundle::Wire;
+use embermesh_bundle::{NodeId, Wire};
 use embermesh_trust::{Credentials, DecreeFile};
 
 use crate::rig::{Rig, Running, eventually};
@@ -114,7 +114,8 @@ async fn a_sensor_enrolled_later_is_heard_by_a_running_post_once_it_is_announced
     assert!(run(rig.root(), "enrol . --node 2 --role sensor").contains("publish ./decrees/announce-2-0"));
     let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
     let reading = run(&rig.path(2, ""), "send --to 1 smoke=41");
-    eventually(async || !post.client.status().await.unwrap().unannounced.is_empty()).await;
+    eventually(async || post.client.status().await.unwrap().unannounced == [NodeId(2)]).await;
+    assert_eq!(post.client.status().await.unwrap().inbox_unread, 0);
 
     run(&rig.path(2, ""), "publish ../../decrees/announce-2-0");
     assert_eq!(run(&rig.path(1, ""), "recv --wait 2m"), format!("{reading} \"smoke=41\""));

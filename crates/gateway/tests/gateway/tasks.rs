@@ -121,18 +121,25 @@ fn a_task_ages_while_the_node_is_slow_to_book_it() {
     }
 }
 
+/// How long a peer keeps the bundle if it goes by the age, and if it goes by the date.
+fn time_left(rig: &Rig, bundle: &Bundle) -> [std::time::Duration; 2] {
+    let created_ms = DTN_EPOCH_UNIX_MS + bundle.primary.id.timestamp.creation_time().unwrap().millisecs() as i64;
+    let age_by_date = std::time::Duration::from_millis((rig.now.wall_ms - created_ms).try_into().unwrap());
+    [bundle.age().unwrap(), age_by_date].map(|age| bundle.primary.lifetime - age)
+}
+
 #[test]
 fn an_exported_task_keeps_its_own_lifetime() {
     let mut rig = Rig::new("", "", "");
     let task = delivery(Class::Task, 0, 4);
     rig.export(&task, 0, b"land".to_vec()).unwrap();
     let sent = &rig.sent_to(0)[0];
-    assert_eq!(sent.primary.lifetime - sent.age().unwrap(), task.lifetime - task.age);
+    assert_eq!(time_left(&rig, sent), [task.lifetime - task.age; 2]);
     let lasting = Delivery { lifetime: 100 * HOUR, ..delivery(Class::Task, 1, 4) };
     rig.export(&lasting, 0, b"lift".to_vec()).unwrap();
     rig.wait(50 * HOUR);
     let sent = &rig.sent_to(0)[0];
-    assert_eq!(sent.primary.lifetime - sent.age().unwrap(), 24 * HOUR);
+    assert_eq!(time_left(&rig, sent), [24 * HOUR; 2]);
 }
 
 #[test]
