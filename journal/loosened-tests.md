@@ -167,3 +167,24 @@ A second reader checked these changes:
 | `nor_do_those_for_five_burnt_devices_or_for_twenty` | Stricter for the task. The receipt was held only to the case with no burnt device, which is now held to four flights in all. |
 | `waited_for_air` | Stricter: a quarter of the air on average, where a tenth of one window would do. |
 | `flood` in `fairness.rs` | The window had cut it to about a twentieth, unseen. The second reader [restored it](window-for-readings.md#tests-that-changed), so that change is for a third to check. |
+
+## Tests that their checkers changed
+
+A third reader checked these:
+
+| change | verdict |
+| --- | --- |
+| `a_gateway_that_waits_with_a_file…` | Stricter: it compares every byte, where it looked for the last seven. |
+| The two tests that keep their sessions open | As strict. They assert the same, and only their peer no longer drops its own acknowledgements. |
+| `an_exported_task_keeps_its_own_lifetime` | It was looser, since it checked only the time left by the age. It now demands exactly that time by the date too. |
+| `an_exported_task_has_the_nodes_age…` | As strict: the same 306 s, taken from the lifetime. |
+| `gateway-under-faults.py`, and the upgrade test of spools | Stricter: they only add checks and a release. |
+| The three tests that expect `may_be_outdated` | Stricter: they demand the mark, which used to be taken off. Each source has a lost or an old disk. |
+| `audit/owner.py` | Stricter: it excuses nothing in `reports` now. A needless mark still passes there. |
+| `a_sensor_enrolled_later_…` | As strict. It now also demands that the right node is named, and that nothing is in the inbox before the announcement. |
+| The MQTT acknowledgements with `end` | The case of an offset that was never published went, since the bridge now takes the consumer's word. A missing, excessive and short `end` replace it. Nothing checked that a published `end` is true, which a test now does. |
+| `flood` in `fairness.rs` | Stricter: all 2,000 must be accepted, and the limits are the same. It no longer covers a flood that begins beside the relay. |
+| `a_source_with_no_route_takes_all_again…` | As strict as in 0.4.0: 80 s from the start of the burst. |
+| `nor_do_those_for_five_burnt_devices_or_for_twenty` | Stricter for the task, with one flight in place of three. Looser for the receipt, with four in all in place of three. The old test never passed, and a limit of three fails even with no burnt device. |
+| `a_sensor_that_never_reads_its_reports…`, `a_source_on_idle_air…` | They are new, and replace nothing. The second tries 40 timings, and one of its cases [still fails at 9 of 300](window-for-readings.md). |
+| `live_paths.rs` | It is unchanged since 0.4.0. The node was mended instead. |
