@@ -52,6 +52,8 @@ Each now has one that is expected to fail. Two findings came of writing them.
 | A listed seed or kept case could fail in any way, so one that began to lose data still counted as expected. | Each lists its symptoms, and any other fails the run. A listed scenario may only be late. |
 | The late post in `crowds.rs` went from no late message to 20, with nothing as strict in its place. | The strict test is back as an expected failure, beside the looser one. |
 
+`fairness.rs` floods while its source is alone, since a source beside a neighbour now refuses such a burst. Read by another than its author: as strict, since the limits are unchanged and it now asserts that all 2,000 were accepted.
+
 Needless doubt is now counted apart. `sim` and `run` no longer call it a broken promise, but only if the destination had restarted and no final report came first.
 It still fails a case of the search and every test that plays one.
 

@@ -13,6 +13,10 @@ The fault search never saw them, because its applications act on a whole page at
 
 **Tests.** `restores::` in `promises`, of which the five for N1 to N5 failed before, and `test_the_record_of_a_new_device_begins_before_anything_has_come`.
 
+The audit then showed a watcher one task twice. A stale task that is moved behind other entries was not remembered as moved, so it was shown as a message at both places.
+The rule is as old as 0.4.0, but nothing now expires before the record has come, which probably made it likelier. A moved task is now shown at its first place only
+(`a_watcher_sees_a_stale_task_once_though_it_moves_behind_a_reading`, which failed before).
+
 ## Options for N3
 
 - *A position that names the page in hand.* It needs no change in the node, but helps no program that keeps its own record as 0.4.0 described.

@@ -39,6 +39,9 @@ def build(commit: str) -> str:
 def play_script(line: str, binary: str = BINARY) -> None:
     """Takes a line of scripts.txt."""
     path, *words = line.split()
+    if "@" in line:
+        # A script that begins on an earlier release can reach its verdict with no word from this one.
+        assert play(binary, "--version").returncode == 0
     settings = dict(word.split("=") for word in words)
     settings |= {
         name: build(it[1:]) for name, it in settings.items() if it.startswith("@")

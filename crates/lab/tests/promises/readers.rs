@@ -114,6 +114,28 @@ fn a_watcher_sees_what_the_owner_acknowledged_before_a_power_cut() {
 }
 
 #[test]
+fn a_watcher_sees_a_stale_task_once_though_it_moves_behind_a_reading() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Post]);
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    mesh.act(1, [Action::StopApplication]);
+    let from = watch(&mut mesh, None).next;
+    let task = mesh.send(2, 1, Class::Task, &READING, HOUR_S).unwrap();
+    mesh.run_for(10.0);
+    let view = watch(&mut mesh, Some(from));
+    assert_eq!(seen(&view), [task]);
+    [1, 2].into_iter().for_each(|node| mesh.act(node, [Action::Kill]));
+    mesh.run_for(2.0 * HOUR_S);
+    mesh.act(1, [Action::Start, Action::StartApplication]);
+    mesh.act(2, [Action::SetClock { offset_s: 10.0 }, Action::Start]);
+    let reading = mesh.send(2, 1, Class::Reading, &READING, HOUR_S).unwrap();
+    let from = watch(&mut mesh, Some(view.next)).next;
+    mesh.run_for(30.0);
+    assert_eq!(mesh.delivered(1), [reading]);
+    assert_eq!(seen(&watch(&mut mesh, Some(from))), [reading]);
+}
+
+#[test]
 fn a_watcher_that_falls_behind_takes_no_room_from_the_owner_and_is_told_what_it_missed() {
     let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
     mesh.connect(1, 2);

@@ -63,7 +63,7 @@ impl Retained {
     }
 }
 
-/// The indexes of live tasks whose entries were taken back with an earlier one's. A watcher may have seen those entries,
+/// The indexes of tasks whose entries were moved, or taken back with an earlier one's. A watcher may have seen those entries,
 /// so every watcher is shown them, and not the ones that take their places.
 pub type Requeued = BTreeMap<MessageId, u64>;
 

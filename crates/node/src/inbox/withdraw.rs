@@ -62,7 +62,7 @@ impl Destination<'_> {
         }
         for (index, run) in runs {
             let (indexes, pieces) = (index..index + run.len(), run.pieces(0..run.len()));
-            self.take_out(run.flow, indexes.clone(), pieces);
+            self.take_out(run.flow, indexes.clone(), pieces, true);
             self.inbox.ahead.handle_move(indexes, self.inbox.log.end(), self.vault);
             self.inbox.log.append(run, self.vault);
         }
@@ -170,7 +170,7 @@ impl Destination<'_> {
         if !self.can_amend(id, 32) {
             return None;
         }
-        self.take_out(id, indexes, pieces.clone());
+        self.take_out(id, indexes, pieces.clone(), false);
         let (now, ledger) = (self.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());
         ledger.withdrawn.insert(pieces);
@@ -178,14 +178,15 @@ impl Destination<'_> {
         Some(())
     }
 
-    fn take_out(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>) {
+    /// An entry that `is_moved` gets a new place at once, even if its task may be stale.
+    fn take_out(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>, is_moved: bool) {
         let open = self.ledger_mut(id).queued.intersection(&pieces.clone().into());
         self.note_may_have_run(id, &self.served_in(id).intersection(&open));
         if id.class == Class::Task && self.inbox.log.watchers.are_expected() {
             let each = (pieces.end - pieces.start) / (indexes.end - indexes.start).max(1);
             for (index, seq) in indexes.clone().zip(pieces.step_by(each as usize)) {
                 let (task, first) = (MessageId { flow: id, seq }, self.flows.get(&id).and_then(|flow| flow.get(seq)));
-                match first.is_some_and(|first| first.is_in_time(id.class, self.clock)) {
+                match is_moved || first.is_some_and(|first| first.is_in_time(id.class, self.clock)) {
                     true => _ = self.inbox.requeued.entry(task).or_insert(index),
                     false => _ = self.inbox.requeued.remove(&task),
                 }
