@@ -42,7 +42,7 @@ pub struct Emulator {
 
 impl Radio {
     pub fn emulated(spec: RadioSpec, emulator: Emulator) -> Self {
-        let RadioSpec { rate_bps, mtu } = spec;
+        let RadioSpec { rate_bps, mtu, .. } = spec;
         Self {
             rate_bps,
             mtu,
@@ -55,7 +55,7 @@ impl Radio {
     }
 
     pub fn spec(&self) -> RadioSpec {
-        RadioSpec { rate_bps: self.rate_bps, mtu: self.mtu }
+        RadioSpec::ip(self.rate_bps, self.mtu)
     }
 
     pub(crate) fn named_interface(&self) -> Option<&str> {

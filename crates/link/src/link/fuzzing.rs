@@ -12,7 +12,7 @@ use super::Link;
 use crate::wire::{Header, VERSION, call_version};
 use crate::{Event, Lane, MAX_RECORD_BYTES, Outbound, RadioSpec};
 
-const RADIOS: [RadioSpec; 2] = [RadioSpec { rate_bps: 1_000_000, mtu: 1200 }, RadioSpec { rate_bps: 20_000, mtu: 240 }];
+const RADIOS: [RadioSpec; 2] = [RadioSpec::ip(1_000_000, 1200), RadioSpec::ip(20_000, 240)];
 const MOST_STEPS: usize = 500;
 /// More than this at one instant is a link that spins.
 const MOST_DATAGRAMS: usize = 1000;

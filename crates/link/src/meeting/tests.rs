@@ -10,7 +10,7 @@ use crate::session::Session;
 use crate::wire::{Ack, AckForm, Detail, Flags, Frame, Level, Pair, Runs, Segment, Truncated};
 use crate::{MAX_RECORD_BYTES, Outbound, RadioSpec};
 
-const SPECS: [RadioSpec; 2] = [RadioSpec { rate_bps: 20_000, mtu: 240 }, RadioSpec { rate_bps: 30_000, mtu: 400 }];
+const SPECS: [RadioSpec; 2] = [RadioSpec::ip(20_000, 240), RadioSpec::ip(30_000, 400)];
 
 struct Endless;
 

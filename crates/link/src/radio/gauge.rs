@@ -173,7 +173,7 @@ impl Gauge {
 #[cfg(test)]
 #[test]
 fn a_radio_that_slows_down_is_followed() {
-    let mut gauge = Gauge::new(RadioSpec { rate_bps: 1_000_000, mtu: 1200 });
+    let mut gauge = Gauge::new(RadioSpec::ip(1_000_000, 1200));
     let mut frame_after = |gap_us, count| (0..count).map(|_| gauge.measure(Pair { bytes: 1200, gap_us }).frame).last();
     assert_eq!(frame_after(9728, 40), Some(9_728_000));
     assert_eq!(frame_after(40_000, RUN - 1), Some(9_728_000));

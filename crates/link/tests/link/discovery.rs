@@ -144,7 +144,7 @@ fn one_who_hears_a_single_member_of_a_large_crowd_meets_it_in_time() {
 
 #[test]
 fn beacons_that_go_to_each_neighbour_by_itself_keep_to_their_share() {
-    let spec = RadioSpec { rate_bps: 50_000, mtu: 240 };
+    let spec = RadioSpec::ip(50_000, 240);
     let mut link = Link::new(enrol(0, 0, Role::Post, 0), &[spec], at(0.0), [0; 32]);
     let (copies, mut beacon, mut bits) = (Copies { datagrams: 5, listeners: 220, turns: 44 }, Vec::new(), 0);
     let mut beacons = 0;

@@ -184,7 +184,7 @@ impl Mesh {
 
     pub fn add_enrolled(&mut self, credentials: Credentials, profiles: &[Profile]) -> usize {
         let node = self.nodes.len();
-        let specs: Vec<_> = profiles.iter().map(|one| RadioSpec { rate_bps: one.rate_bps, mtu: one.mtu }).collect();
+        let specs: Vec<_> = profiles.iter().map(|one| RadioSpec::ip(one.rate_bps, one.mtu)).collect();
         self.owners.extend((0..profiles.len()).map(|radio| (node, radio)));
         let link = Link::new(credentials.clone(), &specs, self.now, self.fresh_seed());
         self.nodes.push(Node {

@@ -21,7 +21,7 @@ fn the_real_rate_and_the_price_of_a_frame_are_found() {
         let mut mesh = Mesh::new(1);
         for _ in 0..5 {
             let node = mesh.add(Role::Truck, &[Profile { rate_bps, overhead, queue, ..FIELD }]);
-            let specs = [RadioSpec { rate_bps: FIELD.rate_bps, mtu: FIELD.mtu }];
+            let specs = [RadioSpec::ip(FIELD.rate_bps, FIELD.mtu)];
             mesh.nodes[node].link = Link::new(enrol(0, node, Role::Truck, 0), &specs, mesh.now, [node as u8; 32]);
         }
         (1..5).for_each(|node| mesh.connect(0, node, 0.0..FOREVER, 0.02));
@@ -144,7 +144,7 @@ fn overrated_mesh(seed: u64) -> (String, Mesh) {
         queue: Duration::from_millis(pick(&[20, 200, 10_000])),
         ..profile(pick(&[20_000, 20_000, 50_000, 250_000]), pick(&[2, 50, 1000]), pick(&[240, 1400]) as usize)
     };
-    let specs = [RadioSpec { rate_bps: profile.rate_bps * pick(&[1, 2, 20]), mtu: profile.mtu }];
+    let specs = [RadioSpec::ip(profile.rate_bps * pick(&[1, 2, 20]), profile.mtu)];
     let (loss, reorder) = (pick(&[0, 2, 30, 60]) as f64 / 100.0, pick(&[0, 30]) as f64 / 100.0);
     let mischief = Mischief { duplicate: 0.0, reorder, most_lateness: Duration::from_millis(pick(&[20, 1000])) };
     let mut mesh = Mesh::new(seed);

@@ -15,7 +15,7 @@ use crate::status::Status;
 use crate::{Config, Node, RadioSpec, Transmit, Tuning};
 
 pub const ROGUE: u32 = 9;
-pub const RADIO: RadioSpec = RadioSpec { rate_bps: 1_000_000, mtu: 1200 };
+pub const RADIO: RadioSpec = RadioSpec::ip(1_000_000, 1200);
 const DELAY: Duration = Duration::from_millis(5);
 const CAP_BYTES: u64 = 4_000_000;
 const DAY: Duration = Duration::from_secs(86_400);

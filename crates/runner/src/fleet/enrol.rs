@@ -54,7 +54,7 @@ impl<'a> Enroller<'a> {
         let workload = &self.script.workload;
         let radio = |&channel: &usize| {
             let radio = &workload.radios[channel];
-            let spec = RadioSpec { rate_bps: radio.nominal_bps(), mtu: radio.mtu };
+            let spec = RadioSpec::ip(radio.nominal_bps(), radio.mtu);
             (radio.name.clone(), Radio::emulated(spec, Emulator { address: self.emulator, channel: channel as u16 }))
         };
         // Only a node that will suffer the fault pays for its hook.
