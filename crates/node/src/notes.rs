@@ -1,5 +1,6 @@
 //! What the node keeps on disk: pieces, and notes of everything else.
 
+pub mod kinds;
 mod outline;
 pub mod v1;
 pub mod version;

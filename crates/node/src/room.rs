@@ -23,7 +23,7 @@ use crate::flow::{Flow, Flows, Proof};
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 use crate::status::PIECE_BYTES;
-use crate::vault::Vault;
+use crate::vault::{NoRoom, Vault};
 use crate::wire::Purpose;
 pub use quarantine::Footprint;
 
@@ -98,6 +98,12 @@ impl From<Full> for Refusal {
             Full::Cap => Self::StoreFull,
             Full::Disk => Self::DiskFull,
         }
+    }
+}
+
+impl From<NoRoom> for Refusal {
+    fn from(NoRoom(limit): NoRoom) -> Self {
+        limit.into()
     }
 }
 

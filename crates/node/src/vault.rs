@@ -1,23 +1,27 @@
 //! The store as the node uses it: typed records, and tickets that say when they are synced.
 
+mod note;
+mod permit;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Wire};
-use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
+use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 use crate::api::Refusal;
 use crate::clock::Dater;
 use crate::escape_buffer::EscapeBuffer;
 use crate::flow::Held;
-use crate::notes::{Note, Origin, Outline, StoredPiece};
+use crate::notes::{Note as OldNote, Origin, Outline, StoredPiece};
 use crate::status::FaultStatus;
+pub use note::Note;
+use permit::STEP_BYTES;
+pub use permit::{NoRoom, Permit};
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
 const TIDY_WITHIN: Duration = Duration::from_secs(45);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
-/// Enough for the few fixed-size notes that any one step writes.
-const STEP_BYTES: usize = 1536;
 
 /// The number of the commit that makes a write durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,7 +31,7 @@ pub struct Ticket(u64);
 #[derive(Debug, Default)]
 pub struct NoteSlot {
     records: [Option<RecordId>; 2],
-    /// See [`Note::fingerprint`].
+    /// See [`OldNote::fingerprint`].
     pub fingerprint: u32,
 }
 
@@ -200,7 +204,7 @@ impl Vault {
     }
 
     /// `None` if both copies are damaged.
-    pub fn read(&mut self, slot: &NoteSlot) -> Option<Note> {
+    pub fn read(&mut self, slot: &NoteSlot) -> Option<OldNote> {
         slot.records.iter().flatten().find(|&&record| self.store.get(record, &mut self.buffer).is_ok())?;
         crate::notes::v1::read(&self.buffer).ok()
     }
@@ -214,7 +218,7 @@ impl Vault {
     /// Writes the [`Outline`] of a piece, if it needs one and has none.
     pub fn outline(&mut self, flow: FlowId, held: Held) {
         let outline = Outline::of(flow, held).filter(|_| !self.outlines.contains_key(&held.record));
-        if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&Note::Outline(outline).to_bytes())) {
+        if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&OldNote::Outline(outline).to_bytes())) {
             self.attach_outline(held.record, outline);
         }
     }
@@ -222,6 +226,43 @@ impl Vault {
     pub fn attach_outline(&mut self, piece: RecordId, outline: RecordId) {
         self.store.keep_apart(outline);
         self.outlines.insert(piece, outline).into_iter().for_each(|other| self.store.remove(other));
+    }
+
+    /// Room for one step of bookkeeping, along with `extra_bytes` of notes whose size varies.
+    pub fn permit_to_note(&self, extra_bytes: usize) -> Result<Permit, NoRoom> {
+        Permit::ask(self.store(), Reserve::Bookkeeping, STEP_BYTES / 2 + extra_bytes)
+    }
+
+    /// The same, for a step that frees room or leads to one that does. Other bookkeeping leaves room for these.
+    pub fn permit_to_settle(&self, extra_bytes: usize) -> Result<Permit, NoRoom> {
+        Permit::ask(self.store(), Reserve::Settling, STEP_BYTES / 2 + extra_bytes)
+    }
+
+    /// The very last of the room, for just `note_bytes`. It is for the steps by which a full store empties.
+    pub fn permit_to_free(&self, note_bytes: usize) -> Result<Permit, NoRoom> {
+        Permit::ask(self.store(), Reserve::Freeing, note_bytes)
+    }
+
+    /// A permit that is never refused, and so may take the store beyond its cap. The caller must say what bounds its notes.
+    pub fn overdraft(&self) -> Permit {
+        Permit::overdraft()
+    }
+
+    pub fn write_note<N: Note>(&mut self, _: &Permit, note: &N) -> NoteSlot {
+        self.buffer.clear();
+        self.buffer.push(N::TAG);
+        note.encode(&mut self.buffer);
+        self.untidy = true;
+        let records = [(); 2].map(|()| Some(self.store.put_reserved(&self.buffer)));
+        let fingerprint = if N::IS_VITAL { note::fingerprint(&self.buffer) } else { 0 };
+        self.notes_checksum = self.notes_checksum.wrapping_add(fingerprint);
+        NoteSlot { records, fingerprint }
+    }
+
+    /// Writes `note` in place of whatever `slot` held.
+    pub fn rewrite_note(&mut self, permit: &Permit, slot: &mut NoteSlot, note: &impl Note) {
+        let old = std::mem::replace(slot, self.write_note(permit, note));
+        self.erase(old);
     }
 
     /// Whether one step of bookkeeping fits, along with `extra_bytes` of notes whose size varies.
@@ -256,12 +297,12 @@ impl Vault {
     }
 
     /// Writes `note` in place of whatever `slot` held. The caller has checked [`Vault::can_note`].
-    pub fn rewrite(&mut self, slot: &mut NoteSlot, note: &Note) {
+    pub fn rewrite(&mut self, slot: &mut NoteSlot, note: &OldNote) {
         let old = std::mem::replace(slot, self.write(note));
         self.erase(old);
     }
 
-    pub fn write(&mut self, note: &Note) -> NoteSlot {
+    pub fn write(&mut self, note: &OldNote) -> NoteSlot {
         self.buffer.clear();
         note.encode(&mut self.buffer);
         self.untidy = true;
@@ -288,14 +329,14 @@ impl Vault {
             self.erase(old);
             if self.has_room_for(8) {
                 self.saved_notes_checksum =
-                    (Some(self.notes_checksum), self.write(&Note::NotesChecksum(self.notes_checksum)));
+                    (Some(self.notes_checksum), self.write(&OldNote::NotesChecksum(self.notes_checksum)));
             }
         }
     }
 }
 
 fn fits(store: &dyn Store, reserve: Reserve, note_bytes: usize) -> bool {
-    note_bytes <= MAX_RECORD_BYTES && store.free_bytes_for(reserve) >= 2 * (note_bytes as u64 + RECORD_OVERHEAD)
+    Permit::ask(store, reserve, note_bytes).is_ok()
 }
 
 /// A question or its answer is how a full store empties, so one that has been admitted may draw on the reserve.
@@ -308,7 +349,7 @@ fn put(store: &mut dyn Store, class: Class, record: &[u8]) -> Result<RecordId, F
 
 /// It is bookkeeping, so it fits on a full disk and over a lowered cap, which is when pieces must pass through memory.
 fn put_placeholder(store: &mut dyn Store, class: Class) -> Result<RecordId, Full> {
-    let record = Note::Placeholder.to_bytes();
+    let record = OldNote::Placeholder.to_bytes();
     match fits(store, Reserve::Bookkeeping, STEP_BYTES / 2) {
         true => Ok(store.put_reserved(&record)),
         false => put(store, class, &record),
