@@ -4,6 +4,7 @@
 
 mod crew;
 mod datagrams;
+mod digest;
 mod footprint;
 mod harness;
 mod host;

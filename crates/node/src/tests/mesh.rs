@@ -1,6 +1,8 @@
 //! Real nodes and one [`Rogue`], on links with a fixed delay and no loss.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -64,6 +66,20 @@ pub struct Mesh {
     in_flight: VecDeque<(Instant, Datagram)>,
     /// Everything that has been on the air.
     pub tape: Vec<Datagram>,
+}
+
+/// Gives `.ci/digests` a hash of all that was sent, written and served.
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        let Some(path) = std::env::var_os("EMBERMESH_DIGESTS") else { return };
+        let mut digest = DefaultHasher::new();
+        self.tape.iter().for_each(|Datagram { from, to, bytes }| (from, to, bytes).hash(&mut digest));
+        for Host { disk, inbox, reports, .. } in self.hosts.values() {
+            (disk.stats().digest, format!("{inbox:?} {reports:?}")).hash(&mut digest);
+        }
+        let line = format!("node::{} {:016x}\n", std::thread::current().name().unwrap_or_default(), digest.finish());
+        std::fs::File::options().append(true).open(path).unwrap().write_all(line.as_bytes()).unwrap();
+    }
 }
 
 impl Mesh {
