@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Ranges, Seq};
+use embermesh_bundle::{Backoff, Instant, Ranges, Seq};
 
 use super::aside::Aside;
 use crate::wire::{Purpose, Reason};
@@ -61,14 +61,14 @@ impl Refusals {
         // were already in flight.
         self.count = self.count.saturating_add(u8::from(now >= *retry_at)).max(1);
         // A live route is retried within seconds, since a relay that is full is also draining.
-        let (first_ms, longest_ms): (u64, u64) = match (purpose, reason) {
-            (_, Reason::Invalid) => (5000, 60_000),
-            (Purpose::Forward, _) => (100, 4000),
-            (_, Reason::Needless) => (1000, 8000),
-            (Purpose::Mirror, _) => (5000, 15_000),
-            _ => (15_000, 120_000),
+        let backoff = match (purpose, reason) {
+            (_, Reason::Invalid) => Backoff::from_millis(5000, 60_000),
+            (Purpose::Forward, _) => Backoff::from_millis(100, 4000),
+            (_, Reason::Needless) => Backoff::from_millis(1000, 8000),
+            (Purpose::Mirror, _) => Backoff::from_millis(5000, 15_000),
+            _ => Backoff::from_millis(15_000, 120_000),
         };
-        *retry_at = now + Duration::from_millis((first_ms << (self.count - 1).min(10)).min(longest_ms));
+        *retry_at = now + backoff.wait(self.count - 1);
     }
 
     pub fn pause(&mut self, purpose: Purpose, until: Instant) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Seq};
 
 use super::precedence::Leave;
-use super::vouching::pause_after;
+use super::vouching::ASK_AGAIN_AFTER;
 use crate::clock::Age;
 use crate::context::Destination;
 use crate::control::Control;
@@ -125,7 +125,7 @@ impl Destination<'_> {
             return None;
         }
         let message = self.source().send_control(id.source, &word).ok()?;
-        Some(Told { holdup, message, times, repeat_at: now + pause_after(times) })
+        Some(Told { holdup, message, times, repeat_at: now + ASK_AGAIN_AFTER.wait(times) })
     }
 
     /// A task blocks if it is missing, in doubt, perhaps stale or in need of its issuer's word. One that only stands behind those does not.

@@ -9,9 +9,7 @@
 //! and has no record of what ran. A source also knows its messages' ages best, and so can clear a doubt that came of a
 //! guess or a slow path, whatever their class.
 
-use std::time::Duration;
-
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{Backoff, Class, Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
 
 use crate::clock::Age;
 use crate::context::Destination;
@@ -20,8 +18,7 @@ use crate::core::every_epoch_of;
 use crate::piece::Retry;
 use crate::wire::MOST_RANGES;
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
-const MOST_DOUBLINGS: u32 = 6;
+pub const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Over the minutes that these take, either end may confirm its clock, which can clear a doubt.
 const MOST_ANSWERS: u32 = 5;
 
@@ -61,11 +58,6 @@ pub struct Hindsight {
     pub later: Vec<Epoch>,
 }
 wire_struct!(Hindsight { over, later });
-
-/// The pause before something is sent again that has been sent `times` before.
-pub fn pause_after(times: u32) -> Duration {
-    ASK_AGAIN_AFTER * (1 << times.min(MOST_DOUBLINGS))
-}
 
 /// How far a device has come with its question about one flow.
 #[derive(Debug, Default)]
@@ -158,7 +150,7 @@ impl Destination<'_> {
     /// Asks, if it is time, and returns when to ask again. The same question is repeated ever more slowly.
     pub(super) fn ask_issuer(&mut self, id: FlowId) -> Instant {
         let (now, last_run) = (self.now(), self.inbox.issuers.last_start(id.source));
-        let Some(flow) = self.flows.get(&id) else { return now + ASK_AGAIN_AFTER };
+        let Some(flow) = self.flows.get(&id) else { return now + ASK_AGAIN_AFTER.first };
         let is_task = id.class == Class::Task;
         let mut open = if is_task { flow.held().clone() } else { flow.in_doubt.clone() };
         let vouching = &self.ledger_mut(id).vouching;
@@ -166,9 +158,9 @@ impl Destination<'_> {
             && vouching.answer.as_ref().is_some_and(|one| !is_task || one.0.last_run == last_run);
         let asked = vouching.asked;
         let times = asked.filter(|asked| is_same || !asked.is_answered).map_or(0, |asked| asked.times);
-        match asked.map(|asked| (asked.question, asked.at + pause_after(times.saturating_sub(1)))) {
+        match asked.map(|asked| (asked.question, asked.at + ASK_AGAIN_AFTER.wait(times.saturating_sub(1)))) {
             Some((_, due)) if now < due => return due,
-            Some((question, _)) if self.is_holding(question) => return now + ASK_AGAIN_AFTER,
+            Some((question, _)) if self.is_holding(question) => return now + ASK_AGAIN_AFTER.first,
             _ => {}
         }
         let age_of = |lost_at| self.clock.ages_together(lost_at, self.clock.stamp(Age::default())).0;
@@ -179,6 +171,6 @@ impl Destination<'_> {
             self.ledger_mut(id).vouching.asked =
                 Some(Asked { question, times: times + 1, at: now, is_answered: false });
         }
-        now + pause_after(times)
+        now + ASK_AGAIN_AFTER.wait(times)
     }
 }

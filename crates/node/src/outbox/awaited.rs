@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Backoff, Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_enum, wire_struct};
 
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
@@ -23,7 +23,7 @@ const TURN_SOUGHT_EVERY: Duration = Duration::from_secs(1);
 /// A review reads all that is awaited in its flow.
 const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
 /// A question that arrived and brought no answer is repeated ever more slowly, since each leaves an answer queued.
-const MOST_DOUBLINGS: u32 = 6;
+const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Each start has its own question, and each answer is signed. Thousands at once would time out in the queue and repeat.
 const MOST_QUESTIONS_OPEN: usize = 32;
 /// The longest that a queue of answers on a slow path stands still.
@@ -159,7 +159,7 @@ impl Source<'_> {
         if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
             let has_folds = self.outbox.folds.lowest(id.flow).is_some();
             let (now, is_outdated) = (self.now(), has_folds || self.outbox.awaited_in(id.flow).nth(1).is_some());
-            let (question, repeat_at) = (Some(question), now + REVIEW_EVERY);
+            let (question, repeat_at) = (Some(question), now + ASK_AGAIN_AFTER.first);
             let inquiry = self.outbox.inquiries.entry(id.flow).or_default();
             (inquiry.question, inquiry.times_asked) = (question, 1);
             (inquiry.repeat_at, inquiry.is_outdated) = (repeat_at, is_outdated);
@@ -225,7 +225,7 @@ impl Source<'_> {
                 let asked = self.ask_about(id, is_near, most);
                 *open += asked.count;
                 if asked.latest.is_some() {
-                    inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
+                    inquiry.repeat_at = now + ASK_AGAIN_AFTER.wait(inquiry.times_asked);
                     inquiry.times_asked += u32::from(asked.count > 0);
                     (inquiry.question, inquiry.has_more) = (asked.latest, asked.has_more);
                     (inquiry.is_answered, inquiry.is_outdated) = (false, false);

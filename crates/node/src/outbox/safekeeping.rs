@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
+use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
 use embermesh_trust::Signature;
 
 use super::Outbox;
@@ -22,8 +22,7 @@ use crate::flow::Flow;
 const LODGED_AFTER: Duration = Duration::from_secs(1);
 const LODGED_AT_THE_LATEST: Duration = Duration::from_secs(20);
 /// What has not come back by now is lodged with another neighbour, at doubling intervals.
-const RETURNED_WITHIN: Duration = Duration::from_secs(30);
-const MOST_DOUBLINGS: u32 = 7;
+const RETURNED_WITHIN: Backoff = Backoff::from_secs(30, 3840);
 /// A full or silent neighbour says nothing, so the first few get only this and some round trips, if there are others.
 const PASSED_OVER_AFTER: Duration = Duration::from_secs(4);
 const MOST_PASSED_OVER: u32 = 4;
@@ -160,7 +159,8 @@ impl Outbox {
 
 impl Source<'_> {
     pub(super) fn lodge_reports(&mut self) {
-        let is_due = self.now() >= self.outbox.safekeeping.lodged_at + RETURNED_WITHIN && self.newcomer().is_some();
+        let is_due =
+            self.now() >= self.outbox.safekeeping.lodged_at + RETURNED_WITHIN.first && self.newcomer().is_some();
         let (now, log, keeping) = (self.clock.now(), &self.outbox.reports, &mut self.outbox.safekeeping);
         keeping.lodge_at = None;
         if (is_due || now >= keeping.away.1) && !keeping.away.0.is_empty() {
@@ -238,7 +238,7 @@ impl Source<'_> {
         if away.is_empty() {
             *until = match failures_in_a_row.checked_sub(MOST_PASSED_OVER.min(neighbours.len() as u32 - 1)) {
                 None => now + PASSED_OVER_AFTER + 4 * round_trip,
-                Some(doublings) => now + RETURNED_WITHIN * (1 << doublings.min(MOST_DOUBLINGS)),
+                Some(doublings) => now + RETURNED_WITHIN.wait(doublings),
             };
         }
         away.add(&indexes);

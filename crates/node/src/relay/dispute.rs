@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
 
 use crate::core::Core;
 use crate::flow::{DatedRanges, Flow, Proof};
@@ -79,7 +79,7 @@ impl Core {
         let rest = match self.keyring.may_have_outdated_seals(&id) {
             true if self.keyring.has_revoked_end(&id) => RESTS_IF_REVOKED,
             // The old keys of a node that has a successor are refused for good too.
-            true => RESTS_FOR.saturating_mul(2u32.saturating_pow(flow.rests.into())).min(RESTS_IF_REVOKED),
+            true => Backoff { first: RESTS_FOR, longest: RESTS_IF_REVOKED }.wait(flow.rests),
             false => RESTS_FOR,
         };
         if flow.disowned.at + rest <= self.clock.now() {

@@ -6,14 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
 
 use super::{Lot, Manifest, View, Want};
 use crate::flow::Flows;
 
 /// How long a want list is first waited for. That doubles whenever one comes too late, as the way may be slow.
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-const MOST_DOUBLINGS: u32 = 3;
+const ANSWER_WITHIN: Backoff = Backoff::from_secs(5, 40);
 const FULL_FOR: Duration = Duration::from_secs(60);
 /// How long after a place was last in reach it is remembered what it has.
 const REMEMBER_FOR: Duration = Duration::from_secs(600);
@@ -74,7 +73,7 @@ impl Swap {
     pub fn handle_want(&mut self, now: Instant, peer: NodeId, want: Want) -> Option<Vec<Lot>> {
         self.awaited.filter(|&awaited| awaited == peer)?;
         if want.serial != self.serial {
-            self.late_wants = MOST_DOUBLINGS.min(self.late_wants + 1);
+            self.late_wants = self.late_wants.saturating_add(1);
             self.idle_at = self.idle_at.max(now + self.patience());
             return None;
         }
@@ -119,7 +118,7 @@ impl Swap {
     }
 
     fn patience(&self) -> Duration {
-        ANSWER_WITHIN * (1 << self.late_wants)
+        ANSWER_WITHIN.wait(self.late_wants)
     }
 }
 
