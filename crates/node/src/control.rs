@@ -3,17 +3,15 @@
 use std::time::Duration;
 
 use embermesh_bundle::{
-    Class, FlowId, Instant, Malformed, MessageId, NodeId, Ranges, Reader, Role, Seq, Variant, Wire, wire_enum,
+    Class, FlowId, Instant, Malformed, MessageId, Ranges, Reader, Role, Seq, Variant, Wire, wire_enum,
 };
 
-use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
+use crate::api::{Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::{RunName, Stamp};
-use crate::context::Source;
-use crate::core::{Core, Effect, STALL, every_epoch_of};
+use crate::core::{Core, STALL, every_epoch_of};
 use crate::inbox::{Hindsight, Query, Voucher};
-use crate::outbox::{Awaited, Draft, Holdup, Lodged};
-use crate::piece::{Marked, SealKind, Span};
-use crate::relay::mirrors_for;
+use crate::outbox::{Awaited, Holdup, Lodged};
+use crate::piece::{Marked, Span};
 use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A question and its answer may each go by a carrier that comes only every few days.
@@ -21,7 +19,6 @@ pub const QUESTION_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 /// For what is soon out of date, and is said again if need be.
 pub const BRIEF_LIFETIME: Duration = Duration::from_secs(3600);
 const CHASED_FOR: Duration = Duration::from_secs(1500);
-const RESULT_MIRRORS: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Control {
@@ -105,53 +102,21 @@ impl Control {
     }
 
     /// The most that is left of the lifetimes that it ends.
-    fn cancels_for(&self) -> Duration {
+    pub fn cancels_for(&self) -> Duration {
         let Self::Close { spans, .. } = self else { return Duration::ZERO };
         Duration::from_secs(spans.iter().map(|span| span.ends_in_s.into()).max().unwrap_or(0))
     }
 }
 
-impl Source<'_> {
+impl Core {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult, says_served: bool) -> Result<(), Refusal> {
         if task.flow.destination != self.me || task.flow.class != Class::Task || task.flow.source == self.me {
             return Err(Refusal::UnknownMessage);
         }
-        self.inbox.check_served(task, says_served, self.flows)?;
-        if result.text.len() > MAX_RESULT_BYTES {
-            return Err(Refusal::TooLarge { limit_bytes: MAX_RESULT_BYTES as u64 });
-        }
-        self.admit_lasting_control(task.flow.source, result.text.len() as u64)?;
-        self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
+        self.inbox.check_served(task, says_served, &self.flows)?;
+        self.source().send_result(task, result)
     }
 
-    pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
-        let cancels_for = control.cancels_for();
-        let (lifetime, mirrors) = match control {
-            // A cancellation must outlive its source's disk, and last as long as what it cancels.
-            _ if !cancels_for.is_zero() => (cancels_for.clamp(BRIEF_LIFETIME, MAX_LIFETIME), mirrors_for(Class::Task)),
-            Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
-            Control::Returned(_) => (MAX_LIFETIME, 0),
-            Control::Plan(_) => (MAX_PLAN_SPAN, 0),
-            Control::Lodge(_) | Control::AskTime | Control::Time(_) => (BRIEF_LIFETIME, 0),
-            _ => (QUESTION_LIFETIME, 0),
-        };
-        let body = control.to_bytes();
-        let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
-        draft.mirrors = mirrors;
-        // What these are answered depends on their ages, which a relay could falsify.
-        let is_timed = matches!(control, Control::Close { .. } | Control::Vouch { .. });
-        draft.head.accepted_s = is_timed.then(|| self.clock.date_to_seal_s());
-        if !cancels_for.is_zero() {
-            // Relays act on it too, so it must have a seal that they can check.
-            draft.head.seal = SealKind::Signature(self.keyring.introduction());
-        }
-        self.write_whole(&mut draft, &body)?;
-        self.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
-        Ok(draft.id)
-    }
-}
-
-impl Core {
     /// Obeys the control messages that have arrived in a flow, and returns when to try again.
     pub fn obey_controls(&mut self, id: FlowId) -> Option<Instant> {
         let mut done = true;

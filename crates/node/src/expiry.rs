@@ -7,10 +7,10 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Ranges};
 
 use crate::clock::{Clock, Stamp};
-use crate::context::Context;
 use crate::core::{Core, STALL};
 use crate::flow::{Held, Proof};
 use crate::inbox::SKIP_MARGIN_MS;
+use crate::io::Io;
 use crate::piece::Order;
 
 /// A sweep reads the whole flow, so sweeps of a large one are spaced out.
@@ -33,7 +33,7 @@ impl Held {
     }
 }
 
-impl<Part> Context<'_, Part> {
+impl Io<'_> {
     /// A lower bound on an age that no relay can have raised. A wrong clock can only make it smaller.
     pub fn proven_age_ms(&mut self, class: Class, held: &Held) -> u64 {
         let order = (class == Class::Task).then(|| self.order_of(held)).flatten();
@@ -55,7 +55,7 @@ impl<Part> Context<'_, Part> {
     pub fn release_expired(&mut self, id: FlowId, pieces: &Ranges) {
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.release(pieces, Proof::Expiry(self.clock), self.vault);
-            self.dirty.insert(id);
+            self.out.replan(id);
         }
     }
 

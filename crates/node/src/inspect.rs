@@ -9,6 +9,7 @@ use crate::Node;
 use crate::api::{Reply, RequestId};
 use crate::core::{Core, Effect};
 use crate::flow::{Exchange, Flow, Held};
+use crate::handles::OutboxRoom;
 use crate::outbox::Told;
 use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;

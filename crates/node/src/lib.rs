@@ -25,9 +25,11 @@ mod flight_plan;
 mod flow;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod handles;
 mod inbox;
 mod inspect;
 mod invariants;
+mod io;
 mod keyring;
 mod keys;
 mod log;

@@ -17,11 +17,10 @@ use embermesh_store::Full;
 
 use crate::api::Refusal;
 use crate::clock::Clock;
-use crate::context::Context;
 use crate::core::flows_to;
 use crate::flow::{Flow, Flows, Proof};
-use crate::inbox::Inbox;
-use crate::outbox::Outbox;
+use crate::handles::{InboxRoom, OutboxRoom};
+use crate::io::Io;
 use crate::status::PIECE_BYTES;
 use crate::vault::{NoRoom, Vault};
 use crate::wire::Purpose;
@@ -117,11 +116,16 @@ pub struct Room<'a> {
     pub vault: &'a Vault,
     pub router: &'a Router,
     pub flows: &'a Flows,
-    pub inbox: &'a Inbox,
-    pub outbox: &'a Outbox,
+    pub inbox: &'a dyn InboxRoom,
+    pub outbox: &'a dyn OutboxRoom,
 }
 
-impl Room<'_> {
+impl<'a> Room<'a> {
+    pub fn new(io: &'a Io, inbox: &'a dyn InboxRoom, outbox: &'a dyn OutboxRoom) -> Self {
+        let Io { me, role, memory_bytes, clock, ref vault, ref flows, .. } = *io;
+        Self { me, role, memory_bytes, clock, vault, router: io.mesh.router(), flows, inbox, outbox }
+    }
+
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
     pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Placement, Full> {
         match self.admit_to_store(id, purpose, first, bytes) {
@@ -196,7 +200,7 @@ impl Room<'_> {
 
     /// The node itself reads its control messages. Any other needs a reader that is waiting.
     fn is_taken_out_at_once(&self, id: FlowId) -> bool {
-        id.class == Class::Control || self.inbox.log().waiter.is_some()
+        id.class == Class::Control || self.inbox.has_waiting_reader()
     }
 
     /// A control message for this node may be the answer that empties it.
@@ -389,7 +393,7 @@ impl Room<'_> {
 
     /// Whether a whole message for this node may wait in memory. Only a reader that is waiting will soon take it out.
     pub fn escape_buffer_can_take(&self, bytes: u64) -> bool {
-        self.inbox.log().waiter.is_some() && self.vault.escape_buffer.has_room_for(bytes)
+        self.inbox.has_waiting_reader() && self.vault.escape_buffer.has_room_for(bytes)
     }
 
     fn retained_bytes(&self) -> u64 {
@@ -436,16 +440,26 @@ fn is_mid_message(flow: &Flow, first: u64) -> bool {
     flow.among(&(0..first).into()).next_back().is_some_and(|held| held.onward().contains(&first))
 }
 
-/// Making room.
-impl<Part> Context<'_, Part> {
+/// Everything that can give up room.
+pub struct Clearing<'a> {
+    pub io: Io<'a>,
+    pub inbox: &'a mut dyn InboxRoom,
+    pub outbox: &'a mut dyn OutboxRoom,
+}
+
+impl Clearing<'_> {
+    fn room(&self) -> Room<'_> {
+        Room::new(&self.io, self.inbox, self.outbox)
+    }
+
     /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
     pub fn evict_spares(&mut self, needed: u64) {
         self.trim_retained();
-        let used = |core: &Self| core.vault.store().used_bytes() + needed;
+        let used = |core: &Self| core.io.vault.store().used_bytes() + needed;
         if used(self) <= self.room().share(SPARES_EVICTED_FROM) {
             return;
         }
-        let foreign = self.flows.iter().filter(|(id, _)| id.destination != self.me);
+        let foreign = self.io.flows.iter().filter(|(id, _)| id.destination != self.io.me);
         let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
         for (&id, flow) in foreign {
             let mut spare = flow.held().without(&flow.owed());
@@ -460,24 +474,23 @@ impl<Part> Context<'_, Part> {
             if used(self) <= self.room().share(SPARES_EVICTED_TO) || may_stay() {
                 break;
             }
-            self.counters.spares_evicted += pieces.count();
-            let flow = self.flows.entry(id).or_default();
-            flow.discard(&pieces, Proof::Spare, self.vault);
+            self.io.counters.spares_evicted += pieces.count();
+            let flow = self.io.flows.entry(id).or_default();
+            flow.discard(&pieces, Proof::Spare, self.io.vault);
             if still_useful && id.class.is_urgent() {
                 flow.evicted.add(&pieces);
             }
-            self.dirty.insert(id);
+            self.io.out.replan(id);
         }
     }
 
     /// Gives up the oldest of what is kept for watchers, until the rest is within its share.
     pub fn trim_retained(&mut self) {
-        let (inbox, reports) = (self.inbox.log(), self.outbox.reports());
-        let has_any = inbox.retained_from() < inbox.acknowledged() || self.inbox.retained_bytes() > 0;
-        if has_any || reports.retained_from() < reports.acknowledged() {
+        let reports = self.outbox.reports();
+        if self.inbox.retains_any() || reports.retained_from() < reports.acknowledged() {
             let quarter = self.room().room_for_watchers() / 4;
-            self.inbox.trim_retained(3 * quarter, self.vault);
-            self.outbox.trim_retained(quarter, self.vault);
+            self.inbox.trim_retained(3 * quarter, self.io.vault);
+            self.outbox.trim_retained(quarter, self.io.vault);
         }
     }
 }

@@ -88,7 +88,7 @@ impl Timer {
                 core.source().forget_holdups();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
-                core.shared().trim_retained();
+                core.clearing().trim_retained();
                 core.confirm_decrees();
                 core.do_relay_chores();
             }

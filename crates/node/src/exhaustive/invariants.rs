@@ -6,6 +6,7 @@ use embermesh_store::LogStore;
 use super::application::Accepted;
 use super::world::{CAP_BYTES, World};
 use crate::api::{Entry, Outcome, Warning};
+use crate::handles::OutboxRoom;
 use crate::recover::holdings_on;
 use crate::wire::Record;
 

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
+use super::Destination;
 use super::{EntryRange, largest_of};
 use crate::clock::Age;
-use crate::context::Destination;
 use crate::core::STALL;
 use crate::flow::{Held, Proof};
 use crate::piece::{Piece, SealKind};
@@ -33,23 +33,23 @@ impl Destination<'_> {
         if floor > ledger.tally.floor {
             ledger.tally.raise_floor(floor);
             let forgotten = Ranges::from(0..floor).without(&ledger.queued);
-            self.flows.entry(id).or_default().discard(&forgotten, Proof::Floor(floor), self.vault);
+            self.io.flows.entry(id).or_default().discard(&forgotten, Proof::Floor(floor), self.io.vault);
             self.reconsider(id);
         }
     }
 
     /// Checks a piece that has reached its destination, before it is stored.
     pub fn check_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
-        if piece.head.len > largest_of(id.class) || !self.keyring.is_genuine(&id, piece) {
-            match self.keyring.knows(id.source) || matches!(piece.head.seal, SealKind::Signature(Some(_))) {
-                true => self.counters.rejected += 1,
-                false => self.inbox.unannounced.note(id.source, self.clock.now()),
+        if piece.head.len > largest_of(id.class) || !self.io.keyring.is_genuine(&id, piece) {
+            match self.io.keyring.knows(id.source) || matches!(piece.head.seal, SealKind::Signature(Some(_))) {
+                true => self.io.counters.rejected += 1,
+                false => self.inbox.unannounced.note(id.source, self.io.clock.now()),
             }
             return Err(Reason::Invalid);
         }
         if !piece.head.is_understood() {
             // As with a full store, whoever holds it keeps it and offers it again, until this node is upgraded.
-            self.counters.rejected += 1;
+            self.io.counters.rejected += 1;
             return Err(Reason::StoreFull);
         }
         if id.class != Class::Control && age.guessed && age.most >= piece.head.lifetime_ms.into() {
@@ -64,15 +64,15 @@ impl Destination<'_> {
         if !self.may_record(id, piece.seq) {
             return Err(Reason::StoreFull);
         }
-        if !self.inbox.is_arriving(id, piece.seq) && !self.vault.escape_buffer.pieces_of(id).contains(piece.seq) {
+        if !self.inbox.is_arriving(id, piece.seq) && !self.io.vault.escape_buffer.pieces_of(id).contains(piece.seq) {
             self.begin_arrival(id, piece, age)?;
         }
         // No custody is signalled for a piece in the escape buffer, so the last relay must hold it too. It therefore
         // goes to the store if that has room after all.
-        if self.vault.escape_buffer.pieces_of(id).contains(piece.seq)
+        if self.io.vault.escape_buffer.pieces_of(id).contains(piece.seq)
             && self.room().admit_whole(Arrival::Ordinary, piece.sealed.len() as u64).is_ok()
         {
-            self.vault.escape_buffer.leave_out(id, piece.seq);
+            self.io.vault.escape_buffer.leave_out(id, piece.seq);
         }
         piece.head.order.iter().filter(|_| id.class == Class::Task).for_each(|order| self.note_listed(id, order, age));
         Ok(())
@@ -80,10 +80,14 @@ impl Destination<'_> {
 
     /// The first pieces of the whole messages that have no entry yet and are surely within their lifetimes.
     pub(super) fn waiting(&self, id: FlowId, most: usize) -> Vec<Held> {
-        let Some(flow) = self.flows.get(&id) else { return Vec::new() };
+        let Some(flow) = self.io.flows.get(&id) else { return Vec::new() };
         let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
         let waiting = flow.held().without(&placed);
-        flow.whole_messages(&waiting).filter(|held| held.is_in_time(id.class, self.clock)).take(most).copied().collect()
+        flow.whole_messages(&waiting)
+            .filter(|held| held.is_in_time(id.class, self.io.clock))
+            .take(most)
+            .copied()
+            .collect()
     }
 
     /// Gives each message an entry. Returns whether there was room for all.
@@ -104,7 +108,7 @@ impl Destination<'_> {
             // Entries leave enough room for the acknowledgement that will free them.
             let fits = self.can_amend(id, 16);
             if fits {
-                self.inbox.log.append(run, self.vault);
+                self.inbox.log.append(run, self.io.vault);
                 self.allow_next_page();
                 let (ledger, pieces) = (self.ledger_mut(id), Ranges::from(run.pieces(0..run.messages.into())));
                 ledger.queued.add(&pieces);
@@ -116,7 +120,7 @@ impl Destination<'_> {
     }
 
     pub(super) fn unless_done(&self, done: bool) -> Option<Instant> {
-        (!done).then(|| self.now() + STALL)
+        (!done).then(|| self.io.now() + STALL)
     }
 
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
@@ -152,7 +156,7 @@ impl Destination<'_> {
 
     /// Returns whether there was room to record it. Obeying leaves that much, or it would be obeyed twice.
     pub fn handle_obeyed(&mut self, id: FlowId, first: &Held) -> bool {
-        let fits = self.vault.has_room_for(self.ledger_bytes(id, 1));
+        let fits = self.io.vault.has_room_for(self.ledger_bytes(id, 1));
         if fits {
             self.amend(id, |tally| tally.delivered.insert(first.onward()));
         }
@@ -161,6 +165,6 @@ impl Destination<'_> {
 
     /// A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.
     fn awaits_the_time(&self) -> bool {
-        self.inbox.lost_at.is_some() && self.clock.is_guessing_alone()
+        self.inbox.lost_at.is_some() && self.io.clock.is_guessing_alone()
     }
 }

@@ -6,10 +6,10 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, Ranges, Seq, Wire, wire_struct};
 
+use super::Destination;
 use super::Inbox;
 use super::serve::by_flow;
 use crate::api::{Position, Refusal};
-use crate::context::Destination;
 use crate::log::Batch;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
@@ -181,7 +181,7 @@ impl Inbox {
 impl Destination<'_> {
     /// Has sources told of early ends that were acknowledged by id, once the owner's `position` rules out an older disk.
     pub(super) fn confirm_acknowledged(&mut self, position: Position) {
-        self.inbox.forget_before_erased(self.vault);
+        self.inbox.forget_before_erased(self.io.vault);
         let ahead = &mut self.inbox.ahead;
         if position.place.revision >= ahead.entries.revision {
             let news = ahead.entries.acknowledged.without(&ahead.confirmed);
@@ -200,10 +200,11 @@ impl Destination<'_> {
         let Inbox { ahead, log, retained, .. } = &mut *self.inbox;
         let unswept = Some(ahead.confirmed.without(&(0..ahead.swept_below).into())).filter(|it| it.count() > most)?;
         ahead.swept_below = unswept.first()?.midpoint(unswept.last()?);
-        for (index, run) in log.forget_within(&ahead.confirmed.intersection(&(0..ahead.swept_below).into()), self.vault)
+        for (index, run) in
+            log.forget_within(&ahead.confirmed.intersection(&(0..ahead.swept_below).into()), self.io.vault)
         {
             ahead.erased.insert(index..index + run.len());
-            retained.give_up(run.flow, run.pieces(0..run.len()), self.vault);
+            retained.give_up(run.flow, run.pieces(0..run.len()), self.io.vault);
         }
         Some(())
     }
@@ -219,9 +220,9 @@ impl Destination<'_> {
         let late: Ranges = entries.iter().filter(is_late).map(|&(index, ..)| index).collect();
         let before = self.inbox.ahead.entries.late.clone();
         self.inbox.ahead.entries.late.add(&late);
-        let is_saved = self.inbox.ahead.save(self.vault);
+        let is_saved = self.inbox.ahead.save(self.io.vault);
         if is_saved {
-            self.inbox.log.revise(self.vault);
+            self.inbox.log.revise(self.io.vault);
         } else {
             self.inbox.ahead.entries.late = before;
         }

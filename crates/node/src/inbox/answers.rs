@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
+use super::Destination;
 use crate::api::Refusal;
-use crate::context::Destination;
 use crate::control::Control;
 use crate::wire::SharedNotice;
 
@@ -29,8 +29,8 @@ impl Destination<'_> {
         ledger.untold.add(&tally.in_doubt.extract(&open));
         ledger.untold.add(&tally.expired.extract(&unread).union(&tally.in_doubt.extract(&unread)));
         let end = tally.in_doubt.last().map_or(0, |last| last + 1);
-        let notice = self.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD), end);
-        self.source().send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
+        let notice = self.io.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD), end);
+        self.send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
     }
 
     /// Has their issuer told of those of the tasks that were skipped in doubt, once the application has read that.
@@ -54,7 +54,7 @@ impl Destination<'_> {
         let Some(ledger) = ledger.filter(|ledger| !ledger.published.in_doubt.is_empty()) else {
             return Ranges::default();
         };
-        let held = self.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
+        let held = self.io.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
         let over = ledger.tally.in_doubt.without(&held).without(&self.unacknowledged_in(id));
         let doubted = &ledger.published.in_doubt;
         doubted.intersection(&(0..doubted.without(&over).first().unwrap_or(Seq::MAX)).into())
@@ -62,7 +62,7 @@ impl Destination<'_> {
 
     /// The pieces in doubt that can still be settled.
     pub(super) fn open_doubts(&self, id: FlowId) -> Ranges {
-        self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default()
+        self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default()
     }
 
     fn unacknowledged_in(&self, id: FlowId) -> Ranges {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Seq};
 
+use super::Destination;
 use super::precedence::Leave;
 use super::vouching::ASK_AGAIN_AFTER;
 use crate::clock::Age;
-use crate::context::Destination;
 use crate::control::Control;
 use crate::core::every_epoch_of;
 use crate::flow::Held;
@@ -58,7 +58,7 @@ impl Destination<'_> {
         if !self.shut_out(task.flow.source).is_some_and(is_earlier) {
             let left = Duration::from_millis(u64::from(piece.head.lifetime_ms).saturating_sub(age.least));
             let doubted = is_doubtful.then(|| piece.head.message(piece.seq));
-            let shut_out = ShutOut { task, doubted, after: order.after.to_vec(), ends_at: self.now() + left };
+            let shut_out = ShutOut { task, doubted, after: order.after.to_vec(), ends_at: self.io.now() + left };
             self.inbox.shut_out.insert(task.flow.source, shut_out);
         }
     }
@@ -67,23 +67,23 @@ impl Destination<'_> {
         self.inbox.shut_out.get(&issuer).filter(|ShutOut { task, doubted, after, ends_at }| {
             let is_placed = self.inbox.ledgers.get(&task.flow).is_some_and(|one| one.placed().contains(task.seq));
             let is_behind = after.iter().any(|span| !self.is_past(span.flow(task.flow), span));
-            self.now() < *ends_at && !is_placed && (is_behind || doubted.is_some())
+            self.io.now() < *ends_at && !is_placed && (is_behind || doubted.is_some())
         })
     }
 
     /// Keeps the issuer of a flow informed, and returns when to look again.
     pub(super) fn name_blockers(&mut self, id: FlowId, is_waiting: bool) -> Option<Instant> {
-        let (now, issuer) = (self.now(), id.source);
+        let (now, issuer) = (self.io.now(), id.source);
         if self.shut_out(issuer).is_none() {
             self.inbox.shut_out.remove(&issuer);
         }
         if !is_waiting && !self.has_a_blocker(id) && !self.inbox.shut_out.contains_key(&issuer) {
-            let mut flows = self.flows.range(every_epoch_of(id));
+            let mut flows = self.io.flows.range(every_epoch_of(id));
             let is_free = self.inbox.waits.contains_key(&issuer)
                 && flows.all(|(&id, _)| !self.has_a_blocker(id) && self.waiting(id, 1).is_empty());
             if is_free && self.inbox.waits.remove(&issuer)?.told.is_some() {
                 // If this is lost, the receipts of the tasks that waited say as much.
-                _ = self.source().send_control(issuer, &Control::HeldUp(Holdup::default()));
+                _ = self.send_control(issuer, &Control::HeldUp(Holdup::default()));
             }
             return self.turns_stale_at(id);
         }
@@ -98,39 +98,39 @@ impl Destination<'_> {
     }
 
     fn has_a_blocker(&self, id: FlowId) -> bool {
-        self.flows.get(&id).is_some_and(|flow| !flow.in_doubt.is_empty())
-            || self.inbox.first_entered(self.flows, id).is_some_and(|task| task.may_be_stale(self.clock))
+        self.io.flows.get(&id).is_some_and(|flow| !flow.in_doubt.is_empty())
+            || self.inbox.first_entered(self.io.flows, id).is_some_and(|task| task.may_be_stale(self.io.clock))
     }
 
     /// When the flow's first entry may be stale, though its lifetime is not yet surely over.
     fn turns_stale_at(&self, id: FlowId) -> Option<Instant> {
-        let task = self.inbox.first_entered(self.flows, id)?;
-        let left_ms = u64::from(task.lifetime_ms).saturating_sub(self.clock.age(task.stamp).most);
-        (left_ms > 0).then(|| self.now() + Duration::from_millis(left_ms))
+        let task = self.inbox.first_entered(self.io.flows, id)?;
+        let left_ms = u64::from(task.lifetime_ms).saturating_sub(self.io.clock.age(task.stamp).most);
+        (left_ms > 0).then(|| self.io.now() + Duration::from_millis(left_ms))
     }
 
     /// News goes once the last word has arrived. The same is repeated ever more slowly, for an issuer that is replaced.
     fn tell_issuer(&mut self, id: FlowId, told: Option<&Told>) -> Option<Told> {
-        if told.is_some_and(|told| self.is_holding(told.message)) {
+        if told.is_some_and(|told| self.io.is_holding(told.message)) {
             return None;
         }
-        let (now, holdup) = (self.now(), self.holdup_of(id));
+        let (now, holdup) = (self.io.now(), self.holdup_of(id));
         let times = match told {
             _ if holdup.is_empty() && told.is_none_or(|told| told.holdup.is_empty()) => return None,
             Some(told) if told.holdup == holdup => (now >= told.repeat_at).then_some(told.times + 1)?,
             _ => 1,
         };
         let word = Control::HeldUp(holdup.clone());
-        if self.source().count_on_their_way(id.source, &word) >= MOST_ON_THEIR_WAY {
+        if self.count_on_their_way(id.source, &word) >= MOST_ON_THEIR_WAY {
             return None;
         }
-        let message = self.source().send_control(id.source, &word).ok()?;
+        let message = self.send_control(id.source, &word).ok()?;
         Some(Told { holdup, message, times, repeat_at: now + ASK_AGAIN_AFTER.wait(times) })
     }
 
     /// A task blocks if it is missing, in doubt, perhaps stale or in need of its issuer's word. One that only stands behind those does not.
     fn holdup_of(&mut self, id: FlowId) -> Holdup {
-        let flows = self.flows.range(every_epoch_of(id));
+        let flows = self.io.flows.range(every_epoch_of(id));
         let waiting: Vec<(FlowId, Held)> =
             flows.flat_map(|(&id, _)| self.waiting(id, usize::MAX).into_iter().map(move |task| (id, task))).collect();
         let is_here: BTreeSet<(Epoch, Seq)> = waiting.iter().map(|(id, task)| (id.epoch, task.seq)).collect();
@@ -142,7 +142,7 @@ impl Destination<'_> {
             }
         };
         // A doubt is named even with nothing behind it. The next task may have found no room.
-        for (&id, flow) in self.flows.range(every_epoch_of(id)) {
+        for (&id, flow) in self.io.flows.range(every_epoch_of(id)) {
             for task in flow.whole_messages(&flow.in_doubt) {
                 held_up.insert((id.epoch, task.seq));
                 name(id, task.onward(), false);
@@ -155,13 +155,13 @@ impl Destination<'_> {
                 self.still_to_come(span.flow(task.flow), span).for_each(|one| name(span.flow(task.flow), one, false));
             }
         }
-        let stalled = self.inbox.stalled(self.flows, self.clock).remove(&id.source).unwrap_or_default();
+        let stalled = self.inbox.stalled(self.io.flows, self.io.clock).remove(&id.source).unwrap_or_default();
         let mut has_one_behind = !waiting.is_empty();
         for (id, task) in stalled.into_iter().rev() {
-            if task.is_in_time(id.class, self.clock) {
+            if task.is_in_time(id.class, self.io.clock) {
                 has_one_behind = true;
                 held_up.insert((id.epoch, task.seq));
-            } else if has_one_behind && task.may_be_stale(self.clock) {
+            } else if has_one_behind && task.may_be_stale(self.io.clock) {
                 name(id, task.onward(), false);
             }
         }

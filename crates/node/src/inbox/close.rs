@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
+use super::Destination;
 use super::doubt::parts_in;
 use crate::clock::{Age, Stamp};
-use crate::context::Destination;
 use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::notes::StoredPiece;
@@ -86,7 +86,7 @@ impl Destination<'_> {
                 alive.add(&pieces);
             }
         }
-        self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
+        self.io.out.replan_all(self.io.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
         if needs_the_record {
             return false;
         }
@@ -101,10 +101,10 @@ impl Destination<'_> {
     /// stays until the flow next changes.
     pub(super) fn expire_rest_of_skipped(&mut self, id: FlowId) {
         let has_skipped = self.inbox.ledgers.get(&id).is_some_and(|ledger| !ledger.tally.expired.is_empty());
-        let Some(flow) = self.flows.get(&id).filter(|_| has_skipped) else { return };
+        let Some(flow) = self.io.flows.get(&id).filter(|_| has_skipped) else { return };
         let parts: Vec<Held> = parts_in(flow).iter().filter_map(|part| flow.get(part.start)).copied().collect();
         for held in parts.into_iter().filter(|held| !held.is_first) {
-            let Some(task) = self.vault.get_piece(held.record).map(|one| one.piece.head.message(held.seq)) else {
+            let Some(task) = self.io.vault.get_piece(held.record).map(|one| one.piece.head.message(held.seq)) else {
                 continue;
             };
             let ledger = self.ledger_mut(id);
@@ -130,7 +130,7 @@ impl Destination<'_> {
     ///
     /// Those with no entry are only dropped. Their age was in relays' hands, so it is for the source to close them.
     pub fn expire_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
         let tasks =
             if id.class == Class::Task { self.messages_touched(id, &doubted, pieces) } else { Ranges::default() };
         // A task in doubt ends as `skipped`, which the application must not be told of one that its record has.
@@ -143,17 +143,17 @@ impl Destination<'_> {
 
     fn end_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let queued = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
-        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
         let [messages, doubted] = [&queued, &doubted].map(|set| self.messages_touched(id, set, pieces));
         if !doubted.is_empty() && !self.end_doubt(id, &doubted) {
             return false;
         }
-        self.release_expired(id, &pieces.without(&queued));
+        self.io.release_expired(id, &pieces.without(&queued));
         if !self.inbox.log.is_open() {
             self.withdraw_unowned(id, &messages);
         }
         let finished = self.expire_entries(id, &messages);
-        self.flows.entry(id).or_default().has_lapsed_entries = !finished;
+        self.io.flows.entry(id).or_default().has_lapsed_entries = !finished;
         if !finished {
             self.serve_inbox();
         }
@@ -170,7 +170,7 @@ impl Destination<'_> {
     }
 
     pub(super) fn messages_among(&self, id: FlowId, pieces: &Ranges) -> Vec<Range<Seq>> {
-        self.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(pieces)).map(Held::onward).collect()
+        self.io.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(pieces)).map(Held::onward).collect()
     }
 
     /// Turns unacknowledged entries into `skipped`, if the application is known not to have them.
@@ -188,7 +188,7 @@ impl Destination<'_> {
             if !self.expire(id, &entries, self.messages_among(id, &entries).len()) {
                 return false;
             }
-            self.inbox.log.revise(self.vault);
+            self.inbox.log.revise(self.io.vault);
         }
         served.is_empty()
     }
@@ -228,11 +228,11 @@ impl Destination<'_> {
         }
         // They keep their entries, so the owner can still disclaim them.
         self.edit_may_have_run(id, |pieces| pieces.add(&served));
-        let firsts: Vec<Held> = self.flow_mut(id).whole_messages(&served).copied().collect();
+        let firsts: Vec<Held> = self.io.flow_mut(id).whole_messages(&served).copied().collect();
         for first in firsts {
             let lifetime_ms = u64::from(first.lifetime_ms);
-            if self.clock.age(first.stamp).least < lifetime_ms {
-                self.restamp(id, Held { stamp: self.clock.stamp(Age::default().plus(lifetime_ms)), ..first });
+            if self.io.clock.age(first.stamp).least < lifetime_ms {
+                self.restamp(id, Held { stamp: self.io.clock.stamp(Age::default().plus(lifetime_ms)), ..first });
             }
         }
         true
@@ -240,19 +240,19 @@ impl Destination<'_> {
 
     /// In a full store, the new stamp lasts only until the node stops.
     fn restamp(&mut self, id: FlowId, held: Held) {
-        let has_room = self.vault.room_to_note(held.bytes.into()).is_ok();
+        let has_room = self.io.vault.room_to_note(held.bytes.into()).is_ok();
         let mut rewrite = || {
             let StoredPiece { origin, piece: Piece { seq, head, travel, sealed }, .. } =
-                self.vault.get_piece(held.record).filter(|_| has_room)?;
+                self.io.vault.get_piece(held.record).filter(|_| has_room)?;
             let sealed = &sealed.to_vec();
             let piece = Piece { seq, head, travel, sealed };
             let stored = StoredPiece { flow: id, stamp: held.stamp, origin, piece };
-            let (record, bytes) = self.vault.put_piece(&stored).ok()?;
-            self.vault.remove(held.record);
+            let (record, bytes) = self.io.vault.put_piece(&stored).ok()?;
+            self.io.vault.remove(held.record);
             Some(Held::new(&stored, record, bytes))
         };
         let held = rewrite().unwrap_or(held);
-        self.flow_mut(id).holdings.replace(held);
+        self.io.flow_mut(id).holdings.replace(held);
     }
 
     pub(super) fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> bool {
@@ -261,7 +261,7 @@ impl Destination<'_> {
         }
         let fits = self.keep_from_expiring(id, pieces) && self.can_amend(id, pieces.iter().len());
         if fits {
-            self.counters.expired += messages as u64;
+            self.io.counters.expired += messages as u64;
             self.amend(id, |tally| tally.expired.add(pieces));
         }
         fits

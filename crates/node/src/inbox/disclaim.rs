@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges};
 
+use super::Destination;
 use crate::api::{Claim, Read, Reader, Refusal};
-use crate::context::Destination;
 
 /// The owner's name, and the pieces that may have been served before its first read in this start.
 pub type Inherited = (String, BTreeMap<FlowId, Ranges>);
@@ -43,13 +43,13 @@ impl Destination<'_> {
     }
 
     pub fn disclaim(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
-        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
-        self.inbox.log.admit(reader, &read, now, self.vault)?;
+        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.io.now());
+        self.inbox.log.admit(reader, &read, now, self.io.vault)?;
         self.note_inheritance(reader);
         let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
         for id in messages {
-            let first = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).copied();
-            let is_own = id.flow.destination == self.me && self.inbox.log.is_open();
+            let first = self.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).copied();
+            let is_own = id.flow.destination == self.io.me && self.inbox.log.is_open();
             if let Some(first) = first.filter(|first| is_own && first.is_first && self.is_too_late(id.flow, first)) {
                 by_flow.entry(id.flow).or_default().insert(first.onward());
             }
@@ -60,18 +60,19 @@ impl Destination<'_> {
             if pieces.is_empty() {
                 continue;
             } else if !self
+                .io
                 .vault
                 .has_room_for(3 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes())
             {
-                return Err(self.vault.store().limit().into());
+                return Err(self.io.vault.store().limit().into());
             }
             if self.ledger_mut(id).may_have_run().is_some() {
                 self.edit_may_have_run(id, |called_off| called_off.subtract(&pieces));
             }
             if !self.expire(id, &pieces, self.messages_among(id, &pieces).len()) {
-                return Err(self.vault.store().limit().into());
+                return Err(self.io.vault.store().limit().into());
             }
-            self.inbox.log.revise(self.vault);
+            self.inbox.log.revise(self.io.vault);
         }
         Ok(())
     }

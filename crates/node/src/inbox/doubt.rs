@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
+use super::Destination;
 use super::record::Recall;
 use super::{Inbox, RECORDED};
 use crate::api::{Continuity, Read, Reader, Record, Refusal};
 use crate::clock::{Age, Clock, Stamp};
-use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Flow, Flows, Held, Proof};
 use crate::wire::{MOST_RANGES, SharedNotice};
@@ -44,14 +44,14 @@ impl Destination<'_> {
     }
 
     pub(super) fn allow_for_date(&self, stamp: Stamp, date_s: u32) -> Stamp {
-        let start = self.clock.start_stamp();
+        let start = self.io.clock.start_stamp();
         let is_just_lost = self.inbox.lost_at.is_some_and(|lost_at| lost_at.at.min(stamp.at) >= start.at);
-        self.clock.allow_for_date(stamp, date_s, is_just_lost)
+        self.io.clock.allow_for_date(stamp, date_s, is_just_lost)
     }
 
     /// Whether a former self may have seen it, at a time that the application's record does not reach.
     pub(super) fn may_have_delivered(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
-        (self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, self.clock))
+        (self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, self.io.clock))
             || self.may_be_forgotten(id, stamp, earlier_s)
     }
 
@@ -73,17 +73,17 @@ impl Destination<'_> {
             None => log.acknowledged() == 0 && !has_lost,
         };
         let (was_awaited, is_first) = (self.awaits_a_record() || self.inbox.keeper.is_awaited, !log.is_open());
-        let has_had_a_page = read.from.is_some_and(|position| position.start() == self.epoch);
+        let has_had_a_page = read.from.is_some_and(|position| position.start() == self.io.epoch);
         self.inbox.recall.handle_read(&reader.name, follows_on, has_had_a_page);
         if !self.inbox.recall.may_come() && !self.inbox.recall.is_presented() {
             if self.inbox.keeper.is_awaited {
                 // A cancellation that has waited goes before the page.
-                self.inbox.log.hold_until_synced(self.vault);
+                self.inbox.log.hold_until_synced(self.io.vault);
             }
-            self.inbox.keeper.handle_no_record(self.vault);
+            self.inbox.keeper.handle_no_record(self.io.vault);
         }
         if was_awaited && !self.inbox.recall.may_come() {
-            self.dirty.extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id));
+            self.io.out.replan_all(self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id));
         }
         let is_urgent = (has_lost && is_first) || self.awaits_a_record();
         Read { wait: if is_urgent { Duration::ZERO } else { read.wait }, ..*read }
@@ -98,7 +98,7 @@ impl Destination<'_> {
         let recall = &self.inbox.recall;
         Continuity {
             follows_on: recall.reader_follows_on(),
-            uptime: self.clock.uptime(),
+            uptime: self.io.clock.uptime(),
             wants_record: !recall.is_presented(),
             has_lost_a_disk: self.inbox.lost_at.is_some(),
         }
@@ -106,21 +106,21 @@ impl Destination<'_> {
 
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.
     pub fn present_record(&mut self, record: Record) {
-        self.inbox.recall.present(record, self.clock);
-        if self.inbox.keeper.handle_record(self.vault) {
+        self.inbox.recall.present(record, self.io.clock);
+        if self.inbox.keeper.handle_record(self.io.vault) {
             // A copy of the disk from before this would not wait for the record, so the next position must show it to be old.
-            self.inbox.log.revise(self.vault);
+            self.inbox.log.revise(self.io.vault);
         }
-        let ids: Vec<FlowId> = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect();
+        let ids: Vec<FlowId> = self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect();
         for &id in &ids {
             self.reconsider(id);
         }
-        self.dirty.extend(ids);
+        self.io.out.replan_all(ids);
     }
 
     /// Settles the doubts that the flow's source has cleared, and those that the record knows. Returns whether there was room.
     pub(super) fn settle_unaided(&mut self, id: FlowId) -> bool {
-        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else { return true };
+        let (Some(flow), Some(ledger)) = (self.io.flows.get(&id), self.inbox.ledgers.get(&id)) else { return true };
         let cleared = ledger
             .cleared(id)
             .intersection(&flow.in_doubt)
@@ -134,9 +134,9 @@ impl Destination<'_> {
     /// Asks the source about tasks in doubt, and about other messages that may be newer than the loss. Returns when to ask
     /// again.
     pub(super) fn ask_about_marginal_doubts(&mut self, id: FlowId) -> Option<Instant> {
-        let (flow, lost_at) = (self.flows.get(&id)?, self.inbox.lost_at?);
+        let (flow, lost_at) = (self.io.flows.get(&id)?, self.inbox.lost_at?);
         let latest = flow.get(flow.in_doubt.last()?)?.stamp;
-        let (loss, message) = self.clock.ages_together(lost_at, latest);
+        let (loss, message) = self.io.clock.ages_together(lost_at, latest);
         let may_be_cleared = id.class == Class::Task || !message.is_surely_older_than(loss);
         let is_exhausted = self.inbox.ledgers.get(&id)?.vouching.is_exhausted(&flow.in_doubt);
         (may_be_cleared && !is_exhausted).then(|| self.ask_issuer(id))
@@ -144,7 +144,8 @@ impl Destination<'_> {
 
     fn settle_from_record(&mut self, id: FlowId) -> bool {
         let recall = &self.inbox.recall;
-        let Some(flow) = self.flows.get(&id).filter(|flow| recall.is_presented() && !flow.in_doubt.is_empty()) else {
+        let Some(flow) = self.io.flows.get(&id).filter(|flow| recall.is_presented() && !flow.in_doubt.is_empty())
+        else {
             return true;
         };
         let (handed, seen) = (recall.had(id), recall.seen(id));
@@ -153,7 +154,7 @@ impl Destination<'_> {
             match (handed.contains(first.seq), seen.contains(first.seq)) {
                 (true, _) => had.insert(first.onward()),
                 (false, true) => skipped.insert(first.onward()),
-                (false, false) if recall.covers(self.dated(first), first.retried.earlier_s(), self.clock) => {
+                (false, false) if recall.covers(self.dated(first), first.retried.earlier_s(), self.io.clock) => {
                     lacks.insert(first.onward())
                 }
                 (false, false) => {}
@@ -169,7 +170,7 @@ impl Destination<'_> {
             return self.unless_done(false);
         }
         let ledger = self.inbox.ledgers.get(&id)?;
-        let (flow, over) = (self.flows.get(&id)?, ledger.vouching.over());
+        let (flow, over) = (self.io.flows.get(&id)?, ledger.vouching.over());
         let unsettled = flow.in_doubt.without(&ledger.lacked);
         let over = flow.whole_messages(&unsettled).filter(|task| over.contains(task.seq)).map(Held::onward).collect();
         let done = self.stop_awaiting(id, &over);
@@ -185,7 +186,7 @@ impl Destination<'_> {
         let done = self.end_doubt(id, pieces);
         if done {
             self.tell_when_read(id, pieces);
-            self.dirty.insert(id);
+            self.io.out.replan(id);
         }
         done
     }
@@ -195,20 +196,21 @@ impl Destination<'_> {
         tracing::warn!("the data folder is empty, old or badly damaged; messages from before this start are in doubt");
         // An application that has been served by this start may have had anything that arrived until now.
         let has_served = self.inbox.log.is_open();
-        self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
+        self.inbox.lost_at =
+            Some(if has_served { self.io.clock.stamp(Age::default()) } else { self.io.clock.start_stamp() });
         // Withdrawn entries and issuers' answers date from before the loss was known, so neither shows what a lost disk
         // delivered.
         self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
-        self.inbox.issuers.forget(self.vault);
+        self.inbox.issuers.forget(self.io.vault);
         self.forget_lacked();
         self.inbox.recall = Recall::default();
-        self.inbox.save_enrolment(self.vault);
+        self.inbox.save_enrolment(self.io.vault);
     }
 
     pub fn backdate_loss(&mut self, idle: Duration) {
-        if self.inbox.lost_at == Some(self.clock.start_stamp()) {
-            self.inbox.lost_at = Some(self.clock.start_stamp().older_by(idle));
-            self.inbox.save_enrolment(self.vault);
+        if self.inbox.lost_at == Some(self.io.clock.start_stamp()) {
+            self.inbox.lost_at = Some(self.io.clock.start_stamp().older_by(idle));
+            self.inbox.save_enrolment(self.io.vault);
         }
     }
 
@@ -216,12 +218,12 @@ impl Destination<'_> {
     pub fn hear_former_self(&mut self, notice: &SharedNotice) {
         let id = notice.0.flow;
         self.recall_receipts(notice);
-        let Some(flow) = self.flows.get(&id).filter(|_| self.inbox.lost_at.is_some()) else { return };
+        let Some(flow) = self.io.flows.get(&id).filter(|_| self.inbox.lost_at.is_some()) else { return };
         let parts = parts_in(flow).intersection(&notice.0.tally.closed());
         if !parts.is_empty()
-            && let Some(verified) = self.keyring.verify_notice(notice)
+            && let Some(verified) = self.io.keyring.verify_notice(notice)
         {
-            self.release(id, &parts, Proof::Notice(&verified));
+            self.io.release(id, &parts, Proof::Notice(&verified));
         }
     }
 
@@ -235,7 +237,7 @@ impl Destination<'_> {
         let had = delivered.without(&known.unwrap_or_default()).split_lowest(MOST_RANGES);
         if had.first().is_some_and(|first| self.may_record(id, first))
             && self.can_amend(id, had.iter().len())
-            && self.keyring.verify_notice(notice).is_some()
+            && self.io.keyring.verify_notice(notice).is_some()
         {
             self.amend(id, |tally| tally.delivered.add(&had));
             self.wake_other_epochs(id);
@@ -245,9 +247,9 @@ impl Destination<'_> {
     /// Drops the unfinished messages on a disk that has turned out to be old, since a lost disk may have signed for
     /// them. If it did not, their keepers send them again.
     pub(super) fn drop_old_parts(&mut self) {
-        let started_at = self.clock.start_stamp().at;
-        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
-            let flow = self.flows.entry(id).or_default();
+        let started_at = self.io.clock.start_stamp().at;
+        for id in self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+            let flow = self.io.flows.entry(id).or_default();
             let is_old = |held: &&Held| held.stamp.at < started_at;
             let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
             self.drop_for_resending(id, &parts);
@@ -271,7 +273,7 @@ impl Destination<'_> {
     /// `pieces` are about to be dropped, so their messages no longer count as arrived in doubt. A new copy is judged afresh.
     /// Returns whether there was room.
     pub fn await_again(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let flow = &self.flows[&id];
+        let flow = &self.io.flows[&id];
         let messages = flow.whole_messages(&flow.in_doubt).map(Held::onward);
         let spoilt: Ranges = messages.filter(|one| !pieces.intersection(&one.clone().into()).is_empty()).collect();
         let fits = self.can_amend(id, spoilt.iter().len());
@@ -288,7 +290,7 @@ impl Destination<'_> {
         }
         let unknown = pieces.without(&self.ledger_mut(id).placed());
         let done = self.cast_doubt(id, &unknown) && self.raise_floor_over(id, pieces);
-        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.intersection(pieces)).unwrap_or_default();
+        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.intersection(pieces)).unwrap_or_default();
         if done && !doubted.is_empty() {
             self.ledger_mut(id).lacked.subtract(&doubted);
             self.release_recorded(id, &doubted);
@@ -342,7 +344,7 @@ impl Destination<'_> {
 
     fn release_recorded(&mut self, id: FlowId, pieces: &Ranges) {
         let tally = self.inbox.ledgers.get(&id).map(|ledger| ledger.tally.about(pieces)).unwrap_or_default();
-        self.release(id, pieces, Proof::Ledger(&tally));
+        self.io.release(id, pieces, Proof::Ledger(&tally));
     }
 
     /// Tells the application that later tasks will pass these. Their issuer still hears only that they are in doubt.
@@ -351,7 +353,7 @@ impl Destination<'_> {
             let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
             if fits {
                 let pieces: Ranges = batch.iter().cloned().collect();
-                self.release(id, &pieces, Proof::Recorded(RECORDED));
+                self.io.release(id, &pieces, Proof::Recorded(RECORDED));
                 self.ledger_mut(id).lacked.subtract(&pieces);
                 self.amend(id, |tally| tally.in_doubt.add(&pieces));
             }
@@ -363,8 +365,8 @@ impl Destination<'_> {
     pub fn settle_doubt(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
         for (ids, was_delivered) in [(had, true), (lacks, false)] {
             let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
-            for id in ids.iter().filter(|id| id.flow.destination == self.me) {
-                let flow = self.flows.get(&id.flow);
+            for id in ids.iter().filter(|id| id.flow.destination == self.io.me) {
+                let flow = self.io.flows.get(&id.flow);
                 let first = flow.and_then(|flow| {
                     flow.get(id.seq).filter(|held| held.is_first && flow.in_doubt.covers(held.onward()))
                 });
@@ -372,7 +374,7 @@ impl Destination<'_> {
             }
             for (id, pieces) in by_flow {
                 if !self.settle_flow(id, &pieces, was_delivered) {
-                    return Err(self.vault.store().limit().into());
+                    return Err(self.io.vault.store().limit().into());
                 }
             }
         }
@@ -393,12 +395,12 @@ impl Destination<'_> {
         if pieces.is_empty() {
             return true;
         }
-        self.dirty.insert(id);
+        self.io.out.replan(id);
         self.wake_other_epochs(id);
         if id.class == Class::Task && !was_delivered {
             return self.note_lacked(id, pieces);
         }
-        let firsts: Vec<Held> = self.flows[&id].whole_messages(pieces).copied().collect();
+        let firsts: Vec<Held> = self.io.flows[&id].whole_messages(pieces).copied().collect();
         firsts.chunks(16).all(|batch| {
             if !self.can_amend(id, 24 * batch.len() + 32) {
                 return false;

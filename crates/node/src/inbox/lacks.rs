@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Wire};
 
-use crate::context::Destination;
+use super::Destination;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
 
@@ -15,10 +15,10 @@ impl Destination<'_> {
     /// Returns whether there was room.
     pub(super) fn note_lacked(&mut self, id: FlowId, tasks: &Ranges) -> bool {
         let pieces = self.ledger_mut(id).lacked.union(tasks);
-        let fits = self.vault.can_note(pieces.to_bytes().len());
+        let fits = self.io.vault.can_note(pieces.to_bytes().len());
         if fits {
             let (saved, slot) = self.inbox.lacks.entry(id).or_default();
-            self.vault.rewrite(slot, &Note::Lacked { flow: id, pieces: pieces.clone() });
+            self.io.vault.rewrite(slot, &Note::Lacked { flow: id, pieces: pieces.clone() });
             saved.clone_from(&pieces);
             self.ledger_mut(id).lacked = pieces;
         }
@@ -30,14 +30,14 @@ impl Destination<'_> {
         if self.inbox.ledgers.get(&id).is_none_or(|ledger| ledger.lacked.is_empty())
             && let Some((_, slot)) = self.inbox.lacks.remove(&id)
         {
-            self.vault.erase(slot);
+            self.io.vault.erase(slot);
         }
     }
 
     /// A task that has had an entry since is no longer held in doubt, or else is known to have been served.
     pub(super) fn recover_lacked(&mut self) {
         for (id, pieces) in self.inbox.lacks.iter().map(|(&id, (pieces, _))| (id, pieces.clone())).collect::<Vec<_>>() {
-            let doubted = self.flows.get(&id).filter(|_| id.class == Class::Task).map(|flow| flow.in_doubt.clone());
+            let doubted = self.io.flows.get(&id).filter(|_| id.class == Class::Task).map(|flow| flow.in_doubt.clone());
             if let Some(ledger) = self.inbox.ledgers.get_mut(&id) {
                 ledger.lacked = pieces.intersection(&doubted.unwrap_or_default()).without(&ledger.handed_over());
             }
@@ -48,6 +48,6 @@ impl Destination<'_> {
     /// The disk is old, so the application may have had any of them since it spoke.
     pub(super) fn forget_lacked(&mut self) {
         self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| ledger.lacked = Ranges::default());
-        std::mem::take(&mut self.inbox.lacks).into_values().for_each(|(_, slot)| self.vault.erase(slot));
+        std::mem::take(&mut self.inbox.lacks).into_values().for_each(|(_, slot)| self.io.vault.erase(slot));
     }
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, Seq, Wire, wire_struct};
 
+use super::Destination;
 use super::issuers::Descent;
 use super::precedence::Claim;
 use crate::clock::{Age, Stamp};
-use crate::context::Destination;
 use crate::flow::Held;
 use crate::notes::Note;
 use crate::piece::{Order, Span};
@@ -53,7 +53,7 @@ fn cut(span: Span, pieces: &Ranges) -> impl Iterator<Item = Span> {
 impl Destination<'_> {
     /// Notes the live tasks that are missing of those that an arriving one lists.
     pub(super) fn note_listed(&mut self, by: FlowId, order: &Order, age: Age) {
-        let (known, stamp) = (self.listings_of(by.source), self.clock.stamp(age));
+        let (known, stamp) = (self.listings_of(by.source), self.io.clock.stamp(age));
         let mut new = Vec::new();
         for span in order.after.iter().filter(|span| u64::from(span.ends_in_s) * 1000 > age.least) {
             let noted = known.iter().filter(|one| one.flow() == span.flow(by)).map(|one| one.span.pieces());
@@ -82,9 +82,10 @@ impl Destination<'_> {
             let mut others = claim.lists(id, one.flow());
             others.insert(if one.flow() == id { task.seq..Seq::MAX } else { 0..0 });
             // A span's times count from the acceptance of the task that has it.
-            let ends_ms = u64::from(one.span.ends_in_s) * 1000 + self.proven_age_of(task.stamp, Some(order.issued_s));
-            let ends_ms = ends_ms.saturating_sub(self.proven_age_of(one.stamp, Some(one.issued_s)));
-            let (theirs, own) = self.clock.ages_together(one.stamp, task.stamp);
+            let ends_ms =
+                u64::from(one.span.ends_in_s) * 1000 + self.io.proven_age_of(task.stamp, Some(order.issued_s));
+            let ends_ms = ends_ms.saturating_sub(self.io.proven_age_of(one.stamp, Some(one.issued_s)));
+            let (theirs, own) = self.io.clock.ages_together(one.stamp, task.stamp);
             let earlier_ms = if theirs.guessed { u64::MAX } else { theirs.most.saturating_sub(own.least) };
             let [ends_in_s, earlier_s] =
                 [ends_ms, earlier_ms].map(|ms| u32::try_from(ms.div_ceil(1000)).unwrap_or(u32::MAX));
@@ -99,7 +100,7 @@ impl Destination<'_> {
     pub(super) fn tidy_listed(&mut self, issuer: NodeId) {
         let is_awaited = |one: &&Listing| {
             let ends_ms = u64::from(one.span.ends_in_s) * 1000 + KEPT_PAST_THE_END_MS;
-            !self.is_past(one.flow(), &one.span) && self.proven_age_of(one.stamp, Some(one.issued_s)) < ends_ms
+            !self.is_past(one.flow(), &one.span) && self.io.proven_age_of(one.stamp, Some(one.issued_s)) < ends_ms
         };
         let awaited: Vec<Listing> = self.listings_of(issuer).iter().filter(is_awaited).cloned().collect();
         if awaited.len() < self.listings_of(issuer).len() {
@@ -112,7 +113,7 @@ impl Destination<'_> {
             Some(first) => self.inbox.listings.insert(first.by.source, (listings, slot)).map(|(_, other)| other),
             None => Some(slot),
         };
-        needless.into_iter().for_each(|slot| self.vault.erase(slot));
+        needless.into_iter().for_each(|slot| self.io.vault.erase(slot));
     }
 
     fn listings_of(&self, issuer: NodeId) -> &[Listing] {
@@ -120,7 +121,7 @@ impl Destination<'_> {
     }
 
     fn missing_among(&self, id: FlowId, span: &Span) -> Ranges {
-        let held = self.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
+        let held = self.io.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
         let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
         Ranges::from(span.pieces()).without(&held).without(&placed)
     }
@@ -129,10 +130,10 @@ impl Destination<'_> {
     fn save_listings(&mut self, issuer: NodeId, listings: Vec<Listing>) {
         let (_, mut slot) = self.inbox.listings.remove(&issuer).unwrap_or_default();
         if listings.is_empty() {
-            return self.vault.erase(slot);
+            return self.io.vault.erase(slot);
         }
-        if self.vault.can_note(listings.to_bytes().len()) {
-            self.vault.rewrite(&mut slot, &Note::Listed(listings.clone()));
+        if self.io.vault.can_note(listings.to_bytes().len()) {
+            self.io.vault.rewrite(&mut slot, &Note::Listed(listings.clone()));
         }
         self.inbox.listings.insert(issuer, (listings, slot));
     }

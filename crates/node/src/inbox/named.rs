@@ -7,10 +7,10 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Wire};
 use embermesh_store::RECORD_OVERHEAD;
 
+use super::Destination;
 use super::ahead::{Listed, pieces_of};
 use super::serve::by_flow;
 use crate::api::{Read, Reader, Refusal};
-use crate::context::Destination;
 use crate::flow::Held;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
@@ -57,8 +57,8 @@ impl Destination<'_> {
         messages: &[MessageId],
         are_skipped: bool,
     ) -> Result<(), Refusal> {
-        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
-        self.inbox.log.admit(reader, &read, now, self.vault)?;
+        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.io.now());
+        self.inbox.log.admit(reader, &read, now, self.io.vault)?;
         let mut named = by_flow(messages.iter().map(|id| (id.flow, id.seq..id.seq.saturating_add(1))));
         named.iter_mut().for_each(|(&id, pieces)| pieces.subtract(&self.inbox.named.in_flow(id)));
         let entries = self.entries_named(&named);
@@ -86,19 +86,19 @@ impl Destination<'_> {
         let step_bytes = 2 * ledger_bytes + self.inbox.log.marks_bytes();
         for (flow, pieces) in open {
             let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;
-            is_whole &= self.vault.can_settle(bytes + step_bytes);
+            is_whole &= self.io.vault.can_settle(bytes + step_bytes);
             if is_whole {
-                let slot = self.vault.write(&Note::Named { revision, flow, pieces: pieces.clone(), are_skipped });
+                let slot = self.io.vault.write(&Note::Named { revision, flow, pieces: pieces.clone(), are_skipped });
                 self.inbox.named.calls.insert((flow, revision), Call { pieces, are_skipped, slot });
             }
         }
         if self.inbox.named.calls.len() > calls {
-            self.inbox.log.revise(self.vault);
+            self.inbox.log.revise(self.io.vault);
             // The owner may only have watched them, and they must not expire meanwhile.
             let end = entries.last().map_or(0, |(index, ..)| index + 1);
-            self.inbox.served.handle_page_in_hand(end, self.vault);
+            self.inbox.served.handle_page_in_hand(end, self.io.vault);
         }
-        if is_whole { Ok(()) } else { Err(self.vault.store().limit().into()) }
+        if is_whole { Ok(()) } else { Err(self.io.vault.store().limit().into()) }
     }
 
     /// The owner has presented a position of this revision, which acknowledges what it had named by then.
@@ -120,17 +120,17 @@ impl Destination<'_> {
             let late = skipped.get(&id).map(|pieces| self.served_and_withdrawn(id, pieces)).unwrap_or_default();
             withdrawn.subtract(&late);
             if !(self.mark_late(id, &late) && self.mark_delivered(id, &withdrawn)) {
-                return Err(self.vault.store().limit().into());
+                return Err(self.io.vault.store().limit().into());
             }
         }
         let mut latest = 0;
         for ((_, at), call) in self.inbox.named.calls.extract_if(.., |(_, at), _| *at <= revision) {
             latest = latest.max(at);
-            self.vault.erase(call.slot);
+            self.io.vault.erase(call.slot);
         }
-        self.inbox.ahead.note_acknowledged(&entries.iter().map(|&(index, ..)| index).collect(), latest, self.vault);
+        self.inbox.ahead.note_acknowledged(&entries.iter().map(|&(index, ..)| index).collect(), latest, self.io.vault);
         // The reply confirms it, as it does what a position has passed.
-        self.inbox.log.hold_until_synced(self.vault);
+        self.inbox.log.hold_until_synced(self.io.vault);
         Ok(())
     }
 
@@ -138,7 +138,7 @@ impl Destination<'_> {
     /// this disk cannot know whether a lost one had shown it as skipped.
     pub(super) fn acknowledge_named_before_loss(&mut self) -> Result<(), Refusal> {
         self.acknowledge_named(self.inbox.named.inherited)?;
-        std::mem::take(&mut self.inbox.named).calls.into_values().for_each(|call| self.vault.erase(call.slot));
+        std::mem::take(&mut self.inbox.named).calls.into_values().for_each(|call| self.io.vault.erase(call.slot));
         Ok(())
     }
 
@@ -149,7 +149,7 @@ impl Destination<'_> {
 
     /// The open messages that begin at `seqs`, and lost their entries after they were served.
     fn served_and_withdrawn(&mut self, id: FlowId, seqs: &Ranges) -> Ranges {
-        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else {
+        let (Some(flow), Some(ledger)) = (self.io.flows.get(&id), self.inbox.ledgers.get(&id)) else {
             return Ranges::default();
         };
         let open = ledger.may_have_run().map(|served| served.without(&ledger.placed())).unwrap_or_default();

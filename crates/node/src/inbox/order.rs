@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
+use super::Destination;
 use super::precedence::Leave;
-use crate::context::Destination;
 use crate::core::{STALL, every_epoch_of};
 use crate::flow::Held;
 use crate::piece::Span;
@@ -37,7 +37,7 @@ impl Destination<'_> {
         self.expire_rest_of_skipped(id);
         self.tidy_lacked(id);
         if self.inbox.ledgers.get(&id).is_none_or(|ledger| ledger.queued.is_empty()) {
-            self.inbox.issuers.forget_move(id, self.vault);
+            self.inbox.issuers.forget_move(id, self.io.vault);
         }
         self.tidy_listed(id.source);
         let wake_at = [waits.flatten(), self.review_tasks_in_doubt(id), self.name_blockers(id, waits.is_some())];
@@ -55,7 +55,9 @@ impl Destination<'_> {
 
     /// The same issuer's tasks from other epochs may have been waiting for this flow.
     pub(super) fn wake_other_epochs(&mut self, id: FlowId) {
-        self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).filter(|&other| other != id));
+        self.io
+            .out
+            .replan_all(self.io.flows.range(every_epoch_of(id)).map(|(&other, _)| other).filter(|&other| other != id));
     }
 
     /// Tells the application that those of `messages` that have no entry never will, and promises their source the same.
@@ -67,7 +69,7 @@ impl Destination<'_> {
                 && self.can_amend(id, 20 * batch.len())
                 && self.enter(id, batch.iter().cloned());
             if fits {
-                self.counters.expired += batch.len() as u64;
+                self.io.counters.expired += batch.len() as u64;
                 self.amend(id, |tally| batch.iter().for_each(|message| tally.expired.insert(message.clone())));
             }
             fits
@@ -86,7 +88,7 @@ impl Destination<'_> {
 
     /// The tasks of `span` that can still take their turn. Each is known by its first piece.
     pub(super) fn still_to_come(&self, id: FlowId, span: &Span) -> impl Iterator<Item = Range<Seq>> + use<> {
-        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
         let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
         let open = Ranges::from(span.pieces()).without(&placed.without(&doubted).union(&self.inbox.recall.seen(id)));
         let most = if open.is_empty() { 0 } else { usize::MAX };
@@ -94,14 +96,14 @@ impl Destination<'_> {
     }
 
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
-        let now = self.now();
+        let now = self.io.now();
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
         let (is_lacked, is_doubtful) = (self.ledger_mut(id).lacked.contains(task.seq), self.is_doubtful(id, task));
         if is_doubtful && !is_lacked {
             return taken_if(self.cast_doubt(id, &task.onward().into()));
         }
         let Some(mut claim) = self.claim_of(id, task) else {
-            self.lose_to_damage(id, &(task.seq..task.seq + 1).into());
+            self.io.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Turn::Taken;
         };
         let leave = self.leave_for(id, task, &claim);
@@ -131,18 +133,18 @@ impl Destination<'_> {
         }
         if let Some(retry) = self.ledger_mut(id).vouching.retry_of(task.seq) {
             claim.descent.move_to(retry);
-            self.inbox.issuers.note_move(id, self.vault);
+            self.inbox.issuers.note_move(id, self.io.vault);
         }
         match leave {
-            Leave::GivenBehind => self.inbox.issuers.note_run_behind(&claim.descent, self.vault),
-            _ => self.inbox.issuers.note_run(&claim.descent, self.vault),
+            Leave::GivenBehind => self.inbox.issuers.note_run_behind(&claim.descent, self.io.vault),
+            _ => self.inbox.issuers.note_run(&claim.descent, self.io.vault),
         }
         taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
     }
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or can be waited for no longer.
     fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
-        let (flow, now) = (span.flow(id), self.now());
+        let (flow, now) = (span.flow(id), self.io.now());
         if self.is_past(flow, span) {
             return Turn::Taken;
         }
@@ -156,7 +158,8 @@ impl Destination<'_> {
             }
         }
         let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
-        let wait_ms = (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.proven_age_ms(id.class, task));
+        let wait_ms =
+            (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.io.proven_age_ms(id.class, task));
         if wait_ms > 0 {
             // The lost disk's receipt may have reached the issuer since, and then nobody will send these again.
             let ask_again_at = may_have_run.then(|| self.ask_issuer(id));
@@ -186,7 +189,7 @@ impl Destination<'_> {
             return Ranges::default();
         }
         let since_loss = self.ledger_mut(id).vouching.since_loss(flow.epoch);
-        let here = |seq| self.flows.get(&flow).and_then(|pieces| pieces.get(seq));
+        let here = |seq| self.io.flows.get(&flow).and_then(|pieces| pieces.get(seq));
         let is_newer = |seq| since_loss.contains(seq) || here(seq).is_some_and(|first| !self.is_doubtful(flow, first));
         self.still_to_come(flow, span).filter(|message| !is_newer(message.start)).collect()
     }

@@ -5,8 +5,8 @@
 
 use embermesh_bundle::{Class, Epoch, FlowId, Ranges, Seq};
 
+use super::Destination;
 use super::issuers::{Descent, Precedence};
-use crate::context::Destination;
 use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::piece::{Order, Retry};
@@ -55,7 +55,7 @@ pub struct Unlisted {
 impl Destination<'_> {
     /// `None` if the task is damaged.
     pub(super) fn claim_of(&mut self, id: FlowId, task: &Held) -> Option<Claim> {
-        let head = self.vault.get_piece(task.record)?.piece.head;
+        let head = self.io.vault.get_piece(task.record)?.piece.head;
         let (order, retry) = (head.order?, head.retry);
         Some(Claim { descent: Descent::of(id, &order, retry.is_some()), order, retry })
     }
@@ -158,7 +158,7 @@ impl Destination<'_> {
     /// An issuer lists no task that it has lost, but the device may hold one.
     pub(super) fn unlisted_before(&mut self, id: FlowId, task: Seq, claim: &Claim) -> Vec<Unlisted> {
         let others =
-            self.flows.range(every_epoch_of(id)).filter(|(flow, held)| **flow != id && !held.held().is_empty());
+            self.io.flows.range(every_epoch_of(id)).filter(|(flow, held)| **flow != id && !held.held().is_empty());
         let others: Vec<FlowId> = others.map(|(&flow, _)| flow).collect();
         let first_open = |flow| {
             let tasks = self.open_tasks(flow, &claim.lists(id, flow));
@@ -195,10 +195,10 @@ impl Destination<'_> {
     fn open_tasks(&mut self, id: FlowId, except: &Ranges) -> Vec<Held> {
         let ledger = self.ledger_mut(id);
         let (placed, over) = (ledger.placed(), ledger.vouching.over());
-        let flow = &self.flows[&id];
+        let flow = &self.io.flows[&id];
         let closed = placed.without(&flow.in_doubt).union(&over).union(&self.inbox.recall.seen(id));
         let open = flow.held().without(&closed).without(except);
-        let is_live = |held: &&Held| held.is_first && self.clock.age(held.stamp).least < held.lifetime_ms.into();
+        let is_live = |held: &&Held| held.is_first && self.io.clock.age(held.stamp).least < held.lifetime_ms.into();
         flow.among(&open).filter(is_live).copied().collect()
     }
 }

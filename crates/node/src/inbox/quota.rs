@@ -3,11 +3,11 @@
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
+use super::Destination;
 use super::Ledger;
 use super::ledgers::LOOSE_BYTES;
 use crate::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use crate::clock::{Age, Stamp};
-use crate::context::Destination;
 use crate::core::every_epoch_of;
 use crate::piece::{Piece, Retried};
 use crate::status::PIECE_BYTES;
@@ -49,31 +49,31 @@ fn most_encoded_bytes(set: &Ranges) -> u64 {
 
 impl Destination<'_> {
     pub(super) fn may_keep_ledger(&self, id: FlowId) -> bool {
-        let most_bytes = (self.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_LOOSE_BYTES);
+        let most_bytes = (self.io.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_LOOSE_BYTES);
         self.inbox.ledgers.loose_bytes(id) < most_bytes || self.inbox.ledgers.get(&id).is_some()
     }
 
     /// A backlog from many starts cannot wait for the chores to pack those that are finished.
     pub(super) fn make_room_for_ledger(&mut self, id: FlowId) -> bool {
         if !self.may_keep_ledger(id) {
-            let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
-            self.inbox.ledgers.pack_finished(id, self.clock.stamp(Age::default()), is_idle, self.vault);
+            let is_idle = |id| self.io.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
+            self.inbox.ledgers.pack_finished(id, self.io.clock.stamp(Age::default()), is_idle, self.io.vault);
             self.forget_excess_starts();
         }
         self.may_keep_ledger(id)
     }
 
     pub(super) fn forget_excess_starts(&mut self) {
-        let store_bytes = self.vault.store().capacity_bytes();
+        let store_bytes = self.io.vault.store().capacity_bytes();
         let each_bytes = (store_bytes / STORE_PER_SOURCE).max(LEAST_PACKED_BYTES);
         let most_bytes = store_bytes.min(self.room().memory_bytes) / ROOM_FOR_PACKS;
-        self.inbox.ledgers.forget_beyond(each_bytes, most_bytes, self.vault);
+        self.inbox.ledgers.forget_beyond(each_bytes, most_bytes, self.io.vault);
     }
 
     /// Whether a forgotten ledger may have had what was accepted `earlier_s` before the message with this stamp.
     pub(super) fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
         self.inbox.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control).is_some_and(|forgotten| {
-            let (forgotten, message) = self.clock.ages_together(forgotten, stamp);
+            let (forgotten, message) = self.io.clock.ages_together(forgotten, stamp);
             // Or one that was forgotten long ago would put every guess in doubt for good.
             let message =
                 Age { guessed: message.guessed && forgotten.least <= MAX_LIFETIME.as_millis() as u64, ..message };
@@ -83,11 +83,11 @@ impl Destination<'_> {
 
     /// A source can make its own starts be forgotten, so what is then in doubt must not fill the store.
     pub(super) fn may_doubt_forgotten(&self, id: FlowId, piece: &Piece, age: Age) -> bool {
-        let of_source = self.flows.range(every_epoch_of(id));
+        let of_source = self.io.flows.range(every_epoch_of(id));
         let bytes = || of_source.map(|(_, flow)| flow.bytes() + LOOSE_BYTES).sum::<u64>();
-        let stamp = self.allow_for_date(self.clock.stamp(age), piece.head.date_s());
+        let stamp = self.allow_for_date(self.io.clock.stamp(age), piece.head.date_s());
         !self.may_be_forgotten(id, stamp, Retried::of(piece.head.retry).earlier_s())
-            || bytes() < self.vault.store().capacity_bytes() / STORE_FOR_DOUBT
+            || bytes() < self.io.vault.store().capacity_bytes() / STORE_FOR_DOUBT
     }
 
     /// Noting that a message has expired frees nothing, so it may not use the room that live ones need. Its source asks
@@ -107,18 +107,18 @@ impl Destination<'_> {
     }
 
     fn most_ledger_bytes(&self) -> u64 {
-        (self.vault.store().capacity_bytes() / STORE_PER_LEDGER).min(MOST_LEDGER_BYTES)
+        (self.io.vault.store().capacity_bytes() / STORE_PER_LEDGER).min(MOST_LEDGER_BYTES)
     }
 
     /// A ledger that is full of holes takes only what follows on from something, which is how they get filled. It also
     /// takes the front of the flow, since only that lets its source raise the floor.
     pub(super) fn may_record(&self, id: FlowId, seq: Seq) -> bool {
         let Some(ledger) = self.inbox.ledgers.get(&id) else { return self.may_keep_ledger(id) };
-        let (tally, held) = (&ledger.tally, self.flows.get(&id).map(|flow| flow.held()));
+        let (tally, held) = (&ledger.tally, self.io.flows.get(&id).map(|flow| flow.held()));
         let sets = [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().chain(held);
         let ranges: u64 = sets.clone().map(|set| set.iter().len() as u64).sum();
         let follows_on = || sets.clone().any(|set| set.contains(seq - 1));
-        let most = (self.vault.store().capacity_bytes() / STORE_BYTES_PER_RANGE).min(MOST_RANGES);
+        let most = (self.io.vault.store().capacity_bytes() / STORE_BYTES_PER_RANGE).min(MOST_RANGES);
         let front_end = tally.floor.saturating_add(FRONT_PIECES);
         let extends_front = || tally.arrived().union(held.unwrap_or(&Ranges::default())).covers(front_end - 1..seq);
         // A question about what is here already adds nothing.

@@ -2,10 +2,10 @@
 
 use embermesh_bundle::{Class, Ranges};
 
+use super::Destination;
 use super::Ledger;
 use super::named::Call;
 use super::serve::by_flow;
-use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::log::Kind;
@@ -21,33 +21,36 @@ impl Destination<'_> {
                 self.inbox.lost_at = lost_at.into_iter().chain(self.inbox.lost_at).max_by_key(|stamp| stamp.at);
                 self.inbox.enrolment_slot = slot;
             }
-            Note::Grace(_) => self.vault.erase(slot),
-            Note::Lacked { flow, pieces } => {
-                self.inbox.lacks.insert(flow, (pieces, slot)).into_iter().for_each(|(_, other)| self.vault.erase(other))
-            }
+            Note::Grace(_) => self.io.vault.erase(slot),
+            Note::Lacked { flow, pieces } => self
+                .inbox
+                .lacks
+                .insert(flow, (pieces, slot))
+                .into_iter()
+                .for_each(|(_, other)| self.io.vault.erase(other)),
             Note::Listed(listings) => self.recover_listed(listings, slot),
             Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, slot)),
             Note::ThinnedLedger { flow, tally, touched, forgotten } => {
                 self.recover_ledger(flow, Ledger::new(Tally { forgotten, ..tally }, touched, slot))
             }
             Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, slot),
-            Note::Moved(flow) => self.inbox.issuers.recover_move(flow, slot, self.vault),
-            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.vault),
+            Note::Moved(flow) => self.inbox.issuers.recover_move(flow, slot, self.io.vault),
+            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.io.vault),
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, slot),
-            Note::LogOwner { log: Kind::Inbox, owner } => self.inbox.log.ownership.recover(owner, slot, self.vault),
+            Note::LogOwner { log: Kind::Inbox, owner } => self.inbox.log.ownership.recover(owner, slot, self.io.vault),
             Note::ForgottenStarts { log: Kind::Inbox, count } => {
-                self.inbox.log.recover_forgotten(count, slot, self.vault)
+                self.inbox.log.recover_forgotten(count, slot, self.io.vault)
             }
             Note::LogHistory { log: Kind::Inbox, history } => {
-                self.inbox.log.watchers.recover(history, slot, self.vault)
+                self.inbox.log.watchers.recover(history, slot, self.io.vault)
             }
             Note::Pack(pack) => self.inbox.ledgers.shelve(pack, slot),
-            Note::OutOfTurn(entries) => self.inbox.ahead.recover(entries, slot, self.vault),
-            Note::KeepsRecord => self.inbox.keeper.recover(slot, self.vault),
+            Note::OutOfTurn(entries) => self.inbox.ahead.recover(entries, slot, self.io.vault),
+            Note::KeepsRecord => self.inbox.keeper.recover(slot, self.io.vault),
             Note::Named { revision, flow, pieces, are_skipped } => {
                 self.inbox.named.recover(revision, flow, Call { pieces, are_skipped, slot })
             }
-            Note::Served(index) => self.inbox.served.recover(index, slot, self.vault),
+            Note::Served(index) => self.inbox.served.recover(index, slot, self.io.vault),
             Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, slot),
             note => return Some((note, slot)),
         }
@@ -55,8 +58,8 @@ impl Destination<'_> {
     }
 
     pub fn finish_recovery(&mut self) {
-        self.inbox.log.finish_recovery(self.vault);
-        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+        self.inbox.log.finish_recovery(self.io.vault);
+        for id in self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
             self.ledger_mut(id);
         }
         self.recover_readers();
@@ -69,8 +72,8 @@ impl Destination<'_> {
         for (id, ledger) in self.inbox.ledgers.iter_mut() {
             ledger.untold = ledger.queued.intersection(&ledger.tally.expired.union(&ledger.tally.in_doubt));
             ledger.queued.subtract(&ledger.tally.arrived());
-            if let Some(flow) = self.flows.get_mut(id) {
-                flow.discard(&ledger.tally.closed(), Proof::Ledger(&ledger.tally), self.vault);
+            if let Some(flow) = self.io.flows.get_mut(id) {
+                flow.discard(&ledger.tally.closed(), Proof::Ledger(&ledger.tally), self.io.vault);
                 flow.in_doubt = ledger.tally.in_doubt.intersection(flow.held());
             }
         }
@@ -93,8 +96,8 @@ impl Destination<'_> {
     /// unasked of whatever may be stale, which after a start is every task.
     fn recover_questions(&mut self) {
         for (id, pieces) in self.entries_before(self.inbox.served.end()).collect::<Vec<_>>() {
-            let Some(flow) = self.flows.get(&id) else { continue };
-            let may_be_asked = |held: &&Held| !held.is_in_time(id.class, self.clock);
+            let Some(flow) = self.io.flows.get(&id) else { continue };
+            let may_be_asked = |held: &&Held| !held.is_in_time(id.class, self.io.clock);
             let asked: Ranges = flow.whole_messages(&pieces.into()).filter(may_be_asked).map(Held::onward).collect();
             self.ledger_mut(id).untold.add(&asked);
         }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq, Wire};
 use embermesh_store::Full;
 
+use super::Destination;
 use super::Inbox;
 use crate::clock::Age;
-use crate::context::Destination;
 use crate::core::every_epoch_of;
 use crate::flow::{Flows, Proof};
 use crate::piece::{Piece, Retried, Span, messages_of};
@@ -100,7 +100,7 @@ impl Destination<'_> {
     pub(super) fn begin_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Full> {
         let message = piece.head.message(piece.seq);
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
-        let stamp = self.allow_for_date(self.clock.stamp(age), piece.head.date_s());
+        let stamp = self.allow_for_date(self.io.clock.stamp(age), piece.head.date_s());
         let is_doubtful = self.may_have_delivered(id, stamp, Retried::of(piece.head.retry).earlier_s());
         let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
         let may_have_run = |span: &Span| self.may_have_delivered(id, stamp, span.oldest_s);
@@ -116,11 +116,11 @@ impl Destination<'_> {
         }
         let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
         let bytes_each = piece.head.len.div_ceil(pieces) + extra;
-        let bytes = (pieces - pieces_here(self.flows, key, pieces)) * bytes_each
+        let bytes = (pieces - pieces_here(self.io.flows, key, pieces)) * bytes_each
             + largest_awaited * (PIECE_BYTES as u64 + extra);
         // One issuer's tasks may stay for a month, and must not shut out another's. A few always fit, so that it is told.
-        let here: u64 = self.flows.range(every_epoch_of(id)).map(|(_, flow)| flow.bytes()).sum();
-        let is_few = id.class == Class::Task && here < self.vault.store().capacity_bytes() / STORE_FOR_HELD_UP_TASKS;
+        let here: u64 = self.io.flows.range(every_epoch_of(id)).map(|(_, flow)| flow.bytes()).sum();
+        let is_few = id.class == Class::Task && here < self.io.vault.store().capacity_bytes() / STORE_FOR_HELD_UP_TASKS;
         let arrival = if (is_doubtful || is_behind_a_doubt) && !is_few {
             Arrival::InDoubt
         } else if id.class.is_urgent() {
@@ -142,7 +142,10 @@ impl Destination<'_> {
         });
         match placement? {
             Placement::Store if pieces > 1 => {
-                _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival, progress: (0, self.now()) })
+                _ = self
+                    .inbox
+                    .arriving
+                    .insert(key, Arriving { pieces, bytes_each, arrival, progress: (0, self.io.now()) })
             }
             Placement::Store => {}
             Placement::EscapeBuffer => self.let_into_escape_buffer(key, pieces, bytes),
@@ -166,17 +169,17 @@ impl Destination<'_> {
     }
 
     fn let_into_escape_buffer(&mut self, id: MessageId, pieces: u64, bytes: u64) {
-        let stored = self.flows.get(&id.flow).map(|flow| flow.held().clone()).unwrap_or_default();
-        self.vault.escape_buffer.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
+        let stored = self.io.flows.get(&id.flow).map(|flow| flow.held().clone()).unwrap_or_default();
+        self.io.vault.escape_buffer.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
     }
 
     /// Frees the room that was kept for messages which are whole, gone or stalled, and finds other room if that has been
     /// taken. Returns when to look again.
     pub(super) fn review_arrivals(&mut self, id: FlowId) -> Option<Instant> {
-        let now = self.now();
+        let now = self.io.now();
         let arriving: Vec<_> = self.inbox.arriving.range(messages_of(id)).map(|(&first, &one)| (first, one)).collect();
         for (first, Arriving { pieces, bytes_each, arrival, progress }) in arriving {
-            let here = pieces_here(self.flows, first, pieces);
+            let here = pieces_here(self.io.flows, first, pieces);
             let bytes = (pieces - here) * bytes_each;
             let progress = if here == progress.0 { progress } else { (here, now) };
             self.inbox.arriving.entry(first).and_modify(|one| one.progress = progress);
@@ -195,14 +198,14 @@ impl Destination<'_> {
 
     /// Sees out what has been delivered, and what nobody is sending any more.
     pub(super) fn review_escape_buffer(&mut self, id: FlowId) {
-        for (first, pieces) in self.vault.escape_buffer.messages_of(id).collect::<Vec<_>>() {
+        for (first, pieces) in self.io.vault.escape_buffer.messages_of(id).collect::<Vec<_>>() {
             let has_entry = self.ledger_mut(id).queued.contains(first.seq);
-            let flow = self.flows.entry(id).or_default();
+            let flow = self.io.flows.entry(id).or_default();
             let is_begun = flow.held().contains(first.seq) || !flow.held().intersection(&pieces).is_empty();
             let is_attended = flow.exchanges.iter().any(|exchange| !exchange.has.is_empty());
             if !(is_begun && (is_attended || has_entry)) {
-                flow.discard(&pieces, Proof::Unusable, self.vault);
-                self.vault.escape_buffer.forget(first);
+                flow.discard(&pieces, Proof::Unusable, self.io.vault);
+                self.io.vault.escape_buffer.forget(first);
             }
         }
     }

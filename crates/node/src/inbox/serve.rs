@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
+use super::Destination;
 use super::RECORDED;
 use crate::api::{Delivery, Entry, Health, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
-use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::piece::pieces_in;
@@ -46,16 +46,16 @@ pub(super) fn by_flow(entries: impl Iterator<Item = (FlowId, Range<Seq>)>) -> BT
 
 impl Destination<'_> {
     pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
-        let now = self.now();
-        self.inbox.log.admit(reader, read, now, self.vault)?;
-        self.vault.room_to_acknowledge()?;
+        let now = self.io.now();
+        self.inbox.log.admit(reader, read, now, self.io.vault)?;
+        self.io.vault.room_to_acknowledge()?;
         let was_open = self.inbox.log.is_open();
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             self.acknowledge_named_before_loss()?;
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
-            let start = read.from.map_or(self.epoch, |position| position.place.epoch);
-            self.outbox.learn_of_start(start, self.inbox.log.last_served_in().is_some(), self.vault);
+            let start = read.from.map_or(self.io.epoch, |position| position.place.epoch);
+            self.outbox.learn_of_start(start, self.inbox.log.last_served_in().is_some(), self.io.vault);
             self.drop_old_parts();
             self.unqueue_since_loss();
             self.note_served_ahead();
@@ -66,14 +66,14 @@ impl Destination<'_> {
         // A read that this one displaces is told of itself, and not of this one.
         let continuity = self.continuity();
         let read = &self.note_read(reader, read);
-        let index = self.inbox.log.present(read, self.vault);
+        let index = self.inbox.log.present(read, self.io.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         self.inbox.served.is_disowned = is_late;
         let is_own = |position: &Position| !is_late && self.inbox.log.lost_position() != Some(position.reach());
         if let Some(position) = read.from.filter(is_own).filter(|position| position.page_end > index) {
             // The owner may act on what it has only watched as soon as it has the reply.
-            if self.inbox.served.handle_page_in_hand(position.page_end, self.vault) {
-                self.inbox.log.hold_until_synced(self.vault);
+            if self.inbox.served.handle_page_in_hand(position.page_end, self.io.vault) {
+                self.inbox.log.hold_until_synced(self.io.vault);
             }
         }
         self.note_inheritance(reader);
@@ -81,15 +81,16 @@ impl Destination<'_> {
         self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
         read.from.into_iter().for_each(|position| self.confirm_acknowledged(position));
         if !was_open {
-            for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
+            for (&id, flow) in self.io.flows.range_mut(flows_to(self.io.me)) {
                 if flow.has_lapsed_entries {
                     flow.sweep_by(now);
                 }
-                self.dirty.insert(id);
+                self.io.out.replan(id);
             }
         }
         if let Some(displaced) = self.inbox.log.wait(request, read, now) {
-            self.reply_when_synced(displaced.request, Reply::Inbox(Page { continuity, ..self.inbox.log.empty_page() }));
+            self.io
+                .reply_when_synced(displaced.request, Reply::Inbox(Page { continuity, ..self.inbox.log.empty_page() }));
         }
         self.serve_inbox();
         Ok(())
@@ -132,15 +133,15 @@ impl Destination<'_> {
         let (stored, items) = self.inbox.log.unacknowledged().next()?;
         let (first, id, seq) = (stored.index + items.start, stored.batch.flow, stored.batch.pieces(items).start);
         let is_open = self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
-        if is_open && self.piece_here(id, seq).is_some_and(|held| !held.is_in_time(id.class, self.clock)) {
-            self.inbox.settle_served(self.vault);
+        if is_open && self.piece_here(id, seq).is_some_and(|held| !held.is_in_time(id.class, self.io.clock)) {
+            self.inbox.settle_served(self.io.vault);
             return None;
         }
         let log = &mut self.inbox.log;
         let page_end = self.inbox.ahead.end_of_page(first, most);
         let is_needed = most > 0 && self.inbox.served.allowed() < log.end().min(page_end);
-        if is_needed && self.inbox.served.allow(page_end, self.vault) {
-            log.hold_until_synced(self.vault);
+        if is_needed && self.inbox.served.allow(page_end, self.io.vault) {
+            log.hold_until_synced(self.io.vault);
         }
         Some(())
     }
@@ -149,7 +150,7 @@ impl Destination<'_> {
         let most = self.inbox.log.waiter.as_ref()?.max_entries;
         self.allow_next_page();
         let allowed = self.inbox.served.allowed();
-        let end = self.inbox.log.readable(self.vault).map(|_| self.inbox.log.synced_end(self.vault))?;
+        let end = self.inbox.log.readable(self.io.vault).map(|_| self.inbox.log.synced_end(self.io.vault))?;
         if self.inbox.keeper.is_awaited {
             // Only a page can ask for the record, and it must not hold a task whose cancellation is waiting for that.
             return self.hand_over(self.inbox.log.empty_page(), 0);
@@ -200,8 +201,8 @@ impl Destination<'_> {
                 break;
             }
         }
-        if self.inbox.ahead.note_shown(&late, self.vault) {
-            self.inbox.log.hold_until_synced(self.vault);
+        if self.inbox.ahead.note_shown(&late, self.io.vault) {
+            self.inbox.log.hold_until_synced(self.io.vault);
             return None;
         }
         // Or a page's worth of them would hide all that follows.
@@ -210,14 +211,14 @@ impl Destination<'_> {
         }
         let page_end = items.last().map_or(0, |(_, last)| last.page_end);
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
-        self.hand_over(self.inbox.log.page(items, self.now())?, served_end)
+        self.hand_over(self.inbox.log.page(items, self.io.now())?, served_end)
     }
 
     fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
         let page = Page { continuity: self.continuity(), ..page };
         self.inbox.served.handle_page(served_end);
-        self.inbox.settle_served(self.vault);
-        self.replies.push_back((self.inbox.log.waiter.take()?.request, Reply::Inbox(page)));
+        self.inbox.settle_served(self.io.vault);
+        self.io.out.reply(self.inbox.log.waiter.take()?.request, Reply::Inbox(page));
         Some(())
     }
 
@@ -238,7 +239,7 @@ impl Destination<'_> {
 
     pub fn read_body(&mut self, id: MessageId, offset: u64, max_bytes: usize) -> Result<Vec<u8>, Refusal> {
         let has_entry = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.queued.contains(id.seq));
-        let flow = self.flows.get(&id.flow).filter(|_| id.flow.destination == self.me);
+        let flow = self.io.flows.get(&id.flow).filter(|_| id.flow.destination == self.io.me);
         let open = flow.filter(|flow| has_entry || flow.in_doubt.contains(id.seq)).and_then(|flow| flow.get(id.seq));
         let first = open.or(self.inbox.retained.get(id.flow, id.seq)).filter(|held| held.is_first);
         let message = first.ok_or(Refusal::UnknownMessage)?.onward();
@@ -253,15 +254,15 @@ impl Destination<'_> {
     }
 
     fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
-        self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.retained.get(id, seq)).copied()
+        self.io.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.retained.get(id, seq)).copied()
     }
 
     /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
     pub fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
         let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0));
         for seq in pieces {
-            let Some(stored) = self.vault.get_piece(self.piece_here(id, seq)?.record) else {
-                self.lose_to_damage(id, &(seq..seq + 1).into());
+            let Some(stored) = self.io.vault.get_piece(self.piece_here(id, seq)?.record) else {
+                self.io.lose_to_damage(id, &(seq..seq + 1).into());
                 return None;
             };
             body.extend_from_slice(stored.piece.body());
@@ -276,7 +277,7 @@ impl Destination<'_> {
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
         let (body, (len, hops, health, date_s)) = self.read_pieces(id.flow, pieces)?;
-        let (later_start, age) = (self.inbox.issuers.later_place(id.flow, &first), self.clock.age(first.stamp));
+        let (later_start, age) = (self.inbox.issuers.later_place(id.flow, &first), self.io.clock.age(first.stamp));
         Some(Delivery {
             id,
             len,
@@ -292,7 +293,7 @@ impl Destination<'_> {
 
     fn standing(&mut self, index: u64, id: FlowId, pieces: Range<Seq>) -> EntryState {
         let seq = pieces.start;
-        let is_held = self.flows.get(&id).is_some_and(|flow| flow.held().contains(seq));
+        let is_held = self.io.flows.get(&id).is_some_and(|flow| flow.held().contains(seq));
         match self.inbox.ledgers.get(&id).map(|ledger| &ledger.tally) {
             Some(tally) if tally.in_doubt.contains(seq) && !is_held => return EntryState::Skipped,
             Some(tally) if tally.delivered.contains(seq) || tally.in_doubt.contains(seq) => return EntryState::Passed,
@@ -302,9 +303,9 @@ impl Destination<'_> {
         if self.inbox.ahead.is_late(index) {
             return EntryState::Skipped;
         }
-        let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces));
+        let whole = self.io.flows.get(&id).filter(|flow| flow.held().covers(pieces));
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return EntryState::Damaged };
-        if first.is_in_time(id.class, self.clock) {
+        if first.is_in_time(id.class, self.io.clock) {
             self.delivery_of(MessageId { flow: id, seq }).map_or(EntryState::Damaged, EntryState::Ready)
         } else if self.is_late_entry(index, id, seq) {
             EntryState::Late
@@ -315,21 +316,21 @@ impl Destination<'_> {
 
     /// Whether an entry has been served, and it is too late to serve it again.
     pub(super) fn is_late_entry(&mut self, index: u64, id: FlowId, seq: Seq) -> bool {
-        let first = self.flows.get(&id).and_then(|flow| flow.get(seq)).copied();
+        let first = self.io.flows.get(&id).and_then(|flow| flow.get(seq)).copied();
         index < self.inbox.served.end() && first.is_some_and(|first| self.is_too_late(id, &first))
     }
 
     /// Whether the lifetime of a message that has been served is over for good.
     pub(super) fn is_too_late(&mut self, id: FlowId, first: &Held) -> bool {
-        let is_over = self.clock.age(first.stamp).least >= first.lifetime_ms.into();
+        let is_over = self.io.clock.age(first.stamp).least >= first.lifetime_ms.into();
         // Its age may then be its source's word, by a cancellation.
         let is_called_off = self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.has_had_its_turn(first.seq));
-        is_over && (is_called_off || self.is_surely_ending(id.class, first))
+        is_over && (is_called_off || self.io.is_surely_ending(id.class, first))
     }
 
     /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.
     fn unqueue_since_loss(&mut self) {
-        for (id, flow) in self.flows.range(flows_to(self.me)) {
+        for (id, flow) in self.io.flows.range(flows_to(self.io.me)) {
             let Some(ledger) = self.inbox.ledgers.get(id) else { continue };
             let newer = flow
                 .whole_messages(&ledger.queued)
@@ -343,14 +344,14 @@ impl Destination<'_> {
     pub(super) fn recover_readers(&mut self) {
         let log = &self.inbox.log;
         self.inbox.served.finish_recovery(log.end(), log.awaits_its_reader());
-        self.inbox.served.settle(self.vault);
-        self.inbox.ahead.finish_recovery(log.end(), self.vault);
+        self.inbox.served.settle(self.io.vault);
+        self.inbox.ahead.finish_recovery(log.end(), self.io.vault);
         let entries = log.items_from(0).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
             let closed = self.ledger_mut(id).tally.closed().intersection(&pieces.into());
             self.retain_for_watchers(id, &closed);
         }
-        for (id, flow) in self.flows.range(flows_to(self.me)) {
+        for (id, flow) in self.io.flows.range(flows_to(self.io.me)) {
             let doubted = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.in_doubt.intersection(flow.held()));
             self.inbox.doubts.add(*id, &doubted.unwrap_or_default());
         }
@@ -360,14 +361,14 @@ impl Destination<'_> {
     fn pass_entries(&mut self, index: u64, settle: Settle<Self>) -> Result<(), Refusal> {
         let by_flow = by_flow(self.entries_before(index));
         self.settle_entries(&by_flow, settle)?;
-        self.vault.room_to_acknowledge()?;
+        self.io.vault.room_to_acknowledge()?;
         if index > self.inbox.log.acknowledged() {
-            self.inbox.log.acknowledge(index, self.vault);
-            self.inbox.ahead.forget(0..index, self.vault);
+            self.inbox.log.acknowledge(index, self.io.vault);
+            self.inbox.ahead.forget(0..index, self.io.vault);
             // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
-            self.inbox.log.hold_until_synced(self.vault);
+            self.inbox.log.hold_until_synced(self.io.vault);
         }
-        self.trim_retained();
+        self.clearing().trim_retained();
         by_flow.iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
         Ok(())
     }
@@ -380,7 +381,7 @@ impl Destination<'_> {
         for (&id, pieces) in by_flow {
             let open = pieces.intersection(&self.ledger_mut(id).queued);
             if !settle(self, id, &open) {
-                return Err(self.vault.store().limit().into());
+                return Err(self.io.vault.store().limit().into());
             }
         }
         Ok(())
@@ -391,14 +392,14 @@ impl Destination<'_> {
         if pieces.is_empty() {
             return true;
         }
-        if !self.vault.has_room_for(2 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes()) {
+        if !self.io.vault.has_room_for(2 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes()) {
             return false;
         }
         self.note_may_have_run(id, pieces);
-        self.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), self.vault);
+        self.io.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), self.io.vault);
         self.amend(id, |tally| tally.in_doubt.add(pieces));
         // A disk from before this would take any later position for an acknowledgement of the first serving.
-        self.inbox.log.revise(self.vault);
+        self.inbox.log.revise(self.io.vault);
         true
     }
 
@@ -406,12 +407,12 @@ impl Destination<'_> {
         if pieces.is_empty() {
             return true;
         }
-        let messages = self.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
-        if !self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len())) {
+        let messages = self.io.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
+        if !self.io.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len())) {
             return false;
         }
         self.retain_for_watchers(id, pieces);
-        self.counters.delivered += messages as u64;
+        self.io.counters.delivered += messages as u64;
         self.amend(id, |tally| {
             tally.delivered.add(pieces);
             tally.raise_floor(tally.floor);

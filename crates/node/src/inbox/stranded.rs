@@ -6,10 +6,10 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
+use super::Destination;
 use super::Inbox;
 use super::doubt::parts_in;
 use crate::api::Refusal;
-use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Flows, Held};
 
@@ -47,10 +47,10 @@ impl Destination<'_> {
             return;
         }
         let (mut known, mut found) = (std::mem::take(&mut self.inbox.stranded), BTreeMap::new());
-        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+        for id in self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
             for (pieces, latest) in self.unfinished_messages(id) {
                 let message = MessageId { flow: id, seq: pieces.start };
-                let is_stranded = latest.stamp.at + STRANDED_AFTER_MS <= self.clock.steady_ms()
+                let is_stranded = latest.stamp.at + STRANDED_AFTER_MS <= self.io.clock.steady_ms()
                     && self.is_doubtful(id, &Held { seq: pieces.start, ..latest });
                 let new = is_stranded.then_some(Stranded { pieces, is_lacked: false });
                 found.extend(known.remove(&message).or(new).map(|stranded| (message, stranded)));
@@ -64,9 +64,9 @@ impl Destination<'_> {
 
     pub(super) fn settle_stranded(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
         for &id in had {
-            let Some(pieces) = self.inbox.pieces_of_stranded(id, self.flows) else { continue };
+            let Some(pieces) = self.inbox.pieces_of_stranded(id, self.io.flows) else { continue };
             if !self.can_amend(id.flow, 56) {
-                return Err(self.vault.store().limit().into());
+                return Err(self.io.vault.store().limit().into());
             }
             self.wake_other_epochs(id.flow);
             self.amend(id.flow, |tally| tally.delivered.add(&pieces));
@@ -79,7 +79,7 @@ impl Destination<'_> {
 
     /// The numbers of each message that is not whole, and the last of its pieces to have come.
     fn unfinished_messages(&mut self, id: FlowId) -> Vec<(Range<Seq>, Held)> {
-        let flow = &self.flows[&id];
+        let flow = &self.io.flows[&id];
         let mut latest_by_end: BTreeMap<Seq, Held> = BTreeMap::new();
         for held in flow.among(&parts_in(flow)) {
             let latest = latest_by_end.entry(held.onward().end).or_insert(*held);
@@ -87,7 +87,7 @@ impl Destination<'_> {
                 *latest = *held;
             }
         }
-        let numbered = |held: Held| Some((self.vault.get_piece(held.record)?.piece.head.message(held.seq), held));
+        let numbered = |held: Held| Some((self.io.vault.get_piece(held.record)?.piece.head.message(held.seq), held));
         latest_by_end.into_values().filter_map(numbered).collect()
     }
 }

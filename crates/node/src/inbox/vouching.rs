@@ -11,8 +11,8 @@
 
 use embermesh_bundle::{Backoff, Class, Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
 
+use super::Destination;
 use crate::clock::Age;
-use crate::context::Destination;
 use crate::control::{Control, Trailing};
 use crate::core::every_epoch_of;
 use crate::piece::Retry;
@@ -132,25 +132,25 @@ impl Destination<'_> {
         let id = query.flow;
         let is_same_loss = query.loss.map(|(at, _)| at) == self.inbox.lost_at.map(|lost_at| lost_at.at);
         // A carrier may bring the answer many starts later. If this disk then shows as old, the answer is dropped.
-        let is_own = query.start == self.epoch || self.inbox.log.served_in().any(|start| start == query.start);
-        if is_own && is_same_loss && self.flows.contains_key(&id) {
+        let is_own = query.start == self.io.epoch || self.inbox.log.served_in().any(|start| start == query.start);
+        if is_own && is_same_loss && self.io.flows.contains_key(&id) {
             let vouching = &mut self.ledger_mut(id).vouching;
             vouching.answer = Some(Box::new((query, voucher, hindsight)));
             vouching.asked.iter_mut().for_each(|asked| asked.is_answered = true);
             vouching.answered_in = Some(from);
             // An earlier start of the issuer could not place this one.
-            for other in self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).collect::<Vec<_>>() {
+            for other in self.io.flows.range(every_epoch_of(id)).map(|(&other, _)| other).collect::<Vec<_>>() {
                 let vouching = &mut self.ledger_mut(other).vouching;
                 vouching.asked.take_if(|asked| asked.is_answered && vouching.answered_in != Some(from));
-                self.dirty.insert(other);
+                self.io.out.replan(other);
             }
         }
     }
 
     /// Asks, if it is time, and returns when to ask again. The same question is repeated ever more slowly.
     pub(super) fn ask_issuer(&mut self, id: FlowId) -> Instant {
-        let (now, last_run) = (self.now(), self.inbox.issuers.last_start(id.source));
-        let Some(flow) = self.flows.get(&id) else { return now + ASK_AGAIN_AFTER.first };
+        let (now, last_run) = (self.io.now(), self.inbox.issuers.last_start(id.source));
+        let Some(flow) = self.io.flows.get(&id) else { return now + ASK_AGAIN_AFTER.first };
         let is_task = id.class == Class::Task;
         let mut open = if is_task { flow.held().clone() } else { flow.in_doubt.clone() };
         let vouching = &self.ledger_mut(id).vouching;
@@ -160,14 +160,14 @@ impl Destination<'_> {
         let times = asked.filter(|asked| is_same || !asked.is_answered).map_or(0, |asked| asked.times);
         match asked.map(|asked| (asked.question, asked.at + ASK_AGAIN_AFTER.wait(times.saturating_sub(1)))) {
             Some((_, due)) if now < due => return due,
-            Some((question, _)) if self.is_holding(question) => return now + ASK_AGAIN_AFTER.first,
+            Some((question, _)) if self.io.is_holding(question) => return now + ASK_AGAIN_AFTER.first,
             _ => {}
         }
-        let age_of = |lost_at| self.clock.ages_together(lost_at, self.clock.stamp(Age::default())).0;
+        let age_of = |lost_at| self.io.clock.ages_together(lost_at, self.io.clock.stamp(Age::default())).0;
         let loss = self.inbox.lost_at.map(|lost_at| (lost_at.at, age_of(lost_at).least));
-        let query = Query { flow: id, tasks: open.split_lowest(MOST_RANGES), start: self.epoch, last_run, loss };
+        let query = Query { flow: id, tasks: open.split_lowest(MOST_RANGES), start: self.io.epoch, last_run, loss };
         let control = Control::Vouch { query, can_wait: Trailing(Some(true)) };
-        if let Ok(question) = self.source().send_control(id.source, &control) {
+        if let Ok(question) = self.send_control(id.source, &control) {
             self.ledger_mut(id).vouching.asked =
                 Some(Asked { question, times: times + 1, at: now, is_answered: false });
         }

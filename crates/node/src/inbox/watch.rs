@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
+use super::Destination;
 use super::serve::MOST_PAGE_BYTES;
 use super::{Inbox, RECORDED};
 use crate::api::{Entry, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Sighting, View, Watch};
-use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Flow, Held, Proof};
 use crate::log::Watcher;
@@ -121,21 +121,21 @@ impl Inbox {
 impl Destination<'_> {
     pub fn watch_inbox(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
         if !self.inbox.log.watchers.are_expected() {
-            self.dirty.extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id));
+            self.io.out.replan_all(self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id));
         }
-        let is_open = |id: &MessageId| self.is_holding(*id);
+        let is_open = |id: &MessageId| self.io.is_holding(*id);
         let oldest_open = self.inbox.requeued.iter().filter(|(id, _)| is_open(id)).map(|(_, &index)| index).min();
-        self.inbox.log.watch(request, watch, oldest_open, self.clock.now(), self.vault)?;
+        self.inbox.log.watch(request, watch, oldest_open, self.io.clock.now(), self.io.vault)?;
         self.show_inbox();
         Ok(())
     }
 
     /// Answers the watchers that have something to see, or have waited long enough.
     pub fn show_inbox(&mut self) {
-        for watcher in self.inbox.log.watchers.take(self.vault) {
+        for watcher in self.inbox.log.watchers.take(self.io.vault) {
             let view = self.view_of_inbox(&watcher);
-            if let Some((request, view)) = self.inbox.log.watchers.answer(watcher, view, self.clock.now()) {
-                self.replies.push_back((request, Reply::InboxView(view)));
+            if let Some((request, view)) = self.inbox.log.watchers.answer(watcher, view, self.io.clock.now()) {
+                self.io.out.reply(request, Reply::InboxView(view));
             }
         }
     }
@@ -144,18 +144,18 @@ impl Destination<'_> {
     pub(super) fn retain_for_watchers(&mut self, id: FlowId, pieces: &Ranges) {
         if self.inbox.log.watchers.are_expected() {
             let largest_bytes = self.room().room_for_watchers() / 2;
-            if let Some(flow) = self.flows.get_mut(&id) {
-                self.inbox.retained.take(id, flow, pieces, largest_bytes, self.vault);
+            if let Some(flow) = self.io.flows.get_mut(&id) {
+                self.inbox.retained.take(id, flow, pieces, largest_bytes, self.io.vault);
             }
         }
     }
 
     pub(super) fn review_watchers(&mut self) {
         let end = self.inbox.log.end();
-        self.inbox.log.watchers.forget_if_gone(end, self.clock.now(), self.vault);
-        self.inbox.doubts.forget_settled(self.flows);
+        self.inbox.log.watchers.forget_if_gone(end, self.io.clock.now(), self.io.vault);
+        self.inbox.doubts.forget_settled(self.io.flows);
         let Inbox { requeued, retained, .. } = &mut *self.inbox;
-        let is_held = |id: &MessageId| self.flows.get(&id.flow).is_some_and(|flow| flow.held().contains(id.seq));
+        let is_held = |id: &MessageId| self.io.flows.get(&id.flow).is_some_and(|flow| flow.held().contains(id.seq));
         requeued.retain(|id, _| is_held(id) || retained.get(id.flow, id.seq).is_some());
     }
 
@@ -163,14 +163,14 @@ impl Destination<'_> {
         let (mut view, mut bytes) = (watcher.empty_view(self.inbox.log.retained_from()), 0);
         let first = view.next.index;
         let is_listed = |(_, id): &(u64, MessageId)| {
-            let flow = self.flows.get(&id.flow).filter(|flow| flow.in_doubt.contains(id.seq));
+            let flow = self.io.flows.get(&id.flow).filter(|flow| flow.in_doubt.contains(id.seq));
             flow.and_then(|flow| flow.get(id.seq)).is_some_and(|held| held.is_first)
         };
         let doubts: Vec<_> = self.inbox.doubts.after(view.next.doubts).filter(is_listed).take(watcher.most).collect();
         if doubts.is_empty() {
             view.next.doubts = self.inbox.doubts.count;
         }
-        let entries = self.inbox.log.synced_from(view.next.index, self.vault).flat_map(|(stored, items)| {
+        let entries = self.inbox.log.synced_from(view.next.index, self.io.vault).flat_map(|(stored, items)| {
             items.map(|item| (stored.index + item + 1, stored.batch.flow, stored.batch.pieces(item..item + 1).start))
         });
         let entries = entries.map(|(next, flow, seq)| (next, MessageId { flow, seq })).take(watcher.most);
@@ -184,7 +184,7 @@ impl Destination<'_> {
         let all: Vec<_> = doubts.into_iter().map(|doubt| (true, doubt)).chain(entries).take(watcher.most).collect();
         for (in_doubt, (next, id)) in all {
             *if in_doubt { &mut view.next.doubts } else { &mut view.next.index } = next;
-            let is_doubted = self.flows.get(&id.flow).is_some_and(|flow| flow.in_doubt.contains(id.seq));
+            let is_doubted = self.io.flows.get(&id.flow).is_some_and(|flow| flow.in_doubt.contains(id.seq));
             if is_doubted && !in_doubt {
                 continue;
             }

@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
+use super::Destination;
 use super::EntryRange;
-use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::log::Batch;
@@ -20,10 +20,10 @@ impl Destination<'_> {
     /// disclaimed, since its owner may forget what it did with an entry that it has read past.
     pub(super) fn is_about_to_be_late(&self, index: u64, id: FlowId, seq: Seq) -> bool {
         let ends_soon = |first: &Held| {
-            let left_ms = u64::from(first.lifetime_ms).saturating_sub(self.clock.age(first.stamp).least);
-            (1..=ENDS_SOON_MS).contains(&left_ms) && !self.clock.is_unsure_of(first.stamp)
+            let left_ms = u64::from(first.lifetime_ms).saturating_sub(self.io.clock.age(first.stamp).least);
+            (1..=ENDS_SOON_MS).contains(&left_ms) && !self.io.clock.is_unsure_of(first.stamp)
         };
-        index < self.inbox.served.end() && self.flows.get(&id).and_then(|flow| flow.get(seq)).is_some_and(ends_soon)
+        index < self.inbox.served.end() && self.io.flows.get(&id).and_then(|flow| flow.get(seq)).is_some_and(ends_soon)
     }
 
     /// The first entry, which is of flow `first`, may be stale. This gets it out of the way, and withdraws all others that
@@ -31,22 +31,22 @@ impl Destination<'_> {
     pub(super) fn withdraw_stale(&mut self, first: FlowId) -> bool {
         let flows: BTreeSet<FlowId> = self.inbox.log.unacknowledged().map(|(stored, _)| stored.batch.flow).collect();
         // Every task from before a start is withheld until a neighbour has confirmed the time.
-        let flows = flows.into_iter().filter(|id| id.class != Class::Task || !self.clock.is_guessing());
+        let flows = flows.into_iter().filter(|id| id.class != Class::Task || !self.io.clock.is_guessing());
         flows.collect::<Vec<_>>().into_iter().filter(|&id| self.withdraw_stale_of(id)).count() > 0
             || self.defer_tasks(first)
     }
 
     fn withdraw_stale_of(&mut self, id: FlowId) -> bool {
-        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else { return false };
+        let (Some(flow), Some(ledger)) = (self.io.flows.get(&id), self.inbox.ledgers.get(&id)) else { return false };
         // What the application may have in hand keeps its entry, so that it can still be acknowledged.
         let in_hand = if self.inbox.served.is_disowned { Ranges::default() } else { self.served_in(id) };
         if id.class == Class::Task && !in_hand.is_empty() {
             return false;
         }
         let open = ledger.queued.without(&in_hand);
-        let late = flow.whole_messages(&open).filter(|held| !held.is_in_time(id.class, self.clock));
+        let late = flow.whole_messages(&open).filter(|held| !held.is_in_time(id.class, self.io.clock));
         let late: Vec<Held> = late.copied().collect();
-        let stale = late.iter().filter(|held| !self.is_surely_ending(id.class, held)).map(Held::onward).collect();
+        let stale = late.iter().filter(|held| !self.io.is_surely_ending(id.class, held)).map(Held::onward).collect();
         self.withdraw(id, stale)
     }
 
@@ -63,8 +63,8 @@ impl Destination<'_> {
         for (index, run) in runs {
             let (indexes, pieces) = (index..index + run.len(), run.pieces(0..run.len()));
             self.take_out(run.flow, indexes.clone(), pieces, true);
-            self.inbox.ahead.handle_move(indexes, self.inbox.log.end(), self.vault);
-            self.inbox.log.append(run, self.vault);
+            self.inbox.ahead.handle_move(indexes, self.inbox.log.end(), self.io.vault);
+            self.inbox.log.append(run, self.io.vault);
         }
         true
     }
@@ -82,30 +82,30 @@ impl Destination<'_> {
 
     /// Whether an entry is open, and its message is damaged or may be stale.
     fn is_withheld(&self, id: FlowId, pieces: Range<Seq>) -> bool {
-        let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces.clone()));
+        let whole = self.io.flows.get(&id).filter(|flow| flow.held().covers(pieces.clone()));
         let first = whole.and_then(|flow| flow.get(pieces.start));
         self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(pieces.start))
-            && !first.is_some_and(|first| first.is_in_time(id.class, self.clock))
+            && !first.is_some_and(|first| first.is_in_time(id.class, self.io.clock))
     }
 
     /// Clocks that were ahead have come back, but a copy that came meanwhile keeps the age that they gave it. So those that
     /// have no entry are dropped, and their keepers send them again.
     pub fn return_stale_copies(&mut self) {
-        let holding = self.flows.range(flows_to(self.me)).filter(|(_, flow)| !flow.held().is_empty());
+        let holding = self.io.flows.range(flows_to(self.io.me)).filter(|(_, flow)| !flow.held().is_empty());
         for id in holding.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let (placed, flow) = (self.ledger_mut(id).placed(), &self.flows[&id]);
-            let is_stale = |held: &&Held| !held.is_in_time(id.class, self.clock);
+            let (placed, flow) = (self.ledger_mut(id).placed(), &self.io.flows[&id]);
+            let is_stale = |held: &&Held| !held.is_in_time(id.class, self.io.clock);
             let stale = flow.among(&flow.held().without(&placed)).filter(is_stale).map(|held| held.seq).collect();
             self.drop_for_resending(id, &stale);
         }
     }
 
     pub(super) fn drop_for_resending(&mut self, id: FlowId, pieces: &Ranges) {
-        let flow = self.flows.entry(id).or_default();
-        flow.discard(pieces, Proof::Unusable, self.vault);
+        let flow = self.io.flows.entry(id).or_default();
+        flow.discard(pieces, Proof::Unusable, self.io.vault);
         flow.cleared.subtract(pieces);
-        self.dirty.insert(id);
-        self.give_back(id, pieces);
+        self.io.out.replan(id);
+        self.io.give_back(id, pieces);
     }
 
     /// Withdraws those of `lapsed` that were entered for watchers, so that an inbox with no owner does not fill for good.
@@ -131,7 +131,7 @@ impl Destination<'_> {
     /// The `task` at the head of the inbox has lost some of its `pieces`, which may never come again. This takes back the
     /// entries of its issuer's later starts too, so that all can take their turns afresh. Returns whether it did.
     fn withdraw_later_starts(&mut self, id: FlowId, task: Seq, pieces: &Ranges) -> bool {
-        if self.flows.get(&id).is_some_and(|flow| pieces.without(flow.held()).is_empty()) {
+        if self.io.flows.get(&id).is_some_and(|flow| pieces.without(flow.held()).is_empty()) {
             return false;
         }
         let behind = self.entries_before(u64::MAX).skip_while(|(flow, run)| !(*flow == id && run.contains(&task)));
@@ -150,7 +150,7 @@ impl Destination<'_> {
         let fits = self.can_amend(id, 64);
         if fits && !has_one_run {
             let start = self.ledger_mut(id).vouching.retry_of(task).map_or(id.epoch, |retry| retry.start);
-            self.inbox.issuers.go_back(id.source, start, self.vault);
+            self.inbox.issuers.go_back(id.source, start, self.io.vault);
         }
         fits
     }
@@ -171,10 +171,10 @@ impl Destination<'_> {
             return None;
         }
         self.take_out(id, indexes, pieces.clone(), false);
-        let (now, ledger) = (self.now(), self.ledger_mut(id));
+        let (now, ledger) = (self.io.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());
         ledger.withdrawn.insert(pieces);
-        self.flow_mut(id).sweep_by(now);
+        self.io.flow_mut(id).sweep_by(now);
         Some(())
     }
 
@@ -185,13 +185,14 @@ impl Destination<'_> {
         if id.class == Class::Task && self.inbox.log.watchers.are_expected() {
             let each = (pieces.end - pieces.start) / (indexes.end - indexes.start).max(1);
             for (index, seq) in indexes.clone().zip(pieces.step_by(each as usize)) {
-                let (task, first) = (MessageId { flow: id, seq }, self.flows.get(&id).and_then(|flow| flow.get(seq)));
-                match is_moved || first.is_some_and(|first| first.is_in_time(id.class, self.clock)) {
+                let (task, first) =
+                    (MessageId { flow: id, seq }, self.io.flows.get(&id).and_then(|flow| flow.get(seq)));
+                match is_moved || first.is_some_and(|first| first.is_in_time(id.class, self.io.clock)) {
                     true => _ = self.inbox.requeued.entry(task).or_insert(index),
                     false => _ = self.inbox.requeued.remove(&task),
                 }
             }
         }
-        self.inbox.log.void(indexes, self.vault, EntryRange::slice);
+        self.inbox.log.void(indexes, self.io.vault, EntryRange::slice);
     }
 }

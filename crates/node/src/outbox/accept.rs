@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
+use super::Source;
 use super::identity::{IdSource, Identity, Refused};
 use super::{Booking, Fingerprint};
 use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
-use crate::context::Source;
-use crate::core::Effect;
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
+use crate::io::Effect;
 use crate::keys::{Digest, Keyed, digest};
 use crate::notes::{OUTLINE_BYTES, Origin, StoredPiece};
 use crate::piece::{Head, Piece, Travel, pieces_in};
@@ -102,18 +102,18 @@ impl Source<'_> {
         }
         self.save_lapses(flow);
         if flow.class == Class::Task {
-            let end = if flow.epoch == self.epoch { draft.pieces().end } else { 0 };
-            self.outbox.devices.handle_task(FlowId { epoch: self.epoch, ..flow }, end, self.vault);
+            let end = if flow.epoch == self.io.epoch { draft.pieces().end } else { 0 };
+            self.outbox.devices.handle_task(FlowId { epoch: self.io.epoch, ..flow }, end, self.io.vault);
         }
-        self.counters.accepted += 1;
+        self.io.counters.accepted += 1;
         self.note_exposed(draft);
         if flow.class.is_urgent() {
-            self.router.expedite_lookup(flow.destination);
+            self.io.mesh.expedite_lookup(flow.destination);
         }
         if let Some(key) = key {
             let is_lasting = flow.class == Class::Task && draft.place != IdSource::Next;
             let at_least_ms = if is_lasting { draft.head.lifetime_ms.into() } else { 0 };
-            self.outbox.keys.insert(key, Keyed::new(id, body, at_least_ms), self.clock, self.vault);
+            self.outbox.keys.insert(key, Keyed::new(id, body, at_least_ms), self.io.clock, self.io.vault);
         }
         Ok(Accepted { id, is_repeat: false, outcome: None })
     }
@@ -127,7 +127,7 @@ impl Source<'_> {
             self.outbox.lineage.learn(id.epoch);
         }
         let is_spent = self.outbox.unsent.may_include(draft.id) && !self.outbox.unused.pieces(id).contains(seq);
-        let flow = self.flow_mut(id);
+        let flow = self.io.flow_mut(id);
         if is_spent {
             // `overdue` would take that report back.
             flow.overdue.insert(draft.pieces());
@@ -140,8 +140,8 @@ impl Source<'_> {
 
     /// Takes back what has been written of a message that is not accepted. None of that has left.
     pub(super) fn abandon(&mut self, draft: &Draft) {
-        let written = self.flow_mut(draft.id.flow).embargoed().intersection(&draft.pieces().into());
-        self.release(draft.id.flow, &written, Proof::NeverAccepted);
+        let written = self.io.flow_mut(draft.id.flow).embargoed().intersection(&draft.pieces().into());
+        self.io.release(draft.id.flow, &written, Proof::NeverAccepted);
         if let IdSource::Booked(id) = draft.place {
             self.outbox.outflows.entry(id.flow).or_default().numbering.give_back(draft.pieces());
         }
@@ -155,17 +155,17 @@ impl Source<'_> {
         written: Vec<(FlowId, Ranges)>,
     ) -> Option<Reply> {
         let refusals = results.iter().filter(|result| result.is_err()).count();
-        self.counters.submissions_refused += refusals as u64;
+        self.io.counters.submissions_refused += refusals as u64;
         if refusals == results.len() {
             return Some(Reply::Submitted(results));
         }
-        self.outbox.keys.save(self.clock, self.vault);
+        self.outbox.keys.save(self.io.clock, self.io.vault);
         for &(flow, _) in &written {
             self.save_passed_bookings(flow);
             self.save_guessed_retries(flow);
         }
-        let reply = self.reply_when_synced(request, Reply::Submitted(results));
-        written.into_iter().for_each(|(flow, pieces)| self.after_sync(Effect::LiftEmbargo(flow, pieces)));
+        let reply = self.io.reply_when_synced(request, Reply::Submitted(results));
+        written.into_iter().for_each(|(flow, pieces)| self.io.after_sync(Effect::LiftEmbargo(flow, pieces)));
         reply
     }
 
@@ -173,20 +173,20 @@ impl Source<'_> {
     pub(super) fn check_address(&self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
         let limit_bytes = match class {
             Class::Control => return Err(Refusal::ReservedClass),
-            Class::Task if !self.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
+            Class::Task if !self.io.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
             class => largest_of(class).min(self.room().largest_message()),
         };
         match class {
             _ if len > limit_bytes => Err(Refusal::TooLarge { limit_bytes }),
-            _ if to == self.me => Err(Refusal::ToSelf),
-            Class::Task => self.keyring.check_device(to),
+            _ if to == self.io.me => Err(Refusal::ToSelf),
+            Class::Task => self.io.keyring.check_device(to),
             _ => Ok(()),
         }
     }
 
     /// Checks an application's envelope, and gives the message its numbers.
     pub(super) fn check_envelope(&mut self, envelope: &Envelope, len: u64, place: IdSource) -> Result<Draft, Refusal> {
-        let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.now());
+        let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.io.now());
         let to = match place {
             IdSource::Next => self.resolve(to, class)?,
             IdSource::Booked(id) | IdSource::Retried(Booking { id, .. }, _) => id.flow.destination,
@@ -196,16 +196,16 @@ impl Source<'_> {
             return Err(Refusal::BadLifetime);
         }
         self.check_rate(to, class)?;
-        if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.vault) {
+        if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.io.vault) {
             return Err(Refusal::TooManyKeys);
         }
         let origin = Origin::of(envelope);
         self.room().check_lodged(to, class, origin == Origin::AcceptedWithReceipt)?;
         let mut draft = Draft { origin, ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
-            self.outbox.alert_limit.charge(self.keyring.is_post(to).then_some(to), now);
+            self.outbox.alert_limit.charge(self.io.keyring.is_post(to).then_some(to), now);
         }
-        if self.keyring.is_post(to) {
+        if self.io.keyring.is_post(to) {
             draft.head.extensions.extend(self.health_for(class, len));
         }
         Ok(draft)
@@ -217,7 +217,7 @@ impl Source<'_> {
 
     /// The lowest piece of a flow of this start whose outcome is open, or that may yet be sent.
     pub(super) fn floor_of(&self, flow: FlowId) -> Seq {
-        self.outbox.floor(flow, self.flows.get(&flow).map(|flow| flow.held()))
+        self.outbox.floor(flow, self.io.flows.get(&flow).map(|flow| flow.held()))
     }
 
     fn draft_at(
@@ -228,7 +228,7 @@ impl Source<'_> {
         lifetime: Duration,
         len: u64,
     ) -> Result<Draft, Refusal> {
-        let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
+        let flow = FlowId { destination: to, source: self.io.me, class, epoch: self.io.epoch };
         let (id @ MessageId { flow, seq }, booking, retry) = match place {
             IdSource::Next => (MessageId { flow, seq: self.outbox.next_seq(flow) }, None, None),
             IdSource::Booked(id) => (id, None, None),
@@ -242,15 +242,15 @@ impl Source<'_> {
             self.check_air(flow)?;
         }
         if class != Class::Control {
-            self.vault.room_to_note(self.outbox.keys.note_bytes())?;
+            self.io.vault.room_to_note(self.outbox.keys.note_bytes())?;
         }
         // Only the start that numbered a flow knows which of its ids may still be used.
-        let (floor, now) = (if retry.is_some() { 0 } else { self.floor_of(flow) }, self.now());
+        let (floor, now) = (if retry.is_some() { 0 } else { self.floor_of(flow) }, self.io.now());
         if retry.is_none() {
             self.outbox.outflows.entry(flow).or_default().numbering.take(seq..seq + pieces_in(len), now);
         }
         let (lifetime_ms, first) = (lifetime.as_millis() as u32, (pieces_in(len) > 1).then_some(seq));
-        let accepted_s = self.clock.plausible_date_s().filter(|_| ![Class::Task, Class::Control].contains(&class));
+        let accepted_s = self.io.clock.plausible_date_s().filter(|_| ![Class::Task, Class::Control].contains(&class));
         Ok(Draft {
             id,
             mirrors: mirrors_for(class),
@@ -264,12 +264,12 @@ impl Source<'_> {
                 mark: None,
                 retry,
                 accepted_s,
-                seal: self.keyring.seal_kind(&flow),
+                seal: self.io.keyring.seal_kind(&flow),
             },
             next_seq: seq,
             place,
             origin: Origin::Accepted,
-            stamp: self.clock.stamp(Age::default()),
+            stamp: self.io.clock.stamp(Age::default()),
         })
     }
 
@@ -280,19 +280,19 @@ impl Source<'_> {
 
     /// Writes the draft's next piece. On failure the whole draft is abandoned.
     pub(super) fn write_piece(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {
-        let (id, seq, now) = (draft.id.flow, draft.next_seq, self.now());
-        if draft.head.retry.is_some() && self.flows.get(&id).is_some_and(|flow| flow.held().contains(seq)) {
+        let (id, seq, now) = (draft.id.flow, draft.next_seq, self.io.now());
+        if draft.head.retry.is_some() && self.io.flows.get(&id).is_some_and(|flow| flow.held().contains(seq)) {
             // This piece of the first try has come back, and may be its only copy.
             draft.next_seq += 1;
             return Ok(());
         }
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
         let head = draft.head.clone();
-        self.keyring.seal(&id, seq, &head, body, &mut sealed);
+        self.io.keyring.seal(&id, seq, &head, body, &mut sealed);
         let travel = Travel { hops: 0, depth: 0, mirrors: draft.mirrors };
         let piece = Piece { seq, head, travel, sealed: &sealed };
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
-        let (record, bytes) = self.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;
+        let (record, bytes) = self.io.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;
         draft.next_seq += 1;
         let is_fresh = id.class == Class::Reading
             && self.outbox.outflows.get_mut(&id).is_some_and(|outflow| {
@@ -301,9 +301,9 @@ impl Source<'_> {
                 // In an overload, the newest going first would leave the oldest on one disk.
                 used < FRESH_BYTES && !outflow.exposure.is_metered(now)
             });
-        let (written, splits) = (self.vault.ticket(), may_split(self.tuning.policy, id.class, 0, 0));
-        let age = self.clock.least_age(draft.stamp);
-        let flow = self.flow_mut(id);
+        let (written, splits) = (self.io.vault.ticket(), may_split(self.io.tuning.policy, id.class, 0, 0));
+        let age = self.io.clock.least_age(draft.stamp);
+        let flow = self.io.flow_mut(id);
         flow.holdings.insert_own(Held::new(&stored, record, bytes));
         flow.note_share(seq, 0, splits);
         let optional = [

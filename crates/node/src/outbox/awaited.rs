@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use embermesh_bundle::{Backoff, Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_enum, wire_struct};
 
+use super::Source;
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Stamp;
-use crate::context::Source;
 use crate::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 use crate::core::{every_epoch_of, flows_to};
 use crate::flow::Held;
@@ -117,7 +117,7 @@ impl Source<'_> {
             let Held { to_end: pieces, stamp, lifetime_ms, retried, .. } = *first;
             self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
         }
-        self.dirty.insert(flow);
+        self.io.out.replan(flow);
         self.inquire_within(flow, ask_after);
     }
 
@@ -126,7 +126,7 @@ impl Source<'_> {
     }
 
     pub(super) fn inquire_within(&mut self, id: FlowId, delay: Duration) {
-        let due = self.now() + delay;
+        let due = self.io.now() + delay;
         self.outbox.inquiries.entry(id).or_insert(Inquiry { due, ..Inquiry::default() });
         due.bring_forward(&mut self.outbox.close_at);
     }
@@ -135,7 +135,7 @@ impl Source<'_> {
     pub(super) fn inquire_afresh(&mut self, id: FlowId) {
         if let Some(inquiry) = self.outbox.inquiries.get_mut(&id) {
             let cancelled = std::mem::take(&mut inquiry.cancelled);
-            *inquiry = Inquiry { cancelled, due: self.clock.now(), ..Inquiry::default() };
+            *inquiry = Inquiry { cancelled, due: self.io.clock.now(), ..Inquiry::default() };
         }
         self.inquire_within(id, Duration::ZERO);
     }
@@ -145,7 +145,7 @@ impl Source<'_> {
     /// One for each would soon take more room than what they cancel, so then they are gathered for a moment.
     pub(super) fn inquire_about(&mut self, id: MessageId) {
         if !self.room().has_few_controls_for(id.flow.destination) {
-            let due = self.now() + CANCELLATIONS_GATHER_FOR;
+            let due = self.io.now() + CANCELLATIONS_GATHER_FOR;
             self.inquire_within(id.flow, CANCELLATIONS_GATHER_FOR);
             self.outbox.inquiries.entry(id.flow).and_modify(|inquiry| {
                 inquiry.cancelled.insert_one(id.seq);
@@ -154,11 +154,13 @@ impl Source<'_> {
             return;
         }
         self.inquire_afresh(id.flow);
-        let Some((one, _)) = self.outbox.awaited.get(&id).filter(|_| !self.clock.is_guessing_alone()) else { return };
+        let Some((one, _)) = self.outbox.awaited.get(&id).filter(|_| !self.io.clock.is_guessing_alone()) else {
+            return;
+        };
         let spans = vec![self.span_of(id.flow, id, one.pieces, one.stamp, one.retried, one.lifetime_ms)];
         if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
             let has_folds = self.outbox.folds.lowest(id.flow).is_some();
-            let (now, is_outdated) = (self.now(), has_folds || self.outbox.awaited_in(id.flow).nth(1).is_some());
+            let (now, is_outdated) = (self.io.now(), has_folds || self.outbox.awaited_in(id.flow).nth(1).is_some());
             let (question, repeat_at) = (Some(question), now + ASK_AGAIN_AFTER.first);
             let inquiry = self.outbox.inquiries.entry(id.flow).or_default();
             (inquiry.question, inquiry.times_asked) = (question, 1);
@@ -178,7 +180,7 @@ impl Source<'_> {
     /// Answers come in the order of their questions, so those behind this one are queued and need not be asked for again.
     fn await_later_answers(&mut self, id: FlowId) {
         let Some(answered) = self.outbox.inquiries.get(&id).and_then(|inquiry| inquiry.question) else { return };
-        let until = self.now() + ANSWERS_APART;
+        let until = self.io.now() + ANSWERS_APART;
         for (_, other) in self.outbox.inquiries.range_mut(flows_to(id.destination)) {
             if other.question.is_some_and(|one| one.flow == answered.flow && one.seq > answered.seq)
                 && !other.is_answered
@@ -198,7 +200,7 @@ impl Source<'_> {
 
     /// Asks each destination about what is awaited from it, one question at a time while it has a route.
     pub(super) fn ask_for_outcomes(&mut self) {
-        let now = self.now();
+        let now = self.io.now();
         let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
         let mut open: BTreeMap<NodeId, usize> = BTreeMap::new();
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -209,8 +211,8 @@ impl Source<'_> {
             self.warn_of_cancelled(id);
             self.tell_cancelled(id);
             let mut inquiry = self.outbox.inquiries[&id].clone();
-            let is_near = self.router.route(id.destination).is_some();
-            let is_on_its_way = inquiry.question.is_some_and(|one| self.is_holding(one));
+            let is_near = self.io.mesh.router().route(id.destination).is_some();
+            let is_on_its_way = inquiry.question.is_some_and(|one| self.io.is_holding(one));
             let is_partial = inquiry.is_outdated || inquiry.has_more;
             let is_time = inquiry.repeat_at <= now && (!is_on_its_way || (is_partial && !is_near));
             let open = open.entry(id.destination).or_insert_with(|| self.questions_open(id.destination));
@@ -220,7 +222,7 @@ impl Source<'_> {
                 continue;
             }
             // A question with guessed ages would put in doubt what one with true ages settles.
-            if is_time && !self.clock.is_guessing_alone() {
+            if is_time && !self.io.clock.is_guessing_alone() {
                 let most = if is_near { 1 } else { MOST_QUESTIONS_OPEN - *open };
                 let asked = self.ask_about(id, is_near, most);
                 *open += asked.count;
@@ -238,7 +240,7 @@ impl Source<'_> {
 
     /// Sends the cancellations that have been gathered, as far as there is room. The usual questions reach the rest.
     fn tell_cancelled(&mut self, id: FlowId) {
-        let Some(inquiry) = self.outbox.inquiries.get_mut(&id).filter(|_| !self.clock.is_guessing_alone()) else {
+        let Some(inquiry) = self.outbox.inquiries.get_mut(&id).filter(|_| !self.io.clock.is_guessing_alone()) else {
             return;
         };
         let mut left = std::mem::take(&mut inquiry.cancelled);
@@ -282,7 +284,7 @@ impl Source<'_> {
     /// Whether a question about all of an awaited message waits for a route. Another would only wait beside it.
     pub(super) fn has_question_waiting(&mut self, id: MessageId) -> bool {
         let pieces = self.outbox.awaiting(id).map(|one| one.pieces());
-        self.router.route(id.flow.destination).is_none()
+        self.io.mesh.router().route(id.flow.destination).is_none()
             && pieces.is_some_and(|pieces| self.questions_about(id.flow).1.covers(pieces))
     }
 
@@ -290,11 +292,11 @@ impl Source<'_> {
     fn questions_about(&mut self, id: FlowId) -> (Option<(Duration, MessageId)>, Ranges) {
         let (mut questions, mut covered) = (Vec::new(), Ranges::default());
         for (question, held) in self.controls_to(id.destination).collect::<Vec<_>>() {
-            let control = self.vault.get_piece(held.record).map(|stored| Control::read(stored.piece.body()));
+            let control = self.io.vault.get_piece(held.record).map(|stored| Control::read(stored.piece.body()));
             if let Some(Ok(Control::Close { flow, spans })) = control
                 && flow == id
             {
-                questions.push((self.clock.least_age(held.stamp), question));
+                questions.push((self.io.clock.least_age(held.stamp), question));
                 spans.iter().for_each(|span| covered.insert(span.pieces()));
             }
         }
@@ -302,8 +304,8 @@ impl Source<'_> {
     }
 
     fn controls_to(&self, destination: NodeId) -> impl Iterator<Item = (MessageId, Held)> {
-        let controls = FlowId { destination, source: self.me, class: Class::Control, epoch: self.epoch };
-        let flows = self.flows.range(every_epoch_of(controls));
+        let controls = FlowId { destination, source: self.io.me, class: Class::Control, epoch: self.io.epoch };
+        let flows = self.io.flows.range(every_epoch_of(controls));
         flows.flat_map(|(&flow, pieces)| pieces.all().map(move |&held| (MessageId { flow, seq: held.seq }, held)))
     }
 
@@ -313,7 +315,7 @@ impl Source<'_> {
         let firsts = self.controls_to(destination).filter(|(_, held)| held.is_first && lasts(held, QUESTION_LIFETIME));
         let records: Vec<_> = firsts.map(|(_, held)| held.record).collect();
         let is_alike =
-            |&record: &_| self.vault.get_piece(record).is_some_and(|one| one.piece.body().starts_with(&[tag]));
+            |&record: &_| self.io.vault.get_piece(record).is_some_and(|one| one.piece.body().starts_with(&[tag]));
         records.into_iter().filter(is_alike).count()
     }
 
@@ -322,8 +324,8 @@ impl Source<'_> {
         let is_a_question = |(_, held): &(_, Held)| lasts(held, QUESTION_LIFETIME) || lasts(held, BRIEF_LIFETIME);
         let leaving = self.controls_to(destination).filter(is_a_question).count();
         let awaits_its_answer = |one: &&Inquiry| {
-            let has_arrived = one.question.is_some_and(|question| !self.is_holding(question));
-            has_arrived && !one.is_answered && one.repeat_at > self.now()
+            let has_arrived = one.question.is_some_and(|question| !self.io.is_holding(question));
+            has_arrived && !one.is_answered && one.repeat_at > self.io.now()
         };
         leaving
             + self.outbox.inquiries.range(flows_to(destination)).map(|(_, one)| one).filter(awaits_its_answer).count()
@@ -331,21 +333,21 @@ impl Source<'_> {
 
     fn next_review_in(&self, id: FlowId) -> Duration {
         let cancelled = self.outbox.awaited_in(id).filter(|one| one.is_owed_a_warning());
-        let waits_ms = cancelled.map(|one| self.clock.until_overdue_ms(one.stamp, one.lifetime_ms));
+        let waits_ms = cancelled.map(|one| self.io.clock.until_overdue_ms(one.stamp, one.lifetime_ms));
         let soonest = waits_ms.filter(|&ms| ms > 0).min().map_or(REVIEW_EVERY, Duration::from_millis);
         soonest.clamp(REVIEW_AT_MOST_EVERY, REVIEW_EVERY)
     }
 
     /// A message that was cancelled with no answer, or given up in doubt, is `overdue` when its lifetime would have ended.
     fn warn_of_cancelled(&mut self, id: FlowId) {
-        let is_sure = |one: &Awaited| self.clock.guess_stands() || !self.clock.is_unsure_of(one.stamp);
+        let is_sure = |one: &Awaited| self.io.clock.guess_stands() || !self.io.clock.is_unsure_of(one.stamp);
         let is_due = |one: &&Awaited| {
-            one.is_owed_a_warning() && is_sure(one) && self.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0
+            one.is_owed_a_warning() && is_sure(one) && self.io.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0
         };
         let due: Vec<Awaited> = self.outbox.awaited_in(id).filter(is_due).cloned().collect();
         for batch in due.chunks(PER_BATCH / 4) {
             let reports = batch.iter().map(|one| Report { id: one.id, outcome: Outcome::Overdue }).collect();
-            if !(self.vault.can_note(batch.len() * AWAITED_BYTES) && self.report(reports)) {
+            if !(self.io.vault.can_note(batch.len() * AWAITED_BYTES) && self.report(reports)) {
                 return;
             }
             for one in batch {
@@ -359,8 +361,8 @@ impl Source<'_> {
 
     fn spans_to_ask(&self, id: FlowId, covered: &Ranges) -> Vec<Span> {
         let is_due = |one: &&Awaited| match one.told {
-            Told::Hearsay => self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
-            Told::InDoubt | Told::InDoubtEarly => !self.clock.is_unsure_of(one.stamp),
+            Told::Hearsay => self.io.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
+            Told::InDoubt | Told::InDoubtEarly => !self.io.clock.is_unsure_of(one.stamp),
             Told::GivenUp => false,
             _ => true,
         };
@@ -397,9 +399,9 @@ impl Source<'_> {
 
     pub(super) fn save_awaited(&mut self, awaited: Awaited) {
         self.note_more_to_ask(awaited.id.flow);
-        let slot = self.vault.write(&Note::Awaited(awaited.clone()));
+        let slot = self.io.vault.write(&Note::Awaited(awaited.clone()));
         if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, slot)) {
-            self.vault.erase(replaced);
+            self.io.vault.erase(replaced);
         }
         self.fold_if_due();
     }

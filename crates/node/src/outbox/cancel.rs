@@ -5,24 +5,24 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, MessageId};
 
 use super::CONCLUDED;
+use super::Source;
 use super::awaited::{AWAITED_BYTES, Awaited, Told};
 use crate::api::{MAX_LIFETIME, Refusal};
 use crate::clock::{Age, Stamp};
-use crate::context::Source;
 use crate::flow::{Held, Proof};
 use crate::notes::Origin;
 use crate::piece::{MAX_SEQ, Retried, Span};
 
 impl Source<'_> {
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
-        if id.flow.source != self.me || id.flow.class == Class::Control {
+        if id.flow.source != self.io.me || id.flow.class == Class::Control {
             return Err(Refusal::UnknownMessage);
         }
         // Whatever a device says holds up its tasks can be cancelled, whether this node knows it as open, over or not at all.
         let named = self
             .outbox
             .as_blocker(id)
-            .filter(|_| id.flow.epoch != self.epoch || id.seq < self.outbox.next_seq(id.flow));
+            .filter(|_| id.flow.epoch != self.io.epoch || id.seq < self.outbox.next_seq(id.flow));
         if self.is_given_up(id) {
             // A device of release 0.4.0 can say that it has given up a task, and still run it.
             let may_be_alive = named.is_some() || self.outbox.awaiting(id).is_some_and(|one| one.told == Told::GivenUp);
@@ -31,7 +31,7 @@ impl Source<'_> {
             }
             return Ok(());
         }
-        let flow = self.flows.get(&id.flow).filter(|flow| !flow.embargoed().contains(id.seq));
+        let flow = self.io.flows.get(&id.flow).filter(|flow| !flow.embargoed().contains(id.seq));
         match (flow.and_then(|flow| flow.get(id.seq)).copied(), named) {
             (Some(first), _) if first.is_first => self.give_up(id.flow, &first),
             (None, Some(pieces)) => self.cancel_forgotten(id, (pieces.end - pieces.start) as u32),
@@ -42,9 +42,9 @@ impl Source<'_> {
     }
 
     pub fn cancel_if_lost(&mut self, id: MessageId) -> Result<(), Refusal> {
-        let is_held = self.flows.get(&id.flow).is_some_and(|flow| flow.get(id.seq).is_some());
+        let is_held = self.io.flows.get(&id.flow).is_some_and(|flow| flow.get(id.seq).is_some());
         let is_known = is_held || self.outbox.awaiting(id).is_some() || self.outbox.as_blocker(id).is_some();
-        if id.flow.source == self.me && !is_known && self.may_have_forgotten(id) {
+        if id.flow.source == self.io.me && !is_known && self.may_have_forgotten(id) {
             self.cancel_forgotten(id, 1)
         } else {
             Ok(())
@@ -53,14 +53,18 @@ impl Source<'_> {
 
     /// Ends a message early. Even if no copy has left, an old disk could bring it back, so the destination decides.
     pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), Refusal> {
-        self.vault.room_to_settle(AWAITED_BYTES)?;
+        self.io.vault.room_to_settle(AWAITED_BYTES)?;
         let told = match first.origin {
             Origin::Received => Told::Unknown,
-            _ if self.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
+            _ if self.io.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
             _ => Told::Nothing,
         };
         self.note_awaited(id, first, told, Duration::ZERO);
-        self.flows.entry(id).or_default().discard(&first.onward().into(), Proof::Concluded(CONCLUDED), self.vault);
+        self.io.flows.entry(id).or_default().discard(
+            &first.onward().into(),
+            Proof::Concluded(CONCLUDED),
+            self.io.vault,
+        );
         self.inquire_about(MessageId { flow: id, seq: first.seq });
         Ok(())
     }
@@ -69,16 +73,16 @@ impl Source<'_> {
     pub fn resume_cancellation(&mut self, flow: FlowId, spans: &[Span], cancelled: Stamp) {
         for (span, pieces) in spans.iter().flat_map(|span| span.each_message().map(move |pieces| (span, pieces))) {
             let id = MessageId { flow, seq: pieces.start };
-            if self.is_given_up(id) || !self.vault.can_note(AWAITED_BYTES) {
+            if self.is_given_up(id) || !self.io.vault.can_note(AWAITED_BYTES) {
                 continue;
             }
-            if let Some(first) = self.flows.get(&flow).and_then(|flow| flow.get(id.seq)).copied() {
+            if let Some(first) = self.io.flows.get(&flow).and_then(|flow| flow.get(id.seq)).copied() {
                 _ = self.give_up(flow, &first);
-            } else if flow.epoch != self.epoch && !self.outbox.knows_outcome(id) {
-                let age = self.clock.age(cancelled);
+            } else if flow.epoch != self.io.epoch && !self.outbox.knows_outcome(id) {
+                let age = self.io.clock.age(cancelled);
                 let guessed = age.guessed || span.oldest_s == u32::MAX;
                 let stamp =
-                    self.clock.stamp(Age { most: age.plus(u64::from(span.oldest_s) * 1000).most, guessed, ..age });
+                    self.io.clock.stamp(Age { most: age.plus(u64::from(span.oldest_s) * 1000).most, guessed, ..age });
                 let lifetime_ms = span.ends_in_s.saturating_mul(1000);
                 self.save_awaited(Awaited {
                     id,
@@ -99,14 +103,14 @@ impl Source<'_> {
 
     /// Whether `id` can be that of a task that a lost disk had accepted.
     fn may_have_forgotten(&self, id: MessageId) -> bool {
-        let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.me;
-        is_possible && self.keyring.me().issuer && id.flow.epoch != self.epoch && !self.outbox.knows_outcome(id)
+        let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.io.me;
+        is_possible && self.io.keyring.me().issuer && id.flow.epoch != self.io.epoch && !self.outbox.knows_outcome(id)
     }
 
     /// Nothing is known of the task's age, so it may be of any.
     fn cancel_forgotten(&mut self, id: MessageId, pieces: u32) -> Result<(), Refusal> {
-        self.vault.room_to_settle(AWAITED_BYTES)?;
-        let stamp = self.clock.stamp(Age { guessed: true, ..Age::default() });
+        self.io.vault.room_to_settle(AWAITED_BYTES)?;
+        let stamp = self.io.clock.stamp(Age { guessed: true, ..Age::default() });
         let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
         self.save_awaited(Awaited {
             id,

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges};
 
+use super::Source;
 use super::{Draft, Outflow};
 use crate::api::Refusal;
-use crate::context::Source;
 use crate::neighbour::Neighbour;
 use crate::relay::MIRROR_AFTER_MS;
 
@@ -79,8 +79,8 @@ impl Source<'_> {
         if self.outbox.outflows.get(&id).is_none_or(|outflow| outflow.exposure.waiting.is_empty()) {
             return;
         }
-        let (now, is_alone) = (self.now(), self.takers(id).next().is_none());
-        let on_one_disk = self.flows.get(&id).map(|flow| flow.on_one_disk().union(flow.embargoed()));
+        let (now, is_alone) = (self.io.now(), self.takers(id).next().is_none());
+        let on_one_disk = self.io.flows.get(&id).map(|flow| flow.on_one_disk().union(flow.embargoed()));
         self.outbox.outflows.entry(id).and_modify(|Outflow { exposure, .. }| {
             exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
             if is_alone {
@@ -91,11 +91,11 @@ impl Source<'_> {
 
     pub(super) fn check_air(&mut self, id: FlowId) -> Result<(), Refusal> {
         self.review_exposure(id);
-        let Some((flow, outflow)) = self.flows.get(&id).zip(self.outbox.outflows.get(&id)) else { return Ok(()) };
-        let (now, Exposure { waiting, clear_at, .. }) = (self.now(), &outflow.exposure);
+        let Some((flow, outflow)) = self.io.flows.get(&id).zip(self.outbox.outflows.get(&id)) else { return Ok(()) };
+        let (now, Exposure { waiting, clear_at, .. }) = (self.io.now(), &outflow.exposure);
         let oldest = flow.among(waiting).next().filter(|_| flow.bytes_of(waiting) >= LEAST_WAITING_BYTES);
         let Some(oldest) = oldest else { return Ok(()) };
-        let waited = self.clock.least_age(oldest.stamp).min(now - *clear_at);
+        let waited = self.io.clock.least_age(oldest.stamp).min(now - *clear_at);
         let window = LATE_AFTER + (*clear_at - now);
         // A neighbour that lets the oldest wait longer on idle air is deaf, so its radio's rate means nothing.
         let is_full = waited < LATE_AFTER && self.exposed_bytes() >= self.most_bytes_in(id, window);
@@ -107,7 +107,7 @@ impl Source<'_> {
     /// The flows to all destinations share this node's radios.
     fn exposed_bytes(&self) -> u64 {
         let exposed = self.outbox.outflows.iter().filter(|(_, outflow)| !outflow.exposure.waiting.is_empty());
-        exposed.filter_map(|(id, outflow)| Some(self.flows.get(id)?.bytes_of(&outflow.exposure.waiting))).sum()
+        exposed.filter_map(|(id, outflow)| Some(self.io.flows.get(id)?.bytes_of(&outflow.exposure.waiting))).sum()
     }
 
     /// What the flow's best radio could carry in `span`. A link's price is no such bound, since an untried one's is raised.
@@ -118,7 +118,7 @@ impl Source<'_> {
 
     /// Whether the air is taking the flow's readings away too slowly. The oldest has `waited` so long.
     fn is_falling_behind(&mut self, id: FlowId, waited: Duration) -> bool {
-        let now = self.now();
+        let now = self.io.now();
         let is_short_of_air = |one: &Neighbour| {
             let is_taking = one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
             one.contenders > 0 || (is_taking && one.spare_air.was_full_lately())
@@ -126,7 +126,7 @@ impl Source<'_> {
         let is_air_full = self.takers(id).any(is_short_of_air);
         let repeats = self.takers(id).map(|one| one.round_trip).min().unwrap_or_default() * MEASURED_AFTER_TRIPS;
         // With no route, each reading waits for its mirror on purpose.
-        let pause = if self.router.route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
+        let pause = if self.io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
         let Some(Outflow { exposure, .. }) = self.outbox.outflows.get_mut(&id) else { return false };
         // One of several on a full channel is itself seldom busy. So on a near link it is enough that they leave too slowly.
         let is_slow = (repeats <= MEASURED_AFTER || exposure.is_metered(now)) && exposure.left >= 1.0;
@@ -148,18 +148,18 @@ impl Source<'_> {
         let id = draft.id.flow;
         let cost = self.takers(id).map(|one| one.cost).min().filter(|_| id.class == Class::Reading);
         let Some((cost, outflow)) = cost.zip(self.outbox.outflows.get_mut(&id)) else { return };
-        if let Some(flow) = self.flows.get(&id).filter(|_| outflow.exposure.waiting.is_empty()) {
-            outflow.exposure.fade(self.clock.now());
+        if let Some(flow) = self.io.flows.get(&id).filter(|_| outflow.exposure.waiting.is_empty()) {
+            outflow.exposure.fade(self.io.clock.now());
             let airtime = Duration::from_micros(flow.bytes_of(&flow.on_one_disk()) * u64::from(cost) / 1000);
-            outflow.exposure.clear_at = self.clock.now() + 2 * airtime;
+            outflow.exposure.clear_at = self.io.clock.now() + 2 * airtime;
         }
         outflow.exposure.waiting.insert(draft.pieces());
     }
 
     /// The neighbours that could be the flow's second disk, for all that this node knows.
     fn takers(&self, id: FlowId) -> impl Iterator<Item = &Neighbour> {
-        let flow = self.flows.get(&id);
-        self.neighbours().filter(move |one| {
+        let flow = self.io.flows.get(&id);
+        self.io.mesh.neighbours().filter(move |one| {
             flow.and_then(|flow| flow.exchange(one.node)).is_none_or(|exchange| !exchange.refusals.any())
         })
     }

@@ -2,8 +2,8 @@
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
+use super::Source;
 use super::Told;
-use crate::context::Source;
 use crate::control::{Control, Trailing};
 use crate::flow::Held;
 use crate::notes::Origin;
@@ -47,8 +47,8 @@ impl Source<'_> {
     /// The lowest piece of an open flow whose outcome is not known, if this start can vouch for that.
     fn sure_floor(&self, id: FlowId) -> Option<Seq> {
         let awaited = self.outbox.lowest_awaited(id);
-        let lowest = self.flows.get(&id).and_then(|flow| flow.all().next());
-        if id.epoch == self.epoch {
+        let lowest = self.io.flows.get(&id).and_then(|flow| flow.all().next());
+        if id.epoch == self.io.epoch {
             return (lowest.is_some() || awaited.is_some()).then(|| self.floor_of(id));
         }
         let others = awaited.into_iter().chain(self.outbox.unused.pieces(id).first());
@@ -65,16 +65,16 @@ impl Source<'_> {
     /// The long stretches that the floor would pass, if the messages below them were over.
     fn known_above(&self, id: FlowId, floor: Seq) -> Ranges {
         // The order of tasks rests on each one's outcome.
-        let flow = self.flows.get(&id).filter(|_| !matches!(id.class, Class::Task | Class::Control));
+        let flow = self.io.flows.get(&id).filter(|_| !matches!(id.class, Class::Task | Class::Control));
         let Some(flow) = flow else { return Ranges::default() };
         let mut open = flow.held().union(&self.outbox.folds.pieces(id)).union(&self.outbox.yet_to_send(id));
-        if id.epoch != self.epoch {
+        if id.epoch != self.io.epoch {
             open.add(&self.outbox.unused.pieces(id));
         }
         self.outbox.awaited_in(id).for_each(|one| open.insert(one.pieces()));
         let is_sure = |end: Seq| {
             let next_held = || flow.among(&(end..Seq::MAX).into()).next().copied();
-            id.epoch == self.epoch
+            id.epoch == self.io.epoch
                 || next_held().map_or_else(|| self.is_awaited_first_try(id, end), |held| is_first_try(&held))
         };
         let stretches = Ranges::from(floor..open.last().unwrap_or(floor).max(floor)).without(&open);

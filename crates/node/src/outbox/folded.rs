@@ -9,9 +9,9 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
 use embermesh_store::Full;
 
+use super::Source;
 use super::{Awaited, Told};
 use crate::clock::{Clock, Stamp};
-use crate::context::Source;
 use crate::notes::Note;
 use crate::piece::Retried;
 use crate::vault::{NoteSlot, Vault};
@@ -156,13 +156,13 @@ impl Folds {
 impl Source<'_> {
     /// How many lone messages are awaited before they are folded.
     pub(super) fn most_unfolded(&self) -> usize {
-        let by_store = self.vault.store().capacity_bytes() / STORE_BYTES_A_NOTE;
+        let by_store = self.io.vault.store().capacity_bytes() / STORE_BYTES_A_NOTE;
         by_store.min(self.room().memory_bytes / MEMORY_BYTES_A_NOTE).clamp(LEAST_NOTES, MOST_NOTES) as usize
     }
 
     /// On a full disk the notes come out of the reserve, and what they replace is won back only a segment at a time.
     fn most_lone(&self) -> usize {
-        let store = self.vault.store();
+        let store = self.io.vault.store();
         if store.limit() == Full::Disk && store.free_bytes() == 0 { LEAST_NOTES as usize } else { self.most_unfolded() }
     }
 
@@ -181,7 +181,7 @@ impl Source<'_> {
         let is_foldable = |id: &MessageId, (one, _): &mut (Awaited, NoteSlot)| {
             is_crowded
                 && (id.flow.class != Class::Task && one.told == Told::Overdue && !one.retried.is_one())
-                && self.clock.age(one.stamp).least >= one.lifetime_ms.into()
+                && self.io.clock.age(one.stamp).least >= one.lifetime_ms.into()
                 && one.stamp.is_first_hand()
         };
         let lone = self.outbox.awaited.extract_if(.., is_foldable);
@@ -194,7 +194,7 @@ impl Source<'_> {
             all.dedup_by(|next, kept| {
                 let joins = next.fold.flow == kept.fold.flow && kept.fold.takes(&next.fold, width_ms);
                 if joins {
-                    kept.fold.add(&next.fold, self.clock);
+                    kept.fold.add(&next.fold, self.io.clock);
                     kept.parts.append(&mut next.parts);
                 }
                 joins
@@ -204,9 +204,9 @@ impl Source<'_> {
             }
         }
         for Joined { fold, mut parts } in all {
-            if parts.len() > 1 && self.vault.has_room_for(fold.to_bytes().len()) {
-                parts.into_iter().for_each(|(_, slot)| self.vault.erase(slot));
-                let slot = self.vault.write(&Note::Fold(fold.clone()));
+            if parts.len() > 1 && self.io.vault.has_room_for(fold.to_bytes().len()) {
+                parts.into_iter().for_each(|(_, slot)| self.io.vault.erase(slot));
+                let slot = self.io.vault.write(&Note::Fold(fold.clone()));
                 parts = vec![(Part::Folded(fold), slot)];
             }
             for (part, slot) in parts {

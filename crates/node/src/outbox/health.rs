@@ -9,8 +9,8 @@ use embermesh_bundle::{Class, Instant, Malformed, NodeId, Reader, Role, Wire};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Source;
 use crate::api::Refusal;
-use crate::context::Source;
 use crate::piece::{Extension, Head, pieces_in};
 
 /// It is even, so a destination that does not know it takes the reading all the same.
@@ -149,7 +149,7 @@ impl Pulse {
 impl Source<'_> {
     /// The health that a message to a post is to carry, if any.
     pub(super) fn health_for(&mut self, class: Class, len: u64) -> Option<Extension> {
-        let now = self.now();
+        let now = self.io.now();
         let health = self.outbox.pulse.handle_message(class, len, now).then(|| self.health())?;
         self.outbox.pulse.poll(&health, len, now)
     }
@@ -157,25 +157,25 @@ impl Source<'_> {
     pub fn set_gauges(&mut self, gauges: Gauges) -> Result<(), Refusal> {
         let (gauges, pulse) = (Some(gauges).filter(are_sound).ok_or(Refusal::BadGauges)?, &mut self.outbox.pulse);
         if gauges.keys().any(|name| !pulse.gauges.contains_key(name)) {
-            pulse.new_gauge_at.get_or_insert(self.clock.uptime());
+            pulse.new_gauge_at.get_or_insert(self.io.clock.uptime());
         }
         pulse.gauges = gauges;
         Ok(())
     }
 
     pub(super) fn health(&self) -> Health {
-        let (mut backlog, mut oldest_ms, store) = (0, 0, self.vault.store());
-        for flow in self.flows.values() {
+        let (mut backlog, mut oldest_ms, store) = (0, 0, self.io.vault.store());
+        for flow in self.io.flows.values() {
             let owed = flow.owed();
             backlog += flow.among(&owed).filter(|held| held.is_first).count() as u64;
-            oldest_ms = oldest_ms.max(flow.among(&owed).next().map_or(0, |held| self.clock.age(held.stamp).least));
+            oldest_ms = oldest_ms.max(flow.among(&owed).next().map_or(0, |held| self.io.clock.age(held.stamp).least));
         }
         Health {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             store_percent: 100u64.saturating_sub(100 * store.free_bytes() / store.capacity_bytes().max(1)) as u8,
             backlog,
             oldest_s: (oldest_ms / 1000) as u32,
-            neighbours: self.neighbours().count() as u32,
+            neighbours: self.io.mesh.neighbours().count() as u32,
             gauges: self.outbox.pulse.gauges.clone(),
         }
     }

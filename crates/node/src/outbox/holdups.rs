@@ -7,7 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_struct};
 
 use super::Outbox;
-use crate::context::Source;
+use super::Source;
 use crate::notes::Note;
 use crate::piece::Span;
 use crate::vault::NoteSlot;
@@ -95,41 +95,42 @@ impl Outbox {
 
 impl Source<'_> {
     pub fn hear_holdup(&mut self, message: MessageId, mut holdup: Holdup) {
-        let (device, at) = (message.flow.source, self.now());
+        let (device, at) = (message.flow.source, self.io.now());
         let last = self.outbox.holdups.get(&device).and_then(|heard| heard.message);
-        if !self.keyring.me().issuer || last.is_some_and(|last| last.flow == message.flow && last.seq > message.seq) {
+        if !self.io.keyring.me().issuer || last.is_some_and(|last| last.flow == message.flow && last.seq > message.seq)
+        {
             return;
         }
         holdup.blocking.truncate(MOST_BLOCKERS);
         holdup.waiting.truncate(MOST_BLOCKERS);
-        self.outbox.holdups.remove(&device).into_iter().for_each(|old| self.vault.erase(old.slot));
+        self.outbox.holdups.remove(&device).into_iter().for_each(|old| self.io.vault.erase(old.slot));
         let saved = self.outbox.holdups.values().filter(|heard| heard.slot.is_written());
         let bytes: usize = saved.map(|heard| &heard.holdup).chain([&holdup]).map(|one| one.to_bytes().len() + 32).sum();
-        let fits = bytes as u64 <= self.vault.store().capacity_bytes() / STORE_SHARE
-            && self.vault.can_note(holdup.to_bytes().len());
+        let fits = bytes as u64 <= self.io.vault.store().capacity_bytes() / STORE_SHARE
+            && self.io.vault.can_note(holdup.to_bytes().len());
         let note = (fits && !holdup.is_empty()).then(|| Note::HeldUp { device, holdup: holdup.clone() });
-        let slot = note.map(|note| self.vault.write(&note)).unwrap_or_default();
+        let slot = note.map(|note| self.io.vault.write(&note)).unwrap_or_default();
         self.outbox.holdups.insert(device, Heard { holdup, message: Some(message), at, ended: BTreeSet::new(), slot });
     }
 
     /// The device has answered a cancellation, or a question, with how some tasks ended.
     pub fn unname(&mut self, flow: FlowId, pieces: &Ranges) {
-        let named = self.outbox.blockers(self.me, flow.destination).map(|(id, _)| id);
+        let named = self.outbox.blockers(self.io.me, flow.destination).map(|(id, _)| id);
         let ended: Vec<MessageId> = named.filter(|id| id.flow == flow && pieces.contains(id.seq)).collect();
         self.outbox.holdups.entry(flow.destination).and_modify(|heard| heard.ended.extend(ended));
     }
 
     pub(super) fn recover_holdup(&mut self, device: NodeId, holdup: Holdup, slot: NoteSlot) {
-        let heard = Heard { holdup, message: None, at: self.now(), ended: BTreeSet::new(), slot };
-        self.outbox.holdups.insert(device, heard).into_iter().for_each(|other| self.vault.erase(other.slot));
+        let heard = Heard { holdup, message: None, at: self.io.now(), ended: BTreeSet::new(), slot };
+        self.outbox.holdups.insert(device, heard).into_iter().for_each(|other| self.io.vault.erase(other.slot));
     }
 
     pub fn forget_holdups(&mut self) {
-        let now = self.now();
+        let now = self.io.now();
         for device in self.outbox.holdups.keys().copied().collect::<Vec<_>>() {
             let is_stale = now - self.outbox.holdups[&device].at > BELIEVED_FOR;
-            if is_stale || self.outbox.blockers(self.me, device).next().is_none() {
-                self.outbox.holdups.remove(&device).into_iter().for_each(|heard| self.vault.erase(heard.slot));
+            if is_stale || self.outbox.blockers(self.io.me, device).next().is_none() {
+                self.outbox.holdups.remove(&device).into_iter().for_each(|heard| self.io.vault.erase(heard.slot));
             }
         }
     }

@@ -6,6 +6,7 @@ mod awaited;
 mod booking;
 mod cancel;
 mod checkups;
+mod controls;
 mod devices;
 mod ended;
 mod exposure;
@@ -31,13 +32,16 @@ mod upload;
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
-use crate::api::{Outcome, Report, RequestId};
-use crate::context::Source;
+use crate::api::{Outcome, Refusal, Report, RequestId};
+use crate::control::Control;
+use crate::handles::{InboxHandle, OutboxHandle, OutboxRoom};
+use crate::io::Io;
 use crate::keys::Keys;
 use crate::log::Log;
 use crate::piece::messages_of;
+use crate::room::{Clearing, Room};
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Vault};
 pub use accept::{Draft, PIECE_OVERHEAD};
@@ -174,10 +178,6 @@ impl Outbox {
         }
     }
 
-    pub fn bytes_reserved(&self) -> u64 {
-        self.uploads.values().map(Upload::bytes_to_come).sum()
-    }
-
     /// One awaited message, folded or not.
     pub fn awaiting(&self, id: MessageId) -> Option<Awaited> {
         self.awaited.get(&id).map(|(one, _)| one.clone()).or_else(|| self.folds.get(id))
@@ -185,11 +185,6 @@ impl Outbox {
 
     fn lowest_awaited(&self, flow: FlowId) -> Option<Seq> {
         self.awaited_in(flow).next().map(|one| one.id.seq).into_iter().chain(self.folds.lowest(flow)).min()
-    }
-
-    /// How many notes stand for the awaited messages.
-    pub fn awaited_notes(&self) -> usize {
-        self.awaited.len() + self.folds.len()
     }
 
     /// Those that are not folded, which include all tasks and all whose lifetime may not be over.
@@ -228,14 +223,6 @@ impl Outbox {
         [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(lowest_open, Seq::min)
     }
 
-    pub fn reports(&self) -> &Log<Vec<Report>> {
-        &self.reports
-    }
-
-    pub fn keys(&self) -> &Keys {
-        &self.keys
-    }
-
     pub fn remembered(&self) -> &BTreeMap<FlowId, Tally> {
         &self.remembered
     }
@@ -253,14 +240,6 @@ impl Outbox {
         self.has_a_past = has_a_past;
     }
 
-    /// The application has named a start of this node that a lost disk took with it.
-    pub fn learn_of_start(&mut self, start: Epoch, is_old_disk: bool, vault: &mut Vault) {
-        self.lineage.learn(start);
-        if is_old_disk {
-            self.lineage.handle_old_disk(&[], vault);
-        }
-    }
-
     pub fn handle_resignation(&mut self, reader: &str, vault: &mut Vault) {
         self.reports.ownership.resign(reader, vault);
     }
@@ -270,21 +249,33 @@ impl Outbox {
         self.reports.hang_up(request)
     }
 
-    /// Gives up the oldest reports that are kept for watchers and retries, until the rest are within `most_bytes`.
-    pub fn trim_retained(&mut self, most_bytes: u64, vault: &mut Vault) {
-        let most_bytes =
-            if self.reports.watchers.are_expected() { most_bytes } else { most_bytes.min(RECENT_REPORTS_BYTES) };
-        while self.reports.retained_bytes() > most_bytes && self.reports.forget_oldest(vault).is_some() {}
-    }
-
     pub fn poll_deadline(&self, vault: &Vault) -> Option<Instant> {
         [self.close_at, self.safekeeping.deadline(), self.reports.deadline(vault)].into_iter().flatten().min()
     }
 }
 
-impl Source<'_> {
+/// The outbox at work, for one call.
+pub struct Source<'a> {
+    pub outbox: &'a mut Outbox,
+    pub io: Io<'a>,
+    inbox: &'a mut dyn InboxHandle,
+}
+
+impl<'a> Source<'a> {
+    pub fn new(outbox: &'a mut Outbox, io: Io<'a>, inbox: &'a mut dyn InboxHandle) -> Self {
+        Self { outbox, io, inbox }
+    }
+
+    pub fn room(&self) -> Room<'_> {
+        Room::new(&self.io, self.inbox, self.outbox)
+    }
+
+    pub fn clearing(&mut self) -> Clearing<'_> {
+        Clearing { io: self.io.reborrow(), inbox: self.inbox, outbox: self.outbox }
+    }
+
     pub fn handle_timeout(&mut self) {
-        let now = self.now();
+        let now = self.io.now();
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|at| at <= now);
         if is_due(self.outbox.close_at) {
             self.ask_for_outcomes();
@@ -292,26 +283,82 @@ impl Source<'_> {
         if is_due(self.outbox.safekeeping.deadline()) {
             self.lodge_reports();
         }
-        if is_due(self.outbox.reports.deadline(self.vault)) {
+        if is_due(self.outbox.reports.deadline(self.io.vault)) {
             self.show_reports();
             self.serve_reports();
         }
     }
 
     pub fn forget_old_keys(&mut self) {
-        self.outbox.keys.forget_old(self.clock, self.vault);
-        self.outbox.unsent.forget_old(self.clock, self.vault);
-        self.outbox.ended.forget_old(self.clock, self.vault);
+        self.outbox.keys.forget_old(self.io.clock, self.io.vault);
+        self.outbox.unsent.forget_old(self.io.clock, self.io.vault);
+        self.outbox.ended.forget_old(self.io.clock, self.io.vault);
         self.forget_old_bookings();
         self.forget_ended_retries();
     }
 
     pub fn forget_gone_watchers(&mut self) {
         let end = self.outbox.reports.end();
-        self.outbox.reports.watchers.forget_if_gone(end, self.clock.now(), self.vault);
+        self.outbox.reports.watchers.forget_if_gone(end, self.io.clock.now(), self.io.vault);
         // Chores are half a minute apart.
         let [older, old] = self.outbox.read_at_chores;
         self.outbox.read_at_chores = [old, self.outbox.reports.acknowledged()];
-        self.outbox.reports.forget_unwatched(older, self.vault);
+        self.outbox.reports.forget_unwatched(older, self.io.vault);
+    }
+}
+
+impl OutboxRoom for Outbox {
+    fn bytes_reserved(&self) -> u64 {
+        self.uploads.values().map(Upload::bytes_to_come).sum()
+    }
+
+    fn awaited_notes(&self) -> usize {
+        self.awaited.len() + self.folds.len()
+    }
+
+    fn reports(&self) -> &Log<Vec<Report>> {
+        &self.reports
+    }
+
+    fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    fn reports_expiry_of(&self, class: Class) -> bool {
+        self.reports_expiry_of(class)
+    }
+
+    fn lodged_bytes(&self) -> u64 {
+        self.lodged_bytes()
+    }
+
+    /// Gives up the oldest reports that are kept for watchers and retries, until the rest are within `most_bytes`.
+    fn trim_retained(&mut self, most_bytes: u64, vault: &mut Vault) {
+        let most_bytes =
+            if self.reports.watchers.are_expected() { most_bytes } else { most_bytes.min(RECENT_REPORTS_BYTES) };
+        while self.reports.retained_bytes() > most_bytes && self.reports.forget_oldest(vault).is_some() {}
+    }
+}
+
+impl OutboxHandle for Outbox {
+    fn send_control(
+        &mut self,
+        to: NodeId,
+        control: &Control,
+        io: &mut Io,
+        inbox: &mut dyn InboxHandle,
+    ) -> Result<MessageId, Refusal> {
+        Source::new(self, io.reborrow(), inbox).send_control(to, control)
+    }
+
+    fn count_on_their_way(&mut self, to: NodeId, control: &Control, io: &mut Io, inbox: &mut dyn InboxHandle) -> usize {
+        Source::new(self, io.reborrow(), inbox).count_on_their_way(to, control)
+    }
+
+    fn learn_of_start(&mut self, start: Epoch, is_old_disk: bool, vault: &mut Vault) {
+        self.lineage.learn(start);
+        if is_old_disk {
+            self.lineage.handle_old_disk(&[], vault);
+        }
     }
 }

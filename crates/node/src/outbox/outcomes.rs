@@ -5,11 +5,11 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
 use super::CONCLUDED;
+use super::Source;
 use super::awaited::{AWAITED_BYTES, Awaited, MOST_UNFOLDED_AT_ONCE, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Clock;
-use crate::context::Source;
 use crate::flow::{Held, Proof};
 use crate::notes::{Note, Origin};
 use crate::piece::Retried;
@@ -29,14 +29,15 @@ impl Source<'_> {
             return self.conclude(id, tally);
         }
         let is_alive = |clock: &Clock, stamp, lifetime_ms: u32| clock.age(stamp).least < lifetime_ms.into();
-        let held = self.flows.get(&id).into_iter().flat_map(|flow| flow.among(&ended));
-        let early = held.filter(|held| held.is_first && is_alive(self.clock, held.stamp, held.lifetime_ms));
+        let held = self.io.flows.get(&id).into_iter().flat_map(|flow| flow.among(&ended));
+        let early = held.filter(|held| held.is_first && is_alive(self.io.clock, held.stamp, held.lifetime_ms));
         if !early.copied().collect::<Vec<_>>().iter().all(|held| self.give_up(id, held).is_ok()) {
             return false;
         }
         let mut tally = tally.clone();
         // A task may have been cancelled on a disk that its device then lost, and have run on the next.
-        let may_be_early = |one: &&Awaited| id.class == Class::Task || is_alive(self.clock, one.stamp, one.lifetime_ms);
+        let may_be_early =
+            |one: &&Awaited| id.class == Class::Task || is_alive(self.io.clock, one.stamp, one.lifetime_ms);
         let early = self.outbox.awaited_in(id).filter(may_be_early);
         early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
         self.outbox.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
@@ -63,9 +64,9 @@ impl Source<'_> {
         let (closed, arrived) = (tally.closed(), tally.arrived());
         let told_in_doubt = self.outbox.doubted.get(&id).map(|(pieces, _)| pieces.clone()).unwrap_or_default();
         // This start lets go of a message only with its last report, so a copy that has come back is owed none.
-        let has_ended = |seq| id.epoch == self.epoch && self.outbox.knows_outcome(MessageId { flow: id, seq });
+        let has_ended = |seq| id.epoch == self.io.epoch && self.outbox.knows_outcome(MessageId { flow: id, seq });
         let mut reports = Vec::new();
-        if let Some(flow) = self.flows.get(&id) {
+        if let Some(flow) = self.io.flows.get(&id) {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
             let is_awaited = |seq| self.outbox.awaiting(MessageId { flow: id, seq }).is_some();
             for held in flow.among(&news).filter(|held| held.is_first && !is_awaited(held.seq)) {
@@ -120,32 +121,37 @@ impl Source<'_> {
 
     /// Their device has signed that it skipped these tasks for good, so their copies are no more use.
     pub fn let_go_of_skipped(&mut self, id: FlowId, given_up: &Ranges) {
-        let Some(flow) = self.flows.get(&id) else { return };
+        let Some(flow) = self.io.flows.get(&id) else { return };
         let is_unwarned = |held: &&Held| held.origin != Origin::Received && !flow.overdue.contains(held.seq);
         let unwarned = flow.among(given_up).filter(|held| held.is_first).filter(is_unwarned);
         let mut pieces = flow.held().intersection(given_up);
         for first in unwarned.copied().collect::<Vec<_>>() {
-            if self.vault.can_note(AWAITED_BYTES) {
+            if self.io.vault.can_note(AWAITED_BYTES) {
                 self.note_awaited(id, &first, Told::GivenUp, Duration::ZERO);
             } else {
                 pieces.remove(first.onward());
             }
         }
-        self.flows.entry(id).or_default().discard(&pieces, Proof::Concluded(CONCLUDED), self.vault);
+        self.io.flows.entry(id).or_default().discard(&pieces, Proof::Concluded(CONCLUDED), self.io.vault);
     }
 
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
     pub(super) fn retire(&mut self, id: MessageId, in_doubt: bool) {
-        if let Some(folded) = self.outbox.folds.remove(id, self.vault) {
+        if let Some(folded) = self.outbox.folds.remove(id, self.io.vault) {
             // A doubt that a second question may clear needs a note of its own, and only so many have one.
-            if in_doubt && self.outbox.awaited.len() < 2 * self.most_unfolded() && self.vault.can_note(AWAITED_BYTES) {
-                let slot = self.vault.write(&Note::Awaited(folded.clone()));
-                self.outbox.awaited.insert(id, (folded, slot)).into_iter().for_each(|(_, old)| self.vault.erase(old));
+            if in_doubt && self.outbox.awaited.len() < 2 * self.most_unfolded() && self.io.vault.can_note(AWAITED_BYTES)
+            {
+                let slot = self.io.vault.write(&Note::Awaited(folded.clone()));
+                self.outbox
+                    .awaited
+                    .insert(id, (folded, slot))
+                    .into_iter()
+                    .for_each(|(_, old)| self.io.vault.erase(old));
             }
             self.note_more_to_ask(id.flow);
         }
         if let Some((mut awaited, mut slot)) = self.outbox.awaited.remove(&id) {
-            let may_be_cleared = in_doubt && id.flow.epoch != self.epoch && awaited.told != Told::InDoubtEarly;
+            let may_be_cleared = in_doubt && id.flow.epoch != self.io.epoch && awaited.told != Told::InDoubtEarly;
             if may_be_cleared {
                 // This is not written down, so a restart repeats the report.
                 awaited.told = if awaited.told == Told::Nothing { Told::InDoubtEarly } else { Told::InDoubt };
@@ -153,41 +159,41 @@ impl Source<'_> {
             } else if in_doubt && matches!(awaited.told, Told::Nothing | Told::InDoubtEarly) {
                 // It was given up early, and is `overdue` only when its lifetime ends.
                 awaited.told = Told::GivenUp;
-                if self.vault.can_note(AWAITED_BYTES) {
-                    self.vault.rewrite(&mut slot, &Note::Awaited(awaited.clone()));
+                if self.io.vault.can_note(AWAITED_BYTES) {
+                    self.io.vault.rewrite(&mut slot, &Note::Awaited(awaited.clone()));
                 }
                 self.outbox.awaited.insert(id, (awaited, slot));
             } else {
-                self.vault.erase(slot);
+                self.io.vault.erase(slot);
             }
             self.note_more_to_ask(id.flow);
         }
-        let Some(flow) = self.flows.get_mut(&id.flow) else { return };
+        let Some(flow) = self.io.flows.get_mut(&id.flow) else { return };
         let pieces = flow.get(id.seq).map(|held| Ranges::from(held.onward())).unwrap_or_default();
         if in_doubt {
             flow.in_doubt.add(&pieces.intersection(flow.held()));
             self.outbox.doubted.entry(id.flow).or_default().0.add(&pieces);
         } else {
-            flow.discard(&pieces, Proof::Concluded(CONCLUDED), self.vault);
+            flow.discard(&pieces, Proof::Concluded(CONCLUDED), self.io.vault);
         }
-        self.dirty.insert(id.flow);
+        self.io.out.replan(id.flow);
     }
 
     /// If there is no room to write it down, a restart repeats some `in_doubt` reports.
     fn save_doubted(&mut self, id: FlowId, before: &Ranges) {
         let Some((pieces, slot)) = self.outbox.doubted.get_mut(&id) else { return };
-        *pieces = self.flows.get(&id).map(|flow| flow.held().intersection(pieces)).unwrap_or_default();
+        *pieces = self.io.flows.get(&id).map(|flow| flow.held().intersection(pieces)).unwrap_or_default();
         if pieces.is_empty() {
-            self.vault.erase(std::mem::take(slot));
+            self.io.vault.erase(std::mem::take(slot));
             self.outbox.doubted.remove(&id);
-        } else if pieces != before && self.vault.can_note(pieces.to_bytes().len()) {
-            self.vault.rewrite(slot, &Note::Doubted { flow: id, pieces: pieces.clone() });
+        } else if pieces != before && self.io.vault.can_note(pieces.to_bytes().len()) {
+            self.io.vault.rewrite(slot, &Note::Doubted { flow: id, pieces: pieces.clone() });
         }
     }
 
     pub(super) fn remember(&mut self, id: FlowId, tally: &Tally) {
         if id.class == Class::Task && !tally.delivered.is_empty() {
-            self.outbox.devices.handle_receipt(id, self.vault);
+            self.outbox.devices.handle_receipt(id, self.io.vault);
         }
         if self.outbox.remembered.len() >= MOST_FLOWS_REMEMBERED && !self.outbox.remembered.contains_key(&id) {
             self.outbox.remembered.pop_first();

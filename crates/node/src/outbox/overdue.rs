@@ -8,10 +8,10 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
 use super::CONCLUDED;
+use super::Source;
 use super::awaited::{AWAITED_BYTES, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
-use crate::context::Source;
 use crate::flow::{Held, Proof};
 use crate::log::MARKS_BYTES;
 use crate::notes::{Note, Origin};
@@ -24,15 +24,15 @@ const ASK_AFTER: Duration = Duration::from_secs(2);
 impl Source<'_> {
     /// The lifetimes of `pieces` are over by the best guess, though perhaps not by the lower bound.
     pub fn raise_overdue(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let Some(flow) = self.flows.get(&id) else { return true };
+        let Some(flow) = self.io.flows.get(&id) else { return true };
         let unreported = pieces.without(&flow.overdue);
-        if !unreported.is_empty() && !self.clock.guess_stands() {
+        if !unreported.is_empty() && !self.io.clock.guess_stands() {
             return false;
         }
         let (warned, finished) = self.for_each_batch(id, &unreported, |core, batch| core.warn_of(id, batch));
         if !warned.is_empty() {
             // Part of a message may have come back after a lost disk.
-            let flow = self.flow_mut(id);
+            let flow = self.io.flow_mut(id);
             flow.overdue.add(&warned.intersection(flow.kept()));
             self.save_warned(id);
         }
@@ -41,38 +41,38 @@ impl Source<'_> {
 
     /// What only wall clocks call stale can stay through thousands of starts. If there is no room, the next repeats it.
     fn save_warned(&mut self, id: FlowId) {
-        let flow = &self.flows[&id];
+        let flow = &self.io.flows[&id];
         let told = flow.among(&flow.overdue).filter(|held| held.is_first && held.origin != Origin::Received);
         let pieces: Ranges = told.map(Held::onward).collect();
-        if !pieces.is_empty() && self.vault.can_note(pieces.to_bytes().len()) {
-            self.vault.rewrite(self.outbox.warned.entry(id).or_default(), &Note::Warned { flow: id, pieces });
+        if !pieces.is_empty() && self.io.vault.can_note(pieces.to_bytes().len()) {
+            self.io.vault.rewrite(self.outbox.warned.entry(id).or_default(), &Note::Warned { flow: id, pieces });
         }
     }
 
     pub(super) fn recover_warned(&mut self, id: FlowId, pieces: &Ranges, slot: NoteSlot) {
-        if let Some(flow) = self.flows.get_mut(&id) {
+        if let Some(flow) = self.io.flows.get_mut(&id) {
             flow.overdue.add(&pieces.intersection(flow.kept()));
         }
-        self.outbox.warned.insert(id, slot).into_iter().for_each(|replaced| self.vault.erase(replaced));
+        self.outbox.warned.insert(id, slot).into_iter().for_each(|replaced| self.io.vault.erase(replaced));
     }
 
     pub fn forget_warnings(&mut self) {
-        let is_over = |id: &FlowId, _: &mut NoteSlot| self.flows.get(id).is_none_or(|flow| flow.overdue.is_empty());
-        self.outbox.warned.extract_if(.., is_over).for_each(|(_, slot)| self.vault.erase(slot));
+        let is_over = |id: &FlowId, _: &mut NoteSlot| self.io.flows.get(id).is_none_or(|flow| flow.overdue.is_empty());
+        self.outbox.warned.extract_if(.., is_over).for_each(|(_, slot)| self.io.vault.erase(slot));
     }
 
     /// The lifetimes of `pieces` are surely over.
     pub fn expire_own(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let mut never_left = self.never_left(id, pieces);
-        if !(never_left.is_empty() || self.outbox.unsent.note(id, &never_left, self.clock, self.vault)) {
+        if !(never_left.is_empty() || self.outbox.unsent.note(id, &never_left, self.io.clock, self.io.vault)) {
             never_left = Ranges::default();
         }
         let finished = self.end_each(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
             && self.end_each(id, &pieces.without(&never_left), |core, batch| {
-                let fits = core.vault.can_settle(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
+                let fits = core.io.vault.can_settle(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
                 for held in batch.iter().filter(|_| fits) {
                     let told = match held.origin {
-                        Origin::Received if core.is_surely_ending(id.class, held) => Told::Unknown,
+                        Origin::Received if core.io.is_surely_ending(id.class, held) => Told::Unknown,
                         Origin::Received | Origin::Quarantined => Told::Hearsay,
                         Origin::Accepted | Origin::AcceptedWithReceipt | Origin::Adopted => Told::Overdue,
                     };
@@ -80,8 +80,8 @@ impl Source<'_> {
                 }
                 fits
             });
-        if finished && let Some(flow) = self.flows.get_mut(&id) {
-            flow.release(pieces, Proof::Expiry(self.clock), self.vault);
+        if finished && let Some(flow) = self.io.flows.get_mut(&id) {
+            flow.release(pieces, Proof::Expiry(self.io.clock), self.io.vault);
         }
         finished
     }
@@ -89,7 +89,7 @@ impl Source<'_> {
     /// The whole messages among `pieces` of which no copy has left. Only this start can vouch for that, since an
     /// old disk would not know.
     fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
-        let Some(flow) = self.flows.get(&id).filter(|_| id.epoch == self.epoch) else { return Ranges::default() };
+        let Some(flow) = self.io.flows.get(&id).filter(|_| id.epoch == self.io.epoch) else { return Ranges::default() };
         flow.whole_messages(&pieces.intersection(&flow.sole_copy)).map(Held::onward).collect()
     }
 
@@ -97,13 +97,14 @@ impl Source<'_> {
     fn expire_at_source(&mut self, id: FlowId, firsts: &[Held], ending: &Ranges) -> bool {
         let reports =
             firsts.iter().map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Expired });
-        let done = self.vault.can_settle(firsts.len() * AWAITED_BYTES + MARKS_BYTES) && self.report(reports.collect());
+        let done =
+            self.io.vault.can_settle(firsts.len() * AWAITED_BYTES + MARKS_BYTES) && self.report(reports.collect());
         if done {
             self.remember(id, &Tally { expired: firsts.iter().map(Held::onward).collect(), ..Tally::default() });
         }
         // A later task lists these as its predecessors, so the device is told that they expired. It may be unable to
         // tell by itself when to stop waiting.
-        let last_task = self.flows.get(&id).filter(|_| done && id.class == Class::Task);
+        let last_task = self.io.flows.get(&id).filter(|_| done && id.class == Class::Task);
         let last_task = last_task.and_then(|flow| flow.held().without(ending).last());
         for held in firsts.iter().filter(|held| Some(held.seq) < last_task) {
             self.note_awaited(id, held, Told::Expired, Duration::ZERO);
@@ -114,8 +115,9 @@ impl Source<'_> {
     /// Raises `overdue` where it is news. A copy that has come back is of a message that was settled long ago, unless a
     /// disk has been lost since. Then nobody here can tell, so its warning is marked.
     fn warn_of(&mut self, id: FlowId, firsts: &[Held]) -> bool {
-        let overdue = self.flow_mut(id).overdue.clone();
-        let was_lost = |held: &Held| id.epoch != self.epoch && self.may_predate_loss(held.stamp, 0);
+        let overdue = self.io.flow_mut(id).overdue.clone();
+        let was_lost =
+            |held: &Held| id.epoch != self.io.epoch && self.inbox.may_predate_loss(held.stamp, self.io.clock);
         let may_be_open = |held: &&Held| held.origin != Origin::Received || was_lost(held);
         let news: Vec<&Held> = firsts.iter().filter(may_be_open).filter(|held| !overdue.contains(held.seq)).collect();
         if news.iter().any(|held| held.origin == Origin::Received) && !self.note_outdated_start(id.epoch) {
@@ -135,8 +137,8 @@ impl Source<'_> {
         loop {
             let (done, finished) = self.for_each_batch(id, pieces, &mut step);
             if !done.is_empty() {
-                self.flows.entry(id).or_default().discard(&done, Proof::Concluded(CONCLUDED), self.vault);
-                self.dirty.insert(id);
+                self.io.flows.entry(id).or_default().discard(&done, Proof::Concluded(CONCLUDED), self.io.vault);
+                self.io.out.replan(id);
             }
             if finished || done.is_empty() {
                 return finished;
@@ -152,7 +154,8 @@ impl Source<'_> {
         pieces: &Ranges,
         mut step: impl FnMut(&mut Self, &[Held]) -> bool,
     ) -> (Ranges, bool) {
-        let firsts = self.flows.get(&id).map(|flow| flow.among(pieces).filter(|held| held.is_first).copied().collect());
+        let firsts =
+            self.io.flows.get(&id).map(|flow| flow.among(pieces).filter(|held| held.is_first).copied().collect());
         let firsts: Vec<Held> = firsts.unwrap_or_default();
         let done: usize = firsts.chunks(PER_BATCH / 4).take_while(|batch| step(self, batch)).map(<[Held]>::len).sum();
         (firsts[..done].iter().map(Held::onward).collect(), done == firsts.len())

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 
+use super::Source;
 use crate::api::{BEST_POST, Posts, Refusal};
-use crate::context::Source;
 use crate::core::every_epoch_of;
 
 /// A choice is final, so a node that has just started gives its neighbours this long to tell it of a post.
@@ -35,21 +35,22 @@ impl AlertLimit {
 
 impl Source<'_> {
     pub(super) fn check_rate(&self, to: NodeId, class: Class) -> Result<(), Refusal> {
-        let allows = || self.outbox.alert_limit.allows(self.keyring.is_post(to).then_some(to), self.now());
+        let allows = || self.outbox.alert_limit.allows(self.io.keyring.is_post(to).then_some(to), self.io.now());
         if class != Class::Alert || allows() { Ok(()) } else { Err(Refusal::RateLimited) }
     }
 
     pub fn posts(&self) -> Result<Posts, Refusal> {
-        let (all, now) = (self.keyring.other_posts(), self.now());
-        let reached = || all.iter().filter_map(|&post| Some((self.router.route(post)?.cost, post))).min();
-        let heard_of = || all.iter().filter_map(|&post| Some((self.scheme.expected_wait(post, now)?, post))).min();
+        let (all, now) = (self.io.keyring.other_posts(), self.io.now());
+        let reached = || all.iter().filter_map(|&post| Some((self.io.mesh.router().route(post)?.cost, post))).min();
+        let heard_of =
+            || all.iter().filter_map(|&post| Some((self.io.mesh.scheme.expected_wait(post, now)?, post))).min();
         // With no news, what waits on the disk is the only trace of an earlier choice.
         let has_waiting = |&&destination: &&NodeId| {
-            let readings = FlowId { destination, source: self.me, class: Class::Reading, epoch: self.epoch };
-            self.flows.range(every_epoch_of(readings)).any(|(_, flow)| flow.all().next().is_some())
+            let readings = FlowId { destination, source: self.io.me, class: Class::Reading, epoch: self.io.epoch };
+            self.io.flows.range(every_epoch_of(readings)).any(|(_, flow)| flow.all().next().is_some())
         };
         let first = all.first().ok_or(Refusal::NoPost)?;
-        let may_guess = all.len() == 1 || self.clock.uptime() >= FINDING;
+        let may_guess = all.len() == 1 || self.io.clock.uptime() >= FINDING;
         let best = (reached().map(|(_, post)| post))
             .or_else(|| heard_of().map(|(_, post)| post))
             .or_else(|| may_guess.then(|| *all.iter().find(has_waiting).unwrap_or(first)));
@@ -67,6 +68,6 @@ impl Source<'_> {
 
     /// Whether an earlier try of a message that is addressed `to` can have been given this `destination`.
     pub(super) fn may_mean(&self, to: NodeId, destination: NodeId) -> bool {
-        to == destination || (to == BEST_POST && self.keyring.is_post(destination))
+        to == destination || (to == BEST_POST && self.io.keyring.is_post(destination))
     }
 }

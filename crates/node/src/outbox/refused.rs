@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
-use embermesh_routing::Demand;
 
 use super::Outbox;
-use crate::context::Source;
+use super::Source;
 
 /// How long a refused message is taken to be waiting.
 const RETRIED_WITHIN: Duration = Duration::from_secs(30);
@@ -21,12 +20,13 @@ impl Outbox {
 impl Source<'_> {
     /// Only a lookup shows whether a device can be reached, and otherwise only what is in the store starts one.
     pub fn seek_for_refused(&mut self, destination: NodeId) {
-        let (now, sought) = (self.now(), &mut self.outbox.refused_until);
+        let (now, sought) = (self.io.now(), &mut self.outbox.refused_until);
         sought.retain(|_, until| *until > now);
-        if self.router.route(destination).is_none() && (sought.len() < MOST_SOUGHT || sought.contains_key(&destination))
+        if self.io.mesh.router().route(destination).is_none()
+            && (sought.len() < MOST_SOUGHT || sought.contains_key(&destination))
         {
             sought.insert(destination, now + RETRIED_WITHIN);
-            self.router.seek(destination, self.keyring.is_post(destination), Demand::Owed, now);
+            self.io.mesh.seek(destination, self.io.keyring.is_post(destination), now);
         }
     }
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire};
 
+use super::Source;
 use super::alike::as_ranges;
 use super::numbering::BookingState;
 use super::{Awaited, Told};
 use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
-use crate::context::Source;
 use crate::flow::Held;
 use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
 use crate::notes::{Note, Origin};
@@ -52,16 +52,16 @@ impl Source<'_> {
         if reports.is_empty() {
             return true;
         }
-        let fits = self.vault.can_settle(reports.to_bytes().len());
+        let fits = self.io.vault.can_settle(reports.to_bytes().len());
         if fits {
             let indexed = (self.outbox.reports.end()..).zip(&reports);
             self.outbox
                 .marked
                 .add(&indexed.filter(|(_, one)| self.may_be_outdated(one.id)).map(|(at, _)| at).collect());
             self.outbox.marked.remove(0..self.outbox.reports.retained_from());
-            self.outbox.reports.append(reports.clone(), self.vault);
-            self.outbox.reports.pack_if_due(self.vault);
-            self.outbox.safekeeping.handle_unread(self.clock.now());
+            self.outbox.reports.append(reports.clone(), self.io.vault);
+            self.outbox.reports.pack_if_due(self.io.vault);
+            self.outbox.safekeeping.handle_unread(self.io.clock.now());
             self.note_ended(&reports);
         }
         fits
@@ -77,12 +77,14 @@ impl Source<'_> {
             .iter()
             .filter(|one| may_return(one.id.flow))
             .for_each(|one| by_flow.entry(one.id.flow).or_default().push((one, self.pieces_of(one.id))));
-        by_flow.iter().for_each(|(&flow, ends)| self.outbox.ended.note_reported(flow, ends, self.clock, self.vault));
+        by_flow
+            .iter()
+            .for_each(|(&flow, ends)| self.outbox.ended.note_reported(flow, ends, self.io.clock, self.io.vault));
     }
 
     /// Only the first, if the message is no longer here.
     fn pieces_of(&self, id: MessageId) -> Range<Seq> {
-        let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(Held::onward);
+        let held = self.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(Held::onward);
         let awaited = || self.outbox.awaiting(id).as_ref().map(Awaited::pieces);
         held.or_else(awaited).unwrap_or(id.seq..id.seq.saturating_add(1))
     }
@@ -94,29 +96,29 @@ impl Source<'_> {
     }
 
     pub fn read_reports(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
-        self.outbox.reports.admit(reader, read, self.clock.now(), self.vault)?;
-        self.vault.room_to_acknowledge()?;
+        self.outbox.reports.admit(reader, read, self.io.clock.now(), self.io.vault)?;
+        self.io.vault.room_to_acknowledge()?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
             if !self.outbox.reports.is_new_to(position.place) {
                 self.note_outdated(Some(position.place.epoch));
             }
-            self.outbox.reports.brand(position.place.revision, self.vault);
+            self.outbox.reports.brand(position.place.revision, self.io.vault);
             self.mark_outdated();
             self.outbox.lineage.learn(position.place.epoch);
         }
-        self.outbox.unread_since.take().into_iter().for_each(|(_, slot)| self.vault.erase(slot));
+        self.outbox.unread_since.take().into_iter().for_each(|(_, slot)| self.io.vault.erase(slot));
         let log = &mut self.outbox.reports;
         // Until the application has a position from this start, it cannot show a disk from before it to be old.
         let wait = if self.outbox.has_a_past && !log.is_open() { Duration::ZERO } else { read.wait };
         let read = &Read { wait, ..*read };
-        let index = log.present(read, self.vault);
-        log.acknowledge(index, self.vault);
-        self.trim_retained();
-        self.dirty.extend(self.outbox.safekeeping.handle_read(index).map(|message| message.flow));
+        let index = log.present(read, self.io.vault);
+        log.acknowledge(index, self.io.vault);
+        self.clearing().trim_retained();
+        self.io.out.replan_all(self.outbox.safekeeping.handle_read(index).map(|message| message.flow));
         let log = &mut self.outbox.reports;
-        if let Some(displaced) = log.wait(request, read, self.clock.now()) {
+        if let Some(displaced) = log.wait(request, read, self.io.clock.now()) {
             let page = log.empty_page();
-            self.reply_when_synced(displaced.request, Reply::Reports(page));
+            self.io.reply_when_synced(displaced.request, Reply::Reports(page));
         }
         self.serve_reports();
         Ok(())
@@ -125,30 +127,30 @@ impl Source<'_> {
     pub fn serve_reports(&mut self) -> Option<()> {
         let log = &self.outbox.reports;
         let waiter = log.waiter.as_ref()?;
-        let items = one_by_one(log.readable(self.vault)?);
+        let items = one_by_one(log.readable(self.io.vault)?);
         let items = items.map(|(report, after)| (self.as_served(report, after - 1), log.position(after)));
-        let page: Page<Report> = log.page(items.take(waiter.max_entries).collect(), self.clock.now())?;
-        self.replies.push_back((self.outbox.reports.waiter.take()?.request, Reply::Reports(page)));
+        let page: Page<Report> = log.page(items.take(waiter.max_entries).collect(), self.io.clock.now())?;
+        self.io.out.reply(self.outbox.reports.waiter.take()?.request, Reply::Reports(page));
         Some(())
     }
 
     pub fn watch_reports(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
-        self.outbox.reports.watch(request, watch, None, self.clock.now(), self.vault)?;
+        self.outbox.reports.watch(request, watch, None, self.io.clock.now(), self.io.vault)?;
         self.show_reports();
         Ok(())
     }
 
     /// Answers the watchers that have something to see, or have waited long enough.
     pub fn show_reports(&mut self) {
-        for watcher in self.outbox.reports.watchers.take(self.vault) {
+        for watcher in self.outbox.reports.watchers.take(self.io.vault) {
             let log = &self.outbox.reports;
             let mut view = watcher.empty_view(log.retained_from());
-            for (report, after) in one_by_one(log.synced_from(view.next.index, self.vault)).take(watcher.most) {
+            for (report, after) in one_by_one(log.synced_from(view.next.index, self.io.vault)).take(watcher.most) {
                 view.next.index = after;
                 view.items.push((self.as_served(report, after - 1), view.next));
             }
-            if let Some((request, view)) = self.outbox.reports.watchers.answer(watcher, view, self.clock.now()) {
-                self.replies.push_back((request, Reply::ReportsView(view)));
+            if let Some((request, view)) = self.outbox.reports.watchers.answer(watcher, view, self.io.clock.now()) {
+                self.io.out.reply(request, Reply::ReportsView(view));
             }
         }
     }
@@ -156,7 +158,7 @@ impl Source<'_> {
     /// Decides once for each report, so that an owner and its watchers see the same, whenever they look.
     pub(super) fn mark_outdated(&mut self) {
         // Such a store may have lost any report and kept the log's marks, so no position shows how old it is.
-        if self.vault.store().was_overlaid() {
+        if self.io.vault.store().was_overlaid() {
             self.note_outdated(None);
         }
         let outdated = one_by_one(self.outbox.reports.items_from(0)).filter(|(one, _)| self.may_be_outdated(one.id));
@@ -179,12 +181,12 @@ impl Source<'_> {
 
     /// Whether this start stored an open message, as it does a retry. Then no old disk has brought it back.
     fn is_new_here(&self, id: MessageId) -> bool {
-        self.stored_at(id) >= Some(self.clock.start_stamp().at)
+        self.stored_at(id) >= Some(self.io.clock.start_stamp().at)
     }
 
     /// The steady time at which an open message was stored. A copy that has come back has none.
     fn stored_at(&self, id: MessageId) -> Option<u64> {
-        let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq));
+        let held = self.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq));
         match self.outbox.awaiting(id) {
             Some(one) => (!matches!(one.told, Told::Hearsay | Told::Unknown)).then_some(one.stamp.at),
             None => held.filter(|held| held.origin != Origin::Received).map(|held| held.stamp.at),
@@ -194,9 +196,9 @@ impl Source<'_> {
     /// Has the warnings about a lost start's messages marked. Returns whether there was room.
     pub(super) fn note_outdated_start(&mut self, start: Epoch) -> bool {
         let (outdated, slot) = &mut self.outbox.outdated;
-        if !outdated.contains(&start) && self.vault.can_settle(outdated.to_bytes().len() + MARKS_BYTES) {
+        if !outdated.contains(&start) && self.io.vault.can_settle(outdated.to_bytes().len() + MARKS_BYTES) {
             outdated.push(start);
-            self.vault.rewrite(slot, &Note::Outdated(outdated.clone()));
+            self.io.vault.rewrite(slot, &Note::Outdated(outdated.clone()));
         }
         outdated.contains(&start)
     }
@@ -206,9 +208,9 @@ impl Source<'_> {
     /// So the disk takes three random bits as its brand. Positions carry the brands of all the disks that their reader has
     /// known, as a Bloom filter. A false match only marks a warning needlessly.
     pub fn note_empty_disk(&mut self) {
-        let digest = blake3::hash(&self.epoch.to_bytes());
+        let digest = blake3::hash(&self.io.epoch.to_bytes());
         let bits = digest.as_bytes()[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % BRAND_BITS));
-        self.outbox.reports.brand(bits, self.vault);
+        self.outbox.reports.brand(bits, self.io.vault);
     }
 
     /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.
@@ -217,7 +219,7 @@ impl Source<'_> {
     fn note_outdated(&mut self, last_read: Option<Epoch>) {
         let copied_in = last_read.filter(|_| self.outbox.reports.last_served_in() == last_read);
         let since = copied_in.map_or(Vec::new(), |start| self.outbox.lineage.since(start).to_vec());
-        let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
+        let own = self.io.flows.iter().filter(|(id, _)| id.source == self.io.me);
         let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));
         let later = self.outbox.unread_since.as_ref().filter(|_| copied_in.is_some());
         let is_later = |id: &MessageId| later.is_some_and(|&(at, _)| self.stored_at(*id) >= Some(at));
@@ -225,12 +227,12 @@ impl Source<'_> {
         let open = held.chain(awaited).filter(|&id| !self.is_new_here(id));
         let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id);
         let epochs: BTreeSet<Epoch> = open.chain(unread).filter(|id| !is_later(id)).map(|id| id.flow.epoch).collect();
-        self.outbox.lineage.handle_old_disk(&since, self.vault);
+        self.outbox.lineage.handle_old_disk(&since, self.io.vault);
         let (outdated, slot) = &mut self.outbox.outdated;
-        *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch && !since.contains(&epoch)).collect();
+        *outdated = epochs.into_iter().filter(|&epoch| epoch != self.io.epoch && !since.contains(&epoch)).collect();
         // Reading is what frees a full store, so it cannot wait for this.
-        if self.vault.can_note(outdated.to_bytes().len() + MARKS_BYTES) {
-            self.vault.rewrite(slot, &Note::Outdated(outdated.clone()));
+        if self.io.vault.can_note(outdated.to_bytes().len() + MARKS_BYTES) {
+            self.io.vault.rewrite(slot, &Note::Outdated(outdated.clone()));
         }
     }
 }

@@ -11,10 +11,10 @@ use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, NodeId, Ranges
 use embermesh_trust::Signature;
 
 use super::Outbox;
+use super::Source;
 use super::alike::{Alike, as_ranges, in_log_order};
 use super::reports::{PER_BATCH, one_by_one};
 use crate::api::{Outcome, Report};
-use crate::context::Source;
 use crate::control::Control;
 use crate::flow::Flow;
 
@@ -160,8 +160,8 @@ impl Outbox {
 impl Source<'_> {
     pub(super) fn lodge_reports(&mut self) {
         let is_due =
-            self.now() >= self.outbox.safekeeping.lodged_at + RETURNED_WITHIN.first && self.newcomer().is_some();
-        let (now, log, keeping) = (self.clock.now(), &self.outbox.reports, &mut self.outbox.safekeeping);
+            self.io.now() >= self.outbox.safekeeping.lodged_at + RETURNED_WITHIN.first && self.newcomer().is_some();
+        let (now, log, keeping) = (self.io.clock.now(), &self.outbox.reports, &mut self.outbox.safekeeping);
         keeping.lodge_at = None;
         if (is_due || now >= keeping.away.1) && !keeping.away.0.is_empty() {
             (keeping.away.0, keeping.failures) = (Ranges::default(), keeping.failures + 1);
@@ -172,7 +172,7 @@ impl Source<'_> {
             (keeping.lodge_at, keeping.has_more) = (Some(keeping.away.1.min(now + LODGED_AT_THE_LATEST)), true);
             return;
         }
-        let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.lodged(self.epoch));
+        let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.lodged(self.io.epoch));
         let reports = exposed.iter().flat_map(|indexes| {
             one_by_one(log.items_from(indexes.start)).take_while(move |&(_, after)| after <= indexes.end)
         });
@@ -198,7 +198,9 @@ impl Source<'_> {
 
     /// A neighbour that has come to stay since the last lodging. The others' failures say nothing of it.
     fn newcomer(&self) -> Option<NodeId> {
-        self.neighbours()
+        self.io
+            .mesh
+            .neighbours()
             .find(|one| one.stays_put() && one.met_at > self.outbox.safekeeping.lodged_at)
             .map(|one| one.node)
     }
@@ -206,18 +208,22 @@ impl Source<'_> {
     /// Keys of `node` are revoked, so what it signed or returned may be no second copy. Whatever still is comes up again.
     pub fn review_lodgings(&mut self, node: NodeId) {
         let keeping = &mut self.outbox.safekeeping;
-        let suspect = keeping.unanswered.extract_if(.., |message, _| [self.me, message.flow.source].contains(&node));
+        let suspect = keeping.unanswered.extract_if(.., |message, _| [self.io.me, message.flow.source].contains(&node));
         let flows: Vec<_> = suspect.map(|(message, _)| message.flow).collect();
         if !flows.is_empty() {
-            keeping.handle_unread(self.clock.now());
-            self.dirty.extend(flows);
+            keeping.handle_unread(self.io.clock.now());
+            self.io.out.replan_all(flows);
         }
     }
 
     fn lodge(&mut self, reports: Vec<(u64, Report)>) -> Option<()> {
         // One that has long been in earshot is the likeliest to be there after a loss.
-        let mut neighbours: Vec<_> =
-            self.neighbours().map(|one| (one.role.is_carrier(), one.met_at, one.round_trip, one.node)).collect();
+        let mut neighbours: Vec<_> = self
+            .io
+            .mesh
+            .neighbours()
+            .map(|one| (one.role.is_carrier(), one.met_at, one.round_trip, one.node))
+            .collect();
         neighbours.sort_unstable();
         let newcomer = self.newcomer().filter(|_| self.outbox.safekeeping.failures_in_a_row > 0);
         if let Some(place) = neighbours.iter().position(|&(.., node)| Some(node) == newcomer) {
@@ -225,16 +231,16 @@ impl Source<'_> {
         }
         let Safekeeping { failures, failures_in_a_row, .. } = self.outbox.safekeeping;
         let &(.., round_trip, neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
-        self.outbox.safekeeping.lodged_at = self.clock.now();
-        if !self.room().has_room_to_lodge(self.me, neighbour) {
+        self.outbox.safekeeping.lodged_at = self.io.clock.now();
+        if !self.room().has_room_to_lodge(self.io.me, neighbour) {
             return None;
         }
-        self.outbox.reports.note_start(self.vault)?;
+        self.outbox.reports.note_start(self.io.vault)?;
         let indexes: Ranges = reports.iter().map(|&(index, _)| index).collect();
         let reports = as_ranges(reports);
-        let signature = self.keyring.sign_for_itself(&digest(self.epoch, &reports));
-        self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.epoch, reports, signature })).ok()?;
-        let (now, (away, until)) = (self.clock.now(), &mut self.outbox.safekeeping.away);
+        let signature = self.io.keyring.sign_for_itself(&digest(self.io.epoch, &reports));
+        self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.io.epoch, reports, signature })).ok()?;
+        let (now, (away, until)) = (self.io.clock.now(), &mut self.outbox.safekeeping.away);
         if away.is_empty() {
             *until = match failures_in_a_row.checked_sub(MOST_PASSED_OVER.min(neighbours.len() as u32 - 1)) {
                 None => now + PASSED_OVER_AFTER + 4 * round_trip,
@@ -254,9 +260,9 @@ impl Source<'_> {
 
     /// Returns whether the neighbour need keep them no longer.
     pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, reports, signature }: Lodged) -> bool {
-        let is_genuine = self.keyring.has_signed(&digest(epoch, &reports), &signature);
+        let is_genuine = self.io.keyring.has_signed(&digest(epoch, &reports), &signature);
         let stored = |flow: &Flow| Some(flow.bytes_of(&flow.get(message.seq)?.onward().into()));
-        let bytes = self.flows.get(&message.flow).and_then(|flow| stored(flow)).unwrap_or(0);
+        let bytes = self.io.flows.get(&message.flow).and_then(|flow| stored(flow)).unwrap_or(0);
         let reports = if is_genuine { in_log_order(&reports) } else { Vec::new() };
         let Some((last, report)) = reports.last() else { return true };
         let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
@@ -267,10 +273,11 @@ impl Source<'_> {
         let unread: Ranges =
             reports.iter().map(|&(index, _)| index).filter(|&index| index >= log.acknowledged()).collect();
         if keeping.has_more {
-            self.clock.now().bring_forward(&mut keeping.lodge_at);
+            self.io.clock.now().bring_forward(&mut keeping.lodge_at);
         }
-        self.dirty
-            .extend(keeping.handle_returned(message, Kept { epoch, unread, bytes }).into_iter().map(|part| part.flow));
+        self.io.out.replan_all(
+            keeping.handle_returned(message, Kept { epoch, unread, bytes }).into_iter().map(|part| part.flow),
+        );
         !keeping.is_unanswered(message)
     }
 
@@ -302,7 +309,7 @@ impl Source<'_> {
         }
         let is_done = (is_sure
             || reports.iter().all(|one| !is_warning(one) || self.note_outdated_start(one.id.flow.epoch)))
-            && self.vault.can_note(2 * reports.to_bytes().len())
+            && self.io.vault.can_note(2 * reports.to_bytes().len())
             && reports.chunks(PER_BATCH).all(|batch| self.report(batch.to_vec()));
         // An old disk may still have these as open, and would warn of them.
         if is_done {

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
 
 use super::Booking;
+use super::Source;
 use super::numbering::LAPSES_AFTER;
 use super::unsent::KEPT_FOR;
 use crate::clock::{Age, Moment, Stamp};
-use crate::context::Source;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
@@ -66,37 +66,38 @@ impl Source<'_> {
     /// It goes into the commit of the messages that the flow has just accepted.
     pub(super) fn save_passed_bookings(&mut self, flow: FlowId) {
         let is_needed = || self.outbox.unused.get(flow).is_some() || self.outbox.yet_to_send(flow).iter().len() > 1;
-        if flow.epoch == self.epoch && is_needed() && !self.save_unused(flow) {
+        if flow.epoch == self.io.epoch && is_needed() && !self.save_unused(flow) {
             // A booking that has been used must not pass for one that cannot have expired here.
-            self.outbox.unused.forget(flow, self.vault);
+            self.outbox.unused.forget(flow, self.io.vault);
         }
     }
 
     pub(super) fn save_refused_booking(&mut self, booking: Booking) {
         let has_waited =
-            self.unused_until(booking).is_some_and(|then| self.clock.steady_ms() >= then.at + NOTED_AGAIN_AFTER_MS);
+            self.unused_until(booking).is_some_and(|then| self.io.clock.steady_ms() >= then.at + NOTED_AGAIN_AFTER_MS);
         let flow = booking.id.flow;
         if has_waited && self.outbox.yet_to_send(flow).covers(booking.pieces()) && self.save_unused(flow) {
-            self.vault.sync();
+            self.io.vault.sync();
         }
     }
 
     /// Returns whether it has written anything.
     fn save_unused(&mut self, flow: FlowId) -> bool {
         let pieces = self.outbox.yet_to_send(flow).intersection(&(0..self.outbox.next_seq(flow)).into());
-        let unused = Unused { flow, pieces, noted: self.clock.stamp(Age::default()) };
+        let unused = Unused { flow, pieces, noted: self.io.clock.stamp(Age::default()) };
         let all = &mut self.outbox.unused;
         if unused.pieces.is_empty() {
             return false;
         }
-        if all.get(flow).is_none() && all.0.len() as u64 >= self.vault.store().capacity_bytes() / STORE_BYTES_A_FLOW {
+        if all.get(flow).is_none() && all.0.len() as u64 >= self.io.vault.store().capacity_bytes() / STORE_BYTES_A_FLOW
+        {
             let oldest = all.0.values().map(|(one, _)| (one.noted.at, one.flow)).min();
-            oldest.into_iter().for_each(|(_, flow)| all.forget(flow, self.vault));
+            oldest.into_iter().for_each(|(_, flow)| all.forget(flow, self.io.vault));
         }
-        let fits = self.vault.can_note(unused.to_bytes().len());
+        let fits = self.io.vault.can_note(unused.to_bytes().len());
         if fits {
-            let slot = self.vault.write(&Note::Unused(unused.clone()));
-            all.recover(unused, slot, self.vault);
+            let slot = self.io.vault.write(&Note::Unused(unused.clone()));
+            all.recover(unused, slot, self.io.vault);
         }
         fits
     }
@@ -105,8 +106,8 @@ impl Source<'_> {
     pub(super) fn forget_old_bookings(&mut self) {
         let is_over = |&flow: &FlowId, (unused, _): &mut (Unused, NoteSlot)| {
             let kept_for = if unused.pieces.iter().len() <= HARMLESS_RANGES { KEPT_FOR } else { LAPSES_AFTER };
-            flow.epoch != self.epoch && self.clock.least_age(unused.noted) > kept_for
+            flow.epoch != self.io.epoch && self.io.clock.least_age(unused.noted) > kept_for
         };
-        self.outbox.unused.0.extract_if(.., is_over).for_each(|(_, (_, slot))| self.vault.erase(slot));
+        self.outbox.unused.0.extract_if(.., is_over).for_each(|(_, (_, slot))| self.io.vault.erase(slot));
     }
 }

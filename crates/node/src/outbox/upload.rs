@@ -7,10 +7,10 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use sha2::{Digest as _, Sha256};
 
 use super::Draft;
+use super::Source;
 use super::identity::Identity;
 use crate::api::{Accepted, Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
 use crate::clock::Age;
-use crate::context::Source;
 use crate::flow::Held;
 use crate::keys::digest;
 use crate::notes::Origin;
@@ -47,7 +47,7 @@ impl Source<'_> {
     pub fn begin_upload(&mut self, request: RequestId, envelope: Envelope, len: u64) -> Option<Reply> {
         // Two tries of one message may overlap, so an upload is not named by its message.
         self.outbox.uploads_begun += 1;
-        let flow = FlowId { destination: envelope.to, source: self.me, class: envelope.class, epoch: self.epoch };
+        let flow = FlowId { destination: envelope.to, source: self.io.me, class: envelope.class, epoch: self.io.epoch };
         let name = MessageId { flow, seq: MAX_SEQ + self.outbox.uploads_begun };
         if envelope.class == Class::Task && len <= MAX_INLINE_BYTES {
             return self.gather(request, name, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);
@@ -82,8 +82,8 @@ impl Source<'_> {
             Ok(()) if upload.received < upload.len => {
                 self.outbox.uploads.insert(name, upload);
                 // Holding the reply back is what stops a fast client from filling memory with unwritten pieces.
-                let (must_wait, reply) = (self.vault.store().wants_commit(), Reply::Uploading(name));
-                return if must_wait { self.reply_when_synced(request, reply) } else { Some(reply) };
+                let (must_wait, reply) = (self.io.vault.store().wants_commit(), Reply::Uploading(name));
+                return if must_wait { self.io.reply_when_synced(request, reply) } else { Some(reply) };
             }
             verdict => verdict.and_then(|()| self.finish_upload(&mut upload)),
         };
@@ -124,8 +124,8 @@ impl Source<'_> {
         if let Some(first) = self.id_under(key, envelope.to, envelope.class, Some(body))? {
             return self.repeat(first, envelope);
         }
-        self.vault.room_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
-        draft.stamp = self.clock.stamp(Age::default());
+        self.io.vault.room_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
+        draft.stamp = self.io.clock.stamp(Age::default());
         self.write_piece(draft, &upload.partial)?;
         self.date_from_last_piece(draft.id.flow, draft.pieces());
         self.accept(draft, key, Some(body))
@@ -133,7 +133,7 @@ impl Source<'_> {
 
     /// The disk has the earlier pieces of each upload with the stamp of its beginning.
     pub(super) fn recover_uploaded(&mut self) {
-        let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
+        let own = self.io.flows.iter().filter(|(id, _)| id.source == self.io.me);
         let large = own.flat_map(|(&id, flow)| {
             flow.whole_messages(flow.held()).filter(|first| first.to_end > 1).map(move |first| (id, first.onward()))
         });
@@ -142,7 +142,7 @@ impl Source<'_> {
 
     /// A lifetime begins when the last piece is written. A message that has come back, even in part, keeps its ages.
     fn date_from_last_piece(&mut self, id: FlowId, message: Range<Seq>) {
-        let (now, flow) = (self.now(), self.flow_mut(id));
+        let (now, flow) = (self.io.now(), self.io.flow_mut(id));
         let pieces: Vec<Held> = flow.among(&Ranges::from(message).without(flow.damaged())).copied().collect();
         if let Some(last) = pieces.last().filter(|_| pieces.iter().all(|held| held.origin != Origin::Received)) {
             pieces.iter().for_each(|&held| _ = flow.holdings.replace(Held { stamp: last.stamp, ..held }));
@@ -172,7 +172,7 @@ impl Source<'_> {
         }
         while let Some(draft) = upload.draft.as_mut().filter(|_| !bytes.is_empty()) {
             if upload.partial.len() == PIECE_BYTES {
-                self.vault.room_to_note(PIECE_BYTES)?;
+                self.io.vault.room_to_note(PIECE_BYTES)?;
                 self.write_piece(draft, &upload.partial)?;
                 upload.partial.clear();
             }
@@ -184,7 +184,7 @@ impl Source<'_> {
     }
 
     fn refuse_upload(&mut self, refusal: Refusal) -> Option<Reply> {
-        self.counters.submissions_refused += 1;
+        self.io.counters.submissions_refused += 1;
         Some(Reply::Submitted(vec![Err(refusal)]))
     }
 }

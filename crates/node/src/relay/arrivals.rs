@@ -9,7 +9,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::queries::{LONGEST_WAIT, Outgoing, Query};
 use super::suspicion::SILENCE;
-use crate::context::Context;
+use crate::core::Core;
 use crate::flow::{DatedRanges, Flow};
 use crate::status::PIECE_BYTES;
 use crate::wire::{MOST_RANGES, Pending, Purpose, Record, SharedNotice};
@@ -70,7 +70,7 @@ impl Flow {
     }
 }
 
-impl Context<'_> {
+impl Core {
     /// What this destination has to sign in answer to `query`, of which `missing` are not here.
     pub(super) fn pending(&self, query: &Query, missing: &Ranges) -> Option<Pending> {
         let (id, flow) = (query.flow, self.flows.get(&query.flow)?);
@@ -98,7 +98,7 @@ impl Context<'_> {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !self.clock.is_guessing()) else { return };
         let queued = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
         let waiting = flow.held().without(&flow.in_doubt).without(&queued);
-        let late = flow.among(&waiting).filter(|held| !held.is_in_time(id.class, self.clock)).map(|held| held.seq);
+        let late = flow.among(&waiting).filter(|held| !held.is_in_time(id.class, &self.clock)).map(|held| held.seq);
         flow.holdings.mark_damaged(&late.collect());
     }
 }

@@ -4,9 +4,9 @@
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 
-use crate::context::Context;
 use crate::core::Core;
 use crate::flow::{Flow, Held, Proof};
+use crate::io::Io;
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Record};
 
@@ -64,7 +64,7 @@ impl Core {
     }
 }
 
-impl<Part> Context<'_, Part> {
+impl Io<'_> {
     /// Tells every neighbour that counts on this node for `pieces` that it does not have them.
     pub fn give_back(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
@@ -77,7 +77,7 @@ impl<Part> Context<'_, Part> {
             exchange.forget(pieces);
         }
         for (peer, record) in returns {
-            self.tell(peer, lane_of(id.class), record);
+            self.mesh.tell(peer, lane_of(id.class), record);
         }
     }
 
@@ -87,7 +87,7 @@ impl<Part> Context<'_, Part> {
         tracing::warn!(?id, count = pieces.count(), "stored pieces are damaged; asking the neighbours for them");
         flow.holdings.mark_damaged(&pieces.intersection(flow.kept()));
         flow.discard(&pieces.without(flow.kept()), Proof::Unusable, self.vault);
-        self.dirty.insert(id);
+        self.out.replan(id);
         self.give_back(id, pieces);
     }
 }

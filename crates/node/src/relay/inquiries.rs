@@ -62,9 +62,9 @@ impl Core {
 
     fn answer_as_destination(&mut self, from: NodeId, mut query: Query) {
         let (id, now) = (query.flow, self.now());
-        self.shared().distrust_ages(id);
+        self.distrust_ages(id);
         let here = self.already_here(id);
-        if let Some(pending) = self.shared().pending(&query, &query.pieces.without(&here)) {
+        if let Some(pending) = self.pending(&query, &query.pieces.without(&here)) {
             query.pieces.subtract(&pending.stored.union(&pending.no_room));
             self.shared().after_sync(Effect::Attest(id, pending));
         }

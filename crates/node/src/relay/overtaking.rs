@@ -7,7 +7,7 @@
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
-use crate::context::Context;
+use crate::core::Core;
 use crate::flow::{Exchange, Flow, Held};
 
 /// About what the smallest relay lets pass when it is full.
@@ -48,7 +48,7 @@ impl Flow {
     }
 }
 
-impl Context<'_> {
+impl Core {
     /// How far the pieces that the destination has no room for are known to reach, for a refusal to `peer`.
     pub(super) fn blocked_below(&self, peer: NodeId, id: FlowId) -> Option<Seq> {
         let last = if id.destination == self.me {

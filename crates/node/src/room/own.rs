@@ -6,10 +6,11 @@ use embermesh_store::Full;
 use super::Room;
 use super::{FINISHING, HALF_OF_THE_CAP, LODGED_REFUSING_FROM, OWN, PASSING_SHARE, URGENT};
 use crate::api::Refusal;
-use crate::context::Source;
 use crate::core::flows_to;
 use crate::flow::Flow;
+use crate::handles::OutboxRoom;
 use crate::outbox::PIECE_OVERHEAD;
+use crate::outbox::Source;
 use crate::status::PIECE_BYTES;
 
 /// What large tasks leave for a *trickle*: a few messages to a destination that can be reached, which will soon be gone
@@ -97,7 +98,7 @@ impl Source<'_> {
         };
         // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
         fits(self).or_else(|_| self.room().fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
-            self.evict_spares(bytes);
+            self.clearing().evict_spares(bytes);
             let verdict = self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self));
             if verdict.is_err() && id.class == Class::Control && self.admit_beyond_levels(id, bytes) {
                 return Ok(());
@@ -108,7 +109,7 @@ impl Source<'_> {
 
     /// What may stay for as long as a message does stops where this node's readings do, and leaves room for alerts.
     pub fn admit_lasting_control(&mut self, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
-        let id = FlowId { destination, source: self.me, class: Class::Reading, epoch: self.epoch };
+        let id = FlowId { destination, source: self.io.me, class: Class::Reading, epoch: self.io.epoch };
         self.admit_own(id, bytes + PIECE_OVERHEAD).map_err(|full| self.room().refusal_for(full, bytes))
     }
 
@@ -116,10 +117,10 @@ impl Source<'_> {
     /// level, and one that can leave at once may use the reserve.
     fn admit_beyond_levels(&mut self, id: FlowId, bytes: u64) -> bool {
         let mut admitted = std::mem::take(&mut self.outbox.beyond_levels);
-        admitted.retain(|&message| self.is_holding(message));
-        let has_room = match self.router.route(id.destination) {
-            Some(_) => admitted.len() < MOST_BEYOND_LEVELS && self.vault.can_settle(bytes as usize / 2),
-            None => admitted.len() < MOST_BEYOND_LEVELS / 4 && self.vault.can_note(bytes as usize / 2),
+        admitted.retain(|&message| self.io.is_holding(message));
+        let has_room = match self.io.mesh.router().route(id.destination) {
+            Some(_) => admitted.len() < MOST_BEYOND_LEVELS && self.io.vault.can_settle(bytes as usize / 2),
+            None => admitted.len() < MOST_BEYOND_LEVELS / 4 && self.io.vault.can_note(bytes as usize / 2),
         };
         let fits = has_room && admitted.iter().all(|message| message.flow.destination != id.destination);
         admitted.extend(fits.then(|| MessageId { flow: id, seq: self.outbox.next_seq(id) }));
@@ -130,7 +131,7 @@ impl Source<'_> {
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
     /// store, since no delivery could make more room for it.
     fn fits_as_own_trickle(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes() == 0);
+        let is_alone = self.outbox.bytes_reserved() == 0 && self.io.flows.values().all(|flow| flow.bytes() == 0);
         if !is_alone && !self.room().is_passing(id, |flow| self.room().own_bytes_waiting(flow)) {
             self.seek_for_refused(id.destination);
             return Err(Full::Cap);

@@ -1,0 +1,172 @@
+//! What the node lends to one of its parts for one call. No part is in it, so none can reach another through it.
+
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Role};
+use embermesh_link::Lane;
+use embermesh_routing::{Demand, Router, Scheme};
+
+use crate::api::{Reply, RequestId};
+use crate::clock::Clock;
+use crate::config::Tuning;
+use crate::flow::{Flow, Flows, Proof};
+use crate::keyring::Keyring;
+use crate::neighbour::Neighbour;
+use crate::status::Counters;
+use crate::tally::Tally;
+use crate::vault::{Ticket, Vault};
+use crate::wire::{Answer, Pending, Record};
+
+pub enum LinkCall {
+    Wake(NodeId, Lane),
+    Watch(NodeId, bool),
+    Abandon(NodeId),
+    Ban(NodeId, u16),
+}
+
+/// What may happen only after a sync.
+pub enum Effect {
+    Reply(RequestId, Reply),
+    LiftEmbargo(FlowId, Ranges),
+    Publish(FlowId, Tally),
+    Attest(FlowId, Pending),
+    Answer(NodeId, Box<Answer>),
+}
+
+pub struct Io<'a> {
+    pub me: NodeId,
+    pub role: Role,
+    pub epoch: Epoch,
+    pub tuning: Tuning,
+    pub memory_bytes: u64,
+    pub clock: &'a Clock,
+    pub keyring: &'a mut Keyring,
+    pub vault: &'a mut Vault,
+    pub flows: &'a mut Flows,
+    pub counters: &'a mut Counters,
+    pub mesh: Surroundings<'a>,
+    pub out: Outputs<'a>,
+}
+
+/// The routes and the neighbours. A part may look at them, ask for a lookup and queue a record, but change neither.
+pub struct Surroundings<'a> {
+    pub scheme: &'a dyn Scheme,
+    router: &'a mut Router,
+    neighbours: &'a mut BTreeMap<NodeId, Box<Neighbour>>,
+    link_calls: &'a mut Vec<LinkCall>,
+}
+
+/// The work that a call leaves for the node. A part can only add to it.
+pub struct Outputs<'a> {
+    dirty: &'a mut BTreeSet<FlowId>,
+    replies: &'a mut VecDeque<(RequestId, Reply)>,
+    effects: &'a mut VecDeque<(Ticket, Effect)>,
+}
+
+impl<'a> Surroundings<'a> {
+    pub fn new(
+        scheme: &'a dyn Scheme,
+        router: &'a mut Router,
+        neighbours: &'a mut BTreeMap<NodeId, Box<Neighbour>>,
+        link_calls: &'a mut Vec<LinkCall>,
+    ) -> Self {
+        Self { scheme, router, neighbours, link_calls }
+    }
+
+    pub fn router(&self) -> &Router {
+        self.router
+    }
+
+    /// Looks for a route to a destination to which something is owed.
+    pub fn seek(&mut self, destination: NodeId, is_post: bool, now: Instant) {
+        self.router.seek(destination, is_post, Demand::Owed, now);
+    }
+
+    pub fn expedite_lookup(&mut self, destination: NodeId) {
+        self.router.expedite_lookup(destination);
+    }
+
+    pub fn neighbours(&self) -> impl Iterator<Item = &Neighbour> {
+        self.neighbours.values().map(Box::as_ref)
+    }
+
+    pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
+        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            neighbour.queue(lane, record);
+            self.link_calls.push(LinkCall::Wake(peer, lane));
+        }
+    }
+}
+
+impl<'a> Outputs<'a> {
+    pub fn new(
+        dirty: &'a mut BTreeSet<FlowId>,
+        replies: &'a mut VecDeque<(RequestId, Reply)>,
+        effects: &'a mut VecDeque<(Ticket, Effect)>,
+    ) -> Self {
+        Self { dirty, replies, effects }
+    }
+
+    /// Has a flow planned afresh before the node is next quiet.
+    pub fn replan(&mut self, id: FlowId) {
+        self.dirty.insert(id);
+    }
+
+    pub fn replan_all(&mut self, ids: impl IntoIterator<Item: Borrow<FlowId>>) {
+        self.dirty.extend(ids.into_iter().map(|id| *id.borrow()));
+    }
+
+    pub fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.replies.push_back((id, reply));
+    }
+}
+
+impl Io<'_> {
+    /// Lends the same again, for a call within a call.
+    pub fn reborrow(&mut self) -> Io<'_> {
+        let Self { mesh, out, .. } = self;
+        Io {
+            keyring: self.keyring,
+            vault: self.vault,
+            flows: self.flows,
+            counters: self.counters,
+            mesh: Surroundings::new(mesh.scheme, mesh.router, mesh.neighbours, mesh.link_calls),
+            out: Outputs::new(out.dirty, out.replies, out.effects),
+            ..*self
+        }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.clock.now()
+    }
+
+    /// Whether a message of this node's has still to reach its destination.
+    pub fn is_holding(&self, id: MessageId) -> bool {
+        self.flows.get(&id.flow).is_some_and(|flow| flow.held().contains(id.seq))
+    }
+
+    /// Returns `None`, which is to say that there is no reply yet.
+    pub fn reply_when_synced(&mut self, id: RequestId, reply: Reply) -> Option<Reply> {
+        self.after_sync(Effect::Reply(id, reply));
+        None
+    }
+
+    pub fn after_sync(&mut self, effect: Effect) {
+        self.out.effects.push_back((self.vault.sync(), effect));
+    }
+
+    /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.
+    pub fn flow_mut(&mut self, id: FlowId) -> &mut Flow {
+        self.out.replan(id);
+        self.flows.entry(id).or_default()
+    }
+
+    /// Deletes pieces that are no use to anyone any more.
+    pub fn release(&mut self, id: FlowId, pieces: &Ranges, proof: Proof) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.release(pieces, proof, self.vault);
+            self.out.replan(id);
+        }
+    }
+}

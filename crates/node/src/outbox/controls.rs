@@ -1,0 +1,49 @@
+//! Sending this node's control messages.
+
+use embermesh_bundle::{Class, MessageId, NodeId, Wire};
+
+use super::{Draft, Source};
+use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Refusal, TaskResult};
+use crate::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
+use crate::io::Effect;
+use crate::piece::SealKind;
+use crate::relay::mirrors_for;
+
+const RESULT_MIRRORS: u8 = 2;
+
+impl Source<'_> {
+    /// Tells its issuer how a task has ended.
+    pub fn send_result(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
+        if result.text.len() > MAX_RESULT_BYTES {
+            return Err(Refusal::TooLarge { limit_bytes: MAX_RESULT_BYTES as u64 });
+        }
+        self.admit_lasting_control(task.flow.source, result.text.len() as u64)?;
+        self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
+    }
+
+    pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
+        let cancels_for = control.cancels_for();
+        let (lifetime, mirrors) = match control {
+            // A cancellation must outlive its source's disk, and last as long as what it cancels.
+            _ if !cancels_for.is_zero() => (cancels_for.clamp(BRIEF_LIFETIME, MAX_LIFETIME), mirrors_for(Class::Task)),
+            Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
+            Control::Returned(_) => (MAX_LIFETIME, 0),
+            Control::Plan(_) => (MAX_PLAN_SPAN, 0),
+            Control::Lodge(_) | Control::AskTime | Control::Time(_) => (BRIEF_LIFETIME, 0),
+            _ => (QUESTION_LIFETIME, 0),
+        };
+        let body = control.to_bytes();
+        let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
+        draft.mirrors = mirrors;
+        // What these are answered depends on their ages, which a relay could falsify.
+        let is_timed = matches!(control, Control::Close { .. } | Control::Vouch { .. });
+        draft.head.accepted_s = is_timed.then(|| self.io.clock.date_to_seal_s());
+        if !cancels_for.is_zero() {
+            // Relays act on it too, so it must have a seal that they can check.
+            draft.head.seal = SealKind::Signature(self.io.keyring.introduction());
+        }
+        self.write_whole(&mut draft, &body)?;
+        self.io.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
+        Ok(draft.id)
+    }
+}
