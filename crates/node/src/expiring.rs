@@ -6,6 +6,13 @@ use embermesh_bundle::{Instant, Ranges};
 
 use crate::wire::MOST_RANGES;
 
+/// Pieces of which something was found to be true, and when.
+#[derive(Debug, Default)]
+pub struct DatedRanges {
+    pub pieces: Ranges,
+    pub at: Instant,
+}
+
 #[derive(Debug, Default)]
 pub struct ExpiringRanges {
     pieces: Ranges,

@@ -97,7 +97,7 @@ impl Core {
         }
         for held in said_to_be_over {
             // Later tasks pass one in doubt as soon as it is dropped.
-            let is_doubted = id.class == Class::Task && self.flows[&id].in_doubt.contains(held.seq);
+            let is_doubted = id.class == Class::Task && self.flows[&id].destination.in_doubt().contains(held.seq);
             let margin_ms = if is_doubted { SKIP_MARGIN_MS } else { 0 };
             match (u64::from(held.lifetime_ms) + margin_ms).saturating_sub(self.shared().proven_age_ms(id.class, &held))
             {

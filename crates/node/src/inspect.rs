@@ -8,9 +8,10 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use crate::Node;
 use crate::api::{Reply, RequestId};
 use crate::core::{Core, Effect};
-use crate::flow::{Exchange, Flow, Held};
+use crate::flow::{Flow, Held};
 use crate::handles::OutboxRoom;
 use crate::outbox::Told;
+use crate::relay::exchange::Exchange;
 use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;
 
@@ -36,7 +37,7 @@ impl Core {
             flow: id,
             held: flow.held().clone(),
             owed: flow.owed(),
-            copies: flow.held().without(&flow.no_share),
+            copies: flow.held().without(flow.relay.no_share()),
         };
         self.flows.iter().filter(|(_, flow)| !flow.held().is_empty()).map(|(&id, flow)| holding(id, flow)).collect()
     }
@@ -56,7 +57,7 @@ impl Core {
             owed[id.class as usize].bytes += flow.bytes_of(&pieces);
             oldest_ms = oldest_ms.max(age_of_first(&pieces));
             if id.destination == self.me {
-                let cleared = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt));
+                let cleared = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt()));
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
                 // One that may be stale is withheld for its own age, and not for another task.
                 let is_behind = |task: &&Held| id.class == Class::Task && task.is_in_time(id.class, &self.clock);
@@ -66,7 +67,7 @@ impl Core {
             if id.source == self.me && id.class != Class::Control {
                 on_one_disk += messages_in(flow, &flow.on_one_disk());
             }
-            if !pieces.is_empty() && flow.seals_refused_at.is_some_and(|at| now - at < REFUSAL_STANDS_FOR) {
+            if !pieces.is_empty() && flow.relay.seals_refused_at().is_some_and(|at| now - at < REFUSAL_STANDS_FOR) {
                 seals_refused_by.extend((id.source == self.me).then_some(id.destination));
                 continue;
             }
@@ -133,12 +134,12 @@ impl Core {
         let awaited = awaited.as_ref();
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
         let pieces = held.map_or(id.seq..id.seq + 1, Held::onward);
-        let exchanges = flow.iter().flat_map(|flow| &flow.exchanges);
+        let exchanges = flow.iter().flat_map(|flow| flow.relay.exchanges());
         // A source speaks only of the copies that it can count on.
         let copies = |one: &Exchange| if id.flow.source == self.me { one.promised() } else { one.has.clone() };
         let present =
             exchanges.filter(|exchange| copies(exchange).covers(pieces.clone())).map(|exchange| exchange.peer);
-        let absences = flow.iter().flat_map(|flow| &flow.absences);
+        let absences = flow.iter().flat_map(|flow| flow.relay.absences());
         let absent = absences.filter(|absence| absence.pieces.covers(pieces.clone())).map(|absence| absence.peer);
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
             Some(flow) => self.state_of_held(id, flow),
@@ -183,7 +184,7 @@ impl Core {
 
     fn state_of_held(&self, id: MessageId, flow: &Flow) -> (State, Option<String>) {
         let (seq, destination) = (id.seq, id.flow.destination);
-        if flow.in_doubt.contains(seq) {
+        if flow.in_doubt().contains(seq) {
             let reason = match self.inbox.ledgers().get(&id.flow) {
                 // Only the destination knows whether its application has settled it.
                 _ if destination != self.me => format!("node {destination}, where `trace` says why"),
@@ -199,7 +200,7 @@ impl Core {
                 true => "a clock that agrees on how long this node was off",
                 false => "proof that its lifetime is over",
             };
-            let state = match flow.overdue.contains(seq) {
+            let state = match flow.source.overdue().contains(seq) {
                 true => State::Overdue,
                 false if destination == self.me => State::Arrived,
                 false => State::Accepted,
@@ -221,18 +222,18 @@ impl Core {
             return (State::Arrived, Some(reason.into()));
         }
         let pieces = flow.get(seq).map_or(seq..seq + 1, Held::onward);
-        let successor = flow.exchanges.iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
+        let successor = flow.relay.exchanges().iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
         let reason = match (successor, self.router.route(destination)) {
             (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to node {destination}, or a carrier"),
         };
         // Only a neighbour's word counts: a piece that was sent may have gone into a dead link.
-        let promised = flow.exchanges.iter().flat_map(|one| [&one.succeeds, &one.answers_for, &one.mirrors]);
-        let promised = promised.chain(flow.absences.iter().map(|absence| &absence.pieces));
+        let promised = flow.relay.exchanges().iter().flat_map(|one| [&one.succeeds, &one.answers_for, &one.mirrors]);
+        let promised = promised.chain(flow.relay.absences().iter().map(|absence| &absence.pieces));
         let here = flow.custody().union(flow.embargoed()).intersection(&pieces.into());
         let has_gone_on = promised.fold(here, |only_here, set| only_here.without(set)).is_empty();
-        let state = if flow.overdue.contains(seq) {
+        let state = if flow.source.overdue().contains(seq) {
             State::Overdue
         } else if has_gone_on {
             State::HandedOn

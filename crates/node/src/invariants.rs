@@ -38,7 +38,7 @@ pub fn check(core: &Core) -> Result<(), Broken> {
     for (&id, flow) in &core.flows {
         let of_flow = |broken: Broken| Broken { detail: format!("{} in {id:?}", broken.detail), ..broken };
         flow.check(id, core.me).map_err(of_flow)?;
-        for exchange in &flow.exchanges {
+        for exchange in flow.relay.exchanges() {
             require(core.neighbours.contains_key(&exchange.peer), "an exchange ends with its meeting")
                 .map_err(of_flow)?;
             *watchers.entry(exchange.peer).or_default() += usize::from(exchange.watched);
@@ -46,6 +46,6 @@ pub fn check(core: &Core) -> Result<(), Broken> {
     }
     let is_counted = core.neighbours.values().all(|one| one.watchers == watchers.get(&one.node).map_or(0, |&n| n));
     require(is_counted, "a neighbour counts the flows that watch it")?;
-    let alarms: BTreeSet<_> = core.flows.iter().filter_map(|(&id, flow)| Some((flow.alarm?, id))).collect();
+    let alarms: BTreeSet<_> = core.flows.iter().filter_map(|(&id, flow)| Some((flow.relay.alarm()?, id))).collect();
     require(alarms == core.alarms, "the alarms are those of the flows")
 }

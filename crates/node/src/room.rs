@@ -324,7 +324,7 @@ impl<'a> Room<'a> {
         let Some(flow) = self.flows.get(&id) else { return ends_here };
         if ends_here {
             return is_mid_message(flow, first)
-                || flow.held().without(&flow.in_doubt).last().is_none_or(|last| first < last);
+                || flow.held().without(flow.destination.in_doubt()).last().is_none_or(|last| first < last);
         }
         // The start of this message may be in its destination's escape buffer, with no custody signal until this piece
         // completes it.
@@ -338,7 +338,7 @@ impl<'a> Room<'a> {
     /// Whether `bytes` are readings for this node that its waiting reader would take at once, with the few that are here.
     fn is_soon_read(&self, id: FlowId, bytes: u64) -> bool {
         let readings = self.flows.range(flows_to(self.me)).filter(|(one, _)| one.class == Class::Reading);
-        let unread = readings.map(|(_, flow)| flow.bytes_of(&flow.held().without(&flow.in_doubt)));
+        let unread = readings.map(|(_, flow)| flow.bytes_of(&flow.held().without(flow.destination.in_doubt())));
         (id.destination, id.class) == (self.me, Class::Reading)
             && self.is_taken_out_at_once(id)
             && unread.sum::<u64>() + bytes <= self.graded_bytes() / 100 * PASSING_SHARE
@@ -362,7 +362,7 @@ impl<'a> Room<'a> {
     }
 
     fn bytes_in_doubt(&self) -> u64 {
-        self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(&flow.in_doubt)).sum()
+        self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(flow.destination.in_doubt())).sum()
     }
 
     /// What waits here, and later pieces do not overtake.
@@ -431,7 +431,7 @@ impl<'a> Room<'a> {
 /// What waits here to be passed on. To offer again what was refused does not mean that it is going.
 fn unsent(flow: &Flow) -> Ranges {
     let refused_before =
-        flow.exchanges.iter().map(|one| one.open(Purpose::moves_custody).intersection(one.refusals.no_room()));
+        flow.relay.exchanges().iter().map(|one| one.open(Purpose::moves_custody).intersection(one.refusals.no_room()));
     refused_before.fold(flow.active(), |all, pieces| all.union(&pieces))
 }
 
@@ -463,7 +463,7 @@ impl Clearing<'_> {
         let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
         for (&id, flow) in foreign {
             let mut spare = flow.held().without(&flow.owed());
-            let leaving = flow.exchanges.iter().filter(|_| id.class.is_urgent()).map(|one| one.open(|_| true));
+            let leaving = flow.relay.exchanges().iter().filter(|_| id.class.is_urgent()).map(|one| one.open(|_| true));
             let still_useful = spare.extract(&leaving.fold(flow.active(), |all, pieces| all.union(&pieces)));
             spares.extend([(false, id, spare), (true, id, still_useful)].into_iter().filter(|one| !one.2.is_empty()));
         }
@@ -478,7 +478,7 @@ impl Clearing<'_> {
             let flow = self.io.flows.entry(id).or_default();
             flow.discard(&pieces, Proof::Spare, self.io.vault);
             if still_useful && id.class.is_urgent() {
-                flow.evicted.add(&pieces);
+                flow.relay.handle_evicted(&pieces);
             }
             self.io.out.replan(id);
         }

@@ -63,7 +63,7 @@ impl Timer {
             Self::Flows => {
                 while let Some(&(_, id)) = core.alarms.first().filter(|(at, _)| *at <= now) {
                     core.alarms.pop_first();
-                    core.flow_mut(id).alarm = None;
+                    core.flow_mut(id).relay.handle_alarm();
                 }
             }
             Self::Router => {
@@ -114,7 +114,7 @@ pub fn handle_timeout(core: &mut Core) {
 fn wants_route(core: &Core, destination: NodeId) -> bool {
     core.outbox.seeks(destination, core.now())
         || core.flows.range(flows_to(destination)).any(|(&id, flow)| {
-            let awaits_word = !(flow.in_doubt.is_empty() && flow.at_destination.is_empty());
+            let awaits_word = !(flow.in_doubt().is_empty() && flow.relay.at_destination().is_empty());
             !flow.active().is_empty() || awaits_word || core.doubts_route(id, flow)
         })
 }

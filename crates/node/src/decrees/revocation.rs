@@ -33,8 +33,7 @@ impl Core {
     /// `node` has new keys, so what was refused may now be taken.
     pub(super) fn handle_announcement(&mut self, node: NodeId) {
         for id in self.flows_of(node) {
-            let flow = self.flow_mut(id);
-            (flow.disowned.pieces, flow.rests) = Default::default();
+            self.flow_mut(id).end_rests();
             if id.source == self.me && self.keyring.revoked_up_to(node).is_some() {
                 self.send_afresh(id);
             }
@@ -47,7 +46,7 @@ impl Core {
         if id.source != self.me {
             self.mark_outdated_seals(id);
         } else if self.keyring.may_have_outdated_seals(&id) {
-            self.flows.get_mut(&id).into_iter().for_each(|flow| flow.outdated = flow.sendable());
+            self.flows.get_mut(&id).into_iter().for_each(|flow| flow.mark_outdated(&flow.sendable()));
         }
     }
 
@@ -58,7 +57,7 @@ impl Core {
             stored.is_some_and(|one| self.keyring.standing(&id, &one.piece.head) != Standing::InForce)
         };
         let outdated: Ranges = flow.all().filter(is_outdated).map(|held| held.seq).collect();
-        self.flow_mut(id).outdated.add(&outdated);
+        self.flow_mut(id).mark_outdated(&outdated);
     }
 
     /// Whether a relay should take another copy in place of the one with this head.
@@ -104,7 +103,7 @@ impl Core {
         }
         let mut pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
         if id.destination == self.me && !self.destination().await_again(id, &pieces) {
-            pieces.subtract(&self.flows[&id].in_doubt);
+            pieces.subtract(self.flows[&id].destination.in_doubt());
         }
         if pieces.is_empty() {
             return;
@@ -125,24 +124,14 @@ impl Core {
                 vault.remove(held.record);
             }
         });
-        flow.cleared.subtract(&pieces);
+        flow.relay.void_go_ahead(&pieces);
         self.dirty.insert(id);
         self.shared().give_back(id, &pieces);
     }
 
     /// The copies that are abroad may be of no use, so a source starts again as if there were none.
     fn send_afresh(&mut self, id: FlowId) {
-        let flow = self.flow_mut(id);
-        (flow.in_doubt, flow.query_timers) = Default::default();
-        let pieces = flow.sendable().without(&flow.at_destination);
-        pieces.iter().flatten().for_each(|seq| flow.holdings.set_depth(seq, 0));
-        [&mut flow.spent.pieces, &mut flow.no_share].into_iter().for_each(|set| set.subtract(&pieces));
-        flow.outdated.add(&pieces);
-        flow.repairable.add(&pieces);
-        flow.exchanges
-            .iter_mut()
-            .filter(|one| one.peer != id.destination)
-            .for_each(|exchange| exchange.forget(&pieces));
+        let pieces = self.flow_mut(id).start_afresh(id);
         self.take_up_again(id, &pieces);
     }
 }

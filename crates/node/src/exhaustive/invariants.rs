@@ -88,14 +88,14 @@ impl World<'_> {
         let mut flows = self.hosts.iter().flat_map(|host| host.core.flows.values());
         !self.applications[0].is_sending()
             && (self.wiped == Some(0) || self.applications[0].accepted.iter().all(is_over))
-            && flows.all(|flow| flow.owed().without(&flow.in_doubt).is_empty())
+            && flows.all(|flow| flow.owed().without(&flow.in_doubt()).is_empty())
     }
 
     /// A lost signal may leave two custodians, never none.
     fn has_custodian(&self, message: &Accepted) -> bool {
         let flows = self.hosts.iter().filter_map(|host| host.core.flows.get(&message.id.flow));
         let mut answered_for = Ranges::default();
-        flows.for_each(|flow| answered_for.add(&flow.custody().union(&flow.active()).union(&flow.in_doubt)));
+        flows.for_each(|flow| answered_for.add(&flow.custody().union(&flow.active()).union(&flow.in_doubt())));
         answered_for.covers(message.id.seq..message.id.seq + message.pieces)
     }
 

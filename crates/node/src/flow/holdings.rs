@@ -22,10 +22,11 @@ use embermesh_store::RecordId;
 
 use super::Held;
 use crate::clock::Clock;
+use crate::inbox::part::Recorded;
 use crate::invariants::{Broken, require, require_within};
 use crate::keyring::Verified;
+use crate::outbox::part::Concluded;
 use crate::tally::Tally;
-use crate::{inbox, outbox};
 
 /// Why some pieces may be deleted.
 #[derive(Clone, Copy)]
@@ -37,9 +38,9 @@ pub enum Proof<'a> {
     /// This node is their destination, and this is its ledger. The ledger reaches the disk no later than the deletion.
     Ledger(&'a Tally),
     /// The same, where the inbox writes the ledger later in this step.
-    Recorded(inbox::Recorded),
+    Recorded(Recorded),
     /// This node is their source. It has written their final report, or the note that awaits their outcome.
-    Concluded(outbox::Concluded),
+    Concluded(Concluded),
     /// Their source has sealed its word that every outcome below this number is known.
     Floor(Seq),
     /// Their source has signed a cancellation of these.
@@ -172,7 +173,7 @@ impl Holdings {
         self.embargoed.subtract(synced);
     }
 
-    pub(super) fn take_custody(&mut self, pieces: &Ranges) {
+    pub fn take_custody(&mut self, pieces: &Ranges) {
         self.custody.add(pieces);
     }
 

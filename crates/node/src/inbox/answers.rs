@@ -62,7 +62,7 @@ impl Destination<'_> {
 
     /// The pieces in doubt that can still be settled.
     pub(super) fn open_doubts(&self, id: FlowId) -> Ranges {
-        self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default()
+        self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.clone()).unwrap_or_default()
     }
 
     fn unacknowledged_in(&self, id: FlowId) -> Ranges {

@@ -98,7 +98,7 @@ impl Destination<'_> {
     }
 
     fn has_a_blocker(&self, id: FlowId) -> bool {
-        self.io.flows.get(&id).is_some_and(|flow| !flow.in_doubt.is_empty())
+        self.io.flows.get(&id).is_some_and(|flow| !flow.destination.in_doubt.is_empty())
             || self.inbox.first_entered(self.io.flows, id).is_some_and(|task| task.may_be_stale(self.io.clock))
     }
 
@@ -143,7 +143,7 @@ impl Destination<'_> {
         };
         // A doubt is named even with nothing behind it. The next task may have found no room.
         for (&id, flow) in self.io.flows.range(every_epoch_of(id)) {
-            for task in flow.whole_messages(&flow.in_doubt) {
+            for task in flow.whole_messages(&flow.destination.in_doubt) {
                 held_up.insert((id.epoch, task.seq));
                 name(id, task.onward(), false);
             }

@@ -130,7 +130,7 @@ impl Destination<'_> {
     ///
     /// Those with no entry are only dropped. Their age was in relays' hands, so it is for the source to close them.
     pub fn expire_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let doubted = self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.clone()).unwrap_or_default();
         let tasks =
             if id.class == Class::Task { self.messages_touched(id, &doubted, pieces) } else { Ranges::default() };
         // A task in doubt ends as `skipped`, which the application must not be told of one that its record has.
@@ -143,7 +143,7 @@ impl Destination<'_> {
 
     fn end_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let queued = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
-        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let doubted = self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.clone()).unwrap_or_default();
         let [messages, doubted] = [&queued, &doubted].map(|set| self.messages_touched(id, set, pieces));
         if !doubted.is_empty() && !self.end_doubt(id, &doubted) {
             return false;
@@ -153,7 +153,7 @@ impl Destination<'_> {
             self.withdraw_unowned(id, &messages);
         }
         let finished = self.expire_entries(id, &messages);
-        self.io.flows.entry(id).or_default().has_lapsed_entries = !finished;
+        self.io.flows.entry(id).or_default().destination.has_lapsed_entries = !finished;
         if !finished {
             self.serve_inbox();
         }

@@ -29,7 +29,7 @@ impl Inbox {
     pub fn in_doubt<'a>(&'a self, me: NodeId, flows: &'a Flows) -> impl Iterator<Item = MessageId> {
         let whole = flows.range(flows_to(me)).flat_map(move |(&id, flow)| {
             let is_lacked = move |seq| self.ledgers.get(&id).is_some_and(|ledger| ledger.lacked.contains(seq));
-            let open = flow.whole_messages(&flow.in_doubt).filter(move |held| !is_lacked(held.seq));
+            let open = flow.whole_messages(&flow.destination.in_doubt).filter(move |held| !is_lacked(held.seq));
             open.map(move |held| MessageId { flow: id, seq: held.seq })
         });
         whole.chain(self.stranded(flows))
@@ -123,7 +123,7 @@ impl Destination<'_> {
         let (Some(flow), Some(ledger)) = (self.io.flows.get(&id), self.inbox.ledgers.get(&id)) else { return true };
         let cleared = ledger
             .cleared(id)
-            .intersection(&flow.in_doubt)
+            .intersection(&flow.destination.in_doubt)
             .without(&ledger.lacked)
             .without(&self.inbox.recall.seen(id));
         let is_clear = |held: &&Held| !self.is_doubtful(id, held);
@@ -135,22 +135,23 @@ impl Destination<'_> {
     /// again.
     pub(super) fn ask_about_marginal_doubts(&mut self, id: FlowId) -> Option<Instant> {
         let (flow, lost_at) = (self.io.flows.get(&id)?, self.inbox.lost_at?);
-        let latest = flow.get(flow.in_doubt.last()?)?.stamp;
+        let latest = flow.get(flow.destination.in_doubt.last()?)?.stamp;
         let (loss, message) = self.io.clock.ages_together(lost_at, latest);
         let may_be_cleared = id.class == Class::Task || !message.is_surely_older_than(loss);
-        let is_exhausted = self.inbox.ledgers.get(&id)?.vouching.is_exhausted(&flow.in_doubt);
+        let is_exhausted = self.inbox.ledgers.get(&id)?.vouching.is_exhausted(&flow.destination.in_doubt);
         (may_be_cleared && !is_exhausted).then(|| self.ask_issuer(id))
     }
 
     fn settle_from_record(&mut self, id: FlowId) -> bool {
         let recall = &self.inbox.recall;
-        let Some(flow) = self.io.flows.get(&id).filter(|flow| recall.is_presented() && !flow.in_doubt.is_empty())
+        let Some(flow) =
+            self.io.flows.get(&id).filter(|flow| recall.is_presented() && !flow.destination.in_doubt.is_empty())
         else {
             return true;
         };
         let (handed, seen) = (recall.had(id), recall.seen(id));
         let (mut had, mut skipped, mut lacks): (Ranges, Ranges, Ranges) = Default::default();
-        for first in flow.whole_messages(&flow.in_doubt) {
+        for first in flow.whole_messages(&flow.destination.in_doubt) {
             match (handed.contains(first.seq), seen.contains(first.seq)) {
                 (true, _) => had.insert(first.onward()),
                 (false, true) => skipped.insert(first.onward()),
@@ -171,7 +172,7 @@ impl Destination<'_> {
         }
         let ledger = self.inbox.ledgers.get(&id)?;
         let (flow, over) = (self.io.flows.get(&id)?, ledger.vouching.over());
-        let unsettled = flow.in_doubt.without(&ledger.lacked);
+        let unsettled = flow.destination.in_doubt.without(&ledger.lacked);
         let over = flow.whole_messages(&unsettled).filter(|task| over.contains(task.seq)).map(Held::onward).collect();
         let done = self.stop_awaiting(id, &over);
         // Ask now, while the path that brought the tasks is likely still open.
@@ -274,7 +275,7 @@ impl Destination<'_> {
     /// Returns whether there was room.
     pub fn await_again(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let flow = &self.io.flows[&id];
-        let messages = flow.whole_messages(&flow.in_doubt).map(Held::onward);
+        let messages = flow.whole_messages(&flow.destination.in_doubt).map(Held::onward);
         let spoilt: Ranges = messages.filter(|one| !pieces.intersection(&one.clone().into()).is_empty()).collect();
         let fits = self.can_amend(id, spoilt.iter().len());
         if fits && !spoilt.is_empty() {
@@ -290,7 +291,8 @@ impl Destination<'_> {
         }
         let unknown = pieces.without(&self.ledger_mut(id).placed());
         let done = self.cast_doubt(id, &unknown) && self.raise_floor_over(id, pieces);
-        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.intersection(pieces)).unwrap_or_default();
+        let doubted =
+            self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.intersection(pieces)).unwrap_or_default();
         if done && !doubted.is_empty() {
             self.ledger_mut(id).lacked.subtract(&doubted);
             self.release_recorded(id, &doubted);
@@ -368,7 +370,7 @@ impl Destination<'_> {
             for id in ids.iter().filter(|id| id.flow.destination == self.io.me) {
                 let flow = self.io.flows.get(&id.flow);
                 let first = flow.and_then(|flow| {
-                    flow.get(id.seq).filter(|held| held.is_first && flow.in_doubt.covers(held.onward()))
+                    flow.get(id.seq).filter(|held| held.is_first && flow.destination.in_doubt.covers(held.onward()))
                 });
                 by_flow.entry(id.flow).or_default().insert(first.map_or(0..0, |held| held.onward()));
             }

@@ -37,7 +37,12 @@ impl Destination<'_> {
     /// A task that has had an entry since is no longer held in doubt, or else is known to have been served.
     pub(super) fn recover_lacked(&mut self) {
         for (id, pieces) in self.inbox.lacks.iter().map(|(&id, (pieces, _))| (id, pieces.clone())).collect::<Vec<_>>() {
-            let doubted = self.io.flows.get(&id).filter(|_| id.class == Class::Task).map(|flow| flow.in_doubt.clone());
+            let doubted = self
+                .io
+                .flows
+                .get(&id)
+                .filter(|_| id.class == Class::Task)
+                .map(|flow| flow.destination.in_doubt.clone());
             if let Some(ledger) = self.inbox.ledgers.get_mut(&id) {
                 ledger.lacked = pieces.intersection(&doubted.unwrap_or_default()).without(&ledger.handed_over());
             }

@@ -19,6 +19,7 @@ mod ledgers;
 mod listed;
 mod named;
 mod order;
+pub mod part;
 mod precedence;
 mod quota;
 mod record;
@@ -59,6 +60,7 @@ pub use listed::Listing;
 use listed::Listings;
 use named::Named;
 pub use order::SKIP_MARGIN_MS;
+use part::RECORDED;
 pub use quota::largest_of;
 use record::{Keeper, Recall};
 use reserve::{Arriving, TurnedAway};
@@ -213,8 +215,3 @@ impl Destination<'_> {
         self.inbox.listings.keys().copied().collect::<Vec<_>>().into_iter().for_each(|issuer| self.tidy_listed(issuer));
     }
 }
-
-/// The inbox's word for [`Proof::Recorded`](crate::flow::Proof), which no other part can give.
-#[derive(Clone, Copy)]
-pub struct Recorded(());
-const RECORDED: Recorded = Recorded(());

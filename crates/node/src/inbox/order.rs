@@ -88,7 +88,7 @@ impl Destination<'_> {
 
     /// The tasks of `span` that can still take their turn. Each is known by its first piece.
     pub(super) fn still_to_come(&self, id: FlowId, span: &Span) -> impl Iterator<Item = Range<Seq>> + use<> {
-        let doubted = self.io.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let doubted = self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.clone()).unwrap_or_default();
         let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
         let open = Ranges::from(span.pieces()).without(&placed.without(&doubted).union(&self.inbox.recall.seen(id)));
         let most = if open.is_empty() { 0 } else { usize::MAX };

@@ -196,7 +196,7 @@ impl Destination<'_> {
         let ledger = self.ledger_mut(id);
         let (placed, over) = (ledger.placed(), ledger.vouching.over());
         let flow = &self.io.flows[&id];
-        let closed = placed.without(&flow.in_doubt).union(&over).union(&self.inbox.recall.seen(id));
+        let closed = placed.without(&flow.destination.in_doubt).union(&over).union(&self.inbox.recall.seen(id));
         let open = flow.held().without(&closed).without(except);
         let is_live = |held: &&Held| held.is_first && self.io.clock.age(held.stamp).least < held.lifetime_ms.into();
         flow.among(&open).filter(is_live).copied().collect()

@@ -74,7 +74,7 @@ impl Destination<'_> {
             ledger.queued.subtract(&ledger.tally.arrived());
             if let Some(flow) = self.io.flows.get_mut(id) {
                 flow.discard(&ledger.tally.closed(), Proof::Ledger(&ledger.tally), self.io.vault);
-                flow.in_doubt = ledger.tally.in_doubt.intersection(flow.held());
+                flow.destination.in_doubt = ledger.tally.in_doubt.intersection(flow.held());
             }
         }
         self.recover_lacked();

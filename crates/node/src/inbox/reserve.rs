@@ -202,7 +202,7 @@ impl Destination<'_> {
             let has_entry = self.ledger_mut(id).queued.contains(first.seq);
             let flow = self.io.flows.entry(id).or_default();
             let is_begun = flow.held().contains(first.seq) || !flow.held().intersection(&pieces).is_empty();
-            let is_attended = flow.exchanges.iter().any(|exchange| !exchange.has.is_empty());
+            let is_attended = flow.relay.exchanges().iter().any(|exchange| !exchange.has.is_empty());
             if !(is_begun && (is_attended || has_entry)) {
                 flow.discard(&pieces, Proof::Unusable, self.io.vault);
                 self.io.vault.escape_buffer.forget(first);

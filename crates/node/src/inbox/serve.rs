@@ -82,7 +82,7 @@ impl Destination<'_> {
         read.from.into_iter().for_each(|position| self.confirm_acknowledged(position));
         if !was_open {
             for (&id, flow) in self.io.flows.range_mut(flows_to(self.io.me)) {
-                if flow.has_lapsed_entries {
+                if flow.destination.has_lapsed_entries {
                     flow.sweep_by(now);
                 }
                 self.io.out.replan(id);
@@ -240,7 +240,9 @@ impl Destination<'_> {
     pub fn read_body(&mut self, id: MessageId, offset: u64, max_bytes: usize) -> Result<Vec<u8>, Refusal> {
         let has_entry = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.queued.contains(id.seq));
         let flow = self.io.flows.get(&id.flow).filter(|_| id.flow.destination == self.io.me);
-        let open = flow.filter(|flow| has_entry || flow.in_doubt.contains(id.seq)).and_then(|flow| flow.get(id.seq));
+        let open = flow
+            .filter(|flow| has_entry || flow.destination.in_doubt.contains(id.seq))
+            .and_then(|flow| flow.get(id.seq));
         let first = open.or(self.inbox.retained.get(id.flow, id.seq)).filter(|held| held.is_first);
         let message = first.ok_or(Refusal::UnknownMessage)?.onward();
         self.piece_here(id.flow, message.end - 1).ok_or(Refusal::UnknownMessage)?;

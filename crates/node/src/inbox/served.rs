@@ -51,7 +51,7 @@ impl Inbox {
         });
         let is_on_record = self.recall.had(id.flow).union(&self.recall.unsure(id.flow)).contains(id.seq);
         let may_come = self.recall.may_come() && (self.lost_at.is_some() || self.keeper.is_known());
-        let is_in_doubt = flows.get(&id.flow).is_some_and(|flow| flow.in_doubt.contains(id.seq));
+        let is_in_doubt = flows.get(&id.flow).is_some_and(|flow| flow.destination.in_doubt.contains(id.seq));
         if says_served || is_in_hand || is_in_ledger || is_on_record {
             Ok(())
         } else if !self.log.is_open() || may_come || is_in_doubt {

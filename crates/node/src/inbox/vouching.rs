@@ -152,7 +152,7 @@ impl Destination<'_> {
         let (now, last_run) = (self.io.now(), self.inbox.issuers.last_start(id.source));
         let Some(flow) = self.io.flows.get(&id) else { return now + ASK_AGAIN_AFTER.first };
         let is_task = id.class == Class::Task;
-        let mut open = if is_task { flow.held().clone() } else { flow.in_doubt.clone() };
+        let mut open = if is_task { flow.held().clone() } else { flow.destination.in_doubt.clone() };
         let vouching = &self.ledger_mut(id).vouching;
         let is_same = vouching.covers(&open)
             && vouching.answer.as_ref().is_some_and(|one| !is_task || one.0.last_run == last_run);

@@ -84,7 +84,7 @@ impl Doubts {
 
     fn forget_settled(&mut self, flows: &BTreeMap<FlowId, Box<Flow>>) {
         self.runs.retain(|(_, id, range)| {
-            flows.get(id).is_some_and(|flow| !flow.in_doubt.intersection(&range.clone().into()).is_empty())
+            flows.get(id).is_some_and(|flow| !flow.destination.in_doubt.intersection(&range.clone().into()).is_empty())
         });
     }
 
@@ -163,7 +163,7 @@ impl Destination<'_> {
         let (mut view, mut bytes) = (watcher.empty_view(self.inbox.log.retained_from()), 0);
         let first = view.next.index;
         let is_listed = |(_, id): &(u64, MessageId)| {
-            let flow = self.io.flows.get(&id.flow).filter(|flow| flow.in_doubt.contains(id.seq));
+            let flow = self.io.flows.get(&id.flow).filter(|flow| flow.destination.in_doubt.contains(id.seq));
             flow.and_then(|flow| flow.get(id.seq)).is_some_and(|held| held.is_first)
         };
         let doubts: Vec<_> = self.inbox.doubts.after(view.next.doubts).filter(is_listed).take(watcher.most).collect();
@@ -184,7 +184,7 @@ impl Destination<'_> {
         let all: Vec<_> = doubts.into_iter().map(|doubt| (true, doubt)).chain(entries).take(watcher.most).collect();
         for (in_doubt, (next, id)) in all {
             *if in_doubt { &mut view.next.doubts } else { &mut view.next.index } = next;
-            let is_doubted = self.io.flows.get(&id.flow).is_some_and(|flow| flow.in_doubt.contains(id.seq));
+            let is_doubted = self.io.flows.get(&id.flow).is_some_and(|flow| flow.destination.in_doubt.contains(id.seq));
             if is_doubted && !in_doubt {
                 continue;
             }

@@ -103,7 +103,7 @@ impl Destination<'_> {
     pub(super) fn drop_for_resending(&mut self, id: FlowId, pieces: &Ranges) {
         let flow = self.io.flows.entry(id).or_default();
         flow.discard(pieces, Proof::Unusable, self.io.vault);
-        flow.cleared.subtract(pieces);
+        flow.relay.void_go_ahead(pieces);
         self.io.out.replan(id);
         self.io.give_back(id, pieces);
     }

@@ -16,6 +16,7 @@ use crate::io::Effect;
 use crate::keys::{Digest, Keyed, digest};
 use crate::notes::{OUTLINE_BYTES, Origin, StoredPiece};
 use crate::piece::{Head, Piece, Travel, pieces_in};
+use crate::relay::part::OwnPiece;
 use crate::relay::{may_split, mirrors_for};
 use crate::status::PIECE_BYTES;
 
@@ -130,7 +131,7 @@ impl Source<'_> {
         let flow = self.io.flow_mut(id);
         if is_spent {
             // `overdue` would take that report back.
-            flow.overdue.insert(draft.pieces());
+            flow.source.overdue.insert(draft.pieces());
         }
         let is_later = |other: &Held| other.is_first && other.seq > seq && other.origin == Origin::AcceptedWithReceipt;
         let passed =
@@ -305,13 +306,8 @@ impl Source<'_> {
         let age = self.io.clock.least_age(draft.stamp);
         let flow = self.io.flow_mut(id);
         flow.holdings.insert_own(Held::new(&stored, record, bytes));
-        flow.note_share(seq, 0, splits);
-        let optional = [
-            (&mut flow.repairable, draft.mirrors > 0),
-            (&mut flow.fresh, is_fresh),
-            (&mut flow.sole_copy, draft.head.retry.is_none()),
-        ];
-        optional.into_iter().filter(|(_, applies)| *applies).for_each(|(set, _)| set.insert_one(seq));
+        let (may_be_mirrored, is_retry) = (draft.mirrors > 0, draft.head.retry.is_some());
+        flow.note_own_piece(seq, OwnPiece { may_split: splits, may_be_mirrored, is_fresh, is_retry });
         flow.written = written;
         flow.sweep_by(now + Duration::from_millis(draft.head.lifetime_ms.into()).saturating_sub(age));
         Ok(())

@@ -56,7 +56,7 @@ impl Source<'_> {
         self.io.vault.room_to_settle(AWAITED_BYTES)?;
         let told = match first.origin {
             Origin::Received => Told::Unknown,
-            _ if self.io.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
+            _ if self.io.flow_mut(id).source.overdue.contains(first.seq) => Told::Overdue,
             _ => Told::Nothing,
         };
         self.note_awaited(id, first, told, Duration::ZERO);

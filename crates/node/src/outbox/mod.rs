@@ -19,6 +19,7 @@ mod lineage;
 mod numbering;
 mod outcomes;
 mod overdue;
+pub mod part;
 mod posts;
 mod predecessors;
 mod recover;
@@ -64,6 +65,7 @@ pub use holdups::{Holdup, MOST_BLOCKERS};
 use lineage::Lineage;
 pub use lineage::{STARTS_NAMED, first_names};
 use numbering::Numbering;
+use part::CONCLUDED;
 use posts::AlertLimit;
 pub use retries::Guessed;
 use retries::GuessedRetries;
@@ -77,11 +79,6 @@ use upload::{Gathering, Upload};
 
 /// Reports that have been read stay up to this and for a minute of running, so that a retry after a restart learns its outcome.
 const RECENT_REPORTS_BYTES: u64 = 64 << 10;
-
-/// The outbox's word for [`Proof::Concluded`](crate::flow::Proof), which no other part can give.
-#[derive(Clone, Copy)]
-pub struct Concluded(());
-const CONCLUDED: Concluded = Concluded(());
 
 /// A flow that this start of the node is numbering.
 #[derive(Debug, Default)]

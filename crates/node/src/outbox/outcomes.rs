@@ -67,11 +67,11 @@ impl Source<'_> {
         let has_ended = |seq| id.epoch == self.io.epoch && self.outbox.knows_outcome(MessageId { flow: id, seq });
         let mut reports = Vec::new();
         if let Some(flow) = self.io.flows.get(&id) {
-            let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
+            let news = closed.union(&tally.in_doubt.without(&flow.in_doubt()));
             let is_awaited = |seq| self.outbox.awaiting(MessageId { flow: id, seq }).is_some();
             for held in flow.among(&news).filter(|held| held.is_first && !is_awaited(held.seq)) {
                 // Whoever was told `overdue` or `in doubt` is owed the end of the story, receipts or not.
-                let was_warned = flow.overdue.contains(held.seq) || told_in_doubt.contains(held.seq);
+                let was_warned = flow.source.overdue.contains(held.seq) || told_in_doubt.contains(held.seq);
                 let asked = held.origin == Origin::AcceptedWithReceipt || id.class == Class::Task;
                 // A copy that has come back may be of a message that has had its final report.
                 let tells_doubt = held.origin != Origin::Received && !told_in_doubt.contains(held.seq);
@@ -122,7 +122,7 @@ impl Source<'_> {
     /// Their device has signed that it skipped these tasks for good, so their copies are no more use.
     pub fn let_go_of_skipped(&mut self, id: FlowId, given_up: &Ranges) {
         let Some(flow) = self.io.flows.get(&id) else { return };
-        let is_unwarned = |held: &&Held| held.origin != Origin::Received && !flow.overdue.contains(held.seq);
+        let is_unwarned = |held: &&Held| held.origin != Origin::Received && !flow.source.overdue.contains(held.seq);
         let unwarned = flow.among(given_up).filter(|held| held.is_first).filter(is_unwarned);
         let mut pieces = flow.held().intersection(given_up);
         for first in unwarned.copied().collect::<Vec<_>>() {
@@ -171,7 +171,7 @@ impl Source<'_> {
         let Some(flow) = self.io.flows.get_mut(&id.flow) else { return };
         let pieces = flow.get(id.seq).map(|held| Ranges::from(held.onward())).unwrap_or_default();
         if in_doubt {
-            flow.in_doubt.add(&pieces.intersection(flow.held()));
+            flow.source.in_doubt.add(&pieces.intersection(flow.held()));
             self.outbox.doubted.entry(id.flow).or_default().0.add(&pieces);
         } else {
             flow.discard(&pieces, Proof::Concluded(CONCLUDED), self.io.vault);

@@ -25,7 +25,7 @@ impl Source<'_> {
     /// The lifetimes of `pieces` are over by the best guess, though perhaps not by the lower bound.
     pub fn raise_overdue(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let Some(flow) = self.io.flows.get(&id) else { return true };
-        let unreported = pieces.without(&flow.overdue);
+        let unreported = pieces.without(&flow.source.overdue);
         if !unreported.is_empty() && !self.io.clock.guess_stands() {
             return false;
         }
@@ -33,7 +33,7 @@ impl Source<'_> {
         if !warned.is_empty() {
             // Part of a message may have come back after a lost disk.
             let flow = self.io.flow_mut(id);
-            flow.overdue.add(&warned.intersection(flow.kept()));
+            flow.source.overdue.add(&warned.intersection(flow.kept()));
             self.save_warned(id);
         }
         finished
@@ -42,7 +42,7 @@ impl Source<'_> {
     /// What only wall clocks call stale can stay through thousands of starts. If there is no room, the next repeats it.
     fn save_warned(&mut self, id: FlowId) {
         let flow = &self.io.flows[&id];
-        let told = flow.among(&flow.overdue).filter(|held| held.is_first && held.origin != Origin::Received);
+        let told = flow.among(&flow.source.overdue).filter(|held| held.is_first && held.origin != Origin::Received);
         let pieces: Ranges = told.map(Held::onward).collect();
         if !pieces.is_empty() && self.io.vault.can_note(pieces.to_bytes().len()) {
             self.io.vault.rewrite(self.outbox.warned.entry(id).or_default(), &Note::Warned { flow: id, pieces });
@@ -51,13 +51,14 @@ impl Source<'_> {
 
     pub(super) fn recover_warned(&mut self, id: FlowId, pieces: &Ranges, slot: NoteSlot) {
         if let Some(flow) = self.io.flows.get_mut(&id) {
-            flow.overdue.add(&pieces.intersection(flow.kept()));
+            flow.source.overdue.add(&pieces.intersection(flow.kept()));
         }
         self.outbox.warned.insert(id, slot).into_iter().for_each(|replaced| self.io.vault.erase(replaced));
     }
 
     pub fn forget_warnings(&mut self) {
-        let is_over = |id: &FlowId, _: &mut NoteSlot| self.io.flows.get(id).is_none_or(|flow| flow.overdue.is_empty());
+        let is_over =
+            |id: &FlowId, _: &mut NoteSlot| self.io.flows.get(id).is_none_or(|flow| flow.source.overdue.is_empty());
         self.outbox.warned.extract_if(.., is_over).for_each(|(_, slot)| self.io.vault.erase(slot));
     }
 
@@ -90,7 +91,7 @@ impl Source<'_> {
     /// old disk would not know.
     fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
         let Some(flow) = self.io.flows.get(&id).filter(|_| id.epoch == self.io.epoch) else { return Ranges::default() };
-        flow.whole_messages(&pieces.intersection(&flow.sole_copy)).map(Held::onward).collect()
+        flow.whole_messages(&pieces.intersection(flow.relay.sole_copy())).map(Held::onward).collect()
     }
 
     /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.
@@ -115,7 +116,7 @@ impl Source<'_> {
     /// Raises `overdue` where it is news. A copy that has come back is of a message that was settled long ago, unless a
     /// disk has been lost since. Then nobody here can tell, so its warning is marked.
     fn warn_of(&mut self, id: FlowId, firsts: &[Held]) -> bool {
-        let overdue = self.io.flow_mut(id).overdue.clone();
+        let overdue = self.io.flow_mut(id).source.overdue.clone();
         let was_lost =
             |held: &Held| id.epoch != self.io.epoch && self.inbox.may_predate_loss(held.stamp, self.io.clock);
         let may_be_open = |held: &&Held| held.origin != Origin::Received || was_lost(held);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
 
+use super::exchange::Answered;
 use crate::core::{Core, LinkCall};
-use crate::flow::Answered;
 use crate::neighbour::lane_of;
 use crate::wire::{Answer, Purpose, Reason, Terms};
 
@@ -25,7 +25,7 @@ impl Core {
         self.link_calls.push(LinkCall::Wake(from, lane));
         // A notice may have ended the flow, or a parting the exchange, while the answer was on its way.
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let exchange = flow.exchanges.iter_mut().find(|exchange| exchange.peer == from);
+        let exchange = flow.relay.exchanges.iter_mut().find(|exchange| exchange.peer == from);
         let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, now));
         let Some(Answered { taken, refused }) = answered else { return };
         self.dirty.insert(id);
@@ -42,13 +42,13 @@ impl Core {
         }
         if let Some((Reason::Needless, pieces)) = refused.as_ref().filter(|_| purpose == Purpose::Mirror) {
             // It may have a lost disk's receipt for them, and would say so for as long as the doubt lasts.
-            flow.spend_mirror(&pieces.intersection(&flow.in_doubt));
+            flow.spend_mirror(&pieces.intersection(&flow.in_doubt()));
         }
         if !taken.is_empty() {
             neighbour.last_progress = Some(now);
-            flow.seals_refused_at.take_if(|_| from == id.destination);
+            flow.relay.seals_refused_at.take_if(|_| from == id.destination);
             // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
-            flow.sole_copy.subtract(&taken);
+            flow.relay.sole_copy.subtract(&taken);
             if purpose.moves_custody() {
                 flow.holdings.hand_over_to_neighbour(&taken);
                 // The right to make a first mirror has gone with them.

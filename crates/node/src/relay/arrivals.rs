@@ -10,7 +10,8 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 use super::queries::{LONGEST_WAIT, Outgoing, Query};
 use super::suspicion::SILENCE;
 use crate::core::Core;
-use crate::flow::{DatedRanges, Flow};
+use crate::expiring::DatedRanges;
+use crate::flow::Flow;
 use crate::status::PIECE_BYTES;
 use crate::wire::{MOST_RANGES, Pending, Purpose, Record, SharedNotice};
 
@@ -21,7 +22,7 @@ const STORED_BELIEVED_FOR: Duration = Duration::from_secs(600);
 impl Flow {
     /// The pieces that may be sent, less those that the destination has lately signed for.
     pub(super) fn unattested(&self, now: Instant) -> Ranges {
-        let DatedRanges { pieces, at } = &self.attested;
+        let DatedRanges { pieces, at } = &self.relay.attested;
         if now - *at < SILENCE + LONGEST_WAIT { self.sendable().without(pieces) } else { self.sendable() }
     }
 
@@ -29,16 +30,16 @@ impl Flow {
     pub(super) fn handle_pending(&mut self, from: NodeId, notice: &SharedNotice, pending: &Pending, now: Instant) {
         // Those that wait behind the refused ones are never offered, so nothing else would be signed for them.
         let named = pending.stored.union(&pending.no_room).union(&(0..pending.blocked_below.unwrap_or(0)).into());
-        self.attested = DatedRanges { pieces: named.intersection(self.held()), at: now };
+        self.relay.attested = DatedRanges { pieces: named.intersection(self.held()), at: now };
         if let Some((exchange, below)) = self.exchange_mut(from).zip(pending.blocked_below) {
             exchange.refusals.handle_blocked(below, now);
         }
         if notice.0.flow.class == Class::Bulk {
             // It is as good as a custody signal from the destination.
-            self.at_destination.add(&pending.stored.intersection(self.held()));
+            self.relay.at_destination.add(&pending.stored.intersection(self.held()));
             self.holdings.hand_over_to_destination(&pending.stored);
-            self.sole_copy.subtract(&pending.stored);
-            if let Some(asked) = &mut self.asked {
+            self.relay.sole_copy.subtract(&pending.stored);
+            if let Some(asked) = &mut self.relay.asked {
                 asked.is_overtaken |= !asked.pieces.extract(&pending.stored).is_empty();
             }
         }
@@ -47,7 +48,7 @@ impl Flow {
     /// Passes it only once for each asking, so it cannot go round a loop.
     pub(super) fn pass_pending(&mut self, notice: &SharedNotice, pending: &Pending, now: Instant, out: &mut Outgoing) {
         let named = pending.stored.union(&pending.no_room);
-        for exchange in &mut self.exchanges {
+        for exchange in &mut self.relay.exchanges {
             let asked = exchange.awaits_notice.at(now).intersection(&named);
             if !asked.is_empty() {
                 // It will need their outcome too, without asking again.
@@ -62,11 +63,11 @@ impl Flow {
 
     /// Stops believing that the destination has part of a file, if that is due. Otherwise returns when it will be.
     pub(super) fn review_at_destination(&mut self, now: Instant) -> Option<Instant> {
-        let due = self.attested.at + STORED_BELIEVED_FOR;
+        let due = self.relay.attested.at + STORED_BELIEVED_FOR;
         if due <= now {
-            self.still_wanted.subtract(&std::mem::take(&mut self.at_destination));
+            self.relay.still_wanted.subtract(&std::mem::take(&mut self.relay.at_destination));
         }
-        (!self.at_destination.is_empty()).then_some(due)
+        (!self.relay.at_destination.is_empty()).then_some(due)
     }
 }
 
@@ -97,7 +98,7 @@ impl Core {
     pub(super) fn distrust_ages(&mut self, id: FlowId) {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !self.clock.is_guessing()) else { return };
         let queued = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
-        let waiting = flow.held().without(&flow.in_doubt).without(&queued);
+        let waiting = flow.held().without(flow.destination.in_doubt()).without(&queued);
         let late = flow.among(&waiting).filter(|held| !held.is_in_time(id.class, &self.clock)).map(|held| held.seq);
         flow.holdings.mark_damaged(&late.collect());
     }

@@ -29,41 +29,41 @@ impl Core {
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
         let is_held = self.is_held_on_a_shared_channel(id);
-        let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.cached.is_empty())?;
+        let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.relay.cached.is_empty())?;
         let Some(hop) = self.router.route(id.destination) else {
-            (flow.still_wanted, flow.asked, flow.cleared) = Default::default();
+            (flow.relay.still_wanted, flow.relay.asked, flow.relay.cleared) = Default::default();
             return None;
         };
         if is_held {
             // The answer would be out of date by the time that the pieces may go.
-            (flow.asked, flow.still_wanted) = Default::default();
+            (flow.relay.asked, flow.relay.still_wanted) = Default::default();
         }
-        let ended = flow.asked.take_if(|asked| asked.until <= now || asked.pieces.is_empty());
+        let ended = flow.relay.asked.take_if(|asked| asked.until <= now || asked.pieces.is_empty());
         if let Some(unanswered) = ended.filter(|asked| !asked.is_overtaken) {
-            flow.still_wanted.add(&unanswered.pieces);
+            flow.relay.still_wanted.add(&unanswered.pieces);
         }
-        let mut doubtful = flow.active().without(&flow.still_wanted).without(&flow.sole_copy);
+        let mut doubtful = flow.active().without(&flow.relay.still_wanted).without(&flow.relay.sole_copy);
         if id.class.is_urgent() {
             // Only a depot's copies can afford to wait, and most of those are stale.
             doubtful = doubtful.intersection(&flow.only_cached());
         }
-        if let Some(asked) = &flow.asked {
+        if let Some(asked) = &flow.relay.asked {
             doubtful.subtract(&asked.pieces);
         }
         // Few copies of a young reading are abroad, and on a path that keeps changing its custodian has no time to spare.
         let owed = if id.class == Class::Bulk { Ranges::default() } else { doubtful.intersection(flow.custody()) };
         let young = flow.among(&owed).rev().take_while(|held| self.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
-        flow.still_wanted.add(&doubtful.extract(&young.union(&flow.fresh)));
+        flow.relay.still_wanted.add(&doubtful.extract(&young.union(&flow.relay.fresh)));
         if hop.via == id.destination {
-            flow.still_wanted.add(&doubtful);
+            flow.relay.still_wanted.add(&doubtful);
         } else if !doubtful.is_empty() && !is_held {
             let first = OpenQuestion { pieces: Ranges::default(), until: now + PATIENCE, is_overtaken: false };
-            flow.asked.get_or_insert(first).pieces.add(&doubtful);
+            flow.relay.asked.get_or_insert(first).pieces.add(&doubtful);
             let mut out = Outgoing::new();
             Query::new(id, doubtful).send(hop.via, &mut out);
             self.tell_all(id, out);
         }
-        self.flows.get(&id)?.asked.as_ref().map(|asked| asked.until)
+        self.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until)
     }
 }

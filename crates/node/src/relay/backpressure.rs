@@ -204,7 +204,11 @@ impl Core {
         let Some(next) = self.onward(destination) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
         let movable = |flow: &Flow| {
-            flow.active().without(&if route.is_some() { flow.blocked(self.now()) } else { flow.spent.pieces.clone() })
+            flow.active().without(&if route.is_some() {
+                flow.blocked(self.now())
+            } else {
+                flow.relay.spent.pieces.clone()
+            })
         };
         // One of a crowd gets only a small part of its link's rate.
         let most =
@@ -212,7 +216,8 @@ impl Core {
         if is_fresh {
             // Its own readings take turns with those of others, and must not shut them out.
             let others = flows.filter(|(id, _)| id.source != self.me);
-            let queued: u64 = others.map(|(_, flow)| flow.bytes_of(&movable(flow).intersection(&flow.fresh))).sum();
+            let queued: u64 =
+                others.map(|(_, flow)| flow.bytes_of(&movable(flow).intersection(&flow.relay.fresh))).sum();
             return queued * 100 / most.max(LEAST_FRESH_BYTES);
         }
         let (mut own, mut others) = (0, 0);

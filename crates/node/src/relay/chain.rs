@@ -13,7 +13,7 @@ use crate::wire::{MOST_RANGES, Record};
 impl Flow {
     /// The pieces that neighbours in earshot have handed to this node.
     pub(super) fn counted_on(&self) -> Ranges {
-        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.precedes))
+        self.relay.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.precedes))
     }
 }
 
@@ -31,8 +31,8 @@ impl Core {
     pub fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         flow.take_custody(&pieces.intersection(flow.held()), || self.relay.new_round());
-        flow.still_wanted.subtract(pieces);
-        flow.cleared.subtract(pieces);
+        flow.relay.still_wanted.subtract(pieces);
+        flow.relay.cleared.subtract(pieces);
         let evicted = pieces.without(flow.held());
         self.dirty.insert(id);
         self.shared().give_back(id, &evicted);
@@ -41,8 +41,8 @@ impl Core {
     pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
         // Their notice may have come first.
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let Some(exchange) = flow.exchanges.iter_mut().find(|exchange| exchange.peer == from) else { return };
-        flow.at_destination.subtract(&exchange.has.intersection(pieces));
+        let Some(exchange) = flow.relay.exchanges.iter_mut().find(|exchange| exchange.peer == from) else { return };
+        flow.relay.at_destination.subtract(&exchange.has.intersection(pieces));
         let (succeeded, mirrored) = (exchange.succeeds.intersection(pieces), exchange.mirrors.intersection(pieces));
         let answered_for = exchange.answers_for.intersection(pieces);
         exchange.forget(pieces);
@@ -69,7 +69,7 @@ impl Io<'_> {
     pub fn give_back(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
         let mut returns = Vec::new();
-        for exchange in &mut flow.exchanges {
+        for exchange in &mut flow.relay.exchanges {
             let mut lost = exchange.has.intersection(pieces);
             while !lost.is_empty() {
                 returns.push((exchange.peer, Record::Returned { flow: id, pieces: lost.split_lowest(MOST_RANGES) }));

@@ -9,7 +9,8 @@ use std::time::Duration;
 use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
 
 use crate::core::Core;
-use crate::flow::{DatedRanges, Flow, Proof};
+use crate::expiring::DatedRanges;
+use crate::flow::{Flow, Proof};
 use crate::keyring::Standing;
 use crate::neighbour::lane_of;
 use crate::piece::Piece;
@@ -25,7 +26,7 @@ const RESTS_IF_REVOKED: Duration = Duration::from_secs(1800);
 impl Flow {
     fn rest(&mut self, pieces: &Ranges, now: Instant) {
         if !pieces.is_empty() {
-            self.disowned = DatedRanges { pieces: self.disowned.pieces.union(pieces), at: now };
+            self.relay.disowned = DatedRanges { pieces: self.relay.disowned.pieces.union(pieces), at: now };
         }
     }
 }
@@ -36,14 +37,14 @@ impl Core {
     pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges, are_turned_away: bool) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         self.dirty.insert(id);
-        flow.seals_refused_at = Some(self.clock.now());
+        flow.relay.seals_refused_at = Some(self.clock.now());
         let is_revoked = are_turned_away || self.keyring.may_have_outdated_seals(&id);
         // These pieces will rest or have new seals, so the others need not wait.
-        if is_revoked && (id.source != self.me || flow.outdated.extract(pieces) == *pieces) {
+        if is_revoked && (id.source != self.me || flow.relay.outdated.extract(pieces) == *pieces) {
             flow.exchange_mut(accuser).into_iter().for_each(|exchange| exchange.refusals.pause_all(self.clock.now()));
         }
         if id.source == self.me {
-            flow.reseals = true;
+            flow.relay.reseals = true;
             // What came back under a revoked key cannot be sealed again, so only the quarantine has a use for it.
             if !are_turned_away {
                 return self.drop_revoked_pieces(id, pieces);
@@ -53,7 +54,7 @@ impl Core {
             return self.flow_mut(id).rest(&resting, now);
         }
         let (mut replaceable, mut disowned) = (Ranges::default(), Vec::new());
-        for exchange in flow.exchanges.iter_mut().filter(|exchange| exchange.peer != accuser) {
+        for exchange in flow.relay.exchanges.iter_mut().filter(|exchange| exchange.peer != accuser) {
             let mut theirs = exchange.precedes.intersection(pieces);
             exchange.forget(&theirs);
             replaceable.add(&theirs);
@@ -66,7 +67,7 @@ impl Core {
             flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.vault);
         }
         let resting = if is_revoked { pieces } else { &replaceable }.intersection(flow.held());
-        flow.outdated.add(&resting);
+        flow.relay.outdated.add(&resting);
         flow.rest(&resting, self.clock.now());
         for (peer, pieces) in disowned {
             self.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
@@ -75,26 +76,26 @@ impl Core {
 
     /// Returns when the pieces that rest are to be tried again.
     pub(super) fn review_disowned(&mut self, id: FlowId) -> Option<Instant> {
-        let flow = self.flows.get_mut(&id).filter(|flow| !flow.disowned.pieces.is_empty())?;
+        let flow = self.flows.get_mut(&id).filter(|flow| !flow.relay.disowned.pieces.is_empty())?;
         let rest = match self.keyring.may_have_outdated_seals(&id) {
             true if self.keyring.has_revoked_end(&id) => RESTS_IF_REVOKED,
             // The old keys of a node that has a successor are refused for good too.
-            true => Backoff { first: RESTS_FOR, longest: RESTS_IF_REVOKED }.wait(flow.rests),
+            true => Backoff { first: RESTS_FOR, longest: RESTS_IF_REVOKED }.wait(flow.relay.rests),
             false => RESTS_FOR,
         };
-        if flow.disowned.at + rest <= self.clock.now() {
-            (flow.disowned.pieces, flow.rests) = (Ranges::default(), flow.rests.saturating_add(1));
+        if flow.relay.disowned.at + rest <= self.clock.now() {
+            (flow.relay.disowned.pieces, flow.relay.rests) = (Ranges::default(), flow.relay.rests.saturating_add(1));
             return None;
         }
-        Some(flow.disowned.at + rest)
+        Some(flow.relay.disowned.at + rest)
     }
 
     pub fn return_outdated(&mut self, id: FlowId, among: &Ranges) {
         let Some(flow) = self.flows.get(&id) else { return };
         let mut returns = Vec::new();
-        for exchange in &flow.exchanges {
+        for exchange in &flow.relay.exchanges {
             let given = if exchange.peer == id.source { &exchange.has } else { &exchange.precedes };
-            let mut pieces = given.intersection(&flow.outdated).intersection(among);
+            let mut pieces = given.intersection(&flow.relay.outdated).intersection(among);
             while !pieces.is_empty() {
                 returns.push((exchange.peer, Record::Returned { flow: id, pieces: pieces.split_lowest(MOST_RANGES) }));
             }
@@ -107,9 +108,11 @@ impl Core {
     /// If it replaces a copy with another seal, those who have that one need this one.
     pub(super) fn review_replacement(&mut self, id: FlowId, piece: &Piece) -> bool {
         let is_outdated = self.is_outdated(id, &piece.head);
-        let Some(flow) = self.flows.get_mut(&id).filter(|flow| flow.outdated.contains(piece.seq)) else { return true };
+        let Some(flow) = self.flows.get_mut(&id).filter(|flow| flow.relay.outdated.contains(piece.seq)) else {
+            return true;
+        };
         let one = Ranges::from(piece.seq..piece.seq + 1);
-        flow.disowned.pieces.subtract(&one);
+        flow.relay.disowned.pieces.subtract(&one);
         let old = flow.get(piece.seq).and_then(|held| self.vault.get_piece(held.record));
         let standing = |piece: &Piece| self.keyring.standing(&id, &piece.head);
         if is_outdated && old.as_ref().is_some_and(|old| standing(&old.piece) > standing(piece)) {
@@ -118,9 +121,9 @@ impl Core {
         if old.is_none_or(|old| old.piece.seal() != piece.seal()) {
             // One that names no keys and yet differs was sealed again by an earlier release.
             if !(is_outdated && standing(piece) > Standing::Unnamed) {
-                flow.outdated.subtract(&one);
+                flow.relay.outdated.subtract(&one);
             }
-            for exchange in &mut flow.exchanges {
+            for exchange in &mut flow.relay.exchanges {
                 [&mut exchange.has, &mut exchange.succeeds].into_iter().for_each(|set| set.subtract(&one));
             }
         }

@@ -17,10 +17,10 @@ impl Core {
         let (flow, mut out) = (self.flows.get_mut(&id)?, Outgoing::new());
         let lapse_at = flow.review_at_destination(now);
         let unasked = flow.poll_queries(id, self.me, via, now, &mut out);
-        if via.is_none() && !flow.in_doubt.is_empty() {
+        if via.is_none() && !flow.in_doubt().is_empty() {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), Demand::Spare, now);
         }
-        let due = flow.query_timers.poll_deadline().into_iter().chain(lapse_at).min();
+        let due = flow.relay.query_timers.poll_deadline().into_iter().chain(lapse_at).min();
         self.resume_doubted(id, &unasked);
         self.tell_all(id, out);
         due
@@ -101,7 +101,7 @@ impl Core {
 
     fn resume_doubted(&mut self, id: FlowId, pieces: &Ranges) {
         if !pieces.is_empty() {
-            self.flow_mut(id).in_doubt.subtract(pieces);
+            self.flow_mut(id).resume(pieces);
             self.take_up_again(id, pieces);
         }
     }

@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
+use super::exchange::Exchange;
 use super::mirrors_for;
 use super::outlook::Outlook;
 use crate::clock::Clock;
 use crate::core::{Core, flows_to};
-use crate::flow::{DatedRanges, Exchange, Flow, Held};
+use crate::expiring::DatedRanges;
+use crate::flow::{Flow, Held};
 use crate::neighbour::Neighbour;
 use crate::wire::{Purpose, Terms};
 
@@ -48,8 +50,8 @@ impl Outlook<'_> {
     /// Who should have spares of `due`, which wait at their destination and which no neighbour will mirror.
     pub(super) fn next_spare(&self, mut due: Ranges) -> Option<(NodeId, Ranges)> {
         // The notice of a doubt clears spares away.
-        due.subtract(&self.flow.in_doubt);
-        for DatedRanges { pieces, at } in self.flow.exchanges.iter().map(|exchange| &exchange.spares_checked) {
+        due.subtract(self.flow.destination.in_doubt());
+        for DatedRanges { pieces, at } in self.flow.relay.exchanges.iter().map(|exchange| &exchange.spares_checked) {
             if !pieces.is_empty() && !self.has_come(*at + SPARES_CHECKED_EVERY) {
                 due.subtract(pieces);
             }
@@ -80,16 +82,17 @@ impl Flow {
 
     /// Finds the whole messages that their destination has had alone at two chores running.
     fn review_alone(&mut self, clock: &Clock) {
-        let unshared = self.exchanges.iter().fold(self.mirrorable(), |left, one| left.without(&one.second_copies()));
+        let unshared =
+            self.relay.exchanges.iter().fold(self.mirrorable(), |left, one| left.without(&one.second_copies()));
         let alone = match unshared.is_empty() {
             true => unshared,
             false => self.whole_messages(self.held()).map(Held::onward).collect::<Ranges>().intersection(&unshared),
         };
-        let still_alone = alone.intersection(&self.alone);
+        let still_alone = alone.intersection(&self.relay.alone);
         // What has been served stays past its lifetime, but no neighbour would store it.
         let may_go = |held: &&Held| held.mirrors > 0 && clock.age(held.stamp).least < held.lifetime_ms.into();
-        self.repairable = self.among(&still_alone).filter(may_go).map(|held| held.seq).collect();
-        self.alone = alone;
+        self.relay.repairable = self.among(&still_alone).filter(may_go).map(|held| held.seq).collect();
+        self.relay.alone = alone;
     }
 }
 
@@ -130,7 +133,7 @@ impl Core {
         }
         for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
             flow.review_alone(&self.clock);
-            self.dirty.extend((!flow.repairable.is_empty()).then_some(id));
+            self.dirty.extend((!flow.relay.repairable.is_empty()).then_some(id));
         }
     }
 }

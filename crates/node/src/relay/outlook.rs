@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 use super::plan::SHARES_REVIEWED_EVERY;
 use super::{MIRROR_AFTER_MS, ROUTES_SETTLE};
 use crate::core::Core;
-use crate::flow::{DatedRanges, Flow};
+use crate::expiring::DatedRanges;
+use crate::flow::Flow;
 use crate::neighbour::{Action, Neighbour, Tier};
 use crate::wire::{Purpose, Queue};
 
@@ -129,7 +130,7 @@ impl<'a> Outlook<'a> {
             Some(Demand::Owed)
         } else {
             // A device does not advertise itself, so only a lookup can bring the notice of what has arrived there.
-            let awaits_notice = self.hops.is_empty() && !self.to_post && !self.flow.at_destination.is_empty();
+            let awaits_notice = self.hops.is_empty() && !self.to_post && !self.flow.relay.at_destination.is_empty();
             (is_lost || awaits_notice).then_some(Demand::Spare)
         }
     }
@@ -141,17 +142,18 @@ impl<'a> Outlook<'a> {
             || (self.hops.is_empty() && (neighbour.may_want_copies || self.last_resort(neighbour).is_some()))
             || self.uplink == Some(peer)
             || self.mirror.iter().chain(&self.spare).any(|(partner, _)| *partner == peer)
-            || self.flow.absences.iter().any(|absence| absence.peer == peer)
+            || self.flow.relay.absences.iter().any(|absence| absence.peer == peer)
             || self.flow.exchange(peer).is_some_and(|exchange| !exchange.transfers.is_empty())
     }
 
     pub fn step(&self, neighbour: &Neighbour, tier: Tier) -> Option<Step> {
         neighbour.last_hello.as_ref()?;
-        if tier == Tier::Fresh && self.flow.fresh.is_empty() {
+        if tier == Tier::Fresh && self.flow.relay.fresh.is_empty() {
             return None;
         }
-        let in_tier =
-            |pieces: &Ranges| if tier == Tier::Fresh { pieces.intersection(&self.flow.fresh) } else { pieces.clone() };
+        let in_tier = |pieces: &Ranges| {
+            if tier == Tier::Fresh { pieces.intersection(&self.flow.relay.fresh) } else { pieces.clone() }
+        };
         let exchange = self.flow.exchange(neighbour.node);
         for transfer in exchange.iter().flat_map(|exchange| &exchange.transfers) {
             let pieces = in_tier(&transfer.wanted);
@@ -178,7 +180,7 @@ impl<'a> Outlook<'a> {
             let (purpose, mut pieces) = self.custody_for(neighbour, tier)?;
             if tier == Tier::Backlog {
                 // In a run with older pieces they would lose their place ahead at every later hop.
-                pieces.subtract(&self.flow.fresh);
+                pieces.subtract(&self.flow.relay.fresh);
             }
             let Some(exchange) = exchange.filter(|_| purpose == Purpose::Forward) else {
                 return attempt(purpose, &pieces, Duration::ZERO);
@@ -264,9 +266,9 @@ impl<'a> Outlook<'a> {
             Purpose::Mirror if self.id.destination == self.core.me => Ranges::default(),
             // One that roams may have them from a swap, and any may have older ones from an earlier meeting.
             Purpose::Mirror if lacks_them && neighbour.stays_put() => {
-                pieces.intersection(&flow.sole_copy).union(&own_few().intersection(&flow.fresh))
+                pieces.intersection(&flow.relay.sole_copy).union(&own_few().intersection(&flow.relay.fresh))
             }
-            Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.sole_copy),
+            Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.relay.sole_copy),
             Purpose::Forward => {
                 // A custodian's few bytes are not worth a round trip at every hop, even if some are duplicates.
                 let few = if self.id.class.is_urgent() {
@@ -275,17 +277,17 @@ impl<'a> Outlook<'a> {
                     neighbour.bytes_in(neighbour.round_trip / 64)
                 };
                 let is_welcome = exchange.is_none_or(|exchange| !exchange.refusals.any())
-                    && pieces.intersection(&flow.attested.pieces).is_empty();
+                    && pieces.intersection(&flow.relay.attested.pieces).is_empty();
                 let hurries = is_welcome && flow.bytes_of(pieces) < few;
-                let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.sole_copy });
+                let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.relay.sole_copy });
                 if is_welcome {
                     // A mirror in earshot leaves them to their source.
                     let own = own_few();
-                    flow.exchanges.iter().for_each(|partner| unasked.add(&partner.mirrors.intersection(&own)));
+                    flow.relay.exchanges.iter().for_each(|partner| unasked.add(&partner.mirrors.intersection(&own)));
                     unasked.add(&self.not_worth_an_offer(neighbour, pieces));
                 }
                 if lacks_them {
-                    unasked.add(&pieces.intersection(&flow.cleared.at(self.core.now())));
+                    unasked.add(&pieces.intersection(&flow.relay.cleared.at(self.core.now())));
                 }
                 unasked
             }
@@ -325,8 +327,8 @@ impl<'a> Outlook<'a> {
         let best_refuses = || !self.may_ask(best, Purpose::Forward);
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
-            true => self.active.without(&self.flow.only_cached().without(&self.flow.still_wanted)),
-            false => self.active.intersection(&self.flow.still_wanted.union(&self.flow.sole_copy)),
+            true => self.active.without(&self.flow.only_cached().without(&self.flow.relay.still_wanted)),
+            false => self.active.intersection(&self.flow.relay.still_wanted.union(&self.flow.relay.sole_copy)),
         };
         (neighbour.node == best || is_large || best_refuses() || best_holds())
             .then(|| (Purpose::Forward, worth_sending()))
@@ -345,7 +347,9 @@ impl<'a> Outlook<'a> {
     fn grounded(&self) -> Ranges {
         match self.id.class {
             // A file has so few copies that it gives up its last rather than stay.
-            Class::Bulk => self.flow.no_share.without(&self.late(&self.flow.no_share.intersection(&self.flow.owed()))),
+            Class::Bulk => {
+                self.flow.relay.no_share.without(&self.late(&self.flow.relay.no_share.intersection(&self.flow.owed())))
+            }
             // Carriers that are full or far can use up any share, so one that is owed still goes, with none.
             Class::Reading if self.core.scheme.swaps_readings() => self.spent().without(&self.flow.owed()),
             _ => self.spent().without(&self.flow.needing_no_share(self.id)),
@@ -375,7 +379,7 @@ impl<'a> Outlook<'a> {
         let (core, id) = (self.core, &self.id);
         let rule = core.scheme.copy_rule(id, self.to_post, neighbour.encounter()?, core.now())?;
         let mut lacking = self.lacked_by(neighbour);
-        let shareless = lacking.extract(&self.flow.no_share);
+        let shareless = lacking.extract(&self.flow.relay.no_share);
         if lacking.is_empty() {
             return rule
                 .hand_over_after
@@ -390,7 +394,7 @@ impl<'a> Outlook<'a> {
     }
 
     fn is_grounded(&self) -> bool {
-        *self.flow.held() == self.flow.no_share && !self.core.outlives_shares(self.id)
+        *self.flow.held() == self.flow.relay.no_share && !self.core.outlives_shares(self.id)
     }
 
     /// Those of `pieces` that have waited so long that they go without a share.
@@ -414,15 +418,15 @@ impl<'a> Outlook<'a> {
     /// Leaves out what only waits here for a better placed carrier, and what has arrived or `peer` believes has.
     fn worth_carrying(&self, peer: NodeId, mut pieces: Ranges) -> Ranges {
         pieces.subtract(&self.flow.only_cached());
-        pieces.subtract(&self.flow.at_destination);
+        pieces.subtract(&self.flow.relay.at_destination);
         pieces.remove(0..self.flow.exchange(peer).map_or(0, |exchange| exchange.stale_below));
         pieces
     }
 
     /// The pieces at their depth limit. Asking makes the flow wake when the limit may have risen.
     fn spent(&self) -> &Ranges {
-        let DatedRanges { pieces: spent, at: reviewed_at } = &self.flow.spent;
-        if *spent != self.flow.no_share {
+        let DatedRanges { pieces: spent, at: reviewed_at } = &self.flow.relay.spent;
+        if *spent != self.flow.relay.no_share {
             self.has_come(*reviewed_at + SHARES_REVIEWED_EVERY);
         }
         spent

@@ -7,8 +7,9 @@
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
+use super::exchange::Exchange;
 use crate::core::Core;
-use crate::flow::{Exchange, Flow, Held};
+use crate::flow::{Flow, Held};
 
 /// About what the smallest relay lets pass when it is full.
 const OVERTAKING_BYTES: u64 = 4 << 10;
@@ -21,7 +22,7 @@ impl Exchange {
 
 impl Flow {
     pub fn blocked(&self, now: Instant) -> Ranges {
-        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.blocked(now)))
+        self.relay.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.blocked(now)))
     }
 
     /// The part of `pieces` to offer ahead of those that are set `aside`.

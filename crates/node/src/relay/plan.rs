@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 use super::may_split;
 use super::outlook::Outlook;
 use crate::core::{Core, LinkCall};
-use crate::flow::{DatedRanges, Flow, Held};
+use crate::expiring::DatedRanges;
+use crate::flow::{Flow, Held};
 use crate::inbox::Announcement;
 use crate::neighbour::{Action, Tier};
 use crate::wire::Purpose;
@@ -39,11 +40,11 @@ impl Core {
         let is_live = id.destination != self.me && self.router.route(id.destination).is_some();
         let Some(flow) = self.flows.get_mut(&id) else { return };
         if !flow.held().is_empty() {
-            flow.lingers_until = None;
-        } else if *flow.lingers_until.get_or_insert(now + LINGER) <= now {
-            flow.exchanges.iter_mut().for_each(|exchange| exchange.forget(&Ranges::from(0..u64::MAX)));
+            flow.relay.lingers_until = None;
+        } else if *flow.relay.lingers_until.get_or_insert(now + LINGER) <= now {
+            flow.relay.exchanges.iter_mut().for_each(|exchange| exchange.forget(&Ranges::from(0..u64::MAX)));
         }
-        flow.exchanges.retain_mut(|exchange| {
+        flow.relay.exchanges.retain_mut(|exchange| {
             // On a live route, a neighbour that has silently gone must be noticed in seconds.
             let awaited = exchange.transfers.iter().any(|transfer| !transfer.open.is_empty());
             let relied_on = awaited || (is_live && !(exchange.succeeds.is_empty() && exchange.answers_for.is_empty()));
@@ -65,11 +66,11 @@ impl Core {
     fn set_alarm(&mut self, id: FlowId, wake_at: Option<Instant>) {
         let now = self.now();
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let is_over = flow.held().is_empty() && flow.exchanges.is_empty();
-        let lingering = flow.lingers_until.map(|until| until.max(now + LINGER / 30));
+        let is_over = flow.held().is_empty() && flow.relay.exchanges.is_empty();
+        let lingering = flow.relay.lingers_until.map(|until| until.max(now + LINGER / 30));
         let alarm = [wake_at, flow.sweep_at, lingering].into_iter().flatten().min().filter(|_| !is_over);
-        if alarm != flow.alarm {
-            if let Some(old) = std::mem::replace(&mut flow.alarm, alarm) {
+        if alarm != flow.relay.alarm {
+            if let Some(old) = std::mem::replace(&mut flow.relay.alarm, alarm) {
                 self.alarms.remove(&(old, id));
             }
             self.alarms.extend(alarm.map(|at| (at, id)));
@@ -92,14 +93,15 @@ impl Core {
             Some(Announcement::Later(at)) => Some(at),
             None => None,
         };
-        let is_mirroring =
-            |flow: &Flow| !flow.repairable.is_empty() || flow.exchanges.iter().any(|one| !one.transfers.is_empty());
+        let is_mirroring = |flow: &Flow| {
+            !flow.relay.repairable.is_empty() || flow.relay.exchanges.iter().any(|one| !one.transfers.is_empty())
+        };
         let wake_at = self.flows.get(&id).is_some_and(|flow| is_mirroring(flow)).then(|| self.plan_turns(id)).flatten();
         retry_at.into_iter().chain([notice_at, wake_at]).flatten().min()
     }
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
-        let evicted = std::mem::take(&mut self.flows.get_mut(&id)?.evicted);
+        let evicted = std::mem::take(&mut self.flows.get_mut(&id)?.relay.evicted);
         self.relay.copies.forget_seen(&id, &evicted);
         self.heed_cancellations(id);
         self.review_ages(id);
@@ -164,15 +166,15 @@ impl Core {
         let now = self.now();
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let age = |stamp| self.clock.age(stamp).least;
-        let stale = flow.among(&flow.fresh).take_while(|held| age(held.stamp) >= FRESH_FOR_MS).last();
+        let stale = flow.among(&flow.relay.fresh).take_while(|held| age(held.stamp) >= FRESH_FOR_MS).last();
         if let Some(seq) = stale.map(|held| held.seq) {
-            flow.fresh.remove(0..seq + 1);
+            flow.relay.fresh.remove(0..seq + 1);
         }
-        if now >= flow.spent.at + SHARES_REVIEWED_EVERY {
-            let waiting = flow.spent.pieces.without(&flow.no_share);
+        if now >= flow.relay.spent.at + SHARES_REVIEWED_EVERY {
+            let waiting = flow.relay.spent.pieces.without(&flow.relay.no_share);
             let may_split = |held: &&Held| may_split(self.tuning.policy, id.class, held.depth, age(held.stamp));
             let freed: Ranges = flow.among(&waiting).filter(may_split).map(|held| held.seq).collect();
-            flow.spent = DatedRanges { pieces: flow.spent.pieces.without(&freed), at: now };
+            flow.relay.spent = DatedRanges { pieces: flow.relay.spent.pieces.without(&freed), at: now };
         }
     }
 }

@@ -46,13 +46,16 @@ impl Core {
     pub(super) fn lacking_shares(&self, Terms { flow: id, purpose, .. }: Terms) -> Ranges {
         let is_lifted = purpose == Purpose::Lift && id.class == Class::Bulk && id.destination != self.me;
         let Some(flow) = self.flows.get(&id).filter(|_| is_lifted) else { return Ranges::default() };
-        flow.among(&flow.no_share).filter(|held| self.clock.least_age(held.stamp) < LATE).map(|held| held.seq).collect()
+        flow.among(&flow.relay.no_share)
+            .filter(|held| self.clock.least_age(held.stamp) < LATE)
+            .map(|held| held.seq)
+            .collect()
     }
 
     /// A run has brought a piece that is here already, at this depth.
     pub(super) fn adopt_share(&mut self, id: FlowId, seq: Seq, depth: u8) {
         if let Some(flow) =
-            self.flows.get_mut(&id).filter(|flow| flow.no_share.contains(seq) && id.destination != self.me)
+            self.flows.get_mut(&id).filter(|flow| flow.relay.no_share.contains(seq) && id.destination != self.me)
         {
             flow.set_share(seq, depth, false);
         }
@@ -67,7 +70,7 @@ impl Flow {
 
     pub(super) fn set_share(&mut self, seq: Seq, depth: u8, may_split: bool) {
         self.holdings.set_depth(seq, depth);
-        self.no_share.remove(seq..seq + 1);
+        self.relay.no_share.remove(seq..seq + 1);
         self.note_share(seq, depth, may_split);
     }
 }

@@ -78,7 +78,7 @@ impl Core {
     /// queries go only to the destination.
     fn ask_about_doubts(&mut self, peer: NodeId) {
         let own = self.flows.iter().filter(|(id, _)| id.source == self.me && id.destination != peer);
-        for (id, pieces) in own.map(|(&id, flow)| (id, flow.in_doubt.clone())).collect::<Vec<_>>() {
+        for (id, pieces) in own.map(|(&id, flow)| (id, flow.in_doubt())).collect::<Vec<_>>() {
             let mut out = Vec::new();
             // With no hops left it goes no further, and gets no answer but a notice.
             Query { hops: u8::MAX, ..Query::new(id, pieces) }.send(peer, &mut out);

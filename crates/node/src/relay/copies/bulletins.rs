@@ -127,7 +127,7 @@ impl Bulletins {
             && !view.scheme.is_gathered()
             && view.scheme.expected_wait(post, view.now).is_some_and(|wait| wait < NEAR);
         let mut may_be_stale = view.flows.range(flows_to(post)).filter(|&(id, flow)| {
-            let newest = if view.role == Role::Sensor { flow.cached.last() } else { flow.held().last() };
+            let newest = if view.role == Role::Sensor { flow.relay.cached.last() } else { flow.held().last() };
             id.class == Class::Reading && newest.is_some_and(|seq| seq >= self.mark(id))
         });
         // A gathering that meets the post is offered no copies, and notices clear those that it has.

@@ -41,7 +41,7 @@ pub fn suits(view: &View, held: &Held) -> bool {
 }
 
 pub fn old_stock(view: &View) -> Vec<Lot> {
-    let stock = view.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.cached.is_empty());
+    let stock = view.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.relay.cached.is_empty());
     let old = stock.map(|(&id, flow)| {
         (id, flow.among(&flow.only_cached()).filter(|held| !suits(view, held)).map(|held| held.seq).collect::<Ranges>())
     });

@@ -56,12 +56,12 @@ pub fn of_others(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manife
         if id.destination == view.me || view.router.route(id.destination).is_some() {
             return None;
         }
-        let mut pieces = flow.sendable().without(&flow.at_destination);
+        let mut pieces = flow.sendable().without(&flow.relay.at_destination);
         swaps.offered(partner.node(), &id).into_iter().for_each(|offered| pieces.subtract(offered));
         let is_due = |held: &&Held| {
             let min_age = match held.seq {
-                seq if flow.no_share.contains(seq) => rule.hand_over_after.map(|_| LATE),
-                seq if flow.spent.pieces.contains(seq) => rule.hand_over_after,
+                seq if flow.relay.no_share.contains(seq) => rule.hand_over_after.map(|_| LATE),
+                seq if flow.relay.spent.pieces.contains(seq) => rule.hand_over_after,
                 _ => Some(rule.min_age),
             };
             min_age.is_some_and(|min_age| view.clock.least_age(held.stamp) >= min_age.max(patience))
@@ -104,7 +104,7 @@ pub fn lacked_by(view: &View, partner: &Partner, swaps: &Swaps, id: FlowId, flow
 
 /// The pieces that may be copied, and that the partner's place is not known to have.
 fn unoffered(partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow) -> Ranges {
-    let mut pieces = flow.held().without(&flow.spent.pieces);
+    let mut pieces = flow.held().without(&flow.relay.spent.pieces);
     if partner.role != Role::Sensor {
         pieces.add(&flow.needing_no_share(id));
     }

@@ -4,8 +4,8 @@ use embermesh_bundle::{Class, Instant, NodeId, Ranges, Seq};
 use smallvec::SmallVec;
 
 use super::refusals::Refusals;
-use super::{DatedRanges, Holdings};
-use crate::expiring::ExpiringRanges;
+use crate::expiring::{DatedRanges, ExpiringRanges};
+use crate::flow::Holdings;
 use crate::wire::{Answer, Purpose, Reason, Terms};
 
 /// Pieces on their way to a neighbour for one purpose.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, Ranges, Seq};
 
-use super::Holdings;
+use crate::flow::Holdings;
 
 const MOST_MESSAGES: usize = 256;
 /// A reader that is only slow has made room by now.

@@ -1,0 +1,26 @@
+//! The destination's part of a flow: what its ledger means for the pieces that are still held.
+
+use embermesh_bundle::Ranges;
+
+/// The inbox's word for [`Proof::Recorded`](crate::flow::Proof), which no other part can give.
+#[derive(Clone, Copy)]
+pub struct Recorded(());
+pub(super) const RECORDED: Recorded = Recorded(());
+
+#[derive(Debug, Default)]
+pub struct DestinationPart {
+    /// The pieces that are held here, and that this node's ledger has in doubt.
+    pub(super) in_doubt: Ranges,
+    /// The last sweep had to leave expired entries, because the inbox had not been read.
+    pub(super) has_lapsed_entries: bool,
+}
+
+impl DestinationPart {
+    pub fn in_doubt(&self) -> &Ranges {
+        &self.in_doubt
+    }
+
+    pub fn handle_removed(&mut self, pieces: &Ranges) {
+        self.in_doubt.subtract(pieces);
+    }
+}
