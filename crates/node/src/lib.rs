@@ -10,7 +10,6 @@
 //! | `room` | who may use how much of the store |
 
 pub mod api;
-mod clock;
 mod config;
 mod context;
 mod control;
@@ -52,8 +51,8 @@ mod vault;
 mod wire;
 mod witnesses;
 
-pub use clock::{Bookmark, Passed};
 pub use config::{Config, Custody, Tuning};
+use embermesh_clock as clock;
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 pub use inbox::ServedSoFar;

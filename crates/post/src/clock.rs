@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use embermesh_bundle::Instant;
-use embermesh_node::{Bookmark, Node, Passed};
+use embermesh_clock::{Bookmark, Passed};
+use embermesh_node::Node;
 use serde::{Deserialize, Serialize};
 
 use crate::shelf::{Row, Table, Which};

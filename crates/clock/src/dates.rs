@@ -2,7 +2,7 @@
 //!
 //! Each stored piece has the date of its stamp. Stamps from before any such date may be of any age.
 
-use super::{Basis, Calendar, Stamp, Start, Starts};
+use crate::{Basis, Calendar, Stamp, Start, Starts};
 
 /// Longer than anything is kept or remembered.
 const UNKNOWN_GAP_MS: u64 = 100 * 86_400_000;

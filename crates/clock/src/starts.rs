@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use embermesh_bundle::{wire_enum, wire_struct};
 use smallvec::{SmallVec, smallvec};
 
-use super::TOLERANCE_MS;
-use super::merged::{MergedStarts, Total};
+use crate::TOLERANCE_MS;
+use crate::merged::{MergedStarts, Total};
 
 pub(super) const MOST_STARTS: usize = 40;
 /// Their totals then share one note.

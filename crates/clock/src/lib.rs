@@ -139,8 +139,8 @@ impl From<Stamp> for Moment {
 /// A moment that a service keeps on its own disk, so as to ask in a later start how long ago it was.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Bookmark {
-    pub(crate) start: Epoch,
-    pub(crate) steady_ms: u64,
+    pub start: Epoch,
+    pub steady_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
