@@ -28,7 +28,7 @@ pub struct Log {
 struct Unnumbered {
     event: usize,
     id: MessageId,
-    /// Of a delivery that was too short to carry its number.
+    /// Of a delivery that does not show its number: it is too short, or another message has the same body.
     body: Vec<u8>,
 }
 
@@ -98,9 +98,19 @@ impl Log {
 
     /// Leaves out skips and reports of messages whose id no application ever learnt.
     pub fn into_record(self, script: &Script, air: Vec<AirRow>) -> Record {
-        let Self { mut events, numbers, .. } = self;
+        let Self { mut events, mut numbers, .. } = self;
+        let mut has_id = vec![false; script.message_count()];
+        numbers.values().for_each(|&msg| has_id[msg as usize] = true);
         for Unnumbered { event, id, body } in self.unnumbered {
-            let was_sent = |&msg: &Msg| script.payload(msg).bytes(0, script.message(msg).bytes.min(8) as usize) == body;
+            // A message can be delivered though its source's application never heard its id.
+            if !numbers.contains_key(&id)
+                && let Some(msg) = script.given(id.flow, &body).find(|&msg| !has_id[msg as usize])
+            {
+                has_id[msg as usize] = true;
+                numbers.insert(id, msg);
+            }
+            let was_sent =
+                |&msg: &Msg| script.message(msg).bytes == body.len() as u64 && script.payload(msg).matches(0, &body);
             let needs_no_proof = events[event].kind != EventKind::Delivered;
             events[event].msg = numbers.get(&id).copied().filter(|msg| needs_no_proof || was_sent(msg));
         }

@@ -1,20 +1,20 @@
-//! Message bodies: random bytes from the workload's seed, any part of which can be made or checked on its own.
+//! Message bodies: those that the workload gives, or random bytes from its seed. Any part can be made or checked on its own.
 //!
-//! The first four bytes hide the message's number, so a receiver can tell from the bytes alone what it was handed.
+//! The first four random bytes hide the message's number, so a receiver can tell from the bytes alone what it was handed.
 
 use crate::Msg;
 
 pub const LABEL_BYTES: usize = size_of::<Msg>();
 
 #[derive(Clone, Copy)]
-pub struct Payload {
-    label: Msg,
-    key: u64,
+pub enum Payload<'a> {
+    Random { label: Msg, key: u64 },
+    Given(&'a [u8]),
 }
 
-impl Payload {
+impl Payload<'_> {
     pub fn of(seed: u64, msg: Msg) -> Self {
-        Self { label: msg ^ mix(seed) as Msg, key: mix(mix(seed) ^ u64::from(msg)) }
+        Self::Random { label: msg ^ mix(seed) as Msg, key: mix(mix(seed) ^ u64::from(msg)) }
     }
 
     /// The message that a body claims to be.
@@ -23,12 +23,16 @@ impl Payload {
     }
 
     pub fn bytes(self, offset: u64, len: usize) -> Vec<u8> {
+        let (label, key) = match self {
+            Self::Random { label, key } => (label, key),
+            Self::Given(body) => return body.iter().skip(offset as usize).take(len).copied().collect(),
+        };
         let skip = (offset % 8) as usize;
         let mut bytes = vec![0; (skip + len).next_multiple_of(8)];
         for (word, index) in bytes.chunks_exact_mut(8).zip(offset / 8..) {
-            word.copy_from_slice(&mix(self.key.wrapping_add(index)).to_le_bytes());
+            word.copy_from_slice(&mix(key.wrapping_add(index)).to_le_bytes());
             if index == 0 {
-                word[..LABEL_BYTES].copy_from_slice(&self.label.to_le_bytes());
+                word[..LABEL_BYTES].copy_from_slice(&label.to_le_bytes());
             }
         }
         bytes.drain(..skip);

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, NodeId};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 use embermesh_workload::{Message, Node, Traffic, Workload};
 use rustc_hash::FxHashMap;
 
@@ -22,6 +22,8 @@ pub struct Script {
     row_of_message: Vec<u32>,
     /// For each node, the rows of traffic that it sends.
     rows_of_node: Vec<Vec<usize>>,
+    /// For each node, the messages that it sends with a given body, in the order of those bodies.
+    given_of_node: Vec<Vec<Msg>>,
 }
 
 impl Script {
@@ -34,7 +36,12 @@ impl Script {
             first_of_row.push(row_of_message.len() as Msg);
             row_of_message.extend(std::iter::repeat_n(index as u32, row.count as usize));
         }
-        Self { workload, node_indices, first_of_row, row_of_message, rows_of_node }
+        let mut given_of_node = vec![Vec::new(); workload.nodes.len()];
+        for (msg, _) in workload.bodies.iter() {
+            given_of_node[node_indices[&workload.traffic[row_of_message[msg] as usize].from]].push(msg as Msg);
+        }
+        given_of_node.iter_mut().for_each(|given| given.sort_by_key(|&msg| workload.bodies.get(msg as usize)));
+        Self { workload, node_indices, first_of_row, row_of_message, rows_of_node, given_of_node }
     }
 
     /// Where one of the workload's nodes stands in its list.
@@ -58,7 +65,8 @@ impl Script {
 
     pub fn message(&self, msg: Msg) -> Message {
         let row = self.row_of_message[msg as usize] as usize;
-        self.workload.traffic[row].message(u64::from(msg - self.first_of_row[row]))
+        let message = self.workload.traffic[row].message(u64::from(msg - self.first_of_row[row]));
+        self.workload.with_given_length(msg as usize, message)
     }
 
     /// The same messages under the same numbers, with the post that its source chose for each that was for the best.
@@ -90,10 +98,24 @@ impl Script {
     }
 
     /// The messages of an alert for all posts have one body, which bears the number of the first.
-    pub(crate) fn payload(&self, msg: Msg) -> Payload {
+    pub(crate) fn payload(&self, msg: Msg) -> Payload<'_> {
+        if let Some(body) = self.workload.bodies.get(msg as usize) {
+            return Payload::Given(body);
+        }
         let (rows, row) = (&self.workload.traffic, self.row_of_message[msg as usize] as usize);
         let earlier = rows[..=row].windows(2).rev().take_while(|pair| pair[0].is_same_alert(&pair[1])).count();
         Payload::of(self.workload.seed, msg - earlier as Msg * rows[row].count as Msg)
+    }
+
+    /// The messages that could be of `flow`, and are given this body.
+    pub(crate) fn given<'a>(&'a self, flow: FlowId, body: &'a [u8]) -> impl Iterator<Item = Msg> + 'a {
+        let all = self.node_indices.get(&flow.source).map_or(&[][..], |&index| &self.given_of_node[index]);
+        let body_of = |msg: Msg| self.workload.bodies.get(msg as usize);
+        let from_first = all[all.partition_point(|&msg| body_of(msg) < Some(body))..].iter().copied();
+        from_first.take_while(move |&msg| body_of(msg) == Some(body)).filter(move |&msg| {
+            let sent = self.message(msg);
+            sent.kind == flow.class && [flow.destination, Traffic::BEST_POST].contains(&sent.to)
+        })
     }
 
     /// The message to `node` whose body bears the number `label`.

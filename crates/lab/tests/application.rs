@@ -147,6 +147,27 @@ fn deliveries_are_named_by_their_bytes_and_skips_by_an_id_learnt_later_and_elsew
 }
 
 #[test]
+fn given_bodies_are_compared_and_equal_ones_are_told_apart_by_id() {
+    let mut workload = script(0.0, 300, 3).workload.clone();
+    workload.bodies = ["41.5 C", "41.5 C", "42.0 C"].map(Vec::from).into_iter().collect();
+    let (script, mut log) = (Arc::new(Script::new(workload)), Log::default());
+    let (sensor, post) = (&mut started(&script, SENSOR), &mut started(&script, POST));
+    let (call, batch) = submit(sensor, 2.0).unwrap();
+    assert_eq!(batch[2].body, b"42.0 C");
+    sensor.handle_reply(at(2.0), call, accepted(0..3), &mut log);
+    let handed = [(1, "41.5 C"), (0, "41.5 C"), (2, "41.5 C"), (2, "42.1 C"), (2, "42.0 C")];
+    let (read, _) = requests(post, 3.0)[0];
+    post.handle_reply(
+        at(3.0),
+        read,
+        page(handed.map(|(seq, body)| message(seq, 6, Some(body.into()))).into()),
+        &mut log,
+    );
+    let named: Vec<_> = rows(&script, log)[3..].iter().map(|&(_, msg, _)| msg).collect();
+    assert_eq!(named, [Some(1), Some(0), None, None, Some(2)]);
+}
+
+#[test]
 fn a_large_body_goes_in_chunks_and_is_acknowledged_only_once_it_is_all_read() {
     let (script, mut log) = (script(0.0, 600_000, 1), Log::default());
     let (sensor, post) = (&mut started(&script, SENSOR), &mut started(&script, POST));

@@ -66,6 +66,9 @@ pub fn fingerprint(workload: &Workload) -> String {
         let words = [start_s.to_bits(), end_s.to_bits(), a.0.into(), b.0.into(), radio as u64, loss.to_bits()];
         hasher.update(words.map(u64::to_le_bytes).as_flattened());
     }
+    for (msg, body) in workload.bodies.iter() {
+        hasher.update([msg as u64, body.len() as u64].map(u64::to_le_bytes).as_flattened()).update(body);
+    }
     hasher.finalize().to_string()
 }
 

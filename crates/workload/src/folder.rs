@@ -1,9 +1,10 @@
-//! A workload as a folder of five files, with optional ones for flight plans, targets and the report's maps.
+//! A workload as a folder of five files, with optional ones for bodies, flight plans, targets and the report's maps.
 
 mod read;
 mod write;
 
 pub(crate) const SETTINGS: &str = "workload.toml";
+const BODIES: &str = "bodies.txt";
 const SCENE: &str = "scene.json";
 
 struct Sheet {

@@ -3,6 +3,7 @@
 //! A [`Workload`] says nothing about how the mesh works. It is read from a folder of five files,
 //! compiled from a hand-written scenario, or [imported](import) from recorded contacts.
 
+mod bodies;
 mod error;
 mod folder;
 mod geometry;
@@ -19,6 +20,7 @@ mod table;
 
 use std::path::Path;
 
+pub use bodies::Bodies;
 pub use error::Error;
 pub use model::{Contact, Fault, FaultKind, Message, Node, PlannedVisit, Radio, Target, Traffic, Workload};
 pub use scene::{Area, Fix, Jammer, Point, Scene, Track};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use embermesh_bundle::{BadName, Class, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::{Scene, limits};
+use crate::{Bodies, Scene, limits};
 
 /// As loaded, every node and radio that a row names exists, and both ends of a contact have its radio.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -22,6 +22,7 @@ pub struct Workload {
     /// In no particular order. Rows for one pair and radio may touch or overlap.
     pub contacts: Vec<Contact>,
     pub traffic: Vec<Traffic>,
+    pub bodies: Bodies,
     pub faults: Vec<Fault>,
     /// The nodes whose wall clocks have no battery. Only tests and the fault search name any, so no file format has it.
     pub without_battery: Vec<NodeId>,
@@ -144,7 +145,13 @@ pub struct Target {
 impl Workload {
     /// Every message, in the order that numbers them from 0 in a run's record.
     pub fn messages(&self) -> impl Iterator<Item = Message> + '_ {
-        self.traffic.iter().flat_map(|row| (0..row.count).map(|index| row.message(index)))
+        let messages = self.traffic.iter().flat_map(|row| (0..row.count).map(|index| row.message(index)));
+        messages.enumerate().map(|(number, message)| self.with_given_length(number, message))
+    }
+
+    /// A body that is given replaces the length that its row states.
+    pub fn with_given_length(&self, number: usize, message: Message) -> Message {
+        Message { bytes: self.bodies.get(number).map_or(message.bytes, |body| body.len() as u64), ..message }
     }
 
     /// The posts, in order.

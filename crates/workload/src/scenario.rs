@@ -6,6 +6,7 @@ mod links;
 mod mobility;
 mod placement;
 mod plans;
+mod samples;
 mod spec;
 mod targets;
 mod values;
@@ -112,7 +113,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let mut fleet = Fleet::place(&scenario)?;
     mobility::set_in_motion(&scenario, &mut fleet)?;
     let (contacts, jammers) = links::contacts(&scenario, &fleet)?;
-    let traffic = activity::traffic(&scenario, &fleet)?;
+    let (traffic, bodies) = activity::traffic(&scenario, &fleet)?;
     let faults = activity::faults(&scenario, &fleet)?;
     let plans = plans::plans(&scenario, &fleet, &contacts)?;
     let targets = targets::targets(&scenario, &fleet, &traffic)?;
@@ -122,6 +123,6 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
     let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers, areas });
     let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
-    let rest = Workload { plans, targets, scene, ..Workload::default() };
+    let rest = Workload { bodies, plans, targets, scene, ..Workload::default() };
     Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, ..rest })
 }

@@ -109,8 +109,10 @@ pub struct Inbox {
 #[derive(Default)]
 struct Download {
     offset: u64,
-    /// The message that the bytes so far belong to.
+    /// The message of random bytes that those so far belong to.
     msg: Option<Msg>,
+    /// The bytes so far, if their label does not name a message.
+    unlabelled: Vec<u8>,
 }
 
 impl Inbox {
@@ -178,23 +180,13 @@ impl Inbox {
         while let Some((entry, position)) = self.entries.front() {
             match entry {
                 Entry::Skipped(id) => log.note_by_id(now, EventKind::Skipped, self.node, *id),
-                Entry::Message(Delivery { id, body: Some(body), hops, .. }) if body.len() < LABEL_BYTES => {
-                    log.note_unlabelled(now, self.node, body.clone(), *id, *hops);
-                }
                 Entry::Message(delivery) => {
                     match &delivery.body {
                         Some(body) => self.download.extend(&self.script, delivery, body),
                         None if self.download.offset < delivery.len => return,
                         None => {}
                     }
-                    let Download { offset, msg } = std::mem::take(&mut self.download);
-                    log.note_delivered(
-                        now,
-                        self.node,
-                        msg.filter(|_| offset == delivery.len),
-                        delivery.id,
-                        delivery.hops,
-                    );
+                    std::mem::take(&mut self.download).finish(now, self.node, &self.script, delivery, log);
                 }
             }
             self.cursor.position = Some(*position);
@@ -215,9 +207,24 @@ impl Download {
             self.msg = label.and_then(|label| script.labelled(label, flow.destination)).filter(|&msg| {
                 let sent = script.message(msg);
                 (sent.bytes, sent.from, sent.kind) == (delivery.len, flow.source, flow.class)
+                    && script.workload.bodies.get(msg as usize).is_none()
             });
         }
         self.msg = self.msg.filter(|&msg| script.payload(msg).matches(self.offset, bytes));
         self.offset += bytes.len() as u64;
+        if self.msg.is_none() {
+            self.unlabelled.extend_from_slice(bytes);
+        }
+    }
+
+    fn finish(self, now: Instant, node: NodeId, script: &Script, delivery: &Delivery, log: &mut Log) {
+        let &Delivery { id, hops, len, .. } = delivery;
+        let given: Vec<Msg> = script.given(id.flow, &self.unlabelled).take(2).collect();
+        match given[..] {
+            _ if self.offset != len => log.note_delivered(now, node, None, id, hops),
+            [] if len >= LABEL_BYTES as u64 => log.note_delivered(now, node, self.msg, id, hops),
+            [only] if len >= LABEL_BYTES as u64 => log.note_delivered(now, node, Some(only), id, hops),
+            _ => log.note_unlabelled(now, node, self.unlabelled, id, hops),
+        }
     }
 }

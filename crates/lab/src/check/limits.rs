@@ -52,9 +52,9 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 
     // One large message that does not fit holds up the small ones behind it.
     let mut largest = vec![0; workload.nodes.len()];
-    for row in &workload.traffic {
-        let largest = &mut largest[case.script.index_of(row.from)];
-        *largest = row.bytes.max(*largest);
+    for sent in workload.messages() {
+        let largest = &mut largest[case.script.index_of(sent.from)];
+        *largest = sent.bytes.max(*largest);
     }
     let (readings, busy) = (LazyCell::new(|| readings_by_flow(case)), LazyCell::new(|| busy_windows(case)));
     for story in case.stories().filter(|story| story.life.accepted_s > story.sent.at_s.max(0.0) + PATIENCE_S) {

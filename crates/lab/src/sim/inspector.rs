@@ -48,7 +48,7 @@ pub struct Inspector {
 impl Inspector {
     pub fn new(script: &Arc<Script>, tuning: Tuning) -> Self {
         let workload = &script.workload;
-        let pieces: u64 = workload.traffic.iter().map(|row| row.count * piece_count(row.bytes)).sum();
+        let pieces: u64 = workload.messages().map(|sent| piece_count(sent.bytes)).sum();
         let every_step = (1..=SMALL_RUN_PIECES).contains(&pieces) && workload.nodes.len() <= SMALL_RUN_NODES;
         let round_gap_s = LEAST_ROUND_GAP_S.max(workload.duration_s / ROUNDS);
         Self {

@@ -5,11 +5,12 @@ use embermesh_bundle::{NodeId, Role};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
+use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
 use crate::model::{radio_index, within};
 use crate::source::Source;
 use crate::{
-    Contact, Error, Fault, FaultKind, Node, PlannedVisit, Radio, Row, Scene, Table, Target, Traffic, Workload, limits,
+    Bodies, Contact, Error, Fault, FaultKind, Node, PlannedVisit, Radio, Row, Scene, Table, Target, Traffic, Workload,
+    limits,
 };
 
 #[derive(Deserialize)]
@@ -56,13 +57,14 @@ impl Workload {
             messages.spend(traffic.count as usize).map_err(|cause| row.error(cause))?;
             Ok(traffic)
         })?;
+        let bodies = read_bodies(&folder.join(BODIES), traffic.iter().map(|row| row.count).sum())?;
         let faults = open(FAULTS)?.rows(|row| roster.fault(row))?;
         let has_plans = folder.join(PLANS.file).exists();
         let plans = if has_plans { open(PLANS)?.rows(|row| roster.planned_visit(row))? } else { Vec::new() };
         let has_targets = folder.join(TARGETS.file).exists();
         let targets = if has_targets { open(TARGETS)?.rows(|row| roster.target(row, &traffic))? } else { Vec::new() };
         let scene = read_scene(&folder.join(SCENE))?;
-        Ok(Self { nodes, contacts, traffic, faults, plans, targets, scene, ..settings })
+        Ok(Self { nodes, contacts, traffic, bodies, faults, plans, targets, scene, ..settings })
     }
 }
 
@@ -98,6 +100,14 @@ fn read_nodes(table: &Table, known_radios: &[Radio]) -> Result<Vec<Node>, Error>
         }
         Ok(Node { id, role: row.parse("role")?, radios, storage_bytes: row.whole("storage_bytes")? })
     })
+}
+
+fn read_bodies(path: &Path, messages: u64) -> Result<Bodies, Error> {
+    let bodies = if path.exists() { Bodies::read(&Source::read(path)?)? } else { Bodies::default() };
+    if let Some((extra, _)) = bodies.iter().find(|&(number, _)| number as u64 >= messages) {
+        return Err(Error::at_line(path, extra + 1, format!("{} has only {messages} messages", TRAFFIC.file)));
+    }
+    Ok(bodies)
 }
 
 fn read_scene(path: &Path) -> Result<Option<Scene>, Error> {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use embermesh_bundle::NodeId;
 
-use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
+use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
 use crate::{Contact, Error, Fault, Node, PlannedVisit, Radio, Target, Traffic, Workload};
 
 type Out = BufWriter<File>;
@@ -29,6 +29,9 @@ impl Workload {
         write_sheet(folder, FAULTS, &self.faults, |out, Fault { at_s, node, kind, for_s, value }| {
             writeln!(out, "{at_s},{node},{kind},{for_s},{value}")
         })?;
+        if !self.bodies.is_empty() || folder.join(BODIES).exists() {
+            write_file(&folder.join(BODIES), |out| self.bodies.write(out))?;
+        }
         if !self.plans.is_empty() || folder.join(PLANS.file).exists() {
             write_sheet(
                 folder,

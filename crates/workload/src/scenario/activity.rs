@@ -5,12 +5,13 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::fleet::Fleet;
+use super::samples::Samples;
 use super::spec::{FaultSpec, TrafficSpec};
 use super::values::Selector;
 use super::{Scenario, Stream};
 use crate::limits::{self, Allowance};
 use crate::span::to_millisecond;
-use crate::{Error, Fault, FaultKind, Traffic};
+use crate::{Bodies, Error, Fault, FaultKind, Traffic};
 
 /// Some messages between one pair of nodes.
 struct Series {
@@ -20,11 +21,16 @@ struct Series {
     every_s: f64,
 }
 
-pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Traffic>, Error> {
+pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<(Vec<Traffic>, Bodies), Error> {
+    let mut bodies = Bodies::default();
     let (mut rows, mut rows_allowed, mut messages_allowed) = (Vec::new(), limits::ROWS, limits::MESSAGES);
     for (index, entry) in scenario.spec.traffic.iter().enumerate() {
         let (spec, at_entry) = (entry.get_ref(), |cause| scenario.error(entry, cause));
         let mut random = scenario.random(Stream::Traffic, index);
+        if spec.bytes.is_some() == spec.samples.is_some() {
+            return Err(at_entry("give either `bytes` or `samples`".to_owned()));
+        }
+        let mut samples = spec.samples.as_ref().map(|file| Samples::read(scenario, file, &mut bodies)).transpose()?;
         let senders = fleet.select(&spec.from)?;
         let posts = unnamed_posts(spec, fleet, &senders).map_err(at_entry)?;
         let pairs = match posts {
@@ -35,19 +41,30 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Traffic>, Error
             timetable(spec, pairs, scenario.duration_s, &mut random, &mut rows_allowed).map_err(at_entry)?;
         for Series { pair, at_s, count, every_s } in timetable {
             let [from, to] = pair.map(|index| fleet.members[index].node.id);
-            let bytes = spec.bytes.draw(&mut random).round() as u64;
+            let deal = samples.as_mut().map(|samples| samples.deal(from, count, &mut random));
+            let bytes = match &deal {
+                Some(deal) => bodies.sample(deal.sample(0)).len() as u64,
+                None => spec.bytes.unwrap_or_default().draw(&mut random).round() as u64,
+            };
             let (kind, lifetime_s) = (spec.kind.0, spec.lifetime_s.0);
             let receivers = posts.as_deref().unwrap_or(std::slice::from_ref(&to));
             rows_allowed.spend(receivers.len() - 1).map_err(at_entry)?;
             for &to in receivers.iter().filter(|&&to| to != from) {
                 let row = Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s };
                 row.check().and_then(|()| messages_allowed.spend(count as usize)).map_err(at_entry)?;
-                rows.push(row);
+                rows.push((row, deal.clone()));
             }
         }
     }
-    rows.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
-    Ok(rows)
+    rows.sort_by(|(a, _), (b, _)| a.at_s.total_cmp(&b.at_s));
+    let mut first = 0;
+    for (row, deal) in &rows {
+        if let Some(deal) = deal {
+            (0..row.count).for_each(|index| bodies.assign((first + index) as usize, deal.sample(index)));
+        }
+        first += row.count;
+    }
+    Ok((rows.into_iter().map(|(row, _)| row).collect(), bodies))
 }
 
 /// To whom each message goes, if this traffic is for all posts or for the best.

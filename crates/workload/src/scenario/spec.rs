@@ -178,7 +178,8 @@ pub struct TrafficSpec {
     pub to: Spanned<Selector>,
     #[serde(default)]
     pub pairs: Pairing,
-    pub bytes: Spread,
+    pub bytes: Option<Spread>,
+    pub samples: Option<Spanned<PathBuf>>,
     pub lifetime_s: Positive,
     pub every_s: Option<Positive>,
     pub per_hour: Option<Positive>,

@@ -1,3 +1,4 @@
+mod bodies;
 mod folders;
 mod imports;
 mod mangled;
