@@ -11,7 +11,6 @@ use crate::api::{MAX_PLAN_SPAN, MAX_PLAN_VISITS, Refusal, Visit};
 use crate::clock::Stamp;
 use crate::control::Control;
 use crate::core::Core;
-use crate::notes::Note;
 use crate::vault::NoteSlot;
 
 #[derive(Clone, Debug)]
@@ -45,8 +44,8 @@ impl Core {
         }
         let plan = FlightPlan { published, visits };
         // With no room it is still followed, until the next restart.
-        let has_room = self.vault.can_note(plan.to_bytes().len());
-        let slot = if has_room { self.vault.write(&Note::FlightPlan(plan.clone())) } else { NoteSlot::default() };
+        let permit = self.vault.permit_to_note(plan.to_bytes().len());
+        let slot = permit.map(|permit| self.vault.write_note(&permit, &plan)).unwrap_or_default();
         self.follow_plan(&plan, slot);
     }
 

@@ -22,7 +22,7 @@ use crate::flow::{Flow, Flows, Proof};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::Io;
 use crate::status::PIECE_BYTES;
-use crate::vault::{NoRoom, Vault};
+use crate::vault::{NoRoom, Permit, Vault};
 use crate::wire::Purpose;
 pub use quarantine::Footprint;
 
@@ -276,8 +276,9 @@ impl<'a> Room<'a> {
     }
 
     /// A notice can be fetched again, so it leaves the room that is kept for tasks and for bookkeeping.
-    pub fn may_store_notice(&self, stored_bytes: u64) -> bool {
-        self.fits(OWN, stored_bytes).is_ok() && self.vault.can_note(stored_bytes as usize)
+    pub fn permit_for_notice(&self, stored_bytes: u64) -> Result<Permit, NoRoom> {
+        self.fits(OWN, stored_bytes).map_err(NoRoom)?;
+        self.vault.permit_to_note(stored_bytes as usize)
     }
 
     /// How much may be kept for watchers now.

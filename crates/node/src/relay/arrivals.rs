@@ -8,10 +8,10 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::queries::{LONGEST_WAIT, Outgoing, Query};
-use super::suspicion::SILENCE;
 use crate::core::Core;
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;
+use crate::neighbour::SILENCE;
 use crate::status::PIECE_BYTES;
 use crate::wire::{MOST_RANGES, Pending, Purpose, Record, SharedNotice};
 

@@ -4,25 +4,11 @@
 //! The first to ask for a piece gets a go-ahead. The others hear nothing until its notice, and send it anyway if that
 //! does not come, so a query can delay a piece but never stop it.
 
-use std::time::Duration;
-
 use embermesh_bundle::{Class, FlowId, Instant, Ranges};
 
 use super::plan::FRESH_FOR_MS;
-use super::queries::{Outgoing, Query};
+use super::queries::{OpenQuestion, Outgoing, PATIENCE, Query};
 use crate::core::Core;
-
-/// After this long without an answer, the pieces go anyway.
-pub(super) const PATIENCE: Duration = Duration::from_millis(2500);
-
-/// A query that waits for its answer.
-#[derive(Debug)]
-pub struct OpenQuestion {
-    pub pieces: Ranges,
-    until: Instant,
-    /// Some of a file has [arrived](super::arrivals) by another way. The rest may be following, and is asked about again.
-    pub is_overtaken: bool,
-}
 
 impl Core {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.

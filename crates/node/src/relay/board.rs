@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
+use super::queries::DOUBT_BELIEVED_FOR;
 use crate::control::QUESTION_LIFETIME;
 use crate::keyring::Verified;
 use carried::Carried;
 
-/// A doubt is not final, so word of one goes stale.
-pub(super) const DOUBT_BELIEVED_FOR: Duration = Duration::from_secs(3600);
 /// By now few copies are left for a notice to answer. Without an end, a hub's board grows for days.
 const PINNED_FOR: Duration = Duration::from_secs(7200);
 /// Its carrier may come by the source only every few days.

@@ -6,13 +6,12 @@
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
 
-use super::asking::OpenQuestion;
 use super::exchange::Exchange;
-use super::queries::QueryTimers;
-use super::suspicion::Stall;
+use super::queries::{OpenQuestion, QueryTimers};
 use crate::expiring::{DatedRanges, ExpiringRanges};
 use crate::flow::{Flow, Holdings, Proof};
 use crate::invariants::{Broken, require, require_within};
+use crate::neighbour::Stall;
 use crate::piece::NO_SHARE;
 use crate::vault::{NoteSlot, Vault};
 use crate::wire::Purpose;

@@ -10,7 +10,7 @@ use embermesh_store::RECORD_OVERHEAD;
 
 use super::Pinned;
 use crate::core::Core;
-use crate::notes::Note;
+use crate::notes::kinds::CarriedNote;
 use crate::vault::{NoteSlot, Vault};
 use crate::wire::SharedNotice;
 
@@ -90,12 +90,10 @@ impl Core {
         for id in unsaved {
             let notice = self.relay.board.by_flow[&id].notice.notice().clone();
             let bytes = stored_bytes(&notice);
-            if !self.room().may_store_notice(bytes) {
-                continue;
-            }
+            let Ok(permit) = self.room().permit_for_notice(bytes) else { continue };
             let board = &mut self.relay.board;
             let serial = board.carried.next_serial;
-            let slot = self.vault.write(&Note::Carried { serial, notice });
+            let slot = self.vault.write_note(&permit, &CarriedNote { serial, notice });
             board.carried.insert(id, Stored { serial, bytes, slot }, &mut self.vault);
             board.by_flow.entry(id).and_modify(|pinned| pinned.is_unsaved = false);
             self.vault.sync();
