@@ -59,11 +59,9 @@ Unread messages were moved into the quarantine only within its share: 28 of 150,
 They are copied in one step, and the originals' room comes back only later, so a store that was over half full still lost some. Now the quarantine takes over the inbox's own record when there is no room for a copy.
 Nothing on the disk says so: the next start finds the revoked seal and moves the piece again, as it would after a crash just behind the revocation.
 
-**Left.** A forgery that reaches the quarantine first, under a real message's id, keeps the real one out, and dropping it drops both. The manual says so. Telling them apart would take a digest of each dropped message.
-
 ## A forgery in a real message's place
 
-This is still open. Three tests at the end of `crates/node/src/tests/quarantine.rs` are expected to fail, and a fourth shows that the same messages are taken when there is no forgery. There are two causes.
+A forgery that came first, under a real message's id, kept the real one out, and dropping it dropped both. Three tests showed it. There were two causes.
 
 - **What was dropped is remembered by id.** A piece with other bytes is already turned away while the forgery is there, so its holders keep it. But after the drop it is refused as `Invalid`, and never stored.
 - **A file is put together by id too.** A forgery of its first piece turns away only that piece. The others are stored beside the forgery, their custodian lets them go, and they are dropped with it.
@@ -74,6 +72,16 @@ This is still open. Three tests at the end of `crates/node/src/tests/quarantine.
 | Do not remember an id that two bodies have claimed. | Not built. It misses a forgery that is dropped before the real one comes. |
 | Remember a digest of each dropped piece. | Not built. A flow's few ranges become an entry for each piece, which needs a share of the store and of memory, and a captor can overrun any such share. The file is still lost. |
 
-A whole fix has to keep rival versions of an id apart, and to let the operator name one. No seal covers a whole file, so a captor who copies the real head can still mix pieces into it.
+We first thought that no small design mends both. One does, once nothing in the quarantine goes by id alone.
+
+- **Versions.** Pieces are filed by id, alleged length and number. Those that differ only in their bytes lie in the order of their arrival. Version *k* has the *k*th at each place, or else the last,
+  and dropping it leaves what another version shares. No record on the disk changes, since a start digests the pieces again.
+- **Names.** The operator names a version by its id and a digest of all its pieces. With ids alone, a repeated `drop` would have deleted the real one unseen, and `take` would have overwritten its own file.
+- **What was dropped is remembered by digest**, one piece for each KiB of the store, which takes about 3% of it. The objection above was wrong: a captor who overruns that share only makes dropped messages come again.
+  A backlog larger than the share can keep its own tail out, which `status` reports as it does any full quarantine.
+- **A dropped piece of a file proves nothing about the file**, since a forgery can copy all but one of the real pieces. So its holder is told to keep it, and it is taken again once any unknown piece has begun a version.
+  Only the latest dropped version of a file is remembered, or two forgeries could cover the real one between them. The cost is that a custodian keeps a dropped file until its lifetime ends.
+
+No seal covers a whole file. If forged and real pieces arrive in turns, the real bytes are all kept, but in different versions. Chaining each piece's seal to the last would sort them, and would cost bytes on every file's every piece.
 
 `an_invalid_piece_does_not_make_invalid_those_of_its_run_that_lack_room` tests the answer with one reason, from the second look. With the refusals merged again, it fails: both pieces are called `Invalid`.

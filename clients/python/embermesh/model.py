@@ -114,6 +114,8 @@ def entry_from(json: Json) -> Message | Skipped:
 class Quarantined:
     """A reading, alert or file whose key is revoked. It may be real, or a captor's forgery."""
 
+    name: str
+    """Tells this version from others with its id."""
     id: str
     source: int
     class_: Class
@@ -126,7 +128,16 @@ class Quarantined:
     @classmethod
     def from_json(cls, json: Json) -> Self:
         body = b64decode(json["base64"]) if "base64" in json else None
-        return cls(json["id"], json["source"], json["class"], json["bytes"], json["is_whole"], json["age_s"], body)
+        return cls(
+            json["name"],
+            json["id"],
+            json["source"],
+            json["class"],
+            json["bytes"],
+            json["is_whole"],
+            json["age_s"],
+            body,
+        )
 
 
 @dataclass(frozen=True)

@@ -237,7 +237,7 @@ class Node:
 
     def download(self, message: Message | Quarantined, into: BinaryIO) -> None:
         """Writes the body of an entry that is not yet acknowledged, or of a message in the quarantine."""
-        path = _path_of(message.id, "quarantine" if isinstance(message, Quarantined) else "messages")
+        path = _path_of(message.name, "quarantine") if isinstance(message, Quarantined) else _path_of(message.id)
         for offset in range(0, message.size, DOWNLOAD_STEP_BYTES):
             query = {"offset": offset, "max_bytes": DOWNLOAD_STEP_BYTES}
             into.write(self._transport.call("GET", f"{path}/body", query, b""))
@@ -269,8 +269,8 @@ class Node:
             yield from map(Quarantined.from_json, page)
             query = {"after": page[-1]["id"]}
 
-    def drop_quarantined(self, ids: Iterable[str]) -> None:
-        self.call("POST", "/v1/quarantine/drop", {"ids": list(ids)})
+    def drop_quarantined(self, names: Iterable[str]) -> None:
+        self.call("POST", "/v1/quarantine/drop", {"names": list(names)})
 
     def trace(self, message_id: str) -> Json:
         return self.call("GET", _path_of(message_id))

@@ -21,5 +21,5 @@ def test_a_revoked_sensors_unread_messages_are_listed_read_and_dropped(rig):
     assert (small.id, small.source, small.body, large.body) == (reading, 2, b"smoke=41", None)
     post.download(large, saved := io.BytesIO())
     assert saved.getvalue() == photo
-    post.drop_quarantined([large.id])
+    post.drop_quarantined([large.name])
     assert [one.id for one in post.quarantine()] == [reading]

@@ -1,6 +1,7 @@
 //! The calls for messages whose keys are revoked.
 
 use embermesh_bundle::MessageId;
+use embermesh_node::api::QuarantineName;
 use tokio::io::AsyncWrite;
 
 use crate::{Client, Error, json};
@@ -15,14 +16,14 @@ impl Client {
     /// Writes the body of a message in the quarantine. Returns its length.
     pub async fn download_quarantined(
         &self,
-        id: MessageId,
+        name: QuarantineName,
         sink: &mut (impl AsyncWrite + Unpin),
     ) -> Result<u64, Error> {
-        self.download_from(&format!("/v1/quarantine/{id}/body"), json::BodyQuery::default(), sink).await
+        self.download_from(&format!("/v1/quarantine/{name}/body"), json::BodyQuery::default(), sink).await
     }
 
     /// Deletes messages from the quarantine, and passes over any that are not there.
-    pub async fn drop_quarantined(&self, ids: Vec<MessageId>) -> Result<(), Error> {
-        self.0.post("/v1/quarantine/drop", &json::QuarantineDrop { ids }).await.map(|json::Done {}| ())
+    pub async fn drop_quarantined(&self, names: Vec<QuarantineName>) -> Result<(), Error> {
+        self.0.post("/v1/quarantine/drop", &json::QuarantineDrop { names }).await.map(|json::Done {}| ())
     }
 }

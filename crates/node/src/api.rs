@@ -1,9 +1,11 @@
 //! What an application asks of its node, and what it gets back.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Role, wire_enum, wire_struct};
+use embermesh_bundle::{BadName, Class, Epoch, FlowId, MessageId, NodeId, Ranges, Role, wire_enum, wire_struct};
 pub use embermesh_routing::Visit;
 use embermesh_trust::{Decree, RevocationPage};
 use serde::{Deserialize, Serialize};
@@ -98,9 +100,9 @@ pub enum Request {
     /// Replies `Quarantine` with the first so many whose ids come `after` that one. Only an empty page shows the end.
     ListQuarantine { after: Option<MessageId>, max_entries: usize },
     /// Part of the body of a message in the quarantine. Replies `Body`.
-    ReadQuarantined { id: MessageId, offset: u64, max_bytes: usize },
+    ReadQuarantined { name: QuarantineName, offset: u64, max_bytes: usize },
     /// Deletes these messages from the quarantine. Replies `Done` once that is synced.
-    DropQuarantined(Vec<MessageId>),
+    DropQuarantined(Vec<QuarantineName>),
     /// Sends a carrier its flight plan, in place of any earlier one. Replies `Done` once that is synced.
     Plan { carrier: NodeId, visits: Vec<Visit> },
     /// Replies `Trace`.
@@ -205,10 +207,51 @@ pub struct Revocation {
     pub has_successor: bool,
 }
 
+/// One version of a message in the quarantine. A forgery can have a real message's id, but not its digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct QuarantineName {
+    pub id: MessageId,
+    pub digest: u64,
+}
+
+impl fmt::Display for QuarantineName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}_{:016x}", self.id, self.digest)
+    }
+}
+
+impl FromStr for QuarantineName {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let parse = || {
+            let (id, digest) = text.split_once('_').filter(|(_, digest)| digest.len() == 16)?;
+            Some(Self { id: id.parse().ok()?, digest: u64::from_str_radix(digest, 16).ok()? })
+        };
+        let expected = "a name from the quarantine, such as 41-1-reading-00c0ffee1234-7_5e1f03a9c27b44d0";
+        parse().ok_or_else(|| BadName { found: text.to_owned(), expected })
+    }
+}
+
+impl From<QuarantineName> for String {
+    fn from(name: QuarantineName) -> Self {
+        name.to_string()
+    }
+}
+
+impl TryFrom<String> for QuarantineName {
+    type Error = BadName;
+
+    fn try_from(text: String) -> Result<Self, BadName> {
+        text.parse()
+    }
+}
+
 /// A reading, alert or file whose key is revoked. It may be real, or a captor's forgery. It does not count as delivered.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Quarantined {
-    pub id: MessageId,
+    pub name: QuarantineName,
     pub len: u64,
     /// Part of a large message may be missing, for now or for good.
     pub is_whole: bool,

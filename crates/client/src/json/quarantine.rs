@@ -1,7 +1,7 @@
 //! Messages whose keys are revoked.
 
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api;
+use embermesh_node::api::{self, QuarantineName};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -15,7 +15,7 @@ pub struct QuarantineQuery {
     /// The id of the last message on the page before.
     #[param(value_type = Option<String>)]
     pub after: Option<MessageId>,
-    /// At most this many messages: 1,000 by default, and never more than 10,000.
+    /// This many messages, and any other versions of the last: 1,000 by default, and at most 10,000.
     pub max: Option<usize>,
 }
 
@@ -34,6 +34,9 @@ pub struct Quarantine {
 /// A reading, alert or file whose key is revoked. It may be real, or a captor's forgery.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Quarantined {
+    /// Tells this version from others with its id. It changes when another of its pieces comes.
+    #[schema(value_type = String)]
+    pub name: QuarantineName,
     pub id: MessageId,
     pub source: NodeId,
     pub class: Class,
@@ -49,14 +52,15 @@ pub struct Quarantined {
 }
 
 impl From<api::Quarantined> for Quarantined {
-    fn from(api::Quarantined { id, len, is_whole, body, age }: api::Quarantined) -> Self {
-        let (source, class) = (id.flow.source, id.flow.class);
-        Self { id, source, class, bytes: len, is_whole, age_s: Seconds(age), base64: body.map(Base64) }
+    fn from(api::Quarantined { name, len, is_whole, body, age }: api::Quarantined) -> Self {
+        let (id, source, class) = (name.id, name.id.flow.source, name.id.flow.class);
+        Self { name, id, source, class, bytes: len, is_whole, age_s: Seconds(age), base64: body.map(Base64) }
     }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct QuarantineDrop {
-    pub ids: Vec<MessageId>,
+    #[schema(value_type = Vec<String>)]
+    pub names: Vec<QuarantineName>,
 }

@@ -2,9 +2,8 @@
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use embermesh_bundle::MessageId;
 use embermesh_client::json::{BodyQuery, Done, Quarantine, QuarantineDrop, QuarantineQuery};
-use embermesh_node::api::{Reply, Request};
+use embermesh_node::api::{QuarantineName, Reply, Request};
 
 use super::files::{Octets, stream_body};
 use super::reply::PageTurn;
@@ -31,27 +30,27 @@ pub async fn list(State(node): State<Handle>, Query(query): Query<QuarantineQuer
 ///
 /// If a piece is missing, the call is refused or the connection breaks, so a part never passes for the whole.
 #[utoipa::path(
-    get, path = "/v1/quarantine/{id}/body", operation_id = "download_quarantined",
-    params(("id" = String, Path), BodyQuery),
+    get, path = "/v1/quarantine/{name}/body", operation_id = "download_quarantined",
+    params(("name" = String, Path), BodyQuery),
     responses((status = 200, body = inline(Octets), content_type = "application/octet-stream"), Failure),
 )]
 pub async fn download(
     State(node): State<Handle>,
-    Path(id): Path<MessageId>,
+    Path(name): Path<QuarantineName>,
     Query(part): Query<BodyQuery>,
 ) -> Result<impl IntoResponse, Failure> {
-    stream_body(node, part, move |offset, max_bytes| Request::ReadQuarantined { id, offset, max_bytes }).await
+    stream_body(node, part, move |offset, max_bytes| Request::ReadQuarantined { name, offset, max_bytes }).await
 }
 
 /// Delete messages from the quarantine
 ///
-/// Ids that are not there are passed over. The reply comes once the change is synced.
+/// Names that are not there are passed over. The reply comes once the change is synced.
 #[utoipa::path(
     post, path = "/v1/quarantine/drop", request_body = QuarantineDrop, responses((status = 200, body = Done), Failure),
 )]
 pub async fn drop_quarantined(
     State(node): State<Handle>,
-    Json(QuarantineDrop { ids }): Json<QuarantineDrop>,
+    Json(QuarantineDrop { names }): Json<QuarantineDrop>,
 ) -> Result<Json<Done>, Failure> {
-    done(node.call(Request::DropQuarantined(ids)).await?)
+    done(node.call(Request::DropQuarantined(names)).await?)
 }

@@ -12,10 +12,10 @@ use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 use super::rogue::{Conduct, Voice, silent};
 use crate::api::Outcome::Delivered;
-use crate::api::{Quarantined, Reply, Request};
+use crate::api::{QuarantineName, Quarantined, Reply, Request};
 use crate::keyring::Keyring;
 use crate::piece::Piece;
-use crate::status::State;
+use crate::status::{PIECE_BYTES, State};
 use crate::wire::{Purpose, Reason, Record};
 
 const HALF_AN_HOUR: u64 = 1900;
@@ -23,7 +23,7 @@ const HALF_AN_HOUR: u64 = 1900;
 fn listed(mesh: &mut Mesh, node: u32) -> Vec<Quarantined> {
     let mut all: Vec<Quarantined> = Vec::new();
     loop {
-        match mesh.call(node, Request::ListQuarantine { after: all.last().map(|one| one.id), max_entries: 100 }) {
+        match mesh.call(node, Request::ListQuarantine { after: all.last().map(|one| one.name.id), max_entries: 100 }) {
             Reply::Quarantine(page) if page.is_empty() => break,
             Reply::Quarantine(page) => all.extend(page),
             other => panic!("{other:?}"),
@@ -34,13 +34,18 @@ fn listed(mesh: &mut Mesh, node: u32) -> Vec<Quarantined> {
 }
 
 fn ids(mesh: &mut Mesh, node: u32) -> Vec<MessageId> {
-    listed(mesh, node).iter().map(|one| one.id).collect()
+    listed(mesh, node).iter().map(|one| one.name.id).collect()
 }
 
 fn body(mesh: &mut Mesh, node: u32, id: MessageId) -> Vec<u8> {
+    let name = listed(mesh, node).iter().find(|one| one.name.id == id).unwrap().name;
+    body_named(mesh, node, name)
+}
+
+fn body_named(mesh: &mut Mesh, node: u32, name: QuarantineName) -> Vec<u8> {
     let mut body = Vec::new();
     loop {
-        match mesh.call(node, Request::ReadQuarantined { id, offset: body.len() as u64, max_bytes: 5000 }) {
+        match mesh.call(node, Request::ReadQuarantined { name, offset: body.len() as u64, max_bytes: 5000 }) {
             Reply::Body(part) if part.is_empty() => return body,
             Reply::Body(part) => body.extend(part),
             other => panic!("{other:?}"),
@@ -49,9 +54,9 @@ fn body(mesh: &mut Mesh, node: u32, id: MessageId) -> Vec<u8> {
 }
 
 fn drop_all(mesh: &mut Mesh, node: u32) -> Vec<MessageId> {
-    let ids = ids(mesh, node);
-    assert!(matches!(mesh.call(node, Request::DropQuarantined(ids.clone())), Reply::Done));
-    ids
+    let names: Vec<_> = listed(mesh, node).iter().map(|one| one.name).collect();
+    assert!(matches!(mesh.call(node, Request::DropQuarantined(names.clone())), Reply::Done));
+    names.iter().map(|name| name.id).collect()
 }
 
 fn rekey(mesh: &mut Mesh, node: u32, at: u32) {
@@ -74,7 +79,9 @@ fn assert_a_mirrors_copies_outlive_new_keys(destination: embermesh_bundle::Role,
     mesh.connect(3, 4);
     mesh.run_for(120);
     mesh.start(1);
-    assert!(listed(&mut mesh, 1).iter().all(|one| one.is_whole && one.body.is_some() == (one.id.flow.class != Bulk)));
+    assert!(
+        listed(&mut mesh, 1).iter().all(|one| one.is_whole && one.body.is_some() == (one.name.id.flow.class != Bulk))
+    );
     let kept: Vec<_> = ids(&mut mesh, 1).into_iter().map(|id| (id, body(&mut mesh, 1, id))).collect();
     assert!(kept == sent, "{} of {} outlived their key", kept.len(), sent.len());
     assert!(mesh.hosts[&1].inbox.is_empty());
@@ -369,7 +376,7 @@ fn leave_with_a_mirror(class: Class, real: &[u8], forgery: Option<&[u8]>) -> (Me
     mesh.cut(3, 4);
     capture_and_revoke(&mut mesh, 4, silent);
     if let Some(forgery) = forgery {
-        mesh.rogue().voice.forge(1, id, Purpose::Forward, forgery);
+        mesh.rogue().voice.forge_file(1, id, forgery);
         mesh.run_for(30);
         assert_eq!(body(&mut mesh, 1, id), forgery);
     }
@@ -383,9 +390,9 @@ fn assert_the_real_one_is_taken(mesh: &mut Mesh, id: MessageId, real: &[u8]) {
     let mut taken = Vec::new();
     for _ in 0..6 {
         mesh.run_for(HALF_AN_HOUR);
-        if listed(mesh, 1).iter().any(|one| one.id == id && one.is_whole) {
-            taken.push(body(mesh, 1, id));
-            drop_all(mesh, 1);
+        for one in listed(mesh, 1).iter().filter(|one| one.name.id == id && one.is_whole) {
+            taken.push(body_named(mesh, 1, one.name));
+            mesh.call(1, Request::DropQuarantined(vec![one.name]));
         }
     }
     assert!(taken.iter().any(|body| body == real), "the real message is lost");
@@ -409,27 +416,77 @@ fn with_no_forgery_the_real_message_is_taken() {
 }
 
 #[test]
-#[should_panic(expected = "the real message is lost")]
 fn a_reading_outlives_a_forgery_that_had_its_place() {
     let (mut mesh, id) = leave_with_a_mirror(Reading, b"real", Some(b"forged"));
     assert_the_real_one_is_taken(&mut mesh, id, b"real");
 }
 
 #[test]
-#[should_panic(expected = "the real message is lost")]
 fn a_reading_outlives_a_forgery_that_was_dropped_before_it_came() {
     let (mut mesh, id) = leave_with_a_mirror(Reading, b"real", Some(b"forged"));
     drop_all(&mut mesh, 1);
     assert_the_real_one_is_taken(&mut mesh, id, b"real");
 }
 
-/// The file's other pieces are stored under the forgery's id, and go with it.
 #[test]
-#[should_panic(expected = "the real message is lost")]
 fn a_file_whose_mirror_burns_outlives_a_forgery_of_its_first_piece() {
     let (mut mesh, id) = leave_with_a_mirror(Bulk, &[b'x'; 10_000], Some(b"forged"));
     burn_the_mirror_after_a_minute(&mut mesh);
     assert_the_real_one_is_taken(&mut mesh, id, &[b'x'; 10_000]);
+}
+
+#[test]
+fn dropping_a_forgery_again_leaves_the_real_one_that_has_come_since() {
+    let (mut mesh, id) = leave_with_a_mirror(Reading, b"real", Some(b"fake"));
+    let forgery = listed(&mut mesh, 1)[0].name;
+    burn_the_mirror_after_a_minute(&mut mesh);
+    assert_eq!(ids(&mut mesh, 1), [id, id]);
+    for _ in 0..2 {
+        mesh.start(1);
+        mesh.call(1, Request::DropQuarantined(vec![forgery]));
+        assert_eq!((ids(&mut mesh, 1), body(&mut mesh, 1, id)), (vec![id], b"real".to_vec()));
+    }
+}
+
+/// The real file, but for these pieces.
+fn altered(pieces: &[usize]) -> Vec<u8> {
+    (0..10_000).map(|at| if pieces.contains(&(at / PIECE_BYTES)) { b'f' } else { b'x' }).collect()
+}
+
+#[test]
+fn a_file_outlives_a_forgery_of_its_own_length_that_shares_its_other_pieces() {
+    for (pieces, is_dropped_first) in [(&[2][..], false), (&[0, 1, 2, 3, 4], false), (&[2], true), (&[4], true)] {
+        let (mut mesh, id) = leave_with_a_mirror(Bulk, &altered(&[]), Some(&altered(pieces)));
+        if is_dropped_first {
+            drop_all(&mut mesh, 1);
+        }
+        burn_the_mirror_after_a_minute(&mut mesh);
+        mesh.start(1);
+        assert_the_real_one_is_taken(&mut mesh, id, &altered(&[]));
+        assert_eq!(mesh.status(1).store_use.quarantine, 0);
+    }
+}
+
+#[test]
+fn a_file_outlives_two_dropped_forgeries_that_have_all_its_pieces_between_them() {
+    let (mut mesh, id) = leave_with_a_mirror(Bulk, &altered(&[]), Some(&altered(&[0])));
+    drop_all(&mut mesh, 1);
+    mesh.rogue().voice.forge_file(1, id, &altered(&[4]));
+    mesh.run_for(30);
+    assert_eq!((body(&mut mesh, 1, id), drop_all(&mut mesh, 1)), (altered(&[4]), vec![id]));
+    assert_the_real_one_is_taken(&mut mesh, id, &altered(&[]));
+}
+
+#[test]
+fn too_many_versions_of_one_id_are_reported_and_the_real_one_waits_with_its_holder() {
+    let (mut mesh, id) = leave_with_a_mirror(Reading, b"real", None);
+    for version in 0..20 {
+        mesh.rogue().voice.forge(1, id, Purpose::Forward, &[version]);
+        mesh.run_for(2);
+    }
+    burn_the_mirror_after_a_minute(&mut mesh);
+    assert_eq!((ids(&mut mesh, 1).len(), mesh.status(1).quarantine_turned_away), (16, vec![NodeId(4)]));
+    assert_the_real_one_is_taken(&mut mesh, id, b"real");
 }
 
 /// A custodian drops what is refused as invalid, and an answer has only one reason.

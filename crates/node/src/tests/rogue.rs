@@ -124,8 +124,10 @@ impl Voice {
 
     /// Makes up several messages of one flow, and sends them in one run.
     pub fn forge_run(&mut self, to: u32, flow: FlowId, purpose: Purpose, bodies: &[(Seq, &[u8])]) {
-        let made: Vec<_> =
-            bodies.iter().map(|&(seq, body)| (seq, self.make_up(MessageId { flow, seq }, body))).collect();
+        let made: Vec<_> = bodies
+            .iter()
+            .map(|&(seq, body)| (seq, self.make_up(MessageId { flow, seq }, seq, body.len(), body)))
+            .collect();
         let pieces = made.iter().map(|(seq, (head, sealed))| Piece {
             seq: *seq,
             head: head.clone(),
@@ -135,10 +137,20 @@ impl Voice {
         self.pass_run(NodeId(to), flow, purpose, pieces, Age::default());
     }
 
-    /// Returns the head and the sealed body.
-    fn make_up(&mut self, id: MessageId, body: &[u8]) -> (Head, Vec<u8>) {
+    /// Makes up a message of any length, and forwards it piece by piece.
+    pub fn forge_file(&mut self, to: u32, id: MessageId, body: &[u8]) {
+        for (seq, part) in (id.seq..).zip(body.chunks(crate::status::PIECE_BYTES)) {
+            let (head, sealed) = self.make_up(id, seq, body.len(), part);
+            let piece = Piece { seq, head, travel: Travel::default(), sealed: &sealed };
+            self.pass(NodeId(to), id.flow, Purpose::Forward, piece, Age::default());
+        }
+    }
+
+    /// Returns the head and the sealed body of one piece of a message that has `len` bytes.
+    fn make_up(&mut self, id: MessageId, seq: Seq, len: usize, body: &[u8]) -> (Head, Vec<u8>) {
         let order = id.flow.class.is_urgent().then(|| Box::new(Order { uptime_s: 1, ..Order::default() }));
-        let (len, seal) = (body.len() as u64, self.keyring.seal_kind(&id.flow));
+        let first = (len > body.len()).then_some(id.seq);
+        let (len, seal) = (len as u64, self.keyring.seal_kind(&id.flow));
         // A floor in another's name tries to make the destination forget. Its own flows it leaves full of holes.
         let floor = if id.flow.source == self.keyring.me().node { 0 } else { id.seq };
         let head = Head {
@@ -147,14 +159,14 @@ impl Voice {
             lifetime_ms: 1 << 30,
             floor,
             len,
-            first: None,
+            first,
             order,
             mark: None,
             retry: None,
             seal,
         };
         let mut sealed = Vec::new();
-        self.keyring.seal(&id.flow, id.seq, &head, body, &mut sealed);
+        self.keyring.seal(&id.flow, seq, &head, body, &mut sealed);
         (head, sealed)
     }
 
