@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Roster, Signature, Tag};
+use embermesh_wire::parcel::{Bulletin, Watermarks};
 
 use crate::api::{Refusal, Revocation};
 use crate::piece::{Extension, Head, Piece, SealKind};
-use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
 use crate::wire::{Notice, Pending, SharedNotice};
 

@@ -36,25 +36,24 @@ mod neighbour;
 mod node;
 mod notes;
 mod outbox;
-mod piece;
 mod position;
 mod recover;
 mod relay;
 mod room;
 pub mod status;
-mod tally;
+mod tap;
 #[cfg(test)]
 mod tests;
 mod ties;
 mod timers;
 mod vault;
-mod wire;
 mod witnesses;
 
 pub use config::{Config, Custody, Tuning};
 use embermesh_clock as clock;
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
+use embermesh_wire::{self as wire, self as tally, piece};
 pub use inbox::ServedSoFar;
 pub use invariants::Broken;
 pub use node::Node;

@@ -1,5 +1,6 @@
 //! What a node can tell an operator, or a checker, about itself.
 
+pub use embermesh_bundle::PIECE_BYTES;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Role};
 use embermesh_link::{LinkReport, Oddity, RadioReport, Stranger};
 use embermesh_trust::Credentials;
@@ -320,6 +321,3 @@ pub struct Holding {
     /// The pieces that it holds as one of the bounded routing copies.
     pub copies: Ranges,
 }
-
-/// A message is stored and sent in pieces of this many bytes, each with its own sequence number.
-pub const PIECE_BYTES: usize = 2048;

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Malformed, NodeId, Ranges, Role, wire_struct};
+use embermesh_bundle::{Instant, Malformed, NodeId, Ranges, Role};
 use embermesh_link::Lane;
 use embermesh_trust::Ruling;
+use embermesh_wire::{DecreeSums, PageName};
 
-use super::{KEY_BITS, PageName, key_of};
+use super::{KEY_BITS, key_of};
 use crate::core::{Core, LinkCall};
 use crate::wire::Record;
 
@@ -21,16 +22,6 @@ const ALL_KEYS: Range<u64> = 0..1 << KEY_BITS;
 const BYTES_BETWEEN_DECREES: usize = 500;
 /// A neighbour that has sent no decree for this long has probably sent them all.
 const ALL_SENT_AFTER: Duration = Duration::from_secs(20);
-
-/// What the sender has of the decrees whose keys begin with the `depth` hexadecimal digits of `prefix`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct DecreeSums {
-    depth: u8,
-    prefix: u64,
-    /// For each next digit. Zero stands for none.
-    sums: Vec<u32>,
-}
-wire_struct!(DecreeSums { depth, prefix, sums });
 
 /// The keys that begin with the `depth` digits of `prefix`.
 fn keys_under(depth: u8, prefix: u64) -> Range<u64> {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use embermesh_bundle::{Malformed, NodeId, Role, Wire};
 use embermesh_link::Lane;
 use embermesh_trust::{Generations, RevocationPage};
+use embermesh_wire::{PageName, PageOffer};
 
 use crate::api::Refusal;
 use crate::core::Core;
@@ -20,10 +21,6 @@ use crate::wire::Record;
 /// Both copies of the pages may take one part in so many of the store.
 const SHARE_OF_THE_STORE: u64 = 8;
 const MOST_OFFERED_AT_ONCE: usize = 256;
-
-pub type PageName = [u8; 8];
-/// A page's name, and for a post a digest of the rotated keys on it that the sender knows to be revoked. Zero is for none.
-pub type PageOffer = (PageName, u32);
 
 #[derive(Default)]
 pub struct List {

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, Malformed, MessageId, NodeId, Role, Wire, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, Malformed, MessageId, NodeId, Role, Wire};
 use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Hop};
-use embermesh_trust::Signature;
+use embermesh_wire::{Checkup, Figures};
 
 use super::Health;
 use super::Source;
@@ -20,25 +20,6 @@ use crate::wire::Record;
 const MOST_HOPS: u8 = 64;
 const MOST_CARRIED: usize = 1024;
 const MOST_HEALTH_BYTES: usize = 256;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Checkup {
-    node: NodeId,
-    figures: Figures,
-    /// Not a tag, since its source cannot know which post it will reach.
-    signature: Signature,
-    age_ms: u32,
-    hops: u8,
-}
-wire_struct!(Checkup { node, figures, signature, age_ms, hops });
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Figures {
-    epoch: Epoch,
-    uptime_s: u32,
-    health: Vec<u8>,
-}
-wire_struct!(Figures { epoch, uptime_s, health });
 
 /// The latest checkup of each node that waits here, with when it came. At a post they are verified.
 #[derive(Debug, Default)]
@@ -54,12 +35,6 @@ impl Checkups {
 
     fn take(&mut self, now: Instant) -> impl Iterator<Item = Checkup> + use<> {
         std::mem::take(&mut self.0).into_values().map(move |(one, came)| Checkup { age_ms: one.age(now - came), ..one })
-    }
-}
-
-impl Checkup {
-    fn age(&self, here_for: Duration) -> u32 {
-        self.age_ms.saturating_add(here_for.as_millis().try_into().unwrap_or(u32::MAX))
     }
 }
 

@@ -50,7 +50,6 @@ pub use alike::Alike;
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
-pub use checkups::Checkup;
 use checkups::Checkups;
 use devices::Devices;
 pub use devices::Tasked;

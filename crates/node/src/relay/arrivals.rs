@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
+use embermesh_wire::Query;
 
-use super::queries::{LONGEST_WAIT, Outgoing, Query};
+use super::queries::{LONGEST_WAIT, Outgoing};
 use crate::core::Core;
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;

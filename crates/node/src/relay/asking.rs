@@ -5,9 +5,10 @@
 //! does not come, so a query can delay a piece but never stop it.
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges};
+use embermesh_wire::Query;
 
 use super::plan::FRESH_FOR_MS;
-use super::queries::{OpenQuestion, Outgoing, PATIENCE, Query};
+use super::queries::{OpenQuestion, Outgoing, PATIENCE, send_query};
 use crate::core::Core;
 
 impl Core {
@@ -47,7 +48,7 @@ impl Core {
             let first = OpenQuestion { pieces: Ranges::default(), until: now + PATIENCE, is_overtaken: false };
             flow.relay.asked.get_or_insert(first).pieces.add(&doubtful);
             let mut out = Outgoing::new();
-            Query::new(id, doubtful).send(hop.via, &mut out);
+            send_query(Query::new(id, doubtful), hop.via, &mut out);
             self.tell_all(id, out);
         }
         self.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until)

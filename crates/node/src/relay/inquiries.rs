@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 use embermesh_routing::Demand;
+use embermesh_wire::Query;
 
-use super::queries::{Outgoing, Query};
+use super::queries::Outgoing;
 use crate::core::{Core, Effect};
 use crate::neighbour::lane_of;
 use crate::wire::{Pending, Record, SharedNotice};

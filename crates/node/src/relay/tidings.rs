@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_routing::{Encounter, LATE};
+use embermesh_wire::Query;
+use embermesh_wire::parcel::{Contents, Listing};
 
-use super::copies::{Listing, MOST_RANGES_LISTED};
-use super::parcels::Contents;
-use super::queries::Query;
+use super::copies::MOST_RANGES_LISTED;
+use super::queries::send_query;
 use crate::core::Core;
 use crate::flow::Flow;
 
@@ -81,7 +82,7 @@ impl Core {
         for (id, pieces) in own.map(|(&id, flow)| (id, flow.in_doubt())).collect::<Vec<_>>() {
             let mut out = Vec::new();
             // With no hops left it goes no further, and gets no answer but a notice.
-            Query { hops: u8::MAX, ..Query::new(id, pieces) }.send(peer, &mut out);
+            send_query(Query { hops: u8::MAX, ..Query::new(id, pieces) }, peer, &mut out);
             self.tell_all(id, out);
         }
     }

@@ -6,6 +6,8 @@ use std::rc::Rc;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::fuzzing::Dice;
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Wire};
+use embermesh_wire::Query;
+use embermesh_wire::parcel::Parcel;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -16,7 +18,6 @@ use crate::clock::Age;
 use crate::control::Control;
 use crate::fuzzing::{converse, decode};
 use crate::piece::{Head, Order, Piece, SealKind, Span, TAG_BYTES, Travel};
-use crate::relay::{Parcel, Query};
 use crate::tally::Tally;
 use crate::wire::{Offer, Purpose, Record, SharedNotice, Terms};
 

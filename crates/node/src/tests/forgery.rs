@@ -6,13 +6,13 @@ use embermesh_bundle::Class::{Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
 use embermesh_trust::{Authority, Ruling};
+use embermesh_wire::parcel::{Bulletin, Watermarks};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::{Voice, black_hole, numbers, silent};
 use crate::api::Outcome::Delivered;
 use crate::clock::Age;
 use crate::piece::Piece;
-use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
 use crate::wire::{Answer, Notice, Offer, Purpose, Reason, Record, SharedNotice, Terms};
 

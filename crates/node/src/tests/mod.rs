@@ -4,6 +4,7 @@ mod ages;
 mod bad_input;
 mod black_holes;
 mod chains;
+mod decoding;
 mod decrees;
 mod forgery;
 mod formats;

@@ -6,12 +6,12 @@ use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Now, Ranges, Reader, 
 use embermesh_link::{Event, Lane, Link, Outbound, Transmit};
 use embermesh_routing::Router;
 use embermesh_trust::Credentials;
+use embermesh_wire::Card;
 
 use super::mesh::RADIO;
 use crate::clock::{Age, Clock};
 use crate::keyring::Keyring;
 use crate::piece::{Head, Order, Piece, Travel};
-use crate::relay::Card;
 use crate::wire::{Answer, Hello, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
 
 /// What the rogue does on hearing a record. A run comes with its pieces.

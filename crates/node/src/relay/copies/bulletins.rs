@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, Seq, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::Profile;
-use embermesh_trust::{Certificate, Signature};
+use embermesh_wire::parcel::{Bulletin, Contents, Lot, Watermarks};
 
-use super::{Contents, Lot, View, Watermarks};
+use super::View;
 use crate::core::flows_to;
 
 /// A partner is asked for a bulletin only if that is fresher by this much.
@@ -24,33 +24,23 @@ const NEAR: Duration = Duration::from_secs(600);
 const LEAST_FLOWS: usize = 5;
 const MOST_KEPT: usize = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Bulletin {
-    pub post: NodeId,
-    pub marks: Watermarks,
-    pub certificate: Option<Box<Certificate>>,
-    pub signature: Signature,
+/// `flows` gives how long each has been idle, and what of it has arrived. Those that changed most lately are listed,
+/// each up to its first gap.
+pub fn bulletin_marks(flows: impl Iterator<Item = (Duration, FlowId, Ranges)>, now: Instant) -> Watermarks {
+    let mut recent: Vec<_> =
+        flows.filter(|&(idle_for, id, _)| id.class == Class::Reading && idle_for < LISTED_FOR).collect();
+    recent.sort_unstable_by_key(|&(idle_for, id, _)| (idle_for, id));
+    let first_gap = |arrived: Ranges| arrived.iter().next().filter(|first| first.start == 0).map_or(0, |one| one.end);
+    Watermarks::new(recent.into_iter().map(|(_, id, arrived)| (id, first_gap(arrived))), now.as_millis() as u8)
 }
-wire_struct!(Bulletin { post, marks, certificate, signature });
 
-impl Bulletin {
-    /// `flows` gives how long each has been idle, and what of it has arrived. Those that changed most lately are listed,
-    /// each up to its first gap.
-    pub fn marks(flows: impl Iterator<Item = (Duration, FlowId, Ranges)>, now: Instant) -> Watermarks {
-        let mut recent: Vec<_> =
-            flows.filter(|&(idle_for, id, _)| id.class == Class::Reading && idle_for < LISTED_FOR).collect();
-        recent.sort_unstable_by_key(|&(idle_for, id, _)| (idle_for, id));
-        let first_gap =
-            |arrived: Ranges| arrived.iter().next().filter(|first| first.start == 0).map_or(0, |one| one.end);
-        Watermarks::new(recent.into_iter().map(|(_, id, arrived)| (id, first_gap(arrived))), now.as_millis() as u8)
-    }
-
-    /// The readings here that it covers.
-    pub(super) fn stale_spares(&self, view: &View) -> Vec<Lot> {
-        let readings =
-            view.flows.range(flows_to(self.post)).filter(|(id, _)| id.class == Class::Reading && self.post != view.me);
-        readings.map(|(&id, _)| (id, (0..self.marks.of(&id)).into())).collect()
-    }
+/// The readings here that a bulletin covers.
+pub(super) fn stale_spares(bulletin: &Bulletin, view: &View) -> Vec<Lot> {
+    let readings = view
+        .flows
+        .range(flows_to(bulletin.post))
+        .filter(|(id, _)| id.class == Class::Reading && bulletin.post != view.me);
+    readings.map(|(&id, _)| (id, (0..bulletin.marks.of(&id)).into())).collect()
 }
 
 struct Dated {

@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use embermesh_bundle::{NodeId, Ranges, Role};
+use embermesh_wire::parcel::Lot;
 
+use super::View;
 use super::partners::Partners;
-use super::{Lot, View};
 use crate::flow::Held;
 
 /// On a slower link, in µs for 1,000 bytes, the copies would cost the readings more than they gain the tasks.

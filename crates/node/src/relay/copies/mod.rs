@@ -8,7 +8,6 @@
 
 mod bulletins;
 mod depots;
-mod filters;
 mod manifests;
 mod pages;
 mod partners;
@@ -20,9 +19,10 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::{Profile, Router, Scheme};
+use embermesh_wire::Card;
+use embermesh_wire::parcel::{Bloom, Bulletin, Cargo, Contents, Key, Lot, Manifest, Summary, Want};
 
 use super::ROUTES_SETTLE;
-use super::parcels::Contents;
 use crate::clock::Clock;
 use crate::flow::Flows;
 use crate::invariants::Broken;
@@ -30,15 +30,12 @@ use crate::keyring::Keyring;
 use crate::neighbour::Neighbour;
 use crate::wire::SharedNotice;
 
-pub use bulletins::{Bulletin, Bulletins};
-pub use filters::Watermarks;
-use filters::{Bloom, Key};
+pub use bulletins::{Bulletins, bulletin_marks};
+pub use manifests::MOST_RANGES_LISTED;
 use manifests::Wants;
-pub use manifests::{Cargo, Listing, Lot, MOST_RANGES_LISTED, Manifest, Want};
-pub use partners::Card;
 use partners::Partners;
 use summaries::Summaries;
-pub use summaries::{Summary, chase_limit};
+pub use summaries::chase_limit;
 use swaps::Swaps;
 
 /// A load that came from one partner may be for the next, while both are still in reach.
@@ -259,7 +256,7 @@ impl Copies {
 
     /// The bulletin is this node's own, or its signature has been checked.
     pub fn handle_bulletin(&mut self, view: &View, bulletin: Box<Bulletin>, age_s: u16) {
-        self.orders.push_back(Order::Discard(bulletin.stale_spares(view)));
+        self.orders.push_back(Order::Discard(bulletins::stale_spares(&bulletin, view)));
         self.bulletins.keep(bulletin, age_s, view.now);
     }
 

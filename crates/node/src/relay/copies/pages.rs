@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_routing::{LATE, Reach, Selection};
+use embermesh_wire::parcel::{Cargo, Key, Listing, MOST_FLOWS_LISTED, Manifest};
 
-use super::manifests::{Listing, MOST_FLOWS_LISTED, MOST_RANGES_LISTED};
+use super::manifests::MOST_RANGES_LISTED;
 use super::partners::Partner;
 use super::swaps::Swaps;
-use super::{Bulletins, Cargo, Key, Manifest, View, depots};
+use super::{Bulletins, View, depots};
 use crate::core::flows_to;
 use crate::flow::{Flow, Held};
 

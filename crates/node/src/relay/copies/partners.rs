@@ -5,11 +5,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role, wire_struct};
+use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_routing::{Encounter, Hop, Profile};
+use embermesh_wire::parcel::{Bloom, Cargo, Key};
 
+use super::View;
 use super::summaries::STANDS_FOR;
-use super::{Bloom, Cargo, Key, View};
 use crate::invariants::{Broken, require};
 use crate::neighbour::Neighbour;
 
@@ -17,17 +18,6 @@ const CARD_LASTS: Duration = Duration::from_secs(600);
 /// A sensor calls on no carrier whose route is dearer than this, about 12 hops at 1 Mbit/s, as no parcel goes further.
 const DEAREST_CALL: u32 = 120_000;
 const MOST_PARTNERS: usize = 256;
-
-/// What a node says of itself, in a hello or a summary.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Card {
-    pub profile: Profile,
-    /// The posts whose bulletins it has, and how many seconds old those are.
-    pub bulletins: Vec<(NodeId, u16)>,
-    /// From a sensor to a hub: the lowest number on its island.
-    pub island: Option<NodeId>,
-}
-wire_struct!(Card { profile, bulletins, island });
 
 pub struct Partner {
     pub role: Role,

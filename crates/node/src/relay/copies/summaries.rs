@@ -5,10 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
+use embermesh_wire::parcel::{Bloom, Contents, Key, Summary};
 
 use super::partners::{Partner, Partners, way_to};
-use super::{Bloom, Card, Contents, Key, Order, View, depots};
+use super::{Order, View, depots};
 use crate::neighbour::Neighbour;
 use crate::wire::{Notice, SharedNotice};
 
@@ -35,15 +36,6 @@ pub fn chase_limit(class: Class) -> Duration {
     // A file's keepers may be across the fleet from its post, and one that the notice misses keeps megabytes all day.
     Duration::from_secs(if class == Class::Bulk { 7200 } else { 1500 })
 }
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Summary {
-    pub role: Role,
-    /// Only from hub to hub.
-    pub card: Option<Card>,
-    pub seen: Bloom,
-}
-wire_struct!(Summary { role, card, seen });
 
 #[derive(Default)]
 pub struct Summaries {

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
+use embermesh_wire::parcel::{Lot, Manifest, Want};
 
-use super::{Lot, Manifest, View, Want};
+use super::View;
 use crate::flow::Flows;
 
 /// How long a want list is first waited for. That doubles whenever one comes too late, as the way may be slow.

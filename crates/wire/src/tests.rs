@@ -1,10 +1,9 @@
+use embermesh_bundle::{Class, FlowId, NodeId, Reader, Wire};
+use embermesh_clock::Age;
 use proptest::prelude::*;
 
 use super::*;
-use crate::clock::Age;
-use crate::control::Control;
-use crate::notes::{Note, StoredPiece};
-use crate::piece::{Head, Piece, SealKind, TAG_BYTES, Travel};
+use crate::piece::{DateForm, Head, Piece, SealKind, TAG_BYTES, Travel};
 
 fn date() -> impl Strategy<Value = Option<u32>> {
     prop::option::of(prop_oneof![1_800_000_000..1_800_000_003u32, any::<u32>()])
@@ -49,18 +48,5 @@ proptest! {
         pieces.iter().for_each(|(piece, age)| writer.push(piece.clone(), *age, &mut out));
         let mut reader = RunReader::new(Reader::new(&out));
         prop_assert_eq!(std::iter::from_fn(|| reader.next_piece().unwrap()).collect::<Vec<_>>(), pieces);
-    }
-
-    /// Small bytes are the valid tags, flags and counts, so they lead furthest in.
-    #[test]
-    fn any_bytes_decode_or_are_refused(bytes in prop::collection::vec(prop_oneof![4 => 0..16u8, 1 => any::<u8>()], 0..200)) {
-        if let Ok(record) = Reader::new(&bytes).get::<Record>() {
-            prop_assert_eq!(Record::from_bytes(&record.to_bytes()), Ok(record));
-        }
-        let mut run = RunReader::new(Reader::new(&bytes));
-        while let Ok(Some((piece, _))) = run.next_piece() {
-            prop_assert!(piece.head.message(piece.seq).contains(&piece.seq));
-        }
-        _ = (Control::from_bytes(&bytes), Note::from_bytes(&bytes), StoredPiece::decode(&bytes));
     }
 }

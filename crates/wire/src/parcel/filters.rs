@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{FlowId, Malformed, Reader, Seq, Wire, wire_struct};
 
-use crate::wire::Notice;
+use crate::Notice;
 
 const BITS_EACH: usize = 14;
 const PROBES: u64 = 8;

@@ -1,9 +1,8 @@
 //! Names the records that the link takes, so that a simulator can say where the airtime goes.
 
-use embermesh_bundle::{Class, NodeId, Reader, Variant};
-use embermesh_link::{Lane, Outbound};
+use embermesh_bundle::{Class, Variant};
 
-use super::Record;
+use crate::Record;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordKind {
@@ -14,7 +13,7 @@ pub struct RecordKind {
 }
 
 impl RecordKind {
-    fn of(record: &Record) -> Self {
+    pub fn of(record: &Record) -> Self {
         let (detail, class) = match record {
             Record::Run(run) => (Some(run.terms.purpose.variant()), Some(run.terms.flow.class)),
             Record::Abridged => (None, Some(Class::Alert)),
@@ -26,24 +25,5 @@ impl RecordKind {
             _ => (None, None),
         };
         Self { name: record.variant(), detail, class }
-    }
-}
-
-/// Passes records from `source` to the link, and lists the kind and length of each.
-pub struct Tap<'a, S> {
-    pub source: &'a mut S,
-    pub seen: &'a mut Vec<(RecordKind, usize)>,
-}
-
-impl<S: Outbound> Outbound for Tap<'_, S> {
-    fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
-        let start = out.len();
-        self.source.pull(peer, lane, out);
-        let record = Reader::new(&out[start..]).get().ok();
-        self.seen.extend(record.map(|record| (RecordKind::of(&record), out.len() - start)));
-    }
-
-    fn banner(&mut self) -> Vec<u8> {
-        self.source.banner()
     }
 }

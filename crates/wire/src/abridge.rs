@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, Malformed, Reader, Wire};
 use embermesh_link::MAX_RECORD_BYTES;
 use lz4_flex::block::{compress_with_dict, decompress_into_with_dict};
 
-use super::Record;
+use crate::Record;
 
 /// Two of the longest records, or some 200 short alerts.
 const REMEMBERED_BYTES: usize = 2 * MAX_RECORD_BYTES;

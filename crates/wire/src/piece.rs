@@ -2,16 +2,14 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, Reader, Seq, Wire, wire_struct};
+use embermesh_bundle::{
+    Epoch, FlowId, MAX_MESSAGE_BYTES, Malformed, MessageId, PIECE_BYTES, Reader, Seq, Wire, wire_struct,
+};
+pub use embermesh_bundle::{MAX_SEQ, pieces_in};
 use embermesh_trust::Certificate;
-
-use crate::api::MAX_MESSAGE_BYTES;
-use crate::status::PIECE_BYTES;
 
 pub const TAG_BYTES: usize = 12;
 pub const SIGNATURE_BYTES: usize = 64;
-/// Far beyond any real flow, and far enough below the end of the type that sums cannot overflow.
-pub const MAX_SEQ: Seq = 1 << 60;
 /// The depth of a piece that is not one of the routing copies, and so can never be split.
 pub const NO_SHARE: u8 = u8::MAX;
 const DATED_BIT: u8 = 6;
@@ -26,10 +24,6 @@ pub type Mark = [u8; 8];
 /// The ids that the messages of `flow` can have.
 pub fn messages_of(flow: FlowId) -> RangeInclusive<MessageId> {
     MessageId { flow, seq: 0 }..=MessageId { flow, seq: Seq::MAX }
-}
-
-pub fn pieces_in(len: u64) -> u64 {
-    len.div_ceil(PIECE_BYTES as u64).max(1)
 }
 
 /// What the source says about a message. It is sealed with each piece, and no relay can change it.

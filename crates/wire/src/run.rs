@@ -1,8 +1,8 @@
 //! The pieces of a run, each written as its difference from the one before.
 
 use embermesh_bundle::{Malformed, Reader, Seq, Wire};
+use embermesh_clock::Age;
 
-use crate::clock::Age;
 use crate::piece::{DateForm, Head, MAX_SEQ, Piece, Travel};
 
 const SKIPS: u8 = 1;

@@ -1,0 +1,24 @@
+//! Lists the records that the link takes, so that a simulator can say where the airtime goes.
+
+use embermesh_bundle::{NodeId, Reader};
+use embermesh_link::{Lane, Outbound};
+use embermesh_wire::RecordKind;
+
+/// Passes records from `source` to the link, and lists the kind and length of each.
+pub struct Tap<'a, S> {
+    pub source: &'a mut S,
+    pub seen: &'a mut Vec<(RecordKind, usize)>,
+}
+
+impl<S: Outbound> Outbound for Tap<'_, S> {
+    fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.source.pull(peer, lane, out);
+        let record = Reader::new(&out[start..]).get().ok();
+        self.seen.extend(record.map(|record| (RecordKind::of(&record), out.len() - start)));
+    }
+
+    fn banner(&mut self) -> Vec<u8> {
+        self.source.banner()
+    }
+}

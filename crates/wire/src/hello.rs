@@ -1,0 +1,57 @@
+//! What a node says of itself when it meets another.
+
+use embermesh_bundle::{NodeId, wire_struct};
+use embermesh_clock::{RunName, TimeReport, Timekeeping};
+use embermesh_routing::Profile;
+
+use crate::piece::DateForm;
+
+/// Opens a meeting, and is repeated when something in it has changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub time: TimeReport,
+    pub monotonic_ms: u64,
+    /// See [`Clock::former_runs`](embermesh_clock::Clock::former_runs).
+    pub former_runs: Vec<(RunName, u64)>,
+    pub card: Card,
+    /// A digest of the decrees that the sender holds.
+    pub decrees: u64,
+}
+wire_struct!(Hello { time, monotonic_ms, former_runs, card, decrees });
+
+/// One byte that ends a hello or a want list. Releases up to 0.4.0 send none and ignore it, and have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traits {
+    /// The shortest that the sender reads.
+    pub date_form: DateForm,
+    pub timekeeping: Timekeeping,
+}
+
+impl Traits {
+    pub fn to_byte(self) -> u8 {
+        u8::from(self.date_form == DateForm::Short) | (self.timekeeping as u8) << 1
+    }
+
+    /// From what follows the record. A later release may add more.
+    pub fn read(rest: &[u8]) -> Self {
+        let bits = rest.first().copied().unwrap_or(0);
+        let date_form = if bits & 1 != 0 { DateForm::Short } else { DateForm::Extension };
+        let timekeeping = match bits >> 1 & 3 {
+            1 => Timekeeping::Battery,
+            2 => Timekeeping::Lost,
+            _ => Timekeeping::WhileOn,
+        };
+        Self { date_form, timekeeping }
+    }
+}
+
+/// What a node says of itself, in a hello or a summary.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Card {
+    pub profile: Profile,
+    /// The posts whose bulletins it has, and how many seconds old those are.
+    pub bulletins: Vec<(NodeId, u16)>,
+    /// From a sensor to a hub: the lowest number on its island.
+    pub island: Option<NodeId>,
+}
+wire_struct!(Card { profile, bulletins, island });

@@ -1,0 +1,29 @@
+//! What nodes say to each other, and how it is encoded. It is data only: what a node does about it is in `embermesh-node`.
+//!
+//! Neighbours exchange [`Record`]s. Messages travel in them as [pieces](piece), and copies in [parcels](parcel).
+
+mod abridge;
+mod checkup;
+mod custody;
+mod decrees;
+mod hello;
+mod kind;
+mod notice;
+pub mod parcel;
+pub mod piece;
+mod record;
+mod run;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+pub use abridge::RecentAlerts;
+pub use checkup::{Checkup, Figures};
+pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, RunHeader, Terms};
+pub use decrees::{DecreeSums, PageName, PageOffer};
+pub use hello::{Card, Hello, Traits};
+pub use kind::RecordKind;
+pub use notice::{Notice, Pending, SharedNotice};
+pub use record::{FIRST_OPTIONAL_TAG, MOST_RANGES, Record};
+pub use run::{RunReader, RunWriter};
+pub use tally::Tally;
