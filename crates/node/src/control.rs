@@ -131,9 +131,9 @@ impl Core {
             }
             // The room is checked on both sides, since obeying can use some.
             let sent = self.destination().dated(&first);
-            let is_obeyed = self.destination().can_amend(id, 32)
+            let is_obeyed = self.destination().permit_to_amend(id, 32).is_ok()
                 && self.obey_control(message, &body, sent)
-                && self.destination().handle_obeyed(id, &first);
+                && self.destination().handle_obeyed(id, &first).is_ok();
             done &= is_obeyed || self.outbox.leaves_unanswered(message);
         }
         (!done).then(|| self.now() + STALL)
@@ -165,10 +165,10 @@ impl Core {
             Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
                 if between(&flow, sender, self.me) =>
             {
-                self.destination().close(flow, &spans, sent)
+                self.destination().close(flow, &spans, sent).is_ok()
             }
             Ok(Control::Floor { flow, floor, known }) if between(&flow, sender, self.me) => {
-                self.destination().hear_floor(flow, floor, &known.0.unwrap_or_default())
+                self.destination().hear_floor(flow, floor, &known.0.unwrap_or_default()).is_ok()
             }
             Ok(Control::Vouch { query, can_wait }) if between(&query.flow, self.me, sender) => {
                 self.source().vouch(query, can_wait.0 == Some(true), sent)

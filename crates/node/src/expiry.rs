@@ -118,7 +118,7 @@ impl Core {
                 self.ask_witnesses();
             }
         } else if id.destination == self.me {
-            finished &= self.destination().expire_arrivals(id, &over);
+            finished &= self.destination().expire_arrivals(id, &over).is_ok();
         } else {
             self.shared().release_expired(id, &over);
         }

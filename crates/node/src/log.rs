@@ -15,9 +15,8 @@ use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_enum, wire_str
 use embermesh_store::RECORD_OVERHEAD;
 
 use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
-use crate::notes::Note;
 use crate::position::{Origin, Place};
-use crate::vault::{NoteSlot, Ticket, Vault};
+use crate::vault::{Encoded, NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 pub use history::History;
 pub use owner::Owner;
 use owner::Ownership;
@@ -43,8 +42,8 @@ pub trait Batch: Clone + Wire {
     const KIND: Kind;
 
     fn len(&self) -> u64;
-    fn to_note(&self, index: u64) -> Note;
-    fn marks_note(marks: Marks) -> Note;
+    fn to_note(&self, index: u64) -> Encoded;
+    fn marks_note(marks: Marks) -> Encoded;
 }
 
 #[derive(Clone, Debug, Default)]
@@ -61,6 +60,18 @@ pub struct Marks {
 }
 wire_struct!(Marks { acknowledged, end, revision, starts, is_sealed, forgiven });
 
+/// How many starts a log has forgotten.
+#[derive(Clone, Debug)]
+pub struct ForgottenStartsNote {
+    pub log: Kind,
+    pub count: u32,
+}
+wire_struct!(ForgottenStartsNote { log, count });
+
+impl Note for ForgottenStartsNote {
+    const TAG: u8 = 112;
+}
+
 #[derive(Debug)]
 pub struct Stored<B> {
     pub index: u64,
@@ -75,7 +86,7 @@ impl<B: Batch> Stored<B> {
     }
 
     fn bytes(&self) -> u64 {
-        2 * (self.batch.to_note(self.index).to_bytes().len() as u64 + RECORD_OVERHEAD)
+        2 * (self.batch.to_note(self.index).record_bytes() as u64 + RECORD_OVERHEAD)
     }
 }
 
@@ -186,8 +197,8 @@ impl<B: Batch> Log<B> {
         self.began_empty
     }
 
-    /// Has [`Self::had_reached`] answer for this start. `None` if there is no room.
-    pub fn note_start(&mut self, vault: &mut Vault) -> Option<()> {
+    /// Has [`Self::had_reached`] answer for this start.
+    pub fn note_start(&mut self, vault: &mut Vault) -> Result<(), NoRoom> {
         self.watchers.note_start(self.marks.end, vault)
     }
 
@@ -259,14 +270,14 @@ impl<B: Batch> Log<B> {
     }
 
     /// Starts a read, and returns the index before which everything is acknowledged by it.
-    pub fn present(&mut self, read: &Read, vault: &mut Vault) -> u64 {
+    pub fn present(&mut self, read: &Read, permit: &Permit, vault: &mut Vault) -> u64 {
         let (place, reach) = (read.from.map(|position| position.place), read.from.map(Position::reach));
         let foreign = reach.filter(|_| read.from.is_some_and(|position| self.is_foreign(position)));
         let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != reach);
         if foreign.is_some() || !self.is_open() {
             self.marks.forgiven = foreign.or(self.marks.forgiven);
             let has_forgotten = !self.is_open() && self.begin_start(own);
-            self.save_marks(vault);
+            self.save_marks(permit, vault);
             if has_forgotten {
                 self.count_forgotten(vault);
             }
@@ -359,23 +370,23 @@ impl<B: Batch> Log<B> {
         self.marks.end
     }
 
-    pub fn append(&mut self, batch: B, vault: &mut Vault) {
+    pub fn append(&mut self, batch: B, permit: &Permit, vault: &mut Vault) {
         if self.is_seal_unsaved {
-            self.save_marks(vault);
+            self.save_marks(permit, vault);
         }
         self.watchers.handle_append(self.marks.end, vault);
-        let (index, slot) = (self.marks.end, vault.write(&batch.to_note(self.marks.end)));
+        let (index, slot) = (self.marks.end, vault.write_note(permit, batch.to_note(self.marks.end)));
         self.marks.end += batch.len();
         self.batches.push_back(Stored { index, batch, slot, written: vault.sync() });
     }
 
-    pub fn acknowledge(&mut self, index: u64, vault: &mut Vault) {
+    pub fn acknowledge(&mut self, index: u64, permit: &Permit, vault: &mut Vault) {
         if index <= self.marks.acknowledged {
             return;
         }
         let before = std::mem::replace(&mut self.marks.acknowledged, index);
         self.set_aside(before, vault);
-        self.save_marks(vault);
+        self.save_marks(permit, vault);
     }
 
     pub fn retained_from(&self) -> u64 {
@@ -395,16 +406,16 @@ impl<B: Batch> Log<B> {
     }
 
     /// Notes that an item now reads differently, so that a disk from before the change shows as old.
-    pub fn revise(&mut self, vault: &mut Vault) {
+    pub fn revise(&mut self, permit: &Permit, vault: &mut Vault) {
         self.marks.revision += 1;
-        self.save_marks(vault);
+        self.save_marks(permit, vault);
         self.ready = vault.sync();
     }
 
     /// Sets `bits` in the revision of every later position. It is for a log that is never revised.
-    pub fn brand(&mut self, bits: u64, vault: &mut Vault) {
+    pub fn brand(&mut self, bits: u64, permit: &Permit, vault: &mut Vault) {
         self.marks.revision |= bits;
-        self.save_marks(vault);
+        self.save_marks(permit, vault);
     }
 
     /// Whether the reader of `position` has never read from this disk, even after the state that it is in now.
@@ -413,20 +424,26 @@ impl<B: Batch> Log<B> {
     }
 
     /// Takes out some items of one batch. `slice` cuts a batch down to some of its items.
-    pub fn void(&mut self, indexes: Range<u64>, vault: &mut Vault, slice: impl Fn(&B, Range<u64>) -> B) {
+    pub fn void(
+        &mut self,
+        indexes: Range<u64>,
+        permit: &Permit,
+        vault: &mut Vault,
+        slice: impl Fn(&B, Range<u64>) -> B,
+    ) {
         let at = self.batches.partition_point(|stored| stored.end() <= indexes.start);
         let Some(old) = self.batches.remove(at) else { return };
         for items in [indexes.end - old.index..old.batch.len(), 0..indexes.start - old.index] {
             if !items.is_empty() && old.index + items.end > self.retained_from {
                 let (index, batch) = (old.index + items.start, slice(&old.batch, items));
-                let slot = vault.write(&batch.to_note(index));
+                let slot = vault.write_note(permit, batch.to_note(index));
                 let is_acknowledged = index + batch.len() <= self.marks.acknowledged;
                 self.batches.insert(at, Stored { index, batch, slot, written: old.written });
                 self.retained_bytes += if is_acknowledged { self.batches[at].bytes() } else { 0 };
             }
         }
         vault.erase(old.slot);
-        self.revise(vault);
+        self.revise(permit, vault);
     }
 
     /// Gives up the batches that lie wholly within `indexes`, and returns them. No position reads differently for it.
@@ -476,10 +493,10 @@ impl<B: Batch> Log<B> {
 
     /// Reading is what frees a full store, so it cannot wait for room. The count then only rises later.
     fn count_forgotten(&mut self, vault: &mut Vault) {
-        if vault.can_note(0) {
+        if let Ok(permit) = vault.permit_to_note(0) {
             let (count, slot) = &mut self.forgotten;
             *count = count.saturating_add(1);
-            vault.rewrite(slot, &Note::ForgottenStarts { log: B::KIND, count: *count });
+            vault.rewrite_note(&permit, slot, &ForgottenStartsNote { log: B::KIND, count: *count });
         }
     }
 
@@ -507,8 +524,8 @@ impl<B: Batch> Log<B> {
         }
     }
 
-    fn save_marks(&mut self, vault: &mut Vault) {
+    fn save_marks(&mut self, permit: &Permit, vault: &mut Vault) {
         self.is_seal_unsaved = false;
-        vault.rewrite(&mut self.marks_slot, &B::marks_note(self.marks.clone()));
+        vault.rewrite_note(permit, &mut self.marks_slot, B::marks_note(self.marks.clone()));
     }
 }

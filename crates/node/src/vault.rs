@@ -15,7 +15,7 @@ use crate::escape_buffer::EscapeBuffer;
 use crate::flow::Held;
 use crate::notes::{Note as OldNote, Origin, Outline, StoredPiece};
 use crate::status::FaultStatus;
-pub use note::Note;
+pub use note::{Encoded, Note};
 use permit::STEP_BYTES;
 pub use permit::{NoRoom, Permit};
 
@@ -248,19 +248,17 @@ impl Vault {
         Permit::overdraft()
     }
 
-    pub fn write_note<N: Note>(&mut self, _: &Permit, note: &N) -> NoteSlot {
-        self.buffer.clear();
-        self.buffer.push(N::TAG);
-        note.encode(&mut self.buffer);
+    pub fn write_note(&mut self, _: &Permit, note: impl Into<Encoded>) -> NoteSlot {
+        let Encoded { record, is_vital } = note.into();
         self.untidy = true;
-        let records = [(); 2].map(|()| Some(self.store.put_reserved(&self.buffer)));
-        let fingerprint = if N::IS_VITAL { note::fingerprint(&self.buffer) } else { 0 };
+        let records = [(); 2].map(|()| Some(self.store.put_reserved(&record)));
+        let fingerprint = if is_vital { note::fingerprint(&record) } else { 0 };
         self.notes_checksum = self.notes_checksum.wrapping_add(fingerprint);
         NoteSlot { records, fingerprint }
     }
 
     /// Writes `note` in place of whatever `slot` held.
-    pub fn rewrite_note(&mut self, permit: &Permit, slot: &mut NoteSlot, note: &impl Note) {
+    pub fn rewrite_note(&mut self, permit: &Permit, slot: &mut NoteSlot, note: impl Into<Encoded>) {
         let old = std::mem::replace(slot, self.write_note(permit, note));
         self.erase(old);
     }

@@ -102,7 +102,7 @@ impl Core {
             return;
         }
         let mut pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
-        if id.destination == self.me && !self.destination().await_again(id, &pieces) {
+        if id.destination == self.me && self.destination().await_again(id, &pieces).is_err() {
             pieces.subtract(self.flows[&id].destination.in_doubt());
         }
         if pieces.is_empty() {

@@ -5,27 +5,26 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
 use super::Destination;
+use super::deferred::Deferred;
 use super::{EntryRange, largest_of};
 use crate::clock::Age;
 use crate::core::STALL;
 use crate::flow::{Held, Proof};
 use crate::piece::{Piece, SealKind};
 use crate::room::Arrival;
+use crate::vault::NoRoom;
 use crate::wire::Reason;
 
 impl Destination<'_> {
-    /// Takes a source's word of its floor, and of what is `known` above it. Returns false if there is no room to note it.
-    pub fn hear_floor(&mut self, id: FlowId, floor: Seq, known: &Ranges) -> bool {
-        if self.inbox.ledgers.get(&id).is_none() {
-            return true;
-        }
-        let fits = self.can_amend(id, known.iter().len());
-        if fits {
+    /// Takes a source's word of its floor, and of what is `known` above it.
+    pub fn hear_floor(&mut self, id: FlowId, floor: Seq, known: &Ranges) -> Result<(), NoRoom> {
+        if self.inbox.ledgers.get(&id).is_some() {
+            let permit = self.permit_to_amend(id, known.iter().len())?;
             self.raise_floor(id, floor);
             let known = known.without(&self.ledger_mut(id).queued);
-            self.amend(id, |tally| tally.forget(&known));
+            self.amend(&permit, id, |tally| tally.forget(&known));
         }
-        fits
+        Ok(())
     }
 
     fn raise_floor(&mut self, id: FlowId, floor: Seq) {
@@ -90,8 +89,8 @@ impl Destination<'_> {
             .collect()
     }
 
-    /// Gives each message an entry. Returns whether there was room for all.
-    pub(super) fn enter(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
+    /// Gives each message an entry.
+    pub(super) fn enter(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> Result<(), NoRoom> {
         let mut runs: Vec<EntryRange> = Vec::new();
         for message in messages {
             let pieces_each = (message.end - message.start) as u32;
@@ -104,23 +103,21 @@ impl Destination<'_> {
                 _ => runs.push(EntryRange { flow: id, first: message.start, messages: 1, pieces_each }),
             }
         }
-        runs.into_iter().all(|run| {
+        for run in runs {
             // Entries leave enough room for the acknowledgement that will free them.
-            let fits = self.can_amend(id, 16);
-            if fits {
-                self.inbox.log.append(run, self.io.vault);
-                self.allow_next_page();
-                let (ledger, pieces) = (self.ledger_mut(id), Ranges::from(run.pieces(0..run.messages.into())));
-                ledger.queued.add(&pieces);
-                ledger.withdrawn.subtract(&pieces);
-                self.reconsider(id);
-            }
-            fits
-        })
+            let permit = self.permit_to_amend(id, 16)?;
+            self.inbox.log.append(run, &permit, self.io.vault);
+            self.allow_next_page();
+            let (ledger, pieces) = (self.ledger_mut(id), Ranges::from(run.pieces(0..run.messages.into())));
+            ledger.queued.add(&pieces);
+            ledger.withdrawn.subtract(&pieces);
+            self.reconsider(id);
+        }
+        Ok(())
     }
 
-    pub(super) fn unless_done(&self, done: bool) -> Option<Instant> {
-        (!done).then(|| self.io.now() + STALL)
+    pub(super) fn unless_done(&self, done: Result<(), impl Into<Deferred>>) -> Option<Instant> {
+        done.is_err().then(|| self.io.now() + STALL)
     }
 
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
@@ -129,7 +126,9 @@ impl Destination<'_> {
         let (old, new): (Vec<Held>, Vec<Held>) =
             waiting.into_iter().partition(|held| self.is_doubtful(id, held) && !had_entry(held.seq));
         let old = old.iter().map(Held::onward).collect();
-        let done = self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward)) & self.settle_unaided(id);
+        // Each step is tried, whether or not the one before found room.
+        let (doubted, entered) = (self.cast_doubt(id, &old), self.enter(id, new.iter().map(Held::onward)));
+        let done = self.settle_unaided(id).and(doubted.and(entered).map_err(Deferred::from));
         self.unless_done(done).into_iter().chain(self.ask_about_marginal_doubts(id)).min()
     }
 
@@ -154,13 +153,11 @@ impl Destination<'_> {
         if id.class == Class::Control && !self.awaits_the_time() { self.waiting(id, usize::MAX) } else { Vec::new() }
     }
 
-    /// Returns whether there was room to record it. Obeying leaves that much, or it would be obeyed twice.
-    pub fn handle_obeyed(&mut self, id: FlowId, first: &Held) -> bool {
-        let fits = self.io.vault.has_room_for(self.ledger_bytes(id, 1));
-        if fits {
-            self.amend(id, |tally| tally.delivered.insert(first.onward()));
-        }
-        fits
+    /// Obeying leaves room to record it, or it would be obeyed twice.
+    pub fn handle_obeyed(&mut self, id: FlowId, first: &Held) -> Result<(), NoRoom> {
+        let permit = self.io.vault.permit_to_free(self.ledger_bytes(id, 1))?;
+        self.amend(&permit, id, |tally| tally.delivered.insert(first.onward()));
+        Ok(())
     }
 
     /// A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.

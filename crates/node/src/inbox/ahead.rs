@@ -9,10 +9,9 @@ use embermesh_bundle::{FlowId, Ranges, Seq, Wire, wire_struct};
 use super::Destination;
 use super::Inbox;
 use super::serve::by_flow;
-use crate::api::{Position, Refusal};
+use crate::api::Position;
 use crate::log::Batch;
-use crate::notes::Note;
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{NoRoom, Note, NoteSlot, Permit, Vault};
 
 /// About what an entry takes in the store, if it shares no note.
 const ENTRY_BYTES: u64 = 32;
@@ -32,6 +31,11 @@ pub struct OutOfTurn {
     revision: u64,
 }
 wire_struct!(OutOfTurn { acknowledged, late, shown, revision });
+
+impl Note for OutOfTurn {
+    const TAG: u8 = 85;
+    const IS_VITAL: bool = true;
+}
 
 impl OutOfTurn {
     fn sets(&mut self) -> [&mut Ranges; 3] {
@@ -63,7 +67,7 @@ impl Ahead {
     /// Damage can also shorten the log, whose new entries would then take these indexes.
     pub fn finish_recovery(&mut self, log_end: u64, vault: &mut Vault) {
         self.forget(log_end..u64::MAX, vault);
-        if self.slot.is_written() && vault.store().damaged_records() > 0 && !self.save(vault) {
+        if self.slot.is_written() && vault.store().damaged_records() > 0 && self.save(vault).is_err() {
             vault.erase(std::mem::take(&mut self.slot));
         }
     }
@@ -75,7 +79,7 @@ impl Ahead {
         }
     }
 
-    /// These entries have been moved, and now begin at `first`.
+    /// These entries have been moved, and now begin at `first`. With no room, the disk keeps their old indexes.
     pub fn handle_move(&mut self, indexes: Range<u64>, first: u64, vault: &mut Vault) {
         let mut has_changed = false;
         for set in self.entries.sets() {
@@ -85,7 +89,7 @@ impl Ahead {
             }
         }
         if has_changed {
-            self.save(vault);
+            _ = self.save(vault);
         }
     }
 
@@ -93,7 +97,7 @@ impl Ahead {
     pub fn note_shown(&mut self, late: &Ranges, vault: &mut Vault) -> bool {
         let is_news = !late.without(&self.entries.shown).is_empty();
         self.entries.shown.add(late);
-        is_news && self.save(vault)
+        is_news && self.save(vault).is_ok()
     }
 
     /// With no room, a later start knows most of them by their ledgers.
@@ -101,7 +105,7 @@ impl Ahead {
         self.entries.acknowledged.add(indexes);
         self.entries.revision = self.entries.revision.max(revision);
         if !indexes.is_empty() {
-            self.save(vault);
+            _ = self.save(vault);
         }
     }
 
@@ -126,13 +130,11 @@ impl Ahead {
         })
     }
 
-    /// Returns whether there was room.
-    fn save(&mut self, vault: &mut Vault) -> bool {
-        let fits = vault.can_note(self.entries.to_bytes().len());
-        if fits {
-            vault.rewrite(&mut self.slot, &Note::OutOfTurn(self.entries.clone()));
-        }
-        fits
+    /// Returns its permit, for the rest of the step.
+    fn save(&mut self, vault: &mut Vault) -> Result<Permit, NoRoom> {
+        let permit = vault.permit_to_note(self.entries.to_bytes().len())?;
+        vault.rewrite_note(&permit, &mut self.slot, &self.entries);
+        Ok(permit)
     }
 }
 
@@ -220,17 +222,16 @@ impl Destination<'_> {
         let late: Ranges = entries.iter().filter(is_late).map(|&(index, ..)| index).collect();
         let before = self.inbox.ahead.entries.late.clone();
         self.inbox.ahead.entries.late.add(&late);
-        let is_saved = self.inbox.ahead.save(self.io.vault);
-        if is_saved {
-            self.inbox.log.revise(self.io.vault);
-        } else {
-            self.inbox.ahead.entries.late = before;
+        let saved = self.inbox.ahead.save(self.io.vault);
+        match &saved {
+            Ok(permit) => self.inbox.log.revise(permit, self.io.vault),
+            Err(_) => self.inbox.ahead.entries.late = before,
         }
-        is_saved
+        saved.is_ok()
     }
 
     /// The owner's position has passed the entries before `index`.
-    pub(super) fn pass_late_among_live(&mut self, index: u64) -> Result<(), Refusal> {
+    pub(super) fn pass_late_among_live(&mut self, index: u64) -> Result<(), NoRoom> {
         if self.inbox.ahead.entries.late.first().is_none_or(|first| first >= index) {
             return Ok(());
         }

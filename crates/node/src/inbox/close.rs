@@ -5,24 +5,26 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use super::Destination;
+use super::deferred::Deferred;
 use super::doubt::parts_in;
 use crate::clock::{Age, Stamp};
 use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::notes::StoredPiece;
 use crate::piece::{Piece, Span};
+use crate::vault::{NoRoom, Permit};
 
 /// More than an honest source can have awaited in one question.
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;
 
 impl Destination<'_> {
-    /// Answers a source's question. Returns false if it has to wait for the application or for room.
-    pub fn close(&mut self, id: FlowId, spans: &[Span], asked_at: Stamp) -> bool {
+    /// Answers a source's question.
+    pub fn close(&mut self, id: FlowId, spans: &[Span], asked_at: Stamp) -> Result<(), Deferred> {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
-            return true;
+            return Ok(());
         }
         if !self.inbox.log.is_open() || self.asks_for_the_record() {
-            return false;
+            return Err(Deferred::ForOwner);
         }
         self.make_room_for_ledger(id);
         let (mut asked, mut alive): (Ranges, Ranges) = Default::default();
@@ -38,8 +40,8 @@ impl Destination<'_> {
                 break;
             }
             let pieces = Ranges::from(span.pieces());
-            if span.ends_in_s > 0 && !self.call_off(id, &pieces) {
-                return false;
+            if span.ends_in_s > 0 {
+                self.call_off(id, &pieces)?;
             }
             let may_have_arrived = self.may_have_delivered(id, asked_at, span.oldest_s);
             if may_have_arrived && self.awaits_a_record() {
@@ -48,39 +50,35 @@ impl Destination<'_> {
                 needs_the_record = true;
                 continue;
             }
-            if !(self.recall_deliveries(id, span) && self.end_doubt(id, &pieces)) {
-                return false;
-            }
+            self.recall_deliveries(id, span)?;
+            self.end_doubt(id, &pieces)?;
             if !may_have_arrived {
                 // These were put in doubt on a loose bound on their age. The source's exact age shows that no lost disk had
                 // them. One that is cancelled needs an entry, as below, and a task has had its own.
                 let cleared = self.ledger_mut(id).tally.in_doubt.intersection(&pieces);
                 let messages: Vec<_> = span.each_message().filter(|one| cleared.contains(one.start)).collect();
                 let untold = messages.iter().filter(|_| span.ends_in_s > 0 && id.class != Class::Task);
-                if !(self.enter(id, untold.cloned()) && self.expire(id, &cleared, messages.len())) {
-                    return false;
-                }
+                self.enter(id, untold.cloned())?;
+                self.expire(id, &cleared, messages.len())?;
             }
             let ledger = self.ledger_mut(id);
             let (missing, withdrawn) = (pieces.without(&ledger.placed()), ledger.withdrawn.intersection(&pieces));
-            let done = if may_have_arrived {
+            if may_have_arrived {
                 // What has had an entry here is known not to have been delivered before.
-                self.skip(id, span.each_message().filter(|message| withdrawn.contains(message.start)))
-                    && self.pass_in_doubt(id, span.each_message())
+                self.skip(id, span.each_message().filter(|message| withdrawn.contains(message.start)))?;
+                self.pass_in_doubt(id, span.each_message())?;
             } else if id.class == Class::Task {
-                self.skip(id, span.each_message())
+                self.skip(id, span.each_message())?;
             } else {
                 // A cancelled message is still within its lifetime. Its entry makes a disk from before this show as
                 // old, and tells the application never to ask for it.
                 let told = if span.ends_in_s > 0 { missing.clone() } else { withdrawn };
                 let untold = missing.without(&told);
                 let messages = span.each_message().filter(|message| untold.contains(message.start)).count();
-                self.skip(id, span.each_message().filter(|message| told.contains(message.start)))
-                    && self.expire(id, &untold, messages)
-            };
-            if !(done && self.expire_entries(id, &pieces.without(&self.served_in(id)))) {
-                return false;
+                self.skip(id, span.each_message().filter(|message| told.contains(message.start)))?;
+                self.expire(id, &untold, messages)?;
             }
+            self.expire_entries(id, &pieces.without(&self.served_in(id)))?;
             asked.add(&pieces);
             if span.ends_in_s > 0 {
                 alive.add(&pieces);
@@ -88,13 +86,13 @@ impl Destination<'_> {
         }
         self.io.out.replan_all(self.io.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
         if needs_the_record {
-            return false;
+            return Err(Deferred::ForOwner);
         }
-        let is_told = self.tell_outcomes(id, &asked, &alive).is_ok();
+        let told = self.tell_outcomes(id, &asked, &alive).or(Err(Deferred::ForRoom));
         // Only the application can end what it has been served, and it may take long. Those are told of once it has.
         let ledger = self.ledger_mut(id);
         ledger.untold.add(&ledger.queued.intersection(&asked));
-        is_told
+        told
     }
 
     /// An issuer that has lost a task does not know its length, and closes only its first piece. With no room, the rest
@@ -110,56 +108,54 @@ impl Destination<'_> {
             let ledger = self.ledger_mut(id);
             if ledger.tally.expired.contains(task.start) {
                 let rest = Ranges::from(task).without(&ledger.placed());
-                self.expire(id, &rest, 0);
+                _ = self.expire(id, &rest, 0);
             }
         }
     }
 
     /// Enters in the ledger those of `span` that the application's record says it was handed.
-    fn recall_deliveries(&mut self, id: FlowId, span: &Span) -> bool {
+    fn recall_deliveries(&mut self, id: FlowId, span: &Span) -> Result<(), NoRoom> {
         let had = self.inbox.recall.had(id).without(&self.ledger_mut(id).tally.closed());
         let had: Ranges = span.each_message().filter(|message| had.contains(message.start)).collect();
-        let fits = had.is_empty() || self.can_amend(id, had.iter().len());
-        if fits && !had.is_empty() {
-            self.amend(id, |tally| tally.delivered.add(&had));
+        if !had.is_empty() {
+            let permit = self.permit_to_amend(id, had.iter().len())?;
+            self.amend(&permit, id, |tally| tally.delivered.add(&had));
         }
-        fits
+        Ok(())
     }
 
-    /// The lifetimes of `pieces`, which are for this node, are over. Returns whether all have been dealt with.
+    /// The lifetimes of `pieces`, which are for this node, are over.
     ///
     /// Those with no entry are only dropped. Their age was in relays' hands, so it is for the source to close them.
-    pub fn expire_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub fn expire_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         let doubted = self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.clone()).unwrap_or_default();
         let tasks =
             if id.class == Class::Task { self.messages_touched(id, &doubted, pieces) } else { Ranges::default() };
         // A task in doubt ends as `skipped`, which the application must not be told of one that its record has.
-        if !tasks.is_empty() && (self.awaits_a_record() || !self.settle_unaided(id)) {
-            self.end_arrivals(id, &pieces.without(&tasks));
-            return false;
+        if !tasks.is_empty() && (self.awaits_a_record() || self.settle_unaided(id).is_err()) {
+            self.end_arrivals(id, &pieces.without(&tasks))?;
+            return Err(if self.awaits_a_record() { Deferred::ForOwner } else { Deferred::ForRoom });
         }
         self.end_arrivals(id, pieces)
     }
 
-    fn end_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    fn end_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         let queued = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
         let doubted = self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.clone()).unwrap_or_default();
         let [messages, doubted] = [&queued, &doubted].map(|set| self.messages_touched(id, set, pieces));
-        if !doubted.is_empty() && !self.end_doubt(id, &doubted) {
-            return false;
-        }
+        self.end_doubt(id, &doubted)?;
         self.io.release_expired(id, &pieces.without(&queued));
         if !self.inbox.log.is_open() {
             self.withdraw_unowned(id, &messages);
         }
-        let finished = self.expire_entries(id, &messages);
-        self.io.flows.entry(id).or_default().destination.has_lapsed_entries = !finished;
-        if !finished {
+        let expired = self.expire_entries(id, &messages);
+        self.io.flows.entry(id).or_default().destination.has_lapsed_entries = expired.is_err();
+        if expired.is_err() {
             self.serve_inbox();
         }
         // No retry is needed if the inbox has not been read, since the first read sweeps again. Nor is one for an entry
         // that was served, which only the application can end.
-        finished || !self.inbox.log.is_open() || messages.without(&self.served_in(id)).is_empty()
+        if !self.inbox.log.is_open() || messages.without(&self.served_in(id)).is_empty() { Ok(()) } else { expired }
     }
 
     /// The whole messages in `set` that have one of `pieces`. Pieces come by different paths, and so differ in age.
@@ -174,37 +170,40 @@ impl Destination<'_> {
     }
 
     /// Turns unacknowledged entries into `skipped`, if the application is known not to have them.
-    fn expire_entries(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    fn expire_entries(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         let mut entries =
             self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.intersection(pieces)).unwrap_or_default();
         if entries.is_empty() {
-            return true;
+            return Ok(());
         }
         if !self.inbox.log.is_open() {
-            return false;
+            return Err(Deferred::ForOwner);
         }
         let served = entries.extract(&self.served_in(id));
         if !entries.is_empty() {
-            if !self.expire(id, &entries, self.messages_among(id, &entries).len()) {
-                return false;
-            }
-            self.inbox.log.revise(self.io.vault);
+            self.expire_entered(id, &entries)?;
         }
-        served.is_empty()
+        if served.is_empty() { Ok(()) } else { Err(Deferred::ForOwner) }
     }
 
-    /// Has those of `pieces` end in doubt that the application's record shows it to have been handed. Returns false if it has
-    /// to wait for that record or for room.
-    pub(super) fn keep_from_expiring(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    /// Expires `pieces` that have entries, which then read as `skipped`.
+    pub(super) fn expire_entered(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
+        let permit = self.record_expiry(id, pieces, self.messages_among(id, pieces).len())?;
+        self.inbox.log.revise(&permit, self.io.vault);
+        Ok(())
+    }
+
+    /// Has those of `pieces` end in doubt that the application's record shows it to have been handed.
+    pub(super) fn keep_from_expiring(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         if self.asks_for_the_record() {
-            return false;
+            return Err(Deferred::ForOwner);
         }
         let unsure = self.inbox.recall.unsure(id).union(&self.inbox.recall.had(id)).intersection(pieces);
-        let fits = unsure.is_empty() || self.can_amend(id, unsure.iter().len());
-        if fits {
-            self.note_may_have_run(id, &unsure);
+        if !unsure.is_empty() {
+            let permit = self.permit_to_amend(id, unsure.iter().len())?;
+            self.note_may_have_run(&permit, id, &unsure);
         }
-        fits
+        Ok(())
     }
 
     /// Whether the owner keeps a record, and has yet to present it. If so, its waiting read is answered, to ask for it.
@@ -218,16 +217,15 @@ impl Destination<'_> {
     }
 
     /// Ends the lifetimes of cancelled messages that have been served. The application can still acknowledge them, but
-    /// if it asks for one again, that comes as skipped. Returns whether there was room.
-    fn call_off(&mut self, id: FlowId, cancelled: &Ranges) -> bool {
+    /// if it asks for one again, that comes as skipped.
+    fn call_off(&mut self, id: FlowId, cancelled: &Ranges) -> Result<(), NoRoom> {
         let served = self.ledger_mut(id).queued.intersection(cancelled).intersection(&self.served_in(id));
         if served.is_empty() {
-            return true;
-        } else if !self.can_amend(id, served.iter().len()) {
-            return false;
+            return Ok(());
         }
+        let permit = self.permit_to_amend(id, served.iter().len())?;
         // They keep their entries, so the owner can still disclaim them.
-        self.edit_may_have_run(id, |pieces| pieces.add(&served));
+        self.edit_may_have_run(&permit, id, |pieces| pieces.add(&served));
         let firsts: Vec<Held> = self.io.flow_mut(id).whole_messages(&served).copied().collect();
         for first in firsts {
             let lifetime_ms = u64::from(first.lifetime_ms);
@@ -235,12 +233,12 @@ impl Destination<'_> {
                 self.restamp(id, Held { stamp: self.io.clock.stamp(Age::default().plus(lifetime_ms)), ..first });
             }
         }
-        true
+        Ok(())
     }
 
     /// In a full store, the new stamp lasts only until the node stops.
     fn restamp(&mut self, id: FlowId, held: Held) {
-        let has_room = self.io.vault.room_to_note(held.bytes.into()).is_ok();
+        let has_room = self.io.vault.permit_to_note(held.bytes.into()).is_ok();
         let mut rewrite = || {
             let StoredPiece { origin, piece: Piece { seq, head, travel, sealed }, .. } =
                 self.io.vault.get_piece(held.record).filter(|_| has_room)?;
@@ -255,15 +253,16 @@ impl Destination<'_> {
         self.io.flow_mut(id).holdings.replace(held);
     }
 
-    pub(super) fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> bool {
-        if pieces.is_empty() {
-            return true;
-        }
-        let fits = self.keep_from_expiring(id, pieces) && self.can_amend(id, pieces.iter().len());
-        if fits {
-            self.io.counters.expired += messages as u64;
-            self.amend(id, |tally| tally.expired.add(pieces));
-        }
-        fits
+    pub(super) fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> Result<(), Deferred> {
+        if pieces.is_empty() { Ok(()) } else { self.record_expiry(id, pieces, messages).map(drop) }
+    }
+
+    /// Returns its permit, for the rest of the step.
+    fn record_expiry(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> Result<Permit, Deferred> {
+        self.keep_from_expiring(id, pieces)?;
+        let permit = self.permit_to_amend(id, pieces.iter().len())?;
+        self.io.counters.expired += messages as u64;
+        self.amend(&permit, id, |tally| tally.expired.add(pieces));
+        Ok(permit)
     }
 }

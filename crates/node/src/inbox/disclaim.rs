@@ -59,20 +59,13 @@ impl Destination<'_> {
             let pieces = pieces.intersection(&self.ledger_mut(id).queued);
             if pieces.is_empty() {
                 continue;
-            } else if !self
-                .io
-                .vault
-                .has_room_for(3 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes())
-            {
-                return Err(self.io.vault.store().limit().into());
             }
+            let step_bytes = 3 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes();
+            let permit = self.io.vault.permit_to_free(step_bytes)?;
             if self.ledger_mut(id).may_have_run().is_some() {
-                self.edit_may_have_run(id, |called_off| called_off.subtract(&pieces));
+                self.edit_may_have_run(&permit, id, |called_off| called_off.subtract(&pieces));
             }
-            if !self.expire(id, &pieces, self.messages_among(id, &pieces).len()) {
-                return Err(self.io.vault.store().limit().into());
-            }
-            self.inbox.log.revise(self.io.vault);
+            self.expire_entered(id, &pieces).map_err(|_| self.io.vault.store().limit())?;
         }
         Ok(())
     }

@@ -9,12 +9,14 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
 use super::Destination;
+use super::deferred::Deferred;
 use super::record::Recall;
 use super::{Inbox, RECORDED};
 use crate::api::{Continuity, Read, Reader, Record, Refusal};
 use crate::clock::{Age, Clock, Stamp};
 use crate::core::flows_to;
 use crate::flow::{Flow, Flows, Held, Proof};
+use crate::vault::{NoRoom, Permit};
 use crate::wire::{MOST_RANGES, SharedNotice};
 
 impl Inbox {
@@ -107,9 +109,9 @@ impl Destination<'_> {
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.
     pub fn present_record(&mut self, record: Record) {
         self.inbox.recall.present(record, self.io.clock);
-        if self.inbox.keeper.handle_record(self.io.vault) {
+        if let Some(permit) = self.inbox.keeper.handle_record(self.io.vault) {
             // A copy of the disk from before this would not wait for the record, so the next position must show it to be old.
-            self.inbox.log.revise(self.io.vault);
+            self.inbox.log.revise(&permit, self.io.vault);
         }
         let ids: Vec<FlowId> = self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect();
         for &id in &ids {
@@ -118,9 +120,9 @@ impl Destination<'_> {
         self.io.out.replan_all(ids);
     }
 
-    /// Settles the doubts that the flow's source has cleared, and those that the record knows. Returns whether there was room.
-    pub(super) fn settle_unaided(&mut self, id: FlowId) -> bool {
-        let (Some(flow), Some(ledger)) = (self.io.flows.get(&id), self.inbox.ledgers.get(&id)) else { return true };
+    /// Settles the doubts that the flow's source has cleared, and those that the record knows.
+    pub(super) fn settle_unaided(&mut self, id: FlowId) -> Result<(), Deferred> {
+        let (Some(flow), Some(ledger)) = (self.io.flows.get(&id), self.inbox.ledgers.get(&id)) else { return Ok(()) };
         let cleared = ledger
             .cleared(id)
             .intersection(&flow.destination.in_doubt)
@@ -128,7 +130,8 @@ impl Destination<'_> {
             .without(&self.inbox.recall.seen(id));
         let is_clear = |held: &&Held| !self.is_doubtful(id, held);
         let cleared = flow.whole_messages(&cleared).filter(is_clear).map(Held::onward).collect();
-        self.settle_flow(id, &cleared, false) && self.settle_from_record(id)
+        self.settle_flow(id, &cleared, false)?;
+        self.settle_from_record(id)
     }
 
     /// Asks the source about tasks in doubt, and about other messages that may be newer than the loss. Returns when to ask
@@ -142,12 +145,12 @@ impl Destination<'_> {
         (may_be_cleared && !is_exhausted).then(|| self.ask_issuer(id))
     }
 
-    fn settle_from_record(&mut self, id: FlowId) -> bool {
+    fn settle_from_record(&mut self, id: FlowId) -> Result<(), Deferred> {
         let recall = &self.inbox.recall;
         let Some(flow) =
             self.io.flows.get(&id).filter(|flow| recall.is_presented() && !flow.destination.in_doubt.is_empty())
         else {
-            return true;
+            return Ok(());
         };
         let (handed, seen) = (recall.had(id), recall.seen(id));
         let (mut had, mut skipped, mut lacks): (Ranges, Ranges, Ranges) = Default::default();
@@ -162,13 +165,16 @@ impl Destination<'_> {
             }
         }
         lacks.subtract(&self.ledger_mut(id).lacked);
-        self.settle_flow(id, &had, true) && self.give_up_in_doubt(id, &skipped) && self.settle_flow(id, &lacks, false)
+        self.settle_flow(id, &had, true)?;
+        self.give_up_in_doubt(id, &skipped)?;
+        Ok(self.settle_flow(id, &lacks, false)?)
     }
 
     /// Settles what it can, and lets go of the tasks whose issuer knows how they ended. Returns when to look again.
     pub(super) fn review_tasks_in_doubt(&mut self, id: FlowId) -> Option<Instant> {
-        if !self.settle_unaided(id) {
-            return self.unless_done(false);
+        let settled = self.settle_unaided(id);
+        if settled.is_err() {
+            return self.unless_done(settled);
         }
         let ledger = self.inbox.ledgers.get(&id)?;
         let (flow, over) = (self.io.flows.get(&id)?, ledger.vouching.over());
@@ -180,20 +186,18 @@ impl Destination<'_> {
     }
 
     /// Ends the doubt about `pieces` within their lifetimes, without settling it.
-    fn give_up_in_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    fn give_up_in_doubt(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         if pieces.is_empty() {
-            return true;
+            return Ok(());
         }
-        let done = self.end_doubt(id, pieces);
-        if done {
-            self.tell_when_read(id, pieces);
-            self.io.out.replan(id);
-        }
-        done
+        self.end_doubt(id, pieces)?;
+        self.tell_when_read(id, pieces);
+        self.io.out.replan(id);
+        Ok(())
     }
 
     /// Records that this start is the first on an empty or old disk.
-    pub fn note_loss(&mut self) {
+    pub fn note_loss(&mut self, permit: &Permit) {
         tracing::warn!("the data folder is empty, old or badly damaged; messages from before this start are in doubt");
         // An application that has been served by this start may have had anything that arrived until now.
         let has_served = self.inbox.log.is_open();
@@ -205,13 +209,14 @@ impl Destination<'_> {
         self.inbox.issuers.forget(self.io.vault);
         self.forget_lacked();
         self.inbox.recall = Recall::default();
-        self.inbox.save_enrolment(self.io.vault);
+        self.inbox.save_enrolment(permit, self.io.vault);
     }
 
     pub fn backdate_loss(&mut self, idle: Duration) {
         if self.inbox.lost_at == Some(self.io.clock.start_stamp()) {
             self.inbox.lost_at = Some(self.io.clock.start_stamp().older_by(idle));
-            self.inbox.save_enrolment(self.io.vault);
+            // This only replaces the note that the start has just written.
+            self.inbox.save_enrolment(&self.io.vault.overdraft(), self.io.vault);
         }
     }
 
@@ -237,10 +242,10 @@ impl Destination<'_> {
         let known = self.inbox.ledgers.get(&id).map(|ledger| ledger.tally.closed().union(&ledger.queued));
         let had = delivered.without(&known.unwrap_or_default()).split_lowest(MOST_RANGES);
         if had.first().is_some_and(|first| self.may_record(id, first))
-            && self.can_amend(id, had.iter().len())
+            && let Ok(permit) = self.permit_to_amend(id, had.iter().len())
             && self.io.keyring.verify_notice(notice).is_some()
         {
-            self.amend(id, |tally| tally.delivered.add(&had));
+            self.amend(&permit, id, |tally| tally.delivered.add(&had));
             self.wake_other_epochs(id);
         }
     }
@@ -257,91 +262,89 @@ impl Destination<'_> {
         }
     }
 
-    pub(super) fn cast_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub(super) fn cast_doubt(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), NoRoom> {
         if pieces.is_empty() {
-            return true;
+            return Ok(());
         }
-        let fits = self.can_amend(id, pieces.iter().len());
-        if fits {
-            self.amend(id, |tally| tally.in_doubt.add(pieces));
-            if id.class == Class::Task {
-                self.reconsider(id);
-            }
+        let permit = self.permit_to_amend(id, pieces.iter().len())?;
+        self.amend(&permit, id, |tally| tally.in_doubt.add(pieces));
+        if id.class == Class::Task {
+            self.reconsider(id);
         }
-        fits
+        Ok(())
     }
 
     /// `pieces` are about to be dropped, so their messages no longer count as arrived in doubt. A new copy is judged afresh.
-    /// Returns whether there was room.
-    pub fn await_again(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub fn await_again(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), NoRoom> {
         let flow = &self.io.flows[&id];
         let messages = flow.whole_messages(&flow.destination.in_doubt).map(Held::onward);
         let spoilt: Ranges = messages.filter(|one| !pieces.intersection(&one.clone().into()).is_empty()).collect();
-        let fits = self.can_amend(id, spoilt.iter().len());
-        if fits && !spoilt.is_empty() {
-            self.amend(id, |tally| tally.in_doubt.subtract(&spoilt));
+        let permit = self.permit_to_amend(id, spoilt.iter().len())?;
+        if !spoilt.is_empty() {
+            self.amend(&permit, id, |tally| tally.in_doubt.subtract(&spoilt));
         }
-        fits
+        Ok(())
     }
 
     /// Lets later tasks past those of `pieces` that this disk knows nothing of. Their issuer knows how they ended.
-    pub(super) fn stop_awaiting(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub(super) fn stop_awaiting(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), NoRoom> {
         if pieces.iter().len() > MOST_RANGES || !pieces.first().is_some_and(|first| self.may_record(id, first)) {
-            return true;
+            return Ok(());
         }
         let unknown = pieces.without(&self.ledger_mut(id).placed());
-        let done = self.cast_doubt(id, &unknown) && self.raise_floor_over(id, pieces);
+        self.cast_doubt(id, &unknown)?;
+        self.raise_floor_over(id, pieces)?;
         let doubted =
             self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.intersection(pieces)).unwrap_or_default();
-        if done && !doubted.is_empty() {
+        if !doubted.is_empty() {
             self.ledger_mut(id).lacked.subtract(&doubted);
             self.release_recorded(id, &doubted);
         }
-        done
+        Ok(())
     }
 
     /// Raises the floor over tasks whose issuer knows how they ended. Left in doubt with no body here, they could never
     /// be settled, and an issuer that got them back from an old disk would keep them for ever.
-    fn raise_floor_over(&mut self, id: FlowId, settled: &Ranges) -> bool {
+    fn raise_floor_over(&mut self, id: FlowId, settled: &Ranges) -> Result<(), NoRoom> {
         let ledger = self.ledger_mut(id);
         let next = settled.without(&ledger.queued).iter().find(|range| range.contains(&ledger.tally.floor));
-        let Some(Range { end, .. }) = next else { return true };
-        let fits = self.can_amend(id, 1);
-        if fits {
-            self.amend(id, |tally| tally.raise_floor(end));
-        }
-        fits
+        let Some(Range { end, .. }) = next else { return Ok(()) };
+        let permit = self.permit_to_amend(id, 1)?;
+        self.amend(&permit, id, |tally| tally.raise_floor(end));
+        Ok(())
     }
 
     /// The `messages` are over, and a former self may have delivered those that this disk knows nothing of.
-    pub(super) fn pass_in_doubt(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
+    pub(super) fn pass_in_doubt(
+        &mut self,
+        id: FlowId,
+        messages: impl IntoIterator<Item = Range<Seq>>,
+    ) -> Result<(), NoRoom> {
         let (placed, mut missing, mut tasks) = (self.ledger_mut(id).placed(), Ranges::default(), Vec::new());
         for message in messages.into_iter().filter(|message| !placed.contains(message.start)) {
             missing.insert(message.clone());
             tasks.extend((id.class == Class::Task).then_some(message));
         }
-        let done = self.skip_in_doubt(id, tasks) && self.cast_doubt(id, &missing);
-        if done {
-            self.release_recorded(id, &missing);
-        }
-        done
+        self.skip_in_doubt(id, tasks)?;
+        self.cast_doubt(id, &missing)?;
+        self.release_recorded(id, &missing);
+        Ok(())
     }
 
     /// It is too late for `pieces` to be handed over. Those in doubt stay so, unless the application has had its say.
-    pub(super) fn end_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub(super) fn end_doubt(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         let doubted = self.open_doubts(id).intersection(pieces);
         if doubted.is_empty() {
-            return true;
+            return Ok(());
         }
         let lacked = self.ledger_mut(id).lacked.intersection(pieces);
         let unsettled = doubted.without(&lacked);
         let tasks = self.messages_among(id, &unsettled).into_iter().filter(|_| id.class == Class::Task);
-        let done = self.skip_in_doubt(id, tasks.collect()) && self.skip(id, self.messages_among(id, &lacked));
-        if done {
-            self.release_recorded(id, &doubted);
-            self.wake_other_epochs(id);
-        }
-        done
+        self.skip_in_doubt(id, tasks.collect())?;
+        self.skip(id, self.messages_among(id, &lacked))?;
+        self.release_recorded(id, &doubted);
+        self.wake_other_epochs(id);
+        Ok(())
     }
 
     fn release_recorded(&mut self, id: FlowId, pieces: &Ranges) {
@@ -350,17 +353,16 @@ impl Destination<'_> {
     }
 
     /// Tells the application that later tasks will pass these. Their issuer still hears only that they are in doubt.
-    fn skip_in_doubt(&mut self, id: FlowId, tasks: Vec<Range<Seq>>) -> bool {
-        tasks.chunks(16).all(|batch| {
-            let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
-            if fits {
-                let pieces: Ranges = batch.iter().cloned().collect();
-                self.io.release(id, &pieces, Proof::Recorded(RECORDED));
-                self.ledger_mut(id).lacked.subtract(&pieces);
-                self.amend(id, |tally| tally.in_doubt.add(&pieces));
-            }
-            fits
-        })
+    fn skip_in_doubt(&mut self, id: FlowId, tasks: Vec<Range<Seq>>) -> Result<(), NoRoom> {
+        for batch in tasks.chunks(16) {
+            let permit = self.permit_to_amend(id, 20 * batch.len())?;
+            self.enter(id, batch.iter().cloned())?;
+            let pieces: Ranges = batch.iter().cloned().collect();
+            self.io.release(id, &pieces, Proof::Recorded(RECORDED));
+            self.ledger_mut(id).lacked.subtract(&pieces);
+            self.amend(&permit, id, |tally| tally.in_doubt.add(&pieces));
+        }
+        Ok(())
     }
 
     /// Ids that are not in doubt are passed over, so that the call can be repeated.
@@ -375,27 +377,25 @@ impl Destination<'_> {
                 by_flow.entry(id.flow).or_default().insert(first.map_or(0..0, |held| held.onward()));
             }
             for (id, pieces) in by_flow {
-                if !self.settle_flow(id, &pieces, was_delivered) {
-                    return Err(self.io.vault.store().limit().into());
-                }
+                self.settle_flow(id, &pieces, was_delivered)?;
             }
         }
         self.settle_stranded(had, lacks)
     }
 
-    /// The caller has checked [`Destination::can_amend`].
-    pub(super) fn enter_from_doubt(&mut self, id: FlowId, firsts: &[Held]) -> bool {
+    /// Gives entries to messages in doubt. Those that find no room stay in doubt.
+    pub(super) fn enter_from_doubt(&mut self, permit: &Permit, id: FlowId, firsts: &[Held]) -> Result<(), NoRoom> {
         let entered = self.enter(id, firsts.iter().map(Held::onward));
         let ledger = self.ledger_mut(id);
         let queued = ledger.tally.in_doubt.intersection(&ledger.queued);
         ledger.once_in_doubt.add(&queued);
-        self.amend(id, |tally| tally.in_doubt.subtract(&queued));
+        self.amend(permit, id, |tally| tally.in_doubt.subtract(&queued));
         entered
     }
 
-    fn settle_flow(&mut self, id: FlowId, pieces: &Ranges, was_delivered: bool) -> bool {
+    fn settle_flow(&mut self, id: FlowId, pieces: &Ranges, was_delivered: bool) -> Result<(), NoRoom> {
         if pieces.is_empty() {
-            return true;
+            return Ok(());
         }
         self.io.out.replan(id);
         self.wake_other_epochs(id);
@@ -403,16 +403,15 @@ impl Destination<'_> {
             return self.note_lacked(id, pieces);
         }
         let firsts: Vec<Held> = self.io.flows[&id].whole_messages(pieces).copied().collect();
-        firsts.chunks(16).all(|batch| {
-            if !self.can_amend(id, 24 * batch.len() + 32) {
-                return false;
+        for batch in firsts.chunks(16) {
+            let permit = self.permit_to_amend(id, 24 * batch.len() + 32)?;
+            if was_delivered {
+                self.amend(&permit, id, |tally| tally.delivered.add(&batch.iter().map(Held::onward).collect()));
+            } else {
+                self.enter_from_doubt(&permit, id, batch)?;
             }
-            if !was_delivered {
-                return self.enter_from_doubt(id, batch);
-            }
-            self.amend(id, |tally| tally.delivered.add(&batch.iter().map(Held::onward).collect()));
-            true
-        })
+        }
+        Ok(())
     }
 }
 

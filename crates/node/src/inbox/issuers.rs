@@ -9,10 +9,9 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Class, Epoch, FlowId, NodeId, wire_struct};
 
 use crate::flow::Held;
-use crate::notes::Note;
 use crate::outbox::first_names;
 use crate::piece::{Order, Retry};
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{Note, NoteSlot, Permit, Vault};
 
 /// The start from which a device last ran one issuer's tasks.
 #[derive(Clone, Debug)]
@@ -23,6 +22,21 @@ pub struct Issuer {
     pub earlier: Vec<Epoch>,
 }
 wire_struct!(Issuer { node, epoch, earlier });
+
+impl Note for Issuer {
+    const TAG: u8 = 50;
+    const IS_VITAL: bool = true;
+}
+
+/// A task of this flow that is in the inbox has the place of a later start, which retried it.
+#[derive(Clone, Debug)]
+pub struct MovedNote(pub FlowId);
+wire_struct!(MovedNote { 0 });
+
+impl Note for MovedNote {
+    const TAG: u8 = 127;
+    const IS_VITAL: bool = true;
+}
 
 /// Where a task's start stands beside the one that last ran.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,8 +108,8 @@ impl Issuers {
         self.moved.insert(id, slot).into_iter().for_each(|other| vault.erase(other));
     }
 
-    pub fn note_move(&mut self, id: FlowId, vault: &mut Vault) {
-        self.moved.entry(id).or_insert_with(|| vault.write(&Note::Moved(id)));
+    pub fn note_move(&mut self, id: FlowId, permit: &Permit, vault: &mut Vault) {
+        self.moved.entry(id).or_insert_with(|| vault.write_note(permit, &MovedNote(id)));
     }
 
     /// The flow has no task in the inbox any more.
@@ -121,36 +135,49 @@ impl Issuers {
         before_last.is_none_or(|&start| start == task.start || task.names(start))
     }
 
-    pub fn note_run(&mut self, task: &Descent, vault: &mut Vault) {
+    pub fn note_run(&mut self, task: &Descent, permit: &Permit, vault: &mut Vault) {
         match self.last_start(task.issuer) {
             Some(last) if last == task.start => {
-                task.booked_in.into_iter().for_each(|start| self.put_first(task.issuer, start, vault))
+                task.booked_in.into_iter().for_each(|start| self.put_first(task.issuer, start, permit, vault))
             }
-            last => self.save(task.issuer, task.start, task.booked_in.iter().chain(&last).chain(&task.earlier), vault),
+            last => self.save(
+                task.issuer,
+                task.start,
+                task.booked_in.iter().chain(&last).chain(&task.earlier),
+                permit,
+                vault,
+            ),
         }
     }
 
     /// The last start keeps its place, though none of its tasks has run.
-    pub fn note_run_behind(&mut self, task: &Descent, vault: &mut Vault) {
-        self.put_first(task.issuer, task.start, vault);
+    pub fn note_run_behind(&mut self, task: &Descent, permit: &Permit, vault: &mut Vault) {
+        self.put_first(task.issuer, task.start, permit, vault);
     }
 
     /// The entries of all later starts have been taken back unread. What came before `start` is no longer known, and it names
     /// itself so that no task passes for following the rest.
-    pub fn go_back(&mut self, issuer: NodeId, start: Epoch, vault: &mut Vault) {
-        self.save(issuer, start, [start].iter(), vault);
+    pub fn go_back(&mut self, issuer: NodeId, start: Epoch, permit: &Permit, vault: &mut Vault) {
+        self.save(issuer, start, [start].iter(), permit, vault);
     }
 
-    fn put_first(&mut self, issuer: NodeId, start: Epoch, vault: &mut Vault) {
+    fn put_first(&mut self, issuer: NodeId, start: Epoch, permit: &Permit, vault: &mut Vault) {
         if let Some((last, _)) = self.last.get(&issuer).filter(|(last, _)| last.earlier.first() != Some(&start)) {
             let Issuer { epoch, earlier, .. } = last.clone();
-            self.save(issuer, epoch, [start].iter().chain(&earlier), vault);
+            self.save(issuer, epoch, [start].iter().chain(&earlier), permit, vault);
         }
     }
 
-    fn save<'a>(&mut self, node: NodeId, epoch: Epoch, names: impl Iterator<Item = &'a Epoch>, vault: &mut Vault) {
+    fn save<'a>(
+        &mut self,
+        node: NodeId,
+        epoch: Epoch,
+        names: impl Iterator<Item = &'a Epoch>,
+        permit: &Permit,
+        vault: &mut Vault,
+    ) {
         let issuer = Issuer { node, epoch, earlier: first_names(names.copied()) };
-        let slot = vault.write(&Note::Issuer(issuer.clone()));
+        let slot = vault.write_note(permit, &issuer);
         self.last.insert(node, (issuer, slot)).into_iter().for_each(|(_, replaced)| vault.erase(replaced));
     }
 

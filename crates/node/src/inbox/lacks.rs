@@ -2,27 +2,35 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Class, FlowId, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, Ranges, Wire, wire_struct};
 
 use super::Destination;
-use crate::notes::Note;
-use crate::vault::NoteSlot;
+use crate::vault::{NoRoom, Note, NoteSlot};
+
+/// The application lacks these tasks in doubt.
+#[derive(Clone, Debug)]
+pub struct LackedNote {
+    pub flow: FlowId,
+    pub pieces: Ranges,
+}
+wire_struct!(LackedNote { flow, pieces });
+
+impl Note for LackedNote {
+    const TAG: u8 = 80;
+}
 
 /// What the disk has of each ledger's `lacked`.
 pub type Lacks = BTreeMap<FlowId, (Ranges, NoteSlot)>;
 
 impl Destination<'_> {
-    /// Returns whether there was room.
-    pub(super) fn note_lacked(&mut self, id: FlowId, tasks: &Ranges) -> bool {
+    pub(super) fn note_lacked(&mut self, id: FlowId, tasks: &Ranges) -> Result<(), NoRoom> {
         let pieces = self.ledger_mut(id).lacked.union(tasks);
-        let fits = self.io.vault.can_note(pieces.to_bytes().len());
-        if fits {
-            let (saved, slot) = self.inbox.lacks.entry(id).or_default();
-            self.io.vault.rewrite(slot, &Note::Lacked { flow: id, pieces: pieces.clone() });
-            saved.clone_from(&pieces);
-            self.ledger_mut(id).lacked = pieces;
-        }
-        fits
+        let permit = self.io.vault.permit_to_note(pieces.to_bytes().len())?;
+        let (saved, slot) = self.inbox.lacks.entry(id).or_default();
+        self.io.vault.rewrite_note(&permit, slot, &LackedNote { flow: id, pieces: pieces.clone() });
+        saved.clone_from(&pieces);
+        self.ledger_mut(id).lacked = pieces;
+        Ok(())
     }
 
     /// Erases the note once all its tasks have had their turn.

@@ -14,9 +14,8 @@ use embermesh_store::RECORD_OVERHEAD;
 use super::Ledger;
 use crate::clock::Stamp;
 use crate::core::every_epoch_of;
-use crate::notes::Note;
 use crate::tally::Tally;
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{NoRoom, Note, NoteSlot, Vault};
 
 const STARTS_PER_PACK: usize = 32;
 /// What a small ledger takes in the store while it has a note of its own.
@@ -53,6 +52,15 @@ impl Pack {
 
     fn stored_bytes(&self) -> u64 {
         2 * (self.to_bytes().len() as u64 + RECORD_OVERHEAD)
+    }
+}
+
+impl Note for Pack {
+    const TAG: u8 = 34;
+    const IS_VITAL: bool = true;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.packed.at)
     }
 }
 
@@ -201,7 +209,7 @@ impl Ledgers {
             });
             // A control message does no harm if it is obeyed twice, so forgetting those leaves no doubt.
             let (&id, series) = over.max_by_key(|(id, series)| (id.class == Class::Control, series.packed_bytes))?;
-            self.forget_up_to(id, series.oldest()?.packed, vault)?;
+            self.forget_up_to(id, series.oldest()?.packed, vault).ok()?;
         }
     }
 
@@ -219,7 +227,7 @@ impl Ledgers {
         for (id, touched) in old.map(|(&id, ledger)| (id, ledger.touched)).collect::<Vec<_>>() {
             if id.class != Class::Control && !self.loose[&id].has_served_in_doubt() {
                 self.pack(series_of(id), [id].into_iter(), touched, vault);
-            } else if id.class == Class::Control || self.forget_up_to(series_of(id), touched, vault).is_some() {
+            } else if id.class == Class::Control || self.forget_up_to(series_of(id), touched, vault).is_ok() {
                 self.remove(id, vault);
             }
         }
@@ -230,22 +238,21 @@ impl Ledgers {
         while self.packed_bytes() > most_bytes
             && let Some((id, packed)) = self.series.iter().filter_map(oldest_of).min_by_key(|(_, packed)| packed.at)
             && is_old(packed)
-            && self.forget_up_to(id, packed, vault).is_some()
+            && self.forget_up_to(id, packed, vault).is_ok()
         {}
         self.series.retain(|_, series| series.loose > 0 || !series.packs.is_empty());
     }
 
-    /// Notes that what a source had sent by `then` may have been delivered, and erases the packs of that time. Returns
-    /// `None` if there is no room.
-    fn forget_up_to(&mut self, id: FlowId, then: Stamp, vault: &mut Vault) -> Option<()> {
+    /// Notes that what a source had sent by `then` may have been delivered, and erases the packs of that time.
+    fn forget_up_to(&mut self, id: FlowId, then: Stamp, vault: &mut Vault) -> Result<(), NoRoom> {
         let then = self.forgotten_up_to(id).filter(|before| before.at > then.at).unwrap_or(then);
         let forgotten = Pack::new(id, then, Vec::new());
-        let series = self.series.get_mut(&id)?;
-        let slot = vault.can_note(0).then(|| vault.write(&Note::Pack(forgotten.clone())))?;
+        let slot = vault.write_note(&vault.permit_to_note(0)?, &forgotten);
+        let series = self.series.entry(id).or_default();
         let is_old = |shelved: &Shelved| shelved.pack.epochs.is_empty() || shelved.pack.packed.at <= then.at;
         series.erase_oldest(series.packs.partition_point(is_old), vault);
         self.shelve(forgotten, slot);
-        Some(())
+        Ok(())
     }
 
     fn packed_bytes(&self) -> u64 {
@@ -265,12 +272,10 @@ impl Ledgers {
         let is_new = |&id: &FlowId| self.packed(id).is_none_or(|packed| packed.tally != self.loose[&id].tally);
         let pack =
             Pack::new(series, now, ids.clone().filter(is_new).map(|id| (id.epoch, &self.loose[&id].tally)).collect());
-        if !vault.can_note(pack.to_bytes().len()) {
-            return;
-        }
+        let Ok(permit) = vault.permit_to_note(pack.to_bytes().len()) else { return };
         ids.for_each(|id| self.remove(id, vault));
         if !pack.epochs.is_empty() {
-            let slot = vault.write(&Note::Pack(pack.clone()));
+            let slot = vault.write_note(&permit, &pack);
             self.shelve(pack, slot);
         }
     }

@@ -10,9 +10,8 @@ use super::issuers::Descent;
 use super::precedence::Claim;
 use crate::clock::{Age, Stamp};
 use crate::flow::Held;
-use crate::notes::Note;
 use crate::piece::{Order, Span};
-use crate::vault::NoteSlot;
+use crate::vault::{Note, NoteSlot};
 
 /// Of one issuer. The first to be noted hold a new task up, whatever is missing after them.
 const MOST_LISTINGS: usize = 32;
@@ -35,6 +34,19 @@ wire_struct!(Listing { by, knew, stamp, issued_s, span });
 impl Listing {
     fn flow(&self) -> FlowId {
         self.span.flow(self.by)
+    }
+}
+
+/// One issuer's tasks that have been listed, and have not come.
+#[derive(Clone, Debug)]
+pub struct ListedNote(pub Vec<Listing>);
+wire_struct!(ListedNote { 0 });
+
+impl Note for ListedNote {
+    const TAG: u8 = 83;
+
+    fn steady_ms(&self) -> Option<u64> {
+        self.0.iter().map(|one| one.stamp.at).max()
     }
 }
 
@@ -132,8 +144,8 @@ impl Destination<'_> {
         if listings.is_empty() {
             return self.io.vault.erase(slot);
         }
-        if self.io.vault.can_note(listings.to_bytes().len()) {
-            self.io.vault.rewrite(&mut slot, &Note::Listed(listings.clone()));
+        if let Ok(permit) = self.io.vault.permit_to_note(listings.to_bytes().len()) {
+            self.io.vault.rewrite_note(&permit, &mut slot, &ListedNote(listings.clone()));
         }
         self.inbox.listings.insert(issuer, (listings, slot));
     }

@@ -10,6 +10,7 @@ mod answers;
 mod blockers;
 mod border;
 mod close;
+mod deferred;
 mod disclaim;
 mod doubt;
 mod issuers;
@@ -43,8 +44,8 @@ use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Seq, wire_struct};
 use crate::api::RequestId;
 use crate::clock::Stamp;
 use crate::log::{Batch, Kind, Log, Marks};
-use crate::notes::{FORMAT_VERSION, Note};
-use crate::vault::{NoteSlot, Vault};
+use crate::notes::FORMAT_VERSION;
+use crate::vault::{Encoded, Note, NoteSlot, Permit, Vault};
 use ahead::Ahead;
 pub use ahead::OutOfTurn;
 use blockers::Waits;
@@ -93,6 +94,45 @@ impl EntryRange {
     }
 }
 
+/// Some entries of the inbox, from `index` on.
+#[derive(Clone, Debug)]
+pub struct InboxRunNote {
+    pub index: u64,
+    pub run: EntryRange,
+}
+wire_struct!(InboxRunNote { index, run });
+
+impl Note for InboxRunNote {
+    const TAG: u8 = 10;
+    const IS_VITAL: bool = true;
+}
+
+/// How far the inbox has been read.
+#[derive(Clone, Debug)]
+pub struct InboxMarksNote(pub Marks);
+wire_struct!(InboxMarksNote { 0 });
+
+impl Note for InboxMarksNote {
+    const TAG: u8 = 9;
+    const IS_VITAL: bool = true;
+}
+
+/// Written at enrolment, so that an empty folder shows as a loss.
+#[derive(Clone, Debug)]
+pub struct EnrolmentNote {
+    pub version: u16,
+    pub lost_at: Option<Stamp>,
+}
+wire_struct!(EnrolmentNote { version, lost_at });
+
+impl Note for EnrolmentNote {
+    const TAG: u8 = 1;
+
+    fn steady_ms(&self) -> Option<u64> {
+        self.lost_at.map(|stamp| stamp.at)
+    }
+}
+
 impl Batch for EntryRange {
     const KIND: Kind = Kind::Inbox;
 
@@ -100,12 +140,12 @@ impl Batch for EntryRange {
         self.messages.into()
     }
 
-    fn to_note(&self, index: u64) -> Note {
-        Note::InboxRun { index, run: *self }
+    fn to_note(&self, index: u64) -> Encoded {
+        Encoded::from(&InboxRunNote { index, run: *self })
     }
 
-    fn marks_note(marks: Marks) -> Note {
-        Note::InboxMarks(marks)
+    fn marks_note(marks: Marks) -> Encoded {
+        Encoded::from(&InboxMarksNote(marks))
     }
 }
 
@@ -181,8 +221,12 @@ impl Inbox {
         self.enrolment_slot.is_written()
     }
 
-    pub fn save_enrolment(&mut self, vault: &mut Vault) {
-        vault.rewrite(&mut self.enrolment_slot, &Note::Enrolment { version: FORMAT_VERSION, lost_at: self.lost_at });
+    pub fn save_enrolment(&mut self, permit: &Permit, vault: &mut Vault) {
+        vault.rewrite_note(
+            permit,
+            &mut self.enrolment_slot,
+            &EnrolmentNote { version: FORMAT_VERSION, lost_at: self.lost_at },
+        );
     }
 
     pub fn handle_resignation(&mut self, reader: &str, vault: &mut Vault) {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, Wire};
+use embermesh_bundle::{FlowId, MessageId, Ranges, Wire, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
 
 use super::Destination;
@@ -12,11 +12,26 @@ use super::ahead::{Listed, pieces_of};
 use super::serve::by_flow;
 use crate::api::{Read, Reader, Refusal};
 use crate::flow::Held;
-use crate::notes::Note;
-use crate::vault::NoteSlot;
+use crate::vault::{Note, NoteSlot};
 
 /// In one flow, whose ledger must fit in one record.
 const MOST_GAPS: usize = 50_000;
+
+/// The owner has named these by id. They are acknowledged by its first position that has this revision.
+#[derive(Clone, Debug)]
+pub struct NamedNote {
+    pub revision: u64,
+    pub flow: FlowId,
+    pub pieces: Ranges,
+    /// The owner says that a page showed them as skipped.
+    pub are_skipped: bool,
+}
+wire_struct!(NamedNote { revision, flow, pieces, are_skipped });
+
+impl Note for NamedNote {
+    const TAG: u8 = 126;
+    const IS_VITAL: bool = true;
+}
 
 /// What one call has named in one flow.
 #[derive(Debug)]
@@ -79,26 +94,32 @@ impl Destination<'_> {
             return Err(Refusal::StoreFull);
         }
         let revision = self.inbox.log.position(0).place.revision + 1;
-        let (mut is_whole, calls) = (true, self.inbox.named.calls.len());
+        let (mut outcome, mut last_permit) = (Ok(()), None);
         // Only the read that acknowledges these frees any room, so they leave enough for its largest step.
         let flows: BTreeSet<_> = open.keys().chain(self.inbox.named.calls.keys().map(|(flow, _)| flow)).collect();
         let ledger_bytes = flows.into_iter().map(|&flow| self.ledger_bytes(flow, usize::MAX)).max().unwrap_or(0);
         let step_bytes = 2 * ledger_bytes + self.inbox.log.marks_bytes();
         for (flow, pieces) in open {
             let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;
-            is_whole &= self.io.vault.can_settle(bytes + step_bytes);
-            if is_whole {
-                let slot = self.io.vault.write(&Note::Named { revision, flow, pieces: pieces.clone(), are_skipped });
-                self.inbox.named.calls.insert((flow, revision), Call { pieces, are_skipped, slot });
-            }
+            let permit = match self.io.vault.permit_to_settle(bytes + step_bytes) {
+                Ok(permit) => permit,
+                Err(no_room) => {
+                    outcome = Err(no_room.into());
+                    break;
+                }
+            };
+            let slot =
+                self.io.vault.write_note(&permit, &NamedNote { revision, flow, pieces: pieces.clone(), are_skipped });
+            self.inbox.named.calls.insert((flow, revision), Call { pieces, are_skipped, slot });
+            last_permit = Some(permit);
         }
-        if self.inbox.named.calls.len() > calls {
-            self.inbox.log.revise(self.io.vault);
+        if let Some(permit) = last_permit {
+            self.inbox.log.revise(&permit, self.io.vault);
             // The owner may only have watched them, and they must not expire meanwhile.
             let end = entries.last().map_or(0, |(index, ..)| index + 1);
             self.inbox.served.handle_page_in_hand(end, self.io.vault);
         }
-        if is_whole { Ok(()) } else { Err(self.io.vault.store().limit().into()) }
+        outcome
     }
 
     /// The owner has presented a position of this revision, which acknowledges what it had named by then.
@@ -119,9 +140,8 @@ impl Destination<'_> {
             let mut withdrawn = self.served_and_withdrawn(id, &pieces);
             let late = skipped.get(&id).map(|pieces| self.served_and_withdrawn(id, pieces)).unwrap_or_default();
             withdrawn.subtract(&late);
-            if !(self.mark_late(id, &late) && self.mark_delivered(id, &withdrawn)) {
-                return Err(self.io.vault.store().limit().into());
-            }
+            self.mark_late(id, &late)?;
+            self.mark_delivered(id, &withdrawn)?;
         }
         let mut latest = 0;
         for ((_, at), call) in self.inbox.named.calls.extract_if(.., |(_, at), _| *at <= revision) {

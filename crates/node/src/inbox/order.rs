@@ -7,6 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
 use super::Destination;
+use super::deferred::Deferred;
 use super::precedence::Leave;
 use crate::core::{STALL, every_epoch_of};
 use crate::flow::Held;
@@ -24,11 +25,19 @@ enum Turn {
     Waits(Option<Instant>),
 }
 
+impl Turn {
+    /// A step that was put off is tried again soon.
+    fn stalled(now: Instant) -> Self {
+        Self::Waits(Some(now + STALL))
+    }
+}
+
 impl Destination<'_> {
     pub(super) fn admit_tasks(&mut self, id: FlowId) -> Option<Instant> {
         let mut waits = None;
         while let Some(first) = self.waiting(id, 1).pop() {
-            if let Turn::Waits(until) = self.try_task(id, &first) {
+            let stalled = Turn::stalled(self.io.clock.now());
+            if let Turn::Waits(until) = self.try_task(id, &first).unwrap_or(stalled) {
                 waits = Some(until.into_iter().chain(self.doubt_those_behind(id, &first)).min());
                 break;
             }
@@ -61,19 +70,17 @@ impl Destination<'_> {
     }
 
     /// Tells the application that those of `messages` that have no entry never will, and promises their source the same.
-    pub(super) fn skip(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
+    pub(super) fn skip(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> Result<(), Deferred> {
         let placed = self.ledger_mut(id).placed();
         let missing: Vec<_> = messages.into_iter().filter(|message| !placed.contains(message.start)).collect();
-        missing.chunks(16).all(|batch| {
-            let fits = self.keep_from_expiring(id, &batch.iter().cloned().collect())
-                && self.can_amend(id, 20 * batch.len())
-                && self.enter(id, batch.iter().cloned());
-            if fits {
-                self.io.counters.expired += batch.len() as u64;
-                self.amend(id, |tally| batch.iter().for_each(|message| tally.expired.insert(message.clone())));
-            }
-            fits
-        })
+        for batch in missing.chunks(16) {
+            self.keep_from_expiring(id, &batch.iter().cloned().collect())?;
+            let permit = self.permit_to_amend(id, 20 * batch.len())?;
+            self.enter(id, batch.iter().cloned())?;
+            self.io.counters.expired += batch.len() as u64;
+            self.amend(&permit, id, |tally| batch.iter().for_each(|message| tally.expired.insert(message.clone())));
+        }
+        Ok(())
     }
 
     pub(super) fn has_placed(&self, id: FlowId, span: &Span) -> bool {
@@ -95,66 +102,69 @@ impl Destination<'_> {
         span.each_message().take(most).filter(move |message| open.contains(message.start))
     }
 
-    fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
-        let now = self.io.now();
-        let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
+    fn try_task(&mut self, id: FlowId, task: &Held) -> Result<Turn, Deferred> {
         let (is_lacked, is_doubtful) = (self.ledger_mut(id).lacked.contains(task.seq), self.is_doubtful(id, task));
         if is_doubtful && !is_lacked {
-            return taken_if(self.cast_doubt(id, &task.onward().into()));
+            self.cast_doubt(id, &task.onward().into())?;
+            return Ok(Turn::Taken);
         }
         let Some(mut claim) = self.claim_of(id, task) else {
             self.io.lose_to_damage(id, &(task.seq..task.seq + 1).into());
-            return Turn::Taken;
+            return Ok(Turn::Taken);
         };
         let leave = self.leave_for(id, task, &claim);
         tracing::debug!(?id, task.seq, ?leave, "a task asks for its turn");
         match leave {
             Leave::Given | Leave::GivenBehind => {}
-            Leave::Refused => return taken_if(self.skip(id, [task.onward()])),
-            Leave::AwaitsReader => return Turn::Waits(Some(now + STALL)),
-            Leave::AwaitsIssuer => return Turn::Waits(Some(self.ask_issuer(id))),
+            Leave::Refused => return self.skip(id, [task.onward()]).map(|()| Turn::Taken),
+            Leave::AwaitsReader => return Err(Deferred::ForOwner),
+            Leave::AwaitsIssuer => return Ok(Turn::Waits(Some(self.ask_issuer(id)))),
         }
         for span in &claim.order.after {
-            if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
-                return Turn::Waits(until);
+            if let Turn::Waits(until) = self.pass_predecessors(id, task, span)? {
+                return Ok(Turn::Waits(until));
             }
         }
         for span in &self.listed_before(id, task, &claim) {
-            if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
+            let stalled = Turn::stalled(self.io.clock.now());
+            if let Turn::Waits(until) = self.pass_predecessors(id, task, span).unwrap_or(stalled) {
                 // Its issuer may know that it is the earlier.
-                return Turn::Waits(until.into_iter().chain([self.ask_issuer(id)]).min());
+                return Ok(Turn::Waits(until.into_iter().chain([self.ask_issuer(id)]).min()));
             }
         }
         let unlisted = self.unlisted_before(id, task.seq, &claim);
         if !unlisted.is_empty() {
-            return Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| self.ask_issuer(id)));
-        } else if !self.can_amend(id, 32) {
-            return taken_if(false);
+            return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| self.ask_issuer(id))));
         }
+        let permit = self.permit_to_amend(id, 32)?;
         if let Some(retry) = self.ledger_mut(id).vouching.retry_of(task.seq) {
             claim.descent.move_to(retry);
-            self.inbox.issuers.note_move(id, self.io.vault);
+            self.inbox.issuers.note_move(id, &permit, self.io.vault);
         }
         match leave {
-            Leave::GivenBehind => self.inbox.issuers.note_run_behind(&claim.descent, self.io.vault),
-            _ => self.inbox.issuers.note_run(&claim.descent, self.io.vault),
+            Leave::GivenBehind => self.inbox.issuers.note_run_behind(&claim.descent, &permit, self.io.vault),
+            _ => self.inbox.issuers.note_run(&claim.descent, &permit, self.io.vault),
         }
-        taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
+        if is_lacked {
+            self.enter_from_doubt(&permit, id, &[*task])?
+        } else {
+            self.enter(id, [task.onward()])?
+        }
+        Ok(Turn::Taken)
     }
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or can be waited for no longer.
-    fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
+    fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Result<Turn, Deferred> {
         let (flow, now) = (span.flow(id), self.io.now());
         if self.is_past(flow, span) {
-            return Turn::Taken;
+            return Ok(Turn::Taken);
         }
         let may_have_run = !self.doubtful_among(id, task, span).is_empty();
         if self.may_predate_loss(self.dated(task), span.oldest_s) {
             let settled = self.ledger_mut(id).vouching.settled(task.seq, flow.epoch, span.pieces().into());
-            if !self.stop_awaiting(flow, &settled) {
-                return Turn::Waits(Some(now + STALL));
-            } else if self.is_past(flow, span) {
-                return Turn::Taken;
+            self.stop_awaiting(flow, &settled)?;
+            if self.is_past(flow, span) {
+                return Ok(Turn::Taken);
             }
         }
         let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
@@ -163,22 +173,22 @@ impl Destination<'_> {
         if wait_ms > 0 {
             // The lost disk's receipt may have reached the issuer since, and then nobody will send these again.
             let ask_again_at = may_have_run.then(|| self.ask_issuer(id));
-            return Turn::Waits(ask_again_at.into_iter().chain([now + Duration::from_millis(wait_ms)]).min());
+            return Ok(Turn::Waits(ask_again_at.into_iter().chain([now + Duration::from_millis(wait_ms)]).min()));
         } else if may_have_run && self.awaits_a_record() {
-            return Turn::Waits(None);
+            return Ok(Turn::Waits(None));
         }
         let passed =
             if may_have_run { self.doubtful_among(id, task, span) } else { self.still_to_come(flow, span).collect() };
         let each = span.each_message().filter(|message| passed.contains(message.start));
-        let done = self.end_doubt(flow, &passed)
-            && if may_have_run { self.pass_in_doubt(flow, each) } else { self.skip(flow, each) };
-        match done {
-            true if may_have_run && self.doubtful_among(id, task, span) != passed => {
-                self.pass_predecessors(id, task, span)
-            }
-            true if !may_have_run => Turn::Taken,
-            _ => Turn::Waits(Some(now + STALL)),
+        self.end_doubt(flow, &passed)?;
+        if !may_have_run {
+            return self.skip(flow, each).map(|()| Turn::Taken);
         }
+        self.pass_in_doubt(flow, each)?;
+        if self.doubtful_among(id, task, span) == passed {
+            return Ok(Turn::Waits(Some(now + STALL)));
+        }
+        self.pass_predecessors(id, task, span)
     }
 
     /// The tasks of `span` that are still to come and that a lost disk may have run. A span gives only its oldest age, so

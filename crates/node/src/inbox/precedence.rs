@@ -117,8 +117,8 @@ impl Destination<'_> {
             Some((id, ledger.queued.intersection(&(0..ledger.may_have_run()?.last()?).into())))
         });
         for (id, pieces) in ahead.collect::<Vec<_>>() {
-            if self.can_amend(id, pieces.iter().len()) {
-                self.note_may_have_run(id, &pieces.intersection(&self.served_in(id)));
+            if let Ok(permit) = self.permit_to_amend(id, pieces.iter().len()) {
+                self.note_may_have_run(&permit, id, &pieces.intersection(&self.served_in(id)));
             }
         }
     }

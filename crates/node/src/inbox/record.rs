@@ -3,14 +3,13 @@
 //! It is asked for after every start. A position shows nothing of the page that followed it, so only the record can tell a
 //! restart from a return to a copy that was made before that page.
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, wire_struct};
 
 use crate::api::{Delivery, Entry, Record};
 use crate::clock::{Age, Clock, Stamp};
 use crate::log::MARKS_BYTES;
-use crate::notes::Note;
 use crate::piece::pieces_in;
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{Note, NoteSlot, Permit, Vault};
 
 /// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
 const READS_TO_ANSWER: u8 = 3;
@@ -34,6 +33,15 @@ impl Record {
     }
 }
 
+/// The inbox's owner keeps a record, and presents it when it is asked.
+#[derive(Clone, Debug)]
+pub struct KeepsRecordNote;
+wire_struct!(KeepsRecordNote {});
+
+impl Note for KeepsRecordNote {
+    const TAG: u8 = 125;
+}
+
 /// Whether the owner presented a record when it was last asked. One that keeps none is not waited for.
 #[derive(Default)]
 pub struct Keeper {
@@ -51,14 +59,12 @@ impl Keeper {
         self.slot.is_written()
     }
 
-    /// Returns whether that is news.
-    pub fn handle_record(&mut self, vault: &mut Vault) -> bool {
+    /// Returns the step's permit, if that is news and there was room to note it.
+    pub fn handle_record(&mut self, vault: &mut Vault) -> Option<Permit> {
         self.is_awaited = false;
-        let is_news = !self.is_known() && vault.can_settle(MARKS_BYTES);
-        if is_news {
-            self.slot = vault.write(&Note::KeepsRecord);
-        }
-        is_news
+        let permit = vault.permit_to_settle(MARKS_BYTES).ok().filter(|_| !self.is_known())?;
+        self.slot = vault.write_note(&permit, &KeepsRecordNote);
+        Some(permit)
     }
 
     /// The owner has read on without presenting one.

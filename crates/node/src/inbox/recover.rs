@@ -11,7 +11,7 @@ use crate::flow::{Held, Proof};
 use crate::log::Kind;
 use crate::notes::Note;
 use crate::tally::Tally;
-use crate::vault::NoteSlot;
+use crate::vault::{NoteSlot, Permit};
 
 impl Destination<'_> {
     /// Takes a note from the disk if it is the inbox's, and otherwise gives it back.
@@ -83,8 +83,8 @@ impl Destination<'_> {
 
     /// The disk is empty, or some notes are gone. Entries may be among them, and the order of issuers' starts is forgotten.
     /// So no task keeps its entry: each is in doubt, and takes its turn afresh.
-    pub fn recover_from_loss(&mut self) {
-        self.note_loss();
+    pub fn recover_from_loss(&mut self, permit: &Permit) {
+        self.note_loss(permit);
         for (id, pieces) in by_flow(self.entries_before(u64::MAX).filter(|(id, _)| id.class == Class::Task)) {
             self.withdraw(id, pieces);
             // That they had entries does not show that they never ran.

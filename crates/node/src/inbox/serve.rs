@@ -16,6 +16,7 @@ use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
+use crate::vault::NoRoom;
 
 pub(super) const MOST_PAGE_BYTES: u64 = 2 << 20;
 
@@ -35,8 +36,8 @@ enum EntryState {
 /// A message's length, its hops, any health that it carries, and its sealed date or zero.
 type About = (u64, u8, Option<Box<Health>>, u32);
 
-/// Deals with the open pieces of one flow, and returns whether there was room.
-type Settle<Part> = fn(&mut Part, FlowId, &Ranges) -> bool;
+/// Deals with the open pieces of one flow.
+type Settle<Part> = fn(&mut Part, FlowId, &Ranges) -> Result<(), NoRoom>;
 
 pub(super) fn by_flow(entries: impl Iterator<Item = (FlowId, Range<Seq>)>) -> BTreeMap<FlowId, Ranges> {
     let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
@@ -48,12 +49,12 @@ impl Destination<'_> {
     pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
         let now = self.io.now();
         self.inbox.log.admit(reader, read, now, self.io.vault)?;
-        self.io.vault.room_to_acknowledge()?;
+        let permit = self.io.vault.permit_to_free(0)?;
         let was_open = self.inbox.log.is_open();
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             self.acknowledge_named_before_loss()?;
             // The application is ahead of this disk, so it may have had any entry that is still here.
-            self.note_loss();
+            self.note_loss(&permit);
             let start = read.from.map_or(self.io.epoch, |position| position.place.epoch);
             self.outbox.learn_of_start(start, self.inbox.log.last_served_in().is_some(), self.io.vault);
             self.drop_old_parts();
@@ -66,7 +67,7 @@ impl Destination<'_> {
         // A read that this one displaces is told of itself, and not of this one.
         let continuity = self.continuity();
         let read = &self.note_read(reader, read);
-        let index = self.inbox.log.present(read, self.io.vault);
+        let index = self.inbox.log.present(read, &permit, self.io.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         self.inbox.served.is_disowned = is_late;
         let is_own = |position: &Position| !is_late && self.inbox.log.lost_position() != Some(position.reach());
@@ -140,7 +141,7 @@ impl Destination<'_> {
         let log = &mut self.inbox.log;
         let page_end = self.inbox.ahead.end_of_page(first, most);
         let is_needed = most > 0 && self.inbox.served.allowed() < log.end().min(page_end);
-        if is_needed && self.inbox.served.allow(page_end, self.io.vault) {
+        if is_needed && self.inbox.served.allow(page_end, self.io.vault).is_ok() {
             log.hold_until_synced(self.io.vault);
         }
         Some(())
@@ -360,12 +361,12 @@ impl Destination<'_> {
     }
 
     /// Takes the entries before `index` out of the log, after `settle` has dealt with their pieces, flow by flow.
-    fn pass_entries(&mut self, index: u64, settle: Settle<Self>) -> Result<(), Refusal> {
+    fn pass_entries(&mut self, index: u64, settle: Settle<Self>) -> Result<(), NoRoom> {
         let by_flow = by_flow(self.entries_before(index));
         self.settle_entries(&by_flow, settle)?;
-        self.io.vault.room_to_acknowledge()?;
+        let permit = self.io.vault.permit_to_free(0)?;
         if index > self.inbox.log.acknowledged() {
-            self.inbox.log.acknowledge(index, self.io.vault);
+            self.inbox.log.acknowledge(index, &permit, self.io.vault);
             self.inbox.ahead.forget(0..index, self.io.vault);
             // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
             self.inbox.log.hold_until_synced(self.io.vault);
@@ -379,46 +380,41 @@ impl Destination<'_> {
         &mut self,
         by_flow: &BTreeMap<FlowId, Ranges>,
         settle: Settle<Self>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), NoRoom> {
         for (&id, pieces) in by_flow {
             let open = pieces.intersection(&self.ledger_mut(id).queued);
-            if !settle(self, id, &open) {
-                return Err(self.io.vault.store().limit().into());
-            }
+            settle(self, id, &open)?;
         }
         Ok(())
     }
 
     /// The application has passed `pieces` as skipped, and may have run them when they were first served.
-    pub(super) fn mark_late(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub(super) fn mark_late(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), NoRoom> {
         if pieces.is_empty() {
-            return true;
+            return Ok(());
         }
-        if !self.io.vault.has_room_for(2 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes()) {
-            return false;
-        }
-        self.note_may_have_run(id, pieces);
+        let step_bytes = 2 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes();
+        let permit = self.io.vault.permit_to_free(step_bytes)?;
+        self.note_may_have_run(&permit, id, pieces);
         self.io.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), self.io.vault);
-        self.amend(id, |tally| tally.in_doubt.add(pieces));
+        self.amend(&permit, id, |tally| tally.in_doubt.add(pieces));
         // A disk from before this would take any later position for an acknowledgement of the first serving.
-        self.inbox.log.revise(self.io.vault);
-        true
+        self.inbox.log.revise(&permit, self.io.vault);
+        Ok(())
     }
 
-    pub(super) fn mark_delivered(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub(super) fn mark_delivered(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), NoRoom> {
         if pieces.is_empty() {
-            return true;
+            return Ok(());
         }
         let messages = self.io.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
-        if !self.io.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len())) {
-            return false;
-        }
+        let permit = self.io.vault.permit_to_free(self.ledger_bytes(id, pieces.iter().len()))?;
         self.retain_for_watchers(id, pieces);
         self.io.counters.delivered += messages as u64;
-        self.amend(id, |tally| {
+        self.amend(&permit, id, |tally| {
             tally.delivered.add(pieces);
             tally.raise_floor(tally.floor);
         });
-        true
+        Ok(())
     }
 }

@@ -3,13 +3,12 @@
 //! The disk must know before the application does. So the mark on disk is raised ahead of a page, in the commit that
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
-use embermesh_bundle::{Epoch, MessageId};
+use embermesh_bundle::{Epoch, MessageId, wire_struct};
 
 use super::Inbox;
 use crate::api::Refusal;
 use crate::flow::Flows;
-use crate::notes::Note;
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{NoRoom, Note, NoteSlot, Vault};
 
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;
@@ -62,6 +61,16 @@ impl Inbox {
     }
 }
 
+/// No inbox entry from this index on has been served.
+#[derive(Clone, Debug)]
+pub struct ServedNote(pub u64);
+wire_struct!(ServedNote { 0 });
+
+impl Note for ServedNote {
+    const TAG: u8 = 32;
+    const IS_VITAL: bool = true;
+}
+
 #[derive(Debug, Default)]
 pub struct Served {
     /// No entry from this index on has been served.
@@ -100,14 +109,18 @@ impl Served {
     /// Puts the mark on disk where the application's pages have left it, so that no later entry falls under it.
     pub fn settle(&mut self, vault: &mut Vault) {
         if self.allowed > self.end || !self.slot.is_written() {
-            self.save(self.end, vault);
+            // With no room the disk says that more was served, which can only leave more in doubt.
+            _ = self.save(self.end, vault);
         }
     }
 
-    /// Lets entries before `index` be served, once this has been synced. Returns whether there was room.
-    pub fn allow(&mut self, index: u64, vault: &mut Vault) -> bool {
-        self.save(index.max(self.allowed), vault);
-        self.allowed >= index
+    /// Lets entries before `index` be served, once this has been synced.
+    pub fn allow(&mut self, index: u64, vault: &mut Vault) -> Result<(), NoRoom> {
+        if index <= self.allowed {
+            _ = self.save(self.allowed, vault);
+            return Ok(());
+        }
+        self.save(index, vault)
     }
 
     pub fn handle_page(&mut self, end: u64) {
@@ -118,7 +131,7 @@ impl Served {
     /// The owner is part of the way through a page that ends here. A disk from just before that page would not know.
     /// Returns whether the mark has moved.
     pub fn handle_page_in_hand(&mut self, end: u64, vault: &mut Vault) -> bool {
-        let moves = end > self.end && self.allow(end, vault);
+        let moves = end > self.end && self.allow(end, vault).is_ok();
         if moves {
             self.handle_page(end);
             self.settle(vault);
@@ -130,10 +143,10 @@ impl Served {
         index < self.end && !self.is_disowned
     }
 
-    fn save(&mut self, allowed: u64, vault: &mut Vault) {
-        if vault.has_room_for(SERVED_BYTES / 4) {
-            self.allowed = allowed;
-            vault.rewrite(&mut self.slot, &Note::Served(allowed));
-        }
+    fn save(&mut self, allowed: u64, vault: &mut Vault) -> Result<(), NoRoom> {
+        let permit = vault.permit_to_free(SERVED_BYTES / 4)?;
+        self.allowed = allowed;
+        vault.rewrite_note(&permit, &mut self.slot, &ServedNote(allowed));
+        Ok(())
     }
 }

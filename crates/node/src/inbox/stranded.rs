@@ -65,11 +65,9 @@ impl Destination<'_> {
     pub(super) fn settle_stranded(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
         for &id in had {
             let Some(pieces) = self.inbox.pieces_of_stranded(id, self.io.flows) else { continue };
-            if !self.can_amend(id.flow, 56) {
-                return Err(self.io.vault.store().limit().into());
-            }
+            let permit = self.permit_to_amend(id.flow, 56)?;
             self.wake_other_epochs(id.flow);
-            self.amend(id.flow, |tally| tally.delivered.add(&pieces));
+            self.amend(&permit, id.flow, |tally| tally.delivered.add(&pieces));
         }
         for id in lacks {
             self.inbox.stranded.entry(*id).and_modify(|one| one.is_lacked = true);

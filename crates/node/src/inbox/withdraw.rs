@@ -11,6 +11,7 @@ use super::EntryRange;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::log::Batch;
+use crate::vault::{NoRoom, Permit};
 
 /// The bounds on an age are closer than this, unless a clock is in doubt.
 const ENDS_SOON_MS: u64 = 10_000;
@@ -57,14 +58,15 @@ impl Destination<'_> {
         let runs = self.inbox.log.unacknowledged().filter(|(stored, _)| is_theirs(&stored.batch));
         let runs: Vec<_> =
             runs.map(|(stored, items)| (stored.index + items.start, stored.batch.slice(items))).collect();
-        if id.class != Class::Task || !self.has_an_entry_to_serve() || !self.can_amend(id, 16 * runs.len()) {
+        if id.class != Class::Task || !self.has_an_entry_to_serve() {
             return false;
         }
+        let Ok(permit) = self.permit_to_amend(id, 16 * runs.len()) else { return false };
         for (index, run) in runs {
             let (indexes, pieces) = (index..index + run.len(), run.pieces(0..run.len()));
-            self.take_out(run.flow, indexes.clone(), pieces, true);
+            self.take_out(&permit, run.flow, indexes.clone(), pieces, true);
             self.inbox.ahead.handle_move(indexes, self.inbox.log.end(), self.io.vault);
-            self.inbox.log.append(run, self.io.vault);
+            self.inbox.log.append(run, &permit, self.io.vault);
         }
         true
     }
@@ -147,12 +149,12 @@ impl Destination<'_> {
             }
             has_one_run |= !ledger.tally.delivered.intersection(&run).is_empty();
         }
-        let fits = self.can_amend(id, 64);
-        if fits && !has_one_run {
+        let Ok(permit) = self.permit_to_amend(id, 64) else { return false };
+        if !has_one_run {
             let start = self.ledger_mut(id).vouching.retry_of(task).map_or(id.epoch, |retry| retry.start);
-            self.inbox.issuers.go_back(id.source, start, self.io.vault);
+            self.inbox.issuers.go_back(id.source, start, &permit, self.io.vault);
         }
-        fits
+        true
     }
 
     fn void_entries(&mut self, id: FlowId, pieces: &Ranges) -> bool {
@@ -163,25 +165,23 @@ impl Destination<'_> {
             entries.extend(parts.iter().map(|part| (item_of(part.start)..item_of(part.end), part)));
         }
         // The last goes first, so that no task is left ahead of an earlier one if the room runs out.
-        entries.into_iter().rev().map_while(|(indexes, part)| self.void(id, indexes, part)).count() > 0
+        entries.into_iter().rev().map_while(|(indexes, part)| self.void(id, indexes, part).ok()).count() > 0
     }
 
-    fn void(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>) -> Option<()> {
-        if !self.can_amend(id, 32) {
-            return None;
-        }
-        self.take_out(id, indexes, pieces.clone(), false);
+    fn void(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>) -> Result<(), NoRoom> {
+        let permit = self.permit_to_amend(id, 32)?;
+        self.take_out(&permit, id, indexes, pieces.clone(), false);
         let (now, ledger) = (self.io.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());
         ledger.withdrawn.insert(pieces);
         self.io.flow_mut(id).sweep_by(now);
-        Some(())
+        Ok(())
     }
 
     /// An entry that `is_moved` gets a new place at once, even if its task may be stale.
-    fn take_out(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>, is_moved: bool) {
+    fn take_out(&mut self, permit: &Permit, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>, is_moved: bool) {
         let open = self.ledger_mut(id).queued.intersection(&pieces.clone().into());
-        self.note_may_have_run(id, &self.served_in(id).intersection(&open));
+        self.note_may_have_run(permit, id, &self.served_in(id).intersection(&open));
         if id.class == Class::Task && self.inbox.log.watchers.are_expected() {
             let each = (pieces.end - pieces.start) / (indexes.end - indexes.start).max(1);
             for (index, seq) in indexes.clone().zip(pieces.step_by(each as usize)) {
@@ -193,6 +193,6 @@ impl Destination<'_> {
                 }
             }
         }
-        self.inbox.log.void(indexes, self.io.vault, EntryRange::slice);
+        self.inbox.log.void(indexes, permit, self.io.vault, EntryRange::slice);
     }
 }

@@ -6,8 +6,7 @@ use embermesh_bundle::{Instant, wire_struct};
 
 use super::Kind;
 use crate::api::{Claim, MAX_READER_NAME_BYTES, Read, Reader, Refusal};
-use crate::notes::Note;
-use crate::vault::{NoteSlot, Ticket, Vault};
+use crate::vault::{Note, NoteSlot, Ticket, Vault};
 
 /// A stand-in that follows the log counts as present this long after its wait, so that it keeps it between pages.
 const BETWEEN_READS: Duration = Duration::from_secs(10);
@@ -18,6 +17,18 @@ pub struct Owner {
     is_stand_in: bool,
 }
 wire_struct!(Owner { name, is_stand_in });
+
+/// The reader that acknowledges a log.
+#[derive(Clone, Debug)]
+pub struct LogOwnerNote {
+    pub log: Kind,
+    pub owner: Owner,
+}
+wire_struct!(LogOwnerNote { log, owner });
+
+impl Note for LogOwnerNote {
+    const TAG: u8 = 30;
+}
 
 #[derive(Debug, Default)]
 pub struct Ownership {
@@ -65,8 +76,10 @@ impl Ownership {
         self.present_until = if read.wait.is_zero() { now } else { now + read.wait + BETWEEN_READS };
         let is_new = self.owner.as_ref() != Some(&heir);
         // Reading is what frees a full store, so it cannot wait for this note. A later read writes it.
-        if (is_new || !self.slot.is_written()) && vault.can_note(heir.name.len()) {
-            vault.rewrite(&mut self.slot, &Note::LogOwner { log, owner: heir.clone() });
+        if (is_new || !self.slot.is_written())
+            && let Ok(permit) = vault.permit_to_note(heir.name.len())
+        {
+            vault.rewrite_note(&permit, &mut self.slot, &LogOwnerNote { log, owner: heir.clone() });
             vault.sync();
         } else if is_new {
             vault.erase(std::mem::take(&mut self.slot));

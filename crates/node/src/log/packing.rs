@@ -60,10 +60,11 @@ fn packed(group: Vec<Reports>, vault: &mut Vault) -> Vec<Reports> {
     let batch: Vec<Report> = group.iter().flat_map(|stored| stored.batch.iter().cloned()).collect();
     let mut joined = Stored { index, batch, slot: NoteSlot::default(), written };
     let bytes = joined.bytes();
-    if 3 * bytes > 2 * group.iter().map(Stored::bytes).sum::<u64>() || !vault.has_room_for(bytes as usize / 2) {
+    if 3 * bytes > 2 * group.iter().map(Stored::bytes).sum::<u64>() {
         return group;
     }
+    let Ok(permit) = vault.permit_to_free(bytes as usize / 2) else { return group };
     group.into_iter().for_each(|stored| vault.erase(stored.slot));
-    joined.slot = vault.write(&joined.batch.to_note(index));
+    joined.slot = vault.write_note(&permit, joined.batch.to_note(index));
     vec![joined]
 }

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, Instant};
+use embermesh_bundle::{Epoch, Instant, wire_struct};
 
 use super::history::HISTORY_BYTES;
 use super::{History, Kind, MOST_PER_PAGE};
 use crate::api::{Position, Refusal, RequestId, Vantage, View, Watch};
-use crate::notes::Note;
-use crate::vault::{NoteSlot, Ticket, Vault};
+use crate::vault::{NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 
 /// Nothing more is kept for watchers once none has come for this much running time.
 const EXPECTED_FOR: Duration = Duration::from_secs(86_400);
@@ -37,6 +36,18 @@ impl Watcher {
         let missed = if self.has_lost_track { 0 } else { next.index - self.from.index };
         View { items: Vec::new(), next, missed, has_lost_track: self.has_lost_track }
     }
+}
+
+/// How far a log had come in each start, for its watchers.
+#[derive(Clone, Debug)]
+pub struct LogHistoryNote {
+    pub log: Kind,
+    pub history: History,
+}
+wire_struct!(LogHistoryNote { log, history });
+
+impl Note for LogHistoryNote {
+    const TAG: u8 = 31;
 }
 
 #[derive(Debug)]
@@ -76,11 +87,9 @@ impl Watchers {
         vault: &mut Vault,
     ) -> Result<(), Refusal> {
         if !(self.history.is_watched && self.history.has(self.epoch)) {
-            if !vault.can_note(HISTORY_BYTES) {
-                return Err(vault.store().limit().into());
-            }
+            let permit = vault.permit_to_note(HISTORY_BYTES)?;
             self.history.is_watched = true;
-            self.save(unacknowledged.end, vault);
+            self.save(unacknowledged.end, &permit, vault);
         }
         let known = watch.from.filter(|from| self.history.reached(from.epoch, from.index, unacknowledged.end));
         let has_lost_track = watch.from.is_some() && known.is_none();
@@ -98,15 +107,16 @@ impl Watchers {
     /// With no room, the last start that was noted seems to have gone on until the next that is.
     pub fn handle_append(&mut self, end: u64, vault: &mut Vault) {
         if self.history.is_kept() {
-            self.note_start(end, vault);
+            _ = self.note_start(end, vault);
         }
     }
 
-    pub fn note_start(&mut self, end: u64, vault: &mut Vault) -> Option<()> {
+    pub fn note_start(&mut self, end: u64, vault: &mut Vault) -> Result<(), NoRoom> {
         if !self.history.has(self.epoch) {
-            vault.can_note(2 * HISTORY_BYTES).then(|| self.save(end, vault))?;
+            let permit = vault.permit_to_note(2 * HISTORY_BYTES)?;
+            self.save(end, &permit, vault);
         }
-        Some(())
+        Ok(())
     }
 
     pub fn history(&self) -> &History {
@@ -119,9 +129,12 @@ impl Watchers {
 
     pub fn forget_if_gone(&mut self, end: u64, now: Instant, vault: &mut Vault) {
         let is_long_ago = now - *self.last_seen.get_or_insert(now) > EXPECTED_FOR;
-        if self.history.is_watched && is_long_ago && vault.can_note(HISTORY_BYTES) {
+        if self.history.is_watched
+            && is_long_ago
+            && let Ok(permit) = vault.permit_to_note(HISTORY_BYTES)
+        {
             self.history.is_watched = false;
-            self.save(end, vault);
+            self.save(end, &permit, vault);
         }
     }
 
@@ -144,9 +157,9 @@ impl Watchers {
         None
     }
 
-    fn save(&mut self, end: u64, vault: &mut Vault) {
+    fn save(&mut self, end: u64, permit: &Permit, vault: &mut Vault) {
         self.history.begin(self.epoch, end);
-        vault.rewrite(&mut self.slot, &Note::LogHistory { log: self.log, history: self.history.clone() });
+        vault.rewrite_note(permit, &mut self.slot, &LogHistoryNote { log: self.log, history: self.history.clone() });
         self.ready = vault.sync();
     }
 }

@@ -4,30 +4,14 @@
 use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, wire_struct};
 use embermesh_trust::{Decree, RevocationPage};
 
-use crate::clock::{Calendar, Stamp, Totals};
+use crate::clock::{Calendar, Totals};
 use crate::decrees::{Dropped, RevokedKeys};
 use crate::flight_plan::FlightPlan;
 use crate::keys::KeyBatch;
-use crate::log::{History, Kind, Owner};
+
 use crate::outbox::{Awaited, Ended, Fold, Guessed, Holdup, Tasked, Unsent, Unused};
 use crate::vault::Note;
 use crate::wire::SharedNotice;
-
-/// Written at enrolment, so that an empty folder shows as a loss.
-#[derive(Clone, Debug)]
-pub struct EnrolmentNote {
-    pub version: u16,
-    pub lost_at: Option<Stamp>,
-}
-wire_struct!(EnrolmentNote { version, lost_at });
-
-impl Note for EnrolmentNote {
-    const TAG: u8 = 1;
-
-    fn steady_ms(&self) -> Option<u64> {
-        self.lost_at.map(|stamp| stamp.at)
-    }
-}
 
 /// The node whose folder this is.
 #[derive(Clone, Debug)]
@@ -93,42 +77,6 @@ impl Note for FlightPlan {
     fn steady_ms(&self) -> Option<u64> {
         Some(self.published.at)
     }
-}
-
-/// The reader that acknowledges a log.
-#[derive(Clone, Debug)]
-pub struct LogOwnerNote {
-    pub log: Kind,
-    pub owner: Owner,
-}
-wire_struct!(LogOwnerNote { log, owner });
-
-impl Note for LogOwnerNote {
-    const TAG: u8 = 30;
-}
-
-/// How far a log had come in each start, for its watchers.
-#[derive(Clone, Debug)]
-pub struct LogHistoryNote {
-    pub log: Kind,
-    pub history: History,
-}
-wire_struct!(LogHistoryNote { log, history });
-
-impl Note for LogHistoryNote {
-    const TAG: u8 = 31;
-}
-
-/// How many starts a log has forgotten.
-#[derive(Clone, Debug)]
-pub struct ForgottenStartsNote {
-    pub log: Kind,
-    pub count: u32,
-}
-wire_struct!(ForgottenStartsNote { log, count });
-
-impl Note for ForgottenStartsNote {
-    const TAG: u8 = 112;
 }
 
 /// A decree that this node has heard.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire, wire_struct};
 
+use super::Alike;
 use super::Source;
 use super::alike::as_ranges;
 use super::numbering::BookingState;
@@ -14,9 +15,40 @@ use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId,
 use crate::flow::Held;
 use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
 use crate::notes::{Note, Origin};
+use crate::vault::{self, Encoded, Permit};
 
 pub const PER_BATCH: usize = 32;
 const BRAND_BITS: u8 = 63;
+
+/// Some reports, from `index` on.
+#[derive(Clone, Debug)]
+pub struct ReportsNote {
+    pub index: u64,
+    pub reports: Vec<Report>,
+}
+wire_struct!(ReportsNote { index, reports });
+
+impl vault::Note for ReportsNote {
+    const TAG: u8 = 12;
+}
+
+/// A large batch of reports, with their indexes.
+#[derive(Clone, Debug)]
+pub struct PackedReportsNote(pub Vec<Alike>);
+wire_struct!(PackedReportsNote { 0 });
+
+impl vault::Note for PackedReportsNote {
+    const TAG: u8 = 101;
+}
+
+/// How far the reports have been read.
+#[derive(Clone, Debug)]
+pub struct ReportMarksNote(pub Marks);
+wire_struct!(ReportMarksNote { 0 });
+
+impl vault::Note for ReportMarksNote {
+    const TAG: u8 = 11;
+}
 
 impl Batch for Vec<Report> {
     const KIND: Kind = Kind::Reports;
@@ -25,15 +57,15 @@ impl Batch for Vec<Report> {
         Vec::len(self) as u64
     }
 
-    fn to_note(&self, index: u64) -> Note {
+    fn to_note(&self, index: u64) -> Encoded {
         match Vec::len(self) {
-            ..=PER_BATCH => Note::Reports { index, reports: self.clone() },
-            _ => Note::PackedReports(as_ranges((index..).zip(self.iter().cloned()).collect())),
+            ..=PER_BATCH => Encoded::from(&ReportsNote { index, reports: self.clone() }),
+            _ => Encoded::from(&PackedReportsNote(as_ranges((index..).zip(self.iter().cloned()).collect()))),
         }
     }
 
-    fn marks_note(marks: Marks) -> Note {
-        Note::ReportMarks(marks)
+    fn marks_note(marks: Marks) -> Encoded {
+        Encoded::from(&ReportMarksNote(marks))
     }
 }
 
@@ -52,19 +84,19 @@ impl Source<'_> {
         if reports.is_empty() {
             return true;
         }
-        let fits = self.io.vault.can_settle(reports.to_bytes().len());
-        if fits {
+        let permit = self.io.vault.permit_to_settle(reports.to_bytes().len());
+        if let Ok(permit) = &permit {
             let indexed = (self.outbox.reports.end()..).zip(&reports);
             self.outbox
                 .marked
                 .add(&indexed.filter(|(_, one)| self.may_be_outdated(one.id)).map(|(at, _)| at).collect());
             self.outbox.marked.remove(0..self.outbox.reports.retained_from());
-            self.outbox.reports.append(reports.clone(), self.io.vault);
+            self.outbox.reports.append(reports.clone(), permit, self.io.vault);
             self.outbox.reports.pack_if_due(self.io.vault);
             self.outbox.safekeeping.handle_unread(self.io.clock.now());
             self.note_ended(&reports);
         }
-        fits
+        permit.is_ok()
     }
 
     fn note_ended(&mut self, reports: &[Report]) {
@@ -97,12 +129,12 @@ impl Source<'_> {
 
     pub fn read_reports(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
         self.outbox.reports.admit(reader, read, self.io.clock.now(), self.io.vault)?;
-        self.io.vault.room_to_acknowledge()?;
+        let permit = self.io.vault.permit_to_free(0)?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
             if !self.outbox.reports.is_new_to(position.place) {
                 self.note_outdated(Some(position.place.epoch));
             }
-            self.outbox.reports.brand(position.place.revision, self.io.vault);
+            self.outbox.reports.brand(position.place.revision, &permit, self.io.vault);
             self.mark_outdated();
             self.outbox.lineage.learn(position.place.epoch);
         }
@@ -111,8 +143,8 @@ impl Source<'_> {
         // Until the application has a position from this start, it cannot show a disk from before it to be old.
         let wait = if self.outbox.has_a_past && !log.is_open() { Duration::ZERO } else { read.wait };
         let read = &Read { wait, ..*read };
-        let index = log.present(read, self.io.vault);
-        log.acknowledge(index, self.io.vault);
+        let index = log.present(read, &permit, self.io.vault);
+        log.acknowledge(index, &permit, self.io.vault);
         self.clearing().trim_retained();
         self.io.out.replan_all(self.outbox.safekeeping.handle_read(index).map(|message| message.flow));
         let log = &mut self.outbox.reports;
@@ -207,10 +239,10 @@ impl Source<'_> {
     ///
     /// So the disk takes three random bits as its brand. Positions carry the brands of all the disks that their reader has
     /// known, as a Bloom filter. A false match only marks a warning needlessly.
-    pub fn note_empty_disk(&mut self) {
+    pub fn note_empty_disk(&mut self, permit: &Permit) {
         let digest = blake3::hash(&self.io.epoch.to_bytes());
         let bits = digest.as_bytes()[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % BRAND_BITS));
-        self.outbox.reports.brand(bits, self.io.vault);
+        self.outbox.reports.brand(bits, permit, self.io.vault);
     }
 
     /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.

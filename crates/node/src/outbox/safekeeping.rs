@@ -235,7 +235,7 @@ impl Source<'_> {
         if !self.room().has_room_to_lodge(self.io.me, neighbour) {
             return None;
         }
-        self.outbox.reports.note_start(self.io.vault)?;
+        self.outbox.reports.note_start(self.io.vault).ok()?;
         let indexes: Ranges = reports.iter().map(|&(index, _)| index).collect();
         let reports = as_ranges(reports);
         let signature = self.io.keyring.sign_for_itself(&digest(self.io.epoch, &reports));

@@ -24,6 +24,24 @@ pub trait Note: Wire {
     }
 }
 
+/// A note of any kind, ready to be written.
+pub struct Encoded {
+    pub(super) record: Vec<u8>,
+    pub(super) is_vital: bool,
+}
+
+impl Encoded {
+    pub fn record_bytes(&self) -> usize {
+        self.record.len()
+    }
+}
+
+impl<N: Note> From<&N> for Encoded {
+    fn from(note: &N) -> Self {
+        Self { record: note.to_record(), is_vital: N::IS_VITAL }
+    }
+}
+
 /// What a vital note adds to the checksum.
 pub fn fingerprint(record: &[u8]) -> u32 {
     blake3::hash(record).as_bytes()[..4].iter().fold(0, |bits, &byte| bits << 8 | u32::from(byte))
