@@ -9,7 +9,7 @@ use crate::room::{Clearing, Room};
 impl Core {
     pub fn source(&mut self) -> Source<'_> {
         let (io, inbox, outbox) = self.lend();
-        Source::new(outbox, io, inbox)
+        Source::new(outbox, io, inbox.handle())
     }
 
     pub fn destination(&mut self) -> Destination<'_> {
@@ -19,7 +19,7 @@ impl Core {
 
     pub fn clearing(&mut self) -> Clearing<'_> {
         let (io, inbox, outbox) = self.lend();
-        Clearing { io, inbox, outbox }
+        Clearing { io, inbox: inbox.handle(), outbox }
     }
 
     pub fn shared(&mut self) -> Io<'_> {
@@ -47,6 +47,6 @@ impl Core {
     pub fn room(&self) -> Room<'_> {
         let Self { me, role, memory_bytes, ref clock, ref vault, ref router, ref flows, ref inbox, ref outbox, .. } =
             *self;
-        Room { me, role, memory_bytes, clock, vault, router, flows, inbox, outbox }
+        Room { me, role, memory_bytes, clock, vault, router, flows, inbox: inbox.room(), outbox }
     }
 }

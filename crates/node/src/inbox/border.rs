@@ -1,82 +1,120 @@
-//! What the inbox is lent, and what it offers to the outbox and to the rules of room.
+//! The inbox at work. These calls go straight to one layer; those that take several are in the files beside this.
 
-use embermesh_bundle::{FlowId, MessageId, NodeId, Seq};
+use std::ops::Range;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, MessageId, Seq};
 
 use super::Inbox;
-use crate::api::Refusal;
-use crate::clock::{Clock, Stamp};
-use crate::control::Control;
-use crate::flow::Flows;
-use crate::handles::{InboxHandle, InboxRoom, OutboxHandle};
+use super::books::ledger::Announcement;
+use super::clerk::Clerk;
+use super::desk::Desk;
+use super::desk::bodies::About;
+use super::stranded::Strays;
+use super::turns::Turns;
+use super::unannounced::Unannounced;
+use crate::api::{Delivery, Read, Reader, Refusal, RequestId, Watch};
+use crate::clock::Stamp;
+use crate::flow::Held;
+use crate::handles::OutboxHandle;
 use crate::io::Io;
-use crate::room::{Clearing, Room};
-use crate::vault::Vault;
+use crate::tally::Tally;
+use crate::vault::{NoRoom, Permit};
+use crate::wire::SharedNotice;
 
 /// The inbox at work, for one call.
 pub struct Destination<'a> {
-    pub(super) inbox: &'a mut Inbox,
-    pub(super) io: Io<'a>,
-    pub(super) outbox: &'a mut dyn OutboxHandle,
+    pub(super) clerk: Clerk<'a>,
+    pub(super) turns: &'a mut Turns,
+    pub(super) desk: &'a mut Desk,
+    pub(super) strays: &'a mut Strays,
+    pub(super) unannounced: &'a mut Unannounced,
 }
 
 impl<'a> Destination<'a> {
     pub fn new(inbox: &'a mut Inbox, io: Io<'a>, outbox: &'a mut dyn OutboxHandle) -> Self {
-        Self { inbox, io, outbox }
+        let Inbox { books, turns, desk, strays, unannounced } = inbox;
+        Self { clerk: Clerk::new(books, io, outbox), turns, desk, strays, unannounced }
     }
 
-    pub(super) fn room(&self) -> Room<'_> {
-        Room::new(&self.io, self.inbox, self.outbox)
+    pub fn handle_timeout(&mut self) {
+        self.desk.show_inbox(&mut self.clerk);
+        self.desk.serve_inbox(&mut self.clerk);
     }
 
-    pub(super) fn clearing(&mut self) -> Clearing<'_> {
-        Clearing { io: self.io.reborrow(), inbox: self.inbox, outbox: self.outbox }
+    pub fn review_stranded(&mut self) {
+        self.strays.review_stranded(&mut self.clerk);
     }
 
-    pub(super) fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
-        self.outbox.send_control(to, control, &mut self.io, self.inbox)
+    pub fn forget_old(&mut self) {
+        self.clerk.retire_ledgers();
+        self.desk.review_watchers(&mut self.clerk);
+        self.turns.listings.tidy_all(&mut self.clerk);
     }
 
-    pub(super) fn count_on_their_way(&mut self, to: NodeId, control: &Control) -> usize {
-        self.outbox.count_on_their_way(to, control, &mut self.io, self.inbox)
+    pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
+        self.desk.read_inbox(&mut self.clerk, request, reader, read)
     }
 
-    pub(super) fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32) -> bool {
-        self.inbox.may_predate_loss(stamp, earlier_s, self.io.clock)
-    }
-}
-
-impl InboxRoom for Inbox {
-    fn is_arriving(&self, id: FlowId, seq: Seq) -> bool {
-        self.is_arriving(id, seq)
+    pub fn serve_inbox(&mut self) -> Option<()> {
+        self.desk.serve_inbox(&mut self.clerk)
     }
 
-    fn bytes_still_to_come(&self, flows: &Flows) -> u64 {
-        self.bytes_still_to_come(flows)
+    pub fn tasks_in_turn(&mut self, most: usize) -> Vec<Delivery> {
+        self.desk.tasks_in_turn(&mut self.clerk, most)
     }
 
-    fn has_waiting_reader(&self) -> bool {
-        self.log().waiter.is_some()
+    pub fn read_body(&mut self, id: MessageId, offset: u64, max_bytes: usize) -> Result<Vec<u8>, Refusal> {
+        self.desk.read_body(&mut self.clerk, id, offset, max_bytes)
     }
 
-    fn retains_any(&self) -> bool {
-        self.log().retained_from() < self.log().acknowledged() || self.retained_bytes() > 0
+    pub fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
+        self.desk.read_pieces(&mut self.clerk, id, pieces)
     }
 
-    fn retained_bytes(&self) -> u64 {
-        self.retained_bytes()
+    pub fn acknowledge_ahead(
+        &mut self,
+        reader: &Reader,
+        messages: &[MessageId],
+        are_skipped: bool,
+    ) -> Result<(), Refusal> {
+        self.desk.acknowledge_ahead(&mut self.clerk, reader, messages, are_skipped)
     }
 
-    fn trim_retained(&mut self, most_bytes: u64, vault: &mut Vault) {
-        self.trim_retained(most_bytes, vault);
-    }
-}
-
-impl InboxHandle for Inbox {
-    fn lost_at(&self) -> Option<Stamp> {
-        self.lost_at()
+    pub fn disclaim(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
+        self.desk.disclaim(&mut self.clerk, reader, messages)
     }
 
-    fn may_predate_loss(&self, stamp: Stamp, clock: &Clock) -> bool {
-        self.may_predate_loss(stamp, 0, clock)
+    pub fn watch_inbox(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
+        self.desk.watch_inbox(&mut self.clerk, request, watch)
+    }
+
+    pub fn show_inbox(&mut self) {
+        self.desk.show_inbox(&mut self.clerk);
+    }
+
+    pub fn dated(&self, held: &Held) -> Stamp {
+        self.clerk.dated(held)
+    }
+
+    pub fn permit_to_amend(&self, id: FlowId, ranges: usize) -> Result<Permit, NoRoom> {
+        self.clerk.permit_to_amend(id, ranges)
+    }
+
+    /// The ledger has been synced with this tally, which may now be told to others.
+    pub fn publish(&mut self, id: FlowId, tally: Tally) {
+        self.clerk.ledger_mut(id).publish(tally);
+        self.clerk.io.out.replan(id);
+    }
+
+    /// This node's notice for a flow that ends here.
+    pub fn own_notice(&mut self, id: FlowId) -> Option<SharedNotice> {
+        let given_up = self.clerk.given_up(id);
+        Some(self.clerk.books.ledgers.get_mut(&id)?.notice(id, &given_up, self.clerk.io.keyring))
+    }
+
+    pub fn poll_notice(&mut self, id: FlowId, pause: Duration) -> Option<Announcement> {
+        let Clerk { books, io, .. } = &mut self.clerk;
+        books.ledgers.get_mut(&id)?.poll_notice(id.class, io.flows.get(&id)?, io.now(), pause)
     }
 }

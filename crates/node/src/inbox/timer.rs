@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::Destination;
+use super::border::Destination;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Timer {
@@ -28,20 +28,20 @@ pub enum Elapsed {
 
 impl Destination<'_> {
     pub fn set_timer(&self) -> Timer {
-        let (start, lost_at) = (self.io.clock.start_stamp().at, self.inbox.lost_at.map(|stamp| stamp.at));
-        Timer { epoch: self.io.epoch, start, uptime_ms: self.io.clock.steady_ms() - start, lost_at }
+        let (start, lost_at) = (self.clerk.io.clock.start_stamp().at, self.clerk.books.lost_at().map(|stamp| stamp.at));
+        Timer { epoch: self.clerk.io.epoch, start, uptime_ms: self.clerk.io.clock.steady_ms() - start, lost_at }
     }
 
     pub fn read_timer(&self, timer: Timer) -> Elapsed {
-        let mut start = self.io.clock.start_stamp();
+        let mut start = self.clerk.io.clock.start_stamp();
         start.at = timer.start;
-        let is_known = self.inbox.log.served_in().any(|epoch| epoch == timer.epoch);
-        if !is_known || timer.lost_at != self.inbox.lost_at.map(|stamp| stamp.at) {
+        let is_known = self.clerk.books.log.served_in().any(|epoch| epoch == timer.epoch);
+        if !is_known || timer.lost_at != self.clerk.books.lost_at().map(|stamp| stamp.at) {
             Elapsed::Unknown
-        } else if self.io.clock.is_unsure_of(start) {
+        } else if self.clerk.io.clock.is_unsure_of(start) {
             Elapsed::Unconfirmed
         } else {
-            let ms = self.io.clock.age(start).most.saturating_sub(timer.uptime_ms);
+            let ms = self.clerk.io.clock.age(start).most.saturating_sub(timer.uptime_ms);
             Elapsed::AtMost(Duration::from_millis(ms))
         }
     }

@@ -3,7 +3,9 @@
 //! It is asked for after every start. A position shows nothing of the page that followed it, so only the record can tell a
 //! restart from a return to a copy that was made before that page.
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, wire_struct};
+use embermesh_bundle::wire_struct;
+
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
 
 use crate::api::{Delivery, Entry, Record};
 use crate::clock::{Age, Clock, Stamp};

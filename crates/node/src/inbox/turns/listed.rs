@@ -1,15 +1,17 @@
 //! Tasks that a device has seen listed, and has not had. The task that listed them may end first, and an issuer that has
 //! lost its disk lists them no more. So the device remembers them, and new tasks wait as if they had listed them.
 
+use embermesh_bundle::wire_struct;
+
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, Seq, Wire, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, Seq, Wire};
 
-use super::Destination;
-use super::issuers::Descent;
-use super::precedence::Claim;
+use super::precedence::Candidate;
 use crate::clock::{Age, Stamp};
 use crate::flow::Held;
+use crate::inbox::books::issuers::Descent;
+use crate::inbox::clerk::Clerk;
 use crate::piece::{Order, Span};
 use crate::vault::{Note, NoteSlot};
 
@@ -50,7 +52,10 @@ impl Note for ListedNote {
     }
 }
 
-pub type Listings = BTreeMap<NodeId, (Vec<Listing>, NoteSlot)>;
+#[derive(Default)]
+pub struct Listings {
+    by_issuer: BTreeMap<NodeId, (Vec<Listing>, NoteSlot)>,
+}
 
 /// The messages of `span` that begin with one of `pieces`.
 fn cut(span: Span, pieces: &Ranges) -> impl Iterator<Item = Span> {
@@ -62,27 +67,27 @@ fn cut(span: Span, pieces: &Ranges) -> impl Iterator<Item = Span> {
     parts.filter(|part| part.messages > 0)
 }
 
-impl Destination<'_> {
+impl Listings {
     /// Notes the live tasks that are missing of those that an arriving one lists.
-    pub(super) fn note_listed(&mut self, by: FlowId, order: &Order, age: Age) {
-        let (known, stamp) = (self.listings_of(by.source), self.io.clock.stamp(age));
+    pub fn note_listed(&mut self, clerk: &mut Clerk, by: FlowId, order: &Order, age: Age) {
+        let (known, stamp) = (self.listings_of(by.source), clerk.io.clock.stamp(age));
         let mut new = Vec::new();
         for span in order.after.iter().filter(|span| u64::from(span.ends_in_s) * 1000 > age.least) {
             let noted = known.iter().filter(|one| one.flow() == span.flow(by)).map(|one| one.span.pieces());
-            let missing = self.missing_among(span.flow(by), span).without(&noted.collect());
+            let missing = clerk.missing_among(span.flow(by), span).without(&noted.collect());
             new.extend(cut(*span, &missing).take(MOST_LISTINGS.saturating_sub(known.len() + new.len())));
         }
         if !new.is_empty() {
             let knew = Descent::of(by, order, false).first_names();
             let listing = |span| Listing { by, knew: knew.clone(), stamp, issued_s: order.issued_s, span };
-            self.save_listings(by.source, known.iter().cloned().chain(new.into_iter().map(listing)).collect());
+            self.save_listings(clerk, by.source, known.iter().cloned().chain(new.into_iter().map(listing)).collect());
         }
     }
 
     /// What `task` would have listed, had its issuer not lost it. One that is here speaks for itself.
-    pub(super) fn listed_before(&self, id: FlowId, task: &Held, claim: &Claim) -> Vec<Span> {
+    pub fn listed_before(&self, clerk: &Clerk, id: FlowId, task: &Held, claim: &Candidate) -> Vec<Span> {
         let order = &claim.order;
-        let is_before = |start| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.vouching.is_before(start));
+        let is_before = |start| clerk.books.ledgers.get(&id).is_some_and(|ledger| ledger.vouching.is_before(start));
         let may_be_earlier = |one: &&Listing| {
             let is_of_its_start = one.flow() == id || one.by == id;
             let was_unknown = !is_of_its_start && !one.knew.contains(&id.epoch) && !is_before(one.by.epoch);
@@ -95,58 +100,58 @@ impl Destination<'_> {
             others.insert(if one.flow() == id { task.seq..Seq::MAX } else { 0..0 });
             // A span's times count from the acceptance of the task that has it.
             let ends_ms =
-                u64::from(one.span.ends_in_s) * 1000 + self.io.proven_age_of(task.stamp, Some(order.issued_s));
-            let ends_ms = ends_ms.saturating_sub(self.io.proven_age_of(one.stamp, Some(one.issued_s)));
-            let (theirs, own) = self.io.clock.ages_together(one.stamp, task.stamp);
+                u64::from(one.span.ends_in_s) * 1000 + clerk.io.proven_age_of(task.stamp, Some(order.issued_s));
+            let ends_ms = ends_ms.saturating_sub(clerk.io.proven_age_of(one.stamp, Some(one.issued_s)));
+            let (theirs, own) = clerk.io.clock.ages_together(one.stamp, task.stamp);
             let earlier_ms = if theirs.guessed { u64::MAX } else { theirs.most.saturating_sub(own.least) };
             let [ends_in_s, earlier_s] =
                 [ends_ms, earlier_ms].map(|ms| u32::try_from(ms.div_ceil(1000)).unwrap_or(u32::MAX));
             let oldest_s = one.span.oldest_s.saturating_add(earlier_s);
             let span = Span { epoch: Some(one.flow().epoch), ends_in_s, oldest_s, ..one.span };
-            spans.extend(cut(span, &self.missing_among(one.flow(), &span).without(&others)));
+            spans.extend(cut(span, &clerk.missing_among(one.flow(), &span).without(&others)));
         }
         spans
     }
 
+    pub fn tidy_all(&mut self, clerk: &mut Clerk) {
+        for issuer in self.by_issuer.keys().copied().collect::<Vec<_>>() {
+            self.tidy_listed(clerk, issuer);
+        }
+    }
+
     /// Forgets those that have had their turn, or are over.
-    pub(super) fn tidy_listed(&mut self, issuer: NodeId) {
+    pub fn tidy_listed(&mut self, clerk: &mut Clerk, issuer: NodeId) {
         let is_awaited = |one: &&Listing| {
             let ends_ms = u64::from(one.span.ends_in_s) * 1000 + KEPT_PAST_THE_END_MS;
-            !self.is_past(one.flow(), &one.span) && self.io.proven_age_of(one.stamp, Some(one.issued_s)) < ends_ms
+            !clerk.is_past(one.flow(), &one.span) && clerk.io.proven_age_of(one.stamp, Some(one.issued_s)) < ends_ms
         };
         let awaited: Vec<Listing> = self.listings_of(issuer).iter().filter(is_awaited).cloned().collect();
         if awaited.len() < self.listings_of(issuer).len() {
-            self.save_listings(issuer, awaited);
+            self.save_listings(clerk, issuer, awaited);
         }
     }
 
-    pub(super) fn recover_listed(&mut self, listings: Vec<Listing>, slot: NoteSlot) {
+    pub fn recover_listed(&mut self, clerk: &mut Clerk, listings: Vec<Listing>, slot: NoteSlot) {
         let needless = match listings.first() {
-            Some(first) => self.inbox.listings.insert(first.by.source, (listings, slot)).map(|(_, other)| other),
+            Some(first) => self.by_issuer.insert(first.by.source, (listings, slot)).map(|(_, other)| other),
             None => Some(slot),
         };
-        needless.into_iter().for_each(|slot| self.io.vault.erase(slot));
+        needless.into_iter().for_each(|slot| clerk.io.vault.erase(slot));
     }
 
     fn listings_of(&self, issuer: NodeId) -> &[Listing] {
-        self.inbox.listings.get(&issuer).map_or(&[], |(listings, _)| listings)
-    }
-
-    fn missing_among(&self, id: FlowId, span: &Span) -> Ranges {
-        let held = self.io.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
-        let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
-        Ranges::from(span.pieces()).without(&held).without(&placed)
+        self.by_issuer.get(&issuer).map_or(&[], |(listings, _)| listings)
     }
 
     /// With no room for the note, they are remembered until this start ends.
-    fn save_listings(&mut self, issuer: NodeId, listings: Vec<Listing>) {
-        let (_, mut slot) = self.inbox.listings.remove(&issuer).unwrap_or_default();
+    fn save_listings(&mut self, clerk: &mut Clerk, issuer: NodeId, listings: Vec<Listing>) {
+        let (_, mut slot) = self.by_issuer.remove(&issuer).unwrap_or_default();
         if listings.is_empty() {
-            return self.io.vault.erase(slot);
+            return clerk.io.vault.erase(slot);
         }
-        if let Ok(permit) = self.io.vault.permit_to_note(listings.to_bytes().len()) {
-            self.io.vault.rewrite_note(&permit, &mut slot, &ListedNote(listings.clone()));
+        if let Ok(permit) = clerk.io.vault.permit_to_note(listings.to_bytes().len()) {
+            clerk.io.vault.rewrite_note(&permit, &mut slot, &ListedNote(listings.clone()));
         }
-        self.inbox.listings.insert(issuer, (listings, slot));
+        self.by_issuer.insert(issuer, (listings, slot));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, NodeId};
 
-use super::Inbox;
+use super::Books;
 use crate::clock::Clock;
 use crate::flow::{Flows, Held};
 
@@ -18,7 +18,7 @@ impl Held {
     }
 }
 
-impl Inbox {
+impl Books {
     pub fn stalled(&self, flows: &Flows, clock: &Clock) -> BTreeMap<NodeId, Stalled> {
         let mut by_issuer: BTreeMap<NodeId, Stalled> = BTreeMap::new();
         for (stored, items) in self.log.unacknowledged().filter(|(stored, _)| stored.batch.flow.class == Class::Task) {
@@ -34,7 +34,7 @@ impl Inbox {
     }
 
     /// The first task of a flow that has an open entry.
-    pub(super) fn first_entered(&self, flows: &Flows, id: FlowId) -> Option<Held> {
+    pub fn first_entered(&self, flows: &Flows, id: FlowId) -> Option<Held> {
         flows.get(&id)?.whole_messages(&self.ledgers.get(&id)?.queued).next().copied()
     }
 }

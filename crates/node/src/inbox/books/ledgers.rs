@@ -11,7 +11,8 @@ use std::collections::btree_map::Entry;
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, Reader, Wire};
 use embermesh_store::RECORD_OVERHEAD;
 
-use super::Ledger;
+use super::ledger::Ledger;
+
 use crate::clock::Stamp;
 use crate::core::every_epoch_of;
 use crate::tally::Tally;

@@ -1,23 +1,20 @@
 //! An owner may let an entry wait, and acknowledge later ones [by id](super::named). The latest of those stay in the log for watchers,
 //! and its own reads pass over them.
 
+use embermesh_bundle::wire_struct;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{FlowId, Ranges, Seq, Wire, wire_struct};
+use embermesh_bundle::{FlowId, Ranges, Seq, Wire};
 
-use super::Destination;
-use super::Inbox;
-use super::serve::by_flow;
-use crate::api::Position;
+use super::Books;
+use super::entry::by_flow;
 use crate::log::Batch;
 use crate::vault::{NoRoom, Note, NoteSlot, Permit, Vault};
 
-/// About what an entry takes in the store, if it shares no note.
-const ENTRY_BYTES: u64 = 32;
-
 /// An entry's index, its flow and its pieces.
-pub(super) type Listed = (u64, FlowId, Range<Seq>);
+pub type Listed = (u64, FlowId, Range<Seq>);
 
 /// Indexes of entries that are beyond the owner's position.
 #[derive(Clone, Debug, Default)]
@@ -130,6 +127,32 @@ impl Ahead {
         })
     }
 
+    /// The owner has presented a position of this revision. Returns the acknowledged indexes that this newly confirms.
+    pub fn confirm(&mut self, revision: u64) -> Ranges {
+        if revision < self.entries.revision {
+            return Ranges::default();
+        }
+        let news = self.entries.acknowledged.without(&self.confirmed);
+        self.confirmed.add(&news);
+        news
+    }
+
+    /// A late entry has cut a page short. Returns whether that has happened before at the same `position`.
+    pub fn handle_cut_short(&mut self, position: u64) -> bool {
+        self.cut_short_at.replace(position) == Some(position)
+    }
+
+    /// Returns its permit, for the rest of the step.
+    pub fn note_late(&mut self, indexes: &Ranges, vault: &mut Vault) -> Result<Permit, NoRoom> {
+        let before = self.entries.late.clone();
+        self.entries.late.add(indexes);
+        self.save(vault).inspect_err(|_| self.entries.late = before)
+    }
+
+    pub fn has_late_before(&self, index: u64) -> bool {
+        self.entries.late.first().is_some_and(|first| first < index)
+    }
+
     /// Returns its permit, for the rest of the step.
     fn save(&mut self, vault: &mut Vault) -> Result<Permit, NoRoom> {
         let permit = vault.permit_to_note(self.entries.to_bytes().len())?;
@@ -138,13 +161,17 @@ impl Ahead {
     }
 }
 
-impl Inbox {
+pub fn pieces_of(entries: Vec<Listed>) -> BTreeMap<FlowId, Ranges> {
+    by_flow(entries.into_iter().map(|(_, id, pieces)| (id, pieces)))
+}
+
+impl Books {
     /// The runs of entries that the owner's position does not show to have been dealt with.
-    pub(super) fn unconfirmed(&self) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
+    pub fn unconfirmed(&self) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
         self.runs_at(Ranges::from(self.log.acknowledged()..self.log.end()).without(&self.ahead.confirmed))
     }
 
-    fn runs_at(&self, indexes: Ranges) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
+    pub fn runs_at(&self, indexes: Ranges) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
         indexes.iter().collect::<Vec<_>>().into_iter().flat_map(|Range { start, end }| {
             self.log.items_from(start).take_while(move |(stored, _)| stored.index < end).map(move |(stored, items)| {
                 (stored.batch.flow, stored.batch.pieces(items.start..items.end.min(end - stored.index)))
@@ -152,13 +179,13 @@ impl Inbox {
         })
     }
 
-    pub(super) fn recover_erased(&mut self) {
+    pub fn recover_erased(&mut self) {
         let listed = self.log.items_from(0).map(|(stored, _)| stored.index..stored.index + stored.batch.len());
         self.ahead.erased = self.ahead.entries.acknowledged.without(&listed.collect());
     }
 
     /// Behind the owner's position, a later start can tell watchers of erased entries only if none is kept before them.
-    fn forget_before_erased(&mut self, vault: &mut Vault) -> Option<()> {
+    pub fn forget_before_erased(&mut self, vault: &mut Vault) -> Option<()> {
         self.ahead.erased.remove(0..self.log.retained_from());
         let last = self.ahead.erased.intersection(&(0..self.log.acknowledged()).into()).last()?;
         while self.log.items_from(self.log.retained_from()).next()?.0.index < last {
@@ -169,7 +196,7 @@ impl Inbox {
     }
 
     /// The entries that the owner has acknowledged in neither way.
-    pub(super) fn waiting(&self) -> impl Iterator<Item = Listed> {
+    pub fn waiting(&self) -> impl Iterator<Item = Listed> {
         let waiting = Ranges::from(self.log.acknowledged()..self.log.end()).without(&self.ahead.entries.acknowledged);
         waiting.iter().collect::<Vec<_>>().into_iter().flat_map(move |indexes| {
             let entries = self.log.items_from(indexes.start).flat_map(|(stored, items)| {
@@ -178,69 +205,16 @@ impl Inbox {
             entries.take_while(move |&(index, ..)| index < indexes.end)
         })
     }
-}
-
-impl Destination<'_> {
-    /// Has sources told of early ends that were acknowledged by id, once the owner's `position` rules out an older disk.
-    pub(super) fn confirm_acknowledged(&mut self, position: Position) {
-        self.inbox.forget_before_erased(self.io.vault);
-        let ahead = &mut self.inbox.ahead;
-        if position.place.revision >= ahead.entries.revision {
-            let news = ahead.entries.acknowledged.without(&ahead.confirmed);
-            ahead.confirmed.add(&news);
-            let has_news = !news.is_empty();
-            by_flow(self.inbox.runs_at(news)).iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
-            if has_news {
-                self.trim_confirmed();
-            }
-        }
-    }
 
     /// One entry that waits must not keep all later ones in the store. A half goes at a time, since it takes a look at all.
-    fn trim_confirmed(&mut self) -> Option<()> {
-        let most = self.room().room_for_watchers() / ENTRY_BYTES;
-        let Inbox { ahead, log, retained, .. } = &mut *self.inbox;
+    pub fn trim_confirmed(&mut self, most: u64, vault: &mut Vault) -> Option<()> {
+        let Self { ahead, log, retained, .. } = self;
         let unswept = Some(ahead.confirmed.without(&(0..ahead.swept_below).into())).filter(|it| it.count() > most)?;
         ahead.swept_below = unswept.first()?.midpoint(unswept.last()?);
-        for (index, run) in
-            log.forget_within(&ahead.confirmed.intersection(&(0..ahead.swept_below).into()), self.io.vault)
-        {
+        for (index, run) in log.forget_within(&ahead.confirmed.intersection(&(0..ahead.swept_below).into()), vault) {
             ahead.erased.insert(index..index + run.len());
-            retained.give_up(run.flow, run.pieces(0..run.len()), self.io.vault);
+            retained.give_up(run.flow, run.pieces(0..run.len()), vault);
         }
         Some(())
     }
-
-    /// A late entry has cut a page short. If that has happened before at this position, the owner is letting an entry wait, and
-    /// the late ones among `entries` would hide all that follows them. Returns whether they no longer do.
-    pub(super) fn show_late_among_live(&mut self, entries: &[Listed]) -> bool {
-        let position = self.inbox.log.acknowledged();
-        if self.inbox.ahead.cut_short_at.replace(position) != Some(position) {
-            return false;
-        }
-        let is_late = |(index, id, pieces): &&Listed| self.is_late_entry(*index, *id, pieces.start);
-        let late: Ranges = entries.iter().filter(is_late).map(|&(index, ..)| index).collect();
-        let before = self.inbox.ahead.entries.late.clone();
-        self.inbox.ahead.entries.late.add(&late);
-        let saved = self.inbox.ahead.save(self.io.vault);
-        match &saved {
-            Ok(permit) => self.inbox.log.revise(permit, self.io.vault),
-            Err(_) => self.inbox.ahead.entries.late = before,
-        }
-        saved.is_ok()
-    }
-
-    /// The owner's position has passed the entries before `index`.
-    pub(super) fn pass_late_among_live(&mut self, index: u64) -> Result<(), NoRoom> {
-        if self.inbox.ahead.entries.late.first().is_none_or(|first| first >= index) {
-            return Ok(());
-        }
-        let passed = self.inbox.waiting().take_while(|&(at, ..)| at < index);
-        let late: Vec<_> = passed.filter(|&(at, ..)| self.inbox.ahead.is_late(at)).collect();
-        self.settle_entries(&pieces_of(late), Self::mark_late)
-    }
-}
-
-pub(super) fn pieces_of(entries: Vec<Listed>) -> BTreeMap<FlowId, Ranges> {
-    by_flow(entries.into_iter().map(|(_, id, pieces)| (id, pieces)))
 }

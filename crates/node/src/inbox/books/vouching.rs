@@ -9,12 +9,10 @@
 //! and has no record of what ran. A source also knows its messages' ages best, and so can clear a doubt that came of a
 //! guess or a slow path, whatever their class.
 
-use embermesh_bundle::{Backoff, Class, Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
+use embermesh_bundle::wire_struct;
 
-use super::Destination;
-use crate::clock::Age;
-use crate::control::{Control, Trailing};
-use crate::core::every_epoch_of;
+use embermesh_bundle::{Backoff, Class, Epoch, FlowId, Instant, MessageId, Ranges, Seq};
+
 use crate::piece::Retry;
 use crate::wire::MOST_RANGES;
 
@@ -28,7 +26,7 @@ pub struct Query {
     pub flow: FlowId,
     pub tasks: Ranges,
     /// The device's start. A word that was given to a lost disk proves nothing.
-    start: Epoch,
+    pub start: Epoch,
     /// The issuer's start from which the device last ran a task.
     pub last_run: Option<Epoch>,
     /// The steady time of the device's loss, and how long ago that was at least.
@@ -125,52 +123,31 @@ impl Vouching {
         let pieces = pieces.clone().split_lowest(MOST_RANGES);
         self.answer.as_ref().is_some_and(|answer| pieces.without(&answer.0.tasks).is_empty())
     }
-}
 
-impl Destination<'_> {
-    pub fn hear_voucher(&mut self, from: Epoch, query: Query, voucher: Voucher, hindsight: Hindsight) {
-        let id = query.flow;
-        let is_same_loss = query.loss.map(|(at, _)| at) == self.inbox.lost_at.map(|lost_at| lost_at.at);
-        // A carrier may bring the answer many starts later. If this disk then shows as old, the answer is dropped.
-        let is_own = query.start == self.io.epoch || self.inbox.log.served_in().any(|start| start == query.start);
-        if is_own && is_same_loss && self.io.flows.contains_key(&id) {
-            let vouching = &mut self.ledger_mut(id).vouching;
-            vouching.answer = Some(Box::new((query, voucher, hindsight)));
-            vouching.asked.iter_mut().for_each(|asked| asked.is_answered = true);
-            vouching.answered_in = Some(from);
-            // An earlier start of the issuer could not place this one.
-            for other in self.io.flows.range(every_epoch_of(id)).map(|(&other, _)| other).collect::<Vec<_>>() {
-                let vouching = &mut self.ledger_mut(other).vouching;
-                vouching.asked.take_if(|asked| asked.is_answered && vouching.answered_in != Some(from));
-                self.io.out.replan(other);
-            }
-        }
+    pub fn handle_answer(&mut self, from: Epoch, query: Query, voucher: Voucher, hindsight: Hindsight) {
+        self.answer = Some(Box::new((query, voucher, hindsight)));
+        self.asked.iter_mut().for_each(|asked| asked.is_answered = true);
+        self.answered_in = Some(from);
     }
 
-    /// Asks, if it is time, and returns when to ask again. The same question is repeated ever more slowly.
-    pub(super) fn ask_issuer(&mut self, id: FlowId) -> Instant {
-        let (now, last_run) = (self.io.now(), self.inbox.issuers.last_start(id.source));
-        let Some(flow) = self.io.flows.get(&id) else { return now + ASK_AGAIN_AFTER.first };
-        let is_task = id.class == Class::Task;
-        let mut open = if is_task { flow.held().clone() } else { flow.destination.in_doubt.clone() };
-        let vouching = &self.ledger_mut(id).vouching;
-        let is_same = vouching.covers(&open)
-            && vouching.answer.as_ref().is_some_and(|one| !is_task || one.0.last_run == last_run);
-        let asked = vouching.asked;
-        let times = asked.filter(|asked| is_same || !asked.is_answered).map_or(0, |asked| asked.times);
-        match asked.map(|asked| (asked.question, asked.at + ASK_AGAIN_AFTER.wait(times.saturating_sub(1)))) {
-            Some((_, due)) if now < due => return due,
-            Some((question, _)) if self.io.is_holding(question) => return now + ASK_AGAIN_AFTER.first,
-            _ => {}
-        }
-        let age_of = |lost_at| self.io.clock.ages_together(lost_at, self.io.clock.stamp(Age::default())).0;
-        let loss = self.inbox.lost_at.map(|lost_at| (lost_at.at, age_of(lost_at).least));
-        let query = Query { flow: id, tasks: open.split_lowest(MOST_RANGES), start: self.io.epoch, last_run, loss };
-        let control = Control::Vouch { query, can_wait: Trailing(Some(true)) };
-        if let Ok(question) = self.send_control(id.source, &control) {
-            self.ledger_mut(id).vouching.asked =
-                Some(Asked { question, times: times + 1, at: now, is_answered: false });
-        }
-        now + ASK_AGAIN_AFTER.wait(times)
+    /// The issuer is now in `start`. If an earlier one gave the answer, it could not place this one, so the device asks afresh.
+    pub fn handle_start(&mut self, start: Epoch) {
+        self.asked.take_if(|asked| asked.is_answered && self.answered_in != Some(start));
+    }
+
+    /// How often the device has asked what it would now ask about `open`.
+    pub fn times_asked(&self, class: Class, open: &Ranges, last_run: Option<Epoch>) -> u32 {
+        let is_same = self.covers(open)
+            && self.answer.as_ref().is_some_and(|one| class != Class::Task || one.0.last_run == last_run);
+        self.asked.filter(|asked| is_same || !asked.is_answered).map_or(0, |asked| asked.times)
+    }
+
+    /// The last question's message, and when it was sent.
+    pub fn last_question(&self) -> Option<(MessageId, Instant)> {
+        self.asked.map(|asked| (asked.question, asked.at))
+    }
+
+    pub fn handle_asked(&mut self, question: MessageId, times: u32, now: Instant) {
+        self.asked = Some(Asked { question, times, at: now, is_answered: false });
     }
 }

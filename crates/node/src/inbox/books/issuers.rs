@@ -4,9 +4,11 @@
 //! those that its issuer knows to be earlier. One that does not name the last that ran needs its issuer's
 //! [word](super::vouching).
 
+use embermesh_bundle::wire_struct;
+
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Class, Epoch, FlowId, NodeId, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, NodeId};
 
 use crate::flow::Held;
 use crate::outbox::first_names;

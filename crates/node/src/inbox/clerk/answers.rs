@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
-use super::Destination;
+use super::Clerk;
 use crate::api::Refusal;
 use crate::control::Control;
 use crate::wire::SharedNotice;
@@ -17,9 +17,9 @@ use crate::wire::SharedNotice;
 /// With three sets of this many ranges, an answer is still one piece.
 const MOST_RANGES_TOLD: usize = 64;
 
-impl Destination<'_> {
+impl Clerk<'_> {
     /// The lifetimes of those of `pieces` that are `alive` may not be over.
-    pub(super) fn tell_outcomes(&mut self, id: FlowId, pieces: &Ranges, alive: &Ranges) -> Result<(), Refusal> {
+    pub fn tell_outcomes(&mut self, id: FlowId, pieces: &Ranges, alive: &Ranges) -> Result<(), Refusal> {
         let unread = if alive.is_empty() { Ranges::default() } else { self.unacknowledged_in(id).intersection(alive) };
         let open = self.open_doubts(id);
         let ledger = self.ledger_mut(id);
@@ -34,14 +34,14 @@ impl Destination<'_> {
     }
 
     /// Has their issuer told of those of the tasks that were skipped in doubt, once the application has read that.
-    pub(super) fn tell_when_read(&mut self, id: FlowId, tasks: &Ranges) {
+    pub fn tell_when_read(&mut self, id: FlowId, tasks: &Ranges) {
         let unread = self.unacknowledged_in(id).intersection(tasks);
         let ledger = self.ledger_mut(id);
         ledger.untold.add(&unread.intersection(&ledger.tally.in_doubt));
     }
 
     /// If this finds no room, the source asks again.
-    pub(super) fn tell_acknowledged(&mut self, id: FlowId, pieces: &Ranges) {
+    pub fn tell_acknowledged(&mut self, id: FlowId, pieces: &Ranges) {
         let due = self.ledger_mut(id).untold.intersection(pieces).without(&self.open_doubts(id));
         if !due.is_empty() {
             _ = self.tell_outcomes(id, &due, &Ranges::default());
@@ -49,8 +49,8 @@ impl Destination<'_> {
     }
 
     /// The published tasks in doubt, up to the first that may yet run or whose `skipped` entry is unread.
-    pub(super) fn given_up(&self, id: FlowId) -> Ranges {
-        let ledger = self.inbox.ledgers.get(&id).filter(|_| id.class == Class::Task);
+    pub fn given_up(&self, id: FlowId) -> Ranges {
+        let ledger = self.books.ledgers.get(&id).filter(|_| id.class == Class::Task);
         let Some(ledger) = ledger.filter(|ledger| !ledger.published.in_doubt.is_empty()) else {
             return Ranges::default();
         };
@@ -61,11 +61,11 @@ impl Destination<'_> {
     }
 
     /// The pieces in doubt that can still be settled.
-    pub(super) fn open_doubts(&self, id: FlowId) -> Ranges {
+    pub fn open_doubts(&self, id: FlowId) -> Ranges {
         self.io.flows.get(&id).map(|flow| flow.destination.in_doubt.clone()).unwrap_or_default()
     }
 
     fn unacknowledged_in(&self, id: FlowId) -> Ranges {
-        self.inbox.unconfirmed().filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
+        self.books.unconfirmed().filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
     }
 }

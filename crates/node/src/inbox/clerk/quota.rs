@@ -1,17 +1,23 @@
 //! What one source may make its destination remember. A ledger outlives its messages by a month, so the levels
 //! of the store do not bound it, and a captured node's seals are as true as anyone's.
 
+use std::time::Duration;
+
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
-use super::Destination;
-use super::Ledger;
-use super::ledgers::LOOSE_BYTES;
+use super::Clerk;
 use crate::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use crate::clock::{Age, Stamp};
 use crate::core::every_epoch_of;
+use crate::inbox::books::ledger::Ledger;
+use crate::inbox::books::ledgers::LOOSE_BYTES;
 use crate::piece::{Piece, Retried};
 use crate::status::PIECE_BYTES;
 
+/// By now no copy of anything in the flow is alive.
+const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+/// The part of the store, or of the memory, in which ledgers are kept after that.
+const ROOM_FOR_RETIRED: u64 = 16;
 /// The part of the store, or of the memory, that all finished starts may take.
 const ROOM_FOR_PACKS: u64 = 3;
 /// The part of the store that the ledgers of one source's starts may take, for each class, loose and again packed.
@@ -47,32 +53,42 @@ fn most_encoded_bytes(set: &Ranges) -> u64 {
     numbers * (7 + u64::from(bits)) / 7
 }
 
-impl Destination<'_> {
-    pub(super) fn may_keep_ledger(&self, id: FlowId) -> bool {
+impl Clerk<'_> {
+    pub fn retire_ledgers(&mut self) {
+        let is_old = |stamp| self.io.clock.least_age(stamp) > RETIRE_AFTER;
+        let most_bytes = self.io.vault.store().capacity_bytes().min(self.room().memory_bytes) / ROOM_FOR_RETIRED;
+        self.books.ledgers.retire(is_old, |id| self.io.flows.contains_key(&id), most_bytes, self.io.vault);
+        let is_idle = |id| self.io.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
+        self.books.ledgers.tidy(self.io.clock.stamp(Age::default()), is_idle, self.io.vault);
+        self.forget_excess_starts();
+        self.books.arrivals.retain_refusals(|id| self.books.ledgers.get(id).is_some());
+    }
+
+    fn may_keep_ledger(&self, id: FlowId) -> bool {
         let most_bytes = (self.io.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_LOOSE_BYTES);
-        self.inbox.ledgers.loose_bytes(id) < most_bytes || self.inbox.ledgers.get(&id).is_some()
+        self.books.ledgers.loose_bytes(id) < most_bytes || self.books.ledgers.get(&id).is_some()
     }
 
     /// A backlog from many starts cannot wait for the chores to pack those that are finished.
-    pub(super) fn make_room_for_ledger(&mut self, id: FlowId) -> bool {
+    pub fn make_room_for_ledger(&mut self, id: FlowId) -> bool {
         if !self.may_keep_ledger(id) {
             let is_idle = |id| self.io.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
-            self.inbox.ledgers.pack_finished(id, self.io.clock.stamp(Age::default()), is_idle, self.io.vault);
+            self.books.ledgers.pack_finished(id, self.io.clock.stamp(Age::default()), is_idle, self.io.vault);
             self.forget_excess_starts();
         }
         self.may_keep_ledger(id)
     }
 
-    pub(super) fn forget_excess_starts(&mut self) {
+    fn forget_excess_starts(&mut self) {
         let store_bytes = self.io.vault.store().capacity_bytes();
         let each_bytes = (store_bytes / STORE_PER_SOURCE).max(LEAST_PACKED_BYTES);
         let most_bytes = store_bytes.min(self.room().memory_bytes) / ROOM_FOR_PACKS;
-        self.inbox.ledgers.forget_beyond(each_bytes, most_bytes, self.io.vault);
+        self.books.ledgers.forget_beyond(each_bytes, most_bytes, self.io.vault);
     }
 
     /// Whether a forgotten ledger may have had what was accepted `earlier_s` before the message with this stamp.
-    pub(super) fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
-        self.inbox.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control).is_some_and(|forgotten| {
+    pub fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
+        self.books.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control).is_some_and(|forgotten| {
             let (forgotten, message) = self.io.clock.ages_together(forgotten, stamp);
             // Or one that was forgotten long ago would put every guess in doubt for good.
             let message =
@@ -82,7 +98,7 @@ impl Destination<'_> {
     }
 
     /// A source can make its own starts be forgotten, so what is then in doubt must not fill the store.
-    pub(super) fn may_doubt_forgotten(&self, id: FlowId, piece: &Piece, age: Age) -> bool {
+    pub fn may_doubt_forgotten(&self, id: FlowId, piece: &Piece, age: Age) -> bool {
         let of_source = self.io.flows.range(every_epoch_of(id));
         let bytes = || of_source.map(|(_, flow)| flow.bytes() + LOOSE_BYTES).sum::<u64>();
         let stamp = self.allow_for_date(self.io.clock.stamp(age), piece.head.date_s());
@@ -92,7 +108,7 @@ impl Destination<'_> {
 
     /// Noting that a message has expired frees nothing, so it may not use the room that live ones need. Its source asks
     /// again once the front of the flow has come near.
-    pub(super) fn may_record_expiry(&self, id: FlowId, seq: Seq) -> bool {
+    pub fn may_record_expiry(&self, id: FlowId, seq: Seq) -> bool {
         let is_affordable = |Ledger { tally, .. }: &Ledger| {
             most_encoded_bytes(&tally.expired) < self.most_ledger_bytes() / LEDGER_PER_EXPIRY
                 || seq < tally.floor.saturating_add(FRONT_PIECES)
@@ -102,7 +118,7 @@ impl Destination<'_> {
         };
         // Live messages may have filled the ledger, and only the gaps between them let their source have them forgotten.
         let is_one_of_few = |ledger: &Ledger| (ledger.tally.expired.iter().len() as u64) < FRONT_PIECES;
-        let ledger = self.inbox.ledgers.get(&id);
+        let ledger = self.books.ledgers.get(&id);
         ledger.is_some_and(is_one_of_few) || (self.may_record(id, seq) && ledger.is_none_or(is_affordable))
     }
 
@@ -112,8 +128,8 @@ impl Destination<'_> {
 
     /// A ledger that is full of holes takes only what follows on from something, which is how they get filled. It also
     /// takes the front of the flow, since only that lets its source raise the floor.
-    pub(super) fn may_record(&self, id: FlowId, seq: Seq) -> bool {
-        let Some(ledger) = self.inbox.ledgers.get(&id) else { return self.may_keep_ledger(id) };
+    pub fn may_record(&self, id: FlowId, seq: Seq) -> bool {
+        let Some(ledger) = self.books.ledgers.get(&id) else { return self.may_keep_ledger(id) };
         let (tally, held) = (&ledger.tally, self.io.flows.get(&id).map(|flow| flow.held()));
         let sets = [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().chain(held);
         let ranges: u64 = sets.clone().map(|set| set.iter().len() as u64).sum();

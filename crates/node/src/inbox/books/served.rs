@@ -3,63 +3,12 @@
 //! The disk must know before the application does. So the mark on disk is raised ahead of a page, in the commit that
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
-use embermesh_bundle::{Epoch, MessageId, wire_struct};
+use embermesh_bundle::wire_struct;
 
-use super::Inbox;
-use crate::api::Refusal;
-use crate::flow::Flows;
 use crate::vault::{NoRoom, Note, NoteSlot, Vault};
 
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;
-
-/// How far a node knew that it had served. Its disk may say more.
-#[derive(Clone, Debug)]
-pub struct ServedSoFar {
-    /// The starts that had served a reader.
-    starts: Vec<Epoch>,
-    end: u64,
-}
-
-impl Inbox {
-    pub fn served_so_far(&self) -> ServedSoFar {
-        ServedSoFar { starts: self.log.served_in().collect(), end: self.served.end }
-    }
-
-    /// Takes the word of the node that last had this disk, unless the disk has served in a start that it did not know.
-    pub fn recall_served(&mut self, known: &ServedSoFar, vault: &mut Vault) {
-        if self.log.last_served_in().is_some_and(|start| known.starts.contains(&start)) {
-            self.served.end = self.served.end.min(known.end);
-            self.settle_served(vault);
-        }
-    }
-
-    /// Refuses a task unless this disk, the application's record or its word shows that it was served.
-    pub fn check_served(&self, id: MessageId, says_served: bool, flows: &Flows) -> Result<(), Refusal> {
-        let ledger = self.ledgers.get(&id.flow);
-        if ledger.is_some_and(|ledger| ledger.tally.expired.contains(id.seq)) {
-            return Err(Refusal::UnknownMessage);
-        }
-        let mut runs = self.log.unacknowledged().filter(|(stored, _)| stored.batch.flow == id.flow);
-        let is_in_hand = runs.any(|(stored, items)| {
-            stored.batch.pieces(0..items.end.min(self.served.end.saturating_sub(stored.index))).contains(&id.seq)
-        });
-        // A ledger forgets only outcomes that the issuer knows, and the issuer drops a result for a task that expired.
-        let is_in_ledger = ledger.is_some_and(|ledger| {
-            ledger.tally.is_closed(id.seq) || ledger.may_have_run().is_some_and(|served| served.contains(id.seq))
-        });
-        let is_on_record = self.recall.had(id.flow).union(&self.recall.unsure(id.flow)).contains(id.seq);
-        let may_come = self.recall.may_come() && (self.lost_at.is_some() || self.keeper.is_known());
-        let is_in_doubt = flows.get(&id.flow).is_some_and(|flow| flow.destination.in_doubt.contains(id.seq));
-        if says_served || is_in_hand || is_in_ledger || is_on_record {
-            Ok(())
-        } else if !self.log.is_open() || may_come || is_in_doubt {
-            Err(Refusal::NotKnownServed)
-        } else {
-            Err(Refusal::UnknownMessage)
-        }
-    }
-}
 
 /// No inbox entry from this index on has been served.
 #[derive(Clone, Debug)]
@@ -96,6 +45,11 @@ impl Served {
     pub fn finish_recovery(&mut self, log_end: u64, was_read: bool) {
         self.allowed = if !self.slot.is_written() && was_read { log_end } else { self.allowed };
         self.end = self.allowed.min(log_end);
+    }
+
+    /// The node that last had this disk knows that it served nothing from `end` on.
+    pub fn recall(&mut self, end: u64) {
+        self.end = self.end.min(end);
     }
 
     pub fn end(&self) -> u64 {

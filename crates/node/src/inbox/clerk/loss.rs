@@ -1,0 +1,131 @@
+//! Noting the loss of a disk, and judging which messages a lost disk may have delivered.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Ranges};
+
+use super::Clerk;
+use super::doubt::parts_in;
+use crate::api::{Read, Reader};
+use crate::clock::{Age, Stamp};
+use crate::core::flows_to;
+use crate::flow::Held;
+use crate::inbox::books::record::Recall;
+use crate::vault::Permit;
+
+impl Clerk<'_> {
+    /// The stamp by which to judge whether a message came before a loss. A captured relay can make one that was delivered
+    /// look new, but cannot change the date under its seal.
+    pub fn dated(&self, held: &Held) -> Stamp {
+        self.allow_for_date(held.stamp, held.date_s)
+    }
+
+    pub fn allow_for_date(&self, stamp: Stamp, date_s: u32) -> Stamp {
+        let start = self.io.clock.start_stamp();
+        let is_just_lost = self.books.lost_at().is_some_and(|lost_at| lost_at.at.min(stamp.at) >= start.at);
+        self.io.clock.allow_for_date(stamp, date_s, is_just_lost)
+    }
+
+    /// Whether a former self may have seen it, at a time that the application's record does not reach.
+    pub fn may_have_delivered(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
+        (self.may_predate_loss(stamp, earlier_s) && !self.books.recall.covers(stamp, earlier_s, self.io.clock))
+            || self.may_be_forgotten(id, stamp, earlier_s)
+    }
+
+    /// Whether a former self may have given an entry to the message that begins with `first`.
+    pub fn is_doubtful(&self, id: FlowId, first: &Held) -> bool {
+        let is_cleared = || self.books.ledgers.get(&id).is_some_and(|ledger| ledger.cleared(id).contains(first.seq));
+        let stamp = self.dated(first);
+        (self.may_have_delivered(id, stamp, first.retried.earlier_s()) && !is_cleared())
+            || self.may_be_forgotten(id, stamp, first.retried.earlier_s())
+            || self.books.recall.seen(id).contains(first.seq)
+    }
+
+    /// Returns the read as it is to be served. After a loss, the first of a start is answered at once, so that the
+    /// application can present its record.
+    pub fn note_read(&mut self, reader: &Reader, read: &Read) -> Read {
+        let (log, has_lost) = (&self.books.log, self.books.lost_at().is_some());
+        let follows_on = match read.from {
+            Some(position) => log.is_foreign(position) || position.place.index >= log.acknowledged(),
+            None => log.acknowledged() == 0 && !has_lost,
+        };
+        let (was_awaited, is_first) = (self.awaits_a_record() || self.books.keeper.is_awaited, !log.is_open());
+        let has_had_a_page = read.from.is_some_and(|position| position.start() == self.io.epoch);
+        self.books.recall.handle_read(&reader.name, follows_on, has_had_a_page);
+        if !self.books.recall.may_come() && !self.books.recall.is_presented() {
+            if self.books.keeper.is_awaited {
+                // A cancellation that has waited goes before the page.
+                self.books.log.hold_until_synced(self.io.vault);
+            }
+            self.books.keeper.handle_no_record(self.io.vault);
+        }
+        if was_awaited && !self.books.recall.may_come() {
+            self.io.out.replan_all(self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id));
+        }
+        let is_urgent = (has_lost && is_first) || self.awaits_a_record();
+        Read { wait: if is_urgent { Duration::ZERO } else { read.wait }, ..*read }
+    }
+
+    /// Only a page tells the application that its record is wanted. Until it can have answered, nothing is closed in doubt.
+    pub fn awaits_a_record(&self) -> bool {
+        self.books.lost_at().is_some() && self.books.recall.may_come()
+    }
+
+    /// Records that this start is the first on an empty or old disk.
+    pub fn note_loss(&mut self, permit: &Permit) {
+        tracing::warn!("the data folder is empty, old or badly damaged; messages from before this start are in doubt");
+        // An application that has been served by this start may have had anything that arrived until now.
+        let has_served = self.books.log.is_open();
+        let clock = self.io.clock;
+        let lost_at = if has_served { clock.stamp(Age::default()) } else { clock.start_stamp() };
+        // Withdrawn entries and issuers' answers date from before the loss was known, so neither shows what a lost disk
+        // delivered.
+        self.books.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
+        self.books.issuers.forget(self.io.vault);
+        self.forget_lacked();
+        self.books.recall = Recall::default();
+        self.books.set_lost_at(lost_at, permit, self.io.vault);
+    }
+
+    /// Drops the unfinished messages on a disk that has turned out to be old, since a lost disk may have signed for
+    /// them. If it did not, their keepers send them again.
+    pub fn drop_old_parts(&mut self) {
+        let started_at = self.io.clock.start_stamp().at;
+        for id in self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+            let flow = self.io.flows.entry(id).or_default();
+            let is_old = |held: &&Held| held.stamp.at < started_at;
+            let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
+            self.drop_for_resending(id, &parts);
+        }
+    }
+
+    /// The entries of an old disk are about to go, and with them the proof that these tasks were served ahead of one that
+    /// may have run. With no room to note that, they need their issuer's word.
+    pub fn note_served_ahead(&mut self) {
+        let tasks = self.books.ledgers.iter().filter(|(id, _)| id.class == Class::Task);
+        let ahead = tasks.filter_map(|(&id, ledger)| {
+            Some((id, ledger.queued.intersection(&(0..ledger.may_have_run()?.last()?).into())))
+        });
+        for (id, pieces) in ahead.collect::<Vec<_>>() {
+            if let Ok(permit) = self.permit_to_amend(id, pieces.iter().len()) {
+                self.note_may_have_run(&permit, id, &pieces.intersection(&self.served_in(id)));
+            }
+        }
+    }
+
+    /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.
+    pub fn unqueue_since_loss(&mut self) {
+        for (id, flow) in self.io.flows.range(flows_to(self.io.me)) {
+            let Some(ledger) = self.books.ledgers.get(id) else { continue };
+            let newer = flow
+                .whole_messages(&ledger.queued)
+                .filter(|held| !self.may_predate_loss(held.stamp, held.retried.earlier_s()));
+            let newer: Ranges = newer.map(Held::onward).collect();
+            self.books.ledgers.get_mut(id).into_iter().for_each(|ledger| ledger.queued.subtract(&newer));
+        }
+    }
+
+    pub fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32) -> bool {
+        self.books.may_predate_loss(stamp, earlier_s, self.io.clock)
+    }
+}

@@ -1,0 +1,77 @@
+//! Reading a message back from its pieces.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, MessageId, Seq};
+
+use super::Desk;
+use crate::api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
+use crate::inbox::clerk::Clerk;
+use crate::piece::pieces_in;
+use crate::status::PIECE_BYTES;
+
+pub const MOST_PAGE_BYTES: u64 = 2 << 20;
+
+/// A message's length, its hops, any health that it carries, and its sealed date or zero.
+pub type About = (u64, u8, Option<Box<Health>>, u32);
+
+impl Desk {
+    pub fn read_body(
+        &mut self,
+        clerk: &mut Clerk,
+        id: MessageId,
+        offset: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, Refusal> {
+        let has_entry = clerk.books.ledgers.get(&id.flow).is_some_and(|ledger| ledger.queued.contains(id.seq));
+        let flow = clerk.io.flows.get(&id.flow).filter(|_| id.flow.destination == clerk.io.me);
+        let open = flow
+            .filter(|flow| has_entry || flow.destination.in_doubt.contains(id.seq))
+            .and_then(|flow| flow.get(id.seq));
+        let first = open.or(clerk.books.retained.get(id.flow, id.seq)).filter(|held| held.is_first);
+        let message = first.ok_or(Refusal::UnknownMessage)?.onward();
+        clerk.piece_here(id.flow, message.end - 1).ok_or(Refusal::UnknownMessage)?;
+        let (piece_bytes, max_bytes) = (PIECE_BYTES as u64, (max_bytes as u64).min(MOST_PAGE_BYTES));
+        let within = |piece: u64| message.start.saturating_add(piece).min(message.end);
+        let pieces = within(offset / piece_bytes)..within(offset.saturating_add(max_bytes).div_ceil(piece_bytes));
+        let (mut body, _) = self.read_pieces(clerk, id.flow, pieces).ok_or(Refusal::UnknownMessage)?;
+        body.drain(..body.len().min((offset % piece_bytes) as usize));
+        body.truncate(max_bytes as usize);
+        Ok(body)
+    }
+
+    /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
+    pub fn read_pieces(&mut self, clerk: &mut Clerk, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
+        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0));
+        for seq in pieces {
+            let Some(stored) = clerk.io.vault.get_piece(clerk.piece_here(id, seq)?.record) else {
+                clerk.io.lose_to_damage(id, &(seq..seq + 1).into());
+                return None;
+            };
+            body.extend_from_slice(stored.piece.body());
+            let (head, hops) = (&stored.piece.head, about.1.min(stored.piece.travel.hops));
+            about = (head.len, hops, Health::in_head(head), about.3.max(head.date_s()));
+        }
+        Some((body, about))
+    }
+
+    pub fn delivery_of(&mut self, clerk: &mut Clerk, id: MessageId) -> Option<Delivery> {
+        let first = clerk.piece_here(id.flow, id.seq)?;
+        let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
+        let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
+        let (body, (len, hops, health, date_s)) = self.read_pieces(clerk, id.flow, pieces)?;
+        let (later_start, age) = (clerk.books.issuers.later_place(id.flow, &first), clerk.io.clock.age(first.stamp));
+        Some(Delivery {
+            id,
+            len,
+            body: is_inline.then_some(body),
+            hops,
+            age: Duration::from_millis(age.most.min(first.lifetime_ms.into()).max(age.least)),
+            lifetime: Duration::from_millis(first.lifetime_ms.into()),
+            later_start,
+            source_date_s: (date_s > 0).then_some(date_s),
+            health,
+        })
+    }
+}

@@ -1,0 +1,25 @@
+//! The application's side of the inbox: pages for its owner, views for its watchers, and acknowledgements.
+
+mod acknowledge;
+pub mod bodies;
+mod disclaim;
+pub mod named;
+mod serve;
+mod watch;
+mod withdraw;
+
+use super::books::watched::Requeued;
+use crate::vault::NoteSlot;
+use named::{Named, NamedNote};
+
+#[derive(Default)]
+pub struct Desk {
+    named: Named,
+    requeued: Requeued,
+}
+
+impl Desk {
+    pub fn recover_named(&mut self, note: NamedNote, slot: NoteSlot) {
+        self.named.recover(note, slot);
+    }
+}
