@@ -1,112 +1,17 @@
-//! What nodes say to each other end to end. It travels as messages, so it is carried, retried and sealed like any.
+//! Obeys control messages, by handing each to the part that it is for.
 
 use std::time::Duration;
 
-use embermesh_bundle::{
-    Class, FlowId, Instant, Malformed, MessageId, Ranges, Reader, Role, Seq, Variant, Wire, wire_enum,
-};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Role};
+use embermesh_wire::control::Control;
 
-use crate::api::{Outcome, Refusal, Report, TaskResult, Visit};
-use crate::clock::{RunName, Stamp};
+use crate::api::{Outcome, Refusal, Report, TaskResult};
+use crate::clock::Stamp;
 use crate::core::{Core, STALL, every_epoch_of};
-use crate::inbox::{Hindsight, Query, Voucher};
-use crate::outbox::{Awaited, Holdup, Lodged};
-use crate::piece::{Marked, Span};
+use crate::outbox::Awaited;
 use crate::wire::{MOST_RANGES, SharedNotice};
 
-/// A question and its answer may each go by a carrier that comes only every few days.
-pub const QUESTION_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
-/// For what is soon out of date, and is said again if need be.
-pub const BRIEF_LIFETIME: Duration = Duration::from_secs(3600);
 const CHASED_FOR: Duration = Duration::from_secs(1500);
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Control {
-    /// From a source: these messages are over. Deliver none that has not been, and say how they ended.
-    Close { flow: FlowId, spans: Vec<Span> },
-    /// The same, as 0.2.0 wrote it. One may have been on its way during an upgrade.
-    CloseV1 { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
-    /// From a source: it knows every outcome below this, and in these stretches above, so the gaps there need not be
-    /// remembered.
-    Floor { flow: FlowId, floor: Seq, known: Trailing<Ranges> },
-    /// From a destination: how some messages ended. The source passes it on to its mirrors, and back to a device that
-    /// has since lost its disk.
-    Outcomes(SharedNotice),
-    /// From a device: its application has finished a task.
-    Finished { task: MessageId, result: TaskResult },
-    /// From a neighbour: these reports of mine are unread, so send them back to me.
-    Lodge(Lodged),
-    /// From that neighbour, who keeps them until this is obeyed.
-    Returned(Lodged),
-    /// From a post: when this carrier will be in reach of which post.
-    Plan(Vec<Visit>),
-    /// From a device that cannot tell whether some tasks may still run.
-    Vouch {
-        query: Query,
-        /// It skips no task merely because the answer leaves it out.
-        can_wait: Trailing<bool>,
-    },
-    /// Their issuer's answer.
-    Vouched { query: Query, voucher: Voucher, hindsight: Trailing<Hindsight> },
-    /// From a device: these tasks hold up others.
-    HeldUp(Holdup),
-    /// From a former neighbour that cannot prove its [time off](crate::witnesses).
-    AskTime,
-    /// The least that the monotonic clocks of its sender's runs show.
-    Time(Vec<(RunName, u64)>),
-}
-wire_enum!(Control {
-    0 => CloseV1 { flow, spans, marked },
-    1 => Outcomes(notice),
-    2 => Finished { task, result },
-    3 => Plan(visits),
-    8 => Close { flow, spans },
-    9 => Vouch { query, can_wait },
-    10 => Vouched { query, voucher, hindsight },
-    11 => Floor { flow, floor, known },
-    20 => Lodge(lodged),
-    21 => Returned(lodged),
-    80 => HeldUp(holdup),
-    81 => AskTime,
-    82 => Time(runs),
-});
-
-/// A last field that earlier releases neither write nor read.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Trailing<T>(pub Option<T>);
-
-impl<T: Wire> Wire for Trailing<T> {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.0.iter().for_each(|value| value.encode(out));
-    }
-
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        (!input.is_empty()).then(|| input.get()).transpose().map(Self)
-    }
-}
-
-impl Control {
-    /// A later release may have added optional fields at the end.
-    pub fn read(body: &[u8]) -> Result<Self, Malformed> {
-        Reader::new(body).get()
-    }
-
-    /// With these, 0.2.0 settled the order of tasks. A device asks afresh in each start.
-    pub fn is_retired(body: &[u8]) -> bool {
-        matches!(body, [4..=7, ..])
-    }
-
-    /// Such an order is neither obeyed nor signed for. Its sender keeps it, and it waits here for an upgrade.
-    pub fn is_of_a_later_release(body: &[u8]) -> bool {
-        Self::unknown_tag(body).is_some() && !Self::is_retired(body)
-    }
-
-    /// The most that is left of the lifetimes that it ends.
-    pub fn cancels_for(&self) -> Duration {
-        let Self::Close { spans, .. } = self else { return Duration::ZERO };
-        Duration::from_secs(spans.iter().map(|span| span.ends_in_s.into()).max().unwrap_or(0))
-    }
-}
 
 impl Core {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult, says_served: bool) -> Result<(), Refusal> {

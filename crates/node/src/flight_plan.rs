@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use embermesh_bundle::{NodeId, Wire, wire_struct};
+use embermesh_wire::control::Control;
 
 use crate::api::{MAX_PLAN_SPAN, MAX_PLAN_VISITS, Refusal, Visit};
 use crate::clock::Stamp;
-use crate::control::Control;
 use crate::core::Core;
 use crate::vault::NoteSlot;
 

@@ -8,10 +8,10 @@ use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Now, Ranges, Reade
 use embermesh_link::{Event, Lane, MAX_RECORD_BYTES, Outbound};
 use embermesh_store::{LogStore, MIN_CAP_BYTES, SimDisk};
 use embermesh_trust::{Authority, Credentials};
+use embermesh_wire::control::Control;
 
 use crate::api::{Envelope, Position, Read, Reply, Request, RequestId, Submission};
 use crate::clock::Age;
-use crate::control::Control;
 use crate::core::Core;
 use crate::notes::{Note, StoredPiece};
 use crate::piece::{Head, Order, Piece, Span, Travel, pieces_in};

@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use embermesh_api::Fingerprint;
 use embermesh_bundle::{Class, Malformed, MessageId, Reader, Wire};
 
 use crate::clock::Clock;
 use crate::notes::Note;
-use crate::outbox::Fingerprint;
 use crate::vault::{NoteSlot, Vault};
 
 /// Counted while the node runs, so a long outage does not use it up.

@@ -9,7 +9,6 @@
 //! | `flow` | what is held of one flow, and when it may be deleted |
 //! | `room` | who may use how much of the store |
 
-pub mod api;
 mod config;
 mod context;
 mod control;
@@ -29,18 +28,16 @@ mod inbox;
 mod inspect;
 mod invariants;
 mod io;
-mod keyring;
 mod keys;
+mod link_status;
 mod log;
 mod neighbour;
 mod node;
 mod notes;
 mod outbox;
-mod position;
 mod recover;
 mod relay;
 mod room;
-pub mod status;
 mod tap;
 #[cfg(test)]
 mod tests;
@@ -50,7 +47,10 @@ mod vault;
 mod witnesses;
 
 pub use config::{Config, Custody, Tuning};
+use embermesh_api::position;
+pub use embermesh_api::{self as api, status};
 use embermesh_clock as clock;
+use embermesh_keyring as keyring;
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 use embermesh_wire::{self as wire, self as tally, piece};

@@ -11,7 +11,8 @@ mod watchers;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_enum, wire_struct};
+use embermesh_api::position::Kind;
+use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
 
 use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
@@ -29,13 +30,6 @@ const ELDER: usize = 2;
 /// Room for the marks at their largest.
 pub const MARKS_BYTES: usize = MOST_STARTS * 26 + 64;
 const MOST_PER_PAGE: usize = 10_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Kind {
-    Inbox,
-    Reports,
-}
-wire_enum!(Kind { 0 => Inbox, 1 => Reports });
 
 /// One or more consecutive items, stored as one note.
 pub trait Batch: Clone + Wire {

@@ -5,8 +5,10 @@ mod outline;
 pub mod v1;
 pub mod version;
 
+use embermesh_api::position::Kind;
 use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum};
 use embermesh_trust::{Decree, RevocationPage};
+use embermesh_wire::control::{Alike, Holdup};
 
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp, Totals};
@@ -14,8 +16,8 @@ use crate::decrees::{Dropped, RevokedKeys};
 use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Listing, OutOfTurn, Pack};
 use crate::keys::KeyBatch;
-use crate::log::{History, Kind, Marks, Owner};
-use crate::outbox::{Alike, Awaited, Ended, Fold, Guessed, Holdup, Tasked, Unsent, Unused};
+use crate::log::{History, Marks, Owner};
+use crate::outbox::{Awaited, Ended, Fold, Guessed, Tasked, Unsent, Unused};
 use crate::piece::{DateForm, Head, Piece};
 use crate::tally::Tally;
 use crate::wire::SharedNotice;

@@ -91,15 +91,6 @@ pub enum Placement {
     EscapeBuffer,
 }
 
-impl From<Full> for Refusal {
-    fn from(full: Full) -> Self {
-        match full {
-            Full::Cap => Self::StoreFull,
-            Full::Disk => Self::DiskFull,
-        }
-    }
-}
-
 impl From<NoRoom> for Refusal {
     fn from(NoRoom(limit): NoRoom) -> Self {
         limit.into()

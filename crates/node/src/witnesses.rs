@@ -4,8 +4,8 @@
 //! The answer is a lower bound however long it takes, since a monotonic clock shows no less by then.
 
 use embermesh_bundle::{Class, FlowId};
+use embermesh_wire::control::{BRIEF_LIFETIME, Control};
 
-use crate::control::{BRIEF_LIFETIME, Control};
 use crate::core::{Core, every_epoch_of};
 
 impl Core {

@@ -3,9 +3,10 @@
 //! Neighbours exchange [`Record`]s. Messages travel in them as [pieces](piece), and copies in [parcels](parcel).
 
 mod abridge;
-mod checkup;
+pub mod control;
 mod custody;
 mod decrees;
+mod health;
 mod hello;
 mod kind;
 mod notice;
@@ -18,9 +19,9 @@ mod tally;
 mod tests;
 
 pub use abridge::RecentAlerts;
-pub use checkup::{Checkup, Figures};
 pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, RunHeader, Terms};
 pub use decrees::{DecreeSums, PageName, PageOffer};
+pub use health::{Checkup, Figures, HEALTH_KIND, health_in};
 pub use hello::{Card, Hello, Traits};
 pub use kind::RecordKind;
 pub use notice::{Notice, Pending, SharedNotice};

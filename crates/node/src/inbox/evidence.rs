@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges};
+use embermesh_wire::control::{Hindsight, Query, Voucher};
 
-use super::books::vouching::{Hindsight, Query, Voucher};
 use super::border::Destination;
 use super::clerk::doubt::parts_in;
 use crate::api::{Record, Refusal};

@@ -1,5 +1,6 @@
 //! Rebuilding the inbox from its notes.
 
+use embermesh_api::position::Kind;
 use embermesh_bundle::{Class, FlowId, Ranges};
 
 use super::books::EnrolmentNote;
@@ -9,7 +10,6 @@ use super::border::Destination;
 use super::desk::named::NamedNote;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
-use crate::log::Kind;
 use crate::notes::Note;
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Permit};

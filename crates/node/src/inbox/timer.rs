@@ -2,29 +2,9 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::Epoch;
-use serde::{Deserialize, Serialize};
+use embermesh_api::{Elapsed, Timer};
 
 use super::border::Destination;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Timer {
-    /// The start in which it was set, and its steady time. A later time might not be on disk.
-    epoch: Epoch,
-    start: u64,
-    uptime_ms: u64,
-    /// An old copy of the disk may know the start, and has another steady time all the same.
-    lost_at: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Elapsed {
-    AtMost(Duration),
-    /// No neighbour has confirmed yet how long the node was off.
-    Unconfirmed,
-    /// The timer was set on a disk that is lost, or too many starts ago.
-    Unknown,
-}
 
 impl Destination<'_> {
     pub fn set_timer(&self) -> Timer {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use embermesh_api::position::Kind;
 use embermesh_bundle::{Instant, wire_struct};
 
-use super::Kind;
 use crate::api::{Claim, MAX_READER_NAME_BYTES, Read, Reader, Refusal};
 use crate::vault::{Note, NoteSlot, Ticket, Vault};
 

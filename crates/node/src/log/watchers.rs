@@ -2,22 +2,16 @@
 
 use std::time::Duration;
 
+use embermesh_api::position::Kind;
 use embermesh_bundle::{Epoch, Instant, wire_struct};
 
 use super::history::HISTORY_BYTES;
-use super::{History, Kind, MOST_PER_PAGE};
-use crate::api::{Position, Refusal, RequestId, Vantage, View, Watch};
+use super::{History, MOST_PER_PAGE};
+use crate::api::{Refusal, RequestId, Vantage, View, Watch};
 use crate::vault::{NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 
 /// Nothing more is kept for watchers once none has come for this much running time.
 const EXPECTED_FOR: Duration = Duration::from_secs(86_400);
-
-impl Vantage {
-    /// Whether `position`, if this start gave it out, acknowledges or has in hand an item that the watcher has yet to see.
-    pub fn is_behind(self, position: Position) -> bool {
-        self.epoch == position.start() && self.index < position.reach().index
-    }
-}
 
 /// A watch that has had no answer yet.
 #[derive(Debug)]

@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use embermesh_api::{Booking, Fingerprint};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
 use super::Source;
 use super::identity::{IdSource, Identity, Refused};
-use super::{Booking, Fingerprint};
 use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::flow::{Held, Proof};

@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_enum, wire_struct};
+use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 
 use super::Source;
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Stamp;
-use crate::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 use crate::core::{every_epoch_of, flows_to};
 use crate::flow::Held;
 use crate::notes::Note;

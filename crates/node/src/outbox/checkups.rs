@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::Health;
 use embermesh_bundle::{Class, FlowId, Instant, Malformed, MessageId, NodeId, Role, Wire};
 use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Hop};
 use embermesh_wire::{Checkup, Figures};
 
-use super::Health;
 use super::Source;
 use crate::api::HealthReport;
 use crate::wire::Record;

@@ -1,10 +1,10 @@
 //! Sending this node's control messages.
 
 use embermesh_bundle::{Class, MessageId, NodeId, Wire};
+use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 
 use super::{Draft, Source};
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Refusal, TaskResult};
-use crate::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 use crate::io::Effect;
 use crate::piece::SealKind;
 use crate::relay::mirrors_for;

@@ -1,10 +1,10 @@
 //! A source tells a destination which outcomes it knows, so that the ledger there need not remember them.
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_wire::control::{Control, Trailing};
 
 use super::Source;
 use super::Told;
-use crate::control::{Control, Trailing};
 use crate::flow::Held;
 use crate::notes::Origin;
 use crate::tally::Tally;

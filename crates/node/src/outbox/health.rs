@@ -2,19 +2,16 @@
 //!
 //! Readings earn the bytes. A node that sends too few gives a rare [checkup](super::checkups) instead.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, Malformed, NodeId, Reader, Role, Wire};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use embermesh_api::{Gauges, Health, are_sound};
+use embermesh_bundle::{Class, Instant, NodeId, Role, Wire};
+use embermesh_wire::HEALTH_KIND;
 
 use super::Source;
 use crate::api::Refusal;
-use crate::piece::{Extension, Head, pieces_in};
+use crate::piece::{Extension, pieces_in};
 
-/// It is even, so a destination that does not know it takes the reading all the same.
-const KIND: u16 = 4;
 const EVERY: Duration = Duration::from_secs(300);
 /// Each byte of health on air takes more than this many bytes of readings to earn.
 const PRICE: u64 = 100;
@@ -29,67 +26,6 @@ const FIRST_CHECKUP: Duration = Duration::from_secs(60);
 /// Carriers are few, and a commander wants to see one soon after it is switched on.
 const CARRIERS_SPREAD: Duration = Duration::from_secs(120);
 const NEW_GAUGE_SPREAD: Duration = Duration::from_secs(240);
-const MOST_GAUGES: usize = 4;
-const MOST_NAME_BYTES: usize = 16;
-
-/// What an application adds to its node's health, such as `{"battery": 71}`.
-pub type Gauges = BTreeMap<String, f32>;
-
-/// The state of a node at one moment.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Health {
-    /// The release that it runs.
-    pub version: String,
-    /// How much of its store is in use.
-    pub store_percent: u8,
-    /// The messages that it must keep, its own and others'.
-    pub backlog: u64,
-    /// The age of the oldest of them.
-    pub oldest_s: u32,
-    pub neighbours: u32,
-    /// What its application has added.
-    #[schema(value_type = BTreeMap<String, f32>)]
-    pub gauges: Gauges,
-}
-
-/// Its gauges are finite.
-impl Eq for Health {}
-
-impl Health {
-    pub(crate) fn in_head(head: &Head) -> Option<Box<Self>> {
-        Self::read(&head.extensions.iter().find(|one| one.kind == KIND)?.value).map(Box::new)
-    }
-
-    /// `None` for what no honest node writes. The words are shown to operators and become labels of metrics.
-    pub(super) fn read(bytes: &[u8]) -> Option<Self> {
-        let health: Self = Reader::new(bytes).get().ok()?;
-        (is_name(&health.version, b".-+") && are_sound(&health.gauges)).then_some(health)
-    }
-}
-
-impl Wire for Health {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.version.encode(out);
-        ((self.store_percent, self.backlog), (self.oldest_s, self.neighbours)).encode(out);
-        self.gauges.iter().map(|(name, value)| (name.clone(), value.to_le_bytes())).collect::<Vec<_>>().encode(out);
-    }
-
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let (version, ((store_percent, backlog), (oldest_s, neighbours))) = input.get()?;
-        let gauges: Vec<(String, [u8; 4])> = input.get()?;
-        let gauges = gauges.into_iter().map(|(name, bytes)| (name, f32::from_le_bytes(bytes))).collect();
-        Ok(Self { version, store_percent, backlog, oldest_s, neighbours, gauges })
-    }
-}
-
-fn is_name(text: &str, punctuation: &[u8]) -> bool {
-    (1..=MOST_NAME_BYTES).contains(&text.len())
-        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || punctuation.contains(&byte))
-}
-
-fn are_sound(gauges: &Gauges) -> bool {
-    gauges.len() <= MOST_GAUGES && gauges.iter().all(|(name, value)| is_name(name, b"_") && value.is_finite())
-}
 
 /// Decides which readings carry this node's health. Over any start, it takes under 1% of their bytes.
 #[derive(Debug, Default)]
@@ -134,7 +70,7 @@ impl Pulse {
 
     /// What to add to the head of a reading of `len` bytes, if that has been earned.
     fn poll(&mut self, health: &Health, len: u64, now: Instant) -> Option<Extension> {
-        let extension = Extension { kind: KIND, value: health.to_bytes() };
+        let extension = Extension { kind: HEALTH_KIND, value: health.to_bytes() };
         // Every piece of a message has its head.
         let bytes = HEAD_BYTES + pieces_in(len) * (1 + extension.to_bytes().len() as u64);
         self.needed_bytes = PRICE * bytes;
@@ -177,33 +113,6 @@ impl Source<'_> {
             oldest_s: (oldest_ms / 1000) as u32,
             neighbours: self.io.mesh.neighbours().count() as u32,
             gauges: self.outbox.pulse.gauges.clone(),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::piece::SealKind;
-
-    fn read(value: Vec<u8>) -> Option<Box<Health>> {
-        let (lifetime_ms, floor, len, first, order, mark, retry, accepted_s) = Default::default();
-        let extensions = vec![Extension { kind: KIND, value }];
-        let seal = SealKind::Tag;
-        Health::in_head(&Head { lifetime_ms, floor, len, first, order, mark, retry, accepted_s, seal, extensions })
-    }
-
-    #[test]
-    fn health_may_gain_fields_but_not_words_that_would_break_a_label() {
-        let with = |version: &str, name: &str, value: f32| {
-            let (version, gauges) = (version.to_owned(), [(name.to_owned(), value)].into());
-            Health { version, store_percent: 3, backlog: 4, oldest_s: 5, neighbours: 6, gauges }
-        };
-        let sound = with("0.4.0-rc.1", "battery", 71.5);
-        assert_eq!(read([sound.to_bytes(), vec![9]].concat()), Some(Box::new(sound.clone())));
-        assert_eq!(read(sound.to_bytes()[..12].to_vec()), None);
-        for unsound in [with("0\"} 1", "a", 1.0), with("1", "a\n", 1.0), with("1", "", 1.0), with("1", "a", f32::NAN)] {
-            assert_eq!(read(unsound.to_bytes()), None);
         }
     }
 }

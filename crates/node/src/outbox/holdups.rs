@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire};
+use embermesh_wire::control::Holdup;
 
 use super::Outbox;
 use super::Source;
@@ -20,21 +21,6 @@ const MOST_SHOWN: usize = 1000;
 const BELIEVED_FOR: Duration = Duration::from_secs(24 * 3600);
 /// The part of the store that these may take. Beyond that they are kept in memory, and a restart waits for the repeat.
 const STORE_SHARE: u64 = 64;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Holdup {
-    /// Each names its start, and its times are unused.
-    pub blocking: Vec<Span>,
-    /// The last task of each start that waits or is in doubt.
-    pub waiting: Vec<(Epoch, Seq)>,
-}
-wire_struct!(Holdup { blocking, waiting });
-
-impl Holdup {
-    pub fn is_empty(&self) -> bool {
-        self.blocking.is_empty()
-    }
-}
 
 pub type Holdups = BTreeMap<NodeId, Heard>;
 

@@ -2,12 +2,11 @@
 //!
 //! Starts do not overlap, so any other start that this one hears of came before it.
 
+use embermesh_api::STARTS_NAMED;
 use embermesh_bundle::Epoch;
 
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Ticket, Vault};
-
-pub const STARTS_NAMED: usize = 8;
 
 /// As many of `starts` as a task can name, each once.
 pub fn first_names(starts: impl Iterator<Item = Epoch>) -> Vec<Epoch> {

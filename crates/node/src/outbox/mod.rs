@@ -1,9 +1,7 @@
 //! The source's promises: a message is accepted once, kept until its outcome is known, and truthfully reported.
 
 mod accept;
-mod alike;
 mod awaited;
-mod booking;
 mod cancel;
 mod checkups;
 mod controls;
@@ -34,9 +32,9 @@ mod upload;
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
+use embermesh_wire::control::Control;
 
 use crate::api::{Outcome, Refusal, Report, RequestId};
-use crate::control::Control;
 use crate::handles::{InboxHandle, OutboxHandle, OutboxRoom};
 use crate::io::Io;
 use crate::keys::Keys;
@@ -46,10 +44,8 @@ use crate::room::{Clearing, Room};
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Vault};
 pub use accept::{Draft, PIECE_OVERHEAD};
-pub use alike::Alike;
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
-pub use booking::{Booking, Fingerprint, Intent};
 use checkups::Checkups;
 use devices::Devices;
 pub use devices::Tasked;
@@ -58,17 +54,15 @@ use ended::EndedFlows;
 pub use folded::Fold;
 use folded::Folds;
 use health::Pulse;
-pub use health::{Gauges, Health};
 use holdups::Holdups;
-pub use holdups::{Holdup, MOST_BLOCKERS};
+pub use holdups::MOST_BLOCKERS;
 use lineage::Lineage;
-pub use lineage::{STARTS_NAMED, first_names};
+pub use lineage::first_names;
 use numbering::Numbering;
 use part::CONCLUDED;
 use posts::AlertLimit;
 pub use retries::Guessed;
 use retries::GuessedRetries;
-pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 pub use unsent::Unsent;
 use unsent::UnsentFlows;

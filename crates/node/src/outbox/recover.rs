@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use embermesh_wire::control::in_log_order;
+
 use super::Source;
-use super::alike::in_log_order;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
 

@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use embermesh_api::position::Kind;
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire, wire_struct};
+use embermesh_wire::control::{Alike, as_ranges};
 
-use super::Alike;
 use super::Source;
-use super::alike::as_ranges;
 use super::numbering::BookingState;
 use super::{Awaited, Told};
 use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
 use crate::flow::Held;
-use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
+use crate::log::{Batch, MARKS_BYTES, Marks, Stored};
 use crate::notes::{Note, Origin};
 use crate::vault::{self, Encoded, Permit};
 

@@ -7,15 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
-use embermesh_trust::Signature;
+use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, NodeId, Ranges, Wire};
+use embermesh_wire::control::{Alike, Control, Lodged, as_ranges, in_log_order};
 
 use super::Outbox;
 use super::Source;
-use super::alike::{Alike, as_ranges, in_log_order};
 use super::reports::{PER_BATCH, one_by_one};
 use crate::api::{Outcome, Report};
-use crate::control::Control;
 use crate::flow::Flow;
 
 /// An application that is reading has had a report by now. The wait grows while more and more go unread.
@@ -33,15 +31,6 @@ const MOST_TEXT_BYTES: usize = 3 << 10;
 const SMALL_LODGING: u64 = 64;
 const SMALL_LODGING_BYTES: u64 = 2 << 10;
 const SMALL_LODGINGS_JOINED: usize = 12;
-
-/// Reports with their indexes in the log. They are signed, so that no neighbour can invent one.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Lodged {
-    epoch: Epoch,
-    reports: Vec<Alike>,
-    signature: Signature,
-}
-wire_struct!(Lodged { epoch, reports, signature });
 
 fn digest(epoch: Epoch, reports: &[Alike]) -> [u8; 32] {
     blake3::derive_key("embermesh 2 lodged reports", &(epoch, reports.to_vec()).to_bytes())

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api::Booking;
 use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
 
-use super::Booking;
 use super::Source;
 use super::numbering::LAPSES_AFTER;
 use super::unsent::KEPT_FOR;

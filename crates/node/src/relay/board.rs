@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_wire::control::QUESTION_LIFETIME;
 
 use super::queries::DOUBT_BELIEVED_FOR;
-use crate::control::QUESTION_LIFETIME;
 use crate::keyring::Verified;
 use carried::Carried;
 

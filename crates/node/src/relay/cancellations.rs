@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+use embermesh_wire::control::Control;
 
-use crate::control::Control;
 use crate::core::{Core, every_epoch_of};
 use crate::flow::{Held, Proof};
 use crate::notes::Origin;

@@ -1,10 +1,10 @@
 //! Whatever bytes come from the air or the disk, no decoder panics.
 
 use embermesh_bundle::{Reader, Wire};
+use embermesh_wire::control::Control;
 use embermesh_wire::{Record, RunReader};
 use proptest::prelude::*;
 
-use crate::control::Control;
 use crate::notes::{Note, StoredPiece};
 
 proptest! {

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use embermesh_bundle::{Reader, Variant, Wire};
 use embermesh_routing::Gossip;
+use embermesh_wire::control::Control;
 use embermesh_wire::parcel::Contents;
 
-use crate::control::Control;
 use crate::notes::{FORMAT_VERSION, Note, StoredPiece, v1};
 use crate::piece::Head;
 use crate::wire::{FIRST_OPTIONAL_TAG, Record};

@@ -1,5 +1,6 @@
 //! The entries of the inbox log, and the notes that they are stored in.
 
+use embermesh_api::position::Kind;
 use embermesh_bundle::wire_struct;
 
 use std::collections::BTreeMap;
@@ -7,7 +8,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, Ranges, Seq};
 
-use crate::log::{Batch, Kind, Marks};
+use crate::log::{Batch, Marks};
 use crate::vault::{Encoded, Note};
 
 pub fn by_flow(entries: impl Iterator<Item = (FlowId, Range<Seq>)>) -> BTreeMap<FlowId, Ranges> {

@@ -5,35 +5,15 @@
 
 use embermesh_bundle::wire_struct;
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges};
 
-use crate::api::{Delivery, Entry, Record};
+use crate::api::Record;
 use crate::clock::{Age, Clock, Stamp};
 use crate::log::MARKS_BYTES;
-use crate::piece::pieces_in;
 use crate::vault::{Note, NoteSlot, Permit, Vault};
 
 /// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
 const READS_TO_ANSWER: u8 = 3;
-
-impl Record {
-    /// Adds an entry that the application has dealt with.
-    pub fn note(&mut self, entry: &Entry) {
-        match entry {
-            Entry::Skipped(id) => self.skipped.entry(id.flow).or_default().insert_one(id.seq),
-            Entry::Message(Delivery { id, len, later_start, .. }) => {
-                self.had.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(*len));
-                let flow = FlowId { epoch: later_start.unwrap_or(id.flow.epoch), ..id.flow };
-                self.last_tasks.extend((flow.class == Class::Task).then_some((flow.source, MessageId { flow, ..*id })));
-            }
-        }
-    }
-
-    /// Adds a message of `len` bytes that the application may have acted on.
-    pub fn note_unsure(&mut self, id: MessageId, len: u64) {
-        self.unsure.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(len));
-    }
-}
 
 /// The inbox's owner keeps a record, and presents it when it is asked.
 #[derive(Clone, Debug)]

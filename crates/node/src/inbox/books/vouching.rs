@@ -9,9 +9,9 @@
 //! and has no record of what ran. A source also knows its messages' ages best, and so can clear a doubt that came of a
 //! guess or a slow path, whatever their class.
 
-use embermesh_bundle::wire_struct;
+use embermesh_wire::control::{Hindsight, Query, Voucher};
 
-use embermesh_bundle::{Backoff, Class, Epoch, FlowId, Instant, MessageId, Ranges, Seq};
+use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, Ranges, Seq};
 
 use crate::piece::Retry;
 use crate::wire::MOST_RANGES;
@@ -19,43 +19,6 @@ use crate::wire::MOST_RANGES;
 pub const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Over the minutes that these take, either end may confirm its clock, which can clear a doubt.
 const MOST_ANSWERS: u32 = 5;
-
-/// A device's question. The answer repeats it, and counts only while the device would still ask the same.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Query {
-    pub flow: FlowId,
-    pub tasks: Ranges,
-    /// The device's start. A word that was given to a lost disk proves nothing.
-    pub start: Epoch,
-    /// The issuer's start from which the device last ran a task.
-    pub last_run: Option<Epoch>,
-    /// The steady time of the device's loss, and how long ago that was at least.
-    pub loss: Option<(u64, u64)>,
-}
-wire_struct!(Query { flow, tasks, start, last_run, loss });
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Voucher {
-    /// Release 0.3.0 skips the other tasks that it asked about.
-    pub may_run: Ranges,
-    /// The issuer's tasks for this device that have no outcome yet, by start.
-    pub open: Vec<(Epoch, Ranges)>,
-    /// Those of them that were surely accepted after the device's loss.
-    pub since_loss: Vec<(Epoch, Ranges)>,
-    /// The retries that may run. Each takes the place of the start that accepted it, whichever try the device has.
-    pub retries: Vec<(Seq, Retry)>,
-}
-wire_struct!(Voucher { may_run, open, since_loss, retries });
-
-/// What an issuer can prove of the tasks that it does not vouch for.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Hindsight {
-    /// It knows how these ended.
-    pub over: Ranges,
-    /// These starts came after the one that was asked about.
-    pub later: Vec<Epoch>,
-}
-wire_struct!(Hindsight { over, later });
 
 /// How far a device has come with its question about one flow.
 #[derive(Debug, Default)]

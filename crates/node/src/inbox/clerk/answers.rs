@@ -8,10 +8,10 @@
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+use embermesh_wire::control::Control;
 
 use super::Clerk;
 use crate::api::Refusal;
-use crate::control::Control;
 use crate::wire::SharedNotice;
 
 /// With three sets of this many ranges, an answer is still one piece.

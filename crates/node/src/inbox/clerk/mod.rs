@@ -11,6 +11,7 @@ mod questions;
 pub mod quota;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges};
+use embermesh_wire::control::Control;
 
 use super::books::Books;
 use super::books::ledger::{Amended, Ledger};
@@ -18,7 +19,6 @@ use super::deferred::Deferred;
 use super::part::RECORDED;
 use crate::api::Refusal;
 use crate::clock::Age;
-use crate::control::Control;
 use crate::core::{STALL, every_epoch_of};
 use crate::flow::Proof;
 use crate::handles::OutboxHandle;

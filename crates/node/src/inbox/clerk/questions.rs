@@ -1,11 +1,11 @@
 //! When a device asks an issuer for its [word](crate::inbox::books::vouching).
 
 use embermesh_bundle::{Class, FlowId, Instant};
+use embermesh_wire::control::{Control, Query, Trailing};
 
 use super::Clerk;
 use crate::clock::Age;
-use crate::control::{Control, Trailing};
-use crate::inbox::books::vouching::{ASK_AGAIN_AFTER, Query};
+use crate::inbox::books::vouching::ASK_AGAIN_AFTER;
 use crate::wire::MOST_RANGES;
 
 impl Clerk<'_> {

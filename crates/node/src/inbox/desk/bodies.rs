@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, MessageId, Seq};
+use embermesh_wire::health_in;
 
 use super::Desk;
 use crate::api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
@@ -51,7 +52,7 @@ impl Desk {
             };
             body.extend_from_slice(stored.piece.body());
             let (head, hops) = (&stored.piece.head, about.1.min(stored.piece.travel.hops));
-            about = (head.len, hops, Health::in_head(head), about.3.max(head.date_s()));
+            about = (head.len, hops, health_in(head), about.3.max(head.date_s()));
         }
         Some((body, about))
     }

@@ -1,8 +1,7 @@
 //! What a node can tell an operator, or a checker, about itself.
 
 pub use embermesh_bundle::PIECE_BYTES;
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Role};
-use embermesh_link::{LinkReport, Oddity, RadioReport, Stranger};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Role};
 use embermesh_trust::Credentials;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -190,19 +189,6 @@ pub struct RadioStatus {
     pub pace: f64,
 }
 
-impl RadioStatus {
-    pub(crate) fn of((index, report): (usize, RadioReport)) -> Self {
-        Self {
-            name: index.to_string(),
-            configured_bps: report.configured_bps,
-            measured_bps: report.measured_bps,
-            frame_price_ms: report.frame_price.as_secs_f64() * 1e3,
-            load: report.load.into(),
-            pace: report.pace.into(),
-        }
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LinkStatus {
     /// Its place among `radios`.
@@ -212,12 +198,6 @@ pub struct LinkStatus {
     /// Present if longer frames have failed where short ones pass, as at the edge of range or with an `mtu` too large.
     pub frame_limit_bytes: Option<usize>,
     pub round_trip_ms: f64,
-}
-
-impl From<LinkReport> for LinkStatus {
-    fn from(LinkReport { radio, loss, frame_limit, round_trip, .. }: LinkReport) -> Self {
-        Self { radio, loss: loss.into(), frame_limit_bytes: frame_limit, round_trip_ms: round_trip.as_secs_f64() * 1e3 }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -242,19 +222,6 @@ pub enum StrangerKind {
     Clone,
     /// Its beacons are heard, but calls to it get no answer.
     Unanswering,
-}
-
-impl StrangerStatus {
-    pub(crate) fn of(stranger: &Stranger, now: Instant) -> Self {
-        let (kind, node, version) = match stranger.oddity {
-            Oddity::OtherFleet => (StrangerKind::OtherFleet, None, None),
-            Oddity::OtherVersion { node, version } => (StrangerKind::OtherVersion, Some(node), Some(version)),
-            Oddity::Clone { node } => (StrangerKind::Clone, Some(node), None),
-            Oddity::Unanswering { node } => (StrangerKind::Unanswering, Some(node), None),
-        };
-        let (address, problem) = (stranger.address.to_string(), stranger.oddity.to_string());
-        Self { kind, node, version, address, heard_s_ago: (now - stranger.heard_at).as_secs_f64(), problem }
-    }
 }
 
 /// Totals since this start. A piece is a whole message, or 2 KiB of a larger one.

@@ -1,23 +1,33 @@
 //! What an application asks of its node, and what it gets back.
 
+mod booking;
+mod health;
+pub mod position;
+pub mod status;
+mod timer;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use embermesh_bundle::{BadName, Class, Epoch, FlowId, MessageId, NodeId, Ranges, Role, wire_enum, wire_struct};
+pub use embermesh_bundle::MAX_MESSAGE_BYTES;
+use embermesh_bundle::{
+    BadName, Class, Epoch, FlowId, MessageId, NodeId, Ranges, Role, pieces_in, wire_enum, wire_struct,
+};
 pub use embermesh_routing::Visit;
+use embermesh_store::Full;
 use embermesh_trust::{Decree, RevocationPage};
 use serde::{Deserialize, Serialize};
 
-pub use crate::inbox::{Elapsed, Timer};
-pub use crate::outbox::{Booking, Fingerprint, Gauges, Health, Intent};
-pub use crate::position::{Position, Vantage};
-use crate::status::{Status, Trace};
+pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
+pub use health::{Gauges, Health, are_sound};
+pub use position::{Position, Vantage};
+use status::{Status, Trace};
+pub use timer::{Elapsed, Timer};
 
 /// The largest task, alert or submitted-in-one-call body that an inbox entry carries inline.
 pub const MAX_INLINE_BYTES: u64 = 64 << 10;
-pub const MAX_MESSAGE_BYTES: u64 = 256 << 20;
 pub const MAX_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 pub const MAX_RESULT_BYTES: usize = 512;
 pub const MAX_READER_NAME_BYTES: usize = 200;
@@ -395,6 +405,15 @@ impl Refusal {
     }
 }
 
+impl From<Full> for Refusal {
+    fn from(full: Full) -> Self {
+        match full {
+            Full::Cap => Self::StoreFull,
+            Full::Disk => Self::DiskFull,
+        }
+    }
+}
+
 /// A reader's name, in words.
 pub fn reader_called(name: &str) -> String {
     if name.is_empty() { "an application that gave no name".into() } else { format!("the reader {name:?}") }
@@ -540,6 +559,25 @@ pub struct Record {
     pub unsure: BTreeMap<FlowId, Ranges>,
     /// The last task that it had from each issuer, under its `later_start` if it had one.
     pub last_tasks: BTreeMap<NodeId, MessageId>,
+}
+
+impl Record {
+    /// Adds an entry that the application has dealt with.
+    pub fn note(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Skipped(id) => self.skipped.entry(id.flow).or_default().insert_one(id.seq),
+            Entry::Message(Delivery { id, len, later_start, .. }) => {
+                self.had.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(*len));
+                let flow = FlowId { epoch: later_start.unwrap_or(id.flow.epoch), ..id.flow };
+                self.last_tasks.extend((flow.class == Class::Task).then_some((flow.source, MessageId { flow, ..*id })));
+            }
+        }
+    }
+
+    /// Adds a message of `len` bytes that the application may have acted on.
+    pub fn note_unsure(&mut self, id: MessageId, len: u64) {
+        self.unsure.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(len));
+    }
 }
 
 /// News of a message that this node accepted.

@@ -3,22 +3,27 @@
 use std::fmt;
 use std::str::FromStr;
 
-use embermesh_bundle::{BadName, Epoch, NodeId, wire_struct};
+use embermesh_bundle::{BadName, Epoch, NodeId, wire_enum, wire_struct};
 use serde::{Deserialize, Serialize};
 
-use crate::log::Kind;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Inbox,
+    Reports,
+}
+wire_enum!(Kind { 0 => Inbox, 1 => Reports });
 
 /// A place in the inbox or the reports. Applications treat its text form as opaque.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Position {
-    pub(crate) place: Place,
+    pub place: Place,
     /// Its page passed over what an earlier page had served, because it was too late to serve that again.
-    pub(crate) is_late: bool,
+    pub is_late: bool,
     /// Where its page ended. The application may have the entries up to there in hand, which an old disk cannot know.
-    pub(crate) page_end: u64,
+    pub page_end: u64,
     /// Releases before 0.4.0 gave none.
-    pub(crate) origin: Option<Origin>,
+    pub origin: Option<Origin>,
 }
 
 /// Which log a position is in, and enough of that log's past to know the position once its start has been forgotten.
@@ -58,10 +63,10 @@ impl fmt::Display for Origin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Vantage {
-    pub(crate) epoch: Epoch,
-    pub(crate) index: u64,
+    pub epoch: Epoch,
+    pub index: u64,
     /// How many of the pieces that this start has had in doubt.
-    pub(crate) doubts: u64,
+    pub doubts: u64,
 }
 
 /// It names the start that wrote it, which is how an old disk shows.
@@ -92,7 +97,7 @@ impl Position {
     }
 
     /// The furthest place that the application has been handed.
-    pub(crate) fn reach(self) -> Place {
+    pub fn reach(self) -> Place {
         Place { index: self.page_end, ..self.place }
     }
 }
@@ -139,6 +144,13 @@ impl TryFrom<String> for Position {
 
     fn try_from(text: String) -> Result<Self, BadName> {
         text.parse()
+    }
+}
+
+impl Vantage {
+    /// Whether `position`, if this start gave it out, acknowledges or has in hand an item that the watcher has yet to see.
+    pub fn is_behind(self, position: Position) -> bool {
+        self.epoch == position.start() && self.index < position.reach().index
     }
 }
 

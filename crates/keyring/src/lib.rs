@@ -2,14 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api::{Refusal, Revocation};
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Roster, Signature, Tag};
 use embermesh_wire::parcel::{Bulletin, Watermarks};
-
-use crate::api::{Refusal, Revocation};
-use crate::piece::{Extension, Head, Piece, SealKind};
-use crate::tally::Tally;
-use crate::wire::{Notice, Pending, SharedNotice};
+use embermesh_wire::piece::{Extension, Head, Piece, SealKind};
+use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;

@@ -8,12 +8,12 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use embermesh_bundle::{BadName, Class, Epoch, MessageId, NodeId, Seq, Wire};
+use embermesh_bundle::{BadName, Class, Epoch, MAX_SEQ, MessageId, NodeId, Seq, Wire, pieces_in};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::STARTS_NAMED;
-use crate::piece::pieces_in;
+/// How many of its earlier starts an issuer names, in a booking or in a task.
+pub const STARTS_NAMED: usize = 8;
 
 /// The start of a body's SHA-256. It guards against mistakes; an application gains nothing by deceiving its own node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,13 +48,13 @@ pub struct Intent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Booking {
-    pub(super) id: MessageId,
-    pub(super) len: u64,
-    pub(super) body: Fingerprint,
+    pub id: MessageId,
+    pub len: u64,
+    pub body: Fingerprint,
     /// No try was accepted before this second of steady time, in the start that gave the id. It can narrow a
     /// destination's doubt, and decides nothing else. Releases up to 0.4.0 put a date here, which is never read, since
     /// no disk knows their starts by name.
-    pub(super) booked_s: u32,
+    pub booked_s: u32,
     /// For a task, the starts that came before the one that booked it. A lost disk cannot take its place from it.
     follows: [Epoch; STARTS_NAMED],
     named: u8,
@@ -63,12 +63,12 @@ pub struct Booking {
 }
 
 impl Booking {
-    pub(super) fn new(id: MessageId, len: u64, body: Fingerprint, booked_s: u32, starts: &[Epoch]) -> Self {
+    pub fn new(id: MessageId, len: u64, body: Fingerprint, booked_s: u32, starts: &[Epoch]) -> Self {
         let follows = std::array::from_fn(|index| starts.get(index).copied().unwrap_or_default());
         Self { id, len, body, booked_s, follows, named: starts.len().min(STARTS_NAMED) as u8, is_first_try: false }
     }
 
-    pub(super) fn follows(&self) -> &[Epoch] {
+    pub fn follows(&self) -> &[Epoch] {
         &self.follows[..self.named.into()]
     }
 
@@ -87,7 +87,7 @@ impl Booking {
         self.id
     }
 
-    pub(super) fn pieces(&self) -> Range<Seq> {
+    pub fn pieces(&self) -> Range<Seq> {
         self.id.seq..self.id.seq + pieces_in(self.len)
     }
 
@@ -119,7 +119,7 @@ impl FromStr for Booking {
             let body = Fingerprint(((bits >> 64) as u64).to_be_bytes());
             let follows: Vec<Epoch> = parts.map(|name| name.parse().ok()).collect::<Option<_>>()?;
             let booking = Self::new(id, len.into(), body, (bits >> 32) as u32, &follows);
-            (booking.checksum() == bits as u32 && id.seq < crate::piece::MAX_SEQ / 2).then_some(booking)
+            (booking.checksum() == bits as u32 && id.seq < MAX_SEQ / 2).then_some(booking)
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a booking, exactly as the node gave it" })
     }

@@ -1,8 +1,8 @@
-//! Reports as ranges, in which form many take little room.
+//! Reports as ranges, in which form many take little room on a disk or with a neighbour.
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, wire_struct};
-
-use crate::api::{Outcome, Report};
+use embermesh_api::{Outcome, Report};
+use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges, wire_struct};
+use embermesh_trust::Signature;
 
 /// Reports of one outcome in one flow. The numbers of their messages rise with their indexes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,3 +38,12 @@ pub fn in_log_order(all: &[Alike]) -> Vec<(u64, Report)> {
     reports.sort_unstable_by_key(|&(index, _)| index);
     reports
 }
+
+/// Reports with their indexes in the log. They are signed, so that no neighbour can invent one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lodged {
+    pub epoch: Epoch,
+    pub reports: Vec<Alike>,
+    pub signature: Signature,
+}
+wire_struct!(Lodged { epoch, reports, signature });

@@ -1,0 +1,36 @@
+//! The link's figures, in the form that a node's status gives them.
+
+use embermesh_api::status::{LinkStatus, RadioStatus, StrangerKind, StrangerStatus};
+use embermesh_bundle::Instant;
+use embermesh_link::{LinkReport, Oddity, RadioReport, Stranger};
+
+pub fn radio_status((index, report): (usize, RadioReport)) -> RadioStatus {
+    RadioStatus {
+        name: index.to_string(),
+        configured_bps: report.configured_bps,
+        measured_bps: report.measured_bps,
+        frame_price_ms: report.frame_price.as_secs_f64() * 1e3,
+        load: report.load.into(),
+        pace: report.pace.into(),
+    }
+}
+
+pub fn link_status(LinkReport { radio, loss, frame_limit, round_trip, .. }: LinkReport) -> LinkStatus {
+    LinkStatus {
+        radio,
+        loss: loss.into(),
+        frame_limit_bytes: frame_limit,
+        round_trip_ms: round_trip.as_secs_f64() * 1e3,
+    }
+}
+
+pub fn stranger_status(stranger: &Stranger, now: Instant) -> StrangerStatus {
+    let (kind, node, version) = match stranger.oddity {
+        Oddity::OtherFleet => (StrangerKind::OtherFleet, None, None),
+        Oddity::OtherVersion { node, version } => (StrangerKind::OtherVersion, Some(node), Some(version)),
+        Oddity::Clone { node } => (StrangerKind::Clone, Some(node), None),
+        Oddity::Unanswering { node } => (StrangerKind::Unanswering, Some(node), None),
+    };
+    let (address, problem) = (stranger.address.to_string(), stranger.oddity.to_string());
+    StrangerStatus { kind, node, version, address, heard_s_ago: (now - stranger.heard_at).as_secs_f64(), problem }
+}
