@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use embermesh_node::api::MAX_READER_NAME_BYTES;
-use embermesh_node::status::Status;
+use embermesh_api::MAX_READER_NAME_BYTES;
+use embermesh_api::status::Status;
 use embermesh_trust::Draft;
 
 /// The mode of the files that a reader writes.

@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use embermesh_api::{Refusal, TaskResult};
 use embermesh_bundle::MessageId;
 use embermesh_client::json::Done;
 use embermesh_client::{Client, Error, Recorder};
-use embermesh_node::api::{Refusal, TaskResult};
 
 use crate::bookmark::Bookmark;
 use crate::target::Target;

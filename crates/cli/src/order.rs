@@ -6,8 +6,8 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail};
+use embermesh_api::{Booking, Fingerprint, MAX_LIFETIME, Refusal};
 use embermesh_client::Client;
-use embermesh_node::api::{Booking, Fingerprint, MAX_LIFETIME, Refusal};
 use embermesh_post::http::groups::{NewOrder, OrderBookings, OrderView};
 use embermesh_post::picture::groups::fold;
 use embermesh_trust::Draft;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use embermesh_api::Visit;
 use embermesh_bundle::NodeId;
-use embermesh_node::api::Visit;
 use embermesh_workload::{Error, Row, Table};
 use jiff::Timestamp;
 use serde_json::json;

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use bstr::BStr;
+use embermesh_api::QuarantineName;
 use embermesh_bundle::NodeId;
 use embermesh_client::Client;
 use embermesh_client::json::Quarantined;
-use embermesh_node::api::QuarantineName;
 use embermesh_trust::Draft;
 use serde_json::json;
 

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use embermesh_api as api;
+use embermesh_api::{Claim, Page, Position, Read, Refusal, Vantage, View, Watch, reader_called};
 use embermesh_client::json::limits::{DEFAULT_PAGE_ENTRIES, MAX_WAIT};
 use embermesh_client::{Client, Error};
-use embermesh_node::api::{self, Claim, Page, Position, Read, Refusal, Vantage, View, Watch, reader_called};
 
 use crate::bookmark::Bookmark;
 

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use bstr::BStr;
+use embermesh_api::{Claim, Entry, Page, Position, Read, Refusal, Sighting, Vantage, View, Watch};
 use embermesh_client::{Client, Error, Recorder, json};
-use embermesh_node::api::{Claim, Entry, Page, Position, Read, Refusal, Sighting, Vantage, View, Watch};
 use embermesh_trust::Draft;
 use serde::Serialize;
 use tokio::sync::Mutex;

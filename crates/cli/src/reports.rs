@@ -4,9 +4,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use embermesh_api::{Page, Position, Read, Report, Vantage, View, Watch};
 use embermesh_client::json::{self, Outcome, OutcomeKind};
 use embermesh_client::{Client, Error};
-use embermesh_node::api::{Page, Position, Read, Report, Vantage, View, Watch};
 
 use crate::bookmark::Bookmark;
 use crate::reader::{Feed, Reader};

@@ -10,12 +10,9 @@ use std::process::ExitCode;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use embermesh_bundle::{Class, NodeId};
+use embermesh_api::{Accepted, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission, Warning};
+use embermesh_bundle::{Class, NodeId, PIECE_BYTES};
 use embermesh_client::{Client, Error, intent_of_file, json};
-use embermesh_node::api::{
-    Accepted, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission, Warning,
-};
-use embermesh_node::status::PIECE_BYTES;
 
 use crate::target::Target;
 

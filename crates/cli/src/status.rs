@@ -3,9 +3,9 @@
 use std::process::ExitCode;
 
 use bytesize::ByteSize;
+use embermesh_api::reader_called;
+use embermesh_api::status::{LinkStatus, NeighbourStatus, RadioStatus, Status};
 use embermesh_bundle::Role;
-use embermesh_node::api::reader_called;
-use embermesh_node::status::{LinkStatus, NeighbourStatus, RadioStatus, Status};
 
 use crate::target::Target;
 use crate::words::{list, span};

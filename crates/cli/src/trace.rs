@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
+use embermesh_api::status::{State, Trace};
 use embermesh_bundle::MessageId;
-use embermesh_node::status::{State, Trace};
 
 use crate::target::Target;
 use crate::words::{list, span};

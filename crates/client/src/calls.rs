@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, MessageId, NodeId, Wire};
-use embermesh_node::api::{
+use embermesh_api::status::{Status, Trace};
+use embermesh_api::{
     Delivery, Entry, Gauges, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View,
     Visit, Watch,
 };
-use embermesh_node::status::{Status, Trace};
+use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_trust::DecreeFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

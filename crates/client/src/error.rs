@@ -1,7 +1,7 @@
 use std::io;
 use std::io::ErrorKind::{InvalidData, InvalidInput, PermissionDenied};
 
-use embermesh_node::api::Refusal;
+use embermesh_api::Refusal;
 
 use crate::json::Problem;
 

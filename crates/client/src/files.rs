@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use embermesh_api::{Accepted, Envelope};
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{Accepted, Envelope};
 use futures_util::{FutureExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};

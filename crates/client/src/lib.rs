@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! # use std::time::Duration;
-//! # use embermesh_node::api::{Entry, Read};
+//! # use embermesh_api::{Entry, Read};
 //! # async fn example() -> Result<(), embermesh_client::Error> {
 //! let client = embermesh_client::Client::unix("/run/embermesh/api.sock");
 //! // With this, a node that has lost its disk can tell what the application has had.

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use embermesh_bundle::MessageId;
-use embermesh_node::api::{
+use embermesh_api::{
     Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reader, Reply, Request, Sighting, Vantage, View, Watch,
 };
+use embermesh_bundle::MessageId;
 
 const VIEW_ENTRIES: usize = 500;
 /// Half of what the node puts in one view at most.

@@ -1,7 +1,7 @@
 //! The calls for messages whose keys are revoked.
 
+use embermesh_api::QuarantineName;
 use embermesh_bundle::MessageId;
-use embermesh_node::api::QuarantineName;
 use tokio::io::AsyncWrite;
 
 use crate::{Client, Error, json};

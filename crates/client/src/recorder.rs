@@ -9,8 +9,8 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use embermesh_api::{Continuity, Delivery, Entry, Page, Position, Read, Record};
 use embermesh_bundle::{Class, MessageId};
-use embermesh_node::api::{Continuity, Delivery, Entry, Page, Position, Read, Record};
 use embermesh_trust::Draft;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};

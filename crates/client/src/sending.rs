@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io::SeekFrom;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use embermesh_api::{Accepted, Alert, Booking, Envelope, Intent, Refusal, Submission};
 use embermesh_bundle::NodeId;
-use embermesh_node::api::{Accepted, Alert, Booking, Envelope, Intent, Refusal, Submission};
 use sha2::{Digest, Sha256};
 use tokio::io::AsyncSeekExt;
 use tokio::time::Instant;

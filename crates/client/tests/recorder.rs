@@ -5,9 +5,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use embermesh_api::{Continuity, Delivery, Entry, Page, Position, Record};
 use embermesh_bundle::MessageId;
 use embermesh_client::Recorder;
-use embermesh_node::api::{Continuity, Delivery, Entry, Page, Position, Record};
 
 fn position(start: u64, index: u64) -> Position {
     format!("{start:012x}.0.{index}").parse().unwrap()

@@ -4,9 +4,9 @@ use std::io::{BufRead, BufReader, Read as _, Write};
 use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
+use embermesh_api::{Entry, Envelope, Read, Submission};
 use embermesh_bundle::{Class, NodeId};
 use embermesh_client::Client;
-use embermesh_node::api::{Entry, Envelope, Read, Submission};
 use tokio::time::{Instant, timeout};
 
 /// From the fixture of 0.3.0.

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use axum::Router;
+use embermesh_api::status::Status;
+use embermesh_api::{Reply, Request};
 use embermesh_node::Node;
-use embermesh_node::api::{Reply, Request};
-use embermesh_node::status::Status;
 use embermesh_trust::{Credentials, ensure_private};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;

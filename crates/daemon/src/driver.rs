@@ -7,10 +7,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use embermesh_api::status::{FaultStatus, Status};
+use embermesh_api::{Reply, Request, RequestId};
 use embermesh_node::Node;
 use embermesh_node::ServedSoFar;
-use embermesh_node::api::{Reply, Request, RequestId};
-use embermesh_node::status::{FaultStatus, Status};
 use embermesh_store::{Committed, Failed};
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};

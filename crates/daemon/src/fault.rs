@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use embermesh_node::status::FaultStatus;
+use embermesh_api::status::FaultStatus;
 use tokio::task::JoinHandle;
 use tracing::{error, info};
 

@@ -1,8 +1,8 @@
 //! How the rest of the process talks to the node.
 
+use embermesh_api::status::FaultStatus;
+use embermesh_api::{Reply, Request, RequestId};
 use embermesh_node::Node;
-use embermesh_node::api::{Reply, Request, RequestId};
-use embermesh_node::status::FaultStatus;
 use futures_util::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 

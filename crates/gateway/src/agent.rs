@@ -29,8 +29,8 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embermesh_api::Position;
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Ranges};
-use embermesh_node::api::Position;
 use embermesh_store::{Commit, Committed, Failed, Store};
 
 pub use self::answers::Taken;

@@ -6,10 +6,10 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use embermesh_api::status::Status;
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_client::{Client, Recorder};
 use embermesh_daemon::{Clock, Fault};
-use embermesh_node::status::Status;
 use embermesh_store::{Failed, FolderDisk, LogStore, Site, Store};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, watch};

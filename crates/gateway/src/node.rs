@@ -6,9 +6,9 @@ mod inbox;
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 
+use embermesh_api::{Claim, Read, Reader, Reply, Request, TaskResult};
 use embermesh_client::{Client, Error, Recorder};
 use embermesh_daemon::Fault;
-use embermesh_node::api::{Claim, Read, Reader, Reply, Request, TaskResult};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 

@@ -4,9 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use embermesh_api::{MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_bundle::{Class, NodeId};
 use embermesh_daemon::settings::Address;
-use embermesh_node::api::{MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_store::MIN_CAP_BYTES;
 use embermesh_trust::read_secret;
 pub use embermesh_workload::Error as SettingsError;

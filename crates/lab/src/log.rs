@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use embermesh_api::status::Holding;
 use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Seq};
-use embermesh_node::status::Holding;
 use serde::{Deserialize, Serialize};
 
 use crate::{AirRow, Event, EventKind, Msg, Record, Script};

@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use embermesh_api as api;
+use embermesh_api::{Delivery, Entry, Page, Position, Refusal, Reply, Request, RequestId, Submission};
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Role};
 use embermesh_lab::EventKind::{self, *};
 use embermesh_lab::sim::Harness;
 use embermesh_lab::{Application, Failure, Log, Msg, Script, after};
-use embermesh_node::api::{self, Delivery, Entry, Page, Position, Refusal, Reply, Request, RequestId, Submission};
 use embermesh_workload::Traffic;
 
 const POST: NodeId = NodeId(1);

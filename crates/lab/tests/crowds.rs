@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Role};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
-use embermesh_node::api::Refusal;
 use embermesh_workload::{Contact, Radio};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Envelope, Refusal, Reply, Request, Submission};
 use embermesh_bundle::Class::{self, Alert, Bulk, Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
-use embermesh_node::api::{Envelope, Refusal, Reply, Request, Submission};
 
 const POST: u32 = 1;
 const RELAY: u32 = 2;

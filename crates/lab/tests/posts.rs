@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embermesh_api::{Alert, BEST_POST, Entry, Envelope, Outcome, Posts, Refusal, Reply, Request, Submission};
 use embermesh_bundle::Role::{self, Drone, Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_lab::explore::{FIRST_ALARM, FIRST_BEST_POST, search};
@@ -11,7 +12,6 @@ use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Event, EventKind, Script, Summary};
 use embermesh_node::Tuning;
-use embermesh_node::api::{Alert, BEST_POST, Entry, Envelope, Outcome, Posts, Refusal, Reply, Request, Submission};
 use embermesh_workload::Workload;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,12 +1,12 @@
 use std::sync::Arc;
 
+use embermesh_api::Outcome;
 use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_lab::explore::search;
 use embermesh_lab::faults::Action::{Kill, LoseUnsynced, Start};
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Record, Script, Summary};
 use embermesh_node::Tuning;
-use embermesh_node::api::Outcome;
 use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 
 const POST: NodeId = NodeId(1);

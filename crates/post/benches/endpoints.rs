@@ -6,12 +6,12 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use embermesh_api::Delivery;
 use embermesh_bundle::{NodeId, Role};
 use embermesh_client::Client;
 use embermesh_daemon::Daemon;
 use embermesh_daemon::fleet::{Fleet, Member, Position};
 use embermesh_daemon::settings::SettingsFile;
-use embermesh_node::api::Delivery;
 use embermesh_post::clock::Moment;
 use embermesh_post::picture::Picture;
 use embermesh_post::{Post, Settings};

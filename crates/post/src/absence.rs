@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Error, Result};
+use embermesh_api::status::FaultStatus;
+use embermesh_api::{Reply, Request, RequestId};
 use embermesh_daemon::{Daemon, Fault, Observer};
-use embermesh_node::api::{Reply, Request, RequestId};
-use embermesh_node::status::FaultStatus;
 use embermesh_store::OpenError;
 use futures_util::future::BoxFuture;
 use tokio::sync::oneshot;

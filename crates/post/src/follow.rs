@@ -8,8 +8,8 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::{Delivery, Entry, Position, Reply, Request, Vantage, Watch};
 use embermesh_bundle::Class;
-use embermesh_node::api::{Delivery, Entry, Position, Reply, Request, Vantage, Watch};
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Booking, Refusal, Reply, Request, Submission};
 use embermesh_bundle::MessageId;
 use embermesh_daemon::http::Failure;
-use embermesh_node::api::{Booking, Refusal, Reply, Request, Submission};
 
 use crate::orders::Desk;
 

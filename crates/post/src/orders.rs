@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::StatusCode;
+use embermesh_api::{Booking, Envelope, MAX_LIFETIME, Refusal, Reply, Request, Submission};
 use embermesh_bundle::{Class, NodeId};
 use embermesh_client::json::{Base64, Message, Seconds, To};
 use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
-use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Refusal, Reply, Request, Submission};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

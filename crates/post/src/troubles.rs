@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use embermesh_api::status::FaultStatus;
 use embermesh_daemon::Fault;
-use embermesh_node::status::FaultStatus;
 
 use crate::picture::Log;
 

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::status::FaultStatus;
+use embermesh_api::{Entry, Envelope, Position, Reply, Request, RequestId};
 use embermesh_bundle::{Class, MessageId};
 use embermesh_daemon::{Observer, Unavailable};
 use embermesh_node::Node;
-use embermesh_node::api::{Entry, Envelope, Position, Reply, Request, RequestId};
-use embermesh_node::status::FaultStatus;
 use futures_util::future::{BoxFuture, try_join_all};
 use tokio::sync::oneshot;
 use tokio::time::sleep;

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
+use embermesh_api::{Reply, Request};
 use embermesh_bundle::{Instant as ModelTime, NodeId};
 use embermesh_client::{Client, Error};
 use embermesh_lab::faults::{Action, Step};
 use embermesh_lab::{Application, Failure, Log, Script, after};
-use embermesh_node::api::{Reply, Request};
 use futures_util::StreamExt;
 use futures_util::future::{AbortHandle, abortable};
 use futures_util::stream::FuturesUnordered;

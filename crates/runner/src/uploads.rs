@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api::{Accepted, Envelope, Refusal, Reply};
 use embermesh_bundle::{Epoch, FlowId, MessageId};
 use embermesh_client::{Client, Error};
-use embermesh_node::api::{Accepted, Envelope, Refusal, Reply};
 use futures_util::stream;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};

@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
+use embermesh_api::{Entry, Read, Submission};
 use embermesh_client::Client;
-use embermesh_node::api::{Entry, Read, Submission};
 
 use crate::rig::{PATIENCE, reading};
 

@@ -3,9 +3,9 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use embermesh_api::{Entry, MAX_MESSAGE_BYTES, Read};
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
-use embermesh_node::api::{Entry, MAX_MESSAGE_BYTES, Read};
 use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 

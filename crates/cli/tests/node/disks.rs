@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
+use embermesh_api::{Entry, Read, Submission};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId};
 use embermesh_client::Client;
-use embermesh_node::api::{Entry, Read, Submission};
 
 use crate::life::{assert_arrive, keyed};
 use crate::namespace::{is_inside, sh};

@@ -5,11 +5,11 @@ use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 
+use embermesh_api::Refusal;
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_client::json::limits::{MAX_CONNECTIONS, MAX_JSON_BYTES, MAX_PAGES_UNDER_WAY};
 use embermesh_client::{Address, Client, Error};
-use embermesh_node::api::Refusal;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
 

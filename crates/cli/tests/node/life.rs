@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use embermesh_api::{Entry, Read, Submission};
 use embermesh_bundle::MessageId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_client::Client;
-use embermesh_node::api::{Entry, Read, Submission};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::rig::{BINARY, PATIENCE, Rig, eventually, reading};

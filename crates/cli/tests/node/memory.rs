@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
+use embermesh_api::{Refusal, Submission};
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::{Refusal, Submission};
 
 use crate::rig::{BINARY, Rig, envelope, reading};
 

@@ -4,9 +4,9 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use embermesh_api::Submission;
 use embermesh_bundle::Class::Task;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::Submission;
 
 use crate::namespace::{is_inside, sh};
 use crate::rig::{BINARY, Rig, envelope, eventually, reading};

@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use embermesh_api::Read;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::Read;
 
 use crate::rig::{Rig, eventually};
 use crate::shell::{attempt, fails, json, run};

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
+use embermesh_api::{Envelope, Submission};
 use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_client::Client;
 use embermesh_daemon::fleet::{Fleet, Member};
-use embermesh_node::api::{Envelope, Submission};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api as api;
+use embermesh_api::{Booking, Refusal};
 use embermesh_bundle::NodeId;
-use embermesh_node::api::{self, Booking, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

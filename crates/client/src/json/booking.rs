@@ -1,7 +1,8 @@
 //! Obtaining ids before their messages are submitted.
 
+use embermesh_api as api;
+use embermesh_api::{Booking, Fingerprint, Refusal};
 use embermesh_bundle::{Class, MessageId};
-use embermesh_node::api::{self, Booking, Fingerprint, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

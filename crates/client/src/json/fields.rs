@@ -5,8 +5,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use base64_simd::STANDARD;
+use embermesh_api::BEST_POST;
 use embermesh_bundle::NodeId;
-use embermesh_node::api::BEST_POST;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};

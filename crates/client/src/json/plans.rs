@@ -1,7 +1,7 @@
 //! Flight plans.
 
+use embermesh_api as api;
 use embermesh_bundle::NodeId;
-use embermesh_node::api;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

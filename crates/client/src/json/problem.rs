@@ -1,4 +1,4 @@
-use embermesh_node::api::Refusal;
+use embermesh_api::Refusal;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;

@@ -1,7 +1,8 @@
 //! Messages whose keys are revoked.
 
+use embermesh_api as api;
+use embermesh_api::QuarantineName;
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{self, QuarantineName};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -1,7 +1,8 @@
 //! The inbox, the reports, and messages in doubt.
 
+use embermesh_api as api;
+use embermesh_api::{Claim, Continuity, Delivery, Health, Page, Position, Read, Reader, Warning};
 use embermesh_bundle::{Class, Epoch, MessageId, NodeId};
-use embermesh_node::api::{self, Claim, Continuity, Delivery, Health, Page, Position, Read, Reader, Warning};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api as api;
 use embermesh_bundle::{FlowId, MessageId, Ranges};
-use embermesh_node::api;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -1,7 +1,8 @@
 //! What an application submits, and the replies.
 
+use embermesh_api as api;
+use embermesh_api::{Booking, Envelope, Outcome, Refusal, Submission};
 use embermesh_bundle::{Class, MessageId};
-use embermesh_node::api::{self, Booking, Envelope, Outcome, Refusal, Submission};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

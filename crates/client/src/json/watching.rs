@@ -1,7 +1,8 @@
 //! The inbox and the reports, for those who only look.
 
+use embermesh_api as api;
+use embermesh_api::{Vantage, Watch};
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{self, Vantage, Watch};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

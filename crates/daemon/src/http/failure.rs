@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use embermesh_api::{Refusal, Reply};
 use embermesh_client::json::Problem;
-use embermesh_node::api::{Refusal, Reply};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 
 use super::Json;

@@ -2,8 +2,8 @@
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use embermesh_api::{QuarantineName, Reply, Request};
 use embermesh_client::json::{BodyQuery, Done, Quarantine, QuarantineDrop, QuarantineQuery};
-use embermesh_node::api::{QuarantineName, Reply, Request};
 
 use super::files::{Octets, stream_body};
 use super::reply::PageTurn;

@@ -2,11 +2,11 @@
 
 use axum::extract::State;
 use axum::response::Response;
+use embermesh_api::{Claim, Reader, Reply, Request};
 use embermesh_client::json::{
     Acknowledgement, Done, DoubtQuery, Doubts, Inbox, ReadQuery, Record, Reports, ResignQuery, SeenEntry, SeenReport,
     Settlement, TaskQuery, Tasks, View, WatchQuery,
 };
-use embermesh_node::api::{Claim, Reader, Reply, Request};
 
 use super::reply::PageTurn;
 use super::sending::done;

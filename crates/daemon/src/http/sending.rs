@@ -3,14 +3,14 @@
 use std::time::UNIX_EPOCH;
 
 use axum::extract::State;
-use embermesh_bundle::{MessageId, NodeId, Wire};
+use embermesh_api as api;
+use embermesh_api::{Refusal, Reply, Request};
+use embermesh_bundle::{MessageId, NodeId, PIECE_BYTES, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
 use embermesh_client::json::{
     Accepted, Alert, AlertResults, Batch, BatchQuery, BatchResults, BookingResults, Done, Intents, Message, Plan,
     Publication, Published, TaskResult,
 };
-use embermesh_node::api::{self, Refusal, Reply, Request};
-use embermesh_node::status::PIECE_BYTES;
 use embermesh_trust::Decree;
 
 use super::{Failure, Json, Path, Query, state};

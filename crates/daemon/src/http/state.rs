@@ -1,10 +1,10 @@
 //! What the node knows of itself and of one message.
 
 use axum::extract::State;
+use embermesh_api::status::{Status, Trace};
+use embermesh_api::{Gauges, Posts, Reply, Request};
 use embermesh_bundle::MessageId;
 use embermesh_client::json::Done;
-use embermesh_node::api::{Gauges, Posts, Reply, Request};
-use embermesh_node::status::{Status, Trace};
 
 use super::{Failure, Json, Path};
 use crate::Handle;

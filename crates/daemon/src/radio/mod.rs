@@ -14,9 +14,9 @@ use std::task::Context;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use embermesh_api::status::FaultStatus;
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_node::Copies;
-use embermesh_node::status::FaultStatus;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 use tracing::warn;
 

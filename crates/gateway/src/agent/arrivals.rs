@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use embermesh_api::Delivery;
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::Delivery;
 
 use super::handover::Mark;
 use super::labels::{class_of, is_marked, kind_of};

@@ -3,8 +3,8 @@
 //! The first keeps an export until the mesh reports it delivered, and the second lets its own node report that only once
 //! its peer has the bundle. So the export's source hears `delivered` only then.
 
+use embermesh_api::Delivery;
 use embermesh_bundle::{MessageId, Wire};
-use embermesh_node::api::Delivery;
 
 use super::Agent;
 use crate::bp::{Bundle, Type};

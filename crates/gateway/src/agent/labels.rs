@@ -1,8 +1,7 @@
 //! How the agent names a bundle, and where it files it.
 
-use embermesh_bundle::{Class, Wire};
-use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME};
-use embermesh_node::status::PIECE_BYTES;
+use embermesh_api::{MAX_INLINE_BYTES, MAX_LIFETIME};
+use embermesh_bundle::{Class, PIECE_BYTES, Wire};
 
 use super::handover::Mark;
 use crate::bp::{Bundle, Id, Type, millis};
@@ -91,7 +90,7 @@ fn largest_of(class: Class) -> u64 {
     match class {
         Class::Task => MAX_INLINE_BYTES,
         Class::Alert => PIECE_BYTES as u64,
-        _ => embermesh_node::api::MAX_MESSAGE_BYTES,
+        _ => embermesh_api::MAX_MESSAGE_BYTES,
     }
 }
 

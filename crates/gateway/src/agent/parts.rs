@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use embermesh_node::api::MAX_LIFETIME;
+use embermesh_api::MAX_LIFETIME;
 use embermesh_store::Full;
 
 use super::Agent;

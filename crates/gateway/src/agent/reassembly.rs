@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use embermesh_api::MAX_LIFETIME;
 use embermesh_bundle::{Ranges, Wire};
-use embermesh_node::api::MAX_LIFETIME;
 
 use super::arrivals::{Arrival, origin_of};
 use super::labels::kind_of;

@@ -3,9 +3,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission, Warning};
-use embermesh_node::status::PIECE_BYTES;
+use embermesh_api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission, Warning};
+use embermesh_bundle::{Class, MessageId, NodeId, PIECE_BYTES};
 
 use super::handover::{Mark, mark_in_transit};
 use super::labels::is_export;

@@ -1,9 +1,9 @@
 //! A peer may let go of a bundle for the mesh only once the node has accepted it.
 
+use embermesh_api::Refusal;
 use embermesh_gateway::agent::{Sender, Taken};
 use embermesh_gateway::bp::Bundle;
 use embermesh_gateway::bp::custody::{Counter, Signal};
-use embermesh_node::api::Refusal;
 
 use crate::custody::claimed;
 use crate::rig::*;

@@ -5,12 +5,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embermesh_api::{Booking, Delivery, Submission};
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Now, Wire};
 use embermesh_gateway::Settings;
 use embermesh_gateway::agent::{Agent, Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, Eid, Id};
 use embermesh_gateway::settings::SettingsError;
-use embermesh_node::api::{Booking, Delivery, Submission};
 use embermesh_store::{LogStore, SimDisk, Store};
 use hardy_bpv7::status_report::{AdministrativeRecord, BundleStatusReport};
 

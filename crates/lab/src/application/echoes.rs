@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use embermesh_api::{Accepted, Refusal, Reply, Request, RequestId, Submission};
 use embermesh_bundle::{Instant, MessageId};
-use embermesh_node::api::{Accepted, Refusal, Reply, Request, RequestId, Submission};
 
 /// Long enough for a fault to come between, and far less than the hour for which a node keeps a key.
 const AFTER: Duration = Duration::from_secs(7);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embermesh_node::api::{Position, Read, Request, Vantage, Watch};
+use embermesh_api::{Position, Read, Request, Vantage, Watch};
 
 use super::Manners;
 

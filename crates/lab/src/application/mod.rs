@@ -11,8 +11,8 @@ mod sender;
 
 use std::sync::Arc;
 
+use embermesh_api::{Reply, Request, RequestId};
 use embermesh_bundle::{Instant, NodeId};
-use embermesh_node::api::{Reply, Request, RequestId};
 use serde::{Deserialize, Serialize};
 
 use self::meddling::Meddling;

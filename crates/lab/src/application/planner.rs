@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use embermesh_api::{MAX_PLAN_SPAN, MAX_PLAN_VISITS, Reply, Request, RequestId, Visit};
 use embermesh_bundle::{Instant, NodeId};
-use embermesh_node::api::{MAX_PLAN_SPAN, MAX_PLAN_VISITS, Reply, Request, RequestId, Visit};
 use embermesh_workload::PlannedVisit;
 
 use crate::{Script, after};

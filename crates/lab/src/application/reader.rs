@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use embermesh_api::{Delivery, Entry, Outcome, Position, Read, Reply, Request, RequestId, Warning};
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
-use embermesh_node::api::{Delivery, Entry, Outcome, Position, Read, Reply, Request, RequestId, Warning};
 
 use super::CHUNK_BYTES;
 use super::meddling::Meddling;

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, MessageId, NodeId};
-use embermesh_node::api::{
+use embermesh_api::{
     Accepted, BEST_POST, Booking, Envelope, Intent, MAX_INLINE_BYTES, Refusal, Reply, Request, RequestId, Submission,
 };
+use embermesh_bundle::{Class, Instant, MessageId, NodeId};
 
 use sha2::{Digest, Sha256};
 

@@ -3,9 +3,8 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Class, NodeId};
-use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
-use embermesh_node::status::PIECE_BYTES;
+use embermesh_api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
+use embermesh_bundle::{Class, NodeId, PIECE_BYTES};
 use embermesh_radio::WINDOW;
 use embermesh_workload::Message;
 use rustc_hash::FxHashMap;

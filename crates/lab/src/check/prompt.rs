@@ -5,8 +5,7 @@
 
 use std::cell::LazyCell;
 
-use embermesh_bundle::{Class, NodeId};
-use embermesh_node::status::PIECE_BYTES;
+use embermesh_bundle::{Class, NodeId, PIECE_BYTES};
 use embermesh_workload::{Contact, Radio};
 use rustc_hash::{FxHashMap, FxHashSet};
 

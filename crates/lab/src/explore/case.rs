@@ -6,9 +6,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, NodeId};
-use embermesh_node::api::{Reply, Request};
-use embermesh_node::status::{Holding, PIECE_BYTES};
+use embermesh_api::status::Holding;
+use embermesh_api::{Reply, Request};
+use embermesh_bundle::{Class, NodeId, PIECE_BYTES};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};

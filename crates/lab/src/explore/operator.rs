@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api::Request;
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::Request;
 use embermesh_workload::Workload;
 
 use crate::EventKind;

@@ -4,7 +4,7 @@ use std::fmt::{self, Write as _};
 use std::hash::{Hash, Hasher};
 use std::io::Write as _;
 
-use embermesh_node::api::Reply;
+use embermesh_api::Reply;
 use rustc_hash::FxHasher;
 
 #[derive(Clone, Default)]

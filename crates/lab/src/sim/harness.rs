@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embermesh_api::status::{Holding, Status};
+use embermesh_api::{Entry, Envelope, Outcome, Position, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Role};
-use embermesh_node::api::{
-    Entry, Envelope, Outcome, Position, Read, Refusal, Reply, Report, Request, RequestId, Submission,
-};
-use embermesh_node::status::{Holding, Status};
 use embermesh_store::SimDisk;
 use embermesh_workload::{Contact, Node, Radio, Traffic, Workload};
 

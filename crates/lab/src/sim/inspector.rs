@@ -5,8 +5,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
-use embermesh_node::status::{Holding, PIECE_BYTES};
+use embermesh_api::status::Holding;
+use embermesh_bundle::{Class, FlowId, MessageId, PIECE_BYTES, Ranges, Seq};
 use embermesh_node::{Node, Tuning};
 use rustc_hash::FxHashMap;
 

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use embermesh_bundle::{FlowId, Ranges, Seq};
-use embermesh_node::status::PIECE_BYTES;
+use embermesh_bundle::{FlowId, PIECE_BYTES, Ranges, Seq};
 use rustc_hash::FxHashMap;
 
 use super::host::Host;

@@ -1,9 +1,9 @@
 //! Every try under one booking is one message, whatever becomes of the disks, and an unused booking harms nothing.
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_api::{Accepted, Booking};
 use embermesh_bundle::Role::{Drone, Post};
 use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start};
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_node::api::{Accepted, Booking};
 
 use crate::holdups::release;
 use crate::*;

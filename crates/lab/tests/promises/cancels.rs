@@ -1,8 +1,8 @@
 //! A cancellation is as durable as a message.
 
+use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
 
@@ -99,7 +99,8 @@ fn a_cancelled_task_is_overdue_on_time_though_its_issuer_has_just_rebooted_alone
 #[test]
 #[should_panic(expected = "its mirror still owes it")]
 fn a_mirror_that_restarts_lets_go_of_an_alert_that_was_cancelled_once_served() {
-    use embermesh_node::api::{Outcome::InDoubt, Read};
+    use embermesh_api::Outcome::InDoubt;
+    use embermesh_api::Read;
     let mut mesh = Harness::new(&[Post, Post, Sensor]);
     [1, 2].into_iter().for_each(|post| mesh.connect(post, 3));
     mesh.run_for(70.0);

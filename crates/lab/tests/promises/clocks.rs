@@ -3,8 +3,8 @@
 mod batteries;
 mod dates;
 
+use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_lab::faults::Action::{Kill, SetClock, Start, StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
 

@@ -6,11 +6,11 @@ mod last_disk;
 mod second_copies;
 mod urgent_cargo;
 
+use embermesh_api::{Entry, Outcome, Read, Reply, Request};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{Class, NodeId};
 use embermesh_lab::faults::Action::{Kill, StartApplication, StopApplication};
 use embermesh_lab::sim::{Harness, Options};
-use embermesh_node::api::{Entry, Outcome, Read, Reply, Request};
 use embermesh_store::SimDisk;
 
 use crate::*;

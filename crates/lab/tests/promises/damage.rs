@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::explore::{Case, FIRST_DAMAGE};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
 use embermesh_node::Tuning;
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_store::{Disk, LogStore, Store};
 
 use crate::*;

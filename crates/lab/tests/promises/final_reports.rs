@@ -1,11 +1,11 @@
 //! Nothing follows a final report but a delivered task's result, and what a node has forgotten is unknown.
 
+use embermesh_api::Outcome::{Delivered, Expired, Finished, InDoubt, Overdue};
+use embermesh_api::TaskResult;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{
     Kill, Pause, Restore, Resume, SetClock, Snapshot, Start, StartApplication, StopApplication,
 };
-use embermesh_node::api::Outcome::{Delivered, Expired, Finished, InDoubt, Overdue};
-use embermesh_node::api::TaskResult;
 
 use crate::bookings::{book, booked, try_once};
 use crate::*;
@@ -275,5 +275,5 @@ fn a_task_that_was_reported_expired_is_traced_so_while_its_device_has_yet_to_hea
     let [first, _] = [10.0, DAY_S].map(|lifetime_s| mesh.task(1, 2, lifetime_s));
     mesh.run_for(20.0);
     let Reply::Trace(trace) = mesh.call(1, Request::Trace(first)) else { panic!() };
-    assert_eq!((mesh.outcomes(first), trace.state), (vec![Expired], embermesh_node::status::State::Expired));
+    assert_eq!((mesh.outcomes(first), trace.state), (vec![Expired], embermesh_api::status::State::Expired));
 }

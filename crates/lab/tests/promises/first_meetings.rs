@@ -1,7 +1,7 @@
 //! What a node makes of its time off before it has ever met another.
 
+use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start};
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
 
@@ -125,7 +125,7 @@ fn time_off_on_a_clock_that_nobody_has_checked_leaves_nothing_new_in_doubt() {
 
 /// Node 1 accepts a reading of a day on a new disk, and is switched off. By the time it meets node 2 its clock shows two
 /// days more, because it was that much behind or off for that long.
-fn reading_of_a_first_start(was_behind: bool, is_set_while_off: bool) -> Vec<embermesh_node::api::Outcome> {
+fn reading_of_a_first_start(was_behind: bool, is_set_while_off: bool) -> Vec<embermesh_api::Outcome> {
     let mut mesh = pair();
     mesh.act(1, [Kill, SetClock { offset_s: if was_behind { -2.0 * DAY_S } else { 0.0 } }]);
     mesh.run_for(if was_behind { 2.0 * DAY_S } else { 0.0 });

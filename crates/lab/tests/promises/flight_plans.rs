@@ -1,8 +1,8 @@
 //! Plans steer copies, and a wrong one costs no message.
 
+use embermesh_api::{Refusal, Reply, Request, Visit};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::{Refusal, Reply, Request, Visit};
 
 use crate::{Field, POWER_CUT};
 

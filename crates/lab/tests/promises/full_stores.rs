@@ -8,10 +8,10 @@ mod passing_over;
 
 use std::collections::BTreeMap;
 
+use embermesh_api::{Outcome, Refusal, Request, TaskResult};
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
-use embermesh_node::api::{Outcome, Refusal, Request, TaskResult};
 
 use crate::*;
 

@@ -1,10 +1,10 @@
 //! No timer gives up a live task. Later ones wait, the issuer is told what they wait for, and cancelling that frees them.
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_api::Read;
+use embermesh_api::status::Trace;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_node::api::Read;
-use embermesh_node::status::Trace;
 
 use crate::*;
 

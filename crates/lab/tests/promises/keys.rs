@@ -1,8 +1,8 @@
 //! A key names one message, for an hour and on one disk.
 
+use embermesh_api::Accepted;
+use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::Accepted;
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
 

@@ -1,10 +1,10 @@
 //! An empty or old disk costs time, and never causes a wrong answer.
 
+use embermesh_api::Outcome::{Delivered, InDoubt, Overdue};
+use embermesh_api::Request;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, InDoubt, Overdue};
-use embermesh_node::api::Request;
 
 use crate::*;
 

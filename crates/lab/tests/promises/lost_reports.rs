@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use embermesh_node::api::{Outcome, TaskResult, Warning};
+use embermesh_api::{Outcome, TaskResult, Warning};
 
 use super::*;
 

@@ -1,12 +1,12 @@
 //! Tasks keep their order when the issuer, the device or both lose a disk.
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_api::Request;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{
     Erase, Kill, Restore, SetClock, Snapshot, Start, StartApplication, StopApplication,
 };
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_node::api::Request;
 
 use crate::holdups::release;
 use crate::*;
@@ -388,7 +388,7 @@ fn a_task_that_the_record_is_unsure_of_does_not_shut_out_an_earlier_one_of_which
         mesh.act(1, WIPE);
         mesh.act(2, WIPE);
         mesh.run_for(30.0);
-        let mut record = embermesh_node::api::Record::default();
+        let mut record = embermesh_api::Record::default();
         [brief].into_iter().chain(is_unsure.then_some(live)).for_each(|id| record.note_unsure(id, 1));
         mesh.call(2, Request::PresentRecord(Box::new(record)));
         mesh.call(1, Request::Cancel(brief));
@@ -419,7 +419,7 @@ fn a_task_that_was_lacked_and_has_ended_in_doubt_is_skipped_once() {
     let later = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 3, 20.0);
     mesh.meet(2, 3, 20.0);
-    let mut record = embermesh_node::api::Record { covers: Some(Duration::ZERO), ..Default::default() };
+    let mut record = embermesh_api::Record { covers: Some(Duration::ZERO), ..Default::default() };
     record.note_unsure(brief, 1);
     mesh.call(2, Request::PresentRecord(Box::new(record)));
     mesh.call(2, Request::SettleDoubt { had: vec![], lacks: vec![brief] });

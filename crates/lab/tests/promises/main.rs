@@ -36,10 +36,10 @@ mod unused_bookings;
 
 use std::time::Duration;
 
+use embermesh_api::{Accepted, Entry, Envelope, Refusal, Reply, Request, Submission};
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
-use embermesh_node::api::{Accepted, Entry, Envelope, Refusal, Reply, Request, Submission};
 
 const HOUR_S: f64 = 3600.0;
 const DAY_S: f64 = 86_400.0;

@@ -1,6 +1,6 @@
 //! A source that starts afresh for each message is never locked out, and no copy of an old one is delivered again.
 
-use embermesh_node::api::Outcome;
+use embermesh_api::Outcome;
 
 use super::*;
 

@@ -1,9 +1,9 @@
 //! A wrong clock around a restart does not leave in doubt what was accepted well after the loss.
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_api::Read;
 use embermesh_lab::faults::Action::{Kill, SetClock, Start};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_node::api::Read;
 
 use crate::*;
 

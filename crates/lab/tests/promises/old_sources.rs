@@ -1,10 +1,10 @@
 //! A source that has forgotten a final report never takes it back.
 
+use embermesh_api::Outcome::{Delivered, Expired, MayBeOutdated, Overdue};
+use embermesh_api::Warning;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, Expired, MayBeOutdated, Overdue};
-use embermesh_node::api::Warning;
 use embermesh_store::Disk;
 
 use crate::*;

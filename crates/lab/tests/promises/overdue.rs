@@ -1,7 +1,7 @@
 //! `overdue` comes when a lifetime ends, once, and to every reader.
 
-use embermesh_node::api::Outcome::{Expired, InDoubt, Overdue};
-use embermesh_node::api::{Read, Watch};
+use embermesh_api::Outcome::{Expired, InDoubt, Overdue};
+use embermesh_api::{Read, Watch};
 
 use crate::*;
 

@@ -1,9 +1,9 @@
 //! A source learns how each message ended, however slow the carrier and whatever the application has in hand.
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_api::{Page, Position, Read};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::StopApplication;
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_node::api::{Page, Position, Read};
 
 use crate::*;
 

@@ -3,7 +3,7 @@
 mod ahead;
 mod positions;
 
-use embermesh_node::api::{Claim, Outcome, Page, Position, Read, Reader, Sighting, Vantage, View, Watch};
+use embermesh_api::{Claim, Outcome, Page, Position, Read, Reader, Sighting, Vantage, View, Watch};
 
 use super::*;
 

@@ -1,8 +1,8 @@
 //! The application's record is the ledger's second copy.
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt};
+use embermesh_api::Record;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt};
-use embermesh_node::api::Record;
 
 use crate::bookings::{booked, try_once};
 use crate::*;
@@ -181,7 +181,7 @@ fn a_record_does_not_take_a_later_starts_unread_task_for_the_last_that_ran() {
     let mut mesh = Harness::new(&[Post, Sensor, Drone]);
     mesh.act(2, [Action::StopApplication]);
     let read = |mesh: &mut Harness, from, max_entries| {
-        let read = embermesh_node::api::Read { from, max_entries, wait: Duration::from_secs(1) };
+        let read = embermesh_api::Read { from, max_entries, wait: Duration::from_secs(1) };
         let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
         page
     };

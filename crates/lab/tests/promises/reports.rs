@@ -1,11 +1,11 @@
 //! Every message ends in a report, and every report is true.
 
+use embermesh_api::Outcome::{Delivered, Expired, Finished, Overdue};
+use embermesh_api::{Refusal, Reply, Request, TaskResult};
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, Expired, Finished, Overdue};
-use embermesh_node::api::{Refusal, Reply, Request, TaskResult};
 
 use crate::*;
 

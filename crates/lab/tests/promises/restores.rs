@@ -2,10 +2,10 @@
 
 mod search;
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_api::{Page, Position, Read, Reader, Record, TaskResult};
 use embermesh_bundle::FlowId;
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_node::api::{Page, Position, Read, Reader, Record, TaskResult};
 
 use super::*;
 

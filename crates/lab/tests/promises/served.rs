@@ -1,6 +1,6 @@
 //! What has once been served is never reported expired, and never starts late.
 
-use embermesh_node::api::{Claim, Outcome, Page, Position, Read, Reader};
+use embermesh_api::{Claim, Outcome, Page, Position, Read, Reader};
 
 use super::*;
 
@@ -292,7 +292,7 @@ fn a_restored_disk_lists_no_task_before_its_first_read() {
 fn what_the_owner_has_seen_by_watching_does_not_expire_after_a_crash() {
     let (mut mesh, tasks) = two_tasks();
     let from = read(&mut mesh, None, 0).next;
-    let watch = embermesh_node::api::Watch { from: None, max_entries: 10, wait: Duration::ZERO };
+    let watch = embermesh_api::Watch { from: None, max_entries: 10, wait: Duration::ZERO };
     let Reply::InboxView(view) = mesh.call(2, Request::WatchInbox(watch)) else { panic!() };
     assert_eq!(view.items.len(), 2);
     mesh.run_for(1.0);

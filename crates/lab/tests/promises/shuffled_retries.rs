@@ -1,8 +1,8 @@
 //! The search's applications retry at once. This one retries any earlier task at any time, between lost disks.
 
+use embermesh_api::Outcome::{Delivered, Expired};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
-use embermesh_node::api::Outcome::{Delivered, Expired};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -1,8 +1,8 @@
 //! What the audit found when a lost disk was followed by slow disks and a backlog.
 
+use embermesh_api::Outcome::{Delivered, Expired};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired};
 
 use crate::*;
 

@@ -1,9 +1,9 @@
 //! Only one issuer's tasks wait for each other, and nothing is served after its lifetime.
 
+use embermesh_api::Outcome::{Delivered, Expired};
+use embermesh_api::{Read, Record};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start, StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired};
-use embermesh_node::api::{Read, Record};
 use embermesh_store::{LogStore, Store};
 
 use crate::*;

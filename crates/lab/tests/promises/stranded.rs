@@ -1,8 +1,8 @@
 //! A destination that has lost its disk can be left with part of a message, or none, and nobody sending the rest.
 
+use embermesh_api::Outcome::{Delivered, InDoubt};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, InDoubt};
 
 use crate::*;
 

@@ -1,11 +1,11 @@
 //! Tasks run in the order issued, and past a gap only once it is closed for good.
 
+use embermesh_api::Outcome::{Delivered, Expired};
+use embermesh_api::{Refusal, Reply, Request};
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Start};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, Expired};
-use embermesh_node::api::{Refusal, Reply, Request};
 
 use crate::*;
 

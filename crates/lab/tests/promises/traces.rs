@@ -1,7 +1,7 @@
 //! `trace` says that another node has a message only on that node's word.
 
-use embermesh_node::api::{Reply, Request};
-use embermesh_node::status::State;
+use embermesh_api::status::State;
+use embermesh_api::{Reply, Request};
 
 use crate::*;
 

@@ -7,9 +7,9 @@ mod flapping;
 mod random;
 mod routes;
 
+use embermesh_api::Outcome;
 use embermesh_bundle::{Class, MessageId};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome;
 
 const DAY_S: f64 = 86_400.0;
 const POST: u32 = 1;

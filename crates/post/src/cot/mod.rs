@@ -250,8 +250,8 @@ fn xml_text(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use embermesh_api::Delivery;
     use embermesh_daemon::fleet::{Member, Position};
-    use embermesh_node::api::Delivery;
 
     use super::*;
 

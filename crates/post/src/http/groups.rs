@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
+use embermesh_api::Booking;
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_client::json::{Done, Problem};
 use embermesh_daemon::http::{Failure, Json, Path};
-use embermesh_node::api::Booking;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

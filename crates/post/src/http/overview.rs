@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use embermesh_api::status::Status;
 use embermesh_bundle::{MessageId, NodeId, Role};
 use embermesh_client::json::Seconds;
 use embermesh_daemon::http::{Json, Query};
-use embermesh_node::status::Status;
 use serde::{Deserialize, Serialize};
 
 use super::alerts::AlertView;

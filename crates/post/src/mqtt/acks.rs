@@ -296,7 +296,7 @@ impl Awaited {
 
 #[cfg(test)]
 mod tests {
-    use embermesh_node::api::{Delivery, Entry, Outcome, Report};
+    use embermesh_api::{Delivery, Entry, Outcome, Report};
     use serde_json::{Value, json};
 
     use super::*;

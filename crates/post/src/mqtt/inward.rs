@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use embermesh_api::Submission;
 use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
-use embermesh_node::api::Submission;
 use futures_util::FutureExt;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;

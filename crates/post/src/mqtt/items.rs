@@ -3,9 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
+use embermesh_api::{Delivery, Entry, Position, Report};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::json::{self, Base64};
-use embermesh_node::api::{Delivery, Entry, Position, Report};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 

@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::{Delivery, Elapsed, Reply, Request, Timer};
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{Delivery, Elapsed, Reply, Request, Timer};
 use embermesh_store::{FolderDisk, LogStore, RecordId, Store};
 use serde::Deserialize;
 use tokio::task::spawn_blocking;

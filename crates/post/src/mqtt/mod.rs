@@ -24,8 +24,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::{Reply, Request};
 use embermesh_client::Recorder;
-use embermesh_node::api::{Reply, Request};
 use embermesh_trust::Credentials;
 use rumqttc::v5::mqttbytes::QoS;
 use serde::Serialize;

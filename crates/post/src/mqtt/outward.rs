@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api as api;
+use embermesh_api::{Claim, Delivery, Entry, Position, Read, Reply, Request, Vantage, View, Watch};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_client::{Lookout, Recorder};
-use embermesh_node::api::{self, Claim, Delivery, Entry, Position, Read, Reply, Request, Vantage, View, Watch};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::{MAX_INLINE_BYTES, Reply, Request};
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{MAX_INLINE_BYTES, Reply, Request};
 use tokio::time::{Instant, timeout_at};
 
 use super::acks::{Acks, Standing};

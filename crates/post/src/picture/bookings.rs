@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_node::api::Booking;
+use embermesh_api::Booking;
 
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use embermesh_api::{MAX_LIFETIME, Refusal};
 use embermesh_bundle::{MessageId, NodeId};
-use embermesh_node::api::{MAX_LIFETIME, Refusal};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;

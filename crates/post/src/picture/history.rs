@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embermesh_node::status::Status;
+use embermesh_api::status::Status;
 use serde::Serialize;
 
 use crate::clock::Moment;

@@ -11,9 +11,9 @@ pub mod nodes;
 pub mod tasks;
 
 use anyhow::Result;
+use embermesh_api::{Delivery, Outcome, Position, Report, Vantage};
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::Member;
-use embermesh_node::api::{Delivery, Outcome, Position, Report, Vantage};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::{Delivery, Health, Revocation};
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::{Member, Position};
-use embermesh_node::api::{Delivery, Health, Revocation};
 use serde::{Deserialize, Serialize};
 
 use super::Excerpt;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::status;
+use embermesh_api::status::Trace;
+use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{Outcome, Report, Warning};
-use embermesh_node::status::{self, Trace};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -258,7 +259,7 @@ impl Tasks {
 
 #[cfg(test)]
 mod tests {
-    use embermesh_node::api::TaskResult;
+    use embermesh_api::TaskResult;
 
     use super::*;
 

@@ -8,11 +8,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use embermesh_api::status::Holding;
 use embermesh_bundle::NodeId;
 use embermesh_daemon::enrol::create_empty_folder;
 use embermesh_daemon::settings::Settings;
 use embermesh_lab::faults::Action;
-use embermesh_node::status::Holding;
 use embermesh_store::{FolderDisk, LogStore};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};

@@ -16,8 +16,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use embermesh_api::status::Holding;
 use embermesh_lab::faults::Action;
-use embermesh_node::status::Holding;
 use embermesh_workload::Node;
 use parking_lot::Mutex;
 

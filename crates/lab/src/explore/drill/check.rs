@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use embermesh_api::{Entry, Outcome};
 use embermesh_bundle::NodeId;
-use embermesh_node::api::{Entry, Outcome};
 use embermesh_post::orders::Desk;
 use embermesh_post::picture::groups::{OrderState, combine};
 use embermesh_post::picture::tasks::{Counts, TaskState};

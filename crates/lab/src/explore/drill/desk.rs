@@ -6,10 +6,10 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
 
+use embermesh_api::{Reply, Request, RequestId};
 use embermesh_bundle::NodeId;
 use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
-use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_post::Calls;
 use embermesh_post::clock::Moment;
 use embermesh_post::orders::Desk;

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use embermesh_api::{Entry, Record, Reply, Request, RequestId, TaskResult};
 use embermesh_bundle::{MessageId, NodeId};
-use embermesh_node::api::{Entry, Record, Reply, Request, RequestId, TaskResult};
 
 use crate::sim::Harness;
 

@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use embermesh_api::{Booking, Envelope, Intent, Refusal, Reply, Request, Submission};
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{Booking, Envelope, Intent, Refusal, Reply, Request, Submission};
 use embermesh_post::orders::{self, Desk};
 
 use super::Order;

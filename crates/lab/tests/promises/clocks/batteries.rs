@@ -1,7 +1,7 @@
 //! A clock with no battery stands still while its board is off, so it vouches for no time off.
 
+use embermesh_api::Outcome::{Delivered, Expired};
 use embermesh_lab::faults::Action::{Kill, SetClock, Start, StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired};
 
 use crate::*;
 

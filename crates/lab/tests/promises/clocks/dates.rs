@@ -1,7 +1,7 @@
 //! A sealed date guards against a relay's lies. Where it is wrong, it must hold back as little as it can.
 
+use embermesh_api::Outcome::Delivered;
 use embermesh_lab::faults::Action::{Erase, Kill, SetClock, Start};
-use embermesh_node::api::Outcome::Delivered;
 
 use crate::*;
 

@@ -1,7 +1,7 @@
 //! A carrier brings receipts back, however long it takes and whether or not it is switched off on the way.
 
+use embermesh_api::Outcome;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
-use embermesh_node::api::Outcome;
 
 use crate::*;
 

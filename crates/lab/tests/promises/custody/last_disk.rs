@@ -1,8 +1,8 @@
 //! What waits unread at its destination gets a new second disk when its last other holder is lost.
 
+use embermesh_api::{Outcome, Read};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Erase, Kill, Start, StartApplication, StopApplication};
-use embermesh_node::api::{Outcome, Read};
 
 use crate::*;
 

@@ -1,8 +1,8 @@
 //! Two disks means two whole copies, whatever becomes of the first neighbour or of the source.
 
+use embermesh_api::status::{State, Trace};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_lab::faults::Action::Kill;
-use embermesh_node::status::{State, Trace};
 
 use crate::*;
 

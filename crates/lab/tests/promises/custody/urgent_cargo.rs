@@ -1,7 +1,7 @@
 //! Tasks, and what is said about them, board a carrier whatever it holds and however many came before it.
 
+use embermesh_api::{Outcome, TaskResult};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
-use embermesh_node::api::{Outcome, TaskResult};
 
 use crate::*;
 

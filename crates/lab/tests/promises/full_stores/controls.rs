@@ -1,8 +1,8 @@
 //! Results, cancellations and lodged reports leave room for what matters more.
 
+use embermesh_api::TaskResult;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::StopApplication;
-use embermesh_node::api::TaskResult;
 
 use super::batch;
 use crate::*;

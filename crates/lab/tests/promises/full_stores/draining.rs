@@ -1,8 +1,8 @@
 //! Freeing room never needs room.
 
+use embermesh_api::{Outcome, Read};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
-use embermesh_node::api::{Outcome, Read};
 use embermesh_store::Disk;
 
 use super::{all_end_as, batch};

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use embermesh_api::Outcome;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
-use embermesh_node::api::Outcome;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

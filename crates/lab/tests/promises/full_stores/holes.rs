@@ -1,8 +1,8 @@
 //! Outcomes that alternate fill a small destination's ledger with holes. They must not stop the flow.
 
+use embermesh_api::Outcome;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
-use embermesh_node::api::Outcome;
 
 use super::{all_end_as, batch};
 use crate::*;

@@ -1,8 +1,8 @@
 //! An owner lets the head of its inbox wait, and acknowledges what follows by id.
 
+use embermesh_api::Outcome::{Delivered, Expired, InDoubt};
+use embermesh_api::Record;
 use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt};
-use embermesh_node::api::Record;
 
 use super::*;
 

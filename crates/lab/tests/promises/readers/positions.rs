@@ -1,6 +1,6 @@
 //! A position shows a lost disk only when one was lost, and acknowledges only in its own log.
 
-use embermesh_node::api::Read;
+use embermesh_api::Read;
 
 use super::*;
 
@@ -8,7 +8,7 @@ fn reports(mesh: &mut Harness, node: u32, from: Option<Position>) -> Reply {
     mesh.call(node, Request::ReadReports(Read { from, max_entries: 10, wait: Duration::ZERO }))
 }
 
-fn waiting_read(mesh: &mut Harness, from: Option<Position>) -> embermesh_node::api::RequestId {
+fn waiting_read(mesh: &mut Harness, from: Option<Position>) -> embermesh_api::RequestId {
     let read = Read { from, max_entries: 10, wait: Duration::from_secs(30) };
     mesh.mesh().request(NodeId(1), Request::ReadInbox(read)).unwrap()
 }
@@ -112,8 +112,7 @@ fn a_question_waits_for_the_record_that_the_first_page_asks_for() {
     let mut mesh = unread_post();
     let id = mesh.reading(2, 1, 100.0);
     mesh.run_for(30.0);
-    let (page, mut record) =
-        (read_as(&mut mesh, "", Claim::Own, None).unwrap(), embermesh_node::api::Record::default());
+    let (page, mut record) = (read_as(&mut mesh, "", Claim::Own, None).unwrap(), embermesh_api::Record::default());
     record.note(&page.items[0].0);
     mesh.cut(1, 2);
     mesh.run_for(200.0);
