@@ -3,6 +3,8 @@
 //!
 //! The fleet key comes first in it (`psk0`), so an outsider learns no identity and costs no Diffie-Hellman.
 
+use std::collections::BTreeMap;
+
 use embermesh_bundle::{NodeId, Reader, Wire, wire_struct};
 use embermesh_trust::{Certificate, Credentials};
 use rand::{Rng, RngCore, SeedableRng};
@@ -53,6 +55,8 @@ pub struct Identity {
     pub party: Party,
     repertoire: Repertoire,
     secrets: ChaCha20Rng,
+    /// The highest generation of each node that is revoked.
+    banned: BTreeMap<NodeId, u16>,
 }
 
 /// An offer that awaits its answer.
@@ -72,7 +76,21 @@ pub struct Answer {
 impl Identity {
     pub fn new(credentials: Credentials, mut secrets: ChaCha20Rng) -> Self {
         let party = Party { node: credentials.certificate().node, incarnation: secrets.random() };
-        Self { credentials, party, repertoire: Repertoire::OWN, secrets }
+        Self { credentials, party, repertoire: Repertoire::OWN, secrets, banned: BTreeMap::new() }
+    }
+
+    /// The same start of the same node, for another radio.
+    pub fn twin(&self, secrets: ChaCha20Rng) -> Self {
+        Self { party: self.party, ..Self::new(self.credentials.clone(), secrets) }
+    }
+
+    pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
+        let banned = self.banned.entry(node).or_default();
+        *banned = up_to_generation.max(*banned);
+    }
+
+    pub fn refuses(&self, session: &Session) -> bool {
+        self.banned.get(&session.certificate.node).is_some_and(|up_to| session.certificate.generation <= *up_to)
     }
 
     pub fn offer(&mut self, peer: Party) -> Offer {

@@ -52,6 +52,11 @@ impl Session {
         Self { certificate, dialect, incarnation, meeting: 0, send_key, receive_key }
     }
 
+    /// Moves on to the next meeting. A meeting's number must never be used again under the same keys.
+    pub fn into_next(self) -> Option<Self> {
+        Some(Self { meeting: self.meeting.checked_add(1)?, ..self })
+    }
+
     /// Encrypts what follows the header, and appends the tag.
     pub fn seal(&self, number: u64, header_bytes: usize, frame: &mut Vec<u8>) {
         let (header, body) = frame.split_at_mut(header_bytes);

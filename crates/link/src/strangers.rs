@@ -5,10 +5,9 @@ use std::mem::discriminant;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Reader};
 
-use crate::peer::Route;
-use crate::wire::{Call, Incarnation, VERSION};
+use crate::wire::{CallSeal, Incarnation, MODEM_VERSION, VERSION, call_version};
 
 /// One odd call may be noise, or have been overtaken by its sender's restart.
 const LEAST_CALLS: u32 = 3;
@@ -38,6 +37,9 @@ impl fmt::Display for Oddity {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
             Self::OtherFleet => write!(f, "a neighbour was enrolled in another fleet"),
+            Self::OtherVersion { node, version: VERSION | MODEM_VERSION } => {
+                write!(f, "only one of this node and node {node} takes their radio for a modem: check the settings")
+            }
             Self::OtherVersion { node, version } => {
                 let older = if version < VERSION { "that node" } else { "this node" };
                 write!(f, "node {node} speaks wire version {version}, not {VERSION}: upgrade {older}")
@@ -62,7 +64,7 @@ pub struct Stranger {
 pub struct Strangers(Vec<Stranger>);
 
 impl Strangers {
-    pub fn note(&mut self, now: Instant, Route { address, .. }: Route, oddity: Oddity) {
+    pub fn note(&mut self, now: Instant, address: SocketAddr, oddity: Oddity) {
         self.0.retain(|one| now - one.heard_at < REMEMBERED_FOR);
         let is_same =
             |one: &&mut Stranger| one.oddity == oddity && (oddity != Oddity::OtherFleet || one.address == address);
@@ -76,6 +78,25 @@ impl Strangers {
         {
             self.0.push(Stranger { oddity, address, heard_at: now, calls: 1 });
         }
+    }
+
+    /// Returns the body of a call that `seal` opens. The sender of any other call is noted.
+    pub fn open_call<'a>(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        seal: &CallSeal,
+        datagram: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        let version = call_version(*datagram.first()?)?;
+        let is_ours = version == seal.version();
+        let oddity = match if is_ours { seal.open(datagram) } else { seal.with_version(version).open(datagram) } {
+            Some(body) if is_ours => return Some(body),
+            Some(body) => Oddity::OtherVersion { node: Reader::new(body).get().ok()?, version },
+            None => Oddity::OtherFleet,
+        };
+        self.note(now, from, oddity);
+        None
     }
 
     pub fn forget(&mut self, oddity: Oddity) {
@@ -93,10 +114,10 @@ pub struct Starts([(Incarnation, u32); 2]);
 
 impl Starts {
     /// Whether this is a new call from a start that another had followed. After a true restart the old one is silent.
-    pub fn runs_twice(&mut self, call: &Call) -> bool {
-        let ([latest, former], heard) = (self.0, (call.incarnation, call.counter));
-        let is_former = call.incarnation == former.0;
-        if call.incarnation == latest.0 {
+    pub fn runs_twice(&mut self, incarnation: Incarnation, counter: u32) -> bool {
+        let ([latest, former], heard) = (self.0, (incarnation, counter));
+        let is_former = incarnation == former.0;
+        if incarnation == latest.0 {
             self.0[0] = heard.max(latest);
         } else if !is_former || heard > former {
             self.0 = [heard, latest];

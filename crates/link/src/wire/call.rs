@@ -16,6 +16,8 @@ pub const CALL_BYTES: usize = 14;
 /// The largest [`Level`] that fits in six bits, 960. A crowd slows its neighbours' beacons, so that bounds a lie too.
 const LARGEST_CROWD: u8 = 0x3f;
 const SEAL_BYTES: usize = 4;
+/// How long a call's counter shuts out lower ones. Any holder of the fleet key can forge one, so not for ever.
+pub const COUNTER_LIFE: Duration = Duration::from_secs(60);
 
 /// Names one start of a node. Sessions do not outlive it.
 pub type Incarnation = [u8; 3];
@@ -56,7 +58,7 @@ pub enum Intent {
     Closed,
 }
 
-const ROLES: [Role; 4] = [Role::Sensor, Role::Drone, Role::Truck, Role::Post];
+pub const ROLES: [Role; 4] = [Role::Sensor, Role::Drone, Role::Truck, Role::Post];
 const HELLO: u16 = 4;
 const INTENTS: [Intent; 3] = [Intent::Open, Intent::Close, Intent::Closed];
 
@@ -118,6 +120,10 @@ impl Level {
         Self((8 * shift + count.div_ceil(1 << shift)) as u8)
     }
 
+    pub fn tenths(span: Duration) -> Self {
+        Self::at_least(u32::try_from(span.as_millis().div_ceil(100)).unwrap_or(u32::MAX))
+    }
+
     pub fn get(self) -> u32 {
         match u32::from(self.0 & 0x7f) {
             exact @ ..8 => exact,
@@ -131,6 +137,7 @@ impl Level {
 /// A cipher with a nonce and a full tag would more than double a beacon. A forged call can only cause a greeting.
 pub struct CallSeal {
     first: u8,
+    fleet_key: [u8; 32],
     tag_key: [u8; 32],
     mask_key: [u8; 32],
 }
@@ -139,7 +146,20 @@ impl CallSeal {
     pub fn new(fleet_key: &[u8; 32], version: u8) -> Self {
         let first = version << 2;
         let derive = |context| blake3::derive_key(context, &[&fleet_key[..], &[first]].concat());
-        Self { first, tag_key: derive("embermesh link call tag"), mask_key: derive("embermesh link call mask") }
+        Self {
+            first,
+            fleet_key: *fleet_key,
+            tag_key: derive("embermesh link call tag"),
+            mask_key: derive("embermesh link call mask"),
+        }
+    }
+
+    pub fn version(&self) -> u8 {
+        self.first >> 2
+    }
+
+    pub fn with_version(&self, version: u8) -> Self {
+        Self::new(&self.fleet_key, version)
     }
 
     pub fn seal(&self, body: &[u8]) -> Vec<u8> {

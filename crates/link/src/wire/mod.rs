@@ -8,12 +8,14 @@ mod number;
 mod tests;
 
 pub use ack::{Ack, Detail, Pair, Runs};
-pub use call::{CALL_BYTES, Call, CallSeal, Incarnation, Intent, Level, Proof, Purpose};
+pub use call::{CALL_BYTES, COUNTER_LIFE, Call, CallSeal, Incarnation, Intent, Level, Proof, Purpose, ROLES};
 pub use frame::{AckForm, FRAME_OVERHEAD, Flags, Frame, Header, Reply, Segment, TAG_BYTES};
 pub use number::Truncated;
 
 /// The oldest version that this build speaks, in which it calls and shakes hands. The handshake may agree on a later one.
 pub const VERSION: u8 = 2;
+/// What a modem's calls bear in its place. Their layout is another, so the two kinds of radio cannot meet.
+pub const MODEM_VERSION: u8 = 8;
 
 pub const HANDSHAKE_OFFER: u8 = VERSION << 2 | 1;
 pub const HANDSHAKE_ANSWER: u8 = VERSION << 2 | 2;

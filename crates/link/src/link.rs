@@ -1,0 +1,284 @@
+//! The link layer of one node: its IP radios and its modems, with one meeting for each neighbour.
+//!
+//! The IP radios rank first, and then the modems by their rates. When a neighbour is met on a better one, the meeting on
+//! the worse one ends. Both ends rank alike, so each sees that meeting end before it sees anything of the next.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_trust::Credentials;
+
+use crate::broadcast::Bulletin;
+use crate::ip::IpLink;
+use crate::modem::Modem;
+use crate::wire::FRAME_OVERHEAD;
+use crate::{
+    Air, Broadcast, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec, Stranger,
+    Transmit,
+};
+
+/// A radio's place among those of its kind.
+#[derive(Clone, Copy)]
+enum Place {
+    Ip(usize),
+    Modem(usize),
+}
+
+/// See the [crate's documentation](crate) for the order of calls.
+pub struct Link {
+    ip: IpLink,
+    /// The caller's number for each IP radio.
+    ip_radios: Vec<usize>,
+    /// The best first.
+    modems: Vec<Modem>,
+    /// By the caller's number.
+    places: Vec<Place>,
+    events: VecDeque<Event>,
+}
+
+impl Link {
+    /// `seed` must be secret, and fresh for each start: session keys come from it.
+    pub fn new(credentials: Credentials, radios: &[RadioSpec], now: Instant, seed: [u8; 32]) -> Self {
+        let (mut modems, ips): (Vec<_>, Vec<_>) = radios.iter().copied().enumerate().partition(|(_, it)| it.is_modem());
+        modems.sort_by_key(|(_, spec)| std::cmp::Reverse((spec.rate_bps, spec.mtu)));
+        let mut places = vec![Place::Ip(0); radios.len()];
+        ips.iter().enumerate().for_each(|(place, (radio, _))| places[*radio] = Place::Ip(place));
+        modems.iter().enumerate().for_each(|(place, (radio, _))| places[*radio] = Place::Modem(place));
+        let ip = IpLink::new(credentials, &ips, now, seed);
+        Self {
+            modems: modems.into_iter().map(|(radio, spec)| Modem::new(&ip.identity, radio, spec, now, seed)).collect(),
+            ip,
+            ip_radios: ips.into_iter().map(|(radio, _)| radio).collect(),
+            places,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
+    pub fn handle_datagram(&mut self, now: Instant, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
+        match self.places.get(radio) {
+            Some(&Place::Ip(place)) => self.ip.handle_datagram(now, place, from, datagram),
+            Some(&Place::Modem(place)) => self.modems[place].handle_datagram(now, from, datagram),
+            None => {}
+        }
+        self.gather_events();
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        // A node runs for months, and would keep the room of its worst burst.
+        self.events.shrink_to(16);
+        self.ip.handle_timeout(now);
+        self.modems.iter_mut().for_each(|modem| modem.handle_timeout(now));
+        self.gather_events();
+    }
+
+    /// Counts the airtime of a broadcast that went as several datagrams, and spaces the next ones to suit.
+    pub fn handle_copies(&mut self, radio: usize, datagram_bytes: usize, copies: Copies) {
+        if let Place::Ip(place) = self.places[radio] {
+            self.ip.handle_copies(place, datagram_bytes, copies);
+        }
+    }
+
+    /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
+    pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
+        for modem in &mut self.modems {
+            if modem.poll_transmit(now, [Instant::ZERO; 2], source, out) {
+                return Some(Transmit { radio: modem.radio, to: None });
+            }
+        }
+        let Transmit { radio, to } = self.ip.poll_transmit(now, source, out)?;
+        Some(Transmit { radio: self.ip_radios[radio], to })
+    }
+
+    /// When to call [`Self::handle_timeout`] and poll again. `None` only without radios.
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline([Instant::ZERO; 2]));
+        modems.chain(self.ip.poll_deadline()).min()
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Drain it after [`Self::handle_datagram`].
+    pub fn poll_broadcast(&mut self) -> Option<Broadcast> {
+        (0..self.places.len()).find_map(|radio| self.bulletin(radio).heard.pop_front())
+    }
+
+    /// Says that [`Outbound::pull`] may have a record. Outside a meeting it does nothing.
+    pub fn wake(&mut self, peer: NodeId, lane: Lane) {
+        self.ip.wake(peer, lane);
+        self.modems.iter_mut().for_each(|modem| modem.wake_by(peer, lane, Instant::ZERO));
+    }
+
+    /// The same, for records that may wait until `by` for a ride. The lane is pulled as soon as any frame goes to that
+    /// peer, be it a bare acknowledgement. Of several times, the earliest holds.
+    pub fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
+        self.ip.wake_by(peer, lane, by);
+        self.modems.iter_mut().for_each(|modem| modem.wake_by(peer, lane, by));
+    }
+
+    /// Says that [`Outbound::pull_broadcast`] may have records. They ride in the radio's next beacon, which goes early
+    /// if that is after `by`. It can still be late, since the broadcasts in earshot keep to a quarter of the air.
+    pub fn wake_broadcast(&mut self, radio: usize, by: Instant) {
+        self.bulletin(radio).wake_by(by);
+    }
+
+    /// A watched peer is probed sooner when it falls silent. The watch ends with the meeting.
+    pub fn watch(&mut self, peer: NodeId, watched: bool) {
+        self.ip.watch(peer, watched);
+        self.modems.iter_mut().for_each(|modem| modem.watch(peer, watched));
+    }
+
+    /// A wanted peer is called whenever it is heard outside a meeting. Any peer that calls is met, wanted or not.
+    pub fn want(&mut self, peer: NodeId, wanted: bool) {
+        self.ip.want(peer, wanted);
+        self.modems.iter_mut().for_each(|modem| modem.want(peer, wanted));
+    }
+
+    /// Ends a meeting without waiting any longer for the peer. If either wants another, it begins when they hear each other.
+    pub fn abandon(&mut self, peer: NodeId) {
+        self.ip.abandon(peer);
+        self.modems.iter_mut().for_each(|modem| modem.end_meeting(peer));
+        self.gather_events();
+    }
+
+    /// Ends a meeting that neither end has a use for, and tells the peer.
+    pub fn close(&mut self, peer: NodeId) {
+        self.ip.close(peer);
+        self.modems.iter_mut().for_each(|modem| modem.close(peer));
+        self.gather_events();
+    }
+
+    /// Ends any meeting with a revoked node, and refuses its certificates up to this generation from now on.
+    pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
+        self.ip.ban(node, up_to_generation);
+        self.modems.iter_mut().for_each(|modem| modem.ban(node, up_to_generation));
+        self.gather_events();
+    }
+
+    /// Everybody who has been heard lately, once for each radio.
+    pub fn earshot(&self) -> impl Iterator<Item = Heard<'_>> {
+        self.ip.earshot().chain(self.modems.iter().flat_map(Modem::earshot))
+    }
+
+    /// Whether some radio hears too many to meet them all.
+    pub fn hears_a_crowd(&self) -> bool {
+        self.ip.hears_a_crowd() || self.modems.iter().any(Modem::has_bystanders)
+    }
+
+    /// How many nodes contend with this one for the fullest of its channels that have shown themselves to be shared.
+    pub fn contenders(&self) -> u32 {
+        self.modems.iter().map(Modem::contenders).fold(self.ip.contenders(), u32::max)
+    }
+
+    /// Whether anybody new or long silent, or a new banner, has been heard since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        self.modems.iter_mut().fold(self.ip.take_news(), |any, modem| modem.take_news() | any)
+    }
+
+    /// When a peer came into earshot, which may be long before it was met.
+    pub fn heard_since(&self, peer: NodeId) -> Option<Instant> {
+        self.modems.iter().filter_map(|modem| modem.heard_since(peer)).chain(self.ip.heard_since(peer)).min()
+    }
+
+    /// Has [`Self::heard_since`] say that a peer was there all along.
+    pub fn take_for_resident(&mut self, peer: NodeId) {
+        self.ip.take_for_resident(peer);
+        self.modems.iter_mut().for_each(|modem| modem.take_for_resident(peer));
+    }
+
+    pub fn last_beacon(&self, peer: NodeId) -> Option<Instant> {
+        self.modems.iter().filter_map(|modem| modem.last_beacon(peer)).chain(self.ip.last_beacon(peer)).max()
+    }
+
+    /// Nothing that `peer` says in the present meeting is older than this. Under loss it can be up long before this end is.
+    pub fn opened_at(&self, peer: NodeId) -> Option<Instant> {
+        self.modems.iter().find_map(|modem| modem.opened_at(peer)).or_else(|| self.ip.opened_at(peer))
+    }
+
+    /// What was agreed with a peer at the handshake. It is known from `Up` on.
+    pub fn dialect(&self, peer: NodeId) -> Option<Dialect> {
+        self.modems.iter().find_map(|modem| modem.dialect(peer)).or_else(|| self.ip.dialect(peer))
+    }
+
+    /// Those heard in the last few minutes with whom no sound meeting is possible.
+    pub fn strangers(&self, now: Instant) -> impl Iterator<Item = &Stranger> {
+        self.ip.strangers.recent(now).chain(self.modems.iter().flat_map(move |modem| modem.strangers.recent(now)))
+    }
+
+    pub fn radio_reports(&self, now: Instant) -> impl Iterator<Item = RadioReport> {
+        (0..self.places.len()).map(move |radio| self.radio_report(radio, now))
+    }
+
+    /// Of the radio on which the meeting with `peer` sends.
+    pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
+        let on_ip = || self.ip.link_report(peer).map(|it| LinkReport { radio: self.ip_radios[it.radio], ..it });
+        self.modems.iter().find_map(|modem| modem.link_report(peer)).or_else(on_ip)
+    }
+
+    pub fn air(&self, radio: usize, now: Instant) -> Air {
+        let (channel, is_modem) = match self.places[radio] {
+            Place::Ip(place) => (self.ip.channel(place), false),
+            Place::Modem(place) => (self.modems[place].channel(), true),
+        };
+        let RadioReport { load, pace, .. } = self.radio_report(radio, now);
+        Air {
+            radio,
+            is_modem,
+            frame: Duration::from_nanos(channel.frame),
+            frame_bytes: channel.frame_bytes,
+            bare_frame: Duration::from_nanos(channel.airtime(FRAME_OVERHEAD)),
+            free: ((1.0 - load) * pace).clamp(0.0, 1.0),
+        }
+    }
+
+    /// Of the radio on which the meeting with `peer` sends.
+    pub fn air_to(&self, peer: NodeId, now: Instant) -> Option<Air> {
+        Some(self.air(self.link_report(peer)?.radio, now))
+    }
+
+    fn radio_report(&self, radio: usize, now: Instant) -> RadioReport {
+        match self.places[radio] {
+            Place::Ip(place) => self.ip.report(place, now),
+            Place::Modem(place) => self.modems[place].report(now),
+        }
+    }
+
+    fn bulletin(&mut self, radio: usize) -> &mut Bulletin {
+        match self.places[radio] {
+            Place::Ip(place) => &mut self.ip.bulletins[place],
+            Place::Modem(place) => &mut self.modems[place].bulletin,
+        }
+    }
+
+    fn gather_events(&mut self) {
+        while let Some(event) = self.ip.events.pop_front() {
+            self.pass_on(event, 0);
+        }
+        (0..self.modems.len()).for_each(|place| self.gather_from_modem(place));
+    }
+
+    fn gather_from_modem(&mut self, place: usize) {
+        while let Some(event) = self.modems[place].events.pop_front() {
+            self.pass_on(event, place + 1);
+        }
+    }
+
+    /// The modems from `first_worse` on make way for a meeting before the caller hears of it.
+    fn pass_on(&mut self, event: Event, first_worse: usize) {
+        if let Event::Up { peer, .. } | Event::Down { peer } = event {
+            for place in first_worse..self.modems.len() {
+                self.modems[place].set_elsewhere(peer, matches!(event, Event::Up { .. }));
+                self.gather_from_modem(place);
+            }
+        }
+        self.events.push_back(event);
+    }
+}

@@ -1,0 +1,109 @@
+//! When one modem beacons. As in Trickle (RFC 6206), the pause doubles while nothing changes.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Role};
+use rand::Rng;
+
+use super::access::Access;
+use super::wire::CALL_BYTES;
+
+/// Routes grow from the posts, so a sensor that has just started listens for up to so many frames before it speaks.
+const MUTE: f32 = 96.0;
+/// News is told within so many frames, and the pause after it is so many.
+const NEWS_WITHIN: f32 = 6.0;
+const FIRST_PAUSE: f32 = 24.0;
+/// The longest pauses, in frames: of a carrier in company, of a fixed node that is cut off, and of one that is not.
+const CARRIER_PAUSE: f32 = 96.0;
+const CUT_OFF_PAUSE: f32 = 64.0;
+const SETTLED_PAUSE: f32 = 800.0;
+/// However fast the radio, fixed nodes need no shorter pause to find a new link well within 60 s.
+const TIMELY_PAUSE: Duration = Duration::from_secs(15);
+/// All the beacons that a radio hears take a twentieth of its time at most.
+const CROWD_STRETCH: u32 = 20;
+/// An answer is dropped once this many others have given theirs.
+const ENOUGH_ANSWERS: u8 = 2;
+
+pub struct Beacons {
+    role: Role,
+    regular: Instant,
+    pause: Duration,
+    sent_at: Option<Instant>,
+    /// A beacon for the sake of a neighbour that is not met, and how many others have been heard since it was planned.
+    answer: Option<(Instant, u8)>,
+}
+
+impl Beacons {
+    pub fn new(role: Role, now: Instant, access: &Access, dice: &mut impl Rng) -> Self {
+        let frames = match role {
+            Role::Post => dice.random_range(0.0..1.0),
+            Role::Drone | Role::Truck => FIRST_PAUSE * dice.random_range(0.0..1.0),
+            Role::Sensor => MUTE * dice.random_range(0.5..1.0),
+        };
+        let regular = now + access.frames(frames).min(2 * TIMELY_PAUSE.mul_f32(dice.random_range(0.7..1.3)));
+        Self { role, regular, pause: first_pause(access), sent_at: None, answer: None }
+    }
+
+    pub fn due(&self) -> Instant {
+        self.answer.map_or(self.regular, |(at, _)| at.min(self.regular))
+    }
+
+    pub fn is_mute(&self) -> bool {
+        self.sent_at.is_none()
+    }
+
+    /// Something has changed that the neighbours should hear of.
+    pub fn hurry(&mut self, now: Instant, access: &Access, crowd: u32, dice: &mut impl Rng) {
+        self.pause = first_pause(access);
+        self.regular = self.regular.min(self.soon(now, access, crowd, dice));
+    }
+
+    /// A neighbour that is not met may have a use for this node.
+    pub fn answer(&mut self, now: Instant, access: &Access, crowd: u32, dice: &mut impl Rng) {
+        if self.answer.is_none() {
+            self.answer = Some((self.soon(now, access, crowd, dice), 0));
+        }
+    }
+
+    /// Another node, with no less to offer, has beaconed.
+    pub fn heard_rival(&mut self) {
+        self.answer = self.answer.map(|(at, rivals)| (at, rivals + 1)).filter(|(_, rivals)| *rivals < ENOUGH_ANSWERS);
+    }
+
+    /// Sets the time of the next beacon, and returns the longest that it may be in coming.
+    pub fn sent(
+        &mut self,
+        now: Instant,
+        access: &Access,
+        crowd: u32,
+        is_cut_off: bool,
+        dice: &mut impl Rng,
+    ) -> Duration {
+        let longest = match self.role.is_carrier() {
+            true if crowd == 0 => first_pause(access),
+            true => first_pause(access).mul_f32(CARRIER_PAUSE / FIRST_PAUSE).min(TIMELY_PAUSE),
+            false => access.frames(if is_cut_off { CUT_OFF_PAUSE } else { SETTLED_PAUSE }).max(TIMELY_PAUSE),
+        };
+        let pause = self.pause.min(longest).max(self.bearable(access, crowd));
+        if self.regular <= now {
+            self.pause = longest.min(2 * self.pause);
+        }
+        (self.regular, self.sent_at, self.answer) = (now + pause.mul_f32(dice.random_range(0.7..1.0)), Some(now), None);
+        pause
+    }
+
+    fn soon(&self, now: Instant, access: &Access, crowd: u32, dice: &mut impl Rng) -> Instant {
+        let bearable = self.bearable(access, crowd);
+        let rested_at = self.sent_at.map_or(now, |at| now.max(at + bearable / 2));
+        rested_at + access.frames(NEWS_WITHIN).max(bearable / 4).mul_f32(dice.random())
+    }
+
+    /// Everybody waits for a post, so a crowd does not slow it.
+    fn bearable(&self, access: &Access, crowd: u32) -> Duration {
+        access.airtime(CALL_BYTES) * CROWD_STRETCH * (1 + if self.role == Role::Post { crowd.min(4) } else { crowd })
+    }
+}
+
+pub fn first_pause(access: &Access) -> Duration {
+    access.frames(FIRST_PAUSE).max(Duration::from_secs(1))
+}

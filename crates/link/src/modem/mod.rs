@@ -1,0 +1,239 @@
+//! Neighbours and meetings on one modem: a radio whose frames collide, and which repeats none.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `wire` | the layout of frames and calls |
+//! | `access` | when the radio may begin an exchange |
+//! | `beacons` | when it beacons |
+//! | `peer`, `earshot` | who is heard, met or not |
+//! | `greet` | from a call to a meeting |
+//! | `meeting`, `exchange` | whose move it is in a meeting, and its lanes |
+//! | `receive`, `transmit` | one datagram in, and one out |
+
+mod access;
+mod beacons;
+mod earshot;
+mod exchange;
+mod greet;
+mod meeting;
+mod peer;
+mod receive;
+mod transmit;
+mod wire;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use self::access::Access;
+use self::beacons::Beacons;
+use self::greet::{Attempt, Response};
+use self::meeting::{Meeting, clean_cost};
+use self::peer::Peer;
+use self::wire::Handle;
+use crate::broadcast::Bulletin;
+use crate::channel::Channel;
+use crate::handshake::Identity;
+use crate::strangers::Strangers;
+use crate::wire::{CallSeal, MODEM_VERSION};
+use crate::{Dialect, Event, Lane, LinkReport, RadioReport, RadioSpec};
+
+/// A peer that goes on in a meeting that has ended is told so this often. The frames may be another's, with its handle.
+const MOST_CLOSES: u8 = 4;
+
+pub struct Modem {
+    /// Its place among the node's radios.
+    pub radio: usize,
+    spec: RadioSpec,
+    identity: Identity,
+    role: Role,
+    seal: CallSeal,
+    handle: Handle,
+    calls_made: u32,
+    dice: ChaCha20Rng,
+    /// The latest time that the caller has given.
+    now: Instant,
+    access: Access,
+    beacons: Beacons,
+    pub bulletin: Bulletin,
+    is_cut_off: bool,
+    peers: BTreeMap<NodeId, Box<Peer>>,
+    handles: BTreeSet<(Handle, NodeId)>,
+    /// How many peers are present, and the most that any of them hears.
+    crowd: u32,
+    largest_crowd: u32,
+    has_heard_news: bool,
+    /// Each is with a peer that has a session.
+    meetings: BTreeMap<NodeId, Box<Meeting>>,
+    /// The peer that was last asked, so that the others come first.
+    last_asked: NodeId,
+    /// How many frames in a row this radio has invited.
+    invitations: u8,
+    attempts: BTreeMap<NodeId, Attempt>,
+    /// What the last greeting that was heard calls for.
+    response: Option<(NodeId, Response)>,
+    /// When it may next call a neighbour that nobody has asked for.
+    leisure_at: Instant,
+    /// Those that are met on a better radio.
+    elsewhere: BTreeSet<NodeId>,
+    pub strangers: Strangers,
+    pub events: VecDeque<Event>,
+}
+
+impl Modem {
+    pub fn new(identity: &Identity, radio: usize, spec: RadioSpec, now: Instant, seed: [u8; 32]) -> Self {
+        let seed = blake3::derive_key("embermesh modem seed", &(seed, radio).to_bytes());
+        let mut dice = ChaCha20Rng::from_seed(seed);
+        let identity = identity.twin(ChaCha20Rng::from_rng(&mut dice));
+        let (role, access) = (identity.credentials.certificate().role, Access::new(Channel::new(spec), now));
+        Self {
+            radio,
+            spec,
+            role,
+            seal: CallSeal::new(&identity.credentials.fleet_key(), MODEM_VERSION),
+            handle: handle_of(&identity, identity.party.node),
+            calls_made: 0,
+            now,
+            beacons: Beacons::new(role, now, &access, &mut dice),
+            bulletin: Bulletin::new(radio),
+            is_cut_off: role != Role::Post,
+            peers: BTreeMap::new(),
+            handles: BTreeSet::new(),
+            crowd: 0,
+            largest_crowd: 0,
+            has_heard_news: false,
+            meetings: BTreeMap::new(),
+            last_asked: identity.party.node,
+            invitations: 0,
+            attempts: BTreeMap::new(),
+            response: None,
+            leisure_at: now + greet::leisure(&access, &mut dice),
+            elsewhere: BTreeSet::new(),
+            strangers: Strangers::default(),
+            events: VecDeque::new(),
+            identity,
+            access,
+            dice,
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.now = self.now.max(now);
+        let is_over = |meeting: &Meeting| meeting.give_up_at(&self.access).is_some_and(|at| at <= self.now);
+        let over: Vec<_> = self.meetings.iter().filter(|(_, meeting)| is_over(meeting)).map(|(id, _)| *id).collect();
+        for id in over {
+            tracing::debug!(peer = %id, tries = self.meetings[&id].tries(), "giving up");
+            self.end_meeting(id);
+            self.lose(id);
+        }
+    }
+
+    pub fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
+        if let Some(meeting) = self.meetings.get_mut(&peer) {
+            meeting.exchange.wake(lane, by);
+        }
+    }
+
+    pub fn watch(&mut self, peer: NodeId, watched: bool) {
+        if let Some(meeting) = self.meetings.get_mut(&peer) {
+            meeting.is_watched = watched;
+            self.plan_probe(peer);
+        }
+    }
+
+    /// Ends a meeting, and tells the peer.
+    pub fn close(&mut self, peer: NodeId) {
+        if self.meetings.contains_key(&peer) {
+            self.end_meeting(peer);
+            self.attempts.insert(peer, Attempt::farewell(self.now));
+        }
+    }
+
+    /// A peer that is met on a better radio is not met on this one.
+    pub fn set_elsewhere(&mut self, peer: NodeId, is_elsewhere: bool) {
+        if is_elsewhere {
+            self.elsewhere.insert(peer);
+            self.end_meeting(peer);
+            self.drop_attempt(peer);
+        } else if self.elsewhere.remove(&peer) {
+            self.consider_calling(peer);
+        }
+    }
+
+    pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
+        self.identity.ban(node, up_to_generation);
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.answer.take_if(|answer| self.identity.refuses(&answer.session));
+        if peer.session.as_ref().is_some_and(|session| self.identity.refuses(session)) {
+            self.end_meeting(node);
+            self.forget(node);
+        }
+    }
+
+    pub fn opened_at(&self, peer: NodeId) -> Option<Instant> {
+        Some(self.meetings.get(&peer)?.opened_at)
+    }
+
+    pub fn dialect(&self, peer: NodeId) -> Option<Dialect> {
+        Some(self.peers.get(&peer).filter(|_| self.meetings.contains_key(&peer))?.session.as_ref()?.dialect)
+    }
+
+    pub fn channel(&self) -> &Channel {
+        &self.access.channel
+    }
+
+    pub fn report(&self, now: Instant) -> RadioReport {
+        RadioReport {
+            configured_bps: self.spec.rate_bps,
+            measured_bps: None,
+            frame_price: Duration::from_nanos(self.access.channel.price),
+            clean_cost: clean_cost(&self.access),
+            load: self.access.load(now),
+            pace: self.access.pace(),
+            contenders: self.contenders(),
+        }
+    }
+
+    pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
+        let meeting = self.meetings.get(&peer)?;
+        Some(LinkReport {
+            radio: self.radio,
+            loss: meeting.loss,
+            frame_limit: None,
+            round_trip: self.access.round_trip(),
+            is_poor: meeting.doublings > 1,
+        })
+    }
+
+    fn cost_to(&self, peer: NodeId) -> u32 {
+        clean_cost(&self.access).saturating_mul(1 << self.meetings.get(&peer).map_or(0, |meeting| meeting.doublings))
+    }
+
+    /// Starts the meeting that the peer's session names.
+    fn begin_meeting(&mut self, id: NodeId) -> Option<&mut Meeting> {
+        let peer = self.peers.get_mut(&id)?;
+        let certificate = peer.session.as_ref()?.certificate.clone();
+        let meeting = Meeting::new(peer.proposed_at.take().unwrap_or(self.now), self.now);
+        (peer.calls, peer.closes_left, peer.offer, peer.answer) = (0, 0, None, None);
+        self.attempts.remove(&id);
+        self.strangers.forget(crate::Oddity::Unanswering { node: id });
+        let (cost, min_round_trip) = (self.cost_to(id), self.access.round_trip());
+        self.events.push_back(Event::Up { peer: id, certificate, cost, min_round_trip });
+        Some(self.meetings.entry(id).or_insert(Box::new(meeting)))
+    }
+
+    pub fn end_meeting(&mut self, id: NodeId) {
+        if let Some((_, peer)) = self.meetings.remove(&id).zip(self.peers.get_mut(&id)) {
+            peer.skip_meeting();
+            peer.closes_left = MOST_CLOSES;
+            self.events.push_back(Event::Down { peer: id });
+        }
+    }
+}
+
+fn handle_of(identity: &Identity, node: NodeId) -> Handle {
+    blake3::derive_key("embermesh modem handle", &(identity.credentials.fleet_key(), node).to_bytes())[0]
+}

@@ -1,0 +1,93 @@
+//! What a modem knows of one neighbour, met or not.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Role};
+
+use super::wire::{Call, Handle};
+use crate::handshake::{Answer, Offer};
+use crate::session::Session;
+use crate::strangers::Starts;
+use crate::wire::{COUNTER_LIFE, Incarnation};
+
+pub struct Peer {
+    pub handle: Handle,
+    pub address: SocketAddr,
+    /// These four are as its last call had them.
+    pub incarnation: Incarnation,
+    pub counter: u32,
+    pub role: Role,
+    pub crowd: u32,
+    pub called_at: Instant,
+    pub starts: Starts,
+    /// When its last beacon came, what that said, and how soon it promised the next.
+    pub beaconed_at: Option<Instant>,
+    pub banner: Vec<u8>,
+    pub interval: Duration,
+    /// Frames for others count too, though anybody could forge their headers.
+    pub heard_at: Instant,
+    pub heard_since: Instant,
+    /// It counts toward the crowd.
+    pub is_present: bool,
+    pub session: Option<Session>,
+    /// The handshake in progress, as the one who was called or as the caller.
+    pub offer: Option<Box<Offer>>,
+    pub answer: Option<Box<Answer>>,
+    /// When this node first said what lets the peer begin their next meeting.
+    pub proposed_at: Option<Instant>,
+    /// How often it has been called since they last met.
+    pub calls: u8,
+    pub is_wanted: bool,
+    /// How many more of its frames are answered by saying that their meeting is over.
+    pub closes_left: u8,
+}
+
+impl Peer {
+    pub fn new(handle: Handle, address: SocketAddr, call: &Call, interval: Duration, now: Instant) -> Self {
+        Self {
+            handle,
+            address,
+            incarnation: call.incarnation,
+            counter: 0,
+            role: call.role,
+            crowd: 0,
+            called_at: now,
+            starts: Starts::default(),
+            beaconed_at: None,
+            banner: Vec::new(),
+            interval,
+            heard_at: now,
+            heard_since: now,
+            is_present: false,
+            session: None,
+            offer: None,
+            answer: None,
+            proposed_at: None,
+            calls: 0,
+            is_wanted: false,
+            closes_left: 0,
+        }
+    }
+
+    pub fn is_replay(&self, now: Instant, call: &Call, in_meeting: bool) -> bool {
+        let is_stale = call.incarnation == self.incarnation && call.counter <= self.counter;
+        is_stale && (in_meeting || now < self.called_at + COUNTER_LIFE)
+    }
+
+    /// The session, unless the peer seems to have restarted since.
+    pub fn live_session(&self) -> Option<&Session> {
+        self.session.as_ref().filter(|session| session.incarnation == self.incarnation)
+    }
+
+    /// It has not missed its last two beacons.
+    pub fn is_fresh(&self, now: Instant) -> bool {
+        self.is_present && now < self.heard_at + self.interval * 7 / 2
+    }
+
+    /// Moves the session on to its next meeting.
+    pub fn skip_meeting(&mut self) {
+        self.proposed_at = self.proposed_at.filter(|_| self.answer.is_some());
+        self.session = self.session.take().and_then(Session::into_next);
+    }
+}
