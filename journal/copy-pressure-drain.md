@@ -1,6 +1,6 @@
 # Why copy pressure drained slowly
 
-`scenarios/copy-pressure.toml` has [since been partly mended](bug-copy-pressure-does-not-drain.md). These figures are from its first 540 s, on seed 1, with each piece traced. Runs differ by about 1,500 late readings by chance.
+`scenarios/copy-pressure.toml` has [since been partly mended](bugs/copy-pressure-does-not-drain.md). These figures are from its first 540 s, on seed 1, with each piece traced. Runs differ by about 1,500 late readings by chance.
 
 **It is several copies that race, and not one that wanders.** After the post is back, 254,000 pieces were forwarded for 7,800 delivered. Few arrived where they already were, and only a tenth went after their delivery.
 One reading went 30 times, from a dozen holders. Each holder that is asked to hold its queue takes a detour instead, and leaves custody with a node that then does the same.

@@ -1,7 +1,7 @@
 # Why copy pressure takes more air than in 0.3.0
 
 One run of `scenarios/copy-pressure.toml` delivered 22,292 of its 24,000 readings after [the stranding fixes](stranding.md), where the build before them delivered 23,991.
-That step is chance. But 0.4.0 does take about 7% more air here than 0.3.0, and the likely cause is [the adoption of orphans](bug-orphan-gets-no-second-disk.md). Nothing was changed.
+That step is chance. But 0.4.0 does take about 7% more air here than 0.3.0, and the likely cause is [the adoption of orphans](bugs/orphan-gets-no-second-disk.md). Nothing was changed.
 
 Each cell has the MB on air, and the second at which the last reading arrived. The run ends at 720 s; where some were still under way, the number delivered is in brackets.
 

@@ -6,7 +6,7 @@ Three ways to deliver a message twice were known, each after its destination had
 
 - A booking carried a date. One that was too late made the retry look newer than the loss (K30).
 - The retry's own date could be too early, on a clock that had stood still (K31).
-- Ages travel unsealed, so a captured relay could replay an old message as new (K32; [the first look](bug-understated-age-delivers-twice.md)).
+- Ages travel unsealed, so a captured relay could replay an old message as new (K32; [the first look](bugs/understated-age-delivers-twice.md)).
 
 ## Bookings
 

@@ -20,7 +20,7 @@ Tracks lead from the posts that a device reports to. No test had a sender anywhe
 
 **Chosen.** What is 20 minutes old, for a device to which its holder has no track, is copied toward the nearest post other than its source, to posts in earshot, and back along news that came without a carrier. All three pass.
 
-**Not built: toward every post in reach.** A copy does not say where it is going, so each holder on each path would branch again, and the copies would cover the land between the posts. [A flood](bug-stranded-across-a-large-island.md) cost 270 kB for each task to a burnt device.
+**Not built: toward every post in reach.** A copy does not say where it is going, so each holder on each path would branch again, and the copies would cover the land between the posts. [A flood](bugs/stranded-across-a-large-island.md) cost 270 kB for each task to a burnt device.
 With one target, a file for a burnt device in a grid of 100 sensors and four posts is on at most 11 nodes after an hour, and a test holds it to that.
 
 **Left.** If the nearest post has no track, and the one that has is reached only through sensors, the message still waits. Carrying the target in the offer would mend that.

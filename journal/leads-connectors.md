@@ -1,6 +1,6 @@
 # How the leads on the connectors ended
 
-Models found all of these, most by reading. "Fixed" names its entry, as bug-NAME.md.
+Models found all of these, most by reading. "Fixed" names its entry, as bugs/NAME.md.
 
 | lead | end |
 | --- | --- |

@@ -11,7 +11,7 @@ The leads are the testers'. Those that could strand a message came first. Tests 
 | Files never cross a chain of parked trucks. | Mended earlier: `nothing_is_stranded_on_a_chain_of_trucks`. |
 | Informants may form a loop of three or more. | Not seen on a ring of six: `messages_leave_a_ring_of_sensors_whose_link_comes_and_goes`. |
 | Files for absent devices go to every carrier after 20 minutes. | True, and by design. |
-| Meshes with very lossy links beside clean ones miss the 30 s. | [Mostly mended](bug-lossy-links-look-cheap.md). |
+| Meshes with very lossy links beside clean ones miss the 30 s. | [Mostly mended](bugs/lossy-links-look-cheap.md). |
 | Seeds 1258 and 1447 never fall quiet. | Both already passed on aafe96c. We did not look for the commit that mended them. |
 
 Not tried: 280 sensors in a line; nodes that swap addresses; over 256 callers; over 1,024 trails; one gauge for all neighbours; malformed offers; a flapping mirror; an overrated radio's queue taken for delay; long lists of peers; floods on a slow channel.

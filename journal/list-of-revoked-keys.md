@@ -2,7 +2,7 @@
 
 ## The problem
 
-A post that had lost its disk believed a revoked key if its neighbours were small ([the entry](bug-new-post-takes-a-revoked-key.md)). They knew of the revocation, but had no room for its signature.
+A post that had lost its disk believed a revoked key if its neighbours were small ([the entry](bugs/new-post-takes-a-revoked-key.md)). They knew of the revocation, but had no room for its signature.
 
 ## The plan, and why it was not enough
 

@@ -125,7 +125,7 @@ A second reader checked these changes:
 | `test_post_clock.py` replaces `time-off-is-lost-after-a-clock-was-ahead.py`. | As strict. The bounds are the same, and the script's time off was only a clock that was set. |
 | The upgrade tests, the MQTT tests of reboots and `run` set `battery_clock = true`. | As strict. Their clocks do run on. No real-process test of tasks has a board with none. |
 | The scripted rogue reads pieces only after a run's header. The unpacked backup is tried with 200 backlogs, not 10. | As strict, and stricter. |
-| `readings_seldom_miss_their_second_disk…` was not changed, and fails. | It allows 7 misses in seeds 0 to 99. Release 0.4.0 has 5 there and 95 in 1,000. With dates there are 9 and 86. So 0.4.0 did not meet that rate either. It passes since [offers are skipped](bug-second-copy-late-on-a-slow-link.md#offers-cost-more-than-the-readings). |
+| `readings_seldom_miss_their_second_disk…` was not changed, and fails. | It allows 7 misses in seeds 0 to 99. Release 0.4.0 has 5 there and 95 in 1,000. With dates there are 9 and 86. So 0.4.0 did not meet that rate either. It passes since [offers are skipped](bugs/second-copy-late-on-a-slow-link.md#offers-cost-more-than-the-readings). |
 
 ## What was served, across a restore
 

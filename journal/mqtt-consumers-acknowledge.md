@@ -40,7 +40,7 @@ A consumer whose queue was lost is noticed within 10 s. A task that ends unanswe
 
 ## A fresh copy of a post (K6)
 
-A mark that is renewed every 5 s cannot tell a folder from a copy of its last 5 s, and [a fence costs too much](bug-fresh-copy-of-a-post-sends-a-task-twice.md). So no folder is trusted: until a start has caught up, a
+A mark that is renewed every 5 s cannot tell a folder from a copy of its last 5 s, and [a fence costs too much](bugs/fresh-copy-of-a-post-sends-a-task-twice.md). So no folder is trusted: until a start has caught up, a
 repeat with an unknown key is refused as `in_doubt`. After a plain crash that refuses what was in flight and not yet booked, up to the broker's window, and later tasks pass those. What this start has itself been given
 first is exempt, since looking at the queue before a claim makes repeats of it. A broker that does not set DUP on a repeat, against the standard, defeats this. Marks remain only to notice a broker that has gone back.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The manual told an operator to revoke a lost sensor. Its mirror's copies were then refused, and the backlog was gone. [The last attempt](bug-revocation-loses-a-burnt-sources-messages.md) proved that nobody can tell those
+The manual told an operator to revoke a lost sensor. Its mirror's copies were then refused, and the backlog was gone. [The last attempt](bugs/revocation-loses-a-burnt-sources-messages.md) proved that nobody can tell those
 readings from a captor's, and concluded that no fix was possible. The proof is right, and the conclusion was a wrong guess: the node need not tell. It can keep them, and let a person decide.
 
 The same cause lost readings when the *post's* key was revoked, and when a wiped source had been given its messages back under a key that was then rotated out.

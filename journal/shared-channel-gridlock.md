@@ -1,6 +1,6 @@
 # Why the heal storm and copy pressure miss the 30 s
 
-The heal storm [has since been mended](bug-heal-storm-misses-its-drain.md), and copy pressure [traced further](copy-pressure-drain.md). This is what a trace showed, and what was tried. Figures are from `sim`, on release 0.3.0 and seed 1 unless it says otherwise.
+The heal storm [has since been mended](bugs/heal-storm-misses-its-drain.md), and copy pressure [traced further](copy-pressure-drain.md). This is what a trace showed, and what was tried. Figures are from `sim`, on release 0.3.0 and seed 1 unless it says otherwise.
 The switches are in `experiments/gridlock-knobs.patch`.
 
 ## `scenarios/heal-storm.toml`

@@ -8,7 +8,7 @@
 | A gap is excused if `synced` counts the bytes on both sides. | A slow backup lacks segments that its note counts, and was merged 23 times in 40 (K45). A joined store with retired segments left over was refused for good (K46). |
 | A waiver for a dead card ends when the store is read. | With `noatime` it never ends, and the node runs under the next card's mount point (K47). |
 
-[Work on 0.4.0](bug-backup-over-a-new-store-mixes-two-logs.md) tuned the byte count three times, and each version traded K45 for K46.
+[Work on 0.4.0](bugs/backup-over-a-new-store-mixes-two-logs.md) tuned the byte count three times, and each version traded K45 for K46.
 
 **Chosen.** An empty file, `origin-LOW-HIGH`, which never changes and so is in every backup, however slow. Two of them are two stores. New logs begin above 2^37 and old ones began below 2^36, so a
 backup with no name is always far from a new store. The byte count is left only for the first opening of a store with no name. The slow backup is merged 0 times in 40, and 0 in 5,000 in the trial.
@@ -33,5 +33,5 @@ The claim was that no design avoids the operator. Half of it holds. A sensor tha
 so the second begins a second store too. No design avoids having two.
 
 It does not follow that a person must join them. A store that is begun on a guess could be kept beside the node's record, where no mount hides it. But draining one and then the other needs a path, and the card's
-messages would expire in silence meanwhile. Only a [merger](bug-late-card-needs-an-operator.md) removes the wait, and that is a risk of second deliveries to mend a stall that is loud and loses nothing. So this is a choice and not a proof,
+messages would expire in silence meanwhile. Only a [merger](bugs/late-card-needs-an-operator.md) removes the wait, and that is a risk of second deliveries to mend a stall that is loud and loses nothing. So this is a choice and not a proof,
 and its test stays, expected to fail. Listing the card in `/etc/fstab` avoids the case.

@@ -41,4 +41,4 @@ The airtime snapshot of the crowd was renewed. Its offers of readings had gone f
 
 ## Still open
 
-See [the layouts with carriers](bug-stranded-beside-carriers.md), which were mended later, and [the limits](../docs/internals/routing.md#limits).
+See [the layouts with carriers](bugs/stranded-beside-carriers.md), which were mended later, and [the limits](../docs/internals/routing.md#limits).

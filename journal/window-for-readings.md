@@ -2,7 +2,7 @@
 
 ## The problem
 
-A source [refused readings](bug-backlog-stays-on-one-disk.md) only once one had waited 20 s. What it took in those 20 s could need minutes of air, so "accepted" did not mean "on two disks in 30 s" (K12, seed 863013487).
+A source [refused readings](bugs/backlog-stays-on-one-disk.md) only once one had waited 20 s. What it took in those 20 s could need minutes of air, so "accepted" did not mean "on two disks in 30 s" (K12, seed 863013487).
 A refused reading burns with its sensor just the same, so refusing saves no data by itself: it tells the application the truth. So the rule should refuse only what the node knows will be late.
 
 ## The rule
@@ -41,6 +41,9 @@ and six of 30 s or more, the worst 43 s. The usual allowance gives 16 s, two and
   of 300, and on 0.4.0 at 14 and none. Nothing is now refused for what needs under half a second of the node's share of its radio. Below 65 kbit/s that is less than the 4 KiB, so nothing changes there.
   Doing so only with no contenders left 32 failures of the first case, because the governor takes its late frames for a queue. See `a_source_on_idle_air_keeps_no_reading_waiting`.
   They now fail at 9 and none. In the two of those nine that were read, [the radio was gauged](../docs/internals/link.md#limits) at a thousandth of its rate.
+- **A window of 10 s** (`experiments/half-window-for-readings.patch`). I guessed that it would cover 30% loss, since such a link carries about a third of its rate. Over 300 fresh timings, the shrunk case of seed 873008952 failed 22 times
+  in place of 228, but that of 860000279 failed 29 times in place of 25: there the neighbour restarts, and the source accepts the rest while it is alone. It also refused batches that the air could carry, which two tests forbid.
+  No more readings reached a second disk, so it is not kept. What would save readings is a link that stays busy under loss: it moves 2.3 a second where the air allows about 4.
 
 ## What is left
 

@@ -1,3 +1,0 @@
-# Acknowledged ahead comes as skipped
-
-This is one of the [faults of acknowledging by id](bug-acknowledging-ahead-hides-the-inbox.md), which share one account.

@@ -1,3 +1,0 @@
-# Restart puts an acknowledged task in doubt
-
-This is one of the [faults of acknowledging by id](bug-acknowledging-ahead-hides-the-inbox.md), which share one account.

@@ -1,3 +1,0 @@
-# Skipped by id is reported delivered
-
-This is one of the [faults of acknowledging by id](bug-acknowledging-ahead-hides-the-inbox.md), which share one account.

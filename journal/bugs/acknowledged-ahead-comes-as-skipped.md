@@ -1,0 +1,3 @@
+# Acknowledged ahead comes as skipped
+
+This is one of the [faults of acknowledging by id](acknowledging-ahead-hides-the-inbox.md), which share one account.

@@ -1,0 +1,3 @@
+# Skipped by id is reported delivered
+
+This is one of the [faults of acknowledging by id](acknowledging-ahead-hides-the-inbox.md), which share one account.
