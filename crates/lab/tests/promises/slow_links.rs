@@ -98,7 +98,7 @@ fn a_link_with_more_large_tasks_than_it_can_carry_saves_the_readings_and_is_shar
 /// some timings leave no time for the meeting and the copy.
 #[test]
 fn readings_seldom_miss_their_second_disk_over_a_far_link_with_late_frames() {
-    let script = include_str!("../../../../experiments/open-cases/second-copy-late-on-a-slow-link.jsonl");
+    let script = include_str!("../../../../tests/bugs/cases/second-copy-late-on-a-slow-link.jsonl");
     let mut case = embermesh_lab::explore::Case::from_script(script, Default::default()).unwrap();
     let misses = (0..100).filter(|&seed| {
         case.workload.seed = seed;
