@@ -1,0 +1,147 @@
+# The journal
+
+Each file below records one design decision: the problem, every option that was tried with its numbers, and the wrong guesses. A file describes the code as it was
+when the decision was made. [The manual](../docs) describes it as it is. [bugs/](bugs) has a note for each cause of a bug, named for what went wrong.
+
+## Custody, receipts, order and doubt
+
+- [An alert for all posts is one message to each, whose body crosses a link once](alerts-for-all-posts.md)
+- [Ids before messages](bookings.md)
+- [A chain in which nobody acts](chains-and-probes.md)
+- [Custody at every hop, or only where the path breaks](custody-where.md)
+- [A doubt is not final](doubt-is-not-final.md)
+- [A file should not start again when its route changes](files-that-restart.md)
+- [What a finished start costs](finished-starts.md)
+- [A retry whose key was lost with the disk](lost-keys.md)
+- [What a source says from an old disk](old-disk-reports.md)
+- [One query, and one signed answer](one-query.md)
+- [One owner, and watchers](owners-and-watchers.md)
+- [Pieces, and custody as a chain](pieces-and-chains.md)
+- [A retried task has the place of its booking](place-of-a-retry.md)
+- [Second copies were rationed by guesses](rationed-second-copies.md)
+- [Receipts, expiry and task order](receipts-and-order.md)
+- [Second copies behind fresh readings](second-copies-behind-fresh-readings.md)
+- [Second copies behind large tasks](second-copies-behind-tasks.md)
+- [What was served, across a restore](served-across-a-restore.md)
+- [Part of a file that nobody will finish](stranded-parts.md)
+- [A lost disk holds up tasks for a minute at most](tasks-in-doubt.md)
+- [A second disk for unread reports](unread-reports.md)
+- [Refusing readings from the start of an overload](window-for-readings.md)
+
+## The node's parts and their speed
+
+- [The process around the node](daemon-event-loop.md)
+- [The client interface and enrolment](daemon-interface.md)
+- [What a node uses over a day, and in a fleet ten times the size](fleet-footprint.md)
+- [Backlogs that freeze or outgrow a node](huge-backlogs.md)
+- [Cutting the node into parts](node-parts.md)
+- [Winning back one node's speed](one-node-speed.md)
+
+## Routing and copies
+
+- [Copies of tasks held up the tasks](copies-behind-tasks.md)
+- [Why copy pressure drained slowly](copy-pressure-drain.md)
+- [Why copy pressure takes more air than in 0.3.0](copy-pressure-spread.md)
+- [Devices that are far away, or off the sender's tracks](far-devices.md)
+- [A reading's first copies go anywhere](first-copies-go-anywhere.md)
+- [Why the whole fleet's heal collapsed on real processes](fleet-heal-collapse.md)
+- [Flight plans](flight-plans.md)
+- [Lookups that end by name, and follow a tree](lookups-by-name.md)
+- [News that waits, and lookups that merge](news-that-waits.md)
+- [Finding a device without flooding the fleet](roll-calls.md)
+- [Routing across gaps](routing-across-gaps.md)
+- [Readings run downhill](routing-downhill.md)
+- [Nothing waits for ever](stranding.md)
+- [Tasks wait on islands](task-depots.md)
+- [What a copy is worth](what-a-copy-is-worth.md)
+- [When a path appears](when-a-path-appears.md)
+
+## Stores and room
+
+- [A disk that forgets](disk-that-forgets.md)
+- [A bare mount point is not a lost disk](edges-disks.md)
+- [A large message and a small destination](full-destinations.md)
+- [The reserve of a small store](reserve-of-a-small-store.md)
+- [Which rules for room earn their place](room-rules.md)
+- [Stalls in full stores](stalls-in-full-stores.md)
+- [A store has a name](store-has-a-name.md)
+- [A log of our own, or redb](store-log-or-redb.md)
+- [Staying under the cap, and living on a full disk](store-space.md)
+- [Telling a torn commit from a damaged one](store-torn-or-damaged.md)
+
+## Links
+
+- [A crowd meets its post](a-crowd-meets-its-post.md)
+- [Radios that are missing, renumbered or asked for absent peers](edges-radios.md)
+- [Every datagram that calls for an answer pays](every-question-pays.md)
+- [Far, lossy and poor links](far-and-lossy-links.md)
+- [Hearing is not meeting](hearing-is-not-meeting.md)
+- [The link's own bytes](link-bytes.md)
+- [Keeping a shared half-duplex radio just under 90%](link-credit.md)
+- [Crowds that appear at once](link-crowds.md)
+- [Beacons, sessions and meetings](link-meetings.md)
+- [Pricing a link by what it delivers](link-prices.md)
+- [Relays on flapping links](link-relays.md)
+- [Airtime that a radio cannot hear](link-unheard.md)
+- [Measuring radios, and slowing them](measured-radios.md)
+- [Why the heal storm and copy pressure miss the 30 s](shared-channel-gridlock.md)
+- [Links that die under a backlog, and tasks on long chains](stalls-and-trails.md)
+
+## Clocks
+
+- [Clocks that jump alike](clocks-that-jump.md)
+- [Who may vouch for time off](clocks-with-no-battery.md)
+- [No date may decide identity](dates-and-identity.md)
+- [Doubt that a wrong clock causes](needless-doubt.md)
+- [Only running time deletes](only-running-time-deletes.md)
+
+## Keys and security
+
+- [A relay must not be able to end a message](ages-and-liars.md)
+- [Each revocation carries the whole list](list-of-revoked-keys.md)
+- [A revocation keeps what it refuses](quarantine.md)
+- [A captured sensor could not forge, but it could stall](security-captured-sensor.md)
+- [Fuzzing live nodes, not only decoders](security-fuzzing.md)
+- [Changing keys while messages wait](security-rotation.md)
+- [One key a node, derived from the authority's seed](trust-keys.md)
+
+## Posts, gateways and planners
+
+- [The console acts only on what the operator can see](console-shows-what-it-knows.md)
+- [Dating an export by a clock that may be wrong](gateway-dates.md)
+- [The gateway is an application with a spool](gateway-design.md)
+- [What other implementations made of the gateway](gateway-interoperation.md)
+- [The gateway's spool is a cache of what its node holds](gateway-spool-is-a-cache.md)
+- [Health rides on readings](health-on-readings.md)
+- [Only a consumer's word delivers over MQTT](mqtt-consumers-acknowledge.md)
+- [MQTT as one more custody hand-off](post-mqtt.md)
+- [The console watches, and does not read](post-watching.md)
+- [One reader for positions](reading-positions.md)
+- [A report that answers a planner](report-for-planners.md)
+- [Contacts are solved, not sampled](scenario-contacts.md)
+- [Reading what people and other tools write](scenario-input.md)
+- [A replay that stays small](scenario-report.md)
+
+## Testing and measuring
+
+- [Auditing the promises from outside](audit.md)
+- [The baseline, and what was gained on it](baseline.md)
+- [What closing the known losses cost](cost-of-closing-the-losses.md)
+- [Can the checks see?](fault-planted-bugs.md)
+- [What the fault search, and reading, found in the node](fault-search.md)
+- [How the leads on the clients and the post ended](leads-clients.md)
+- [How the leads on the connectors ended](leads-connectors.md)
+- [Leads about stores and second copies](leads-custody.md)
+- [How the leads on links and routes ended](leads-links.md)
+- [Testers' leads about keys and the operator's tools](leads-operator.md)
+- [Testers' leads about order, doubt and reports](leads-order.md)
+- [Where the manual promises less than the brief](limits-reviewed.md)
+- [The tests that had been loosened, read a second time](loosened-tests.md)
+- [Comparing the policies](policies-compared.md)
+- [The link emulator: exact in the model, cheap on the machine](run-emulator.md)
+- [Starting, faulting and ending thousands of processes](run-processes.md)
+- [What the checker looks at, and what it excuses](sim-checker.md)
+- [What a simulated event costs, and what was worth removing](sim-cost-of-an-event.md)
+- [The fault search](sim-fault-search.md)
+- [Making the simulator fast enough for the fleet](sim-islands.md)
+- [Simulating a connected mesh on several cores](sim-lockstep.md)
