@@ -52,7 +52,7 @@ impl Core {
             |one: &Awaited| Duration::from_millis(one.lifetime_ms.into()).checked_sub(self.clock.least_age(one.stamp));
         let cancelled = self.outbox.awaited_in(id).filter(|one| notice.0.tally.is_closed(one.id.seq)).filter_map(left);
         let chase_for = cancelled.max().filter(|_| id.class == Class::Task && self.role != Role::Sensor);
-        let is_reported = self.source().conclude(id, &notice.0.tally);
+        let is_reported = self.source().reporter().conclude(id, &notice.0.tally).is_ok();
         if is_reported {
             let settles_any = notice.0.tally.most_ranges() > 0;
             self.source().unname(id, &notice.0.tally.arrived());
@@ -111,7 +111,7 @@ impl Core {
                 self.hear_outcomes(notice)
             }
             Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
-                self.source().report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
+                self.source().reporter().report(vec![Report { id: task, outcome: Outcome::Finished(result) }]).is_ok()
             }
             Ok(Control::Lodge(lodged)) => {
                 self.source().hear_lodged(sender, lodged);

@@ -113,7 +113,8 @@ impl Core {
         // A destination takes a control message of any age.
         flow.too_old = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
         if is_own {
-            finished &= self.source().raise_overdue(id, &maybe_over) & self.source().expire_own(id, &over);
+            finished &= self.source().reporter().raise_overdue(id, &maybe_over);
+            finished &= self.source().reporter().expire_own(id, &over).is_ok();
             if id.class == Class::Task && unproven_ms > WORTH_PROVING_MS {
                 self.ask_witnesses();
             }

@@ -10,10 +10,9 @@ use crate::api::{Reply, RequestId};
 use crate::core::{Core, Effect};
 use crate::flow::{Flow, Held};
 use crate::handles::OutboxRoom;
-use crate::outbox::Told;
+use crate::outbox::{Ending, Fate};
 use crate::relay::exchange::Exchange;
 use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
-use crate::tally::Tally;
 
 const PROMISED: Duration = Duration::from_secs(30);
 /// Longer than the pause before refused pieces are offered again.
@@ -130,8 +129,8 @@ impl Core {
     pub fn trace(&self, id: MessageId) -> Trace {
         let flow = self.flows.get(&id.flow);
         let held = flow.and_then(|flow| flow.get(id.seq));
-        let awaited = self.outbox.awaiting(id);
-        let awaited = awaited.as_ref();
+        let fate = self.outbox.fate(id, &self.flows);
+        let awaited = if let Fate::Awaited(awaited) = &fate { Some(awaited) } else { None };
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
         let pieces = held.map_or(id.seq..id.seq + 1, Held::onward);
         let exchanges = flow.iter().flat_map(|flow| flow.relay.exchanges());
@@ -146,17 +145,11 @@ impl Core {
             None if self.decrees.quarantine.has(id) => {
                 (State::Arrived, Some("someone to take it from the quarantine, since its key is revoked".into()))
             }
-            None if awaited.is_some_and(|one| one.told == Told::GivenUp) => (State::InDoubt, None),
-            None if awaited.is_some_and(|one| one.told == Told::Expired) => (State::Expired, None),
-            None if awaited.is_some() => (State::Overdue, Some("its destination to say how it ended".into())),
             None => {
-                let ledger = self.inbox.ledgers().get(&id.flow).map(|ledger| &ledger.tally);
-                (
-                    ledger
-                        .or(self.outbox.remembered().get(&id.flow))
-                        .map_or(State::Unknown, |tally| state_in(tally, id)),
-                    None,
-                )
+                let ledger =
+                    self.inbox.ledgers().get(&id.flow).map(|ledger| Fate::Ended(Ending::of(id.seq, &ledger.tally)));
+                let state = ledger.as_ref().unwrap_or(&fate).state().unwrap_or(State::Unknown);
+                (state, (state == State::Overdue).then(|| "its destination to say how it ended".into()))
             }
         };
         let age_s = stamp.map(|stamp| self.clock.age(stamp).least as f64 / 1000.0);
@@ -255,10 +248,4 @@ fn describe_blockers(tasks: &[MessageId]) -> String {
 fn messages_in(flow: &Flow, pieces: &Ranges) -> u64 {
     let mut end = None;
     flow.among(pieces).filter(|held| end.replace(held.onward().end) != end).count() as u64
-}
-
-fn state_in(tally: &Tally, id: MessageId) -> State {
-    let sets =
-        [(&tally.delivered, State::Delivered), (&tally.expired, State::Expired), (&tally.in_doubt, State::InDoubt)];
-    sets.into_iter().find(|(set, _)| set.contains(id.seq)).map_or(State::Unknown, |(_, state)| state)
 }

@@ -24,6 +24,7 @@ use crate::io::Io;
 use crate::status::PIECE_BYTES;
 use crate::vault::{NoRoom, Permit, Vault};
 use crate::wire::Purpose;
+pub use own::PIECE_OVERHEAD;
 pub use quarantine::Footprint;
 
 /// Levels, in percent of the store.

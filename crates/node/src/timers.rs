@@ -82,10 +82,7 @@ impl Timer {
             Self::Chores => {
                 core.chores_at = now + CHORES_EVERY;
                 core.save_calendar();
-                core.source().do_checkups();
-                core.source().forget_old_keys();
-                core.source().forget_warnings();
-                core.source().forget_holdups();
+                core.source().do_chores();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
                 core.clearing().trim_retained();

@@ -8,6 +8,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
 use super::Source;
 use super::identity::{IdSource, Identity, Refused};
+use super::posts;
 use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::flow::{Held, Proof};
@@ -18,13 +19,8 @@ use crate::notes::{OUTLINE_BYTES, Origin, StoredPiece};
 use crate::piece::{Head, Piece, Travel, pieces_in};
 use crate::relay::part::OwnPiece;
 use crate::relay::{may_split, mirrors_for};
+use crate::room::PIECE_OVERHEAD;
 use crate::status::PIECE_BYTES;
-
-/// What a flow sends beyond this rate is backlog, however new it is.
-const FRESH_BYTES: u64 = 6 << 10;
-const FRESH_WINDOW: Duration = Duration::from_secs(5);
-/// What storing a piece adds to its body, apart from a certificate or a list of predecessors.
-pub const PIECE_OVERHEAD: u64 = 128;
 
 /// The room that a message takes, with `extra_bytes` in the head of each piece.
 pub(super) fn stored_bytes(len: u64, extra_bytes: u64) -> u64 {
@@ -99,7 +95,7 @@ impl Source<'_> {
             self.place_retry(draft).inspect_err(|_| self.abandon(draft))?;
         } else if flow.class == Class::Task {
             // A device takes a flow's tasks in the order of their numbers.
-            self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
+            self.outbox.numbers.of(flow).lapse_below(seq);
         }
         self.save_lapses(flow);
         if flow.class == Class::Task {
@@ -107,7 +103,7 @@ impl Source<'_> {
             self.outbox.devices.handle_task(FlowId { epoch: self.io.epoch, ..flow }, end, self.io.vault);
         }
         self.io.counters.accepted += 1;
-        self.note_exposed(draft);
+        self.outbox.exposures.note_exposed(flow, draft.pieces(), &self.io);
         if flow.class.is_urgent() {
             self.io.mesh.expedite_lookup(flow.destination);
         }
@@ -127,7 +123,7 @@ impl Source<'_> {
         if id.class == Class::Task {
             self.outbox.lineage.learn(id.epoch);
         }
-        let is_spent = self.outbox.unsent.may_include(draft.id) && !self.outbox.unused.pieces(id).contains(seq);
+        let is_spent = self.outbox.fates.unsent.may_include(draft.id) && !self.outbox.unused.pieces(id).contains(seq);
         let flow = self.io.flow_mut(id);
         if is_spent {
             // `overdue` would take that report back.
@@ -136,7 +132,7 @@ impl Source<'_> {
         let is_later = |other: &Held| other.is_first && other.seq > seq && other.origin == Origin::AcceptedWithReceipt;
         let passed =
             flow.get(seq).copied().filter(|_| is_spent || (id.class == Class::Task && flow.all().any(is_later)));
-        passed.map_or(Ok(()), |first| self.give_up(id, &first))
+        passed.map_or(Ok(()), |first| Ok(self.give_up(id, &first)?))
     }
 
     /// Takes back what has been written of a message that is not accepted. None of that has left.
@@ -144,7 +140,7 @@ impl Source<'_> {
         let written = self.io.flow_mut(draft.id.flow).embargoed().intersection(&draft.pieces().into());
         self.io.release(draft.id.flow, &written, Proof::NeverAccepted);
         if let IdSource::Booked(id) = draft.place {
-            self.outbox.outflows.entry(id.flow).or_default().numbering.give_back(draft.pieces());
+            self.outbox.numbers.of(id.flow).give_back(draft.pieces());
         }
     }
 
@@ -162,8 +158,8 @@ impl Source<'_> {
         }
         self.outbox.keys.save(self.io.clock, self.io.vault);
         for &(flow, _) in &written {
-            self.save_passed_bookings(flow);
-            self.save_guessed_retries(flow);
+            self.outbox.save_passed_bookings(flow, &mut self.io);
+            self.outbox.save_guessed_retries(flow, &mut self.io);
         }
         let reply = self.io.reply_when_synced(request, Reply::Submitted(results));
         written.into_iter().for_each(|(flow, pieces)| self.io.after_sync(Effect::LiftEmbargo(flow, pieces)));
@@ -189,14 +185,14 @@ impl Source<'_> {
     pub(super) fn check_envelope(&mut self, envelope: &Envelope, len: u64, place: IdSource) -> Result<Draft, Refusal> {
         let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.io.now());
         let to = match place {
-            IdSource::Next => self.resolve(to, class)?,
+            IdSource::Next => posts::resolve(to, class, &self.io)?,
             IdSource::Booked(id) | IdSource::Retried(Booking { id, .. }, _) => id.flow.destination,
         };
         self.check_address(to, class, len)?;
         if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
             return Err(Refusal::BadLifetime);
         }
-        self.check_rate(to, class)?;
+        self.outbox.alert_limit.check(to, class, &self.io)?;
         if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.io.vault) {
             return Err(Refusal::TooManyKeys);
         }
@@ -207,18 +203,13 @@ impl Source<'_> {
             self.outbox.alert_limit.charge(self.io.keyring.is_post(to).then_some(to), now);
         }
         if self.io.keyring.is_post(to) {
-            draft.head.extensions.extend(self.health_for(class, len));
+            draft.head.extensions.extend(self.outbox.pulse.health_for(class, len, &self.io));
         }
         Ok(draft)
     }
 
     pub fn draft(&mut self, to: NodeId, class: Class, lifetime: Duration, len: u64) -> Result<Draft, Refusal> {
         self.draft_at(IdSource::Next, to, class, lifetime, len)
-    }
-
-    /// The lowest piece of a flow of this start whose outcome is open, or that may yet be sent.
-    pub(super) fn floor_of(&self, flow: FlowId) -> Seq {
-        self.outbox.floor(flow, self.io.flows.get(&flow).map(|flow| flow.held()))
     }
 
     fn draft_at(
@@ -231,24 +222,25 @@ impl Source<'_> {
     ) -> Result<Draft, Refusal> {
         let flow = FlowId { destination: to, source: self.io.me, class, epoch: self.io.epoch };
         let (id @ MessageId { flow, seq }, booking, retry) = match place {
-            IdSource::Next => (MessageId { flow, seq: self.outbox.next_seq(flow) }, None, None),
+            IdSource::Next => (MessageId { flow, seq: self.outbox.numbers.next_seq(flow) }, None, None),
             IdSource::Booked(id) => (id, None, None),
             IdSource::Retried(booking, retry) => (booking.id, Some(booking), Some(retry)),
         };
-        let order = (class == Class::Task).then(|| self.order_for(id, booking)).transpose()?.map(Box::new);
+        let order =
+            (class == Class::Task).then(|| self.outbox.order_for(id, booking, &mut self.io)).transpose()?.map(Box::new);
         let extra =
             order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64 + OUTLINE_BYTES);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
         if class == Class::Reading {
-            self.check_air(flow)?;
+            self.outbox.exposures.check_air(flow, &self.io)?;
         }
         if class != Class::Control {
-            self.io.vault.room_to_note(self.outbox.keys.note_bytes())?;
+            _ = self.io.vault.permit_to_note(self.outbox.keys.note_bytes())?;
         }
         // Only the start that numbered a flow knows which of its ids may still be used.
-        let (floor, now) = (if retry.is_some() { 0 } else { self.floor_of(flow) }, self.io.now());
+        let (floor, now) = (if retry.is_some() { 0 } else { self.outbox.floor(flow, self.io.flows) }, self.io.now());
         if retry.is_none() {
-            self.outbox.outflows.entry(flow).or_default().numbering.take(seq..seq + pieces_in(len), now);
+            self.outbox.numbers.of(flow).take(seq..seq + pieces_in(len), now);
         }
         let (lifetime_ms, first) = (lifetime.as_millis() as u32, (pieces_in(len) > 1).then_some(seq));
         let accepted_s = self.io.clock.plausible_date_s().filter(|_| ![Class::Task, Class::Control].contains(&class));
@@ -295,13 +287,7 @@ impl Source<'_> {
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
         let (record, bytes) = self.io.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;
         draft.next_seq += 1;
-        let is_fresh = id.class == Class::Reading
-            && self.outbox.outflows.get_mut(&id).is_some_and(|outflow| {
-                let (began, used) = if now - outflow.fresh.0 < FRESH_WINDOW { outflow.fresh } else { (now, 0) };
-                outflow.fresh = (began, used + body.len() as u64);
-                // In an overload, the newest going first would leave the oldest on one disk.
-                used < FRESH_BYTES && !outflow.exposure.is_metered(now)
-            });
+        let is_fresh = self.outbox.exposures.take_fresh(id, body.len() as u64, &self.io);
         let (written, splits) = (self.io.vault.ticket(), may_split(self.io.tuning.policy, id.class, 0, 0));
         let age = self.io.clock.least_age(draft.stamp);
         let flow = self.io.flow_mut(id);

@@ -6,12 +6,15 @@ use embermesh_bundle::{Class, FlowId, MessageId};
 
 use super::CONCLUDED;
 use super::Source;
-use super::awaited::{AWAITED_BYTES, Awaited, Told};
+use super::fate::{AWAITED_BYTES, Awaited, Told};
 use crate::api::{MAX_LIFETIME, Refusal};
+use crate::clock::Clock;
 use crate::clock::{Age, Stamp};
 use crate::flow::{Held, Proof};
 use crate::notes::Origin;
 use crate::piece::{MAX_SEQ, Retried, Span};
+use crate::tally::Tally;
+use crate::vault::NoRoom;
 
 impl Source<'_> {
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
@@ -22,10 +25,11 @@ impl Source<'_> {
         let named = self
             .outbox
             .as_blocker(id)
-            .filter(|_| id.flow.epoch != self.io.epoch || id.seq < self.outbox.next_seq(id.flow));
-        if self.is_given_up(id) {
+            .filter(|_| id.flow.epoch != self.io.epoch || id.seq < self.outbox.numbers.next_seq(id.flow));
+        if self.outbox.fates.is_given_up(id) {
             // A device of release 0.4.0 can say that it has given up a task, and still run it.
-            let may_be_alive = named.is_some() || self.outbox.awaiting(id).is_some_and(|one| one.told == Told::GivenUp);
+            let may_be_alive =
+                named.is_some() || self.outbox.fates.awaiting(id).is_some_and(|one| one.told == Told::GivenUp);
             if may_be_alive && !self.has_question_waiting(id) {
                 self.inquire_about(id);
             }
@@ -33,7 +37,7 @@ impl Source<'_> {
         }
         let flow = self.io.flows.get(&id.flow).filter(|flow| !flow.embargoed().contains(id.seq));
         match (flow.and_then(|flow| flow.get(id.seq)).copied(), named) {
-            (Some(first), _) if first.is_first => self.give_up(id.flow, &first),
+            (Some(first), _) if first.is_first => Ok(self.give_up(id.flow, &first)?),
             (None, Some(pieces)) => self.cancel_forgotten(id, (pieces.end - pieces.start) as u32),
             // Without its first piece it cannot run.
             (None, None) if self.knows_of_a_loss() && self.may_have_forgotten(id) => self.cancel_forgotten(id, 1),
@@ -43,7 +47,7 @@ impl Source<'_> {
 
     pub fn cancel_if_lost(&mut self, id: MessageId) -> Result<(), Refusal> {
         let is_held = self.io.flows.get(&id.flow).is_some_and(|flow| flow.get(id.seq).is_some());
-        let is_known = is_held || self.outbox.awaiting(id).is_some() || self.outbox.as_blocker(id).is_some();
+        let is_known = is_held || self.outbox.fates.awaiting(id).is_some() || self.outbox.as_blocker(id).is_some();
         if id.flow.source == self.io.me && !is_known && self.may_have_forgotten(id) {
             self.cancel_forgotten(id, 1)
         } else {
@@ -51,15 +55,39 @@ impl Source<'_> {
         }
     }
 
+    /// Reports what a notice settles. The caller then releases the pieces, unless there was no room for that.
+    ///
+    /// A notice does not show that the destination's application knows of an early end, so only an answer settles that.
+    /// Nor does it settle a doubt, which the exact age in a question may clear.
+    pub fn conclude_from_notice(&mut self, id: FlowId, tally: &Tally) -> Result<(), NoRoom> {
+        let ended = tally.expired.without(&tally.known_to_source());
+        if id.class == Class::Control || (ended.is_empty() && tally.in_doubt.is_empty()) {
+            return self.reporter().conclude(id, tally);
+        }
+        let is_alive = |clock: &Clock, stamp, lifetime_ms: u32| clock.age(stamp).least < lifetime_ms.into();
+        let held = self.io.flows.get(&id).into_iter().flat_map(|flow| flow.among(&ended));
+        let early = held.filter(|held| held.is_first && is_alive(self.io.clock, held.stamp, held.lifetime_ms));
+        early.copied().collect::<Vec<_>>().iter().try_for_each(|held| self.give_up(id, held))?;
+        let mut tally = tally.clone();
+        // A task may have been cancelled on a disk that its device then lost, and have run on the next.
+        let may_be_early =
+            |one: &&Awaited| id.class == Class::Task || is_alive(self.io.clock, one.stamp, one.lifetime_ms);
+        let early = self.outbox.fates.awaited_in(id).filter(may_be_early);
+        early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
+        self.outbox.fates.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
+        tally.in_doubt.subtract(&self.outbox.fates.folds.pieces(id));
+        self.reporter().conclude(id, &tally)
+    }
+
     /// Ends a message early. Even if no copy has left, an old disk could bring it back, so the destination decides.
-    pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), Refusal> {
-        self.io.vault.room_to_settle(AWAITED_BYTES)?;
+    pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), NoRoom> {
+        let permit = self.io.vault.permit_to_settle(AWAITED_BYTES)?;
         let told = match first.origin {
             Origin::Received => Told::Unknown,
             _ if self.io.flow_mut(id).source.overdue.contains(first.seq) => Told::Overdue,
             _ => Told::Nothing,
         };
-        self.note_awaited(id, first, told, Duration::ZERO);
+        self.reporter().note_awaited(&permit, id, first, told, Duration::ZERO);
         self.io.flows.entry(id).or_default().discard(
             &first.onward().into(),
             Proof::Concluded(CONCLUDED),
@@ -73,53 +101,56 @@ impl Source<'_> {
     pub fn resume_cancellation(&mut self, flow: FlowId, spans: &[Span], cancelled: Stamp) {
         for (span, pieces) in spans.iter().flat_map(|span| span.each_message().map(move |pieces| (span, pieces))) {
             let id = MessageId { flow, seq: pieces.start };
-            if self.is_given_up(id) || !self.io.vault.can_note(AWAITED_BYTES) {
+            if self.outbox.fates.is_given_up(id) {
                 continue;
             }
+            let Ok(permit) = self.io.vault.permit_to_note(AWAITED_BYTES) else { continue };
             if let Some(first) = self.io.flows.get(&flow).and_then(|flow| flow.get(id.seq)).copied() {
                 _ = self.give_up(flow, &first);
-            } else if flow.epoch != self.io.epoch && !self.outbox.knows_outcome(id) {
+            } else if flow.epoch != self.io.epoch && !self.outbox.fates.knows_outcome(id) {
                 let age = self.io.clock.age(cancelled);
                 let guessed = age.guessed || span.oldest_s == u32::MAX;
                 let stamp =
                     self.io.clock.stamp(Age { most: age.plus(u64::from(span.oldest_s) * 1000).most, guessed, ..age });
                 let lifetime_ms = span.ends_in_s.saturating_mul(1000);
-                self.save_awaited(Awaited {
-                    id,
-                    pieces: span.pieces_each,
-                    stamp,
-                    lifetime_ms,
-                    retried: Retried::default(),
-                    told: Told::Unknown,
-                });
-                self.inquire_within(flow, Duration::ZERO);
+                self.reporter().save_awaited(
+                    &permit,
+                    Awaited {
+                        id,
+                        pieces: span.pieces_each,
+                        stamp,
+                        lifetime_ms,
+                        retried: Retried::default(),
+                        told: Told::Unknown,
+                    },
+                );
+                self.outbox.inquiries.inquire_by(flow, self.io.now());
             }
         }
     }
 
     fn knows_of_a_loss(&self) -> bool {
-        self.inbox.lost_at().is_some() || self.outbox.outdated.1.is_written()
+        self.inbox.lost_at().is_some() || self.outbox.reports.show_a_loss()
     }
 
     /// Whether `id` can be that of a task that a lost disk had accepted.
     fn may_have_forgotten(&self, id: MessageId) -> bool {
         let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.io.me;
-        is_possible && self.io.keyring.me().issuer && id.flow.epoch != self.io.epoch && !self.outbox.knows_outcome(id)
+        is_possible
+            && self.io.keyring.me().issuer
+            && id.flow.epoch != self.io.epoch
+            && !self.outbox.fates.knows_outcome(id)
     }
 
     /// Nothing is known of the task's age, so it may be of any.
     fn cancel_forgotten(&mut self, id: MessageId, pieces: u32) -> Result<(), Refusal> {
-        self.io.vault.room_to_settle(AWAITED_BYTES)?;
+        let permit = self.io.vault.permit_to_settle(AWAITED_BYTES)?;
         let stamp = self.io.clock.stamp(Age { guessed: true, ..Age::default() });
         let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
-        self.save_awaited(Awaited {
-            id,
-            pieces,
-            stamp,
-            lifetime_ms,
-            retried: Retried::default(),
-            told: Told::Forgotten,
-        });
+        self.reporter().save_awaited(
+            &permit,
+            Awaited { id, pieces, stamp, lifetime_ms, retried: Retried::default(), told: Told::Forgotten },
+        );
         self.inquire_about(id);
         Ok(())
     }

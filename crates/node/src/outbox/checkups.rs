@@ -12,8 +12,10 @@ use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Hop};
 use embermesh_wire::{Checkup, Figures};
 
-use super::Source;
+use super::health::Pulse;
+use super::posts::posts;
 use crate::api::HealthReport;
+use crate::io::Io;
 use crate::wire::Record;
 
 /// It ends any loop among routes that are changing.
@@ -38,55 +40,54 @@ impl Checkups {
     }
 }
 
-impl Source<'_> {
+impl Checkups {
     /// Makes this node's checkup if one is due. A carrier with no route tries one that it would give readings to.
-    pub fn do_checkups(&mut self) {
-        let (role, uptime, now) = (self.io.keyring.me().role, self.io.clock.uptime(), self.io.now());
+    pub fn do_checkups(&mut self, pulse: &mut Pulse, io: &mut Io) {
+        let (role, uptime, now) = (io.keyring.me().role, io.clock.uptime(), io.now());
         // Routes have no count of hops, so this takes each to cost what the first does.
-        let hops = self.nearest_post().and_then(|route| {
-            let first = self.io.mesh.neighbours().find(|one| one.node == route.via)?;
+        let hops = Self::nearest_post(io).and_then(|route| {
+            let first = io.mesh.neighbours().find(|one| one.node == route.via)?;
             Some((route.airtime(1000).as_micros() / u128::from(first.cost.max(1))).min(MOST_HOPS.into()) as u32)
         });
-        if role != Role::Post && self.outbox.pulse.poll_checkup(self.io.me, role, uptime, hops.unwrap_or(0)) {
+        if role != Role::Post && pulse.poll_checkup(io.me, role, uptime, hops.unwrap_or(0)) {
             let figures =
-                Figures { epoch: self.io.epoch, uptime_s: uptime.as_secs() as u32, health: self.health().to_bytes() };
-            let signature = self.io.keyring.sign_checkup(&figures.to_bytes());
-            self.outbox.checkups.keep(Checkup { node: self.io.me, figures, signature, age_ms: 0, hops: 0 }, now);
+                Figures { epoch: io.epoch, uptime_s: uptime.as_secs() as u32, health: pulse.health(io).to_bytes() };
+            let signature = io.keyring.sign_checkup(&figures.to_bytes());
+            self.keep(Checkup { node: io.me, figures, signature, age_ms: 0, hops: 0 }, now);
         }
-        self.forward_checkups();
+        self.forward_checkups(io);
         if role.is_carrier()
-            && !self.outbox.checkups.0.is_empty()
-            && let Some(post) = self.posts().ok().and_then(|posts| posts.best)
+            && !self.0.is_empty()
+            && let Some(post) = posts(io).ok().and_then(|posts| posts.best)
         {
-            let is_better = |one: &Encounter| self.io.mesh.scheme.is_better_placed(post, *one, now);
-            let carriers =
-                self.io.mesh.neighbours().filter_map(|one| one.encounter()).filter(|one| one.role.is_carrier());
+            let is_better = |one: &Encounter| io.mesh.scheme.is_better_placed(post, *one, now);
+            let carriers = io.mesh.neighbours().filter_map(|one| one.encounter()).filter(|one| one.role.is_carrier());
             let better = carriers.filter(is_better).map(|one| one.peer).next();
             if let Some(carrier) = better {
-                self.hand_checkups_to(carrier);
+                self.hand_checkups_to(carrier, io);
             }
         }
     }
 
     /// Sends what waits toward the nearest post, or else toward this island's carrier.
-    pub fn forward_checkups(&mut self) {
-        if self.outbox.checkups.0.is_empty() || self.io.keyring.me().role == Role::Post {
+    pub fn forward_checkups(&mut self, io: &mut Io) {
+        if self.0.is_empty() || io.keyring.me().role == Role::Post {
             return;
         }
-        if let Some(next) = self.nearest_post().map(|hop| hop.via).or_else(|| self.io.mesh.router().uplink()) {
-            self.hand_checkups_to(next);
+        if let Some(next) = Self::nearest_post(io).map(|hop| hop.via).or_else(|| io.mesh.router().uplink()) {
+            self.hand_checkups_to(next, io);
         }
     }
 
-    fn nearest_post(&self) -> Option<Hop> {
-        let posts = self.io.mesh.router().reachable_posts().filter(|&post| self.io.keyring.is_post(post));
-        posts.filter_map(|post| self.io.mesh.router().route(post)).min_by_key(|hop| hop.cost)
+    fn nearest_post(io: &Io) -> Option<Hop> {
+        let posts = io.mesh.router().reachable_posts().filter(|&post| io.keyring.is_post(post));
+        posts.filter_map(|post| io.mesh.router().route(post)).min_by_key(|hop| hop.cost)
     }
 
-    fn hand_checkups_to(&mut self, peer: NodeId) {
-        if self.io.mesh.neighbours().any(|one| one.node == peer) {
-            for checkup in self.outbox.checkups.take(self.io.now()).filter(|one| one.hops < MOST_HOPS) {
-                self.io.mesh.tell(
+    fn hand_checkups_to(&mut self, peer: NodeId, io: &mut Io) {
+        if io.mesh.neighbours().any(|one| one.node == peer) {
+            for checkup in self.take(io.now()).filter(|one| one.hops < MOST_HOPS) {
+                io.mesh.tell(
                     peer,
                     Lane::Normal,
                     Record::Checkup(Box::new(Checkup { hops: checkup.hops + 1, ..checkup })),
@@ -95,30 +96,30 @@ impl Source<'_> {
         }
     }
 
-    pub fn hear_checkup(&mut self, checkup: Checkup) -> Result<(), Malformed> {
+    pub fn hear_checkup(&mut self, checkup: Checkup, io: &mut Io) -> Result<(), Malformed> {
         let Checkup { node, figures, signature, .. } = &checkup;
-        let is_post = self.io.keyring.me().role == Role::Post;
+        let is_post = io.keyring.me().role == Role::Post;
         if figures.health.len() > MOST_HEALTH_BYTES
-            || is_post && !self.io.keyring.is_genuine_checkup(*node, &figures.to_bytes(), signature)
+            || is_post && !io.keyring.is_genuine_checkup(*node, &figures.to_bytes(), signature)
         {
             return Err(Malformed("a checkup is not its node's"));
         }
-        if is_post || self.outbox.checkups.0.len() < MOST_CARRIED {
-            self.outbox.checkups.keep(checkup, self.io.clock.now());
+        if is_post || self.0.len() < MOST_CARRIED {
+            self.keep(checkup, io.clock.now());
         }
         Ok(())
     }
 
     /// What has reached this post since the last call.
-    pub fn take_health_reports(&mut self) -> Vec<HealthReport> {
-        let (destination, now) = (self.io.me, self.io.now());
+    pub fn take_health_reports(&mut self, io: &Io) -> Vec<HealthReport> {
+        let (destination, now) = (io.me, io.now());
         let report = |Checkup { node, figures, age_ms, .. }| {
             let flow = FlowId { destination, source: node, class: Class::Control, epoch: figures.epoch };
             let (id, age) = (MessageId { flow, seq: figures.uptime_s.into() }, Duration::from_millis(age_ms.into()));
             Some(HealthReport { id, age, health: Health::read(&figures.health)? })
         };
-        match self.io.keyring.me().role {
-            Role::Post => self.outbox.checkups.take(now).filter_map(report).collect(),
+        match io.keyring.me().role {
+            Role::Post => self.take(now).filter_map(report).collect(),
             _ => Vec::new(),
         }
     }

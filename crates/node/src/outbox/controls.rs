@@ -1,13 +1,16 @@
 //! Sending this node's control messages.
 
-use embermesh_bundle::{Class, MessageId, NodeId, Wire};
-use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Wire};
+use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME, Trailing};
 
 use super::{Draft, Source};
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Refusal, TaskResult};
+use crate::clock::Stamp;
 use crate::io::Effect;
 use crate::piece::SealKind;
 use crate::relay::mirrors_for;
+use crate::tally::Tally;
+use embermesh_wire::control::Query;
 
 const RESULT_MIRRORS: u8 = 2;
 
@@ -45,5 +48,30 @@ impl Source<'_> {
         self.write_whole(&mut draft, &body)?;
         self.io.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
         Ok(draft.id)
+    }
+
+    /// Answers a device's question about its tasks. Returns false if it has to wait.
+    pub fn vouch(&mut self, query: Query, can_wait: bool, asked: Stamp) -> bool {
+        if !self.outbox.can_vouch_yet(&query, &self.io) {
+            return false;
+        }
+        let device = query.flow.destination;
+        let answer = self.outbox.vouch(query, can_wait, asked, &mut self.io);
+        answer.is_none_or(|answer| self.send_control(device, &answer).is_ok())
+    }
+
+    /// Tells a destination the [outcomes that it may forget](super::floors), if its `tally` shows that to be worthwhile.
+    pub fn tell_floor(&mut self, id: FlowId, tally: &Tally) {
+        let Some((floor, known)) = self.outbox.floor_to_tell(id, tally, &self.io) else { return };
+        if self
+            .send_control(id.destination, &Control::Floor { flow: id, floor, known: Trailing(known.clone()) })
+            .is_ok()
+        {
+            self.outbox.floor_told = Some((id, known.unwrap_or_default().union(&(0..floor).into())));
+            if self.outbox.fates.lowest_awaited(id).is_some() {
+                // Its last question may have found no room in the ledger.
+                self.outbox.inquiries.inquire_afresh(id, self.io.now());
+            }
+        }
     }
 }

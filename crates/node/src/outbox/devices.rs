@@ -3,9 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Epoch, FlowId, NodeId, Seq, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Ranges, Seq, wire_struct};
 
-use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
 const STARTS_KEPT: usize = 3;
@@ -59,8 +58,9 @@ impl Devices {
         save(tasked, slot, vault);
     }
 
-    pub fn handle_receipt(&mut self, flow: FlowId, vault: &mut Vault) {
-        let Some((tasked, slot)) = self.0.get_mut(&flow.destination) else { return };
+    pub fn handle_receipts(&mut self, flow: FlowId, delivered: &Ranges, vault: &mut Vault) {
+        let has_run = flow.class == Class::Task && !delivered.is_empty();
+        let Some((tasked, slot)) = self.0.get_mut(&flow.destination).filter(|_| has_run) else { return };
         let mut since_it_ran = tasked.starts.iter().take_while(|&&(start, _)| Some(start) != tasked.ran);
         if since_it_ran.any(|&(start, _)| start == flow.epoch) {
             tasked.ran = Some(flow.epoch);
@@ -71,7 +71,7 @@ impl Devices {
 
 /// An older version costs only a question.
 fn save(tasked: &Tasked, slot: &mut NoteSlot, vault: &mut Vault) {
-    if vault.can_note(0) {
-        vault.rewrite(slot, &Note::Tasked(tasked.clone()));
+    if let Ok(permit) = vault.permit_to_note(0) {
+        vault.rewrite_note(&permit, slot, tasked);
     }
 }

@@ -6,13 +6,14 @@
 //! Only a shortage of air is a reason to refuse, since waiting would mend nothing else. So a source that is alone, or whose
 //! neighbours are full or deaf, goes on accepting, and what it accepted while alone is never held against it.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
-use super::Source;
-use super::{Draft, Outflow};
 use crate::api::Refusal;
+use crate::io::Io;
 use crate::neighbour::Neighbour;
 use crate::relay::MIRROR_AFTER_MS;
 
@@ -33,10 +34,16 @@ const MIRROR_AFTER: Duration = Duration::from_millis(MIRROR_AFTER_MS);
 const METERED_FOR: Duration = Duration::from_secs(60);
 /// Unless the channel is known to be full, a neighbour that has taken nothing for so long is not just slow.
 const DEAF_AFTER: Duration = Duration::from_secs(60);
+/// What a flow sends beyond this rate is backlog, however new it is.
+const FRESH_BYTES: u64 = 6 << 10;
+const FRESH_WINDOW: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub struct Exposures(BTreeMap<FlowId, Exposure>);
 
 /// One flow's readings that were accepted beside a neighbour, and are still on one disk.
 #[derive(Debug, Default)]
-pub struct Exposure {
+struct Exposure {
     waiting: Ranges,
     /// How many pieces have lately left, fading over [`LEAVES_WITHIN`].
     left: f64,
@@ -46,11 +53,13 @@ pub struct Exposure {
     metered_until: Instant,
     /// When an older backlog, which shares the air with them, should have gone.
     clear_at: Instant,
+    /// When the present allowance of fresh bytes began, and how much of it is used.
+    fresh: (Instant, u64),
 }
 
 impl Exposure {
     /// Whether readings have lately been refused for leaving too slowly.
-    pub(super) fn is_metered(&self, now: Instant) -> bool {
+    fn is_metered(&self, now: Instant) -> bool {
         now < self.metered_until
     }
 
@@ -73,15 +82,15 @@ impl Exposure {
     }
 }
 
-impl Source<'_> {
+impl Exposures {
     /// A reading stops waiting for good once it has had a second disk, or has had nobody to go to.
-    pub fn review_exposure(&mut self, id: FlowId) {
-        if self.outbox.outflows.get(&id).is_none_or(|outflow| outflow.exposure.waiting.is_empty()) {
+    pub fn review_exposure(&mut self, id: FlowId, io: &Io) {
+        if self.0.get(&id).is_none_or(|exposure| exposure.waiting.is_empty()) {
             return;
         }
-        let (now, is_alone) = (self.io.now(), self.takers(id).next().is_none());
-        let on_one_disk = self.io.flows.get(&id).map(|flow| flow.on_one_disk().union(flow.embargoed()));
-        self.outbox.outflows.entry(id).and_modify(|Outflow { exposure, .. }| {
+        let (now, is_alone) = (io.now(), takers(id, io).next().is_none());
+        let on_one_disk = io.flows.get(&id).map(|flow| flow.on_one_disk().union(flow.embargoed()));
+        self.0.entry(id).and_modify(|exposure| {
             exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
             if is_alone {
                 exposure.waiting = Ranges::default();
@@ -89,45 +98,49 @@ impl Source<'_> {
         });
     }
 
-    pub(super) fn check_air(&mut self, id: FlowId) -> Result<(), Refusal> {
-        self.review_exposure(id);
-        let Some((flow, outflow)) = self.io.flows.get(&id).zip(self.outbox.outflows.get(&id)) else { return Ok(()) };
-        let (now, Exposure { waiting, clear_at, .. }) = (self.io.now(), &outflow.exposure);
+    pub(super) fn check_air(&mut self, id: FlowId, io: &Io) -> Result<(), Refusal> {
+        self.review_exposure(id, io);
+        let Some((flow, exposure)) = io.flows.get(&id).zip(self.0.get(&id)) else { return Ok(()) };
+        let (now, Exposure { waiting, clear_at, .. }) = (io.now(), exposure);
         let oldest = flow.among(waiting).next().filter(|_| flow.bytes_of(waiting) >= LEAST_WAITING_BYTES);
         let Some(oldest) = oldest else { return Ok(()) };
-        let waited = self.io.clock.least_age(oldest.stamp).min(now - *clear_at);
+        let waited = io.clock.least_age(oldest.stamp).min(now - *clear_at);
         let window = LATE_AFTER + (*clear_at - now);
         // A neighbour that lets the oldest wait longer on idle air is deaf, so its radio's rate means nothing.
-        let is_full = waited < LATE_AFTER && self.exposed_bytes() >= self.most_bytes_in(id, window);
+        let is_full = waited < LATE_AFTER && self.exposed_bytes(io) >= Self::most_bytes_in(id, window, io);
         // A link that is slow to carry so little is lossy or far, and its air is idle.
-        let is_slight = self.takers(id).any(|one| is_slight_for(one, flow.bytes_of(waiting)));
-        if (!is_slight && self.is_falling_behind(id, waited)) || is_full { Err(Refusal::RateLimited) } else { Ok(()) }
+        let is_slight = takers(id, io).any(|one| is_slight_for(one, flow.bytes_of(waiting)));
+        if (!is_slight && self.is_falling_behind(id, waited, io)) || is_full {
+            Err(Refusal::RateLimited)
+        } else {
+            Ok(())
+        }
     }
 
     /// The flows to all destinations share this node's radios.
-    fn exposed_bytes(&self) -> u64 {
-        let exposed = self.outbox.outflows.iter().filter(|(_, outflow)| !outflow.exposure.waiting.is_empty());
-        exposed.filter_map(|(id, outflow)| Some(self.io.flows.get(id)?.bytes_of(&outflow.exposure.waiting))).sum()
+    fn exposed_bytes(&self, io: &Io) -> u64 {
+        let exposed = self.0.iter().filter(|(_, exposure)| !exposure.waiting.is_empty());
+        exposed.filter_map(|(id, exposure)| Some(io.flows.get(id)?.bytes_of(&exposure.waiting))).sum()
     }
 
     /// What the flow's best radio could carry in `span`. A link's price is no such bound, since an untried one's is raised.
-    fn most_bytes_in(&self, id: FlowId, span: Duration) -> u64 {
+    fn most_bytes_in(id: FlowId, span: Duration, io: &Io) -> u64 {
         let most_bytes = |one: &Neighbour| one.spare_air.most_bytes_in(span).unwrap_or_else(|| one.bytes_in(span));
-        self.takers(id).map(most_bytes).max().unwrap_or(u64::MAX)
+        takers(id, io).map(most_bytes).max().unwrap_or(u64::MAX)
     }
 
     /// Whether the air is taking the flow's readings away too slowly. The oldest has `waited` so long.
-    fn is_falling_behind(&mut self, id: FlowId, waited: Duration) -> bool {
-        let now = self.io.now();
+    fn is_falling_behind(&mut self, id: FlowId, waited: Duration, io: &Io) -> bool {
+        let now = io.now();
         let is_short_of_air = |one: &Neighbour| {
             let is_taking = one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
             one.contenders > 0 || (is_taking && one.spare_air.was_full_lately())
         };
-        let is_air_full = self.takers(id).any(is_short_of_air);
-        let repeats = self.takers(id).map(|one| one.round_trip).min().unwrap_or_default() * MEASURED_AFTER_TRIPS;
+        let is_air_full = takers(id, io).any(is_short_of_air);
+        let repeats = takers(id, io).map(|one| one.round_trip).min().unwrap_or_default() * MEASURED_AFTER_TRIPS;
         // With no route, each reading waits for its mirror on purpose.
-        let pause = if self.io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
-        let Some(Outflow { exposure, .. }) = self.outbox.outflows.get_mut(&id) else { return false };
+        let pause = if io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
+        let Some(exposure) = self.0.get_mut(&id) else { return false };
         // One of several on a full channel is itself seldom busy. So on a near link it is enough that they leave too slowly.
         let is_slow = (repeats <= MEASURED_AFTER || exposure.is_metered(now)) && exposure.left >= 1.0;
         if !(is_air_full || is_slow) {
@@ -144,27 +157,40 @@ impl Source<'_> {
         is_behind
     }
 
-    pub(super) fn note_exposed(&mut self, draft: &Draft) {
-        let id = draft.id.flow;
-        let cost = self.takers(id).map(|one| one.cost).min().filter(|_| id.class == Class::Reading);
-        let Some((cost, outflow)) = cost.zip(self.outbox.outflows.get_mut(&id)) else { return };
-        if let Some(flow) = self.io.flows.get(&id).filter(|_| outflow.exposure.waiting.is_empty()) {
-            outflow.exposure.fade(self.io.clock.now());
+    pub(super) fn note_exposed(&mut self, id: FlowId, pieces: Range<Seq>, io: &Io) {
+        let cost = takers(id, io).map(|one| one.cost).min();
+        let Some((cost, exposure)) = cost.zip(self.of_new_readings(id, io)) else { return };
+        if let Some(flow) = io.flows.get(&id).filter(|_| exposure.waiting.is_empty()) {
+            exposure.fade(io.clock.now());
             let airtime = Duration::from_micros(flow.bytes_of(&flow.on_one_disk()) * u64::from(cost) / 1000);
-            outflow.exposure.clear_at = self.io.clock.now() + 2 * airtime;
+            exposure.clear_at = io.clock.now() + 2 * airtime;
         }
-        outflow.exposure.waiting.insert(draft.pieces());
+        exposure.waiting.insert(pieces);
     }
 
-    /// The neighbours that could be the flow's second disk, for all that this node knows.
-    fn takers(&self, id: FlowId) -> impl Iterator<Item = &Neighbour> {
-        let flow = self.io.flows.get(&id);
-        self.io.mesh.neighbours().filter(move |one| {
-            flow.and_then(|flow| flow.exchange(one.node)).is_none_or(|exchange| !exchange.refusals.any())
-        })
+    /// Counts a piece against its flow's allowance of fresh bytes. Returns whether it may go ahead of any backlog.
+    pub(super) fn take_fresh(&mut self, id: FlowId, bytes: u64, io: &Io) -> bool {
+        let (now, Some(exposure)) = (io.now(), self.of_new_readings(id, io)) else { return false };
+        let (began, used) = if now - exposure.fresh.0 < FRESH_WINDOW { exposure.fresh } else { (now, 0) };
+        exposure.fresh = (began, used + bytes);
+        // In an overload, the newest going first would leave the oldest on one disk.
+        used < FRESH_BYTES && !exposure.is_metered(now)
+    }
+
+    /// A retry of an earlier start's reading is not new.
+    fn of_new_readings(&mut self, id: FlowId, io: &Io) -> Option<&mut Exposure> {
+        ((id.class, id.epoch) == (Class::Reading, io.epoch)).then(|| self.0.entry(id).or_default())
     }
 }
 
 fn is_slight_for(neighbour: &Neighbour, bytes: u64) -> bool {
     neighbour.spare_air.most_bytes_in(SLIGHT_AIRTIME / neighbour.contenders.max(1)).is_some_and(|most| bytes < most)
+}
+
+/// The neighbours that could be the flow's second disk, for all that this node knows.
+fn takers<'a>(id: FlowId, io: &'a Io) -> impl Iterator<Item = &'a Neighbour> {
+    let flow = io.flows.get(&id);
+    io.mesh.neighbours().filter(move |one| {
+        flow.and_then(|flow| flow.exchange(one.node)).is_none_or(|exchange| !exchange.refusals.any())
+    })
 }

@@ -8,8 +8,8 @@ use embermesh_api::{Gauges, Health, are_sound};
 use embermesh_bundle::{Class, Instant, NodeId, Role, Wire};
 use embermesh_wire::HEALTH_KIND;
 
-use super::Source;
 use crate::api::Refusal;
+use crate::io::Io;
 use crate::piece::{Extension, pieces_in};
 
 const EVERY: Duration = Duration::from_secs(300);
@@ -80,39 +80,37 @@ impl Pulse {
             extension
         })
     }
-}
 
-impl Source<'_> {
     /// The health that a message to a post is to carry, if any.
-    pub(super) fn health_for(&mut self, class: Class, len: u64) -> Option<Extension> {
-        let now = self.io.now();
-        let health = self.outbox.pulse.handle_message(class, len, now).then(|| self.health())?;
-        self.outbox.pulse.poll(&health, len, now)
+    pub(super) fn health_for(&mut self, class: Class, len: u64, io: &Io) -> Option<Extension> {
+        let now = io.now();
+        let health = self.handle_message(class, len, now).then(|| self.health(io))?;
+        self.poll(&health, len, now)
     }
 
-    pub fn set_gauges(&mut self, gauges: Gauges) -> Result<(), Refusal> {
-        let (gauges, pulse) = (Some(gauges).filter(are_sound).ok_or(Refusal::BadGauges)?, &mut self.outbox.pulse);
-        if gauges.keys().any(|name| !pulse.gauges.contains_key(name)) {
-            pulse.new_gauge_at.get_or_insert(self.io.clock.uptime());
+    pub fn set_gauges(&mut self, gauges: Gauges, io: &Io) -> Result<(), Refusal> {
+        let gauges = Some(gauges).filter(are_sound).ok_or(Refusal::BadGauges)?;
+        if gauges.keys().any(|name| !self.gauges.contains_key(name)) {
+            self.new_gauge_at.get_or_insert(io.clock.uptime());
         }
-        pulse.gauges = gauges;
+        self.gauges = gauges;
         Ok(())
     }
 
-    pub(super) fn health(&self) -> Health {
-        let (mut backlog, mut oldest_ms, store) = (0, 0, self.io.vault.store());
-        for flow in self.io.flows.values() {
+    pub(super) fn health(&self, io: &Io) -> Health {
+        let (mut backlog, mut oldest_ms, store) = (0, 0, io.vault.store());
+        for flow in io.flows.values() {
             let owed = flow.owed();
             backlog += flow.among(&owed).filter(|held| held.is_first).count() as u64;
-            oldest_ms = oldest_ms.max(flow.among(&owed).next().map_or(0, |held| self.io.clock.age(held.stamp).least));
+            oldest_ms = oldest_ms.max(flow.among(&owed).next().map_or(0, |held| io.clock.age(held.stamp).least));
         }
         Health {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             store_percent: 100u64.saturating_sub(100 * store.free_bytes() / store.capacity_bytes().max(1)) as u8,
             backlog,
             oldest_s: (oldest_ms / 1000) as u32,
-            neighbours: self.io.mesh.neighbours().count() as u32,
-            gauges: self.outbox.pulse.gauges.clone(),
+            neighbours: io.mesh.neighbours().count() as u32,
+            gauges: self.gauges.clone(),
         }
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire};
 use embermesh_wire::control::Holdup;
 
-use super::Outbox;
-use super::Source;
-use crate::notes::Note;
+use super::fates::Fates;
+use crate::io::Io;
+use crate::notes::kinds::HeldUpNote;
 use crate::piece::Span;
 use crate::vault::NoteSlot;
 
@@ -22,9 +22,10 @@ const BELIEVED_FOR: Duration = Duration::from_secs(24 * 3600);
 /// The part of the store that these may take. Beyond that they are kept in memory, and a restart waits for the repeat.
 const STORE_SHARE: u64 = 64;
 
-pub type Holdups = BTreeMap<NodeId, Heard>;
+#[derive(Default)]
+pub struct Holdups(BTreeMap<NodeId, Heard>);
 
-pub struct Heard {
+struct Heard {
     holdup: Holdup,
     /// The message that brought it, unless that was before this start.
     message: Option<MessageId>,
@@ -34,11 +35,11 @@ pub struct Heard {
     slot: NoteSlot,
 }
 
-impl Outbox {
+impl Holdups {
     /// The tasks from issuer `me` that hold up others on `device`, or cannot run themselves, each with its pieces.
-    fn blockers(&self, me: NodeId, device: NodeId) -> impl Iterator<Item = (MessageId, Range<Seq>)> {
+    fn blockers(&self, me: NodeId, device: NodeId, fates: &Fates) -> impl Iterator<Item = (MessageId, Range<Seq>)> {
         let flow = FlowId { destination: device, source: me, class: Class::Task, epoch: Epoch::default() };
-        let heard = self.holdups.get(&device).filter(|heard| !self.is_over(flow, &heard.holdup));
+        let heard = self.0.get(&device).filter(|heard| !Self::is_over(flow, &heard.holdup, fates));
         let each = move |span: &Span| {
             let flow = span.flow(flow);
             span.each_message().map(move |pieces| (MessageId { flow, seq: pieces.start }, pieces))
@@ -47,76 +48,72 @@ impl Outbox {
         named.filter(move |(id, _)| heard.is_some_and(|heard| !heard.ended.contains(id)))
     }
 
-    fn is_over(&self, flow: FlowId, holdup: &Holdup) -> bool {
+    fn is_over(flow: FlowId, holdup: &Holdup, fates: &Fates) -> bool {
         let has_ended =
-            |&(epoch, seq): &(Epoch, Seq)| self.knows_outcome(MessageId { flow: FlowId { epoch, ..flow }, seq });
+            |&(epoch, seq): &(Epoch, Seq)| fates.knows_outcome(MessageId { flow: FlowId { epoch, ..flow }, seq });
         holdup.waiting.iter().all(has_ended)
     }
 
-    pub(super) fn knows_outcome(&self, id: MessageId) -> bool {
-        self.remembered.get(&id.flow).is_some_and(|known| known.is_closed(id.seq))
-    }
-
-    pub fn blocking_tasks(&self, me: NodeId) -> Vec<MessageId> {
-        self.holdups.keys().flat_map(|&device| self.blockers(me, device)).map(|(id, _)| id).collect()
+    pub fn blocking_tasks(&self, me: NodeId, fates: &Fates) -> Vec<MessageId> {
+        self.0.keys().flat_map(|&device| self.blockers(me, device, fates)).map(|(id, _)| id).collect()
     }
 
     /// The blockers on the device of one of this node's open tasks, but for itself and those known to come after it.
-    pub fn blocking(&self, task: MessageId) -> Vec<MessageId> {
-        let all = self.blockers(task.flow.source, task.flow.destination).map(|(id, _)| id);
+    pub fn blocking(&self, task: MessageId, fates: &Fates) -> Vec<MessageId> {
+        let all = self.blockers(task.flow.source, task.flow.destination, fates).map(|(id, _)| id);
         all.filter(|id| id.flow != task.flow || id.seq < task.seq).collect()
     }
 
     /// Whether the device has named one of these tasks of this node's, whose outcome is not known here.
-    pub fn awaits_a_blocker_among(&self, flow: FlowId, pieces: &Ranges) -> bool {
-        let mut named = self.blockers(flow.source, flow.destination).map(|(id, _)| id);
-        named.any(|id| id.flow == flow && pieces.contains(id.seq) && !self.knows_outcome(id))
+    pub fn awaits_a_blocker_among(&self, flow: FlowId, pieces: &Ranges, fates: &Fates) -> bool {
+        let mut named = self.blockers(flow.source, flow.destination, fates).map(|(id, _)| id);
+        named.any(|id| id.flow == flow && pieces.contains(id.seq) && !fates.knows_outcome(id))
     }
 
     /// The pieces of one of this node's tasks, if its device has named it.
-    pub fn as_blocker(&self, task: MessageId) -> Option<Range<Seq>> {
-        self.blockers(task.flow.source, task.flow.destination).find(|(id, _)| *id == task).map(|(_, pieces)| pieces)
+    pub fn as_blocker(&self, task: MessageId, fates: &Fates) -> Option<Range<Seq>> {
+        self.blockers(task.flow.source, task.flow.destination, fates)
+            .find(|(id, _)| *id == task)
+            .map(|(_, pieces)| pieces)
     }
-}
 
-impl Source<'_> {
-    pub fn hear_holdup(&mut self, message: MessageId, mut holdup: Holdup) {
-        let (device, at) = (message.flow.source, self.io.now());
-        let last = self.outbox.holdups.get(&device).and_then(|heard| heard.message);
-        if !self.io.keyring.me().issuer || last.is_some_and(|last| last.flow == message.flow && last.seq > message.seq)
-        {
+    pub fn hear_holdup(&mut self, message: MessageId, mut holdup: Holdup, io: &mut Io) {
+        let (device, at) = (message.flow.source, io.now());
+        let last = self.0.get(&device).and_then(|heard| heard.message);
+        if !io.keyring.me().issuer || last.is_some_and(|last| last.flow == message.flow && last.seq > message.seq) {
             return;
         }
         holdup.blocking.truncate(MOST_BLOCKERS);
         holdup.waiting.truncate(MOST_BLOCKERS);
-        self.outbox.holdups.remove(&device).into_iter().for_each(|old| self.io.vault.erase(old.slot));
-        let saved = self.outbox.holdups.values().filter(|heard| heard.slot.is_written());
+        self.0.remove(&device).into_iter().for_each(|old| io.vault.erase(old.slot));
+        let saved = self.0.values().filter(|heard| heard.slot.is_written());
         let bytes: usize = saved.map(|heard| &heard.holdup).chain([&holdup]).map(|one| one.to_bytes().len() + 32).sum();
-        let fits = bytes as u64 <= self.io.vault.store().capacity_bytes() / STORE_SHARE
-            && self.io.vault.can_note(holdup.to_bytes().len());
-        let note = (fits && !holdup.is_empty()).then(|| Note::HeldUp { device, holdup: holdup.clone() });
-        let slot = note.map(|note| self.io.vault.write(&note)).unwrap_or_default();
-        self.outbox.holdups.insert(device, Heard { holdup, message: Some(message), at, ended: BTreeSet::new(), slot });
+        let is_saved = bytes as u64 <= io.vault.store().capacity_bytes() / STORE_SHARE && !holdup.is_empty();
+        let slot = match io.vault.permit_to_note(holdup.to_bytes().len()) {
+            Ok(permit) if is_saved => io.vault.write_note(&permit, &HeldUpNote { device, holdup: holdup.clone() }),
+            _ => NoteSlot::default(),
+        };
+        self.0.insert(device, Heard { holdup, message: Some(message), at, ended: BTreeSet::new(), slot });
     }
 
     /// The device has answered a cancellation, or a question, with how some tasks ended.
-    pub fn unname(&mut self, flow: FlowId, pieces: &Ranges) {
-        let named = self.outbox.blockers(self.io.me, flow.destination).map(|(id, _)| id);
+    pub fn unname(&mut self, flow: FlowId, pieces: &Ranges, fates: &Fates, io: &Io) {
+        let named = self.blockers(io.me, flow.destination, fates).map(|(id, _)| id);
         let ended: Vec<MessageId> = named.filter(|id| id.flow == flow && pieces.contains(id.seq)).collect();
-        self.outbox.holdups.entry(flow.destination).and_modify(|heard| heard.ended.extend(ended));
+        self.0.entry(flow.destination).and_modify(|heard| heard.ended.extend(ended));
     }
 
-    pub(super) fn recover_holdup(&mut self, device: NodeId, holdup: Holdup, slot: NoteSlot) {
-        let heard = Heard { holdup, message: None, at: self.io.now(), ended: BTreeSet::new(), slot };
-        self.outbox.holdups.insert(device, heard).into_iter().for_each(|other| self.io.vault.erase(other.slot));
+    pub(super) fn recover_holdup(&mut self, device: NodeId, holdup: Holdup, slot: NoteSlot, io: &mut Io) {
+        let heard = Heard { holdup, message: None, at: io.now(), ended: BTreeSet::new(), slot };
+        self.0.insert(device, heard).into_iter().for_each(|other| io.vault.erase(other.slot));
     }
 
-    pub fn forget_holdups(&mut self) {
-        let now = self.io.now();
-        for device in self.outbox.holdups.keys().copied().collect::<Vec<_>>() {
-            let is_stale = now - self.outbox.holdups[&device].at > BELIEVED_FOR;
-            if is_stale || self.outbox.blockers(self.io.me, device).next().is_none() {
-                self.outbox.holdups.remove(&device).into_iter().for_each(|heard| self.io.vault.erase(heard.slot));
+    pub fn forget_holdups(&mut self, fates: &Fates, io: &mut Io) {
+        let now = io.now();
+        for device in self.0.keys().copied().collect::<Vec<_>>() {
+            let is_stale = now - self.0[&device].at > BELIEVED_FOR;
+            if is_stale || self.blockers(io.me, device, fates).next().is_none() {
+                self.0.remove(&device).into_iter().for_each(|heard| io.vault.erase(heard.slot));
             }
         }
     }

@@ -5,7 +5,7 @@
 use embermesh_api::STARTS_NAMED;
 use embermesh_bundle::Epoch;
 
-use crate::notes::Note;
+use crate::notes::kinds::{LineageNote, UnbrokenNote};
 use crate::vault::{NoteSlot, Ticket, Vault};
 
 /// As many of `starts` as a task can name, each once.
@@ -95,10 +95,12 @@ impl Lineage {
     }
 
     fn save(&mut self, vault: &mut Vault) {
-        if self.saved.is_none() && vault.can_note(0) {
+        if self.saved.is_none()
+            && let Ok(permit) = vault.permit_to_note(0)
+        {
             let with_this = |starts: &[Epoch]| [&[self.this_start], starts].concat();
-            vault.rewrite(&mut self.slot, &Note::Lineage(with_this(&self.earlier)));
-            vault.rewrite(&mut self.unbroken.1, &Note::Unbroken(with_this(&self.unbroken.0)));
+            vault.rewrite_note(&permit, &mut self.slot, &LineageNote(with_this(&self.earlier)));
+            vault.rewrite_note(&permit, &mut self.unbroken.1, &UnbrokenNote(with_this(&self.unbroken.0)));
             self.saved = Some(vault.ticket());
         }
     }

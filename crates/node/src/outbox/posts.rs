@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 
-use super::Source;
 use crate::api::{BEST_POST, Posts, Refusal};
 use crate::core::every_epoch_of;
+use crate::io::Io;
 
 /// A choice is final, so a node that has just started gives its neighbours this long to tell it of a post.
 const FINDING: Duration = Duration::from_secs(10);
@@ -23,8 +23,11 @@ pub struct AlertLimit {
 }
 
 impl AlertLimit {
-    pub fn allows(&self, post: Option<NodeId>, now: Instant) -> bool {
-        self.paid_until.get(&post).is_none_or(|&until| until - now < ALERT_BURST * ALERTS_APART)
+    pub fn check(&self, to: NodeId, class: Class, io: &Io) -> Result<(), Refusal> {
+        let paid_until = || self.paid_until.get(&io.keyring.is_post(to).then_some(to));
+        let is_allowed =
+            class != Class::Alert || paid_until().is_none_or(|&until| until - io.now() < ALERT_BURST * ALERTS_APART);
+        if is_allowed { Ok(()) } else { Err(Refusal::RateLimited) }
     }
 
     pub fn charge(&mut self, post: Option<NodeId>, now: Instant) {
@@ -33,41 +36,33 @@ impl AlertLimit {
     }
 }
 
-impl Source<'_> {
-    pub(super) fn check_rate(&self, to: NodeId, class: Class) -> Result<(), Refusal> {
-        let allows = || self.outbox.alert_limit.allows(self.io.keyring.is_post(to).then_some(to), self.io.now());
-        if class != Class::Alert || allows() { Ok(()) } else { Err(Refusal::RateLimited) }
-    }
+pub fn posts(io: &Io) -> Result<Posts, Refusal> {
+    let (all, now) = (io.keyring.other_posts(), io.now());
+    let reached = || all.iter().filter_map(|&post| Some((io.mesh.router().route(post)?.cost, post))).min();
+    let heard_of = || all.iter().filter_map(|&post| Some((io.mesh.scheme.expected_wait(post, now)?, post))).min();
+    // With no news, what waits on the disk is the only trace of an earlier choice.
+    let has_waiting = |&&destination: &&NodeId| {
+        let readings = FlowId { destination, source: io.me, class: Class::Reading, epoch: io.epoch };
+        io.flows.range(every_epoch_of(readings)).any(|(_, flow)| flow.all().next().is_some())
+    };
+    let first = all.first().ok_or(Refusal::NoPost)?;
+    let may_guess = all.len() == 1 || io.clock.uptime() >= FINDING;
+    let best = (reached().map(|(_, post)| post))
+        .or_else(|| heard_of().map(|(_, post)| post))
+        .or_else(|| may_guess.then(|| *all.iter().find(has_waiting).unwrap_or(first)));
+    Ok(Posts { all, best })
+}
 
-    pub fn posts(&self) -> Result<Posts, Refusal> {
-        let (all, now) = (self.io.keyring.other_posts(), self.io.now());
-        let reached = || all.iter().filter_map(|&post| Some((self.io.mesh.router().route(post)?.cost, post))).min();
-        let heard_of =
-            || all.iter().filter_map(|&post| Some((self.io.mesh.scheme.expected_wait(post, now)?, post))).min();
-        // With no news, what waits on the disk is the only trace of an earlier choice.
-        let has_waiting = |&&destination: &&NodeId| {
-            let readings = FlowId { destination, source: self.io.me, class: Class::Reading, epoch: self.io.epoch };
-            self.io.flows.range(every_epoch_of(readings)).any(|(_, flow)| flow.all().next().is_some())
-        };
-        let first = all.first().ok_or(Refusal::NoPost)?;
-        let may_guess = all.len() == 1 || self.io.clock.uptime() >= FINDING;
-        let best = (reached().map(|(_, post)| post))
-            .or_else(|| heard_of().map(|(_, post)| post))
-            .or_else(|| may_guess.then(|| *all.iter().find(has_waiting).unwrap_or(first)));
-        Ok(Posts { all, best })
+/// The destination of a new message that is addressed `to`.
+pub(super) fn resolve(to: NodeId, class: Class, io: &Io) -> Result<NodeId, Refusal> {
+    match (to, class) {
+        (BEST_POST, Class::Task) => Err(Refusal::NoDevice),
+        (BEST_POST, _) => posts(io)?.best.ok_or(Refusal::FindingPost),
+        _ => Ok(to),
     }
+}
 
-    /// The destination of a new message that is addressed `to`.
-    pub(super) fn resolve(&self, to: NodeId, class: Class) -> Result<NodeId, Refusal> {
-        match (to, class) {
-            (BEST_POST, Class::Task) => Err(Refusal::NoDevice),
-            (BEST_POST, _) => self.posts()?.best.ok_or(Refusal::FindingPost),
-            _ => Ok(to),
-        }
-    }
-
-    /// Whether an earlier try of a message that is addressed `to` can have been given this `destination`.
-    pub(super) fn may_mean(&self, to: NodeId, destination: NodeId) -> bool {
-        to == destination || (to == BEST_POST && self.io.keyring.is_post(destination))
-    }
+/// Whether an earlier try of a message that is addressed `to` can have been given this `destination`.
+pub(super) fn may_mean(to: NodeId, destination: NodeId, io: &Io) -> bool {
+    to == destination || (to == BEST_POST && io.keyring.is_post(destination))
 }

@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, NodeId, Ranges, Wire};
+use embermesh_bundle::{Backoff, Epoch, Instant, MessageId, NodeId, Ranges, Wire};
 use embermesh_wire::control::{Alike, Control, Lodged, as_ranges, in_log_order};
 
-use super::Outbox;
 use super::Source;
-use super::reports::{PER_BATCH, one_by_one};
+use super::reports::{PER_BATCH, is_warning, one_by_one};
 use crate::api::{Outcome, Report};
 use crate::flow::Flow;
 
@@ -36,11 +35,6 @@ fn digest(epoch: Epoch, reports: &[Alike]) -> [u8; 32] {
     blake3::derive_key("embermesh 2 lodged reports", &(epoch, reports.to_vec()).to_bytes())
 }
 
-/// A warning is true only until the final report. Any other is true for ever, and does no harm if it repeats.
-pub(super) fn is_warning(report: &Report) -> bool {
-    matches!(report.outcome, Outcome::Overdue | Outcome::InDoubt)
-}
-
 /// A lodging that has come back, and that a neighbour keeps.
 #[derive(Debug)]
 struct Kept {
@@ -52,8 +46,6 @@ struct Kept {
 
 #[derive(Debug, Default)]
 pub struct Safekeeping {
-    /// The application has said that it has no use for them.
-    forgoes_expiry_reports: bool,
     lodge_at: Option<Instant>,
     /// The indexes that have been lodged and have not come back, and when to give up on them.
     away: (Ranges, Instant),
@@ -79,6 +71,11 @@ impl Safekeeping {
     pub fn handle_unread(&mut self, now: Instant) {
         let wait = (LODGED_AFTER + LODGED_AFTER * self.unanswered.len() as u32 / 4).min(LODGED_AT_THE_LATEST);
         (now + wait).bring_forward(&mut self.lodge_at);
+    }
+
+    /// What the lodgings that have come back take here, and as much at the neighbours that keep them.
+    pub fn lodged_bytes(&self) -> u64 {
+        self.unanswered.values().map(|kept| kept.bytes).sum()
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -126,31 +123,11 @@ impl Safekeeping {
     }
 }
 
-impl Outbox {
-    pub fn set_expiry_reports(&mut self, are_wanted: bool) {
-        self.safekeeping.forgoes_expiry_reports = !are_wanted;
-    }
-
-    /// Whether a message of this class is reported even if it is not delivered.
-    pub fn reports_expiry_of(&self, class: Class) -> bool {
-        !(self.safekeeping.forgoes_expiry_reports && matches!(class, Class::Reading | Class::Bulk))
-    }
-
-    pub(super) fn is_wanted(&self, report: &Report) -> bool {
-        report.outcome == Outcome::Delivered || self.reports_expiry_of(report.id.flow.class)
-    }
-
-    /// What the lodgings that have come back take here, and as much at the neighbours that keep them.
-    pub fn lodged_bytes(&self) -> u64 {
-        self.safekeeping.unanswered.values().map(|kept| kept.bytes).sum()
-    }
-}
-
 impl Source<'_> {
     pub(super) fn lodge_reports(&mut self) {
-        let is_due =
-            self.io.now() >= self.outbox.safekeeping.lodged_at + RETURNED_WITHIN.first && self.newcomer().is_some();
-        let (now, log, keeping) = (self.io.clock.now(), &self.outbox.reports, &mut self.outbox.safekeeping);
+        let is_due = self.io.now() >= self.outbox.reports.safekeeping.lodged_at + RETURNED_WITHIN.first
+            && self.newcomer().is_some();
+        let (now, log, keeping) = (self.io.clock.now(), &self.outbox.reports.log, &mut self.outbox.reports.safekeeping);
         keeping.lodge_at = None;
         if (is_due || now >= keeping.away.1) && !keeping.away.0.is_empty() {
             (keeping.away.0, keeping.failures) = (Ranges::default(), keeping.failures + 1);
@@ -177,7 +154,7 @@ impl Source<'_> {
         drop(reports);
         let is_lodged =
             [warnings, others].into_iter().all(|reports| reports.is_empty() || self.lodge(reports).is_some());
-        let keeping = &mut self.outbox.safekeeping;
+        let keeping = &mut self.outbox.reports.safekeeping;
         keeping.has_more = !is_all;
         keeping.lodge_at = match is_lodged {
             false => Some(now + LODGED_AT_THE_LATEST),
@@ -190,13 +167,13 @@ impl Source<'_> {
         self.io
             .mesh
             .neighbours()
-            .find(|one| one.stays_put() && one.met_at > self.outbox.safekeeping.lodged_at)
+            .find(|one| one.stays_put() && one.met_at > self.outbox.reports.safekeeping.lodged_at)
             .map(|one| one.node)
     }
 
     /// Keys of `node` are revoked, so what it signed or returned may be no second copy. Whatever still is comes up again.
     pub fn review_lodgings(&mut self, node: NodeId) {
-        let keeping = &mut self.outbox.safekeeping;
+        let keeping = &mut self.outbox.reports.safekeeping;
         let suspect = keeping.unanswered.extract_if(.., |message, _| [self.io.me, message.flow.source].contains(&node));
         let flows: Vec<_> = suspect.map(|(message, _)| message.flow).collect();
         if !flows.is_empty() {
@@ -214,22 +191,22 @@ impl Source<'_> {
             .map(|one| (one.role.is_carrier(), one.met_at, one.round_trip, one.node))
             .collect();
         neighbours.sort_unstable();
-        let newcomer = self.newcomer().filter(|_| self.outbox.safekeeping.failures_in_a_row > 0);
+        let newcomer = self.newcomer().filter(|_| self.outbox.reports.safekeeping.failures_in_a_row > 0);
         if let Some(place) = neighbours.iter().position(|&(.., node)| Some(node) == newcomer) {
-            self.outbox.safekeeping.failures = place as u32;
+            self.outbox.reports.safekeeping.failures = place as u32;
         }
-        let Safekeeping { failures, failures_in_a_row, .. } = self.outbox.safekeeping;
+        let Safekeeping { failures, failures_in_a_row, .. } = self.outbox.reports.safekeeping;
         let &(.., round_trip, neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
-        self.outbox.safekeeping.lodged_at = self.io.clock.now();
+        self.outbox.reports.safekeeping.lodged_at = self.io.clock.now();
         if !self.room().has_room_to_lodge(self.io.me, neighbour) {
             return None;
         }
-        self.outbox.reports.note_start(self.io.vault).ok()?;
+        self.outbox.reports.log.note_start(self.io.vault).ok()?;
         let indexes: Ranges = reports.iter().map(|&(index, _)| index).collect();
         let reports = as_ranges(reports);
         let signature = self.io.keyring.sign_for_itself(&digest(self.io.epoch, &reports));
         self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.io.epoch, reports, signature })).ok()?;
-        let (now, (away, until)) = (self.io.clock.now(), &mut self.outbox.safekeeping.away);
+        let (now, (away, until)) = (self.io.clock.now(), &mut self.outbox.reports.safekeeping.away);
         if away.is_empty() {
             *until = match failures_in_a_row.checked_sub(MOST_PASSED_OVER.min(neighbours.len() as u32 - 1)) {
                 None => now + PASSED_OVER_AFTER + 4 * round_trip,
@@ -254,7 +231,7 @@ impl Source<'_> {
         let bytes = self.io.flows.get(&message.flow).and_then(|flow| stored(flow)).unwrap_or(0);
         let reports = if is_genuine { in_log_order(&reports) } else { Vec::new() };
         let Some((last, report)) = reports.last() else { return true };
-        let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
+        let (log, keeping) = (&self.outbox.reports.log, &mut self.outbox.reports.safekeeping);
         let is_still_here = one_by_one(log.items_from(*last)).next() == Some((report, last + 1));
         if !(log.had_reached(epoch, last + 1) || is_still_here) {
             return self.restore_reports(message, epoch, reports);
@@ -272,7 +249,7 @@ impl Source<'_> {
 
     /// Puts back what a lost disk had lodged in the start `epoch`.
     fn restore_reports(&mut self, message: MessageId, epoch: Epoch, mut reports: Vec<(u64, Report)>) -> bool {
-        let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
+        let (log, keeping) = (&self.outbox.reports.log, &mut self.outbox.reports.safekeeping);
         if !log.is_open() && reports.iter().any(|(_, report)| is_warning(report)) {
             keeping.unanswered.insert(message, Kept { epoch, unread: Ranges::default(), bytes: 0 });
             return false;
@@ -282,7 +259,7 @@ impl Source<'_> {
         let read_to = log.lost_position().filter(|place| place.epoch == epoch).map(|place| place.index);
         let has_ended = |id: MessageId| {
             keeping.restored.contains(&id)
-                || self.outbox.remembered.get(&id.flow).is_some_and(|one| one.is_closed(id.seq))
+                || self.outbox.fates.remembered(id.flow).is_some_and(|one| one.is_closed(id.seq))
         };
         let is_sure = read_to.is_some() == log.lost_position().is_some() && log.began_empty();
         let finals =
@@ -296,14 +273,17 @@ impl Source<'_> {
         if log.began_empty() {
             keeping.restored.extend(reports.iter().filter(|report| !is_warning(report)).map(|report| report.id));
         }
-        let is_done = (is_sure
-            || reports.iter().all(|one| !is_warning(one) || self.note_outdated_start(one.id.flow.epoch)))
-            && self.io.vault.can_note(2 * reports.to_bytes().len())
-            && reports.chunks(PER_BATCH).all(|batch| self.report(batch.to_vec()));
+        let is_done = self.reporter().restore(&reports, is_sure).is_ok();
         // An old disk may still have these as open, and would warn of them.
         if is_done {
-            ended.into_iter().for_each(|id| self.retire(id, false));
-            self.outbox.safekeeping.restored_indexes.entry(epoch).or_default().add(&indexes.into_iter().collect());
+            ended.into_iter().for_each(|id| self.reporter().retire(id, false));
+            self.outbox
+                .reports
+                .safekeeping
+                .restored_indexes
+                .entry(epoch)
+                .or_default()
+                .add(&indexes.into_iter().collect());
         }
         is_done
     }

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use embermesh_api::Booking;
 use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
 
-use super::Source;
+use super::Outbox;
+use super::fates::KEPT_FOR;
 use super::numbering::LAPSES_AFTER;
-use super::unsent::KEPT_FOR;
 use crate::clock::{Age, Moment, Stamp};
-use crate::notes::Note;
+use crate::io::Io;
 use crate::vault::{NoteSlot, Vault};
 
 /// A booking that goes on being refused is noted afresh this often.
@@ -62,52 +62,49 @@ impl UnusedBookings {
     }
 }
 
-impl Source<'_> {
+impl Outbox {
     /// It goes into the commit of the messages that the flow has just accepted.
-    pub(super) fn save_passed_bookings(&mut self, flow: FlowId) {
-        let is_needed = || self.outbox.unused.get(flow).is_some() || self.outbox.yet_to_send(flow).iter().len() > 1;
-        if flow.epoch == self.io.epoch && is_needed() && !self.save_unused(flow) {
+    pub(super) fn save_passed_bookings(&mut self, flow: FlowId, io: &mut Io) {
+        let is_needed = || self.unused.get(flow).is_some() || self.yet_to_send(flow).iter().len() > 1;
+        if flow.epoch == io.epoch && is_needed() && !self.save_unused(flow, io) {
             // A booking that has been used must not pass for one that cannot have expired here.
-            self.outbox.unused.forget(flow, self.io.vault);
+            self.unused.forget(flow, io.vault);
         }
     }
 
-    pub(super) fn save_refused_booking(&mut self, booking: Booking) {
+    pub(super) fn save_refused_booking(&mut self, booking: Booking, io: &mut Io) {
         let has_waited =
-            self.unused_until(booking).is_some_and(|then| self.io.clock.steady_ms() >= then.at + NOTED_AGAIN_AFTER_MS);
+            self.unused_until(booking, io).is_some_and(|then| io.clock.steady_ms() >= then.at + NOTED_AGAIN_AFTER_MS);
         let flow = booking.id.flow;
-        if has_waited && self.outbox.yet_to_send(flow).covers(booking.pieces()) && self.save_unused(flow) {
-            self.io.vault.sync();
+        if has_waited && self.yet_to_send(flow).covers(booking.pieces()) && self.save_unused(flow, io) {
+            io.vault.sync();
         }
     }
 
     /// Returns whether it has written anything.
-    fn save_unused(&mut self, flow: FlowId) -> bool {
-        let pieces = self.outbox.yet_to_send(flow).intersection(&(0..self.outbox.next_seq(flow)).into());
-        let unused = Unused { flow, pieces, noted: self.io.clock.stamp(Age::default()) };
-        let all = &mut self.outbox.unused;
+    fn save_unused(&mut self, flow: FlowId, io: &mut Io) -> bool {
+        let pieces = self.yet_to_send(flow).intersection(&(0..self.numbers.next_seq(flow)).into());
+        let unused = Unused { flow, pieces, noted: io.clock.stamp(Age::default()) };
+        let all = &mut self.unused;
         if unused.pieces.is_empty() {
             return false;
         }
-        if all.get(flow).is_none() && all.0.len() as u64 >= self.io.vault.store().capacity_bytes() / STORE_BYTES_A_FLOW
-        {
+        if all.get(flow).is_none() && all.0.len() as u64 >= io.vault.store().capacity_bytes() / STORE_BYTES_A_FLOW {
             let oldest = all.0.values().map(|(one, _)| (one.noted.at, one.flow)).min();
-            oldest.into_iter().for_each(|(_, flow)| all.forget(flow, self.io.vault));
+            oldest.into_iter().for_each(|(_, flow)| all.forget(flow, io.vault));
         }
-        let fits = self.io.vault.can_note(unused.to_bytes().len());
-        if fits {
-            let slot = self.io.vault.write(&Note::Unused(unused.clone()));
-            all.recover(unused, slot, self.io.vault);
-        }
-        fits
+        let Ok(permit) = io.vault.permit_to_note(unused.to_bytes().len()) else { return false };
+        let slot = io.vault.write_note(&permit, &unused);
+        all.recover(unused, slot, io.vault);
+        true
     }
 
     /// An earlier start's bookings get as long as that start would have given them, and longer where they do no harm.
-    pub(super) fn forget_old_bookings(&mut self) {
+    pub(super) fn forget_old_bookings(&mut self, io: &mut Io) {
         let is_over = |&flow: &FlowId, (unused, _): &mut (Unused, NoteSlot)| {
             let kept_for = if unused.pieces.iter().len() <= HARMLESS_RANGES { KEPT_FOR } else { LAPSES_AFTER };
-            flow.epoch != self.io.epoch && self.io.clock.least_age(unused.noted) > kept_for
+            flow.epoch != io.epoch && io.clock.least_age(unused.noted) > kept_for
         };
-        self.outbox.unused.0.extract_if(.., is_over).for_each(|(_, (_, slot))| self.io.vault.erase(slot));
+        self.unused.0.extract_if(.., is_over).for_each(|(_, (_, slot))| io.vault.erase(slot));
     }
 }

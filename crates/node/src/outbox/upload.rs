@@ -64,7 +64,10 @@ impl Source<'_> {
                 self.continue_upload(request, name, &[])
             }
             Err(refusal) => {
-                envelope.booking.into_iter().for_each(|booking| self.save_refused_booking(booking));
+                envelope
+                    .booking
+                    .into_iter()
+                    .for_each(|booking| self.outbox.save_refused_booking(booking, &mut self.io));
                 self.refuse_upload(refusal)
             }
         }
@@ -124,7 +127,7 @@ impl Source<'_> {
         if let Some(first) = self.id_under(key, envelope.to, envelope.class, Some(body))? {
             return self.repeat(first, envelope);
         }
-        self.io.vault.room_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
+        _ = self.io.vault.permit_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
         draft.stamp = self.io.clock.stamp(Age::default());
         self.write_piece(draft, &upload.partial)?;
         self.date_from_last_piece(draft.id.flow, draft.pieces());
@@ -172,7 +175,7 @@ impl Source<'_> {
         }
         while let Some(draft) = upload.draft.as_mut().filter(|_| !bytes.is_empty()) {
             if upload.partial.len() == PIECE_BYTES {
-                self.io.vault.room_to_note(PIECE_BYTES)?;
+                _ = self.io.vault.permit_to_note(PIECE_BYTES)?;
                 self.write_piece(draft, &upload.partial)?;
                 upload.partial.clear();
             }

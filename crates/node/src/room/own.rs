@@ -1,6 +1,6 @@
 //! Room for this node's own messages, which stay until their receipts come.
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId};
+use embermesh_bundle::{Class, FlowId, NodeId};
 use embermesh_store::Full;
 
 use super::Room;
@@ -8,11 +8,10 @@ use super::{FINISHING, HALF_OF_THE_CAP, LODGED_REFUSING_FROM, OWN, PASSING_SHARE
 use crate::api::Refusal;
 use crate::core::flows_to;
 use crate::flow::Flow;
-use crate::handles::OutboxRoom;
-use crate::outbox::PIECE_OVERHEAD;
-use crate::outbox::Source;
 use crate::status::PIECE_BYTES;
 
+/// What storing a piece adds to its body, apart from a certificate or a list of predecessors.
+pub const PIECE_OVERHEAD: u64 = 128;
 /// What large tasks leave for a *trickle*: a few messages to a destination that can be reached, which will soon be gone
 /// again.
 const TRICKLE_BYTES: u64 = 6 << 10;
@@ -26,7 +25,6 @@ const NOTES_BYTES: u64 = 4 << 10;
 const KEYS_BYTES: u64 = 10 << 10;
 /// Each needs an answer, and the smallest destination must have room for both.
 const FEW_CONTROLS_BYTES: u64 = 12 << 10;
-const MOST_BEYOND_LEVELS: usize = 32;
 const RECENT_MS: u64 = 30_000;
 
 impl Room<'_> {
@@ -40,10 +38,43 @@ impl Room<'_> {
         self.fits(OWN, bytes)
     }
 
+    /// Whether `bytes` fit at the level of their class, and leave `left_bytes` for a trickle.
+    pub fn fits_own(&self, class: Class, bytes: u64, left_bytes: u64) -> Result<(), Full> {
+        let level = match class {
+            Class::Control => FINISHING,
+            Class::Task | Class::Alert => URGENT,
+            Class::Reading | Class::Bulk => OWN,
+        };
+        match self.fits(FINISHING, bytes + left_bytes) {
+            Err(Full::Cap) => Err(Full::Cap),
+            _ => self.fits(level, bytes),
+        }
+    }
+
+    /// Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
+    pub fn is_half_empty_with(&self, bytes: u64) -> bool {
+        self.fits_beside(0, HALF_OF_THE_CAP, bytes).is_ok()
+    }
+
+    /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
+    /// store, since no delivery could make more room for it.
+    pub fn is_own_trickle(&self, id: FlowId) -> bool {
+        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes() == 0);
+        is_alone || self.is_passing(id, |flow| self.own_bytes_waiting(flow))
+    }
+
+    /// The reports of a trickle stay if nobody reads them, so it must stop while they can still be lodged.
+    pub fn fits_own_trickle(&self, bytes: u64, is_lodging_reports: bool) -> Result<(), Full> {
+        self.fits(if is_lodging_reports { URGENT } else { FINISHING }, bytes + QUESTION_BYTES)
+    }
+
     /// In a small store, what lies above the usual level is too few bytes for a trickle and its keys. So tasks that
     /// have had more than their own margin stop sooner.
-    fn left_by_own_task(&self, bytes: u64) -> u64 {
-        if self.fits(OWN, bytes).is_ok() || self.urgent_bytes() + bytes <= self.share(URGENT - OWN) {
+    pub fn left_by_own(&self, class: Class, bytes: u64) -> u64 {
+        if !matches!(class, Class::Task | Class::Alert)
+            || self.fits(OWN, bytes).is_ok()
+            || self.urgent_bytes() + bytes <= self.share(URGENT - OWN)
+        {
             return 0;
         }
         let (trickle_bytes, keys_bytes) =
@@ -82,62 +113,5 @@ impl Room<'_> {
         }
         let recent = flow.all().rev().take_while(|held| self.clock.age(held.stamp).least < RECENT_MS);
         recent.map(|held| u64::from(held.bytes)).sum()
-    }
-}
-
-impl Source<'_> {
-    pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let (level, left_bytes) = match id.class {
-            Class::Control => (FINISHING, 0),
-            Class::Task | Class::Alert => (URGENT, self.room().left_by_own_task(bytes)),
-            Class::Reading | Class::Bulk => (OWN, 0),
-        };
-        let fits = |core: &Self| match core.room().fits(FINISHING, bytes + left_bytes) {
-            Err(Full::Cap) => Err(Full::Cap),
-            _ => core.room().fits(level, bytes),
-        };
-        // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
-        fits(self).or_else(|_| self.room().fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
-            self.clearing().evict_spares(bytes);
-            let verdict = self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self));
-            if verdict.is_err() && id.class == Class::Control && self.admit_beyond_levels(id, bytes) {
-                return Ok(());
-            }
-            verdict
-        })
-    }
-
-    /// What may stay for as long as a message does stops where this node's readings do, and leaves room for alerts.
-    pub fn admit_lasting_control(&mut self, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
-        let id = FlowId { destination, source: self.io.me, class: Class::Reading, epoch: self.io.epoch };
-        self.admit_own(id, bytes + PIECE_OVERHEAD).map_err(|full| self.room().refusal_for(full, bytes))
-    }
-
-    /// A question or an answer may be all that can empty this store or another. So one to each destination passes at any
-    /// level, and one that can leave at once may use the reserve.
-    fn admit_beyond_levels(&mut self, id: FlowId, bytes: u64) -> bool {
-        let mut admitted = std::mem::take(&mut self.outbox.beyond_levels);
-        admitted.retain(|&message| self.io.is_holding(message));
-        let has_room = match self.io.mesh.router().route(id.destination) {
-            Some(_) => admitted.len() < MOST_BEYOND_LEVELS && self.io.vault.can_settle(bytes as usize / 2),
-            None => admitted.len() < MOST_BEYOND_LEVELS / 4 && self.io.vault.can_note(bytes as usize / 2),
-        };
-        let fits = has_room && admitted.iter().all(|message| message.flow.destination != id.destination);
-        admitted.extend(fits.then(|| MessageId { flow: id, seq: self.outbox.next_seq(id) }));
-        self.outbox.beyond_levels = admitted;
-        fits
-    }
-
-    /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
-    /// store, since no delivery could make more room for it.
-    fn fits_as_own_trickle(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let is_alone = self.outbox.bytes_reserved() == 0 && self.io.flows.values().all(|flow| flow.bytes() == 0);
-        if !is_alone && !self.room().is_passing(id, |flow| self.room().own_bytes_waiting(flow)) {
-            self.seek_for_refused(id.destination);
-            return Err(Full::Cap);
-        }
-        // The reports of a trickle stay if nobody reads them, so it must stop while they can still be lodged.
-        let level = if self.outbox.is_lodging_reports() { URGENT } else { FINISHING };
-        self.room().fits(level, bytes + QUESTION_BYTES)
     }
 }

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, wire_struct};
+use embermesh_store::Full;
 
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Clock, Stamp};
-use crate::notes::Note;
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{NoRoom, NoteSlot, Vault};
 
 /// A day longer than a booking lasts.
-pub(super) const KEPT_FOR: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+pub const KEPT_FOR: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
 const MOST_RANGES: usize = 8;
 const NOTE_BYTES: usize = 64 + 12 * MOST_RANGES;
 const STORE_BYTES_A_FLOW: u64 = 8192;
@@ -43,12 +43,13 @@ impl UnsentFlows {
         self.0.insert(unsent.flow, (unsent, slot));
     }
 
-    /// Returns whether there was room. If not, the destination must be asked to make their expiry true.
-    pub fn note(&mut self, flow: FlowId, pieces: &Ranges, clock: &Clock, vault: &mut Vault) -> bool {
+    /// With no room for this, the destination must be asked to make their expiry true.
+    pub fn note(&mut self, flow: FlowId, pieces: &Ranges, clock: &Clock, vault: &mut Vault) -> Result<(), NoRoom> {
         let most = vault.store().capacity_bytes() / STORE_BYTES_A_FLOW;
-        if !((self.0.contains_key(&flow) || (self.0.len() as u64) < most) && vault.can_note(NOTE_BYTES)) {
-            return false;
+        if !self.0.contains_key(&flow) && self.0.len() as u64 >= most {
+            return Err(NoRoom(Full::Cap));
         }
+        let permit = vault.permit_to_note(NOTE_BYTES)?;
         let noted = clock.stamp(Age::default());
         let none = || (Unsent { flow, pieces: Ranges::default(), below: 0, noted }, NoteSlot::default());
         let (unsent, slot) = self.0.entry(flow).or_insert_with(none);
@@ -56,8 +57,8 @@ impl UnsentFlows {
         let excess = unsent.pieces.iter().len().saturating_sub(MOST_RANGES);
         let dropped = unsent.pieces.split_lowest(excess);
         (unsent.below, unsent.noted) = (unsent.below.max(dropped.last().map_or(0, |last| last + 1)), noted);
-        vault.rewrite(slot, &Note::Unsent(unsent.clone()));
-        true
+        vault.rewrite_note(&permit, slot, &*unsent);
+        Ok(())
     }
 
     pub fn may_include(&self, id: MessageId) -> bool {

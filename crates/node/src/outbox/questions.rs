@@ -1,20 +1,17 @@
-//! Messages whose lifetime is over and whose outcome is open, and the questions that ask for it.
+//! The questions with which a source asks how its awaited messages ended.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Backoff, Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Backoff, Class, FlowId, MessageId, NodeId, Ranges, Wire};
 use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 
 use super::Source;
-use super::reports::PER_BATCH;
-use crate::api::{Outcome, Report};
-use crate::clock::Stamp;
+use super::fate::{Awaited, Told};
+use super::inquiries::Inquiry;
 use crate::core::{every_epoch_of, flows_to};
 use crate::flow::Held;
-use crate::notes::Note;
-use crate::piece::{MAX_SEQ, Retried, Span};
+use crate::piece::{MAX_SEQ, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// Well within the time in which a cancellation is to have a second disk.
@@ -26,76 +23,9 @@ const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
 const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Each start has its own question, and each answer is signed. Thousands at once would time out in the queue and repeat.
 const MOST_QUESTIONS_OPEN: usize = 32;
-/// The longest that a queue of answers on a slow path stands still.
-const ANSWERS_APART: Duration = Duration::from_secs(20);
-/// Room for a report and the note that stands in for its message.
-pub const AWAITED_BYTES: usize = 128;
-/// Each takes memory while its answer is reported.
-pub const MOST_UNFOLDED_AT_ONCE: usize = 1 << 15;
 const SPANS_PER_QUESTION: usize = 60;
 /// Spans stay this narrow, so that a destination can tell which side of a lost disk they fall on.
 const SPAN_WIDTH_S: u32 = 3;
-
-/// All that is kept of a message once its lifetime is over, or it has been cancelled.
-#[derive(Clone, Debug)]
-pub struct Awaited {
-    pub id: MessageId,
-    pub pieces: u32,
-    pub stamp: Stamp,
-    pub lifetime_ms: u32,
-    pub retried: Retried,
-    pub told: Told,
-}
-wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
-
-impl Awaited {
-    fn is_owed_a_warning(&self) -> bool {
-        matches!(self.told, Told::Nothing | Told::InDoubtEarly | Told::GivenUp)
-    }
-
-    pub fn pieces(&self) -> Range<Seq> {
-        self.id.seq..self.id.seq + u64::from(self.pieces)
-    }
-}
-
-/// What the application has been told of an awaited message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Told {
-    /// It was cancelled, and may yet be delivered until its destination hears of that.
-    Nothing,
-    Overdue,
-    /// It never left. Only its device has still to be told.
-    Expired,
-    /// It came back after a lost disk, and only a relay says that its lifetime is over. No question is asked yet.
-    Hearsay,
-    /// It came back, and is over. It may have had its final report long ago.
-    Unknown,
-    /// It is in doubt, perhaps only because its age was a guess. It is asked about once more when that is confirmed.
-    InDoubt,
-    /// The same, for one that was cancelled and is not yet `overdue`.
-    InDoubtEarly,
-    /// Its device has skipped it in doubt. Only `overdue` is still to come.
-    GivenUp,
-    /// It was cancelled by its id alone, after a lost disk. It may be so old that its device has forgotten running it, so
-    /// `expired` is never reported.
-    Forgotten,
-}
-wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown, 5 => InDoubt, 6 => GivenUp, 7 => Forgotten, 8 => InDoubtEarly });
-
-#[derive(Clone, Debug, Default)]
-pub struct Inquiry {
-    question: Option<MessageId>,
-    times_asked: u32,
-    repeat_at: Instant,
-    due: Instant,
-    is_answered: bool,
-    /// What is awaited has changed since the question was written.
-    is_outdated: bool,
-    /// The question could not name all that is awaited.
-    has_more: bool,
-    /// The cancelled messages that wait to share a control message.
-    cancelled: Ranges,
-}
 
 /// What came of one turn at asking.
 struct Asked {
@@ -110,107 +40,50 @@ fn lasts(held: &Held, lifetime: Duration) -> bool {
 }
 
 impl Source<'_> {
-    /// Writes the short note that takes the place of a message. The caller drops its pieces.
-    pub(super) fn note_awaited(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
-        let id = MessageId { flow, seq: first.seq };
-        if !self.is_given_up(id) {
-            let Held { to_end: pieces, stamp, lifetime_ms, retried, .. } = *first;
-            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
-        }
-        self.io.out.replan(flow);
-        self.inquire_within(flow, ask_after);
-    }
-
-    pub(super) fn is_given_up(&self, id: MessageId) -> bool {
-        self.outbox.awaiting(id).is_some_and(|one| one.told != Told::Hearsay)
-    }
-
-    pub(super) fn inquire_within(&mut self, id: FlowId, delay: Duration) {
-        let due = self.io.now() + delay;
-        self.outbox.inquiries.entry(id).or_insert(Inquiry { due, ..Inquiry::default() });
-        due.bring_forward(&mut self.outbox.close_at);
-    }
-
-    /// Asks now, even if an earlier question is still on its way.
-    pub(super) fn inquire_afresh(&mut self, id: FlowId) {
-        if let Some(inquiry) = self.outbox.inquiries.get_mut(&id) {
-            let cancelled = std::mem::take(&mut inquiry.cancelled);
-            *inquiry = Inquiry { cancelled, due: self.io.clock.now(), ..Inquiry::default() };
-        }
-        self.inquire_within(id, Duration::ZERO);
-    }
-
     /// Asks about one message at once, so that its cancellation is a message too, however much else is awaited.
     ///
     /// One for each would soon take more room than what they cancel, so then they are gathered for a moment.
     pub(super) fn inquire_about(&mut self, id: MessageId) {
         if !self.room().has_few_controls_for(id.flow.destination) {
             let due = self.io.now() + CANCELLATIONS_GATHER_FOR;
-            self.inquire_within(id.flow, CANCELLATIONS_GATHER_FOR);
-            self.outbox.inquiries.entry(id.flow).and_modify(|inquiry| {
+            self.outbox.inquiries.inquire_by(id.flow, due);
+            self.outbox.inquiries.flows.entry(id.flow).and_modify(|inquiry| {
                 inquiry.cancelled.insert_one(id.seq);
                 inquiry.due = inquiry.due.min(due);
             });
             return;
         }
-        self.inquire_afresh(id.flow);
-        let Some((one, _)) = self.outbox.awaited.get(&id).filter(|_| !self.io.clock.is_guessing_alone()) else {
+        self.outbox.inquiries.inquire_afresh(id.flow, self.io.now());
+        let lone = self.outbox.fates.awaited_from(id).next().filter(|one| one.id == id);
+        let Some(one) = lone.filter(|_| !self.io.clock.is_guessing_alone()) else {
             return;
         };
-        let spans = vec![self.span_of(id.flow, id, one.pieces, one.stamp, one.retried, one.lifetime_ms)];
+        let spans =
+            vec![self.outbox.span_of(id.flow, id, one.pieces, one.stamp, one.retried, one.lifetime_ms, &self.io)];
         if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
-            let has_folds = self.outbox.folds.lowest(id.flow).is_some();
-            let (now, is_outdated) = (self.io.now(), has_folds || self.outbox.awaited_in(id.flow).nth(1).is_some());
+            let has_folds = self.outbox.fates.folds.lowest(id.flow).is_some();
+            let (now, is_outdated) =
+                (self.io.now(), has_folds || self.outbox.fates.awaited_in(id.flow).nth(1).is_some());
             let (question, repeat_at) = (Some(question), now + ASK_AGAIN_AFTER.first);
-            let inquiry = self.outbox.inquiries.entry(id.flow).or_default();
+            let inquiry = self.outbox.inquiries.flows.entry(id.flow).or_default();
             (inquiry.question, inquiry.times_asked) = (question, 1);
             (inquiry.repeat_at, inquiry.is_outdated) = (repeat_at, is_outdated);
-        }
-    }
-
-    /// An answer may leave some messages open, and asking the same again at once would never end.
-    pub fn note_answered(&mut self, id: FlowId, settles_any: bool) {
-        self.await_later_answers(id);
-        match self.outbox.inquiries.get_mut(&id) {
-            Some(inquiry) if !(inquiry.is_outdated || (inquiry.has_more && settles_any)) => inquiry.is_answered = true,
-            _ => self.inquire_afresh(id),
-        }
-    }
-
-    /// Answers come in the order of their questions, so those behind this one are queued and need not be asked for again.
-    fn await_later_answers(&mut self, id: FlowId) {
-        let Some(answered) = self.outbox.inquiries.get(&id).and_then(|inquiry| inquiry.question) else { return };
-        let until = self.io.now() + ANSWERS_APART;
-        for (_, other) in self.outbox.inquiries.range_mut(flows_to(id.destination)) {
-            if other.question.is_some_and(|one| one.flow == answered.flow && one.seq > answered.seq)
-                && !other.is_answered
-            {
-                other.repeat_at = other.repeat_at.max(until);
-            }
-        }
-    }
-
-    pub(super) fn note_more_to_ask(&mut self, id: FlowId) {
-        match self.outbox.inquiries.get_mut(&id) {
-            Some(inquiry) if inquiry.is_answered => self.inquire_afresh(id),
-            Some(inquiry) => inquiry.is_outdated = true,
-            None => {}
         }
     }
 
     /// Asks each destination about what is awaited from it, one question at a time while it has a route.
     pub(super) fn ask_for_outcomes(&mut self) {
         let now = self.io.now();
-        let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
+        let due = self.outbox.inquiries.flows.iter().filter(|(_, inquiry)| inquiry.due <= now);
         let mut open: BTreeMap<NodeId, usize> = BTreeMap::new();
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-            if self.outbox.lowest_awaited(id).is_none() {
-                self.outbox.inquiries.remove(&id);
+            if self.outbox.fates.lowest_awaited(id).is_none() {
+                self.outbox.inquiries.flows.remove(&id);
                 continue;
             }
-            self.warn_of_cancelled(id);
+            self.reporter().warn_of_cancelled(id);
             self.tell_cancelled(id);
-            let mut inquiry = self.outbox.inquiries[&id].clone();
+            let mut inquiry = self.outbox.inquiries.flows[&id].clone();
             let is_near = self.io.mesh.router().route(id.destination).is_some();
             let is_on_its_way = inquiry.question.is_some_and(|one| self.io.is_holding(one));
             let is_partial = inquiry.is_outdated || inquiry.has_more;
@@ -218,7 +91,7 @@ impl Source<'_> {
             let open = open.entry(id.destination).or_insert_with(|| self.questions_open(id.destination));
             if is_time && *open >= MOST_QUESTIONS_OPEN {
                 let wait = self.next_review_in(id).min(if is_near { TURN_SOUGHT_EVERY } else { REVIEW_EVERY });
-                self.outbox.inquiries.insert(id, Inquiry { due: now + wait, ..inquiry });
+                self.outbox.inquiries.flows.insert(id, Inquiry { due: now + wait, ..inquiry });
                 continue;
             }
             // A question with guessed ages would put in doubt what one with true ages settles.
@@ -233,26 +106,26 @@ impl Source<'_> {
                     (inquiry.is_answered, inquiry.is_outdated) = (false, false);
                 }
             }
-            self.outbox.inquiries.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
+            self.outbox.inquiries.flows.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
         }
-        self.outbox.close_at = self.outbox.inquiries.values().map(|inquiry| inquiry.due).min();
+        self.outbox.inquiries.due = self.outbox.inquiries.flows.values().map(|inquiry| inquiry.due).min();
     }
 
     /// Sends the cancellations that have been gathered, as far as there is room. The usual questions reach the rest.
     fn tell_cancelled(&mut self, id: FlowId) {
-        let Some(inquiry) = self.outbox.inquiries.get_mut(&id).filter(|_| !self.io.clock.is_guessing_alone()) else {
+        let Some(inquiry) = self.outbox.inquiries.flows.get_mut(&id).filter(|_| !self.io.clock.is_guessing_alone())
+        else {
             return;
         };
         let mut left = std::mem::take(&mut inquiry.cancelled);
         while let Some(first) = left.first() {
-            let from = MessageId { flow: id, seq: first }..=MessageId { flow: id, seq: Seq::MAX };
-            let cancelled = self.outbox.awaited.range(from).map(|(_, (one, _))| one);
+            let cancelled = self.outbox.fates.awaited_from(MessageId { flow: id, seq: first });
             let spans = self.spans_of(id, cancelled.filter(|one| left.contains(one.id.seq)).cloned());
             let Some(end) = spans.last().map(|last| last.pieces().end) else { return };
             let close = Control::Close { flow: id, spans };
             let room = self.admit_lasting_control(id.destination, close.to_bytes().len() as u64);
             if room.and_then(|()| self.send_control(id.destination, &close)).is_err() {
-                self.outbox.inquiries.entry(id).and_modify(|inquiry| inquiry.cancelled = left);
+                self.outbox.inquiries.flows.entry(id).and_modify(|inquiry| inquiry.cancelled = left);
                 return;
             }
             left.remove(0..end);
@@ -283,7 +156,7 @@ impl Source<'_> {
 
     /// Whether a question about all of an awaited message waits for a route. Another would only wait beside it.
     pub(super) fn has_question_waiting(&mut self, id: MessageId) -> bool {
-        let pieces = self.outbox.awaiting(id).map(|one| one.pieces());
+        let pieces = self.outbox.fates.awaiting(id).map(|one| one.pieces());
         self.io.mesh.router().route(id.flow.destination).is_none()
             && pieces.is_some_and(|pieces| self.questions_about(id.flow).1.covers(pieces))
     }
@@ -328,35 +201,21 @@ impl Source<'_> {
             has_arrived && !one.is_answered && one.repeat_at > self.io.now()
         };
         leaving
-            + self.outbox.inquiries.range(flows_to(destination)).map(|(_, one)| one).filter(awaits_its_answer).count()
+            + self
+                .outbox
+                .inquiries
+                .flows
+                .range(flows_to(destination))
+                .map(|(_, one)| one)
+                .filter(awaits_its_answer)
+                .count()
     }
 
     fn next_review_in(&self, id: FlowId) -> Duration {
-        let cancelled = self.outbox.awaited_in(id).filter(|one| one.is_owed_a_warning());
+        let cancelled = self.outbox.fates.awaited_in(id).filter(|one| one.told.is_owed_a_warning());
         let waits_ms = cancelled.map(|one| self.io.clock.until_overdue_ms(one.stamp, one.lifetime_ms));
         let soonest = waits_ms.filter(|&ms| ms > 0).min().map_or(REVIEW_EVERY, Duration::from_millis);
         soonest.clamp(REVIEW_AT_MOST_EVERY, REVIEW_EVERY)
-    }
-
-    /// A message that was cancelled with no answer, or given up in doubt, is `overdue` when its lifetime would have ended.
-    fn warn_of_cancelled(&mut self, id: FlowId) {
-        let is_sure = |one: &Awaited| self.io.clock.guess_stands() || !self.io.clock.is_unsure_of(one.stamp);
-        let is_due = |one: &&Awaited| {
-            one.is_owed_a_warning() && is_sure(one) && self.io.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0
-        };
-        let due: Vec<Awaited> = self.outbox.awaited_in(id).filter(is_due).cloned().collect();
-        for batch in due.chunks(PER_BATCH / 4) {
-            let reports = batch.iter().map(|one| Report { id: one.id, outcome: Outcome::Overdue }).collect();
-            if !(self.io.vault.can_note(batch.len() * AWAITED_BYTES) && self.report(reports)) {
-                return;
-            }
-            for one in batch {
-                match one.told {
-                    Told::GivenUp => self.retire(one.id, false),
-                    _ => self.save_awaited(Awaited { told: Told::Overdue, ..one.clone() }),
-                }
-            }
-        }
     }
 
     fn spans_to_ask(&self, id: FlowId, covered: &Ranges) -> Vec<Span> {
@@ -367,8 +226,8 @@ impl Source<'_> {
             _ => true,
         };
         let unasked = Ranges::from(0..MAX_SEQ).without(covered);
-        let folded = self.outbox.folds.among(id, &unasked).take(MOST_UNFOLDED_AT_ONCE);
-        let single = self.outbox.awaited_in(id).filter(|one| unasked.contains(one.id.seq)).filter(is_due);
+        let folded = self.outbox.fates.unfold(id, &unasked);
+        let single = self.outbox.fates.awaited_in(id).filter(|one| unasked.contains(one.id.seq)).filter(is_due);
         // Lowest first, since a ledger that is short of room takes only what closes its gaps.
         let (mut folded, mut single) = (folded.peekable(), single.peekable());
         let in_order = std::iter::from_fn(|| {
@@ -382,8 +241,15 @@ impl Source<'_> {
     fn spans_of(&self, id: FlowId, messages: impl Iterator<Item = Awaited>) -> Vec<Span> {
         let mut spans: Vec<Span> = Vec::new();
         for awaited in messages {
-            let span =
-                self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.retried, awaited.lifetime_ms);
+            let span = self.outbox.span_of(
+                id,
+                awaited.id,
+                awaited.pieces,
+                awaited.stamp,
+                awaited.retried,
+                awaited.lifetime_ms,
+                &self.io,
+            );
             let is_close = |last: &&mut Span| {
                 last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S && (last.ends_in_s > 0) == (span.ends_in_s > 0)
             };
@@ -395,14 +261,5 @@ impl Source<'_> {
             }
         }
         spans
-    }
-
-    pub(super) fn save_awaited(&mut self, awaited: Awaited) {
-        self.note_more_to_ask(awaited.id.flow);
-        let slot = self.io.vault.write(&Note::Awaited(awaited.clone()));
-        if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, slot)) {
-            self.io.vault.erase(replaced);
-        }
-        self.fold_if_due();
     }
 }

@@ -12,7 +12,6 @@ use super::unsent::KEPT_FOR;
 use crate::api::{Outcome, Report};
 use crate::clock::{Age, Clock, Stamp};
 use crate::core::every_epoch_of;
-use crate::notes::Note;
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Vault};
 
@@ -128,8 +127,8 @@ impl EndedFlows {
             let excess = set.iter().len().saturating_sub(MOST_RANGES);
             set.split_lowest(excess);
         }
-        if vault.can_note(ended.to_bytes().len()) {
-            vault.rewrite(slot, &Note::Ended(ended.clone()));
+        if let Ok(permit) = vault.permit_to_note(ended.to_bytes().len()) {
+            vault.rewrite_note(&permit, slot, &*ended);
         }
     }
 }

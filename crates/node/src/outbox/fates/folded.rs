@@ -9,10 +9,10 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
 use embermesh_store::Full;
 
-use super::Source;
-use super::{Awaited, Told};
+use super::Fates;
 use crate::clock::{Clock, Stamp};
-use crate::notes::Note;
+use crate::io::Io;
+use crate::outbox::fate::{Awaited, Told};
 use crate::piece::Retried;
 use crate::vault::{NoteSlot, Vault};
 
@@ -132,7 +132,8 @@ impl Folds {
         let message = fold.message(id.seq);
         [&mut fold.firsts, &mut fold.rests].into_iter().for_each(|set| set.remove(message.pieces()));
         if !fold.firsts.is_empty() {
-            vault.rewrite(slot, &Note::Fold(fold.clone()));
+            // The note grows by a range at most, and the report of the message that has left had a permit.
+            vault.rewrite_note(&vault.overdraft(), slot, &*fold);
             return Some(message);
         }
         vault.erase(folds.remove(at).1);
@@ -153,40 +154,28 @@ impl Folds {
     }
 }
 
-impl Source<'_> {
-    /// How many lone messages are awaited before they are folded.
-    pub(super) fn most_unfolded(&self) -> usize {
-        let by_store = self.io.vault.store().capacity_bytes() / STORE_BYTES_A_NOTE;
-        by_store.min(self.room().memory_bytes / MEMORY_BYTES_A_NOTE).clamp(LEAST_NOTES, MOST_NOTES) as usize
-    }
-
-    /// On a full disk the notes come out of the reserve, and what they replace is won back only a segment at a time.
-    fn most_lone(&self) -> usize {
-        let store = self.io.vault.store();
-        if store.limit() == Full::Disk && store.free_bytes() == 0 { LEAST_NOTES as usize } else { self.most_unfolded() }
-    }
-
+impl Fates {
     /// Call it for each message that becomes awaited. Folding reads all that is awaited, so it waits until enough has been added.
-    pub(super) fn fold_if_due(&mut self) {
-        self.outbox.folds.added += 1;
-        if self.outbox.folds.added >= self.most_lone() {
-            self.fold_awaited();
+    pub(super) fn fold_if_due(&mut self, io: &mut Io) {
+        self.folds.added += 1;
+        if self.folds.added >= most_lone(io) {
+            self.fold_awaited(io);
         }
     }
 
-    pub(super) fn fold_awaited(&mut self) {
-        let most = self.most_unfolded();
-        let is_crowded = self.outbox.awaited.len() > self.most_lone();
+    pub fn fold_awaited(&mut self, io: &mut Io) {
+        let most = most_unfolded(io);
+        let is_crowded = self.awaited.len() > most_lone(io);
         // Each later task names the earlier ones, with their ages.
         let is_foldable = |id: &MessageId, (one, _): &mut (Awaited, NoteSlot)| {
             is_crowded
                 && (id.flow.class != Class::Task && one.told == Told::Overdue && !one.retried.is_one())
-                && self.io.clock.age(one.stamp).least >= one.lifetime_ms.into()
+                && io.clock.age(one.stamp).least >= one.lifetime_ms.into()
                 && one.stamp.is_first_hand()
         };
-        let lone = self.outbox.awaited.extract_if(.., is_foldable);
+        let lone = self.awaited.extract_if(.., is_foldable);
         let lone = lone.map(|(_, (one, slot))| Joined { fold: Fold::of(&one), parts: vec![(Part::Lone(one), slot)] });
-        let folded = std::mem::take(&mut self.outbox.folds).flows.into_values().flatten();
+        let folded = std::mem::take(&mut self.folds).flows.into_values().flatten();
         let folded = folded.map(|(fold, slot)| Joined { fold: fold.clone(), parts: vec![(Part::Folded(fold), slot)] });
         let mut all: Vec<Joined> = folded.chain(lone).collect();
         all.sort_by_key(|one| (one.fold.flow, one.fold.firsts.first()));
@@ -194,7 +183,7 @@ impl Source<'_> {
             all.dedup_by(|next, kept| {
                 let joins = next.fold.flow == kept.fold.flow && kept.fold.takes(&next.fold, width_ms);
                 if joins {
-                    kept.fold.add(&next.fold, self.io.clock);
+                    kept.fold.add(&next.fold, io.clock);
                     kept.parts.append(&mut next.parts);
                 }
                 joins
@@ -204,17 +193,31 @@ impl Source<'_> {
             }
         }
         for Joined { fold, mut parts } in all {
-            if parts.len() > 1 && self.io.vault.has_room_for(fold.to_bytes().len()) {
-                parts.into_iter().for_each(|(_, slot)| self.io.vault.erase(slot));
-                let slot = self.io.vault.write(&Note::Fold(fold.clone()));
+            if parts.len() > 1
+                && let Ok(permit) = io.vault.permit_to_free(fold.to_bytes().len())
+            {
+                parts.into_iter().for_each(|(_, slot)| io.vault.erase(slot));
+                let slot = io.vault.write_note(&permit, &fold);
                 parts = vec![(Part::Folded(fold), slot)];
             }
             for (part, slot) in parts {
                 match part {
-                    Part::Lone(one) => _ = self.outbox.awaited.insert(one.id, (one, slot)),
-                    Part::Folded(fold) => _ = self.outbox.folds.push(fold, slot),
+                    Part::Lone(one) => _ = self.awaited.insert(one.id, (one, slot)),
+                    Part::Folded(fold) => _ = self.folds.push(fold, slot),
                 }
             }
         }
     }
+}
+
+/// How many lone messages are awaited before they are folded.
+pub(super) fn most_unfolded(io: &Io) -> usize {
+    let by_store = io.vault.store().capacity_bytes() / STORE_BYTES_A_NOTE;
+    by_store.min(io.memory_bytes / MEMORY_BYTES_A_NOTE).clamp(LEAST_NOTES, MOST_NOTES) as usize
+}
+
+/// On a full disk the notes come out of the reserve, and what they replace is won back only a segment at a time.
+fn most_lone(io: &Io) -> usize {
+    let store = io.vault.store();
+    if store.limit() == Full::Disk && store.free_bytes() == 0 { LEAST_NOTES as usize } else { most_unfolded(io) }
 }

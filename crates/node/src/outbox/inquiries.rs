@@ -1,0 +1,79 @@
+//! When each flow's awaited messages are next to be [asked about](super::questions).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, MessageId, Ranges};
+
+use crate::core::flows_to;
+
+/// The longest that a queue of answers on a slow path stands still.
+const ANSWERS_APART: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, Default)]
+pub struct Inquiry {
+    pub question: Option<MessageId>,
+    pub times_asked: u32,
+    pub repeat_at: Instant,
+    pub due: Instant,
+    pub is_answered: bool,
+    /// What is awaited has changed since the question was written.
+    pub is_outdated: bool,
+    /// The question could not name all that is awaited.
+    pub has_more: bool,
+    /// The cancelled messages that wait to share a control message.
+    pub cancelled: Ranges,
+}
+
+#[derive(Default)]
+pub struct Inquiries {
+    pub flows: BTreeMap<FlowId, Inquiry>,
+    /// When the first of them is due.
+    pub due: Option<Instant>,
+}
+
+impl Inquiries {
+    pub fn inquire_by(&mut self, id: FlowId, due: Instant) {
+        self.flows.entry(id).or_insert(Inquiry { due, ..Inquiry::default() });
+        due.bring_forward(&mut self.due);
+    }
+
+    /// Asks now, even if an earlier question is still on its way.
+    pub fn inquire_afresh(&mut self, id: FlowId, now: Instant) {
+        if let Some(inquiry) = self.flows.get_mut(&id) {
+            let cancelled = std::mem::take(&mut inquiry.cancelled);
+            *inquiry = Inquiry { cancelled, due: now, ..Inquiry::default() };
+        }
+        self.inquire_by(id, now);
+    }
+
+    /// An answer may leave some messages open, and asking the same again at once would never end.
+    pub fn note_answered(&mut self, id: FlowId, settles_any: bool, now: Instant) {
+        self.await_later_answers(id, now);
+        match self.flows.get_mut(&id) {
+            Some(inquiry) if !(inquiry.is_outdated || (inquiry.has_more && settles_any)) => inquiry.is_answered = true,
+            _ => self.inquire_afresh(id, now),
+        }
+    }
+
+    /// Answers come in the order of their questions, so those behind this one are queued and need not be asked for again.
+    fn await_later_answers(&mut self, id: FlowId, now: Instant) {
+        let Some(answered) = self.flows.get(&id).and_then(|inquiry| inquiry.question) else { return };
+        let until = now + ANSWERS_APART;
+        for (_, other) in self.flows.range_mut(flows_to(id.destination)) {
+            if other.question.is_some_and(|one| one.flow == answered.flow && one.seq > answered.seq)
+                && !other.is_answered
+            {
+                other.repeat_at = other.repeat_at.max(until);
+            }
+        }
+    }
+
+    pub fn note_more_to_ask(&mut self, id: FlowId, now: Instant) {
+        match self.flows.get_mut(&id) {
+            Some(inquiry) if inquiry.is_answered => self.inquire_afresh(id, now),
+            Some(inquiry) => inquiry.is_outdated = true,
+            None => {}
+        }
+    }
+}
