@@ -368,14 +368,7 @@ impl Spool {
         others.into_iter().for_each(|message| self.forget_date(message));
     }
 
-    /// The creation time of this message's fragments, which is `created_ms` unless they have one already.
-    pub fn date_fragments(&mut self, id: MessageId, created_ms: Option<u64>) -> Option<u64> {
-        let put =
-            || (created_ms, put_freeing(&mut *self.store, &Record::Exporting { id, created_ms }.to_bytes(), 0).ok());
-        self.dates.entry(id).or_insert_with(put).0
-    }
-
-    /// `None` if it has no fragments yet.
+    /// The creation time of the fragments that a release before 0.5.0 made of this message, if it made any.
     pub fn date_of(&self, id: MessageId) -> Option<Option<u64>> {
         self.dates.get(&id).map(|&(created_ms, _)| created_ms)
     }

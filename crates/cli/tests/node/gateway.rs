@@ -353,22 +353,40 @@ async fn an_export_by_way_of_a_second_gateway_is_delivered_only_once_its_peer_ha
     assert_eq!(final_outcome(&issuer.client, alert).await, Outcome::Delivered);
 }
 
-#[tokio::test]
-#[should_panic(expected = "the cancelled task has left")]
-async fn a_task_that_is_cancelled_while_it_waits_at_a_second_gateway_does_not_leave() {
+/// The gateway on `restarted`, if any, is down as the task is cancelled. Returns how the task ends.
+async fn cancel_a_task_that_waits_at_a_second_gateway(restarted: Option<u32>) -> Outcome {
     let rig = Rig::new(&[Post, Post, Post]);
     let far = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
     let _near = rig.start(2, &rig.radio(2, 20_000_000, &[1, 3])).await;
     let issuer = rig.start(3, &rig.radio(3, 20_000_000, &[2])).await;
-    let _far = start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]"));
-    let _near = start_gateway(&rig, 2, BY_WAY_OF_NODE_1.into());
+    let start = |node| match node {
+        1 => start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]")),
+        _ => start_gateway(&rig, 2, BY_WAY_OF_NODE_1.into()),
+    };
+    let mut gateways = Vec::from([1, 2].map(|node| (node, start(node))));
     let task = |body: &[u8]| Submission { envelope: envelope(2, Class::Task), body: body.to_vec() };
     let cancelled = issuer.client.submit(task(b"drop")).await.unwrap().id;
     eventually(async || far.client.status().await.unwrap().inbox_unread == 1).await;
+    tokio::time::sleep(Duration::from_secs(restarted.is_some().into())).await;
+    gateways.retain(|&(node, _)| Some(node) != restarted);
     issuer.client.cancel(cancelled).await.unwrap();
     issuer.client.submit(task(b"land")).await.unwrap();
+    gateways.extend(restarted.map(|node| (node, start(node))));
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert!(take_until(&mut session_with(&rig).await, b"land").is_empty(), "the cancelled task has left");
+    final_outcome(&issuer.client, cancelled).await
+}
+
+#[tokio::test]
+async fn a_task_that_is_cancelled_while_it_waits_at_a_second_gateway_does_not_leave() {
+    assert_eq!(cancel_a_task_that_waits_at_a_second_gateway(None).await, Outcome::Expired);
+}
+
+#[tokio::test]
+async fn nor_does_it_leave_or_hold_up_the_next_if_either_gateway_restarts() {
+    for node in [1, 2] {
+        assert_eq!(cancel_a_task_that_waits_at_a_second_gateway(Some(node)).await, Outcome::InDoubt);
+    }
 }
 
 #[tokio::test]

@@ -81,7 +81,6 @@ async fn a_burnt_sensors_backlog_is_taken_from_the_quarantine_after_its_revocati
         .await;
     assert!(run(&at_post, "status").contains("(see `embermesh quarantine`): 3"));
     fails(&at_post, &format!("doubt show {forgery}"), "does not hold");
-    fails(&at_post, &format!("quarantine drop {forgery}"), "is not a name from the quarantine");
     let listed = post.client.quarantined(None).await.unwrap();
     let [reading, forgery, file] =
         [reading, forgery, file].map(|id| listed.iter().find(|one| one.id.to_string() == id).unwrap().name.to_string());

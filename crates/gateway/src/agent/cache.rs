@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use embermesh_bundle::{Class, MessageId};
 use embermesh_node::api::{Delivery, MAX_LIFETIME};
 
+use super::exports::name_of_whole;
 use super::{Agent, expired};
 use crate::bp::millis;
 use crate::spool::{Digest, Ticket};
@@ -39,6 +40,8 @@ pub(super) struct Cache {
     dormant: HashMap<Ticket, Vec<Ticket>>,
     /// Dormant tasks that have a booking, though no message carries them.
     not_under_way: HashSet<Ticket>,
+    /// Cancelled tasks, each with whether the message that carries it to another gateway has been cancelled too.
+    recalled: HashMap<Ticket, bool>,
     /// By how much a task is older than the spool's clock says, since that stands still while the gateway is off.
     time_off_ms: HashMap<Ticket, u64>,
 }
@@ -115,6 +118,7 @@ impl Agent {
 
     /// The node says that the message is over. Returns false while another gateway may yet say what became of it.
     pub fn handle_end(&mut self, message: MessageId) -> bool {
+        self.recall(message);
         let tickets = self.tickets_of(message);
         let is_open = tickets.iter().any(|&ticket| self.keeps_its_turn(ticket))
             || tickets.iter().filter(|&&ticket| self.await_last_report(ticket)).count() > 0;
@@ -126,6 +130,7 @@ impl Agent {
 
     /// Makes sure that the message does not leave, unless this start may have passed some of it on. Returns whether it did.
     pub fn withdraw(&mut self, message: MessageId) -> bool {
+        self.recall(message);
         let may_have_left = self.cache.offered.contains_key(&message)
             || self.tickets_of(message).into_iter().any(|ticket| self.may_have_left(ticket));
         if !may_have_left {
@@ -144,19 +149,41 @@ impl Agent {
         self.cache.listed_tasks = listed;
     }
 
-    /// The messages that carry, to another gateway, tasks which the node has not shown since the gateway started.
+    /// If the message is a task that has gone on to another gateway and would still be alive, it was cancelled.
+    fn recall(&mut self, ended: MessageId) {
+        // After a start, the node does not show it, so only the spool knows of it.
+        let tickets = self.tickets_of(ended).into_iter().chain(self.spool.ticket_of(&name_of_whole(ended)));
+        for ticket in tickets.filter(|&ticket| self.keeps_its_turn(ticket)).collect::<Vec<_>>() {
+            self.cache.make_dormant(ticket);
+            self.cache.recalled.entry(ticket).or_insert(false);
+        }
+    }
+
+    /// The messages that carry cancelled tasks to another gateway. Tell [`Self::handle_cancelled`] of each.
+    pub fn carriers_to_cancel(&self) -> Vec<MessageId> {
+        let open = self.cache.recalled.iter().filter(|&(_, is_cancelled)| !is_cancelled);
+        open.filter_map(|(&ticket, _)| self.spool.booked_id(ticket)).collect()
+    }
+
+    pub fn handle_cancelled(&mut self, carrier: MessageId) {
+        self.cache.recalled.extend(self.spool.booked_as(carrier).map(|ticket| (ticket, true)));
+    }
+
+    /// The messages that carry, to another gateway, tasks which are cancelled, or which the node has not shown since
+    /// the gateway started.
     pub fn tasks_that_may_be_under_way(&self) -> Vec<MessageId> {
         self.cache.dormant.keys().filter_map(|&ticket| self.spool.booked_id(self.unshown_task(ticket)?)).collect()
     }
 
-    /// The node never had this one of [`Self::tasks_that_may_be_under_way`], or has reported on it. An old copy of the
-    /// spool would wait for that report in vain.
+    /// The node never had this one of [`Self::tasks_that_may_be_under_way`], or knows that it has ended. An old
+    /// copy of the spool would wait for its report in vain, and `in_doubt` does not say whether it can still arrive.
     pub fn handle_not_under_way(&mut self, carrier: MessageId) {
         self.cache.not_under_way.extend(self.spool.booked_as(carrier).and_then(|ticket| self.unshown_task(ticket)));
     }
 
     fn unshown_task(&self, ticket: Ticket) -> Option<Ticket> {
-        let is_unshown = self.cache.message_of(&self.spool.name_of(ticket)?).is_none();
+        let is_unshown = self.cache.recalled.get(&ticket) == Some(&true)
+            || self.cache.message_of(&self.spool.name_of(ticket)?).is_none();
         (is_unshown && self.is_task(ticket) && !self.cache.not_under_way.contains(&ticket)).then_some(ticket)
     }
 
@@ -203,6 +230,8 @@ impl Agent {
             .filter(|earlier| self.cache.dormant.contains_key(earlier) && !self.keeps_its_turn(*earlier));
         earlier.collect::<Vec<_>>().into_iter().for_each(|earlier| self.discard(earlier));
         let Some(held_back) = self.cache.dormant.remove(&ticket) else { return };
+        self.cache.recalled.remove(&ticket);
+        self.cache.not_under_way.remove(&ticket);
         held_back.into_iter().for_each(|ticket| self.queues.release(ticket));
         if let Some(slot) = self.queues.slot(ticket).filter(|slot| slot.is_task) {
             self.cache.time_off_ms.insert(ticket, slot.expires_ms.saturating_sub(ends_ms));
@@ -222,6 +251,7 @@ impl Agent {
     pub(super) fn handle_removed(&mut self, ticket: Ticket, name: Digest, may_have_left: bool) {
         self.cache.dormant.remove(&ticket);
         self.cache.not_under_way.remove(&ticket);
+        self.cache.recalled.remove(&ticket);
         self.cache.time_off_ms.remove(&ticket);
         for id in self.cache.waiting.remove(&name).unwrap_or_default() {
             may_have_left.then(|| self.cache.note_offered(id));
@@ -269,12 +299,13 @@ impl Agent {
         later.into_iter().for_each(|later| self.cache.make_dormant(later));
     }
 
-    /// A cancellation cannot stop a task that is on its way to another gateway, so no later one may pass that.
+    /// A cancellation may not catch a task that is on its way to another gateway, so no later one may pass that.
     fn keeps_its_turn(&self, ticket: Ticket) -> bool {
         let message = self.spool.name_of(ticket).and_then(|name| self.cache.message_of(&name));
         // After a start, the node no longer shows one that was cancelled. Its bundle leaves the line as it ends.
         let is_alive = message.map_or(self.unshown_task(ticket).is_some(), |(ends_ms, _)| self.clock_ms < ends_ms);
-        is_alive && self.is_task(ticket) && self.spool.booked(ticket).is_some()
+        let is_under_way = self.spool.booked(ticket).is_some() && !self.cache.not_under_way.contains(&ticket);
+        is_alive && self.is_task(ticket) && is_under_way
     }
 
     fn tickets_of(&self, message: MessageId) -> Vec<Ticket> {

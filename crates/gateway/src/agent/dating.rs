@@ -3,7 +3,8 @@
 //! RFC 9171 lets a node without a good clock write zero, but some peers take that for a date and delete the bundle as
 //! expired. They do the same with a date that is too early. So a bundle is dated only if other clocks bear the gateway's
 //! out, and is otherwise [left undated](leave_undated) in a way that such peers keep. It waits in the spool under a name
-//! that no clock enters, and is dated as it leaves.
+//! that no clock enters, and is dated as it leaves. An export's creation time comes from its message, so its age and
+//! lifetime are raised to match instead.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -99,6 +100,22 @@ pub fn is_undated(parcel: &Parcel, bundle: &Bundle) -> bool {
 pub fn created(wall_ms: i64, age: Duration) -> Option<DtnTime> {
     let since_epoch_ms = u64::try_from(wall_ms - DTN_EPOCH_UNIX_MS).ok().filter(|_| wall_ms >= EARLIEST_UNIX_MS)?;
     since_epoch_ms.checked_sub(millis(age)).map(DtnTime::new)
+}
+
+/// By how much a bundle is older at `wall_ms`, going by its creation time, than its `age` says.
+pub fn excess_by_date(created_at: DtnTime, age: Duration, wall_ms: i64) -> Option<Duration> {
+    let by_date_ms = created(wall_ms, Duration::ZERO)?.millisecs().saturating_sub(created_at.millisecs());
+    Some(Duration::from_millis(by_date_ms).saturating_sub(age))
+}
+
+/// If the date has run far ahead of the bundle's age, so that a peer would soon delete it, raises both its age and
+/// its lifetime to match. Returns the new age.
+pub fn catch_up(bundle: &mut Bundle, age: Duration, wall_ms: i64) -> Duration {
+    let primary = &mut bundle.primary;
+    let excess = primary.id.timestamp.creation_time().and_then(|&created| excess_by_date(created, age, wall_ms));
+    let Some(excess) = excess.filter(|&excess| excess > primary.lifetime.saturating_sub(age) / 2) else { return age };
+    primary.readdress(primary.destination.clone(), primary.lifetime + excess);
+    age + excess
 }
 
 /// The time is part of the bundle's identity, so it comes from the parcel, and is the same at each sending.

@@ -15,10 +15,8 @@ use crate::settings::Peer;
 use crate::spool::{Digest, Kind, Origin, Parcel};
 
 const EXPORT_HOP_LIMIT: u64 = 64;
-/// An export whose source is further ahead is dated by the gateway's clock.
-const SOURCE_MAY_BE_AHEAD: Duration = Duration::from_secs(10);
-/// A creation time in the future would let a task run late at a peer that goes by the date. This covers every time zone.
-const ISSUER_MAY_BE_AHEAD: Duration = Duration::from_secs(86_400);
+/// Keeps a creation time out of the future when clocks differ a little.
+const SOURCE_MAY_BE_AHEAD_MS: u64 = 10_000;
 const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
 
 impl Agent {
@@ -58,10 +56,12 @@ impl Agent {
             return Ok(());
         }
         self.has_room_for_exports(class).then_some(()).ok_or(Rejection::Full)?;
-        let (is_fragment, task_date) = (len != message.len, (class == Class::Task).then(|| date_of_task(message)));
-        let backdated = self.backdating_of(message, task_date);
+        let is_fragment = len != message.len;
+        // A file that 0.4.0 began goes on under the creation time of its first fragments.
+        let begun = self.spool.date_of(message.id).filter(|_| is_fragment);
+        let created = begun.map_or(Some(creation_time(message)), |created_ms| created_ms.map(DtnTime::new));
+        let backdated = created.and_then(|created| self.backdating(created, message.age)).unwrap_or(dating::CENTURY);
         let (age, lifetime) = (message.age + backdated, message.lifetime + backdated);
-        let created = task_date.or_else(|| is_fragment.then(|| self.date_fragments_of(message.id, age))?);
         let fragment = is_fragment.then_some(FragmentInfo { offset, total_adu_length: message.len });
         // ION keeps only 32 bits of a sequence number.
         let timestamp = CreationTimestamp::from_parts(created, (long_number(message.id) as u32).into());
@@ -72,8 +72,6 @@ impl Agent {
         let mut bundle = Bundle::new(id, export.destination(class).clone(), Eid::Null, lifetime, part);
         bundle.primary.flags.do_not_fragment = self.export_peer(class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
-        let stays_undated = created.is_none() && (is_fragment || !self.trusts_its_date());
-        let age = if stays_undated { dating::leave_undated(&mut bundle, age) } else { age };
         let name = self.export_name(message, offset, len);
         self.hold_as(name, Origin::Mesh, &bundle, age, None)?;
         self.cache(message, Some(name), offset + len);
@@ -100,25 +98,13 @@ impl Agent {
             let destination = self.settings.export.destination(flow.class).to_string();
             return Digest::of(&((id, self.spool.date_of(id)), ((offset, len), destination)).to_bytes());
         }
-        let timestamp = CreationTimestamp::from_parts(None, long_number(id));
-        let id = Id { source: class_endpoint(flow.source, flow.class), timestamp, fragment_info: None };
-        identity(&Bundle::new(id, Eid::Null, Eid::Null, Duration::ZERO, Vec::new()))
+        name_of_whole(id)
     }
 
-    /// A peer knows a repeat by its creation time, and an old copy of the spool does not know which that was. So the
-    /// time follows from the date that the source sealed. This is added to both age and lifetime to arrive at it.
-    fn backdating_of(&self, message: &Delivery, task_date: Option<DtnTime>) -> Duration {
-        let Some(own) = dating::created(self.wall_ms, message.age).filter(|_| self.trusts_its_date()) else {
-            // A task keeps its date, and a peer that goes by that must not delete it early.
-            return dating::CENTURY * task_date.is_some().into();
-        };
-        let date = task_date.or_else(|| sealed_date(message, SOURCE_MAY_BE_AHEAD));
-        Duration::from_millis(date.map_or(0, |date| own.millisecs().saturating_sub(date.millisecs())))
-    }
-
-    fn date_fragments_of(&mut self, message: MessageId, age: Duration) -> Option<DtnTime> {
-        let created = dating::created(self.wall_ms, age).filter(|_| self.trusts_its_date());
-        self.spool.date_fragments(message, created.map(|it| it.millisecs())).map(DtnTime::new)
+    /// What to add to both age and lifetime, so that a peer finds as much time left by the date as by the age.
+    /// It is unknown while no other clock bears the gateway's out.
+    fn backdating(&self, created: DtnTime, age: Duration) -> Option<Duration> {
+        dating::excess_by_date(created, age, self.wall_ms).filter(|_| self.trusts_its_date())
     }
 
     fn export_peer(&self, class: Class) -> Option<&Peer> {
@@ -126,14 +112,23 @@ impl Agent {
     }
 }
 
-fn sealed_date(message: &Delivery, earlier_by: Duration) -> Option<DtnTime> {
-    dating::created(i64::from(message.source_date_s?) * 1000, earlier_by)
+/// What the spool calls the export of a message that is not split.
+pub(super) fn name_of_whole(message: MessageId) -> Digest {
+    let timestamp = CreationTimestamp::from_parts(None, long_number(message));
+    let id = Id { source: class_endpoint(message.flow.source, message.flow.class), timestamp, fragment_info: None };
+    identity(&Bundle::new(id, Eid::Null, Eid::Null, Duration::ZERO, Vec::new()))
 }
 
-/// A task under a second creation time would run twice, so nothing but the message enters it. If its issuer had no
-/// date, it is a time in January 2000 that holds the bits which the sequence number has no room for.
-fn date_of_task(task: &Delivery) -> DtnTime {
-    sealed_date(task, ISSUER_MAY_BE_AHEAD).unwrap_or(DtnTime::new(1 + (long_number(task.id) >> 32)))
+/// A peer knows a repeat by its creation time, and a spool can be lost, so nothing but the message enters it. It also
+/// holds bits that the sequence number has no room for.
+///
+/// With no date it is in January 2000. So is a task's, which would be kept too long if its issuer's clock were ahead.
+fn creation_time(message: &Delivery) -> DtnTime {
+    let more_bits = long_number(message.id) >> 32;
+    let earlier_by = Duration::from_millis(SOURCE_MAY_BE_AHEAD_MS + more_bits % 1000);
+    let date_s = message.source_date_s.filter(|_| message.id.flow.class != Class::Task);
+    let dated = date_s.and_then(|date_s| dating::created(i64::from(date_s) * 1000, earlier_by));
+    dated.unwrap_or(DtnTime::new(1 + more_bits))
 }
 
 /// Each flow counts from a place of its own, so that a source's starts and gateways do not share numbers.

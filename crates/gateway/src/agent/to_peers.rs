@@ -148,6 +148,11 @@ impl Agent {
                 None => age = dating::leave_undated(bundle, age),
                 created => bundle.primary.set_creation_time(created),
             }
+        } else if is_export(parcel.origin, bundle)
+            && !(bundle.primary.flags.is_fragment || self.is_task(parcel.ticket))
+            && self.witnesses.bear_out(at)
+        {
+            age = dating::catch_up(bundle, age, at.wall_ms);
         }
         bundle.set_age(age);
         if self.routes.hop(&bundle.primary.id.source) == Some(Hop::Own) {

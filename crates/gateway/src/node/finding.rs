@@ -200,7 +200,9 @@ impl Inbox<'_> {
     /// Later tasks wait behind these.
     async fn trace_tasks_under_way(&self) -> Result<(), Error> {
         for carrier in self.gateway.with(|agent| agent.tasks_that_may_be_under_way()) {
-            if matches!(self.client.trace(carrier).await?.state, State::Delivered | State::Expired | State::Unknown) {
+            let trace = self.client.trace(carrier).await?;
+            let has_ended_in_doubt = trace.state == State::InDoubt && trace.waiting_for.is_none();
+            if has_ended_in_doubt || matches!(trace.state, State::Delivered | State::Expired | State::Unknown) {
                 self.gateway.with(|agent| agent.handle_not_under_way(carrier));
             }
         }

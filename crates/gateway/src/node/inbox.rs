@@ -157,9 +157,20 @@ impl<'a> Inbox<'a> {
         let recorder = self.recorder.lock().await;
         ended.retain(|&id| !recorder.has_had(id) && self.gateway.with(|agent| agent.withdraw(id)));
         drop(recorder);
+        self.pass_cancellations_on().await?;
         if !ended.is_empty() {
             // A refusal leaves them in doubt, and reading on is what frees a full node.
             self.client.call(Request::Disclaim(owner(), ended)).await?;
+        }
+        Ok(())
+    }
+
+    async fn pass_cancellations_on(&self) -> Result<(), Error> {
+        for carrier in self.gateway.with(|agent| agent.carriers_to_cancel()) {
+            // The node refuses one whose submission is still on its way, and is then asked again.
+            if !matches!(self.client.call(Request::Cancel(carrier)).await?, Reply::Refused(_)) {
+                self.gateway.with(|agent| agent.handle_cancelled(carrier));
+            }
         }
         Ok(())
     }

@@ -10,6 +10,8 @@ use embermesh_node::api::Delivery;
 
 use crate::rig::*;
 
+const YEAR_S: i64 = 365 * 86_400;
+
 fn export(rig: &mut Rig, class: Class, body: &[u8]) {
     rig.export(&delivery(class, 0, body.len()), 0, body.to_vec()).unwrap();
     rig.wait(SECOND);
@@ -248,7 +250,6 @@ fn sent_from_a_new_spool(class: Class, source_ahead_s: Option<i64>, is_confirmed
 
 #[test]
 fn a_task_is_the_same_bundle_to_every_spool_whatever_the_clocks() {
-    const YEAR_S: i64 = 365 * 86_400;
     for source_ahead_s in [None, Some(-50 * YEAR_S), Some(-3600), Some(0), Some(60), Some(50_000), Some(YEAR_S)] {
         let ids = [(true, 100), (true, 200), (false, 100), (false, 300)].map(|(is_confirmed, later_s)| {
             let (rig, sent) = sent_from_a_new_spool(Class::Task, source_ahead_s, is_confirmed, later_s);
@@ -258,7 +259,7 @@ fn a_task_is_the_same_bundle_to_every_spool_whatever_the_clocks() {
             let ends_ms = DTN_EPOCH_UNIX_MS + created_ms as i64 + lifetime.as_millis() as i64;
             let late_ms = ends_ms - rig.now.wall_ms - left.as_millis() as i64;
             assert!(late_ms >= 0, "a peer that goes by the date would delete it early");
-            assert!(late_ms == 0 || !is_confirmed || source_ahead_s == Some(YEAR_S), "it could run late");
+            assert!(late_ms == 0 || !is_confirmed, "it could run late");
             sent.primary.id
         });
         assert!(ids.iter().all(|id| *id == ids[0]), "{source_ahead_s:?}: {ids:?}");
@@ -266,10 +267,15 @@ fn a_task_is_the_same_bundle_to_every_spool_whatever_the_clocks() {
 }
 
 #[test]
-#[should_panic(expected = "it is a new bundle")]
-fn a_reading_is_the_same_bundle_to_every_spool_though_its_source_has_no_date() {
-    let [first, again] = [100, 200].map(|later_s| sent_from_a_new_spool(Class::Reading, None, true, later_s).1);
-    assert!(first.primary.id == again.primary.id, "it is a new bundle");
+fn a_reading_is_the_same_bundle_to_every_spool_whatever_the_clocks() {
+    for source_ahead_s in [None, Some(-50 * YEAR_S), Some(-YEAR_S), Some(0), Some(60), Some(YEAR_S)] {
+        let ids = [(true, 100), (true, 200), (false, 100), (false, 300)].map(|(is_confirmed, later_s)| {
+            let (rig, sent) = sent_from_a_new_spool(Class::Reading, source_ahead_s, is_confirmed, later_s);
+            assert_has_a_day(&rig, &sent);
+            sent.primary.id
+        });
+        assert!(ids.iter().all(|id| *id == ids[0]), "it is a new bundle: {source_ahead_s:?}");
+    }
 }
 
 /// Messages of two starts of one source, from a gateway whose clock nobody confirms, that have one sequence number.
@@ -294,7 +300,6 @@ fn two_tasks_with_one_sequence_number_are_two_bundles() {
 }
 
 #[test]
-#[should_panic(expected = "they are one bundle to the peer")]
 fn two_undated_readings_with_one_sequence_number_are_two_bundles() {
     let [first, second] = ids_with_one_number(Class::Reading);
     assert!(first != second, "they are one bundle to the peer");

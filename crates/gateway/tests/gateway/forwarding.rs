@@ -44,7 +44,8 @@ fn a_message_expands_to_the_same_bundle_every_time() {
     };
     let sent = export();
     assert_eq!((&sent.primary.id.source, &sent.primary.destination), (&eid("ipn:41.3"), &eid("ipn:100.7")));
-    assert_eq!((sent.age(), sent.hops().map(|hops| hops.count)), (Some(6 * SECOND), Some(1)));
+    let left = sent.primary.lifetime - sent.age().unwrap();
+    assert_eq!((left, sent.hops().map(|hops| hops.count)), (744 * HOUR - 6 * SECOND, Some(1)));
     assert_eq!(sent.block(Type::PreviousNode).unwrap().data, [0x82, 2, 0x82, 9, 0]);
     assert_eq!(sent.payload.data, b"wind");
     assert_eq!(sent, export());
@@ -346,13 +347,14 @@ fn created_unix_ms(bundle: &Bundle) -> Option<i64> {
 fn an_export_is_dated_and_keeps_its_identity_when_it_is_sent_again() {
     let mut rig = Rig::new("", "", "");
     let accepted_ms = rig.now.wall_ms - 5000;
-    rig.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+    let reading = Delivery { source_date_s: Some((accepted_ms / 1000) as u32), ..delivery(Class::Reading, 7, 4) };
+    rig.export(&reading, 0, b"wind".to_vec()).unwrap();
     rig.wait(SECOND);
     let first = Bundle::decode(&rig.agent.next_for_peer(0, usize::MAX).unwrap().bytes).unwrap();
-    assert_eq!(created_unix_ms(&first), Some(accepted_ms));
+    assert!((10_000..11_000).contains(&(accepted_ms - created_unix_ms(&first).unwrap())));
     rig.now.wall_ms += 3_600_000;
     rig.lose_power();
-    rig.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+    rig.export(&reading, 0, b"wind".to_vec()).unwrap();
     let [again] = &rig.sent_to(0)[..] else { panic!("one bundle") };
     assert_eq!(again.primary, first.primary);
 }
@@ -365,12 +367,15 @@ fn a_wrong_date_at_the_gateway_does_not_expire_an_export_at_the_peer() {
         rig.wait(SECOND);
         rig.export(&brief_reading(), 0, b"wind".to_vec()).unwrap();
         rig.now.wall_ms += wrong_by_ms;
-        assert!(created_unix_ms(&rig.sent_to(0)[0]).unwrap().abs_diff(rig.now.wall_ms) < 66_000);
+        let (sent, left) = (rig.sent_to(0).remove(0), 24 * HOUR + 595 * SECOND);
+        assert_eq!(sent.primary.lifetime - sent.age().unwrap(), left);
+        let ends_ms = created_unix_ms(&sent).unwrap() + sent.primary.lifetime.as_millis() as i64;
+        assert!(ends_ms >= rig.now.wall_ms + left.as_millis() as i64);
     }
 }
 
 #[test]
-fn an_export_is_dated_only_by_a_clock_that_others_bear_out() {
+fn an_export_is_aged_only_by_a_clock_that_others_bear_out() {
     const DAY_MS: i64 = 86_400_000;
     let exported = |neighbours_ahead_ms: &[i64], peer_ahead_ms: Option<i64>| {
         let mut rig = Rig::new("", "", "");
@@ -390,9 +395,9 @@ fn an_export_is_dated_only_by_a_clock_that_others_bear_out() {
         let sent = rig.sent_to(0).remove(0);
         let left = sent.primary.lifetime - sent.age().unwrap();
         assert!((744 * HOUR - 9 * SECOND..=744 * HOUR).contains(&left), "{left:?}");
-        let created = created_unix_ms(&sent);
-        assert!(created == Some(wall_ms - 5000) || (created.is_none() && sent.primary.lifetime > 876_000 * HOUR));
-        created.is_some()
+        let is_by_date = created_unix_ms(&sent).unwrap() + sent.age().unwrap().as_millis() as i64 == rig.now.wall_ms;
+        assert!(is_by_date || sent.primary.lifetime > 876_000 * HOUR);
+        is_by_date
     };
     assert!(exported(&[900, -900, 3 * DAY_MS, -20_000 * DAY_MS], None));
     assert!(exported(&[0], Some(-DAY_MS)) && exported(&[DAY_MS], Some(0)));

@@ -164,7 +164,7 @@ fn a_full_node_is_offered_the_next_export_as_soon_as_a_receipt_has_made_room() {
 fn a_peer_cannot_pass_its_bundle_off_as_an_export() {
     let (marked, mut near, mut far) = (exported(&mut near(), Class::Reading), near(), far("", ""));
     let mut forged = Bundle::decode(&marked.body).unwrap();
-    forged.primary.readdress(eid("ipn:300.7"), 24 * HOUR);
+    forged.primary.readdress(eid("ipn:300.7"), forged.age().unwrap() + 24 * HOUR);
     near.receive(0, &forged).unwrap();
     far.carry(&near.sent_to_mesh()[0].1.body, SECOND, 720 * HOUR);
     far.wait(25 * HOUR);
