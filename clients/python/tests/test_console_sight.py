@@ -61,7 +61,7 @@ def test_a_page_from_before_the_post_was_replaced_acknowledges_no_other_alert(ri
     alert_from(rig.start(4), "FIRE")
     eventually(lambda: "FIRE" in unacknowledged(post))
     assert held[0].fetch().ok
-    assert [(alert["number"], alert["acknowledged"]) for alert in post.alerts()] == [(0, False)]
+    assert [alert["acknowledged"] for alert in post.alerts()] == [False]
 
 
 def test_the_end_of_a_long_alert_is_in_sight_with_its_button(rig, page):
@@ -157,7 +157,7 @@ def test_an_upright_tablet_shows_a_tapped_node_with_its_alerts_and_files(rig, pa
     alert_from(sensor, "fire")
     sensor.send(Outgoing(1, photograph(50), "bulk"))
     eventually(lambda: post.alerts() and post.files())
-    post.acknowledge_alerts(0)
+    post.acknowledge_alerts(post.alerts()[0]["number"])
     page.set_viewport_size({"width": 768, "height": 1024})
     log_in(page, rig)
     page.touchscreen.tap(*on_map(page, 0.5, 0.5))

@@ -103,7 +103,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 let state = if alert.acknowledged { "seen" } else { "NEW " };
                 let about =
                     describe(who(alert.node, &alert.name), alert.raised_s_ago, &alert.body, alert.possible_repeat);
-                latest.target.print(alert, || format!("{:6}  {state}  {about}", alert.number))
+                latest.target.print(alert, || format!("{:10}  {state}  {about}", alert.number))
             })
         }),
         Action::Acknowledge { through, node, target } => at_post(&target, async |client| {

@@ -283,8 +283,10 @@ fn the_interface_gives_geojson_its_own_media_type() {
 async fn alerts_and_layers_are_at_the_command_line_too() {
     let (rig, tak) = (Rig::new(&[Post, Drone]), UdpSocket::bind("127.0.0.1:0").await.unwrap());
     let (_post, here) = (alerted_post(&rig, tak.local_addr().unwrap(), "").await, rig.path(1, ""));
-    assert!(run(&here, "post alerts").contains("0  NEW   node 2"));
-    run(&here, "post acknowledge 0 --node 2");
+    let number = shell::json(&here, "post alerts")["number"].as_u64().unwrap();
+    shell::fails(&here, &format!("post acknowledge {}", number + 1), "list its alerts again");
+    assert!(run(&here, "post alerts").contains(&format!("{number}  NEW   node 2")));
+    run(&here, &format!("post acknowledge {number} --node 2"));
     assert_eq!(shell::json(&here, "post alerts")["acknowledged"], true);
     assert_eq!(run(&here, "post alerts --node 1") + &run(&here, "post files"), "");
 

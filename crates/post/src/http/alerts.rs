@@ -21,7 +21,7 @@ pub struct AlertList {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct AlertView {
-    /// It counts the alerts as they arrive at this post.
+    /// It rises, by uneven steps, as alerts arrive at this post.
     pub number: u64,
     #[schema(value_type = String)]
     pub id: MessageId,
@@ -65,10 +65,10 @@ pub struct Acknowledgement {
     pub through: Option<u64>,
     /// Of those, only this node's.
     pub node: Option<u32>,
-    /// The alerts with just these numbers. A post whose folder is replaced or restored gives its numbers out again.
+    /// The alerts with just these numbers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub numbers: Vec<u64>,
-    /// The alerts with just these ids, which never mean another alert. Give this, `numbers` or `through`.
+    /// The alerts with just these ids. Give this, `numbers` or `through`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub ids: Vec<MessageId>,
@@ -102,10 +102,14 @@ pub(crate) async fn acknowledge(
     }
     post.with(|Picture { alerts, .. }, _| {
         if let Some(through) = seen.through {
+            if alerts.get(through).is_none() {
+                return Err(Failure::bad_request(format!("this post has no alert {through}; list its alerts again")));
+            }
             alerts.acknowledge(through, seen.node.map(NodeId));
         }
         let named: Vec<_> = seen.ids.iter().filter_map(|id| alerts.number_of(id)).collect();
         named.into_iter().chain(seen.numbers).for_each(|number| alerts.acknowledge_one(number));
-    });
+        Ok(())
+    })?;
     post.save().await.map(|()| Json(Done {}))
 }

@@ -12,6 +12,15 @@ use crate::shelf::{Row, Table, Which};
 
 /// More than a fleet has nodes, so each keeps its latest.
 const MOST_ALERTS: usize = 10_000;
+/// A number's last six digits are a check, and those before them count the alerts.
+const CHECKS: u64 = 1_000_000;
+
+/// A post whose folder is replaced or restored counts again. So the check covers this alert and all before it, and an
+/// old number does not stand for a fire that nobody has seen.
+fn number_after(last: u64, id: MessageId) -> u64 {
+    let [a, b, c, d, ..] = *blake3::hash(format!("{last} {id}").as_bytes()).as_bytes();
+    (last / CHECKS + 1) * CHECKS + u64::from(u32::from_be_bytes([a, b, c, d])) % CHECKS
+}
 
 pub struct Alerts {
     /// Numbered as they were first seen.
@@ -72,7 +81,7 @@ impl Alerts {
             }
             return;
         }
-        let number = self.table.last_key_value().map_or(0, |(last, _)| last + 1);
+        let number = number_after(self.table.last_key_value().map_or(0, |(&last, _)| last), heard.id);
         if self.table.len() >= MOST_ALERTS {
             self.forget_one();
         }
@@ -174,7 +183,7 @@ mod tests {
         let flood: Vec<_> = (0..15_000).map(|seq| message(3, "alert", seq, 0, "smoke")).collect();
         let alerts = after([&fire].into_iter().chain(&flood));
         assert_eq!((alerts.table.len(), alerts.numbers.len()), (MOST_ALERTS, MOST_ALERTS));
-        assert_eq!(alerts.get(0).unwrap().heard.id, fire.id);
+        assert_eq!(alerts.table.values().next().unwrap().heard.id, fire.id);
     }
 
     #[test]
@@ -188,7 +197,10 @@ mod tests {
         for seq in 7000..11_000 {
             alerts.raise(Heard::of(&message(3, "alert", seq, 0, "noise"), Moment(0)), false, Moment(0));
         }
-        assert!(alerts.get(3999).is_some(), "a node's latest stays on the map");
+        assert!(
+            alerts.number_of(&message(2, "alert", 3999, 0, "old").id).is_some(),
+            "a node's latest stays on the map"
+        );
     }
 
     #[test]
@@ -196,9 +208,9 @@ mod tests {
         let fix = |seq, age_s| message(7, "reading", seq, age_s, &format!(r#"{{"lat": {seq}, "lon": 5}}"#));
         let (early, near, alert, far) = (fix(1, 900), fix(2, 610), message(7, "alert", 0, 600, "fire"), fix(3, 0));
         for order in [[&early, &near, &alert, &far], [&far, &near, &early, &alert], [&alert, &far, &early, &near]] {
-            assert_eq!(after(order).get(0).unwrap().heard.place.unwrap().latitude, 2.0);
+            assert_eq!(after(order).table.values().next().unwrap().heard.place.unwrap().latitude, 2.0);
         }
-        assert_eq!(after([&alert, &far]).get(0).unwrap().heard.place, None);
+        assert_eq!(after([&alert, &far]).table.values().next().unwrap().heard.place, None);
     }
 
     #[test]
@@ -208,7 +220,7 @@ mod tests {
         for (body, latitude) in [("fire".to_owned(), 2.0), (at(9), 9.0)] {
             let alert = message(7, "alert", 0, 10, &body);
             for order in [[&early, &alert, &queued], [&early, &queued, &alert], [&alert, &queued, &early]] {
-                assert_eq!(after(order).get(0).unwrap().heard.place.unwrap().latitude, latitude);
+                assert_eq!(after(order).table.values().next().unwrap().heard.place.unwrap().latitude, latitude);
             }
         }
     }
@@ -226,7 +238,11 @@ mod tests {
         ] {
             let alert = message(7, "alert", 0, 0, body);
             for order in [[&fix, &alert], [&alert, &fix]] {
-                assert_eq!(after(order).get(0).unwrap().heard.place.map(|at| at.latitude), latitude, "{body}");
+                assert_eq!(
+                    after(order).table.values().next().unwrap().heard.place.map(|at| at.latitude),
+                    latitude,
+                    "{body}"
+                );
             }
         }
     }
@@ -235,7 +251,7 @@ mod tests {
     fn an_alert_of_a_node_that_does_not_move_takes_its_first_fix_however_late() {
         let (alert, fix) =
             (message(2, "alert", 0, 600, "fire"), message(2, "reading", 0, 0, r#"{"lat": 1, "lon": 5}"#));
-        assert_eq!(after([&alert, &fix]).get(0).unwrap().heard.place.unwrap().latitude, 1.0);
+        assert_eq!(after([&alert, &fix]).table.values().next().unwrap().heard.place.unwrap().latitude, 1.0);
     }
 
     #[test]
@@ -248,14 +264,22 @@ mod tests {
             for message in [message(2, "alert", 0, 600, "fire"), fix] {
                 picture.hear(&message, false, Moment(1_000_000));
             }
-            assert_eq!(picture.alerts.get(0).unwrap().heard.place.unwrap().latitude, latitude);
+            assert_eq!(picture.alerts.table.values().next().unwrap().heard.place.unwrap().latitude, latitude);
         }
+    }
+
+    #[test]
+    fn a_post_that_counts_again_knows_no_number_from_after_its_alerts_began_to_differ() {
+        let [first, door, fire, last] = [2, 3, 4, 5].map(|node| message(node, "alert", 0, 0, "alert"));
+        let (before, restored) = (after([&first, &door, &last]), after([&first, &fire, &last]));
+        let are_known: Vec<_> = before.table.keys().map(|&number| restored.get(number).is_some()).collect();
+        assert_eq!(are_known, [true, false, false]);
     }
 
     #[test]
     fn an_acknowledgement_covers_only_what_was_seen() {
         let mut alerts = after(&[(2, 0), (3, 0), (2, 1)].map(|(node, seq)| message(node, "alert", seq, 0, "fire")));
-        alerts.acknowledge(1, Some(NodeId(2)));
+        alerts.acknowledge(*alerts.table.keys().nth(1).unwrap(), Some(NodeId(2)));
         assert_eq!(alerts.table.values().map(|alert| alert.acknowledged).collect::<Vec<_>>(), [true, false, false]);
     }
 }
