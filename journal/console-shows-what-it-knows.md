@@ -37,6 +37,18 @@ off for it would leave it off.
 - The hang above was tested with a mock. A node whose store is really away still gives its status, so the page said "live" while an alert waited outside.
   A fault of the disk now counts as lost contact.
 
+## A number that was given out again
+
+The page goes by ids, but `post acknowledge` and Python's `acknowledge_alerts` went by a count, which a replaced or restored post begins again. An old number then silenced a fire that nobody had seen.
+
+| option | why not, or why |
+| --- | --- |
+| Have the command take an id | It leaves every program of 0.4.0 as it was. And a restored post can have the same alert behind other ones. |
+| Start each folder at a random number | A restored folder still repeats itself. |
+| **End each number in six digits of a hash of the last number and the alert's id, and refuse a `through` that is not listed** | Chosen. Numbers still rise, so old programs work and are protected too. An old number passes once in a million. |
+
+Numbers are now seven digits or more. Tests that took the first alert's number to be 0 now ask the post for it.
+
 ## Tests that changed
 
 - `test_an_alert_that_nobody_reads_stays_on_top_…` cleared 59 rows with one "Acknowledge all", which is the fault. It now

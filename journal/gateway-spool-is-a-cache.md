@@ -68,16 +68,17 @@ An upgrade of two gateways with exports and files waiting in both, and each mixe
 | **The issuer's date less a day, or 30 more bits of the id as a time in January 2000** | Chosen. With a confirmed clock, a peer finds the same time left by the date as by the age. |
 
 It costs this: with an unconfirmed clock, a peer that goes by the date whenever there is one keeps a task too long. Only dtn7 did so before. The same holds for an issuer that is over a day ahead.
-Readings keep their true creation times, which consumers use, so they can still leave under two ids (`a_reading_is_the_same_bundle_to_every_spool…` is expected to fail).
+Readings kept their true creation times, and could leave under two ids until [no clock entered any id](gateway-dates.md#no-clock-enters-an-exports-id).
 
 **Sequence numbers.** No task is undated now, so no two share an id. An undated reading has only the 32 bits that ION keeps, which cannot name every start of a source, and a counter would be lost with the spool.
-`two_undated_readings_with_one_sequence_number…` is expected to fail.
+The same change mended that.
 
 **After a restart, a later task passed a cancelled one that was on its way to a second gateway.** The node no longer showed it, so its bundle was dropped from the line. It now keeps its turn until the mesh
 reports on it, or it ends. An old spool would wait for that report in vain, so the gateway also traces the message that carries it.
 
-**A cancellation still does not reach a second gateway** (`a_task_that_is_cancelled_while_it_waits_at_a_second_gateway…` is expected to fail). The first could cancel the carrying message.
-But if the second has restarted, that ends `in_doubt`, which does not say whether the task can still leave, and later tasks would wait out its whole lifetime. That needs a word from the second gateway.
+**A cancellation did not reach a second gateway** (`a_task_that_is_cancelled_while_it_waits_at_a_second_gateway…` failed). The first now cancels the carrying message, and the task ends `expired`.
+If the second has restarted, that message ends `in_doubt`, and a report does not say whether that is final. We guessed that this needed a new word from the second gateway. But `trace` tells the two apart,
+and the first already traced carrying messages after a restart. So later tasks go on at once, whichever gateway restarted (`nor_does_it_leave_or_hold_up_the_next…`).
 
 **`a_gateway_that_waits_with_a_file…` hung in 4 of 11 runs.** Its peer stopped reading at the file's last bytes, but a short last fragment passes the others. It now reads until it has every byte, and compares them.
 Two other tests now keep their sessions open while they wait for a receipt.

@@ -44,6 +44,9 @@ A mark that is renewed every 5 s cannot tell a folder from a copy of its last 5 
 repeat with an unknown key is refused as `in_doubt`. After a plain crash that refuses what was in flight and not yet booked, up to the broker's window, and later tasks pass those. What this start has itself been given
 first is exempt, since looking at the queue before a claim makes repeats of it. A broker that does not set DUP on a repeat, against the standard, defeats this. Marks remain only to notice a broker that has gone back.
 
+That later requests pass those is neither a loss nor a wrong answer. The mesh's promises begin at acceptance. Such a request is not accepted, its publisher is told so under its key before the broker lets it go, and `in_doubt` is all that the post knows.
+Any other refusal, such as `store_full`, is passed in the same way. Holding later requests until it is published again would stop all tasks for a publisher that reads no replies, and the repeat would queue behind them. It stays a known issue, since the fence would narrow it.
+
 ## Other brokers
 
 | habit | what the bridge does now |
