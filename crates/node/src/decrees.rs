@@ -3,9 +3,11 @@
 mod exchange;
 mod list;
 mod quarantine;
+pub mod queue;
 mod revocation;
 mod rotation;
 mod storage;
+mod warden;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,13 +15,20 @@ use embermesh_bundle::{Malformed, NodeId, Wire};
 use embermesh_trust::{Decree, Ruling};
 
 use crate::api::Refusal;
-use crate::core::{Core, LinkCall};
+use crate::common::Common;
+use crate::flight_plan::Itinerary;
+use crate::inbox::Inbox;
+use crate::io::LinkCall;
+use crate::outbox::{Outbox, Source};
+use crate::relay::Relay;
+use crate::room::Room;
 use crate::vault::NoteSlot;
-pub use exchange::DecreeQueue;
 use list::List;
-pub use quarantine::{Dropped, Quarantine, may_be_quarantined};
-pub use storage::RevokedKeys;
 use storage::Storage;
+
+pub use quarantine::{Dropped, Quarantine};
+pub use storage::RevokedKeys;
+pub use warden::Warden;
 
 /// Keys are hashes of this many bits. Those of revocations are the lower half, so that they are sent first.
 const KEY_BITS: u32 = 60;
@@ -64,15 +73,48 @@ fn key_of(ruling: &Ruling) -> u64 {
     u64::from(matches!(ruling, Ruling::Announce(_))) << (KEY_BITS - 1) | hash_of(ruling) >> (65 - KEY_BITS)
 }
 
-impl Core {
+/// The decrees at work, for one call. A revocation concerns every part, so it is lent them all.
+pub struct Registrar<'a> {
+    decrees: &'a mut Decrees,
+    common: &'a mut Common,
+    inbox: &'a mut Inbox,
+    outbox: &'a mut Outbox,
+    relay: &'a mut Relay,
+    itinerary: &'a mut Itinerary,
+}
+
+impl<'a> Registrar<'a> {
+    pub fn new(
+        decrees: &'a mut Decrees,
+        common: &'a mut Common,
+        inbox: &'a mut Inbox,
+        outbox: &'a mut Outbox,
+        relay: &'a mut Relay,
+        itinerary: &'a mut Itinerary,
+    ) -> Self {
+        Self { decrees, common, inbox, outbox, relay, itinerary }
+    }
+
+    fn warden(&mut self) -> Warden<'_> {
+        Warden { quarantine: &mut self.decrees.quarantine, common: self.common, inbox: self.inbox, outbox: self.outbox }
+    }
+
+    fn room(&self) -> Room<'_> {
+        self.common.room(self.inbox.room(), self.outbox)
+    }
+
+    fn source(&mut self) -> Source<'_> {
+        Source::new(self.outbox, self.common.io(), self.inbox.handle())
+    }
+
     pub fn publish_decree(&mut self, decree: Decree) -> Result<(), Refusal> {
-        if !self.keyring.is_genuine_decree(&decree) {
+        if !self.common.keyring.is_genuine_decree(&decree) {
             return Err(Refusal::ForeignDecree);
         }
         // It is obeyed even if there is no room to store it, but the operator must not take it for durable.
-        let (key, room) = (key_of(&decree.ruling), self.vault.room_to_note(0));
+        let (key, room) = (key_of(&decree.ruling), self.common.vault.room_to_note(0));
         if !self.decrees.has(&decree) {
-            self.spread(decree, self.me);
+            self.spread(decree, self.common.me);
         }
         room?;
         self.store_published(key)
@@ -83,7 +125,7 @@ impl Core {
         if self.decrees.has(&decree) {
             return Ok(());
         }
-        if !self.keyring.is_genuine_decree(&decree) {
+        if !self.common.keyring.is_genuine_decree(&decree) {
             return Err(Malformed("a decree that the authority did not sign"));
         }
         self.spread(decree, from);
@@ -92,7 +134,7 @@ impl Core {
 
     /// A data folder that has moved to a new fleet brings the old fleet's decrees.
     pub fn recover_decree(&mut self, decree: Decree, slot: NoteSlot, is_published: bool) {
-        if self.keyring.is_genuine_decree(&decree) && !self.decrees.has(&decree) {
+        if self.common.keyring.is_genuine_decree(&decree) && !self.decrees.has(&decree) {
             let is_revocation = matches!(decree.ruling, Ruling::Revoke { .. });
             let key = self.obey(decree);
             if is_revocation {
@@ -100,31 +142,31 @@ impl Core {
             }
             self.decrees.storage.recover_decree(key, slot, is_published);
         } else {
-            self.vault.erase(slot);
+            self.common.vault.erase(slot);
         }
     }
 
     /// Call it once all else is recovered.
     pub fn finish_recovering_decrees(&mut self) {
-        for decree in self.keyring.decrees_at_enrolment().to_vec() {
+        for decree in self.common.keyring.decrees_at_enrolment().to_vec() {
             if !self.decrees.has(&decree) {
                 self.learn(decree);
             }
         }
         self.save_decrees();
         self.take_up_new_keys();
-        for id in self.flows.keys().copied().collect::<Vec<_>>() {
+        for id in self.common.flows.keys().copied().collect::<Vec<_>>() {
             self.recover_revocations(id);
         }
     }
 
     fn spread(&mut self, decree: Decree, from: NodeId) {
-        let (node, had) = (decree.ruling.node(), self.keyring.revoked_up_to(decree.ruling.node()));
+        let (node, had) = (decree.ruling.node(), self.common.keyring.revoked_up_to(decree.ruling.node()));
         let is_revocation = matches!(decree.ruling, Ruling::Revoke { .. });
         let key = self.learn(decree);
         self.queue_decree(key, from);
         // A small node hears the same decrees again after each start.
-        if self.keyring.revoked_up_to(node) > had {
+        if self.common.keyring.revoked_up_to(node) > had {
             self.decrees.note_recent(key);
             self.handle_revocation(node);
         } else if !is_revocation {
@@ -148,7 +190,7 @@ impl Core {
                 self.revoke(node, up_to_generation);
                 self.decrees.storage.handle_revoked(node);
             }
-            Ruling::Announce(certificate) => self.keyring.announce(certificate.clone()),
+            Ruling::Announce(certificate) => self.common.keyring.announce(certificate.clone()),
         }
         let key = key_of(&decree.ruling);
         self.decrees.digest ^= hash_of(&decree.ruling);
@@ -157,7 +199,7 @@ impl Core {
     }
 
     fn revoke(&mut self, node: NodeId, up_to_generation: u16) {
-        self.link_calls.push(LinkCall::Ban(node, up_to_generation));
-        self.keyring.revoke(node, up_to_generation);
+        self.common.link_calls.push(LinkCall::Ban(node, up_to_generation));
+        self.common.keyring.revoke(node, up_to_generation);
     }
 }

@@ -6,10 +6,10 @@
 mod holdings;
 
 use std::collections::BTreeMap;
-use std::ops::{Deref, Range};
+use std::ops::{Deref, Range, RangeInclusive};
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
 
 use crate::clock::Stamp;
@@ -24,6 +24,17 @@ use crate::vault::{Ticket, Vault};
 pub use holdings::{Holdings, Proof};
 
 pub type Flows = BTreeMap<FlowId, Box<Flow>>;
+
+/// The ids of all flows to `destination`.
+pub fn flows_to(destination: NodeId) -> RangeInclusive<FlowId> {
+    let first = FlowId { destination, source: NodeId(0), class: Class::Task, epoch: Epoch::new(0) };
+    first..=FlowId { source: NodeId(u32::MAX), class: Class::Control, epoch: Epoch::new(u64::MAX), ..first }
+}
+
+/// The ids of the flows that differ from `flow` only in their epoch.
+pub fn every_epoch_of(flow: FlowId) -> RangeInclusive<FlowId> {
+    FlowId { epoch: Epoch::new(0), ..flow }..=FlowId { epoch: Epoch::new(u64::MAX), ..flow }
+}
 
 /// The index entry of one stored piece.
 #[derive(Clone, Copy, Debug)]

@@ -12,12 +12,12 @@ use embermesh_wire::control::Control;
 
 use crate::api::{Envelope, Position, Read, Reply, Request, RequestId, Submission};
 use crate::clock::Age;
-use crate::core::Core;
+use crate::core::{Core, timers};
 use crate::notes::{Note, StoredPiece};
 use crate::piece::{Head, Order, Piece, Span, Travel, pieces_in};
 use crate::tally::Tally;
 use crate::wire::{Purpose, Record, RunHeader, RunReader, RunWriter, SharedNotice, Terms};
-use crate::{Config, Node, Tuning, timers};
+use crate::{Config, Node, Tuning};
 
 const ROLES: [Role; 4] = [Role::Post, Role::Sensor, Role::Sensor, Role::Truck];
 const PURPOSES: [Purpose; 5] = [Purpose::Forward, Purpose::Lift, Purpose::Move, Purpose::Mirror, Purpose::Copy];
@@ -135,7 +135,7 @@ impl Mesh {
     }
 
     fn restart(&mut self, node: usize) {
-        let peers: Vec<NodeId> = self.cores[node].neighbours.keys().copied().collect();
+        let peers: Vec<NodeId> = self.cores[node].common().neighbours.keys().copied().collect();
         peers.into_iter().for_each(|peer| self.toggle_link(node, peer.0 as usize));
         self.cores[node] = self.open(node);
         self.read_inbox(node);
@@ -144,17 +144,17 @@ impl Mesh {
     /// Does something to a node, and then all that its shell would.
     fn act(&mut self, node: usize, action: impl FnOnce(&mut Core)) {
         let (now, core) = (self.clocks(), &mut self.cores[node]);
-        core.clock.tick(now);
+        core.common_mut().clock.tick(now);
         action(core);
         for _ in 0..MOST_TIMEOUTS {
             core.settle();
-            core.link_calls.clear();
-            for (_, reply) in core.replies.drain(..) {
+            core.common_mut().link_calls.clear();
+            for (_, reply) in core.common_mut().replies.drain(..) {
                 if let Reply::Inbox(page) = reply {
                     self.disks[node].1 = Some(page.next);
                 }
             }
-            if let Some(commit) = core.vault.poll_commit(now.mono) {
+            if let Some(commit) = core.common_mut().vault.poll_commit(now.mono) {
                 core.handle_committed(commit.run()).unwrap();
             } else if timers::poll_deadline(core).is_some_and(|at| at <= now.mono) {
                 timers::handle_timeout(core);
@@ -174,7 +174,7 @@ impl Mesh {
         for (node, other) in [(a, b), (b, a)] {
             let certificate = FLEET[other].certificate().clone();
             let (peer, min_round_trip) = (certificate.node, Duration::from_millis(10));
-            self.act(node, |core| match core.neighbours.contains_key(&peer) {
+            self.act(node, |core| match core.common().neighbours.contains_key(&peer) {
                 true => core.handle_link_event(Event::Down { peer }),
                 false => core.handle_link_event(Event::Up { peer, certificate, cost: 8000, min_round_trip }),
             });
@@ -190,7 +190,7 @@ impl Mesh {
     fn exchange(&mut self, dice: &mut Dice) {
         let spoilt = self.said.len() + dice.below(64);
         for from in (0..ROLES.len()).cycle().take(ROLES.len() * (1 + dice.below(6))) {
-            let peers: Vec<NodeId> = self.cores[from].neighbours.keys().copied().collect();
+            let peers: Vec<NodeId> = self.cores[from].common().neighbours.keys().copied().collect();
             for (peer, lane) in peers.into_iter().flat_map(|peer| Lane::ALL.map(|lane| (peer, lane))) {
                 let mut record = Vec::new();
                 self.act(from, |core| core.pull(peer, lane, &mut record));
@@ -235,7 +235,7 @@ impl Mesh {
             Class::Control => Control::Outcomes(self.any_notice(from, dice)).to_bytes(),
             _ => vec![7; 1 << dice.below(12)],
         };
-        let (seq, keyring) = (dice.number() >> 4, &mut self.cores[from].keyring);
+        let (seq, keyring) = (dice.number() >> 4, &mut self.cores[from].common_mut().keyring);
         let len = if dice.below(4) == 0 { dice.number() } else { body.len() as u64 };
         let first = (pieces_in(len) > 1).then(|| seq.saturating_sub(dice.number()));
         let order = (dice.below(2) == 0).then(|| {
@@ -283,11 +283,12 @@ impl Mesh {
         let flow = FlowId { destination: NodeId(signer as u32), ..self.any_flow(dice.below(ROLES.len()), dice) };
         let [delivered, expired, in_doubt] = [(); 3].map(|()| Ranges::from(dice.number()..dice.number()));
         let tally = Tally { floor: dice.number(), delivered, expired, in_doubt, ..Tally::default() };
-        SharedNotice(Arc::new(self.cores[signer].keyring.sign_notice(flow, tally, 0)))
+        SharedNotice(Arc::new(self.cores[signer].common().keyring.sign_notice(flow, tally, 0)))
     }
 
     fn any_flow(&self, source: usize, dice: &mut Dice) -> FlowId {
-        let epoch = if dice.below(2) == 0 { self.cores[source].epoch } else { Epoch::new(dice.below(3) as u64) };
+        let epoch =
+            if dice.below(2) == 0 { self.cores[source].common().epoch } else { Epoch::new(dice.below(3) as u64) };
         let (destination, class) = (NodeId(dice.below(ROLES.len()) as u32), Class::ALL[dice.below(5)]);
         FlowId { destination, source: NodeId(source as u32), class, epoch }
     }

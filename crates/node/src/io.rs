@@ -2,6 +2,7 @@
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Role};
 use embermesh_link::Lane;
@@ -17,6 +18,9 @@ use crate::status::Counters;
 use crate::tally::Tally;
 use crate::vault::{Ticket, Vault};
 use crate::wire::{Answer, Pending, Record};
+
+/// How soon to try again what a full store prevented.
+pub const STALL: Duration = Duration::from_secs(1);
 
 pub enum LinkCall {
     Wake(NodeId, Lane),

@@ -9,9 +9,8 @@
 //! | `flow` | what is held of one flow, and when it may be deleted |
 //! | `room` | who may use how much of the store |
 
+mod common;
 mod config;
-mod context;
-mod control;
 mod core;
 mod decrees;
 mod escape_buffer;
@@ -25,7 +24,6 @@ mod flow;
 pub mod fuzzing;
 mod handles;
 mod inbox;
-mod inspect;
 mod invariants;
 mod io;
 mod keys;
@@ -35,18 +33,15 @@ mod neighbour;
 mod node;
 mod notes;
 mod outbox;
-mod recover;
 mod relay;
 mod room;
 mod tap;
 #[cfg(test)]
 mod tests;
-mod ties;
-mod timers;
 mod vault;
-mod witnesses;
 
 pub use config::{Config, Custody, Tuning};
+pub use core::recover::{OpenError, holdings_on, served_on};
 use embermesh_api::position;
 pub use embermesh_api::{self as api, status};
 use embermesh_clock as clock;
@@ -58,5 +53,4 @@ pub use inbox::ServedSoFar;
 pub use invariants::Broken;
 pub use node::Node;
 pub use notes::version::check_store;
-pub use recover::{OpenError, holdings_on, served_on};
 pub use wire::RecordKind;

@@ -17,13 +17,13 @@ use embermesh_store::Full;
 
 use crate::api::Refusal;
 use crate::clock::Clock;
-use crate::core::flows_to;
-use crate::flow::{Flow, Flows, Proof};
+use crate::flow::{Flow, Flows, Proof, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::Io;
 use crate::status::PIECE_BYTES;
 use crate::vault::{NoRoom, Permit, Vault};
 use crate::wire::Purpose;
+
 pub use own::PIECE_OVERHEAD;
 pub use quarantine::Footprint;
 

@@ -3,17 +3,17 @@
 //! They compare sums over sixteen parts of the keys, and then over the parts of each part that differs, until one side
 //! has nothing in a part. So the air goes by the difference, and a meeting that is cut short loses no progress.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Malformed, NodeId, Ranges, Role};
+use embermesh_bundle::{Malformed, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_trust::Ruling;
-use embermesh_wire::{DecreeSums, PageName};
+use embermesh_wire::DecreeSums;
 
-use super::{KEY_BITS, key_of};
-use crate::core::{Core, LinkCall};
+use super::queue::DecreeQueue;
+use super::{KEY_BITS, Registrar, key_of};
+use crate::io::LinkCall;
 use crate::wire::Record;
 
 const PART_BITS: u32 = 4;
@@ -34,31 +34,7 @@ fn parts_of(prefix: u64) -> Range<u64> {
     prefix << PART_BITS..(prefix + 1) << PART_BITS
 }
 
-/// What one neighbour is to be sent.
-#[derive(Debug, Default)]
-pub struct DecreeQueue {
-    keys: Ranges,
-    /// This node has sent its first sums, and has heard none.
-    awaits_sums: bool,
-    /// When the neighbour last sent a decree, if it has not been sent this node's sums since.
-    unconfirmed_at: Option<Instant>,
-    /// How much else goes before the next decree.
-    pause_bytes: usize,
-    /// The pages of the list of revoked keys that it may ask for.
-    pub(super) pages_offered: BTreeSet<PageName>,
-}
-
-impl DecreeQueue {
-    pub fn is_due(&self) -> bool {
-        self.pause_bytes == 0
-    }
-
-    pub fn handle_other_record(&mut self, bytes: usize) {
-        self.pause_bytes = self.pause_bytes.saturating_sub(bytes);
-    }
-}
-
-impl Core {
+impl Registrar<'_> {
     /// The first hello of a meeting has given the digest of the neighbour's decrees.
     pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
         self.offer_list(peer);
@@ -71,16 +47,16 @@ impl Core {
         }
         if digest == 0 {
             self.queue_keys(peer, ALL_KEYS);
-        } else if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+        } else if let Some(neighbour) = self.common.neighbours.get_mut(&peer) {
             neighbour.decrees.awaits_sums = true;
-            self.tell(peer, Lane::Urgent, Record::DecreeSums(self.sums_under(0, 0)));
+            self.common.tell(peer, Lane::Urgent, Record::DecreeSums(self.sums_under(0, 0)));
         }
         // These go ahead of any message, since the comparison takes several round trips.
         let with_new_keys =
             |&key: &u64| self.announcement_of(self.decrees.by_key[&key].ruling.node()).into_iter().chain([key]);
         for key in self.decrees.recent.iter().flat_map(with_new_keys).collect::<Vec<_>>() {
-            self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
-            self.tell(peer, Lane::Urgent, Record::Decree(Box::new(self.decrees.by_key[&key].clone())));
+            self.common.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
+            self.common.tell(peer, Lane::Urgent, Record::Decree(Box::new(self.decrees.by_key[&key].clone())));
         }
     }
 
@@ -90,8 +66,8 @@ impl Core {
             return Err(Malformed("sums of decrees that cannot exist"));
         }
         let has_begun_too =
-            self.neighbours.get_mut(&from).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums));
-        if has_begun_too && depth == 0 && self.me < from {
+            self.common.neighbours.get_mut(&from).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums));
+        if has_begun_too && depth == 0 && self.common.me < from {
             return Ok(());
         }
         let own = self.sums_under(depth, theirs.prefix).sums;
@@ -103,7 +79,7 @@ impl Core {
             if sum != own && sum == 0 {
                 self.queue_keys(from, keys_under(depth + 1, part));
             } else if sum != own && bits + PART_BITS < KEY_BITS {
-                self.tell(from, Lane::Normal, Record::DecreeSums(self.sums_under(depth + 1, part)));
+                self.common.tell(from, Lane::Normal, Record::DecreeSums(self.sums_under(depth + 1, part)));
             }
         }
         Ok(())
@@ -111,59 +87,59 @@ impl Core {
 
     /// A sensor's store keeps only a few of the decrees that it has in memory, so it cannot take over published ones.
     fn handle_in_step(&mut self, peer: NodeId) {
-        if self.neighbours.get(&peer).is_some_and(|one| one.role != Role::Sensor) {
+        if self.common.neighbours.get(&peer).is_some_and(|one| one.role != Role::Sensor) {
             self.decrees.storage.handle_spread();
         }
     }
 
     /// Shows each neighbour that has sent decrees what this node now has, so that it need not keep all that it published.
     pub fn confirm_decrees(&mut self) {
-        let now = self.now();
+        let now = self.common.now();
         let is_due = |queue: &mut DecreeQueue| queue.unconfirmed_at.take_if(|at| now - *at >= ALL_SENT_AFTER).is_some();
-        let due = self.neighbours.iter_mut().filter_map(|(&peer, one)| is_due(&mut one.decrees).then_some(peer));
+        let due = self.common.neighbours.iter_mut().filter_map(|(&peer, one)| is_due(&mut one.decrees).then_some(peer));
         for peer in due.collect::<Vec<_>>() {
-            self.tell(peer, Lane::Normal, Record::DecreeSums(self.sums_under(0, 0)));
+            self.common.tell(peer, Lane::Normal, Record::DecreeSums(self.sums_under(0, 0)));
         }
     }
 
     /// Takes the next decree off the neighbour's queue.
     pub fn next_decree_for(&mut self, peer: NodeId) -> Option<Record> {
-        let neighbour = self.neighbours.get_mut(&peer)?;
+        let neighbour = self.common.neighbours.get_mut(&peer)?;
         let queue = &mut neighbour.decrees;
         let next = queue.keys.iter().find_map(|keys| self.decrees.by_key.range(keys).next());
         queue.keys.remove(0..next.map_or(ALL_KEYS.end, |(key, _)| key + 1));
         let (_, decree) = next?;
-        (queue.pause_bytes, neighbour.used_at) = (BYTES_BETWEEN_DECREES, self.clock.now());
+        (queue.pause_bytes, neighbour.used_at) = (BYTES_BETWEEN_DECREES, self.common.clock.now());
         Some(Record::Decree(Box::new(decree.clone())))
     }
 
     pub(super) fn queue_decree(&mut self, key: u64, except: NodeId) {
-        for peer in self.neighbours.keys().copied().filter(|&peer| peer != except).collect::<Vec<_>>() {
+        for peer in self.common.neighbours.keys().copied().filter(|&peer| peer != except).collect::<Vec<_>>() {
             self.queue_keys(peer, key..key + 1);
         }
     }
 
     pub(super) fn note_neighbour_has(&mut self, peer: NodeId, key: u64) {
         // Release 0.3.0 knows no sums. It sends all of its decrees, and expects the same.
-        if self.neighbours.get_mut(&peer).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums)) {
+        if self.common.neighbours.get_mut(&peer).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums)) {
             self.queue_keys(peer, ALL_KEYS);
         }
-        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+        if let Some(neighbour) = self.common.neighbours.get_mut(&peer) {
             neighbour.decrees.keys.remove(key..key + 1);
-            neighbour.decrees.unconfirmed_at = Some(self.clock.now());
+            neighbour.decrees.unconfirmed_at = Some(self.common.clock.now());
         }
     }
 
     /// The key of the decree that announces the keys in force of `node`, if it is here.
     fn announcement_of(&self, node: NodeId) -> Option<u64> {
-        let key = key_of(&Ruling::Announce(self.keyring.announced_in_force(node)?.clone()));
+        let key = key_of(&Ruling::Announce(self.common.keyring.announced_in_force(node)?.clone()));
         self.decrees.by_key.contains_key(&key).then_some(key)
     }
 
     fn queue_keys(&mut self, peer: NodeId, keys: Range<u64>) {
-        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+        if let Some(neighbour) = self.common.neighbours.get_mut(&peer) {
             neighbour.decrees.keys.insert(keys);
-            self.link_calls.push(LinkCall::Wake(peer, Lane::Normal));
+            self.common.link_calls.push(LinkCall::Wake(peer, Lane::Normal));
         }
     }
 

@@ -12,8 +12,8 @@ use embermesh_link::Lane;
 use embermesh_trust::{Generations, RevocationPage};
 use embermesh_wire::{PageName, PageOffer};
 
+use super::Registrar;
 use crate::api::Refusal;
-use crate::core::Core;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
 use crate::wire::Record;
@@ -45,22 +45,22 @@ fn digest_of(keys: &Generations) -> u32 {
     if keys.0.is_empty() { 0 } else { u32::from_le_bytes([a, b, c, d]).max(1) }
 }
 
-impl Core {
+impl Registrar<'_> {
     pub fn publish_list(&mut self, pages: Vec<RevocationPage>) -> Result<(), Refusal> {
-        if !pages.iter().all(|page| self.keyring.is_genuine_page(page)) {
+        if !pages.iter().all(|page| self.common.keyring.is_genuine_page(page)) {
             return Err(Refusal::ForeignDecree);
         }
         // They are obeyed even if there is no room to store them, but the operator must not take them for durable.
-        let room = self.vault.room_to_note(0);
-        pages.into_iter().for_each(|page| self.learn_page(page, self.me));
+        let room = self.common.vault.room_to_note(0);
+        pages.into_iter().for_each(|page| self.learn_page(page, self.common.me));
         self.save_decrees();
         room
     }
 
     /// A data folder that has moved to a new fleet brings the old fleet's pages.
     pub fn recover_page(&mut self, page: RevocationPage, slot: NoteSlot) {
-        if !self.keyring.is_genuine_page(&page) || !self.keep_page(&page) {
-            return self.vault.erase(slot);
+        if !self.common.keyring.is_genuine_page(&page) || !self.keep_page(&page) {
+            return self.common.vault.erase(slot);
         }
         for (node, up_to) in page.keys.ended.iter() {
             self.revoke(node, up_to);
@@ -80,33 +80,33 @@ impl Core {
             let page = pages.get(&name).map(|(page, _)| page);
             let may_know_more = || page.is_none_or(|page| digest_of(&self.known_revoked(page)) != revoked);
             (page.is_none() && !replaced.contains(&name))
-                || (self.role == Role::Post && revoked != 0 && may_know_more())
+                || (self.common.role == Role::Post && revoked != 0 && may_know_more())
         };
         let wanted: Vec<PageName> = offers.iter().filter(is_wanted).map(|&(name, _)| name).collect();
         if !wanted.is_empty() {
-            self.tell(from, Lane::Urgent, Record::PagesWanted(wanted));
+            self.common.tell(from, Lane::Urgent, Record::PagesWanted(wanted));
         }
     }
 
     pub fn hear_pages_wanted(&mut self, from: NodeId, names: &[PageName]) {
         for name in names {
-            let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+            let Some(neighbour) = self.common.neighbours.get_mut(&from) else { return };
             // Each offer is answered once, so a short request cannot fill this node's queue.
             let (was_offered, is_post) = (neighbour.decrees.pages_offered.remove(name), neighbour.role == Role::Post);
             if let Some((page, _)) = self.decrees.list.pages.get(name).filter(|_| was_offered) {
                 let revoked = if is_post { self.known_revoked(page) } else { Generations::default() };
-                self.tell(from, Lane::Normal, Record::Page { page: Box::new(page.clone()), revoked });
+                self.common.tell(from, Lane::Normal, Record::Page { page: Box::new(page.clone()), revoked });
             }
         }
     }
 
     /// The neighbour says that these of the page's rotated keys are `revoked`.
     pub fn hear_page(&mut self, from: NodeId, page: RevocationPage, revoked: &Generations) -> Result<(), Malformed> {
-        if !self.keyring.is_genuine_page(&page) {
+        if !self.common.keyring.is_genuine_page(&page) {
             return Err(Malformed("revocations that the authority did not sign"));
         }
-        for (node, up_to) in revoked.iter().filter(|_| self.role == Role::Post) {
-            let is_in_use_here = node == self.me && up_to >= self.keyring.me().generation;
+        for (node, up_to) in revoked.iter().filter(|_| self.common.role == Role::Post) {
+            let is_in_use_here = node == self.common.me && up_to >= self.common.keyring.me().generation;
             let hearsay = &mut self.decrees.list.hearsay;
             if page.keys.rotated.covers(node, up_to) && !hearsay.covers(node, up_to) && !is_in_use_here {
                 hearsay.0.insert(node, up_to);
@@ -131,16 +131,16 @@ impl Core {
             return;
         }
         let mut pages: Vec<_> = pages.iter_mut().collect();
-        pages.sort_by_cached_key(|(name, _)| *blake3::hash(&(**name, self.me).to_bytes()).as_bytes());
+        pages.sort_by_cached_key(|(name, _)| *blake3::hash(&(**name, self.common.me).to_bytes()).as_bytes());
         let mut taken_bytes = 0;
         for (_, (page, slot)) in pages {
             let bytes = page.to_bytes().len();
             taken_bytes += 2 * bytes as u64;
-            if taken_bytes > self.vault.store().capacity_bytes() / SHARE_OF_THE_STORE {
-                self.vault.erase(std::mem::take(slot));
-            } else if !slot.is_written() && self.vault.can_note(bytes) {
-                *slot = self.vault.write(&Note::RevocationPage(Box::new(page.clone())));
-                self.vault.sync();
+            if taken_bytes > self.common.vault.store().capacity_bytes() / SHARE_OF_THE_STORE {
+                self.common.vault.erase(std::mem::take(slot));
+            } else if !slot.is_written() && self.common.vault.can_note(bytes) {
+                *slot = self.common.vault.write(&Note::RevocationPage(Box::new(page.clone())));
+                self.common.vault.sync();
             } else {
                 *is_unsaved |= !slot.is_written();
             }
@@ -150,7 +150,7 @@ impl Core {
     fn learn_page(&mut self, page: RevocationPage, from: NodeId) {
         if self.keep_page(&page) {
             page.keys.ended.iter().for_each(|(node, up_to)| self.end_keys(node, up_to));
-            for peer in self.neighbours.keys().copied().filter(|&peer| peer != from).collect::<Vec<_>>() {
+            for peer in self.common.neighbours.keys().copied().filter(|&peer| peer != from).collect::<Vec<_>>() {
                 self.offer_pages(peer, &[name_of(&page)]);
             }
         }
@@ -167,7 +167,7 @@ impl Core {
         for name in pages.keys().copied().collect::<Vec<_>>() {
             let others = pages.iter().filter(|(other, _)| **other != name).map(|(_, (other, _))| &other.keys);
             if pages[&name].0.keys.is_within(others) {
-                pages.remove(&name).into_iter().for_each(|(_, slot)| self.vault.erase(slot));
+                pages.remove(&name).into_iter().for_each(|(_, slot)| self.common.vault.erase(slot));
                 replaced.insert(name);
             }
         }
@@ -176,7 +176,7 @@ impl Core {
     }
 
     fn end_keys(&mut self, node: NodeId, up_to_generation: u16) {
-        if self.keyring.revoked_up_to(node) < Some(up_to_generation) {
+        if self.common.keyring.revoked_up_to(node) < Some(up_to_generation) {
             tracing::info!(%node, up_to_generation, "revoking keys that the authority has listed");
             self.revoke(node, up_to_generation);
             self.decrees.storage.handle_revoked(node);
@@ -187,17 +187,17 @@ impl Core {
 
     fn offer_pages(&mut self, peer: NodeId, names: &[PageName]) {
         let pages = &self.decrees.list.pages;
-        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        let Some(neighbour) = self.common.neighbours.get_mut(&peer) else { return };
         neighbour.decrees.pages_offered.retain(|name| pages.contains_key(name));
         neighbour.decrees.pages_offered.extend(names);
         let is_post = neighbour.role == Role::Post;
         let offer = |name: &PageName| (*name, if is_post { digest_of(&self.known_revoked(&pages[name].0)) } else { 0 });
-        self.tell(peer, Lane::Urgent, Record::PagesOffered(names.iter().map(offer).collect()));
+        self.common.tell(peer, Lane::Urgent, Record::PagesOffered(names.iter().map(offer).collect()));
     }
 
     /// The page's rotated keys that this node has revoked, or has been told are.
     fn known_revoked(&self, page: &RevocationPage) -> Generations {
-        let known = |node| self.keyring.revoked_up_to(node).max(self.decrees.list.hearsay.0.get(&node).copied());
+        let known = |node| self.common.keyring.revoked_up_to(node).max(self.decrees.list.hearsay.0.get(&node).copied());
         page.keys.rotated.iter().filter_map(|(node, listed)| Some((node, known(node)?.min(listed)))).collect()
     }
 }

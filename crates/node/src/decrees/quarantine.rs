@@ -10,22 +10,24 @@ mod versions;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq, Wire};
+use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Seq, Wire};
 
-pub use self::dropped::Dropped;
 use self::dropped::DroppedPieces;
 use self::versions::{Alleged, Digest, Rival, Versions};
+use super::Warden;
 use crate::api::{MAX_INLINE_BYTES, QuarantineName, Quarantined, Refusal};
 use crate::clock::{Age, Stamp};
-use crate::core::Core;
 use crate::flow::Held;
 use crate::inbox::largest_of;
 use crate::notes::kinds::TurnedAwayNote;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::Piece;
+use crate::relay::seals::may_be_quarantined;
 use crate::room::Footprint;
 use crate::status::PIECE_BYTES;
 use crate::vault::{NoteSlot, Ticket, Vault};
+
+pub use self::dropped::Dropped;
 
 /// About what storing a piece adds to its sealed body.
 const HEAD_BYTES: u64 = 64;
@@ -33,11 +35,6 @@ const HEAD_BYTES: u64 = 64;
 const MOST_REPLY_BYTES: u64 = 1 << 20;
 const MOST_SOURCES_NAMED: usize = 256;
 const MOST_VERSIONS: usize = 16;
-
-/// Whether a message of this class is worth keeping when nobody can vouch for it. A task must never run then.
-pub fn may_be_quarantined(class: Class) -> bool {
-    matches!(class, Class::Reading | Class::Alert | Class::Bulk)
-}
 
 /// Where a dropped piece is remembered. A large message has one place for each of its pieces, so that only its latest
 /// dropped version counts. Otherwise two forgeries could between them cover every piece of the real one.
@@ -117,28 +114,28 @@ impl Quarantine {
     }
 }
 
-impl Core {
+impl Warden<'_> {
     /// If a piece that has arrived belongs in the quarantine, returns whether its giver may let it go.
     pub fn quarantine_arrival(&mut self, flow: FlowId, piece: &Piece, age: Age) -> Option<bool> {
         if age.least >= piece.head.lifetime_ms.into() || !self.is_for_quarantine(flow, piece) {
             return None;
         }
-        self.counters.rejected += 1;
-        Some(self.quarantine(flow, piece.clone(), self.clock.stamp(age), None))
+        self.common.counters.rejected += 1;
+        Some(self.quarantine(flow, piece.clone(), self.common.clock.stamp(age), None))
     }
 
     fn is_for_quarantine(&mut self, flow: FlowId, piece: &Piece) -> bool {
-        flow.destination == self.me
+        flow.destination == self.common.me
             && may_be_quarantined(flow.class)
             && piece.head.len <= largest_of(flow.class)
             && piece.head.is_understood()
-            && self.keyring.was_genuine_until_revoked(&flow, piece)
+            && self.common.keyring.was_genuine_until_revoked(&flow, piece)
     }
 
     /// Keeps a copy of the piece, or returns false if it is turned away. One that is `in_inbox` takes no new room and
     /// may have no other holder, so no share limits it.
     fn quarantine(&mut self, flow: FlowId, piece: Piece, stamp: Stamp, in_inbox: Option<Held>) -> bool {
-        let (message, seq, quarantine) = (Alleged::by(flow, &piece), piece.seq, &self.decrees.quarantine);
+        let (message, seq, quarantine) = (Alleged::by(flow, &piece), piece.seq, &self.quarantine);
         let (digest, versions) = (message.digest(seq, piece.body()), &quarantine.versions);
         if quarantine.holds(message, seq, digest) {
             return true;
@@ -164,30 +161,30 @@ impl Core {
                 && self.room().is_within_quarantine_share(all, its_own, more)
                 && self.room().may_grow_quarantine(more.bytes));
         let stored = StoredPiece { flow, stamp, origin: Origin::Quarantined, piece };
-        let quarantine = &mut self.decrees.quarantine;
-        let copy = fits.then(|| self.vault.put_quarantined(&stored).ok()).flatten();
+        let quarantine = &mut *self.quarantine;
+        let copy = fits.then(|| self.common.vault.put_quarantined(&stored).ok()).flatten();
         // With no room for a copy, the inbox's record serves. The next start finds its seal revoked, and moves it again.
-        let original = in_inbox.filter(|_| !self.vault.escape_buffer.pieces_of(flow).contains(stored.piece.seq));
+        let original = in_inbox.filter(|_| !self.common.vault.escape_buffer.pieces_of(flow).contains(stored.piece.seq));
         let Some(held) = copy.map(|(record, bytes)| Held::new(&stored, record, bytes)).or(original) else {
-            quarantine.turn_away(flow.source, &mut self.vault);
+            quarantine.turn_away(flow.source, &mut self.common.vault);
             return false;
         };
         quarantine.versions.insert(message, Rival { digest, held });
-        quarantine.written = self.vault.sync();
+        quarantine.written = self.common.vault.sync();
         true
     }
 
     /// Keeps pieces that a revocation is about to take out of the inbox. Returns those whose very records it has taken over.
     pub(super) fn quarantine_stored(&mut self, flow: FlowId, pieces: &Ranges) -> Ranges {
         let mut taken_over = Ranges::default();
-        for held in self.flows[&flow].among(pieces).copied().collect::<Vec<_>>() {
+        for held in self.common.flows[&flow].among(pieces).copied().collect::<Vec<_>>() {
             if let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) =
-                self.vault.get_piece(held.record)
+                self.common.vault.get_piece(held.record)
             {
                 let piece = Piece { seq, head, travel, sealed: &sealed.to_vec() };
                 let message = Alleged::by(flow, &piece);
                 self.quarantine(flow, piece, held.stamp, Some(held));
-                let rivals = self.decrees.quarantine.versions.rivals(message, seq);
+                let rivals = self.quarantine.versions.rivals(message, seq);
                 if rivals.iter().any(|kept| kept.held.record == held.record) {
                     taken_over.insert_one(seq);
                 }
@@ -198,17 +195,17 @@ impl Core {
 
     /// Lets go of the messages that have come again with seals in force, or that the application has had.
     pub fn review_quarantine(&mut self, flow: FlowId) {
-        let versions = &mut self.decrees.quarantine.versions;
+        let versions = &mut self.quarantine.versions;
         if versions.footprint_of(flow.source).pieces == 0 {
             return;
         }
-        let mut genuine = self.flows.get(&flow).map(|one| one.held().clone()).unwrap_or_default();
+        let mut genuine = self.common.flows.get(&flow).map(|one| one.held().clone()).unwrap_or_default();
         self.inbox.ledgers().get(&flow).into_iter().for_each(|ledger| genuine.add(&ledger.tally.delivered));
         for range in genuine.iter() {
             let begun = (versions.from(MessageId { flow, seq: range.start }).map(|(message, _)| message))
                 .take_while(|message| message.id.flow == flow && message.id.seq < range.end);
             for message in begun.filter(|message| message.pieces().end <= range.end).collect::<Vec<_>>() {
-                versions.remove_version(message, 0, &mut self.vault);
+                versions.remove_version(message, 0, &mut self.common.vault);
             }
         }
     }
@@ -217,7 +214,7 @@ impl Core {
     pub fn list_quarantine(&mut self, mut after: Option<MessageId>, max_entries: usize) -> Vec<Quarantined> {
         let (mut page, mut bytes) = (Vec::new(), 0);
         while page.len() < max_entries && bytes < MOST_REPLY_BYTES {
-            let versions = &self.decrees.quarantine.versions;
+            let versions = &self.quarantine.versions;
             let Some(id) = versions.id_after(after) else { break };
             after = Some(id);
             let described: Vec<_> = versions.of(id).map(|version| self.describe_quarantined(version)).collect();
@@ -234,8 +231,8 @@ impl Core {
     }
 
     fn describe_quarantined(&self, (message, rank): (Alleged, usize)) -> Quarantined {
-        let versions = &self.decrees.quarantine.versions;
-        let age_ms = versions.pieces(message, rank).map(|rival| self.clock.age(rival.held.stamp).most).max();
+        let versions = &self.quarantine.versions;
+        let age_ms = versions.pieces(message, rank).map(|rival| self.common.clock.age(rival.held.stamp).most).max();
         Quarantined {
             name: QuarantineName { id: message.id, digest: versions.digest(message, rank) },
             len: message.len,
@@ -252,18 +249,18 @@ impl Core {
         offset: u64,
         max_bytes: usize,
     ) -> Result<Vec<u8>, Refusal> {
-        let (message, rank) = self.decrees.quarantine.named(name).ok_or(Refusal::UnknownMessage)?;
+        let (message, rank) = self.quarantine.named(name).ok_or(Refusal::UnknownMessage)?;
         let (Alleged { id, len }, piece_bytes) = (message, PIECE_BYTES as u64);
         let offset = offset.min(len);
         let end = len.min(offset + (max_bytes as u64).min(MOST_REPLY_BYTES));
         let mut body = Vec::new();
         for seq in id.seq + offset / piece_bytes..id.seq + end.div_ceil(piece_bytes) {
             let held = self.piece_of_quarantined(message, rank, seq).ok_or(Refusal::UnknownMessage)?;
-            match self.vault.get_piece(held.record) {
+            match self.common.vault.get_piece(held.record) {
                 Some(stored) if Alleged::by(id.flow, &stored.piece) == message => body.extend(stored.piece.body()),
                 _ => {
                     // A damaged piece makes way for its keeper's copy.
-                    self.decrees.quarantine.versions.remove(message, held, &mut self.vault);
+                    self.quarantine.versions.remove(message, held, &mut self.common.vault);
                     return Err(Refusal::UnknownMessage);
                 }
             }
@@ -277,25 +274,25 @@ impl Core {
     pub fn drop_quarantined(&mut self, names: &[QuarantineName]) {
         let mut dropped = Vec::new();
         for &name in names {
-            let Some((message, rank)) = self.decrees.quarantine.named(name) else { continue };
+            let Some((message, rank)) = self.quarantine.named(name) else { continue };
             let is_whole = self.describe_quarantined((message, rank)).is_whole;
-            let versions = &mut self.decrees.quarantine.versions;
+            let versions = &mut self.quarantine.versions;
             // A part may belong to another version too.
             if is_whole {
                 let remembered = |one: &Rival| (place_of(message, one.held.seq, one.digest), one.digest);
                 dropped.extend(versions.pieces(message, rank).map(remembered));
             }
-            versions.remove_version(message, rank, &mut self.vault);
+            versions.remove_version(message, rank, &mut self.common.vault);
         }
-        let quarantine = &mut self.decrees.quarantine;
-        quarantine.dropped.add(dropped, &mut self.vault);
-        self.vault.erase(std::mem::take(&mut quarantine.turned_away).1);
+        let quarantine = &mut *self.quarantine;
+        quarantine.dropped.add(dropped, &mut self.common.vault);
+        self.common.vault.erase(std::mem::take(&mut quarantine.turned_away).1);
     }
 
     /// Part of a large message may have come with seals in force. That part is real, and is not sent again.
     fn piece_of_quarantined(&self, message: Alleged, rank: usize, seq: Seq) -> Option<Held> {
-        let genuine = self.flows.get(&message.id.flow).and_then(|flow| flow.get(seq));
-        let quarantined = self.decrees.quarantine.versions.piece(message, rank, seq).map(|rival| &rival.held);
+        let genuine = self.common.flows.get(&message.id.flow).and_then(|flow| flow.get(seq));
+        let quarantined = self.quarantine.versions.piece(message, rank, seq).map(|rival| &rival.held);
         genuine.filter(|held| held.onward().end == message.pieces().end).or(quarantined).copied()
     }
 }

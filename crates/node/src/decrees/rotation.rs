@@ -6,49 +6,53 @@
 use embermesh_bundle::FlowId;
 use embermesh_store::Full;
 
-use crate::core::Core;
+use super::Registrar;
 use crate::flow::Held;
 use crate::notes::{Note, Origin, StoredPiece};
 use crate::piece::Piece;
 use crate::vault::NoteSlot;
 
-impl Core {
+impl Registrar<'_> {
     pub fn recover_generation(&mut self, generation: u16, slot: NoteSlot) {
         let (known, kept) = &mut self.decrees.generation;
         *known = generation.max(*known);
-        self.vault.erase(std::mem::replace(kept, slot));
+        self.common.vault.erase(std::mem::replace(kept, slot));
     }
 
     /// What finds no room is left for the next start.
     pub(super) fn take_up_new_keys(&mut self) {
-        let generation = self.keyring.me().generation;
+        let generation = self.common.keyring.me().generation;
         if generation <= self.decrees.generation.0 {
             return;
         }
-        let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
+        let own = self.common.flows.iter().filter(|(id, _)| id.source == self.common.me);
         let pieces = own.flat_map(|(&id, flow)| flow.all().map(move |&held| (id, held)));
         let returned: Vec<_> = pieces.filter(|(_, held)| held.origin == Origin::Received).collect();
-        if returned.into_iter().all(|(id, held)| self.store_resealed(id, held).is_ok()) && self.vault.has_room_for(8) {
+        if returned.into_iter().all(|(id, held)| self.store_resealed(id, held).is_ok())
+            && self.common.vault.has_room_for(8)
+        {
             self.decrees.generation.0 = generation;
-            self.vault.rewrite(&mut self.decrees.generation.1, &Note::Generation(generation));
+            self.common.vault.rewrite(&mut self.decrees.generation.1, &Note::Generation(generation));
         }
     }
 
     fn store_resealed(&mut self, id: FlowId, held: Held) -> Result<(), Full> {
-        let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) = self.vault.get_piece(held.record)
+        let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) =
+            self.common.vault.get_piece(held.record)
         else {
             return Ok(());
         };
         let (sealed, mut buffer) = (sealed.to_vec(), Vec::new());
         let piece = Piece { seq, head, travel, sealed: &sealed };
-        let used_here = self.decrees.generation.0..self.keyring.me().generation;
-        let was_used_here = self.keyring.sources_generation(&id, &piece).is_some_and(|one| used_here.contains(&one));
-        if was_used_here && self.keyring.is_own(&id, &piece) {
-            let piece = self.keyring.reseal(&id, piece, &mut buffer);
+        let used_here = self.decrees.generation.0..self.common.keyring.me().generation;
+        let was_used_here =
+            self.common.keyring.sources_generation(&id, &piece).is_some_and(|one| used_here.contains(&one));
+        if was_used_here && self.common.keyring.is_own(&id, &piece) {
+            let piece = self.common.keyring.reseal(&id, piece, &mut buffer);
             let stored = StoredPiece { flow: id, stamp: held.stamp, origin: held.origin, piece };
-            let (record, bytes) = self.vault.put_piece(&stored)?;
-            let old = self.flow_mut(id).holdings.replace(Held::new(&stored, record, bytes));
-            old.into_iter().for_each(|old| self.vault.remove(old));
+            let (record, bytes) = self.common.vault.put_piece(&stored)?;
+            let old = self.common.flow_mut(id).holdings.replace(Held::new(&stored, record, bytes));
+            old.into_iter().for_each(|old| self.common.vault.remove(old));
         }
         Ok(())
     }

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use embermesh_bundle::{NodeId, Role, Wire, wire_struct};
 use embermesh_trust::{Generations, Ruling};
 
+use super::Registrar;
 use crate::api::Refusal;
-use crate::core::Core;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
 
@@ -68,10 +68,10 @@ impl Storage {
     }
 }
 
-impl Core {
+impl Registrar<'_> {
     pub fn recover_revoked_keys(&mut self, page: RevokedKeys, slot: NoteSlot) {
-        if page.fleet != self.keyring.fleet_id() {
-            return self.vault.erase(slot);
+        if page.fleet != self.common.keyring.fleet_id() {
+            return self.common.vault.erase(slot);
         }
         page.up_to.iter().for_each(|(node, up_to)| self.revoke(node, up_to));
         self.decrees.storage.pages.push((page, slot));
@@ -89,10 +89,10 @@ impl Core {
             match is_unlisted {
                 true => self.decrees.storage.unsorted.push((key, slot)),
                 false if self.is_needed(key) || self.has_share_left() => self.keep_decree(key, slot),
-                false => self.vault.erase(slot),
+                false => self.common.vault.erase(slot),
             }
         }
-        while self.vault.can_note(0)
+        while self.common.vault.can_note(0)
             && let Some(key) = self.decrees.storage.unsaved.pop_first()
         {
             // A revocation that is news matters more to the next neighbour than an old decree does.
@@ -108,17 +108,17 @@ impl Core {
         if needed.contains(&key) || published.contains_key(&key) {
             return Ok(());
         }
-        self.vault.room_to_note(0)?;
+        self.common.vault.room_to_note(0)?;
         if published.len() as u64 >= self.share_of_decrees() {
             self.room().fits_as_own(LEFT_FOR_READINGS_BYTES)?;
         }
         let Storage { published, carried, unsorted, unsaved, .. } = &mut self.decrees.storage;
         for list in [carried, unsorted] {
-            list.extract_if(.., |(one, _)| *one == key).for_each(|(_, slot)| self.vault.erase(slot));
+            list.extract_if(.., |(one, _)| *one == key).for_each(|(_, slot)| self.common.vault.erase(slot));
         }
         unsaved.remove(&key);
-        published.insert(key, self.vault.write(&Note::Published(Box::new(self.decrees.by_key[&key].clone()))));
-        self.vault.sync();
+        published.insert(key, self.common.vault.write(&Note::Published(Box::new(self.decrees.by_key[&key].clone()))));
+        self.common.vault.sync();
         Ok(())
     }
 
@@ -131,17 +131,17 @@ impl Core {
         let old = at.map(|at| pages[at].0.up_to.0.clone()).unwrap_or_default();
         let joining = unlisted.iter().filter(|&node| own.is_none() && !is_listed(node));
         let nodes = old.keys().chain(joining.take(NODES_PER_PAGE.saturating_sub(old.len())));
-        let up_to = nodes.filter_map(|&node| Some((node, self.keyring.revoked_up_to(node)?))).collect();
-        let page = RevokedKeys { fleet: self.keyring.fleet_id(), up_to };
+        let up_to = nodes.filter_map(|&node| Some((node, self.common.keyring.revoked_up_to(node)?))).collect();
+        let page = RevokedKeys { fleet: self.common.keyring.fleet_id(), up_to };
         let is_news = page.up_to.0 != old;
-        if is_news && !self.vault.has_room_for(page.to_bytes().len()) {
+        if is_news && !self.common.vault.has_room_for(page.to_bytes().len()) {
             return false;
         }
         page.up_to.0.keys().for_each(|node| _ = unlisted.remove(node));
         if is_news {
             let mut slot = at.map(|at| pages.swap_remove(at).1).unwrap_or_default();
-            self.vault.rewrite(&mut slot, &Note::RevokedKeys(page.clone()));
-            self.vault.sync();
+            self.common.vault.rewrite(&mut slot, &Note::RevokedKeys(page.clone()));
+            self.common.vault.sync();
             pages.push((page, slot));
         }
         true
@@ -151,13 +151,13 @@ impl Core {
     /// about its own keys, so that a post that has lost its disk learns them from it.
     fn is_needed(&self, key: u64) -> bool {
         let ruling = &self.decrees.by_key[&key].ruling;
-        ruling.node() == self.me
+        ruling.node() == self.common.me
             || matches!(ruling, Ruling::Announce(certificate)
-                if [self.role, certificate.role].contains(&Role::Post) && !self.keyring.was_enrolled_with(certificate))
+                if [self.common.role, certificate.role].contains(&Role::Post) && !self.common.keyring.was_enrolled_with(certificate))
     }
 
     fn share_of_decrees(&self) -> u64 {
-        self.vault.store().capacity_bytes() / STORE_BYTES_PER_DECREE
+        self.common.vault.store().capacity_bytes() / STORE_BYTES_PER_DECREE
     }
 
     fn has_share_left(&self) -> bool {
@@ -167,10 +167,10 @@ impl Core {
     fn write_decree(&mut self, key: u64) {
         self.decrees.storage.unsaved.remove(&key);
         if !self.is_needed(key) && !self.has_share_left() && !self.decrees.storage.carried.is_empty() {
-            self.vault.erase(self.decrees.storage.carried.remove(0).1);
+            self.common.vault.erase(self.decrees.storage.carried.remove(0).1);
         }
-        let slot = self.vault.write(&Note::Decree(Box::new(self.decrees.by_key[&key].clone())));
-        self.vault.sync();
+        let slot = self.common.vault.write(&Note::Decree(Box::new(self.decrees.by_key[&key].clone())));
+        self.common.vault.sync();
         self.keep_decree(key, slot);
     }
 

@@ -6,8 +6,8 @@ use embermesh_store::LogStore;
 use super::application::Accepted;
 use super::world::{CAP_BYTES, World};
 use crate::api::{Entry, Outcome, Warning};
+use crate::core::recover::holdings_on;
 use crate::handles::OutboxRoom;
-use crate::recover::holdings_on;
 use crate::wire::Record;
 
 impl World<'_> {
@@ -16,7 +16,7 @@ impl World<'_> {
         let mut input = Reader::new(record);
         let (flow, mut pieces) = match input.get().unwrap() {
             Record::Answer(answer) if !answer.taken.is_empty() => (answer.terms.flow, answer.taken),
-            Record::Run(header) if header.terms.flow.source == self.hosts[node].core.me => {
+            Record::Run(header) if header.terms.flow.source == self.hosts[node].core.common().me => {
                 let mut run = crate::wire::RunReader::new(input);
                 let pieces = std::iter::from_fn(|| run.next_piece().unwrap());
                 // A copy that has come back is relayed like any other.
@@ -25,13 +25,13 @@ impl World<'_> {
             }
             _ => return,
         };
-        let ledger = self.hosts[node].core.inbox.ledgers().get(&flow);
+        let ledger = self.hosts[node].core.inbox().ledgers().get(&flow);
         pieces.subtract(&ledger.map(|ledger| ledger.published.arrived()).unwrap_or_default());
         assert_eq!(pieces.without(&self.on_disk(node, flow)), Ranges::default(), "node {node} spoke before it synced");
     }
 
     pub fn check_step(&self) {
-        self.hosts.iter().for_each(|host| crate::invariants::check(&host.core).unwrap());
+        self.hosts.iter().for_each(|host| host.core.check().unwrap());
         let destination_was_wiped = self.wiped == Some(self.hosts.len() - 1);
         let (accepted, mut last_run) = (&self.applications[0].accepted, None);
         for (index, message) in accepted.iter().enumerate() {
@@ -85,7 +85,7 @@ impl World<'_> {
     pub fn is_settled(&self) -> bool {
         let ends = [Outcome::Delivered, Outcome::Expired, Outcome::InDoubt];
         let is_over = |message: &Accepted| ends.iter().any(|outcome| self.was_told(message.id, outcome));
-        let mut flows = self.hosts.iter().flat_map(|host| host.core.flows.values());
+        let mut flows = self.hosts.iter().flat_map(|host| host.core.common().flows.values());
         !self.applications[0].is_sending()
             && (self.wiped == Some(0) || self.applications[0].accepted.iter().all(is_over))
             && flows.all(|flow| flow.owed().without(&flow.in_doubt()).is_empty())
@@ -93,7 +93,7 @@ impl World<'_> {
 
     /// A lost signal may leave two custodians, never none.
     fn has_custodian(&self, message: &Accepted) -> bool {
-        let flows = self.hosts.iter().filter_map(|host| host.core.flows.get(&message.id.flow));
+        let flows = self.hosts.iter().filter_map(|host| host.core.common().flows.get(&message.id.flow));
         let mut answered_for = Ranges::default();
         flows.for_each(|flow| answered_for.add(&flow.custody().union(&flow.active()).union(&flow.in_doubt())));
         answered_for.covers(message.id.seq..message.id.seq + message.pieces)
@@ -108,7 +108,7 @@ impl World<'_> {
 
     /// The issuer may know an outcome a step before its application has read it.
     fn has_unread_expiry(&self, id: MessageId) -> bool {
-        let mut unread = self.hosts[0].core.outbox.reports().unacknowledged().flat_map(|(stored, _)| &stored.batch);
+        let mut unread = self.hosts[0].core.outbox().reports().unacknowledged().flat_map(|(stored, _)| &stored.batch);
         unread.any(|report| report.id == id && report.outcome == Outcome::Expired)
     }
 

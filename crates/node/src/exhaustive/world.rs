@@ -11,9 +11,8 @@ use embermesh_trust::{Authority, Credentials, Roster};
 use super::application::{Application, Naming};
 use super::{Scenario, Upset};
 use crate::config::{Config, Tuning};
-use crate::core::Core;
-use crate::recover::served_on;
-use crate::timers;
+use crate::core::recover::served_on;
+use crate::core::{Core, timers};
 
 pub const CAP_BYTES: u64 = 1 << 20;
 const FREEZE: Duration = Duration::from_secs(15);
@@ -96,7 +95,7 @@ impl<'a> World<'a> {
         };
         for node in 0..roles.len() {
             let disk = SimDisk::new();
-            crate::recover::enrol(&mut LogStore::open(disk.clone(), CAP_BYTES).unwrap()).unwrap();
+            crate::core::recover::enrol(&mut LogStore::open(disk.clone(), CAP_BYTES).unwrap()).unwrap();
             let host = world.start(node, disk);
             world.hosts.push(host);
         }
@@ -210,12 +209,14 @@ impl<'a> World<'a> {
     fn run(&mut self, node: usize, input: impl FnOnce(&mut Core)) {
         let now = self.clocks();
         let host = &mut self.hosts[node];
-        host.core.clock.tick(now);
+        host.core.common_mut().clock.tick(now);
         input(&mut host.core);
         let mut said = Vec::new();
         loop {
             host.core.settle();
-            if std::mem::take(&mut host.core.link_calls).is_empty() && said.last().is_none_or(Vec::is_empty) {
+            if std::mem::take(&mut host.core.common_mut().link_calls).is_empty()
+                && said.last().is_none_or(Vec::is_empty)
+            {
                 break;
             }
             let mut round = Vec::new();
@@ -229,9 +230,10 @@ impl<'a> World<'a> {
             }
             said.push(round);
         }
-        host.commit = host.commit.take().or_else(|| host.core.vault.poll_commit(now.mono));
-        self.applications[node].in_doubt = host.core.inbox.in_doubt(host.core.me, &host.core.flows).collect();
-        self.applications[node].hear(host.core.replies.drain(..));
+        host.commit = host.commit.take().or_else(|| host.core.common_mut().vault.poll_commit(now.mono));
+        self.applications[node].in_doubt =
+            host.core.inbox().in_doubt(host.core.common().me, &host.core.common().flows).collect();
+        self.applications[node].hear(host.core.common_mut().replies.drain(..));
         said.iter().flatten().for_each(|record| self.check_record(node, record));
     }
 

@@ -9,8 +9,7 @@ use embermesh_wire::control::{Hindsight, Query, Voucher};
 use super::border::Destination;
 use super::clerk::doubt::parts_in;
 use crate::api::{Record, Refusal};
-use crate::core::{every_epoch_of, flows_to};
-use crate::flow::{Held, Proof};
+use crate::flow::{Held, Proof, every_epoch_of, flows_to};
 use crate::vault::NoRoom;
 use crate::wire::{MOST_RANGES, SharedNotice};
 

@@ -38,29 +38,29 @@ use embermesh_store::Full;
 
 use crate::api::RequestId;
 use crate::clock::{Clock, Stamp};
-use crate::core::flows_to;
-use crate::flow::Flows;
+use crate::flow::{Flows, flows_to};
 use crate::handles::{InboxHandle, InboxRoom};
 use crate::log::Log;
 use crate::room::Room;
 use crate::vault::{Permit, Vault};
 use books::Books;
+use books::ledgers::Ledgers;
+use books::stalled::Stalled;
+use desk::Desk;
+use stranded::Strays;
+use turns::Turns;
+use unannounced::Unannounced;
+
 pub use books::ahead::OutOfTurn;
 pub use books::entry::EntryRange;
 pub use books::issuers::Issuer;
 pub use books::ledger::Announcement;
-use books::ledgers::Ledgers;
 pub use books::ledgers::Pack;
-use books::stalled::Stalled;
 pub use border::Destination;
 pub use clerk::quota::largest_of;
-use desk::Desk;
 pub use recollection::ServedSoFar;
-use stranded::Strays;
 pub use turns::SKIP_MARGIN_MS;
-use turns::Turns;
 pub use turns::listed::Listing;
-use unannounced::Unannounced;
 
 pub struct Inbox {
     books: Books,

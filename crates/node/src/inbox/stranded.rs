@@ -10,8 +10,7 @@ use super::books::ledgers::Ledgers;
 use super::clerk::Clerk;
 use super::clerk::doubt::parts_in;
 use crate::api::Refusal;
-use crate::core::flows_to;
-use crate::flow::{Flows, Held};
+use crate::flow::{Flows, Held, flows_to};
 
 /// On a live path the next piece comes well within this.
 const STRANDED_AFTER_MS: u64 = 20_000;

@@ -134,7 +134,7 @@ mod tests {
     fn a_post_takes_a_checkup_only_as_its_node_signed_it() {
         let mut mesh = Mesh::new(&[Role::Post, Role::Truck, Role::Truck], &[]);
         mesh.run_for(240);
-        let own = mesh.core(2).outbox.checkups.0[&NodeId(2)].0.clone();
+        let own = mesh.core(2).outbox().checkups.0[&NodeId(2)].0.clone();
         let later = Figures { uptime_s: 9999, ..own.figures.clone() };
         let mut post = mesh.core(1).source();
         assert!(post.hear_checkup(Checkup { node: NodeId(3), ..own.clone() }).is_err());

@@ -11,20 +11,20 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::fate::{AWAITED_BYTES, Awaited, Ending, Fate, Happening, OwnMessage, Told};
 use crate::api::{Outcome, Report};
-use crate::core::every_epoch_of;
-use crate::flow::{Flow, Flows, Held};
+use crate::flow::{Flow, Flows, Held, every_epoch_of};
 use crate::io::Io;
 use crate::notes::Origin;
 use crate::piece::messages_of;
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Permit, Vault};
-pub use ended::Ended;
 use ended::EndedFlows;
-pub use folded::Fold;
 use folded::Folds;
 use unsent::UnsentFlows;
-pub use unsent::{KEPT_FOR, Unsent};
 use warnings::Warnings;
+
+pub use ended::Ended;
+pub use folded::Fold;
+pub use unsent::{KEPT_FOR, Unsent};
 
 const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, MessageId, Ranges};
 
-use crate::core::flows_to;
+use crate::flow::flows_to;
 
 /// The longest that a queue of answers on a slow path stands still.
 const ANSWERS_APART: Duration = Duration::from_secs(20);

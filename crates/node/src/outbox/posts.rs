@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 
 use crate::api::{BEST_POST, Posts, Refusal};
-use crate::core::every_epoch_of;
+use crate::flow::every_epoch_of;
 use crate::io::Io;
 
 /// A choice is final, so a node that has just started gives its neighbours this long to tell it of a post.

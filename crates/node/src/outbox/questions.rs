@@ -9,8 +9,7 @@ use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 use super::Source;
 use super::fate::{Awaited, Told};
 use super::inquiries::Inquiry;
-use crate::core::{every_epoch_of, flows_to};
-use crate::flow::Held;
+use crate::flow::{Held, every_epoch_of, flows_to};
 use crate::piece::{MAX_SEQ, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);

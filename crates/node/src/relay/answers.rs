@@ -4,38 +4,39 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
 
+use super::chain::Holder;
 use super::exchange::Answered;
-use crate::core::{Core, LinkCall};
+use crate::io::LinkCall;
 use crate::neighbour::lane_of;
 use crate::wire::{Answer, Purpose, Reason, Terms};
 
 const FULL_FOR: Duration = Duration::from_secs(60);
 const FULL_OF_MINE_FOR: Duration = Duration::from_secs(30);
 
-impl Core {
+impl Holder<'_> {
     pub(super) fn hear_answer(&mut self, from: NodeId, answer: Answer) {
-        let (Terms { flow: id, purpose, .. }, now) = (answer.terms, self.now());
+        let (Terms { flow: id, purpose, .. }, now) = (answer.terms, self.common.now());
         let (neighbour, lane) =
-            (self.neighbours.get_mut(&from).expect("records come only within a meeting"), lane_of(id.class));
+            (self.common.neighbours.get_mut(&from).expect("records come only within a meeting"), lane_of(id.class));
         // One whose disk hangs still asks for what it is offered.
         if answer.wanted.is_empty() || !answer.taken.is_empty() {
             neighbour.mirror_asked_at = None;
         }
         neighbour.turns.note_answered(lane, answer.offered_bytes.into());
-        self.link_calls.push(LinkCall::Wake(from, lane));
+        self.common.link_calls.push(LinkCall::Wake(from, lane));
         // A notice may have ended the flow, or a parting the exchange, while the answer was on its way.
-        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let exchange = flow.relay.exchanges.iter_mut().find(|exchange| exchange.peer == from);
         let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, now));
         let Some(Answered { taken, refused }) = answered else { return };
-        self.dirty.insert(id);
+        self.common.dirty.insert(id);
         if refused.as_ref().is_some_and(|(reason, _)| reason.is_full()) {
-            self.counters.custody_refused_by_neighbours += 1;
-            if purpose == Purpose::Copy && id.destination == self.me {
+            self.common.counters.custody_refused_by_neighbours += 1;
+            if purpose == Purpose::Copy && id.destination == self.common.me {
                 neighbour.full_of_spares_until = now + FULL_FOR;
             } else if purpose == Purpose::Copy && id.class == Class::Reading {
                 neighbour.full_until = now + FULL_FOR;
-            } else if purpose == Purpose::Mirror && id.destination == self.me {
+            } else if purpose == Purpose::Mirror && id.destination == self.common.me {
                 // Thousands of flows can wait here for weeks, and they all have one share there.
                 neighbour.full_of_mine_until[usize::from(id.class.is_urgent())] = now + FULL_OF_MINE_FOR;
             }
@@ -55,12 +56,12 @@ impl Core {
                 flow.holdings.set_mirrors(&taken.without(flow.kept()), |_| 0);
             } else if purpose == Purpose::Mirror {
                 self.gain_mirror(id, from, &taken);
-            } else if id.destination == self.me {
+            } else if id.destination == self.common.me {
                 self.gain_spares(id, from, &taken);
             }
         }
         // A destination has checked the seals itself.
-        if let Some((Reason::Invalid, pieces)) = refused.filter(|_| id.destination != self.me) {
+        if let Some((Reason::Invalid, pieces)) = refused.filter(|_| id.destination != self.common.me) {
             self.dispute(id, from, &pieces, false);
         }
     }

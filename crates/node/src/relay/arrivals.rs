@@ -9,7 +9,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 use embermesh_wire::Query;
 
 use super::queries::{LONGEST_WAIT, Outgoing};
-use crate::core::Core;
+use super::receive::Taker;
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;
 use crate::neighbour::SILENCE;
@@ -72,35 +72,37 @@ impl Flow {
     }
 }
 
-impl Core {
+impl Taker<'_> {
     /// What this destination has to sign in answer to `query`, of which `missing` are not here.
     pub(super) fn pending(&self, query: &Query, missing: &Ranges) -> Option<Pending> {
-        let (id, flow) = (query.flow, self.flows.get(&query.flow)?);
+        let (id, flow) = (query.flow, self.common.flows.get(&query.flow)?);
         let mut stored = flow.held().without(flow.damaged());
         if id.class == Class::Bulk {
             // The signature ends the relays' custody of a file, so it covers only what is on disk.
-            stored.subtract(&self.vault.escape_buffer.pieces_of(id));
+            stored.subtract(&self.common.vault.escape_buffer.pieces_of(id));
         }
-        let is_refused = |&first: &u64| self.room().admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_err();
+        let is_refused =
+            |&first: &u64| self.ends.room(self.common).admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_err();
         let mut no_room =
             missing.first().filter(is_refused).map_or(Ranges::default(), |first| (first..u64::MAX).into());
-        self.inbox.turned_away(id, self.room()).for_each(|(_, pieces)| no_room.add(&pieces));
+        self.ends.turned_away(self.common, id).into_iter().for_each(|(_, pieces)| no_room.add(&pieces));
         // One who is about to send a whole message needs no signature: its offer will be answered.
         let wants_stored = query.is_entrusted || id.class == Class::Bulk;
         let answers = |set: &Ranges| !set.intersection(&query.pieces).is_empty();
         ((wants_stored && answers(&stored)) || answers(&no_room)).then(|| Pending {
             stored: stored.split_lowest(MOST_RANGES),
             no_room: no_room.split_lowest(MOST_RANGES),
-            blocked_below: self.blocked_below(self.me, id),
+            blocked_below: self.blocked_below(self.common.me, id),
         })
     }
 
     /// A relay may have lied about the age of a piece that looks too old to deliver, so another copy may take its place.
     pub(super) fn distrust_ages(&mut self, id: FlowId) {
-        let Some(flow) = self.flows.get_mut(&id).filter(|_| !self.clock.is_guessing()) else { return };
-        let queued = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
+        let Some(flow) = self.common.flows.get_mut(&id).filter(|_| !self.common.clock.is_guessing()) else { return };
+        let queued = self.ends.queued(id);
         let waiting = flow.held().without(flow.destination.in_doubt()).without(&queued);
-        let late = flow.among(&waiting).filter(|held| !held.is_in_time(id.class, &self.clock)).map(|held| held.seq);
+        let late =
+            flow.among(&waiting).filter(|held| !held.is_in_time(id.class, &self.common.clock)).map(|held| held.seq);
         flow.holdings.mark_damaged(&late.collect());
     }
 }

@@ -7,17 +7,17 @@
 use embermesh_bundle::{Class, FlowId, Instant, Ranges};
 use embermesh_wire::Query;
 
-use super::plan::FRESH_FOR_MS;
+use super::plan::{FRESH_FOR_MS, Planner};
 use super::queries::{OpenQuestion, Outgoing, PATIENCE, send_query};
-use crate::core::Core;
 
-impl Core {
+impl Planner<'_> {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
-        let now = self.now();
-        let is_held = self.is_held_on_a_shared_channel(id);
-        let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.relay.cached.is_empty())?;
-        let Some(hop) = self.router.route(id.destination) else {
+        let now = self.common.now();
+        let is_held = self.view().is_held_on_a_shared_channel(id);
+        let flow =
+            self.common.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.relay.cached.is_empty())?;
+        let Some(hop) = self.common.router.route(id.destination) else {
             (flow.relay.still_wanted, flow.relay.asked, flow.relay.cleared) = Default::default();
             return None;
         };
@@ -39,7 +39,7 @@ impl Core {
         }
         // Few copies of a young reading are abroad, and on a path that keeps changing its custodian has no time to spare.
         let owed = if id.class == Class::Bulk { Ranges::default() } else { doubtful.intersection(flow.custody()) };
-        let young = flow.among(&owed).rev().take_while(|held| self.clock.age(held.stamp).least < FRESH_FOR_MS);
+        let young = flow.among(&owed).rev().take_while(|held| self.common.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
         flow.relay.still_wanted.add(&doubtful.extract(&young.union(&flow.relay.fresh)));
         if hop.via == id.destination {
@@ -49,8 +49,8 @@ impl Core {
             flow.relay.asked.get_or_insert(first).pieces.add(&doubtful);
             let mut out = Outgoing::new();
             send_query(Query::new(id, doubtful), hop.via, &mut out);
-            self.tell_all(id, out);
+            self.common.tell_all(id, out);
         }
-        self.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until)
+        self.common.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until)
     }
 }

@@ -7,14 +7,16 @@
 //! On a channel that a crowd shares, whatever moves further out silences the hops that are nearer to the post. There a
 //! relay holds a neighbour as soon as it asks, and one that is held on every way asks nothing more.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
-use embermesh_link::Lane;
 
-use super::send::LEAST_RUN_BYTES;
-use crate::core::{Core, flows_to};
-use crate::flow::Flow;
+use super::queries::Outgoing;
+use super::runs::LEAST_RUN_BYTES;
+use super::view::View;
+use crate::common::Common;
+use crate::flow::{Flow, flows_to};
 use crate::neighbour::Neighbour;
 use crate::wire::{Offer, Purpose, Queue, Record};
 
@@ -48,7 +50,7 @@ fn is_contested(neighbour: &Neighbour, class: Class) -> bool {
 
 /// What has lately come in that can be held.
 #[derive(Default)]
-pub struct Intake {
+struct Intake {
     bytes_since_review: u64,
     drains: Vec<Drain>,
 }
@@ -96,51 +98,111 @@ impl Intake {
     }
 }
 
-impl Core {
-    pub(super) fn consider_holding(&mut self, from: NodeId, queue: Queue, bytes: u64) {
-        let now = self.now();
-        let Some(neighbour) = self.neighbours.get(&from).filter(|_| !queue.class.is_urgent()) else { return };
+/// The neighbours that this node has asked to hold back. It sees the node through a [`View`], and leaves records to send.
+#[derive(Default)]
+pub struct Holds {
+    /// Who has been asked, and when.
+    holding: BTreeMap<Queue, BTreeMap<NodeId, Instant>>,
+    review_at: Option<Instant>,
+    intake: Intake,
+    orders: Outgoing,
+}
+
+impl Holds {
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        self.review_at
+    }
+
+    pub fn handle_parting(&mut self, peer: NodeId) {
+        self.holding.values_mut().for_each(|peers| _ = peers.remove(&peer));
+    }
+
+    pub fn take_orders(&mut self) -> Outgoing {
+        std::mem::take(&mut self.orders)
+    }
+
+    pub(super) fn consider_holding(&mut self, view: &View, from: NodeId, queue: Queue, bytes: u64) {
+        let now = view.now;
+        let Some(neighbour) = view.neighbours.get(&from).filter(|_| !queue.class.is_urgent()) else { return };
         if !queue.is_fresh {
-            self.relay.intake.note(queue.class, bytes, neighbour.cost, now);
+            self.intake.note(queue.class, bytes, neighbour.cost, now);
         }
-        let review = self.relay.intake.is_review_due(bytes, neighbour);
-        let is_full = || self.relay.holding.contains_key(&queue) || (review && self.queue_percent(queue) > 100);
-        let must_hold = self.must_yield(from, queue.class) || (!self.trickles_in(from, queue) && is_full());
+        let review = self.intake.is_review_due(bytes, neighbour);
+        let is_full = || self.holding.contains_key(&queue) || (review && view.queue_percent(queue) > 100);
+        let must_hold = self.must_yield(view, from, queue.class) || (!view.trickles_in(from, queue) && is_full());
         if must_hold {
-            self.hold(from, queue);
+            self.hold(view, from, queue);
         }
     }
 
     /// Returns since when `peer` has been held.
-    fn hold(&mut self, peer: NodeId, queue: Queue) -> Instant {
-        let (now, peers) = (self.now(), self.relay.holding.entry(queue).or_default());
+    fn hold(&mut self, view: &View, peer: NodeId, queue: Queue) -> Instant {
+        let (now, peers) = (view.now, self.holding.entry(queue).or_default());
         if let Some(&since) = peers.get(&peer) {
             return since;
         }
         peers.insert(peer, now);
-        self.tell(peer, Lane::Urgent, Record::Hold { queue, held: true });
-        self.relay.review_holds_at.get_or_insert(now + REVIEW_EVERY);
+        self.orders.push((peer, Record::Hold { queue, held: true }));
+        self.review_at.get_or_insert(now + REVIEW_EVERY);
         now
     }
 
     /// Holds a neighbour that is about to add to a full queue, if both share the channel that it leaves by.
     /// Returns whether it has yet to hear that.
-    pub(super) fn forestalls(&mut self, from: NodeId, id: FlowId) -> bool {
+    pub(super) fn forestalls(&mut self, view: &View, from: NodeId, id: FlowId) -> bool {
         let queue = Queue::of(id, false);
-        let must_hold = self.neighbours.get(&from).is_some_and(|one| is_contested(one, id.class))
-            && self.onward(id.destination).is_some_and(|next| is_contested(next, id.class))
-            && !self.trickles_in(from, queue)
-            && (self.relay.holding.contains_key(&queue) || self.queue_percent(queue) > 100);
-        must_hold && self.now() < self.hold(from, queue) + HOLD_HEARD_WITHIN
+        let must_hold = view.neighbours.get(&from).is_some_and(|one| is_contested(one, id.class))
+            && view.onward(id.destination).is_some_and(|next| is_contested(next, id.class))
+            && !view.trickles_in(from, queue)
+            && (self.holding.contains_key(&queue) || view.queue_percent(queue) > 100);
+        must_hold && view.now < self.hold(view, from, queue) + HOLD_HEARD_WITHIN
     }
 
     /// The same for an offer, unless it is so small that it may be of fresh readings.
-    pub(super) fn forestalls_offer(&mut self, from: NodeId, offer: &Offer) -> bool {
+    pub(super) fn forestalls_offer(&mut self, view: &View, from: NodeId, offer: &Offer) -> bool {
         offer.terms.purpose == Purpose::Forward
-            && self.forestalls(from, offer.terms.flow)
+            && self.forestalls(view, from, offer.terms.flow)
             && u64::from(offer.bytes) > LEAST_RUN_BYTES
     }
 
+    pub(super) fn handle_timeout(&mut self, view: &View) {
+        if self.review_at.take_if(|at| *at <= view.now).is_none() {
+            return;
+        }
+        let mut holding = std::mem::take(&mut self.holding);
+        holding.retain(|&queue, peers| {
+            if view.queue_percent(queue) < RELEASE_BELOW_PERCENT {
+                for (peer, _) in
+                    peers.extract_if(.., |&peer, _| !self.must_yield(view, peer, queue.class)).collect::<Vec<_>>()
+                {
+                    self.orders.push((peer, Record::Hold { queue, held: false }));
+                }
+            }
+            !peers.is_empty()
+        });
+        self.review_at = (!holding.is_empty()).then(|| view.now + REVIEW_EVERY);
+        self.holding = holding;
+    }
+
+    fn must_yield(&self, view: &View, peer: NodeId, class: Class) -> bool {
+        let neighbour = view.neighbours.get(&peer).filter(|_| class == Class::Bulk);
+        neighbour.is_some_and(|neighbour| self.intake.files_must_yield(neighbour.cost, view.now))
+    }
+}
+
+pub(super) fn hear_hold(common: &mut Common, from: NodeId, queue: Queue, held: bool) {
+    let Some(neighbour) = common.neighbours.get_mut(&from) else { return };
+    if held && neighbour.holds.len() < MOST_HOLDS {
+        neighbour.holds.insert(queue);
+    } else {
+        neighbour.holds.remove(&queue);
+    }
+    let lifting = common.router.route(queue.destination).is_none();
+    let flows = common.flows.range(flows_to(queue.destination));
+    common.dirty.extend(flows.filter(|(id, _)| id.class == queue.class || lifting).map(|(&id, _)| id));
+}
+
+impl View<'_> {
     /// Whether every way onward holds a flow's backlog, on a shared channel.
     pub(super) fn is_held_on_a_shared_channel(&self, id: FlowId) -> bool {
         let holds = |next: &Neighbour| is_contested(next, id.class) && next.holds.contains(&Queue::of(id, false));
@@ -153,39 +215,6 @@ impl Core {
                 .all(|one| holds(one))
     }
 
-    pub(super) fn review_holds(&mut self) {
-        let mut holding = std::mem::take(&mut self.relay.holding);
-        holding.retain(|&queue, peers| {
-            if self.queue_percent(queue) < RELEASE_BELOW_PERCENT {
-                for (peer, _) in
-                    peers.extract_if(.., |&peer, _| !self.must_yield(peer, queue.class)).collect::<Vec<_>>()
-                {
-                    self.tell(peer, Lane::Urgent, Record::Hold { queue, held: false });
-                }
-            }
-            !peers.is_empty()
-        });
-        self.relay.review_holds_at = (!holding.is_empty()).then(|| self.now() + REVIEW_EVERY);
-        self.relay.holding = holding;
-    }
-
-    pub(super) fn hear_hold(&mut self, from: NodeId, queue: Queue, held: bool) {
-        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        if held && neighbour.holds.len() < MOST_HOLDS {
-            neighbour.holds.insert(queue);
-        } else {
-            neighbour.holds.remove(&queue);
-        }
-        let lifting = self.router.route(queue.destination).is_none();
-        let flows = self.flows.range(flows_to(queue.destination));
-        self.dirty.extend(flows.filter(|(id, _)| id.class == queue.class || lifting).map(|(&id, _)| id));
-    }
-
-    fn must_yield(&self, peer: NodeId, class: Class) -> bool {
-        let neighbour = self.neighbours.get(&peer).filter(|_| class == Class::Bulk);
-        neighbour.is_some_and(|neighbour| self.relay.intake.files_must_yield(neighbour.cost, self.now()))
-    }
-
     /// Whether readings come by a much slower radio than they leave by. Held in turn with faster neighbours, they would
     /// be the last to drain, and then at the slow radio's pace.
     fn trickles_in(&self, from: NodeId, Queue { destination, class, .. }: Queue) -> bool {
@@ -194,7 +223,7 @@ impl Core {
     }
 
     fn onward(&self, destination: NodeId) -> Option<&Neighbour> {
-        let via = self.router.route(destination).map(|hop| hop.via).or(self.relay.uplink);
+        let via = self.router.route(destination).map(|hop| hop.via).or(self.ways.uplink());
         self.neighbours.get(&via.filter(|_| destination != self.me)?).map(Box::as_ref)
     }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 use embermesh_wire::control::QUESTION_LIFETIME;
 
+use super::ends::Ends;
 use super::queries::DOUBT_BELIEVED_FOR;
+use crate::common::Common;
 use crate::keyring::Verified;
 use carried::Carried;
 
@@ -71,8 +73,14 @@ impl NoticeBoard {
         self.by_flow.get(&id).map(|one| &one.notice)
     }
 
+    /// The pieces of a flow that this node can prove need go no further, by its own ledger or by a notice.
+    pub fn known_outcomes(&self, common: &Common, ends: &dyn Ends, id: FlowId) -> Ranges {
+        ends.published(id)
+            .unwrap_or_else(|| self.settled(id, common.router.route(id.destination).is_some(), common.now()))
+    }
+
     /// The pieces that the flow's notice shows need go no further.
-    pub fn settled(&self, id: FlowId, has_route: bool, now: Instant) -> Ranges {
+    fn settled(&self, id: FlowId, has_route: bool, now: Instant) -> Ranges {
         let Some(Pinned { notice, doubts_until, .. }) = self.by_flow.get(&id) else { return Ranges::default() };
         // A destination that can be reached speaks for itself about its doubts.
         let believes_doubts = now < *doubts_until && !has_route;

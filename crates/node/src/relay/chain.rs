@@ -4,7 +4,9 @@
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 
-use crate::core::Core;
+use super::copies::Copies;
+use super::ends::Ends;
+use crate::common::Common;
 use crate::flow::{Flow, Held, Proof};
 use crate::io::Io;
 use crate::neighbour::lane_of;
@@ -17,30 +19,57 @@ impl Flow {
     }
 }
 
-impl Core {
+/// Numbers the exchanges, so that an answer to a hand-off that has been made void can be told from one to a later.
+#[derive(Default)]
+pub struct Rounds(u32);
+
+impl Rounds {
+    pub fn current(&self) -> u32 {
+        self.0
+    }
+
+    pub fn begin(&mut self) -> u32 {
+        self.0 = self.0.wrapping_add(1);
+        self.0
+    }
+}
+
+/// The successor for `pieces` is gone. Those that were evicted since go back to whoever handed them over.
+pub fn take_up_again(common: &mut Common, rounds: &mut Rounds, id: FlowId, pieces: &Ranges) {
+    let Some(flow) = common.flows.get_mut(&id) else { return };
+    flow.take_custody(&pieces.intersection(flow.held()), || rounds.begin());
+    flow.relay.still_wanted.subtract(pieces);
+    flow.relay.cleared.subtract(pieces);
+    let evicted = pieces.without(flow.held());
+    common.dirty.insert(id);
+    common.io().give_back(id, &evicted);
+}
+
+/// The relay as a holder of pieces: it makes, hands on and takes up again the promises about them.
+pub struct Holder<'a> {
+    pub(super) common: &'a mut Common,
+    pub(super) ends: &'a mut dyn Ends,
+    pub(super) copies: &'a mut Copies,
+    pub(super) rounds: &'a mut Rounds,
+}
+
+impl Holder<'_> {
     /// A neighbour that answered for these pieces no longer does.
     ///
     /// This node takes up those of which the neighbour had taken custody. Of those that it only `answered_for`, this
     /// node has mere copies, and takes up only the ones that a predecessor in earshot still counts on it for.
     pub(super) fn mend_chain(&mut self, id: FlowId, succeeded: &Ranges, answered_for: &Ranges) {
-        let counted_on = self.flows.get(&id).map(|flow| flow.counted_on().intersection(answered_for));
+        let counted_on = self.common.flows.get(&id).map(|flow| flow.counted_on().intersection(answered_for));
         self.take_up_again(id, &succeeded.union(&counted_on.unwrap_or_default()));
     }
 
-    /// The successor for `pieces` is gone. Those that were evicted since go back to whoever handed them over.
-    pub fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
-        flow.take_custody(&pieces.intersection(flow.held()), || self.relay.new_round());
-        flow.relay.still_wanted.subtract(pieces);
-        flow.relay.cleared.subtract(pieces);
-        let evicted = pieces.without(flow.held());
-        self.dirty.insert(id);
-        self.shared().give_back(id, &evicted);
+    pub(super) fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
+        take_up_again(self.common, self.rounds, id, pieces);
     }
 
     pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
         // Their notice may have come first.
-        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let Some(exchange) = flow.relay.exchanges.iter_mut().find(|exchange| exchange.peer == from) else { return };
         flow.relay.at_destination.subtract(&exchange.has.intersection(pieces));
         let (succeeded, mirrored) = (exchange.succeeds.intersection(pieces), exchange.mirrors.intersection(pieces));
@@ -53,10 +82,13 @@ impl Core {
 
     /// A copy keeps the age that it came with. If that rules out its delivery, only its source can send a better one.
     fn disown_stale(&mut self, id: FlowId, from: NodeId, returned: &Ranges) {
-        let Some(flow) = self.flows.get(&id).filter(|_| id.source != self.me && id.class != Class::Control) else {
+        let Some(flow) =
+            self.common.flows.get(&id).filter(|_| id.source != self.common.me && id.class != Class::Control)
+        else {
             return;
         };
-        let is_stale = |held: &&Held| self.clock.most_age_whatever_the_date(held.stamp) >= held.lifetime_ms.into();
+        let is_stale =
+            |held: &&Held| self.common.clock.most_age_whatever_the_date(held.stamp) >= held.lifetime_ms.into();
         let stale: Ranges = flow.among(returned).filter(is_stale).map(|held| held.seq).collect();
         if !stale.is_empty() {
             self.dispute(id, from, &stale, false);

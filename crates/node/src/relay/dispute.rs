@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
 
-use crate::core::Core;
+use super::chain::Holder;
+use super::seals::{is_outdated, revoked_among};
 use crate::expiring::DatedRanges;
 use crate::flow::{Flow, Proof};
 use crate::keyring::Standing;
@@ -31,27 +32,30 @@ impl Flow {
     }
 }
 
-impl Core {
+impl Holder<'_> {
     /// `accuser` says that the seals of `pieces`, which it had from this node, are false. If they `are_turned_away`
     /// from its quarantine, these may be their only copies.
     pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges, are_turned_away: bool) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
-        self.dirty.insert(id);
-        flow.relay.seals_refused_at = Some(self.clock.now());
-        let is_revoked = are_turned_away || self.keyring.may_have_outdated_seals(&id);
+        let Some(flow) = self.common.flows.get_mut(&id) else { return };
+        self.common.dirty.insert(id);
+        flow.relay.seals_refused_at = Some(self.common.clock.now());
+        let is_revoked = are_turned_away || self.common.keyring.may_have_outdated_seals(&id);
         // These pieces will rest or have new seals, so the others need not wait.
-        if is_revoked && (id.source != self.me || flow.relay.outdated.extract(pieces) == *pieces) {
-            flow.exchange_mut(accuser).into_iter().for_each(|exchange| exchange.refusals.pause_all(self.clock.now()));
+        if is_revoked && (id.source != self.common.me || flow.relay.outdated.extract(pieces) == *pieces) {
+            flow.exchange_mut(accuser)
+                .into_iter()
+                .for_each(|exchange| exchange.refusals.pause_all(self.common.clock.now()));
         }
-        if id.source == self.me {
+        if id.source == self.common.me {
             flow.relay.reseals = true;
             // What came back under a revoked key cannot be sealed again, so only the quarantine has a use for it.
             if !are_turned_away {
-                return self.drop_revoked_pieces(id, pieces);
+                let dropped = self.ends.drop_revoked_pieces(self.common, id, pieces);
+                return self.copies.forget_seen(&id, &dropped);
             }
-            let resting = self.revoked_among(id, pieces).iter().map(|held| held.seq).collect();
-            let now = self.now();
-            return self.flow_mut(id).rest(&resting, now);
+            let resting = revoked_among(self.common, id, pieces).iter().map(|held| held.seq).collect();
+            let now = self.common.now();
+            return self.common.flow_mut(id).rest(&resting, now);
         }
         let (mut replaceable, mut disowned) = (Ranges::default(), Vec::new());
         for exchange in flow.relay.exchanges.iter_mut().filter(|exchange| exchange.peer != accuser) {
@@ -64,57 +68,44 @@ impl Core {
         }
         if !are_turned_away {
             let condemned = if accuser == id.destination { pieces } else { &replaceable };
-            flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.vault);
+            flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.common.vault);
         }
         let resting = if is_revoked { pieces } else { &replaceable }.intersection(flow.held());
         flow.relay.outdated.add(&resting);
-        flow.rest(&resting, self.clock.now());
+        flow.rest(&resting, self.common.clock.now());
         for (peer, pieces) in disowned {
-            self.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
+            self.common.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
         }
     }
 
     /// Returns when the pieces that rest are to be tried again.
     pub(super) fn review_disowned(&mut self, id: FlowId) -> Option<Instant> {
-        let flow = self.flows.get_mut(&id).filter(|flow| !flow.relay.disowned.pieces.is_empty())?;
-        let rest = match self.keyring.may_have_outdated_seals(&id) {
-            true if self.keyring.has_revoked_end(&id) => RESTS_IF_REVOKED,
+        let flow = self.common.flows.get_mut(&id).filter(|flow| !flow.relay.disowned.pieces.is_empty())?;
+        let rest = match self.common.keyring.may_have_outdated_seals(&id) {
+            true if self.common.keyring.has_revoked_end(&id) => RESTS_IF_REVOKED,
             // The old keys of a node that has a successor are refused for good too.
             true => Backoff { first: RESTS_FOR, longest: RESTS_IF_REVOKED }.wait(flow.relay.rests),
             false => RESTS_FOR,
         };
-        if flow.relay.disowned.at + rest <= self.clock.now() {
+        if flow.relay.disowned.at + rest <= self.common.clock.now() {
             (flow.relay.disowned.pieces, flow.relay.rests) = (Ranges::default(), flow.relay.rests.saturating_add(1));
             return None;
         }
         Some(flow.relay.disowned.at + rest)
     }
 
-    pub fn return_outdated(&mut self, id: FlowId, among: &Ranges) {
-        let Some(flow) = self.flows.get(&id) else { return };
-        let mut returns = Vec::new();
-        for exchange in &flow.relay.exchanges {
-            let given = if exchange.peer == id.source { &exchange.has } else { &exchange.precedes };
-            let mut pieces = given.intersection(&flow.relay.outdated).intersection(among);
-            while !pieces.is_empty() {
-                returns.push((exchange.peer, Record::Returned { flow: id, pieces: pieces.split_lowest(MOST_RANGES) }));
-            }
-        }
-        returns.into_iter().for_each(|(peer, record)| self.tell(peer, lane_of(id.class), record));
-    }
-
     /// Returns whether to store `piece`. It may be older than the outdated copy that is here.
     ///
     /// If it replaces a copy with another seal, those who have that one need this one.
     pub(super) fn review_replacement(&mut self, id: FlowId, piece: &Piece) -> bool {
-        let is_outdated = self.is_outdated(id, &piece.head);
-        let Some(flow) = self.flows.get_mut(&id).filter(|flow| flow.relay.outdated.contains(piece.seq)) else {
+        let is_outdated = is_outdated(self.common, id, &piece.head);
+        let Some(flow) = self.common.flows.get_mut(&id).filter(|flow| flow.relay.outdated.contains(piece.seq)) else {
             return true;
         };
         let one = Ranges::from(piece.seq..piece.seq + 1);
         flow.relay.disowned.pieces.subtract(&one);
-        let old = flow.get(piece.seq).and_then(|held| self.vault.get_piece(held.record));
-        let standing = |piece: &Piece| self.keyring.standing(&id, &piece.head);
+        let old = flow.get(piece.seq).and_then(|held| self.common.vault.get_piece(held.record));
+        let standing = |piece: &Piece| self.common.keyring.standing(&id, &piece.head);
         if is_outdated && old.as_ref().is_some_and(|old| standing(&old.piece) > standing(piece)) {
             return false;
         }
@@ -131,9 +122,9 @@ impl Core {
     }
 
     pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
-        let now = self.now();
+        let now = self.common.now();
         // Only the neighbour that was given these pieces has a say, and they may have been taken back since.
-        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let Some(exchange) = flow.exchange_mut(from) else { return };
         let given = exchange.handed_on().intersection(pieces);
         if given.is_empty() {
@@ -141,12 +132,12 @@ impl Core {
         }
         exchange.forget(&given);
         exchange.refusals.pause(Purpose::Forward, now + RESEND_AFTER);
-        flow.take_custody(&given.intersection(flow.held()), || self.relay.new_round());
+        flow.take_custody(&given.intersection(flow.held()), || self.rounds.begin());
         self.dispute(id, from, &given, false);
     }
 
     pub(super) fn hear_turned_away(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
-        if let Some(flow) = self.flows.get(&id).filter(|_| from == id.destination) {
+        if let Some(flow) = self.common.flows.get(&id).filter(|_| from == id.destination) {
             self.dispute(id, from, &pieces.intersection(flow.held()), true);
         }
     }

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
+use super::chain::Holder;
 use super::exchange::Exchange;
-use super::mirrors_for;
+use super::mirror::mirrors_for;
 use super::outlook::Outlook;
 use crate::clock::Clock;
-use crate::core::{Core, flows_to};
 use crate::expiring::DatedRanges;
-use crate::flow::{Flow, Held};
+use crate::flow::{Flow, Held, flows_to};
 use crate::neighbour::Neighbour;
 use crate::wire::{Purpose, Terms};
 
@@ -61,7 +61,7 @@ impl Outlook<'_> {
                 && self.has_come(one.full_of_spares_until)
                 && self.may_ask(one.node, Purpose::Copy)
         };
-        let willing = self.core.neighbours.values().map(Box::as_ref).filter(suits);
+        let willing = self.view.neighbours.values().map(Box::as_ref).filter(suits);
         let holds_some = |one: &Neighbour| self.flow.exchange(one.node).is_some_and(|it| !it.spares.is_empty());
         let best = willing.max_by_key(|one| (holds_some(one), !one.role.is_carrier()))?;
         (!due.is_empty()).then_some((best.node, due))
@@ -96,44 +96,46 @@ impl Flow {
     }
 }
 
-impl Core {
+impl Holder<'_> {
     /// How many more bytes to hold for `from`, if it asks that as their destination.
     pub(super) fn room_for_unanswered(&self, from: NodeId, Terms { flow: id, purpose, .. }: Terms) -> Option<u64> {
-        if purpose.moves_custody() || from != id.destination || id.source == self.me {
+        if purpose.moves_custody() || from != id.destination || id.source == self.common.me {
             return None;
         }
         if purpose != Purpose::Mirror {
-            return Some(self.room().room_for_unread_spares());
+            return Some(self.ends.room(self.common).room_for_unread_spares());
         }
-        let is_alike = |other: &FlowId| other.source != self.me && other.class.is_urgent() == id.class.is_urgent();
-        let (share, kept_bytes): (u64, u64) = if self.role.is_carrier() {
-            let alike = self.flows.iter().filter(|(other, _)| is_alike(other));
+        let is_alike =
+            |other: &FlowId| other.source != self.common.me && other.class.is_urgent() == id.class.is_urgent();
+        let (share, kept_bytes): (u64, u64) = if self.common.role.is_carrier() {
+            let alike = self.common.flows.iter().filter(|(other, _)| is_alike(other));
             // Those that a source has asked for may make more, and have their own room.
             let last = alike.flat_map(|(_, flow)| flow.among(flow.kept())).filter(|held| held.mirrors == 0);
             (CARRIERS_SHARE, last.map(|held| u64::from(held.bytes)).sum())
         } else {
-            let alike = self.flows.range(flows_to(from)).filter(|(other, _)| is_alike(other));
+            let alike = self.common.flows.range(flows_to(from)).filter(|(other, _)| is_alike(other));
             (UNANSWERED_SHARE, alike.map(|(_, flow)| flow.bytes_of(flow.kept())).sum())
         };
-        Some((self.vault.store().capacity_bytes() / 100 * share).saturating_sub(kept_bytes))
+        Some((self.common.vault.store().capacity_bytes() / 100 * share).saturating_sub(kept_bytes))
     }
 
-    pub(super) fn adopt_orphans(&mut self) {
+    pub fn adopt_orphans(&mut self) {
         let orphans_in = |flow: &Flow| -> Ranges {
             let alone = flow.custody().without(flow.kept()).without(&flow.counted_on());
-            let is_orphan = |held: &&Held| held.mirrors > 0 && self.clock.least_age(held.stamp) >= ADOPTED_AFTER;
+            let is_orphan = |held: &&Held| held.mirrors > 0 && self.common.clock.least_age(held.stamp) >= ADOPTED_AFTER;
             flow.among(&alone).filter(is_orphan).map(|held| held.seq).collect()
         };
-        let is_stuck = |id: &FlowId| id.destination != self.me && self.router.route(id.destination).is_none();
-        let all = self.flows.iter().filter(|(id, _)| is_stuck(id)).map(|(&id, flow)| (id, orphans_in(flow)));
+        let is_stuck =
+            |id: &FlowId| id.destination != self.common.me && self.common.router.route(id.destination).is_none();
+        let all = self.common.flows.iter().filter(|(id, _)| is_stuck(id)).map(|(&id, flow)| (id, orphans_in(flow)));
         for (id, orphans) in all.filter(|(_, orphans)| !orphans.is_empty()).collect::<Vec<_>>() {
             if self.may_keep(id, &orphans) && self.become_keeper(id, &orphans, None) {
-                self.dirty.insert(id);
+                self.common.dirty.insert(id);
             }
         }
-        for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
-            flow.review_alone(&self.clock);
-            self.dirty.extend((!flow.relay.repairable.is_empty()).then_some(id));
+        for (&id, flow) in self.common.flows.range_mut(flows_to(self.common.me)) {
+            flow.review_alone(&self.common.clock);
+            self.common.dirty.extend((!flow.relay.repairable.is_empty()).then_some(id));
         }
     }
 }

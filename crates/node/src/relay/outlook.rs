@@ -7,9 +7,9 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_routing::{Demand, LATE};
 use smallvec::SmallVec;
 
+use super::mirror::MIRROR_AFTER_MS;
 use super::plan::SHARES_REVIEWED_EVERY;
-use super::{MIRROR_AFTER_MS, ROUTES_SETTLE};
-use crate::core::Core;
+use super::view::{ROUTES_SETTLE, View};
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;
 use crate::neighbour::{Action, Neighbour, Tier};
@@ -41,7 +41,7 @@ pub struct Step {
 
 /// The facts about a flow that its steps with all neighbours share.
 pub struct Outlook<'a> {
-    pub core: &'a Core,
+    pub view: &'a View<'a>,
     pub id: FlowId,
     pub flow: &'a Flow,
     active: Ranges,
@@ -60,17 +60,17 @@ pub struct Outlook<'a> {
 }
 
 impl<'a> Outlook<'a> {
-    pub fn new(core: &'a Core, id: FlowId, flow: &'a Flow) -> Self {
-        let hops = core.router.downhill(id.destination);
-        let lifts = hops.is_empty() && core.role == Role::Sensor && core.scheme.drains_islands();
+    pub fn new(view: &'a View<'a>, id: FlowId, flow: &'a Flow) -> Self {
+        let hops = view.router.downhill(id.destination);
+        let lifts = hops.is_empty() && view.role == Role::Sensor && view.scheme.drains_islands();
         let (active, wake_at) = (flow.active(), Cell::new(None));
         let mut outlook = Self {
-            core,
+            view,
             id,
             flow,
             active,
             hops,
-            to_post: core.keyring.is_post(id.destination),
+            to_post: view.keyring.is_post(id.destination),
             awaits_meeting: false,
             uplink: None,
             mirror: None,
@@ -78,16 +78,16 @@ impl<'a> Outlook<'a> {
             spare: None,
             wake_at,
         };
-        let is_unmet = |_: &&Instant| !core.neighbours.contains_key(&id.destination);
-        let called = core.relay.called.get(&id.destination).filter(is_unmet);
+        let is_unmet = |_: &&Instant| !view.neighbours.contains_key(&id.destination);
+        let called = view.ways.called.get(&id.destination).filter(is_unmet);
         outlook.awaits_meeting = called.is_some_and(|&until| !outlook.has_come(until));
         if outlook.awaits_meeting {
             outlook.hops.clear();
         } else {
-            let informant = || core.way_of_news(id.destination).filter(|&(_, from)| outlook.has_come(from));
-            let uplink = lifts.then(|| core.relay.uplink.or_else(|| Some(informant()?.0))).flatten();
+            let informant = || view.way_of_news(id.destination).filter(|&(_, from)| outlook.has_come(from));
+            let uplink = lifts.then(|| view.ways.uplink().or_else(|| Some(informant()?.0))).flatten();
             let is_late = || outlook.active.first().is_some_and(|first| outlook.is_old_enough(first, LATE));
-            let far_way = core.relay.surroundings.way_to_far_carrier.filter(|_| outlook.hops.is_empty() && is_late());
+            let far_way = view.ways.way_to_far_carrier().filter(|_| outlook.hops.is_empty() && is_late());
             outlook.uplink = uplink.or(far_way).filter(|_| !outlook.awaits_mending());
             outlook.choose_mirror();
         }
@@ -97,7 +97,7 @@ impl<'a> Outlook<'a> {
     /// The nearest carrier may be back where a task came from, and going there would undo its way along a long chain.
     fn awaits_mending(&self) -> bool {
         let follows_trail = self.id.class.is_urgent() && !self.to_post;
-        follows_trail && self.core.router.mended_by(self.id.destination).is_some_and(|by| !self.has_come(by))
+        follows_trail && self.view.router.mended_by(self.id.destination).is_some_and(|by| !self.has_come(by))
     }
 
     pub fn next_hop(&self) -> Option<NodeId> {
@@ -106,7 +106,7 @@ impl<'a> Outlook<'a> {
 
     /// Whether `at` has come. If not, the flow is planned again when it does.
     pub fn has_come(&self, at: Instant) -> bool {
-        let has_come = at <= self.core.now();
+        let has_come = at <= self.view.now();
         if !has_come {
             self.wake_at.set(Some(self.wake_at.get().map_or(at, |planned| planned.min(at))));
         }
@@ -126,7 +126,7 @@ impl<'a> Outlook<'a> {
     pub fn demand(&self) -> Option<Demand> {
         let is_lost = self.hops.is_empty() && !self.awaits_meeting && !self.active.is_empty();
         let is_owed = is_lost && !self.active.intersection(&self.flow.owed()).is_empty();
-        if is_owed || self.core.doubts_route(self.id, self.flow) {
+        if is_owed || self.view.doubts_route(self.id, self.flow) {
             Some(Demand::Owed)
         } else {
             // A device does not advertise itself, so only a lookup can bring the notice of what has arrived there.
@@ -188,7 +188,7 @@ impl<'a> Outlook<'a> {
             let (refusals, offer) = (&exchange.refusals, |pieces: &Ranges| attempt(purpose, pieces, Duration::ZERO));
             let (aside, probes) =
                 refusals.aside.with_probes(&pieces, || exchange.open(Purpose::moves_custody), |at| self.has_come(at));
-            let blocked = refusals.blocked(self.core.now());
+            let blocked = refusals.blocked(self.view.now());
             if aside.is_empty() && blocked.is_empty() {
                 return offer(&pieces);
             }
@@ -209,7 +209,7 @@ impl<'a> Outlook<'a> {
             }
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
-        if self.id.destination == self.core.me {
+        if self.id.destination == self.view.me {
             let spare = self.spare.as_ref().filter(|(peer, _)| *peer == neighbour.node);
             let spare = || attempt(Purpose::Copy, &spare?.1, Duration::ZERO);
             return (tier != Tier::Fresh).then(|| mirror().or_else(spare))?;
@@ -225,10 +225,10 @@ impl<'a> Outlook<'a> {
         if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy).or_else(last_resort) }
     }
 
-    /// The age from which a neighbour gets copies as a [last resort](super::seclusion).
+    /// The age from which a neighbour gets copies as a [last resort](super::ways).
     fn last_resort(&self, neighbour: &Neighbour) -> Option<Duration> {
         let is_lost = self.hops.is_empty() && !self.awaits_meeting;
-        let terms = is_lost.then(|| self.core.last_resort(self.id, neighbour))??;
+        let terms = is_lost.then(|| self.view.last_resort(self.id, neighbour))??;
         self.has_come(terms.from).then_some(terms.min_age)
     }
 
@@ -236,7 +236,7 @@ impl<'a> Outlook<'a> {
     pub fn ranks(&self, tier: Tier, step: &Step) -> impl Iterator<Item = Tier> + use<> {
         let is_spare = self.hops.is_empty() && matches!(step.purpose, Purpose::Copy | Purpose::Move);
         let is_only_copy = (self.id.class == Class::Reading || (self.id.class == Class::Bulk && !is_spare))
-            && self.id.source == self.core.me
+            && self.id.source == self.view.me
             && !step.pieces.intersection(&self.flow.on_one_disk()).is_empty();
         let usual = match tier {
             Tier::Urgent if is_spare => Tier::Spare,
@@ -252,7 +252,7 @@ impl<'a> Outlook<'a> {
         let (flow, exchange) = (self.flow, self.flow.exchange(neighbour.node));
         // In a slow crowd an offer would cost these a whole turn, and nobody in earshot is likely to have them unknown.
         let own_few = || {
-            let is_few = self.id.source == self.core.me && flow.bytes_of(pieces) < FEW_BYTES;
+            let is_few = self.id.source == self.view.me && flow.bytes_of(pieces) < FEW_BYTES;
             if is_few && self.id.class == Class::Reading {
                 pieces.intersection(flow.custody())
             } else {
@@ -263,7 +263,7 @@ impl<'a> Outlook<'a> {
         match purpose {
             _ if exchange.is_some_and(|exchange| exchange.refusals.any_for(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
-            Purpose::Mirror if self.id.destination == self.core.me => Ranges::default(),
+            Purpose::Mirror if self.id.destination == self.view.me => Ranges::default(),
             // One that roams may have them from a swap, and any may have older ones from an earlier meeting.
             Purpose::Mirror if lacks_them && neighbour.stays_put() => {
                 pieces.intersection(&flow.relay.sole_copy).union(&own_few().intersection(&flow.relay.fresh))
@@ -287,7 +287,7 @@ impl<'a> Outlook<'a> {
                     unasked.add(&self.not_worth_an_offer(neighbour, pieces));
                 }
                 if lacks_them {
-                    unasked.add(&pieces.intersection(&flow.relay.cleared.at(self.core.now())));
+                    unasked.add(&pieces.intersection(&flow.relay.cleared.at(self.view.now())));
                 }
                 unasked
             }
@@ -296,7 +296,7 @@ impl<'a> Outlook<'a> {
 
     /// Over a far link, a source's only copies of readings, if all of them take less air than an offer takes time.
     fn not_worth_an_offer(&self, neighbour: &Neighbour, pieces: &Ranges) -> Ranges {
-        let is_own = self.id.source == self.core.me && self.id.class == Class::Reading;
+        let is_own = self.id.source == self.view.me && self.id.class == Class::Reading;
         if !is_own || neighbour.round_trip < FAR_ROUND_TRIP || neighbour.contenders > 0 {
             return Ranges::default();
         }
@@ -323,7 +323,7 @@ impl<'a> Outlook<'a> {
         if tier == Tier::Bulk && !self.is_route_proven() {
             return None;
         }
-        let best_holds = || self.core.neighbours.get(&best).is_some_and(|one| is_held_by(one));
+        let best_holds = || self.view.neighbours.get(&best).is_some_and(|one| is_held_by(one));
         let best_refuses = || !self.may_ask(best, Purpose::Forward);
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
@@ -338,7 +338,7 @@ impl<'a> Outlook<'a> {
     /// hold protects can be on one disk too. So the file first waits as it would for a mirror, and goes only if that saves it soon.
     fn passes_hold_of(&self, neighbour: &Neighbour) -> bool {
         let most_bytes = neighbour.spare_air.most_bytes_in(COPIED_WITHIN).unwrap_or(0);
-        (self.id.source, self.id.destination) == (self.core.me, neighbour.node)
+        (self.id.source, self.id.destination) == (self.view.me, neighbour.node)
             && self.flow.bytes_of(&self.unmirrored) <= most_bytes
             && self.has_come(neighbour.met_at + Duration::from_millis(MIRROR_AFTER_MS))
     }
@@ -351,18 +351,18 @@ impl<'a> Outlook<'a> {
                 self.flow.relay.no_share.without(&self.late(&self.flow.relay.no_share.intersection(&self.flow.owed())))
             }
             // Carriers that are full or far can use up any share, so one that is owed still goes, with none.
-            Class::Reading if self.core.scheme.swaps_readings() => self.spent().without(&self.flow.owed()),
+            Class::Reading if self.view.scheme.swaps_readings() => self.spent().without(&self.flow.owed()),
             _ => self.spent().without(&self.flow.needing_no_share(self.id)),
         }
     }
 
     /// A file is stranded on sensors if its route ends halfway, and a carrier that roams may soon have a shorter one.
     fn is_route_proven(&self) -> bool {
-        let (core, post) = (self.core, self.id.destination);
-        let route = core.router.route(post).filter(|hop| hop.via != post && core.role.is_carrier());
-        let (Some(hop), Some(&since)) = (route, core.relay.reachable_since.get(&post)) else { return true };
+        let (view, post) = (self.view, self.id.destination);
+        let route = view.router.route(post).filter(|hop| hop.via != post && view.role.is_carrier());
+        let (Some(hop), Some(since)) = (route, view.ways.reachable_since(post)) else { return true };
         let proof = hop.airtime(self.flow.bytes_of(&self.active)).saturating_sub(SHORT_HAUL).min(LONGEST_PROOF);
-        !core.scheme.is_roaming(core.now())
+        !view.scheme.is_roaming(view.now())
             || self.has_come(since + proof)
             || self.active.first().is_none_or(|first| self.is_old_enough(first, CHOOSY_FOR))
     }
@@ -376,8 +376,8 @@ impl<'a> Outlook<'a> {
         if !self.hops.is_empty() || self.awaits_meeting || self.is_grounded() {
             return None;
         }
-        let (core, id) = (self.core, &self.id);
-        let rule = core.scheme.copy_rule(id, self.to_post, neighbour.encounter()?, core.now())?;
+        let (view, id) = (self.view, &self.id);
+        let rule = view.scheme.copy_rule(id, self.to_post, neighbour.encounter()?, view.now())?;
         let mut lacking = self.lacked_by(neighbour);
         let shareless = lacking.extract(&self.flow.relay.no_share);
         if lacking.is_empty() {
@@ -394,13 +394,13 @@ impl<'a> Outlook<'a> {
     }
 
     fn is_grounded(&self) -> bool {
-        *self.flow.held() == self.flow.relay.no_share && !self.core.outlives_shares(self.id)
+        *self.flow.held() == self.flow.relay.no_share && !self.view.outlives_shares(self.id)
     }
 
     /// Those of `pieces` that have waited so long that they go without a share.
     fn late(&self, pieces: &Ranges) -> Ranges {
         let seqs = self.flow.among(pieces).map(|held| held.seq);
-        seqs.take_while(|&seq| self.core.outlives_shares(self.id) && self.is_old_enough(seq, LATE)).collect()
+        seqs.take_while(|&seq| self.view.outlives_shares(self.id) && self.is_old_enough(seq, LATE)).collect()
     }
 
     /// What a neighbour could be given copies of now.
@@ -433,7 +433,7 @@ impl<'a> Outlook<'a> {
     }
 
     fn is_old_enough(&self, seq: u64, min_age: Duration) -> bool {
-        let age = || self.flow.get(seq).map_or(0, |held| self.core.clock.age(held.stamp).least);
-        min_age.is_zero() || self.has_come(self.core.now() + min_age.saturating_sub(Duration::from_millis(age())))
+        let age = || self.flow.get(seq).map_or(0, |held| self.view.clock.age(held.stamp).least);
+        min_age.is_zero() || self.has_come(self.view.now() + min_age.saturating_sub(Duration::from_millis(age())))
     }
 }

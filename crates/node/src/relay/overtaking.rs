@@ -8,7 +8,7 @@
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
 use super::exchange::Exchange;
-use crate::core::Core;
+use super::receive::Taker;
 use crate::flow::{Flow, Held};
 
 /// About what the smallest relay lets pass when it is full.
@@ -49,14 +49,14 @@ impl Flow {
     }
 }
 
-impl Core {
+impl Taker<'_> {
     /// How far the pieces that the destination has no room for are known to reach, for a refusal to `peer`.
     pub(super) fn blocked_below(&self, peer: NodeId, id: FlowId) -> Option<Seq> {
-        let last = if id.destination == self.me {
-            self.inbox.last_turned_away_in_doubt(id, self.room())
+        let last = if id.destination == self.common.me {
+            self.ends.last_turned_away_in_doubt(self.common, id)
         } else {
-            let onward = self.router.route(id.destination).filter(|hop| hop.via != peer)?;
-            self.flows.get(&id)?.exchange(onward.via)?.blocked(self.now()).last()
+            let onward = self.common.router.route(id.destination).filter(|hop| hop.via != peer)?;
+            self.common.flows.get(&id)?.exchange(onward.via)?.blocked(self.common.now()).last()
         };
         last.map(|last| last.saturating_add(1))
     }

@@ -106,10 +106,6 @@ impl RelayPart {
         &self.no_share
     }
 
-    pub fn at_destination(&self) -> &Ranges {
-        &self.at_destination
-    }
-
     pub fn exchanges(&self) -> &[Exchange] {
         &self.exchanges
     }
@@ -120,14 +116,6 @@ impl RelayPart {
 
     pub fn seals_refused_at(&self) -> Option<Instant> {
         self.seals_refused_at
-    }
-
-    pub fn alarm(&self) -> Option<Instant> {
-        self.alarm
-    }
-
-    pub fn handle_alarm(&mut self) {
-        self.alarm = None;
     }
 
     pub fn handle_evicted(&mut self, pieces: &Ranges) {
@@ -241,7 +229,7 @@ impl Flow {
     }
 
     /// Makes a source forget the copies that are abroad, and returns the pieces that it must take up again.
-    pub fn start_afresh(&mut self, id: FlowId) -> Ranges {
+    pub(super) fn start_afresh(&mut self, id: FlowId) -> Ranges {
         self.resume(&self.in_doubt());
         self.relay.query_timers = QueryTimers::default();
         let pieces = self.sendable().without(&self.relay.at_destination);

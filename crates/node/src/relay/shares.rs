@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
-use embermesh_routing::{LATE, Policy};
+use embermesh_routing::Policy;
 
-use crate::core::Core;
+use super::view::View;
 use crate::flow::Flow;
 use crate::piece::NO_SHARE;
-use crate::wire::{Purpose, Terms};
+use crate::wire::Purpose;
 
 pub fn may_split(policy: Policy, class: Class, depth: u8, age_ms: u64) -> bool {
     depth != NO_SHARE && policy.depth_limit(class, Duration::from_millis(age_ms)).is_none_or(|limit| depth < limit)
@@ -30,7 +30,7 @@ pub(super) fn divide(policy: Policy, class: Class, purpose: Purpose, depth: u8, 
     }
 }
 
-impl Core {
+impl View<'_> {
     /// Whether hubs swap a flow's copies by the manifest, however near they are.
     pub(super) fn is_swapped(&self, id: FlowId) -> bool {
         id.class.is_urgent() || (id.class == Class::Reading && self.keyring.is_post(id.destination))
@@ -40,25 +40,6 @@ impl Core {
     /// been lost on air, or have burnt, or be on carriers that never come near the destination.
     pub(super) fn outlives_shares(&self, id: FlowId) -> bool {
         self.scheme.swaps_readings() && !self.is_swapped(id)
-    }
-
-    /// The pieces here that must be sent again all the same, since only a run brings the share that they need to go on.
-    pub(super) fn lacking_shares(&self, Terms { flow: id, purpose, .. }: Terms) -> Ranges {
-        let is_lifted = purpose == Purpose::Lift && id.class == Class::Bulk && id.destination != self.me;
-        let Some(flow) = self.flows.get(&id).filter(|_| is_lifted) else { return Ranges::default() };
-        flow.among(&flow.relay.no_share)
-            .filter(|held| self.clock.least_age(held.stamp) < LATE)
-            .map(|held| held.seq)
-            .collect()
-    }
-
-    /// A run has brought a piece that is here already, at this depth.
-    pub(super) fn adopt_share(&mut self, id: FlowId, seq: Seq, depth: u8) {
-        if let Some(flow) =
-            self.flows.get_mut(&id).filter(|flow| flow.relay.no_share.contains(seq) && id.destination != self.me)
-        {
-            flow.set_share(seq, depth, false);
-        }
     }
 }
 

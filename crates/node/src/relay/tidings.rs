@@ -11,9 +11,10 @@ use embermesh_routing::{Encounter, LATE};
 use embermesh_wire::Query;
 use embermesh_wire::parcel::{Contents, Listing};
 
+use super::Relaying;
 use super::copies::MOST_RANGES_LISTED;
 use super::queries::send_query;
-use crate::core::Core;
+use super::view::View;
 use crate::flow::Flow;
 
 /// Each may bring a notice. The next partner is asked about the next flows.
@@ -27,93 +28,99 @@ const MOST_RELAYED: usize = 256;
 pub(super) struct Tidings {
     /// Others' questions about readings. The carriers between drop their copies of those on a bulletin's word, and so
     /// would not ask for themselves.
-    relayed: BTreeMap<FlowId, Relayed>,
+    relayed: BTreeMap<FlowId, PassedOn>,
     last_asked: Option<FlowId>,
 }
 
-struct Relayed {
+struct PassedOn {
     pieces: Ranges,
     relays_left: u8,
     until: Instant,
 }
 
-impl Core {
-    /// Asks the partner at the end of `way`, whose card has just come.
-    pub(super) fn ask_for_tidings(&mut self, way: &[NodeId], partner: Encounter) {
-        let now = self.now();
-        if way == [self.me, partner.peer] {
-            self.ask_about_doubts(partner.peer);
-        }
-        if !(self.scheme.swaps_readings() && self.tuning.notices)
-            || (self.role.is_carrier() && partner.role == Role::Sensor)
+impl Tidings {
+    /// What to ask a partner. `known` gives the pieces of a flow whose outcomes are known here.
+    fn questions(&mut self, view: &View, partner: Encounter, known: impl Fn(FlowId) -> Ranges) -> Option<Contents> {
+        if !(view.scheme.swaps_readings() && view.tuning.notices)
+            || (view.role.is_carrier() && partner.role == Role::Sensor)
         {
-            return;
+            return None;
         }
-        let mut tidings = std::mem::take(&mut self.relay.tidings);
         let may_know = |id: FlowId| {
-            let is_for_post = id.class == Class::Reading && self.is_swapped(id);
-            ![self.me, partner.peer].contains(&id.destination)
-                && self.router.route(id.destination).is_none()
-                && (!is_for_post || self.scheme.is_better_placed(id.destination, partner, now))
+            let is_for_post = id.class == Class::Reading && view.is_swapped(id);
+            ![view.me, partner.peer].contains(&id.destination)
+                && view.router.route(id.destination).is_none()
+                && (!is_for_post || view.scheme.is_better_placed(id.destination, partner, view.now))
         };
-        tidings.relayed.retain(|&id, one| one.until > now && !one.pieces.without(&self.known_outcomes(id)).is_empty());
-        let own = self.flows.iter().map(|(&id, flow)| (id, (self.unheard_of(id, flow), MOST_RELAYS)));
-        let relayed = tidings.relayed.iter().map(|(&id, one)| (id, (one.pieces.clone(), one.relays_left)));
+        self.relayed.retain(|&id, one| one.until > view.now && !one.pieces.without(&known(id)).is_empty());
+        let own = view.flows.iter().map(|(&id, flow)| (id, (unheard_of(view, id, flow), MOST_RELAYS)));
+        let relayed = self.relayed.iter().map(|(&id, one)| (id, (one.pieces.clone(), one.relays_left)));
         let questions: BTreeMap<_, _> =
             relayed.chain(own).filter(|(id, (pieces, _))| !pieces.is_empty() && may_know(*id)).collect();
         let (earlier, later): (Vec<_>, Vec<_>) =
-            questions.into_iter().partition(|&(id, _)| Some(id) <= tidings.last_asked);
+            questions.into_iter().partition(|&(id, _)| Some(id) <= self.last_asked);
         let (mut lots, mut relays_left) = (Vec::new(), Vec::new());
         for (id, (mut pieces, relays)) in later.into_iter().chain(earlier).take(FLOWS_ASKED) {
             lots.push((id, pieces.split_lowest(MOST_RANGES_LISTED)));
             relays_left.push(relays);
-            tidings.last_asked = Some(id);
+            self.last_asked = Some(id);
         }
-        self.relay.tidings = tidings;
-        if !lots.is_empty() {
-            self.send_parcel(way.to_vec(), Contents::AskForTidings { pieces: Listing(lots), relays_left });
+        (!lots.is_empty()).then_some(Contents::AskForTidings { pieces: Listing(lots), relays_left })
+    }
+}
+
+/// The pieces whose notice nothing else would fetch.
+fn unheard_of(view: &View, id: FlowId, flow: &Flow) -> Ranges {
+    let pieces = match id.class {
+        _ if !view.is_swapped(id) => return flow.sendable(),
+        // A sensor offers these at every meeting.
+        _ if view.role == Role::Sensor => return Ranges::default(),
+        Class::Reading => flow.owed().intersection(&flow.sendable()),
+        _ => flow.sendable(),
+    };
+    flow.among(&pieces).take_while(|held| view.clock.least_age(held.stamp) >= LATE).map(|held| held.seq).collect()
+}
+
+impl Relaying<'_> {
+    /// Asks the partner at the end of `way`, whose card has just come.
+    pub(super) fn ask_for_tidings(&mut self, way: &[NodeId], partner: Encounter) {
+        if way == [self.common.me, partner.peer] {
+            self.ask_about_doubts(partner.peer);
+        }
+        let known = |id| self.board.known_outcomes(self.common, self.ends, id);
+        if let Some(questions) = self.tidings.questions(&View::new(self.common, self.ways), partner, known) {
+            self.courier().send_parcel(way.to_vec(), questions);
         }
     }
 
     /// A new neighbour may have the receipt of a disk that is now lost. What is in doubt is offered to nobody, and its
     /// queries go only to the destination.
     fn ask_about_doubts(&mut self, peer: NodeId) {
-        let own = self.flows.iter().filter(|(id, _)| id.source == self.me && id.destination != peer);
+        let own = self.common.flows.iter().filter(|(id, _)| id.source == self.common.me && id.destination != peer);
         for (id, pieces) in own.map(|(&id, flow)| (id, flow.in_doubt())).collect::<Vec<_>>() {
             let mut out = Vec::new();
             // With no hops left it goes no further, and gets no answer but a notice.
             send_query(Query { hops: u8::MAX, ..Query::new(id, pieces) }, peer, &mut out);
-            self.tell_all(id, out);
+            self.common.tell_all(id, out);
         }
     }
 
-    /// The pieces whose notice nothing else would fetch.
-    fn unheard_of(&self, id: FlowId, flow: &Flow) -> Ranges {
-        let pieces = match id.class {
-            _ if !self.is_swapped(id) => return flow.sendable(),
-            // A sensor offers these at every meeting.
-            _ if self.role == Role::Sensor => return Ranges::default(),
-            Class::Reading => flow.owed().intersection(&flow.sendable()),
-            _ => flow.sendable(),
-        };
-        flow.among(&pieces).take_while(|held| self.clock.least_age(held.stamp) >= LATE).map(|held| held.seq).collect()
-    }
-
     pub(super) fn give_tidings(&mut self, way: &[NodeId], Listing(lots): Listing, relays_left: Vec<u8>) {
-        let until = self.now() + RELAYED_FOR;
+        let until = self.common.now() + RELAYED_FOR;
         for ((id, pieces), relays_left) in lots.into_iter().zip(relays_left).take(FLOWS_ASKED) {
-            let unknown = pieces.without(&self.known_outcomes(id));
-            if let Some(notice) = (unknown != pieces).then(|| self.notice_at_hand(id)).flatten() {
-                self.send_parcel(way.to_vec(), Contents::Notice { notice, chase_s: 0 });
+            let unknown = pieces.without(&self.board.known_outcomes(self.common, self.ends, id));
+            if let Some(notice) = (unknown != pieces).then(|| self.herald().notice_at_hand(id)).flatten() {
+                self.courier().send_parcel(way.to_vec(), Contents::Notice { notice, chase_s: 0 });
             }
-            let is_relayed = id.class == Class::Reading && self.is_swapped(id) && self.role != Role::Sensor;
-            let relayed = &mut self.relay.tidings.relayed;
+            let is_relayed =
+                id.class == Class::Reading && self.view().is_swapped(id) && self.common.role != Role::Sensor;
+            let relayed = &mut self.tidings.relayed;
             if let Some(relays_left) = relays_left.min(MOST_RELAYS).checked_sub(1)
                 && is_relayed
                 && !unknown.is_empty()
                 && relayed.len() < MOST_RELAYED
             {
-                relayed.entry(id).or_insert(Relayed { pieces: unknown, relays_left, until });
+                relayed.entry(id).or_insert(PassedOn { pieces: unknown, relays_left, until });
             }
         }
     }

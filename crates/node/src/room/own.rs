@@ -3,11 +3,9 @@
 use embermesh_bundle::{Class, FlowId, NodeId};
 use embermesh_store::Full;
 
-use super::Room;
-use super::{FINISHING, HALF_OF_THE_CAP, LODGED_REFUSING_FROM, OWN, PASSING_SHARE, URGENT};
+use super::{FINISHING, HALF_OF_THE_CAP, LODGED_REFUSING_FROM, OWN, PASSING_SHARE, Room, URGENT};
 use crate::api::Refusal;
-use crate::core::flows_to;
-use crate::flow::Flow;
+use crate::flow::{Flow, flows_to};
 use crate::status::PIECE_BYTES;
 
 /// What storing a piece adds to its body, apart from a certificate or a list of predecessors.

@@ -82,11 +82,11 @@ fn a_replay_that_is_made_to_look_new_is_not_delivered_again_after_a_lost_disk() 
 /// The rogue takes what one node holds for another, and gives it to that one with an age of its own choice.
 fn carry(mesh: &mut Mesh, (from, to): (u32, u32), class: Class, age_ms: u64) {
     let core = mesh.core(from);
-    let flows = core.flows.iter().filter(|(id, _)| (id.destination, id.class) == (NodeId(to), class));
+    let flows = core.common().flows.iter().filter(|(id, _)| (id.destination, id.class) == (NodeId(to), class));
     let held: Vec<_> = flows.flat_map(|(&id, flow)| flow.all().map(move |held| (id, held.record))).collect();
     assert!(!held.is_empty(), "node {from} holds no {class}, so this tests nothing");
     for (id, record) in held {
-        let Piece { seq, head, travel, sealed } = mesh.core(from).vault.get_piece(record).unwrap().piece;
+        let Piece { seq, head, travel, sealed } = mesh.core(from).common_mut().vault.get_piece(record).unwrap().piece;
         let sealed = sealed.to_vec();
         let piece = Piece { seq, head, travel, sealed: &sealed };
         mesh.rogue().voice.pass(NodeId(to), id, Purpose::Forward, piece, Age::default().plus(age_ms));
@@ -123,17 +123,18 @@ fn nor_does_its_source_clear_a_replay_because_the_question_is_made_to_look_old()
 #[test]
 fn a_replay_does_not_become_first_hand_by_going_through_its_source() {
     let (mut mesh, id) = after_a_loss(Reading);
-    let record = mesh.core(1).flows[&id.flow].get(id.seq).unwrap().record;
-    let Piece { seq, head, travel, sealed } = mesh.core(1).vault.get_piece(record).unwrap().piece;
+    let record = mesh.core(1).common().flows[&id.flow].get(id.seq).unwrap().record;
+    let Piece { seq, head, travel, sealed } = mesh.core(1).common_mut().vault.get_piece(record).unwrap().piece;
     let (sealed, pieces) = (sealed.to_vec(), (seq..seq + 1).into());
     // The source lets go of its own copy, as it would for a notice that it has since forgotten.
-    let core = mesh.core(1);
-    core.flows.get_mut(&id.flow).unwrap().discard(&pieces, Proof::Floor(seq + 1), &mut core.vault);
+    let node = mesh.core(1).common_mut();
+    node.flows.get_mut(&id.flow).unwrap().discard(&pieces, Proof::Floor(seq + 1), &mut node.vault);
     let piece = Piece { seq, head, travel, sealed: &sealed };
     mesh.rogue().voice.pass(NodeId(1), id.flow, Purpose::Forward, piece, Age::default());
     mesh.run_for(5);
-    let record = mesh.core(1).flows[&id.flow].get(id.seq).expect("it was not taken back, so this tests nothing").record;
-    assert_eq!((travel.hops, mesh.core(1).vault.get_piece(record).unwrap().piece.travel.hops), (0, 1));
+    let record =
+        mesh.core(1).common().flows[&id.flow].get(id.seq).expect("it was not taken back, so this tests nothing").record;
+    assert_eq!((travel.hops, mesh.core(1).common_mut().vault.get_piece(record).unwrap().piece.travel.hops), (0, 1));
 }
 
 #[test]

@@ -149,7 +149,7 @@ fn the_reply_to_a_query_of_a_flow_full_of_holes_fits_in_a_record() {
     let query = Query { is_entrusted: true, ..Query::new(flow, (0..3000 << 36).into()) };
     mesh.rogue().voice.say(NodeId(2), &Record::Query(query));
     mesh.run_for(60);
-    assert_eq!(mesh.core(2).flows[&flow].held().count(), 3000);
+    assert_eq!(mesh.core(2).common().flows[&flow].held().count(), 3000);
     assert_eq!((replies.get(), mesh.neighbours(2)), (1, vec![1, ROGUE]));
 }
 
@@ -192,7 +192,7 @@ fn no_news_is_kept_of_posts_that_a_neighbour_has_made_up() {
     mesh.run_for(5);
     mesh.cut(1, 2);
     mesh.run_for(120);
-    let sensor = mesh.core(2);
+    let sensor = mesh.core(2).common_mut();
     let prospects = sensor.scheme.profile(Sensor, sensor.now()).prospects;
     assert_eq!(prospects.iter().map(|&(post, _)| post).collect::<Vec<_>>(), [NodeId(1)]);
 }
@@ -210,7 +210,7 @@ fn outcomes_too_long_to_pass_on_are_refused() {
         flow: FlowId { source: NodeId(ROGUE), destination: NodeId(1), class: Class::Control, epoch: Epoch::new(1) },
         seq: 0,
     };
-    post.obey_control(message, &outcomes.to_bytes(), post.clock.stamp(Age::default()));
+    post.obey_control(message, &outcomes.to_bytes(), post.common().clock.stamp(Age::default()));
     mesh.run_for(30);
     assert_eq!((mesh.status(1).counters.rejected, mesh.neighbours(1)), (1, vec![2]));
 }

@@ -19,7 +19,7 @@ fn is_mended(damage: impl FnOnce(&mut Flow, &mut Vault)) {
     mesh.run_for(30);
     let id = mesh.send(4, 1, Reading, b"fire");
     mesh.run_for(30);
-    let truck = mesh.core(2);
+    let truck = mesh.core(2).common_mut();
     damage(truck.flows.get_mut(&id.flow).unwrap(), &mut truck.vault);
     mesh.connect(1, 2);
     mesh.run_for(5);
@@ -47,7 +47,7 @@ fn a_mirror_hears_each_of_two_answers_that_its_source_takes_in_at_once() {
     assert!(ids.iter().all(|&id| mesh.owes(3, id)));
     for id in ids {
         let tally = Tally { delivered: (id.seq..id.seq + 1).into(), ..Tally::default() };
-        let notice = mesh.core(1).keyring.sign_notice(id.flow, tally, 0);
+        let notice = mesh.core(1).common_mut().keyring.sign_notice(id.flow, tally, 0);
         mesh.core(2).hear_outcomes(SharedNotice(Arc::new(notice)));
     }
     mesh.run_for(30);

@@ -21,7 +21,7 @@ fn rotations(mesh: &Mesh, count: u32) -> Vec<Ruling> {
 }
 
 fn revoked(mesh: &mut Mesh, node: u32) -> usize {
-    mesh.core(node).keyring.revocations().len()
+    mesh.core(node).common().keyring.revocations().len()
 }
 
 fn bytes_on_air(mesh: &mut Mesh) -> usize {
@@ -66,7 +66,7 @@ fn a_post_that_has_lost_its_disk_learns_of_a_rotation_from_the_small_node_itself
     mesh.run_for(30);
     mesh.send(2, 1, Alert, b"fire");
     mesh.run_for(60);
-    assert_eq!(mesh.core(1).keyring.revoked_up_to(NodeId(2)), Some(0));
+    assert_eq!(mesh.core(1).common().keyring.revoked_up_to(NodeId(2)), Some(0));
     assert_eq!(mesh.bodies(1), ["fire"]);
 }
 
@@ -74,9 +74,9 @@ fn a_post_that_has_lost_its_disk_learns_of_a_rotation_from_the_small_node_itself
 fn a_store_that_an_earlier_release_filled_with_revocations_recovers() {
     let mut mesh = Mesh::with_caps(&[Post, Sensor], &[], &[(2, SMALL_BYTES)]);
     let mut count = 0;
-    while mesh.core(2).vault.can_note(0) {
+    while mesh.core(2).common().vault.can_note(0) {
         let decree = mesh.authority.decree(revocation(100 + count));
-        mesh.core(2).vault.write(&Note::Decree(Box::new(decree)));
+        mesh.core(2).common_mut().vault.write(&Note::Decree(Box::new(decree)));
         count += 1;
     }
     mesh.run_for(60);
@@ -92,14 +92,14 @@ fn a_store_that_an_earlier_release_filled_with_revocations_recovers() {
 fn a_revocation_that_finds_no_room_is_written_once_there_is_some() {
     let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, SMALL_BYTES)]);
     mesh.run_for(30);
-    let (vault, mut ballast) = (&mut mesh.core(2).vault, Vec::new());
+    let (vault, mut ballast) = (&mut mesh.core(2).common_mut().vault, Vec::new());
     while vault.has_room_for(1) {
         ballast.push(vault.write(&Note::Placeholder));
     }
     mesh.publish(1, revocation(100));
     mesh.run_for(10);
     mesh.cut(1, 2);
-    ballast.into_iter().for_each(|slot| mesh.core(2).vault.erase(slot));
+    ballast.into_iter().for_each(|slot| mesh.core(2).common_mut().vault.erase(slot));
     mesh.run_for(120);
     mesh.start(2);
     assert_eq!(revoked(&mut mesh, 2), 1);
@@ -116,8 +116,8 @@ fn neighbours_send_only_the_decrees_that_differ() {
     bytes_on_air(&mut mesh);
     mesh.connect(1, 2);
     mesh.run_for(30);
-    let digest = mesh.core(1).decrees.digest();
-    assert_eq!((mesh.core(2).decrees.digest(), revoked(&mut mesh, 2)), (digest, 500));
+    let digest = mesh.core(1).decrees().digest();
+    assert_eq!((mesh.core(2).decrees().digest(), revoked(&mut mesh, 2)), (digest, 500));
     assert!(bytes_on_air(&mut mesh) < 15_000);
 }
 
@@ -135,8 +135,8 @@ fn messages_do_not_wait_for_a_flood_of_decrees() {
     }
     mesh.run_for(4);
     assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
-    let all = mesh.core(1).decrees.digest();
-    assert_ne!(mesh.core(2).decrees.digest(), all, "the flood is over already");
+    let all = mesh.core(1).decrees().digest();
+    assert_ne!(mesh.core(2).decrees().digest(), all, "the flood is over already");
 }
 
 #[test]
@@ -161,8 +161,8 @@ fn decrees_that_are_published_at_a_lone_small_node_outlive_its_restart() {
         mesh.start(2);
         mesh.connect(1, 2);
         mesh.run_for(30);
-        let digest = mesh.core(1).decrees.digest();
-        assert_eq!(mesh.core(2).decrees.digest(), digest);
+        let digest = mesh.core(1).decrees().digest();
+        assert_eq!(mesh.core(2).decrees().digest(), digest);
         // The next meeting shows that they have spread, which makes room for more.
         mesh.start(1);
         mesh.run_for(60);

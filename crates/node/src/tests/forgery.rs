@@ -223,9 +223,10 @@ fn only_a_post_can_sign_its_bulletin() {
     mesh.capture(&[4], silent);
     let marks = || Watermarks::new([(first_of(4, 1, Reading).flow, 1000)].into_iter(), 0);
     let (real, rogues) =
-        (mesh.core(1).keyring.sign_bulletin(marks()), mesh.rogue().voice.keyring.sign_bulletin(marks()));
+        (mesh.core(1).common_mut().keyring.sign_bulletin(marks()), mesh.rogue().voice.keyring.sign_bulletin(marks()));
     let renamed = Bulletin { post: NodeId(1), ..rogues.clone() };
     let altered = Bulletin { marks: Default::default(), ..real.clone() };
-    let is_genuine = [real, rogues, renamed, altered].map(|one| mesh.core(4).keyring.is_genuine_bulletin(&one));
+    let is_genuine =
+        [real, rogues, renamed, altered].map(|one| mesh.core(4).common_mut().keyring.is_genuine_bulletin(&one));
     assert_eq!(is_genuine, [true, false, false, false]);
 }

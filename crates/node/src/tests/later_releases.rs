@@ -94,7 +94,7 @@ fn a_notice_keeps_its_unknown_fields_under_its_signature() {
     let (plain, extra) = (mesh.rogue().voice.keyring.sign_notice(flow, Tally::default(), 0), b"new".to_vec());
     let signature = mesh.credentials(ROGUE).sign(&notice_digest(&flow, &plain.tally, None, &extra));
     let relayed: Notice = Reader::new(&Notice { extra, signature, ..plain }.to_bytes()).get().unwrap();
-    let mut is_genuine = |notice| mesh.core(1).keyring.verify_notice(&SharedNotice(notice)).is_some();
+    let mut is_genuine = |notice| mesh.core(1).common_mut().keyring.verify_notice(&SharedNotice(notice)).is_some();
     assert!(is_genuine(relayed.clone().into()));
     assert!(!is_genuine(Notice { extra: Vec::new(), ..relayed }.into()));
 }

@@ -298,7 +298,7 @@ impl Mesh {
     }
 
     pub fn flows_in_memory(&self, node: u32) -> usize {
-        self.hosts[&node].node.core.flows.len()
+        self.hosts[&node].node.core.common().flows.len()
     }
 
     fn clocks(&self) -> Now {

@@ -21,8 +21,8 @@ fn stranded_reading() -> (Mesh, MessageId, Ranges) {
 }
 
 fn notice(mesh: &mut Mesh, signer: u32, id: MessageId, tally: Tally) -> Option<Verified> {
-    let notice = SharedNotice(Arc::new(mesh.core(signer).keyring.sign_notice(id.flow, tally, 0)));
-    mesh.core(2).keyring.verify_notice(&notice)
+    let notice = SharedNotice(Arc::new(mesh.core(signer).common_mut().keyring.sign_notice(id.flow, tally, 0)));
+    mesh.core(2).common_mut().keyring.verify_notice(&notice)
 }
 
 #[test]
@@ -36,13 +36,13 @@ fn a_keeper_is_released_only_by_an_end_of_that_very_piece() {
     ]
     .map(|tally| notice(&mut mesh, 1, id, tally).unwrap());
     let core = mesh.core(2);
-    let releases = |proof| core.flows[&id.flow].still_owed(&piece, proof).is_empty();
+    let releases = |proof| core.common().flows[&id.flow].still_owed(&piece, proof).is_empty();
 
     assert!(releases(Proof::Notice(&delivered)) && !releases(Proof::Notice(&of_another)));
     assert!(releases(Proof::Cancellation(&piece)) && !releases(Proof::Cancellation(&other)));
     assert!(releases(Proof::Floor(id.seq + 1)) && !releases(Proof::Floor(id.seq)));
     assert!(!releases(Proof::Notice(&in_doubt)));
-    assert!(!releases(Proof::Expiry(&core.clock)));
+    assert!(!releases(Proof::Expiry(&core.common().clock)));
     assert!(!releases(Proof::NeverAccepted));
     assert!(!releases(Proof::Unusable));
     assert!(!releases(Proof::Spare));
@@ -52,12 +52,12 @@ fn a_keeper_is_released_only_by_an_end_of_that_very_piece() {
 fn word_that_a_piece_is_stored_releases_no_keeper_and_cannot_be_altered() {
     let (mut mesh, id, piece) = stranded_reading();
     let pending = Pending { stored: piece.clone(), no_room: Ranges::default(), blocked_below: None };
-    let signed = mesh.core(1).keyring.sign_pending(id.flow, pending);
+    let signed = mesh.core(1).common_mut().keyring.sign_pending(id.flow, pending);
     let core = mesh.core(2);
-    let verify = |notice: Notice| core.keyring.verify_notice(&SharedNotice(Arc::new(notice)));
+    let verify = |notice: Notice| core.common().keyring.verify_notice(&SharedNotice(Arc::new(notice)));
 
     let verified = verify(signed.clone()).unwrap();
-    assert_eq!(core.flows[&id.flow].still_owed(&piece, Proof::Notice(&verified)), piece);
+    assert_eq!(core.common().flows[&id.flow].still_owed(&piece, Proof::Notice(&verified)), piece);
     let tally = Tally { delivered: piece, ..Tally::default() };
     assert!(verify(Notice { pending: None, ..signed.clone() }).is_none());
     assert!(verify(Notice { tally, ..signed }).is_none());
@@ -73,7 +73,7 @@ fn only_the_destination_can_sign_a_proof() {
 fn a_promise_about_a_piece_that_is_not_here_breaks_an_invariant() {
     let (mut mesh, id, _) = stranded_reading();
     let core = mesh.core(2);
-    core.flows.get_mut(&id.flow).unwrap().holdings.keep(&(id.seq + 1..id.seq + 2).into());
-    let broken = crate::invariants::check(core).unwrap_err().to_string();
+    core.common_mut().flows.get_mut(&id.flow).unwrap().holdings.keep(&(id.seq + 1..id.seq + 2).into());
+    let broken = core.check().unwrap_err().to_string();
     assert!(broken.contains("`kept` lies within `held`"), "{broken}");
 }

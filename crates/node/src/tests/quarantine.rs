@@ -85,7 +85,7 @@ fn assert_a_mirrors_copies_outlive_new_keys(destination: embermesh_bundle::Role,
     let kept: Vec<_> = ids(&mut mesh, 1).into_iter().map(|id| (id, body(&mut mesh, 1, id))).collect();
     assert!(kept == sent, "{} of {} outlived their key", kept.len(), sent.len());
     assert!(mesh.hosts[&1].inbox.is_empty());
-    assert!(sent.iter().all(|(id, _)| mesh.core(1).inbox.ledgers().get(&id.flow).is_none()));
+    assert!(sent.iter().all(|(id, _)| mesh.core(1).inbox().ledgers().get(&id.flow).is_none()));
     assert_eq!(mesh.core(1).trace(sent[0].0).state, State::Arrived);
 }
 
@@ -251,7 +251,7 @@ fn what_a_full_quarantine_turns_away_stays_with_a_custodian_that_is_its_only_hol
         mesh.run_for(2);
         mesh.cut(2, 3);
         mesh.run_for(600);
-        assert!(mesh.core(2).flows.get(&sent[0].flow).is_none_or(|flow| flow.kept().is_empty()));
+        assert!(mesh.core(2).common().flows.get(&sent[0].flow).is_none_or(|flow| flow.kept().is_empty()));
         assert_eq!(mesh.status(1).quarantine_turned_away, [NodeId(4)]);
         assert!(mesh.status(1).counters.rejected <= 200, "it is offered too often");
         let taken = take_for_three_hours(&mut mesh);
@@ -312,8 +312,8 @@ fn revoke_a_full_inbox() -> (Mesh, Vec<MessageId>) {
     mesh.set_application_stuck(1, true);
     let mut sent: Vec<_> = (0..400).map(|_| mesh.send(2, 1, Reading, &[b'x'; 300])).collect();
     mesh.run_for(90);
-    sent.retain(|id| mesh.core(1).flows[&id.flow].held().contains(id.seq));
-    let store = mesh.core(1).vault.store();
+    sent.retain(|id| mesh.core(1).common().flows[&id.flow].held().contains(id.seq));
+    let store = mesh.core(1).common().vault.store();
     assert!(store.used_bytes() > 2 * store.free_bytes());
     mesh.cut(1, 2);
     mesh.publish(1, revocation(2));
@@ -337,7 +337,7 @@ fn so_do_unread_messages_that_take_more_than_the_room_that_is_free() {
         mesh.start(1);
         mesh.run_for(60);
         assert_eq!((ids(&mut mesh, 1), mesh.hosts[&1].inbox.len()), (vec![], served));
-        assert!(mesh.core(1).vault.store().used_bytes() < 10_000);
+        assert!(mesh.core(1).common().vault.store().used_bytes() < 10_000);
     }
 }
 

@@ -24,7 +24,7 @@ fn publish_list(mesh: &mut Mesh, at: u32, all: &Revocations) {
 }
 
 fn revoked(mesh: &mut Mesh, node: u32) -> Vec<u32> {
-    mesh.core(node).keyring.revocations().iter().map(|one| one.node.0).collect()
+    mesh.core(node).common().keyring.revocations().iter().map(|one| one.node.0).collect()
 }
 
 /// Post 1 comes back with an empty disk, to `sensors` that have restarted meanwhile.

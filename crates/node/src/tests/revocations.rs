@@ -252,8 +252,8 @@ fn a_revoked_posts_flight_plan_is_no_longer_followed() {
     mesh.call(1, Request::Plan { carrier: NodeId(2), visits });
     mesh.run_for(30);
     let follows_a_plan = |mesh: &mut Mesh| {
-        let core = mesh.core(2);
-        let prospects = core.scheme.profile(Truck, core.clock.now()).prospects;
+        let truck = mesh.core(2).common_mut();
+        let prospects = truck.scheme.profile(Truck, truck.clock.now()).prospects;
         prospects.iter().any(|&(post, _)| post == NodeId(3))
     };
     mesh.publish(2, revocation(4));
@@ -275,7 +275,7 @@ fn a_node_that_is_enrolled_later_has_the_revocation_from_its_credentials() {
     mesh.connect(1, 3);
     mesh.run_for(120);
     assert_eq!((mesh.neighbours(3), mesh.bodies(3)), (vec![], vec![]));
-    assert_eq!(mesh.core(3).keyring.other_posts(), [NodeId(2)]);
+    assert_eq!(mesh.core(3).common().keyring.other_posts(), [NodeId(2)]);
 }
 
 #[test]

@@ -87,7 +87,7 @@ fn contents(mut node: Node, now: Now) -> String {
         other => format!("{other:?}"),
     });
     let shown: Vec<String> = shown.collect();
-    format!("{holdings:?} {shown:?} lost at {:?}", node.core.inbox.lost_at())
+    format!("{holdings:?} {shown:?} lost at {:?}", node.core.inbox().lost_at())
 }
 
 #[test]
@@ -109,7 +109,12 @@ fn after_the_first_start_one_bad_sector_takes_no_note_and_no_trace_of_an_own_mes
     for (release, node) in [("0.2.0", 1), ("0.2.0", 3), ("0.3.0", 1), ("0.3.0", 3), ("0.4.0", 1), ("0.4.0", 3)] {
         let (disk, credentials, now) = stored_by(release, node);
         let own_messages = |node: &Node| -> Vec<_> {
-            let own = node.core.flows.iter().filter(|(id, _)| id.source == node.core.me && id.class != Class::Control);
+            let own = node
+                .core
+                .common()
+                .flows
+                .iter()
+                .filter(|(id, _)| id.source == node.core.common().me && id.class != Class::Control);
             own.flat_map(|(&id, flow)| flow.all().filter(|held| held.is_first).map(move |held| (id, held.seq)))
                 .collect()
         };
@@ -119,7 +124,7 @@ fn after_the_first_start_one_bad_sector_takes_no_note_and_no_trace_of_an_own_mes
             damaged.scramble_at(position, 512);
             let found = open(&damaged, &credentials, now).unwrap();
             assert_eq!(own_messages(&found), expected, "{release}, node {node}, byte {position}");
-            assert!(found.core.inbox.lost_at().is_none(), "{release}, node {node}, byte {position}");
+            assert!(found.core.inbox().lost_at().is_none(), "{release}, node {node}, byte {position}");
         }
     }
 }
@@ -128,7 +133,7 @@ fn cut_power_at_every_write(release: &str, nodes: &[u32]) {
     for &node in nodes {
         let (old, credentials, now) = stored_by(release, node);
         let uncut = open(&old.snapshot(), &credentials, now).unwrap();
-        assert!(!uncut.holdings().is_empty() && uncut.core.inbox.lost_at().is_some() == [4, 8].contains(&node));
+        assert!(!uncut.holdings().is_empty() && uncut.core.inbox().lost_at().is_some() == [4, 8].contains(&node));
         let expected = contents(uncut, now);
         let is_cut_short = |&steps: &u64| {
             let outcomes = (0..16).map(|seed| {
@@ -165,7 +170,7 @@ fn stores_that_0_3_0_had_jammed_report_all_that_they_accepted_and_work_again() {
         for id in accepted.lines() {
             assert_eq!(mesh.outcomes(id.parse().unwrap()).last(), Some(&Expired), "{id}");
         }
-        assert_eq!(mesh.core(node).keyring.revocations().len() > 400, node == 4);
+        assert_eq!(mesh.core(node).common().keyring.revocations().len() > 400, node == 4);
         mesh.cut(1, node);
         let mut ids: Vec<_> = (0..100).map(|_| mesh.send(node, 1, Reading, &[b'x'; 300])).collect();
         ids.push(mesh.send(1, node, Task, b"task"));

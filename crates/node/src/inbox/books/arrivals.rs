@@ -6,8 +6,7 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 use embermesh_store::Full;
 
-use crate::core::every_epoch_of;
-use crate::flow::Flows;
+use crate::flow::{Flows, every_epoch_of};
 use crate::room::{Arrival, Placement, Room};
 
 const MOST_TURNED_AWAY: usize = 16;

@@ -14,7 +14,7 @@ use embermesh_store::RECORD_OVERHEAD;
 use super::ledger::Ledger;
 
 use crate::clock::Stamp;
-use crate::core::every_epoch_of;
+use crate::flow::every_epoch_of;
 use crate::tally::Tally;
 use crate::vault::{NoRoom, Note, NoteSlot, Vault};
 

@@ -8,8 +8,7 @@ use super::Clerk;
 use super::doubt::parts_in;
 use crate::api::{Read, Reader};
 use crate::clock::{Age, Stamp};
-use crate::core::flows_to;
-use crate::flow::Held;
+use crate::flow::{Held, flows_to};
 use crate::inbox::books::record::Recall;
 use crate::vault::Permit;
 

@@ -8,7 +8,7 @@ use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 use super::Clerk;
 use crate::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use crate::clock::{Age, Stamp};
-use crate::core::every_epoch_of;
+use crate::flow::every_epoch_of;
 use crate::inbox::books::ledger::Ledger;
 use crate::inbox::books::ledgers::LOOSE_BYTES;
 use crate::piece::{Piece, Retried};

@@ -11,7 +11,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use super::Desk;
 use super::bodies::MOST_PAGE_BYTES;
 use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
-use crate::core::flows_to;
+use crate::flow::flows_to;
 use crate::inbox::clerk::Clerk;
 
 /// What an entry is at this moment.

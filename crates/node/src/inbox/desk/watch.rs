@@ -8,7 +8,7 @@ use embermesh_bundle::{FlowId, MessageId, Ranges};
 use super::Desk;
 use super::bodies::MOST_PAGE_BYTES;
 use crate::api::{Entry, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Sighting, View, Watch};
-use crate::core::flows_to;
+use crate::flow::flows_to;
 use crate::inbox::clerk::Clerk;
 use crate::log::Watcher;
 

@@ -11,8 +11,8 @@ use embermesh_bundle::{FlowId, Instant, Ranges};
 
 use super::clerk::Clerk;
 use super::deferred::Deferred;
-use crate::core::STALL;
 use crate::flow::Held;
+use crate::io::STALL;
 use crate::piece::Span;
 use blockers::Blockers;
 use listed::Listings;

@@ -5,8 +5,7 @@
 
 use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
 
-use crate::core::every_epoch_of;
-use crate::flow::Held;
+use crate::flow::{Held, every_epoch_of};
 use crate::inbox::books::issuers::{Descent, Precedence};
 use crate::inbox::clerk::Clerk;
 use crate::piece::{Order, Retry};

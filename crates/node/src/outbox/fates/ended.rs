@@ -11,7 +11,7 @@ use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
 use super::unsent::KEPT_FOR;
 use crate::api::{Outcome, Report};
 use crate::clock::{Age, Clock, Stamp};
-use crate::core::every_epoch_of;
+use crate::flow::every_epoch_of;
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Vault};
 

@@ -8,9 +8,10 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, Wire};
 use embermesh_store::RECORD_OVERHEAD;
 
-use super::Pinned;
-use crate::core::Core;
+use super::{NoticeBoard, Pinned};
+use crate::common::Common;
 use crate::notes::kinds::CarriedNote;
+use crate::relay::ends::Ends;
 use crate::vault::{NoteSlot, Vault};
 use crate::wire::SharedNotice;
 
@@ -73,46 +74,45 @@ fn stored_bytes(notice: &SharedNotice) -> u64 {
     2 * (notice.to_bytes().len() as u64 + size_of::<u64>() as u64 + RECORD_OVERHEAD)
 }
 
-impl Core {
-    pub fn notices_due_at(&self) -> Option<Instant> {
-        self.relay.board.carried.save_at
+impl NoticeBoard {
+    pub fn save_due_at(&self) -> Option<Instant> {
+        self.carried.save_at
     }
 
     /// Brings the disk into line with the board.
-    pub fn save_notices(&mut self) {
-        let (most_bytes, board) = (self.room().room_for_notices(), &mut self.relay.board);
-        board.carried.save_at = None;
-        let is_over = |id: &FlowId| !board.by_flow.get(id).is_some_and(|pinned| pinned.is_carried);
-        let over: Vec<_> = board.carried.stored.keys().copied().filter(is_over).collect();
-        over.into_iter().for_each(|id| board.carried.erase(id, &mut self.vault));
-        board.carried.trim(most_bytes, &mut self.vault);
-        let unsaved: Vec<_> = board.by_flow.iter().filter(|(_, one)| one.is_unsaved).map(|(&id, _)| id).collect();
+    pub fn save(&mut self, common: &mut Common, ends: &dyn Ends) {
+        let most_bytes = ends.room(common).room_for_notices();
+        self.carried.save_at = None;
+        let is_over = |id: &FlowId| !self.by_flow.get(id).is_some_and(|pinned| pinned.is_carried);
+        let over: Vec<_> = self.carried.stored.keys().copied().filter(is_over).collect();
+        over.into_iter().for_each(|id| self.carried.erase(id, &mut common.vault));
+        self.carried.trim(most_bytes, &mut common.vault);
+        let unsaved: Vec<_> = self.by_flow.iter().filter(|(_, one)| one.is_unsaved).map(|(&id, _)| id).collect();
         for id in unsaved {
-            let notice = self.relay.board.by_flow[&id].notice.notice().clone();
+            let notice = self.by_flow[&id].notice.notice().clone();
             let bytes = stored_bytes(&notice);
-            let Ok(permit) = self.room().permit_for_notice(bytes) else { continue };
-            let board = &mut self.relay.board;
-            let serial = board.carried.next_serial;
-            let slot = self.vault.write_note(&permit, &CarriedNote { serial, notice });
-            board.carried.insert(id, Stored { serial, bytes, slot }, &mut self.vault);
-            board.by_flow.entry(id).and_modify(|pinned| pinned.is_unsaved = false);
-            self.vault.sync();
+            let Ok(permit) = ends.room(common).permit_for_notice(bytes) else { continue };
+            let serial = self.carried.next_serial;
+            let slot = common.vault.write_note(&permit, &CarriedNote { serial, notice });
+            self.carried.insert(id, Stored { serial, bytes, slot }, &mut common.vault);
+            self.by_flow.entry(id).and_modify(|pinned| pinned.is_unsaved = false);
+            common.vault.sync();
         }
-        self.relay.board.carried.trim(most_bytes, &mut self.vault);
+        self.carried.trim(most_bytes, &mut common.vault);
     }
 
     /// The revoked keys must have been recovered first.
-    pub fn recover_notice(&mut self, serial: u64, notice: &SharedNotice, slot: NoteSlot) {
-        let (id, now, board) = (notice.0.flow, self.clock.now(), &mut self.relay.board);
-        let is_latest = board.carried.stored.get(&id).is_none_or(|other| other.serial < serial);
-        let Some(verified) = self.keyring.verify_notice(notice).filter(|_| is_latest) else {
-            return self.vault.erase(slot);
+    pub fn recover(&mut self, common: &mut Common, serial: u64, notice: &SharedNotice, slot: NoteSlot) {
+        let (id, now) = (notice.0.flow, common.clock.now());
+        let is_latest = self.carried.stored.get(&id).is_none_or(|other| other.serial < serial);
+        let Some(verified) = common.keyring.verify_notice(notice).filter(|_| is_latest) else {
+            return common.vault.erase(slot);
         };
-        board.carried.insert(id, Stored { serial, bytes: stored_bytes(notice), slot }, &mut self.vault);
+        self.carried.insert(id, Stored { serial, bytes: stored_bytes(notice), slot }, &mut common.vault);
         // Nothing says how long the node was off, so its doubts are stale.
         let pinned = Pinned { is_carried: true, doubts_until: Instant::ZERO, ..Pinned::new(verified, now) };
-        if board.by_flow.insert(id, pinned).is_none() {
-            board.oldest_first.push_back(id);
+        if self.by_flow.insert(id, pinned).is_none() {
+            self.oldest_first.push_back(id);
         }
     }
 }

@@ -10,8 +10,8 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::Profile;
 use embermesh_wire::parcel::{Bulletin, Contents, Lot, Watermarks};
 
-use super::View;
-use crate::core::flows_to;
+use crate::flow::flows_to;
+use crate::relay::view::View;
 
 /// A partner is asked for a bulletin only if that is fresher by this much.
 const FRESHER_BY_S: u16 = 100;
@@ -94,7 +94,7 @@ impl Bulletins {
     /// The bulletins that this node could give, and how many seconds old they are.
     pub(super) fn at_hand(&self, view: &View, profile: &Profile) -> Vec<(NodeId, u16)> {
         let kept = self.by_post.iter().filter(|&(&post, _)| post != view.me && profile.prospect(post).is_some());
-        let own = view.writes_bulletins.then_some((view.me, 0));
+        let own = view.writes_bulletins().then_some((view.me, 0));
         kept.map(|(&post, dated)| (post, dated.age_s(view.now))).chain(own).collect()
     }
 

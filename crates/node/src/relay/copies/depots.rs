@@ -6,9 +6,9 @@ use std::time::Duration;
 use embermesh_bundle::{NodeId, Ranges, Role};
 use embermesh_wire::parcel::Lot;
 
-use super::View;
 use super::partners::Partners;
 use crate::flow::Held;
+use crate::relay::view::View;
 
 /// On a slower link, in µs for 1,000 bytes, the copies would cost the readings more than they gain the tasks.
 const DEAREST_LINK: u32 = 40_000;

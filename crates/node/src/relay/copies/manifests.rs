@@ -6,7 +6,8 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 use embermesh_wire::parcel::{Cargo, Lot, Manifest, Want};
 
-use super::{Bulletins, View};
+use super::Bulletins;
+use crate::relay::view::View;
 
 pub const MOST_RANGES_LISTED: usize = 8;
 /// How long pieces that were requested from one partner are not requested from another.

@@ -14,29 +14,25 @@ mod partners;
 mod summaries;
 mod swaps;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role, Seq};
-use embermesh_routing::{Profile, Router, Scheme};
+use embermesh_routing::Profile;
 use embermesh_wire::Card;
 use embermesh_wire::parcel::{Bloom, Bulletin, Cargo, Contents, Key, Lot, Manifest, Summary, Want};
 
-use super::ROUTES_SETTLE;
-use crate::clock::Clock;
-use crate::flow::Flows;
+use super::view::{ROUTES_SETTLE, View};
 use crate::invariants::Broken;
-use crate::keyring::Keyring;
-use crate::neighbour::Neighbour;
 use crate::wire::SharedNotice;
-
-pub use bulletins::{Bulletins, bulletin_marks};
-pub use manifests::MOST_RANGES_LISTED;
 use manifests::Wants;
 use partners::Partners;
 use summaries::Summaries;
-pub use summaries::chase_limit;
 use swaps::Swaps;
+
+pub use bulletins::{Bulletins, bulletin_marks};
+pub use manifests::MOST_RANGES_LISTED;
+pub use summaries::chase_limit;
 
 /// A load that came from one partner may be for the next, while both are still in reach.
 const PASS_ON_WITHIN: Duration = Duration::from_secs(1);
@@ -46,22 +42,6 @@ const GATHER_FOR: Duration = Duration::from_secs(5);
 const BURST: Duration = Duration::from_millis(50);
 /// The airtime of the parcels that may be on their way to one partner.
 const WINDOW: Duration = Duration::from_millis(500);
-
-/// What the copying may read of the node.
-pub struct View<'a> {
-    pub me: NodeId,
-    pub role: Role,
-    pub now: Instant,
-    pub writes_bulletins: bool,
-    pub clock: &'a Clock,
-    pub flows: &'a Flows,
-    pub router: &'a Router,
-    pub scheme: &'a dyn Scheme,
-    pub keyring: &'a Keyring,
-    pub neighbours: &'a BTreeMap<NodeId, Box<Neighbour>>,
-    /// Until when what is bound for a node waits for a meeting with it.
-    pub called: &'a BTreeMap<NodeId, Instant>,
-}
 
 /// Each way runs from this node to the addressee.
 pub enum Order {
@@ -240,7 +220,8 @@ impl Copies {
         let window = partner.first_link(view)?.bytes_in(WINDOW);
         let swap = self.swaps[cargo as usize].get_mut(partner.place(cargo))?;
         let settled = swap.handle_want(view.now, peer, want)?;
-        self.orders.extend([Order::Give(partner.way(), swap.fill_window(view.flows, window)), Order::Discard(settled)]);
+        self.orders
+            .extend([Order::Give(partner.way(), swap.fill_window(&view.flows, window)), Order::Discard(settled)]);
         if swap.has_requests() {
             self.send_manifest(view, peer, Manifest { cargo, ..Manifest::default() })
         } else {

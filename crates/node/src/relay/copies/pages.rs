@@ -10,9 +10,9 @@ use embermesh_wire::parcel::{Cargo, Key, Listing, MOST_FLOWS_LISTED, Manifest};
 use super::manifests::MOST_RANGES_LISTED;
 use super::partners::Partner;
 use super::swaps::Swaps;
-use super::{Bulletins, View, depots};
-use crate::core::flows_to;
-use crate::flow::{Flow, Held};
+use super::{Bulletins, depots};
+use crate::flow::{Flow, Held, flows_to};
+use crate::relay::view::View;
 
 /// A search on a connected mesh takes about this long, and makes copies needless.
 const SEARCH_TAKES: Duration = Duration::from_secs(2);
@@ -83,7 +83,7 @@ pub fn of_urgent(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manife
 }
 
 pub fn is_stranded(view: &View, id: &FlowId) -> bool {
-    let awaits_meeting = || view.called.get(&id.destination).is_some_and(|&until| until > view.now);
+    let awaits_meeting = || view.ways.called.get(&id.destination).is_some_and(|&until| until > view.now);
     id.class.is_urgent()
         && id.destination != view.me
         && view.router.route(id.destination).is_none()

@@ -9,10 +9,10 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_routing::{Encounter, Hop, Profile};
 use embermesh_wire::parcel::{Bloom, Cargo, Key};
 
-use super::View;
 use super::summaries::STANDS_FOR;
 use crate::invariants::{Broken, require};
 use crate::neighbour::Neighbour;
+use crate::relay::view::View;
 
 const CARD_LASTS: Duration = Duration::from_secs(600);
 /// A sensor calls on no carrier whose route is dearer than this, about 12 hops at 1 Mbit/s, as no parcel goes further.
@@ -45,7 +45,7 @@ impl Partner {
         self.way.len() - 1
     }
 
-    pub fn first_link<'a>(&self, view: &View<'a>) -> Option<&'a Neighbour> {
+    pub fn first_link<'a>(&self, view: &'a View) -> Option<&'a Neighbour> {
         let mended = || view.neighbours.get(&view.router.route(self.node())?.via);
         view.neighbours.get(&self.way[1]).or_else(mended).map(Box::as_ref)
     }

@@ -9,8 +9,9 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 use embermesh_wire::parcel::{Bloom, Contents, Key, Summary};
 
 use super::partners::{Partner, Partners, way_to};
-use super::{Order, View, depots};
+use super::{Order, depots};
 use crate::neighbour::Neighbour;
+use crate::relay::view::View;
 use crate::wire::{Notice, SharedNotice};
 
 const RENEW_AFTER: Duration = Duration::from_secs(100);

@@ -9,8 +9,8 @@ use std::time::Duration;
 use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
 use embermesh_wire::parcel::{Lot, Manifest, Want};
 
-use super::View;
 use crate::flow::Flows;
+use crate::relay::view::View;
 
 /// How long a want list is first waited for. That doubles whenever one comes too late, as the way may be slow.
 const ANSWER_WITHIN: Backoff = Backoff::from_secs(5, 40);

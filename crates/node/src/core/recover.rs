@@ -1,19 +1,20 @@
 //! Opening a node on whatever its disk holds.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Reader, Seq, Wire};
-use embermesh_routing::Router;
 use embermesh_store::{Failed, Full, RecordId, Store};
 
+use super::Core;
+use super::parts::Parts;
 use crate::clock::{Clock, Dates, Past};
+use crate::common::Common;
 use crate::config::Config;
-use crate::core::Core;
 use crate::decrees::Decrees;
+use crate::flight_plan::Itinerary;
 use crate::flow::{Flow, Held, Proof};
 use crate::inbox::Inbox;
-use crate::keyring::Keyring;
 use crate::log::Batch;
 use crate::notes::kinds::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::notes::version::Survey;
@@ -21,7 +22,7 @@ use crate::notes::{FORMAT_VERSION, Note, OUTLINE_BYTES, Origin, StoredPiece, v1}
 use crate::outbox::Outbox;
 use crate::piece::NO_SHARE;
 use crate::relay::{Relay, mirrors_for};
-use crate::status::{Counters, Holding};
+use crate::status::Holding;
 use crate::vault::{NoteSlot, Vault};
 use crate::wire::Purpose;
 
@@ -192,93 +193,76 @@ impl Core {
             store.damaged_records() == 0
         };
         let (clock, totals) = Clock::start(past, Epoch::new(random_of(seed)), now);
+        let expiry_reports = config.expiry_reports;
         let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
-        spent.into_iter().for_each(|(_, slot)| core.vault.erase(slot));
-        surplus.into_iter().for_each(|record| core.vault.remove(record));
-        outlined.into_iter().for_each(|(piece, outline)| core.vault.attach_outline(piece, outline));
+        spent.into_iter().for_each(|(_, slot)| core.common.vault.erase(slot));
+        surplus.into_iter().for_each(|record| core.common.vault.remove(record));
+        outlined.into_iter().for_each(|(piece, outline)| core.common.vault.attach_outline(piece, outline));
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);
         }
-        quarantined.into_iter().for_each(|(id, held)| core.decrees.quarantine.recover(id, held, &mut core.vault));
-        damaged.into_iter().for_each(|(id, seq)| core.shared().lose_to_damage(id, &(seq..seq + 1).into()));
+        quarantined
+            .into_iter()
+            .for_each(|(id, held)| core.parts.decrees.quarantine.recover(id, held, &mut core.common.vault));
+        damaged.into_iter().for_each(|(id, seq)| core.common.io().lose_to_damage(id, &(seq..seq + 1).into()));
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
         let (notices, notes): (Vec<_>, Vec<_>) =
             notes.into_iter().partition(|(note, _)| matches!(note, Note::Carried { .. }));
         notes.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
         core.destination().finish_recovery();
         core.source().finish_recovery();
-        let has_lost = !core.inbox.is_enrolled() || !notes_are_whole;
+        let has_lost = !core.parts.inbox.is_enrolled() || !notes_are_whole;
         // Only a commit wins back room under the cap, and the first must have these few notes. So they may go beyond it.
-        let permit = if (!is_owned || has_lost) && core.vault.store().limit() == Full::Disk {
-            core.vault.permit_to_note(0).map_err(|_| OpenError::NoRoom)?
+        let permit = if (!is_owned || has_lost) && core.common.vault.store().limit() == Full::Disk {
+            core.common.vault.permit_to_note(0).map_err(|_| OpenError::NoRoom)?
         } else {
-            core.vault.overdraft()
+            core.common.vault.overdraft()
         };
         if !is_owned {
-            core.vault.write_note(&permit, &OwnerNote(core.me));
+            core.common.vault.write_note(&permit, &OwnerNote(core.common.me));
         }
         if has_lost {
             core.destination().recover_from_loss(&permit);
-            if !is_owned && core.flows.is_empty() {
+            if !is_owned && core.common.flows.is_empty() {
                 core.source().note_empty_disk(&permit);
             }
         } else if version < FORMAT_VERSION
-            && let Ok(permit) = core.vault.permit_to_free(32)
+            && let Ok(permit) = core.common.vault.permit_to_free(32)
         {
             // A store with no room even for this must still open, since that is how it empties.
-            core.inbox.save_enrolment(&permit, &mut core.vault);
+            core.parts.inbox.save_enrolment(&permit, &mut core.common.vault);
         }
-        core.save_calendar();
+        core.common.save_calendar();
         if enrolled.is_none()
-            && core.clock.began_too_early()
-            && let Ok(permit) = core.vault.permit_to_note(size_of::<i64>())
+            && core.common.clock.began_too_early()
+            && let Ok(permit) = core.common.vault.permit_to_note(size_of::<i64>())
         {
-            core.vault.write_note(&permit, &EnrolledNote(enrolled_ms));
+            core.common.vault.write_note(&permit, &EnrolledNote(enrolled_ms));
         }
         // Without room for these, the bounds on some ages are only wider.
         if let Some(totals) = totals
-            && let Ok(permit) = core.vault.permit_to_note(totals.to_bytes().len())
+            && let Ok(permit) = core.common.vault.permit_to_note(totals.to_bytes().len())
         {
-            core.vault.write_note(&permit, &MergedStartsNote(totals));
+            core.common.vault.write_note(&permit, &MergedStartsNote(totals));
         }
-        core.outbox.note_past(is_owned || has_lost);
-        core.finish_recovering_decrees();
+        core.parts.outbox.note_past(is_owned || has_lost);
+        core.registrar().finish_recovering_decrees();
         core.write_missing_outlines();
         notices.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
-        core.vault.sync();
+        core.common.vault.sync();
+        core.parts.outbox.set_expiry_reports(expiry_reports);
         Ok(core)
     }
 
     fn new(config: Config, vault: Vault, clock: Clock, seed: &[u8; 32]) -> Self {
-        let random = random_of(seed);
-        let (epoch, now) = (Epoch::new(random), clock.now());
-        let (me, role) = (config.credentials.certificate().node, config.credentials.certificate().role);
+        let common = Common::new(config, vault, clock, random_of(seed));
+        let Common { me, epoch, .. } = common;
         Self {
-            me,
-            role,
-            epoch,
-            tuning: config.tuning,
-            memory_bytes: config.memory_bytes,
-            clock,
-            calendar_slot: NoteSlot::default(),
-            keyring: Keyring::new(config.credentials),
-            decrees: Decrees::default(),
-            vault,
-            router: Router::new(me, role, (random >> 48) as u16),
-            scheme: config.tuning.policy.scheme(me, role, now),
-            flight_plan: None,
-            flows: BTreeMap::new(),
-            neighbours: BTreeMap::new(),
-            outbox: Outbox::new(me, epoch),
+            parts: Parts { inbox: Inbox::new(me, epoch), outbox: Outbox::new(me, epoch), decrees: Decrees::default() },
             relay: Relay::default(),
-            inbox: Inbox::new(me, epoch),
-            counters: Counters::default(),
-            dirty: BTreeSet::new(),
-            alarms: BTreeSet::new(),
-            chores_at: now + Duration::from_secs(20),
-            effects: VecDeque::new(),
-            replies: VecDeque::new(),
-            link_calls: Vec::new(),
+            itinerary: Itinerary::default(),
+            chores_at: common.now() + Duration::from_secs(20),
+            common,
         }
     }
 
@@ -286,40 +270,40 @@ impl Core {
     /// and is as deep as it can have become.
     fn recover_flow(&mut self, id: FlowId, mut pieces: Vec<Held>) {
         // Damage to the record of a removal brings back what was removed.
-        pieces.dedup_by(|one, other| (one.seq == other.seq).then(|| self.vault.remove(one.record)).is_some());
+        pieces.dedup_by(|one, other| (one.seq == other.seq).then(|| self.common.vault.remove(one.record)).is_some());
         for held in pieces.iter_mut().filter(|held| held.depth != NO_SHARE) {
-            let age = Duration::from_millis(self.clock.age(held.stamp).most);
-            held.depth = held.depth.max(self.tuning.policy.depth_limit(id.class, age).unwrap_or(0));
+            let age = Duration::from_millis(self.common.clock.age(held.stamp).most);
+            held.depth = held.depth.max(self.common.tuning.policy.depth_limit(id.class, age).unwrap_or(0));
         }
-        if id.destination == self.me {
+        if id.destination == self.common.me {
             // Releases up to 0.3.0 stored no right to make mirrors there.
             pieces.iter_mut().for_each(|held| held.mirrors = mirrors_for(id.class));
         }
-        let mut flow = Flow::recovered(pieces, self.now());
-        if id.source == self.me {
+        let mut flow = Flow::recovered(pieces, self.common.now());
+        if id.source == self.common.me {
             // An upload that a crash cut short was never accepted.
             let unfinished = flow
                 .all()
                 .filter(|held| held.origin != Origin::Received && !flow.held().contains(held.onward().end - 1));
             let unfinished: Ranges = unfinished.map(|held| held.seq).collect();
             flow.holdings.recover_embargo(&unfinished);
-            flow.discard(&unfinished, Proof::NeverAccepted, &mut self.vault);
+            flow.discard(&unfinished, Proof::NeverAccepted, &mut self.common.vault);
             flow.keep_all();
         }
-        self.flows.insert(id, Box::new(flow));
-        self.dirty.insert(id);
+        self.common.flows.insert(id, Box::new(flow));
+        self.common.dirty.insert(id);
     }
 
     /// Release 0.3.0 outlined only tasks, and damage can take one. They may have the room that a spare copy could.
     fn write_missing_outlines(&mut self) {
-        for id in self.flows.keys().copied().filter(|id| id.source == self.me).collect::<Vec<_>>() {
-            let mut unseen = self.flows[&id].held().clone();
+        for id in self.common.flows.keys().copied().filter(|id| id.source == self.common.me).collect::<Vec<_>>() {
+            let mut unseen = self.common.flows[&id].held().clone();
             while !unseen.is_empty()
                 && self.room().admit(id, Purpose::Copy, 0, OUTLINED_AT_ONCE as u64 * OUTLINE_BYTES).is_ok()
             {
-                let some: Vec<Held> = self.flows[&id].among(&unseen).take(OUTLINED_AT_ONCE).copied().collect();
+                let some: Vec<Held> = self.common.flows[&id].among(&unseen).take(OUTLINED_AT_ONCE).copied().collect();
                 unseen.remove(0..some.last().map_or(Seq::MAX, |last| last.seq + 1));
-                some.into_iter().for_each(|held| self.vault.outline(id, held));
+                some.into_iter().for_each(|held| self.common.vault.outline(id, held));
             }
         }
     }
@@ -328,24 +312,28 @@ impl Core {
         let Some((note, slot)) = self.destination().recover_note(note, slot) else { return Ok(()) };
         let Some((note, slot)) = self.source().recover_note(note, slot) else { return Ok(()) };
         match note {
-            Note::NotesChecksum(sum) => self.vault.recover_notes_checksum(sum, slot),
-            Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),
+            Note::NotesChecksum(sum) => self.common.vault.recover_notes_checksum(sum, slot),
+            Note::Owner(owner) if owner != self.common.me => return Err(OpenError::WrongOwner { owner }),
             Note::Owner(_) | Note::MergedStarts(_) | Note::Enrolled(_) => {}
-            Note::Calendar(_) => self.vault.erase(std::mem::replace(&mut self.calendar_slot, slot)),
-            Note::Keeping(id) => match self.flows.get_mut(&id) {
+            Note::Calendar(_) => self.common.recover_calendar(slot),
+            Note::Keeping(id) => match self.common.flows.get_mut(&id) {
                 Some(flow) => flow.recover_keeping(slot),
-                None => self.vault.erase(slot),
+                None => self.common.vault.erase(slot),
             },
-            Note::FlightPlan(plan) => self.follow_plan(&plan, slot),
-            Note::Carried { serial, notice } => self.recover_notice(serial, &notice, slot),
-            Note::Placeholder => self.vault.erase(slot),
-            Note::Decree(decree) => self.recover_decree(*decree, slot, false),
-            Note::Published(decree) => self.recover_decree(*decree, slot, true),
-            Note::Generation(generation) => self.recover_generation(generation, slot),
-            Note::RevokedKeys(page) => self.recover_revoked_keys(page, slot),
-            Note::RevocationPage(page) => self.recover_page(*page, slot),
-            Note::Dropped(dropped) => self.decrees.quarantine.recover_dropped(dropped, slot, &mut self.vault),
-            Note::TurnedAway(sources) => self.decrees.quarantine.recover_turned_away(sources, slot, &mut self.vault),
+            Note::FlightPlan(plan) => self.itinerary.follow_plan(&mut self.common, &plan, slot),
+            Note::Carried { serial, notice } => self.relay.recover_notice(&mut self.common, serial, &notice, slot),
+            Note::Placeholder => self.common.vault.erase(slot),
+            Note::Decree(decree) => self.registrar().recover_decree(*decree, slot, false),
+            Note::Published(decree) => self.registrar().recover_decree(*decree, slot, true),
+            Note::Generation(generation) => self.registrar().recover_generation(generation, slot),
+            Note::RevokedKeys(page) => self.registrar().recover_revoked_keys(page, slot),
+            Note::RevocationPage(page) => self.registrar().recover_page(*page, slot),
+            Note::Dropped(dropped) => {
+                self.parts.decrees.quarantine.recover_dropped(dropped, slot, &mut self.common.vault)
+            }
+            Note::TurnedAway(sources) => {
+                self.parts.decrees.quarantine.recover_turned_away(sources, slot, &mut self.common.vault)
+            }
             note => unreachable!("{note:?} belongs to no part"),
         }
         Ok(())

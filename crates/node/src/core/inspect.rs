@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
-use crate::Node;
-use crate::api::{Reply, RequestId};
-use crate::core::{Core, Effect};
+use super::Core;
 use crate::flow::{Flow, Held};
 use crate::handles::OutboxRoom;
 use crate::outbox::{Ending, Fate};
@@ -19,17 +17,6 @@ const PROMISED: Duration = Duration::from_secs(30);
 const REFUSAL_STANDS_FOR: Duration = Duration::from_secs(120);
 const BLOCKERS_SPELT_OUT: usize = 8;
 
-impl Node {
-    /// What the latest request will be told once the disk has synced. Nothing of that has left, or would outlast a crash.
-    pub fn pending_reply(&self, request: RequestId) -> Option<&Reply> {
-        let last = self.core.effects.iter().rev().find_map(|(_, effect)| match effect {
-            Effect::Reply(id, reply) => Some((*id, reply)),
-            _ => None,
-        });
-        last.filter(|(id, _)| *id == request).map(|(_, reply)| reply)
-    }
-}
-
 impl Core {
     pub fn holdings(&self) -> Vec<Holding> {
         let holding = |id: FlowId, flow: &Flow| Holding {
@@ -38,44 +25,49 @@ impl Core {
             owed: flow.owed(),
             copies: flow.held().without(flow.relay.no_share()),
         };
-        self.flows.iter().filter(|(_, flow)| !flow.held().is_empty()).map(|(&id, flow)| holding(id, flow)).collect()
+        self.common
+            .flows
+            .iter()
+            .filter(|(_, flow)| !flow.held().is_empty())
+            .map(|(&id, flow)| holding(id, flow))
+            .collect()
     }
 
     pub fn status(&self) -> Status {
-        let (now, store) = (self.now(), self.vault.store());
+        let (now, store) = (self.common.now(), self.common.vault.store());
         let mut owed: Vec<Backlog> = Class::ALL.iter().map(|&class| Backlog { class, messages: 0, bytes: 0 }).collect();
         let (mut oldest_ms, mut on_one_disk, mut tasks_behind_a_gap, mut over_capacity) = (None, 0, 0, false);
-        for (_, task) in self.inbox.stalled(&self.flows, &self.clock).values().flatten() {
-            tasks_behind_a_gap += u64::from(task.is_in_time(Class::Task, &self.clock));
+        for (_, task) in self.parts.inbox.stalled(&self.common.flows, &self.common.clock).values().flatten() {
+            tasks_behind_a_gap += u64::from(task.is_in_time(Class::Task, &self.common.clock));
         }
         let mut seals_refused_by = BTreeSet::new();
-        for (&id, flow) in &self.flows {
+        for (&id, flow) in &self.common.flows {
             let pieces = flow.owed();
-            let age_of_first = |pieces: &Ranges| flow.among(pieces).next().map(|held| self.clock.age(held.stamp).least);
+            let age_of_first =
+                |pieces: &Ranges| flow.among(pieces).next().map(|held| self.common.clock.age(held.stamp).least);
             owed[id.class as usize].messages += messages_in(flow, &pieces);
             owed[id.class as usize].bytes += flow.bytes_of(&pieces);
             oldest_ms = oldest_ms.max(age_of_first(&pieces));
-            if id.destination == self.me {
-                let cleared = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt()));
+            if id.destination == self.common.me {
+                let cleared = self.parts.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt()));
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
                 // One that may be stale is withheld for its own age, and not for another task.
-                let is_behind = |task: &&Held| id.class == Class::Task && task.is_in_time(id.class, &self.clock);
+                let is_behind = |task: &&Held| id.class == Class::Task && task.is_in_time(id.class, &self.common.clock);
                 tasks_behind_a_gap += flow.whole_messages(&waiting).filter(is_behind).count() as u64;
                 continue;
             }
-            if id.source == self.me && id.class != Class::Control {
+            if id.source == self.common.me && id.class != Class::Control {
                 on_one_disk += messages_in(flow, &flow.on_one_disk());
             }
             if !pieces.is_empty() && flow.relay.seals_refused_at().is_some_and(|at| now - at < REFUSAL_STANDS_FOR) {
-                seals_refused_by.extend((id.source == self.me).then_some(id.destination));
+                seals_refused_by.extend((id.source == self.common.me).then_some(id.destination));
                 continue;
             }
-            let is_long_live =
-                self.relay.reachable_since.get(&id.destination).is_some_and(|&since| now - since > PROMISED);
+            let is_long_live = self.relay.reachable_since(id.destination).is_some_and(|since| now - since > PROMISED);
             let has_waited = age_of_first(&flow.active()).is_some_and(|ms| Duration::from_millis(ms) > PROMISED);
             over_capacity |= is_long_live && has_waited && id.class != Class::Bulk;
         }
-        let neighbours = self.neighbours.values().map(|neighbour| NeighbourStatus {
+        let neighbours = self.common.neighbours.values().map(|neighbour| NeighbourStatus {
             link: Default::default(),
             node: neighbour.node,
             role: neighbour.role,
@@ -88,75 +80,85 @@ impl Core {
                 .map(|it| it.wall_ms as f64 / 1000.0 + (now - it.heard_at).as_secs_f64()),
         });
         Status {
-            node: self.me,
-            role: self.role,
-            fleet: self.keyring.fleet_name(),
-            uptime_s: self.clock.uptime().as_secs_f64(),
+            node: self.common.me,
+            role: self.common.role,
+            fleet: self.common.keyring.fleet_name(),
+            uptime_s: self.common.clock.uptime().as_secs_f64(),
             store_capacity_bytes: store.capacity_bytes(),
             store_free_bytes: store.free_bytes(),
-            store_use: self.room().store_use(self.decrees.quarantine.bytes()),
+            store_use: self.room().store_use(self.parts.decrees.quarantine.bytes()),
             damaged_records: store.damaged_records(),
             owed,
             oldest_owed_s: oldest_ms.map(|ms| ms as f64 / 1000.0),
             on_one_disk,
-            in_doubt: self.inbox.in_doubt(self.me, &self.flows).count() as u64,
-            quarantined: self.decrees.quarantine.messages(),
-            quarantine_turned_away: self.decrees.quarantine.turned_away(),
+            in_doubt: self.parts.inbox.in_doubt(self.common.me, &self.common.flows).count() as u64,
+            quarantined: self.parts.decrees.quarantine.messages(),
+            quarantine_turned_away: self.parts.decrees.quarantine.turned_away(),
             tasks_behind_a_gap,
-            blocking_tasks: self.outbox.blocking_tasks(self.me),
-            inbox_unread: self.inbox.log().unread(),
-            inbox_before_a_task: (self.inbox.log().unacknowledged())
+            blocking_tasks: self.parts.outbox.blocking_tasks(self.common.me),
+            inbox_unread: self.parts.inbox.log().unread(),
+            inbox_before_a_task: (self.parts.inbox.log().unacknowledged())
                 .take_while(|(stored, _)| stored.batch.flow.class != Class::Task)
                 .map(|(_, items)| items.end - items.start)
                 .sum(),
-            reports_unread: self.outbox.reports().unread(),
-            inbox_owner: self.inbox.log().ownership.name().map(Into::into),
-            reports_owner: self.outbox.reports().ownership.name().map(Into::into),
+            reports_unread: self.parts.outbox.reports().unread(),
+            inbox_owner: self.parts.inbox.log().ownership.name().map(Into::into),
+            reports_owner: self.parts.outbox.reports().ownership.name().map(Into::into),
             over_capacity,
-            unannounced: self.inbox.unannounced.recent(now).filter(|&node| !self.keyring.knows(node)).collect(),
+            unannounced: self
+                .parts
+                .inbox
+                .unannounced
+                .recent(now)
+                .filter(|&node| !self.common.keyring.knows(node))
+                .collect(),
             seals_refused_by: seals_refused_by.into_iter().collect(),
-            time_is_guessed: self.clock.is_guessing(),
-            reachable_posts: self.router.reachable_posts().collect(),
+            time_is_guessed: self.common.clock.is_guessing(),
+            reachable_posts: self.common.router.reachable_posts().collect(),
             neighbours: neighbours.collect(),
             radios: Vec::new(),
             in_earshot: 0,
             strangers: Vec::new(),
-            counters: self.counters.clone(),
-            faults: self.vault.hang(now).into_iter().collect(),
+            counters: self.common.counters.clone(),
+            faults: self.common.vault.hang(now).into_iter().collect(),
         }
     }
 
     pub fn trace(&self, id: MessageId) -> Trace {
-        let flow = self.flows.get(&id.flow);
+        let flow = self.common.flows.get(&id.flow);
         let held = flow.and_then(|flow| flow.get(id.seq));
-        let fate = self.outbox.fate(id, &self.flows);
+        let fate = self.parts.outbox.fate(id, &self.common.flows);
         let awaited = if let Fate::Awaited(awaited) = &fate { Some(awaited) } else { None };
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
         let pieces = held.map_or(id.seq..id.seq + 1, Held::onward);
         let exchanges = flow.iter().flat_map(|flow| flow.relay.exchanges());
         // A source speaks only of the copies that it can count on.
-        let copies = |one: &Exchange| if id.flow.source == self.me { one.promised() } else { one.has.clone() };
+        let copies = |one: &Exchange| if id.flow.source == self.common.me { one.promised() } else { one.has.clone() };
         let present =
             exchanges.filter(|exchange| copies(exchange).covers(pieces.clone())).map(|exchange| exchange.peer);
         let absences = flow.iter().flat_map(|flow| flow.relay.absences());
         let absent = absences.filter(|absence| absence.pieces.covers(pieces.clone())).map(|absence| absence.peer);
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
             Some(flow) => self.state_of_held(id, flow),
-            None if self.decrees.quarantine.has(id) => {
+            None if self.parts.decrees.quarantine.has(id) => {
                 (State::Arrived, Some("someone to take it from the quarantine, since its key is revoked".into()))
             }
             None => {
-                let ledger =
-                    self.inbox.ledgers().get(&id.flow).map(|ledger| Fate::Ended(Ending::of(id.seq, &ledger.tally)));
+                let ledger = self
+                    .parts
+                    .inbox
+                    .ledgers()
+                    .get(&id.flow)
+                    .map(|ledger| Fate::Ended(Ending::of(id.seq, &ledger.tally)));
                 let state = ledger.as_ref().unwrap_or(&fate).state().unwrap_or(State::Unknown);
                 (state, (state == State::Overdue).then(|| "its destination to say how it ended".into()))
             }
         };
-        let age_s = stamp.map(|stamp| self.clock.age(stamp).least as f64 / 1000.0);
-        let is_own_task = id.flow.source == self.me && id.flow.class == Class::Task;
+        let age_s = stamp.map(|stamp| self.common.clock.age(stamp).least as f64 / 1000.0);
+        let is_own_task = id.flow.source == self.common.me && id.flow.class == Class::Task;
         let is_open = is_own_task && held.is_some() && state != State::InDoubt;
-        let blocked_by = if is_open { self.outbox.blocking(id) } else { Vec::new() };
-        let is_blocker = is_own_task && self.outbox.as_blocker(id).is_some();
+        let blocked_by = if is_open { self.parts.outbox.blocking(id) } else { Vec::new() };
+        let is_blocker = is_own_task && self.parts.outbox.as_blocker(id).is_some();
         let waiting_for = match waiting_for {
             _ if !blocked_by.is_empty() && !is_blocker => Some(describe_blockers(&blocked_by)),
             reason if is_blocker => {
@@ -178,9 +180,9 @@ impl Core {
     fn state_of_held(&self, id: MessageId, flow: &Flow) -> (State, Option<String>) {
         let (seq, destination) = (id.seq, id.flow.destination);
         if flow.in_doubt().contains(seq) {
-            let reason = match self.inbox.ledgers().get(&id.flow) {
+            let reason = match self.parts.inbox.ledgers().get(&id.flow) {
                 // Only the destination knows whether its application has settled it.
-                _ if destination != self.me => format!("node {destination}, where `trace` says why"),
+                _ if destination != self.common.me => format!("node {destination}, where `trace` says why"),
                 Some(ledger) if ledger.lacked.contains(seq) => {
                     format!("its turn and the word of node {}, or else a cancellation", id.flow.source)
                 }
@@ -188,27 +190,27 @@ impl Core {
             };
             return (State::InDoubt, Some(reason));
         }
-        if let Some(held) = flow.get(seq).filter(|held| !held.is_in_time(id.flow.class, &self.clock)) {
-            let reason = match self.clock.is_unsure_of(held.stamp) {
+        if let Some(held) = flow.get(seq).filter(|held| !held.is_in_time(id.flow.class, &self.common.clock)) {
+            let reason = match self.common.clock.is_unsure_of(held.stamp) {
                 true => "a clock that agrees on how long this node was off",
                 false => "proof that its lifetime is over",
             };
             let state = match flow.source.overdue().contains(seq) {
                 true => State::Overdue,
-                false if destination == self.me => State::Arrived,
+                false if destination == self.common.me => State::Arrived,
                 false => State::Accepted,
             };
             return (state, Some(format!("{reason}; it is withheld, since it may be stale")));
         }
-        if destination == self.me {
+        if destination == self.common.me {
             let is_whole = flow.get(seq).is_some_and(|held| flow.held().covers(held.onward()));
-            let stalled = self.inbox.stalled(&self.flows, &self.clock);
+            let stalled = self.parts.inbox.stalled(&self.common.flows, &self.common.clock);
             let is_stalled = stalled.values().flatten().any(|(flow, task)| (*flow, task.seq) == (id.flow, seq));
-            let reason = match self.inbox.ledgers().get(&id.flow) {
+            let reason = match self.parts.inbox.ledgers().get(&id.flow) {
                 _ if is_stalled => "an earlier task from the same issuer, which may be stale",
                 Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
                 _ if !is_whole => "the rest of its pieces",
-                _ if !self.inbox.log().is_open() => "the application's first read since this node started",
+                _ if !self.parts.inbox.log().is_open() => "the application's first read since this node started",
                 _ if id.flow.class == Class::Task => "an earlier task from the same issuer, or that issuer's word",
                 _ => "a neighbour to confirm the time",
             };
@@ -216,7 +218,7 @@ impl Core {
         }
         let pieces = flow.get(seq).map_or(seq..seq + 1, Held::onward);
         let successor = flow.relay.exchanges().iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
-        let reason = match (successor, self.router.route(destination)) {
+        let reason = match (successor, self.common.router.route(destination)) {
             (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to node {destination}, or a carrier"),

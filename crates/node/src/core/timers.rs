@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 
-use crate::core::{Core, flows_to};
+use super::Core;
 
 pub const CHORES_EVERY: Duration = Duration::from_secs(30);
 
@@ -46,48 +46,47 @@ impl Timer {
 
     fn due_at(self, core: &Core) -> Option<Instant> {
         match self {
-            Self::Flows => core.alarms.first().map(|&(at, _)| at),
-            Self::Router => core.router.deadline(),
+            Self::Flows => core.relay.next_alarm(),
+            Self::Router => core.common.router.deadline(),
             Self::Relay => core.relay.deadline(),
-            Self::Notices => core.notices_due_at(),
-            Self::Outbox => core.outbox.poll_deadline(&core.vault),
-            Self::Inbox => core.inbox.log().deadline(&core.vault),
-            Self::Calendar => core.inbox.lost_at().map(|_| core.clock.save_due_at()),
+            Self::Notices => core.relay.notices_due_at(),
+            Self::Outbox => core.parts.outbox.poll_deadline(&core.common.vault),
+            Self::Inbox => core.parts.inbox.log().deadline(&core.common.vault),
+            Self::Calendar => core.parts.inbox.lost_at().map(|_| core.common.clock.save_due_at()),
             Self::Chores => Some(core.chores_at),
-            Self::Commit => core.vault.deadline(),
+            Self::Commit => core.common.vault.deadline(),
         }
     }
 
     fn fire(self, core: &mut Core, now: Instant) {
         match self {
-            Self::Flows => {
-                while let Some(&(_, id)) = core.alarms.first().filter(|(at, _)| *at <= now) {
-                    core.alarms.pop_first();
-                    core.flow_mut(id).relay.handle_alarm();
-                }
-            }
+            Self::Flows => core.relay.handle_alarms(&mut core.common),
             Self::Router => {
-                let wanted: BTreeSet<NodeId> =
-                    core.router.sought(now).filter(|&node| wants_route(core, node)).collect();
-                core.router.handle_timeout(now, |destination| wanted.contains(&destination));
+                let is_wanted =
+                    |&node: &NodeId| core.parts.outbox.seeks(node, now) || core.relay.wants_route(&core.common, node);
+                let wanted: BTreeSet<NodeId> = core.common.router.sought(now).filter(is_wanted).collect();
+                core.common.router.handle_timeout(now, |destination| wanted.contains(&destination));
             }
-            Self::Relay => core.handle_relay_timeout(),
-            Self::Notices => core.save_notices(),
+            Self::Relay => core.relaying().handle_timeout(),
+            Self::Notices => core.relay.save_notices(&mut core.common, &core.parts),
             Self::Outbox => core.source().handle_timeout(),
             Self::Inbox => core.destination().handle_timeout(),
             Self::Calendar => {
-                core.clock.handle_save_due();
-                core.save_calendar();
+                core.common.clock.handle_save_due();
+                core.common.save_calendar();
             }
             Self::Chores => {
                 core.chores_at = now + CHORES_EVERY;
-                core.save_calendar();
+                core.common.save_calendar();
                 core.source().do_chores();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
-                core.clearing().trim_retained();
-                core.confirm_decrees();
-                core.do_relay_chores();
+                core.parts.clearing(&mut core.common).trim_retained();
+                core.registrar().confirm_decrees();
+                core.relaying().refresh_hellos();
+                core.relaying().holder().adopt_orphans();
+                core.destination().review_stranded();
+                core.relaying().do_chores();
             }
             Self::Commit => {}
         }
@@ -95,23 +94,20 @@ impl Timer {
 }
 
 pub fn poll_deadline(core: &Core) -> Option<Instant> {
-    let replies_due = (!core.replies.is_empty()).then(|| core.now());
-    Timer::ALL.into_iter().filter_map(|timer| timer.due_at(core)).chain(replies_due).min()
+    let replies_due = (!core.common.replies.is_empty()).then(|| core.common.now());
+    Timer::ALL
+        .into_iter()
+        .filter_map(|timer| timer.due_at(core))
+        .chain(replies_due)
+        .chain(core.relay.ties_due_at())
+        .min()
 }
 
 pub fn handle_timeout(core: &mut Core) {
-    let now = core.now();
+    let now = core.common.now();
     for timer in Timer::ALL {
         if timer.due_at(core).is_some_and(|at| at <= now) {
             timer.fire(core, now);
         }
     }
-}
-
-fn wants_route(core: &Core, destination: NodeId) -> bool {
-    core.outbox.seeks(destination, core.now())
-        || core.flows.range(flows_to(destination)).any(|(&id, flow)| {
-            let awaits_word = !(flow.in_doubt().is_empty() && flow.relay.at_destination().is_empty());
-            !flow.active().is_empty() || awaits_word || core.doubts_route(id, flow)
-        })
 }

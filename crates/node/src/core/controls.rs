@@ -5,9 +5,11 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Role};
 use embermesh_wire::control::Control;
 
+use super::Core;
 use crate::api::{Outcome, Refusal, Report, TaskResult};
 use crate::clock::Stamp;
-use crate::core::{Core, STALL, every_epoch_of};
+use crate::flow::every_epoch_of;
+use crate::io::STALL;
 use crate::outbox::Awaited;
 use crate::wire::{MOST_RANGES, SharedNotice};
 
@@ -15,10 +17,13 @@ const CHASED_FOR: Duration = Duration::from_secs(1500);
 
 impl Core {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult, says_served: bool) -> Result<(), Refusal> {
-        if task.flow.destination != self.me || task.flow.class != Class::Task || task.flow.source == self.me {
+        if task.flow.destination != self.common.me
+            || task.flow.class != Class::Task
+            || task.flow.source == self.common.me
+        {
             return Err(Refusal::UnknownMessage);
         }
-        self.inbox.check_served(task, says_served, &self.flows)?;
+        self.parts.inbox.check_served(task, says_served, &self.common.flows)?;
         self.source().send_result(task, result)
     }
 
@@ -27,7 +32,7 @@ impl Core {
         let mut done = true;
         for first in self.destination().poll_controls(id) {
             let message = MessageId { flow: id, seq: first.seq };
-            if self.outbox.leaves_unanswered(message) {
+            if self.parts.outbox.leaves_unanswered(message) {
                 continue;
             }
             let Some((body, _)) = self.destination().read_pieces(id, first.onward()) else { continue };
@@ -39,24 +44,27 @@ impl Core {
             let is_obeyed = self.destination().permit_to_amend(id, 32).is_ok()
                 && self.obey_control(message, &body, sent)
                 && self.destination().handle_obeyed(id, &first).is_ok();
-            done &= is_obeyed || self.outbox.leaves_unanswered(message);
+            done &= is_obeyed || self.parts.outbox.leaves_unanswered(message);
         }
-        (!done).then(|| self.now() + STALL)
+        (!done).then(|| self.common.now() + STALL)
     }
 
     /// Takes in the answer to a question. Returns whether there was room to report it.
     pub fn hear_outcomes(&mut self, notice: SharedNotice) -> bool {
         let id = notice.0.flow;
         // Other hubs may have copies of a cancelled task, and no holder is left to pass them its notice.
-        let left =
-            |one: &Awaited| Duration::from_millis(one.lifetime_ms.into()).checked_sub(self.clock.least_age(one.stamp));
-        let cancelled = self.outbox.awaited_in(id).filter(|one| notice.0.tally.is_closed(one.id.seq)).filter_map(left);
-        let chase_for = cancelled.max().filter(|_| id.class == Class::Task && self.role != Role::Sensor);
+        let left = |one: &Awaited| {
+            Duration::from_millis(one.lifetime_ms.into()).checked_sub(self.common.clock.least_age(one.stamp))
+        };
+        let cancelled =
+            self.parts.outbox.awaited_in(id).filter(|one| notice.0.tally.is_closed(one.id.seq)).filter_map(left);
+        let chase_for = cancelled.max().filter(|_| id.class == Class::Task && self.common.role != Role::Sensor);
         let is_reported = self.source().reporter().conclude(id, &notice.0.tally).is_ok();
         if is_reported {
             let settles_any = notice.0.tally.most_ranges() > 0;
             self.source().unname(id, &notice.0.tally.arrived());
-            self.hear_notice(self.me, notice, chase_for.map(|left| left.min(CHASED_FOR)));
+            let me = self.common.me;
+            self.relaying().herald().hear_notice(me, notice, chase_for.map(|left| left.min(CHASED_FOR)));
             self.source().note_answered(id, settles_any);
         }
         is_reported
@@ -68,49 +76,54 @@ impl Core {
         let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
         match Control::read(body) {
             Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
-                if between(&flow, sender, self.me) =>
+                if between(&flow, sender, self.common.me) =>
             {
                 self.destination().close(flow, &spans, sent).is_ok()
             }
-            Ok(Control::Floor { flow, floor, known }) if between(&flow, sender, self.me) => {
+            Ok(Control::Floor { flow, floor, known }) if between(&flow, sender, self.common.me) => {
                 self.destination().hear_floor(flow, floor, &known.0.unwrap_or_default()).is_ok()
             }
-            Ok(Control::Vouch { query, can_wait }) if between(&query.flow, self.me, sender) => {
+            Ok(Control::Vouch { query, can_wait }) if between(&query.flow, self.common.me, sender) => {
                 self.source().vouch(query, can_wait.0 == Some(true), sent)
             }
             Ok(Control::HeldUp(holdup)) => {
                 self.source().hear_holdup(message, holdup);
                 // The witnesses may have been out of reach when they were last asked.
-                let tasks = FlowId { destination: sender, source: self.me, class: Class::Task, epoch: self.epoch };
-                if self.flows.range(every_epoch_of(tasks)).any(|(_, flow)| !flow.too_old.is_empty()) {
+                let tasks = FlowId {
+                    destination: sender,
+                    source: self.common.me,
+                    class: Class::Task,
+                    epoch: self.common.epoch,
+                };
+                if self.common.flows.range(every_epoch_of(tasks)).any(|(_, flow)| !flow.too_old.is_empty()) {
                     self.ask_witnesses();
                 }
                 true
             }
             Ok(Control::AskTime) => {
-                let runs = self.clock.all_runs();
+                let runs = self.common.clock.all_runs();
                 self.source().send_control(sender, &Control::Time(runs)).is_ok()
             }
             Ok(Control::Time(runs)) => {
-                self.clock.hear_witness(sender, &runs);
+                self.common.clock.hear_witness(sender, &runs);
                 true
             }
-            Ok(Control::Outcomes(notice)) if between(&notice.0.flow, sender, self.me) => {
+            Ok(Control::Outcomes(notice)) if between(&notice.0.flow, sender, self.common.me) => {
                 self.destination().hear_former_self(&notice);
                 true
             }
-            Ok(Control::Vouched { query, voucher, hindsight }) if between(&query.flow, sender, self.me) => {
+            Ok(Control::Vouched { query, voucher, hindsight }) if between(&query.flow, sender, self.common.me) => {
                 self.destination().hear_voucher(message.flow.epoch, query, voucher, hindsight.0.unwrap_or_default());
                 true
             }
             Err(_) if Control::is_retired(body) => true,
             // The notice goes on to the mirrors, so it must fit in a record.
             Ok(Control::Outcomes(notice))
-                if between(&notice.0.flow, self.me, sender) && notice.0.most_ranges() <= MOST_RANGES =>
+                if between(&notice.0.flow, self.common.me, sender) && notice.0.most_ranges() <= MOST_RANGES =>
             {
                 self.hear_outcomes(notice)
             }
-            Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
+            Ok(Control::Finished { task, result }) if between(&task.flow, self.common.me, sender) => {
                 self.source().reporter().report(vec![Report { id: task, outcome: Outcome::Finished(result) }]).is_ok()
             }
             Ok(Control::Lodge(lodged)) => {
@@ -119,11 +132,11 @@ impl Core {
             }
             Ok(Control::Returned(lodged)) => self.source().hear_own_reports(message, lodged),
             Ok(Control::Plan(visits)) => {
-                self.hear_plan(sender, visits, sent);
+                self.itinerary.hear_plan(&mut self.common, sender, visits, sent);
                 true
             }
             _ => {
-                self.counters.rejected += 1;
+                self.common.counters.rejected += 1;
                 true
             }
         }

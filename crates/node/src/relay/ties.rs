@@ -9,7 +9,10 @@ use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_link::{Heard, Lane, Link};
 use embermesh_routing::company::{self, Banner, Candidate, Company, Rank, Situation};
 
-use crate::core::{Core, flows_to};
+use super::view::View;
+use super::ways::Ways;
+use crate::common::Common;
+use crate::flow::flows_to;
 use crate::wire::Record;
 
 /// A review looks at everybody in earshot, so each is followed by a rest that grows with their number.
@@ -26,6 +29,8 @@ const IDLE_CHECK_EVERY: Duration = Duration::from_secs(25);
 #[derive(Default)]
 pub struct Ties {
     company: Company,
+    /// The highest-ranking of this node and those that it has met.
+    leader: Option<Rank>,
     review_at: Option<Instant>,
     rests_until: Instant,
     idle_check_at: Instant,
@@ -37,94 +42,96 @@ impl Ties {
     }
 
     /// `has_changed` says that something has happened which might give a use for a meeting. Returns whether it called the link.
-    pub fn follow(&mut self, has_changed: bool, link: &mut Link, core: &mut Core) -> bool {
-        let now = core.now();
+    pub fn follow(&mut self, has_changed: bool, link: &mut Link, common: &mut Common, ways: &mut Ways) -> bool {
+        let now = common.now();
         let has_changed = link.take_news() || has_changed;
         let is_due = self.idle_check_at <= now;
-        if is_due || has_changed && (link.hears_a_crowd() || !core.relay.called.is_empty()) {
+        if is_due || has_changed && (link.hears_a_crowd() || !ways.called.is_empty()) {
             now.max(self.rests_until).bring_forward(&mut self.review_at);
         }
         if self.review_at.take_if(|at| *at <= now).is_none() {
             return false;
         }
-        self.review(link, core);
+        self.review(link, common, ways);
         if is_due {
             self.idle_check_at = now + IDLE_CHECK_EVERY;
-            close_idle(link, core);
+            close_idle(link, common);
         }
         true
     }
 
-    fn review(&mut self, link: &mut Link, core: &mut Core) {
-        let now = core.now();
-        let contenders = link.contenders();
-        core.neighbours.values_mut().for_each(|neighbour| neighbour.contenders = contenders);
-        let mut candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(link, core, heard)).collect();
-        self.company.drop_stale_offers(now, &core.router, &mut candidates);
-        let round = candidates.iter().map(|one| one.round).max().filter(|_| link.hears_a_crowd());
-        core.router.set_crowd_round(round.unwrap_or_default());
-        let holds_for = |destination| {
-            destination != core.me && core.flows.range(flows_to(destination)).any(|(_, flow)| !flow.active().is_empty())
+    /// What this node's beacons say to a crowd.
+    pub fn banner(&self, common: &mut Common) -> Vec<u8> {
+        let (now, leader) = (common.now(), self.leader.unwrap_or(own_rank(common)));
+        let waits = || {
+            if common.role == Role::Sensor { Vec::new() } else { common.scheme.profile(Role::Sensor, now).prospects }
         };
-        let me = own_rank(core);
+        Banner::new(&common.router, leader, waits).to_bytes()
+    }
+
+    fn review(&mut self, link: &mut Link, common: &mut Common, ways: &mut Ways) {
+        let now = common.now();
+        let contenders = link.contenders();
+        common.neighbours.values_mut().for_each(|neighbour| neighbour.contenders = contenders);
+        let mut candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(link, common, heard)).collect();
+        self.company.drop_stale_offers(now, &common.router, &mut candidates);
+        let round = candidates.iter().map(|one| one.round).max().filter(|_| link.hears_a_crowd());
+        common.router.set_crowd_round(round.unwrap_or_default());
+        let holds_for = |destination| {
+            destination != common.me
+                && common.flows.range(flows_to(destination)).any(|(_, flow)| !flow.active().is_empty())
+        };
+        let me = own_rank(common);
         let leader = company::leader(me, &candidates);
         if link.hears_a_crowd() {
             self.company.review(&Situation {
                 now,
                 me,
-                router: &core.router,
-                scheme: &*core.scheme,
+                router: &common.router,
+                scheme: &*common.scheme,
                 leader,
                 candidates: &candidates,
                 holds_for: &holds_for,
-                lacks_mirror: core.lacks_mirror(),
+                lacks_mirror: View::new(common, ways).lacks_mirror(),
             });
         } else {
             self.company = Company::default();
         }
         let carriers: BTreeSet<_> = candidates.iter().filter(|one| one.role.is_carrier()).map(|one| one.node).collect();
-        core.scheme.count_carriers(carriers.len());
-        for one in candidates.iter().filter(|one| [core.role, one.role] == [Role::Sensor; 2]) {
+        common.scheme.count_carriers(carriers.len());
+        for one in candidates.iter().filter(|one| [common.role, one.role] == [Role::Sensor; 2]) {
             // A sensor that can be reached already is on this island, however late it is heard or met.
-            if link.hears_a_crowd() && !one.is_met && core.router.route(one.node).is_some() {
+            if link.hears_a_crowd() && !one.is_met && common.router.route(one.node).is_some() {
                 link.take_for_resident(one.node);
             }
         }
-        core.relay.leader = Some(leader);
+        self.leader = Some(leader);
         self.rests_until = now + REST_FOR_EACH * candidates.len() as u32;
         self.review_at = self.company.deadline();
 
         let wanted = self.company.wanted();
-        core.relay.called.extract_if(.., |peer, _| !wanted.contains(peer)).for_each(|(peer, _)| link.want(peer, false));
+        ways.called.extract_if(.., |peer, _| !wanted.contains(peer)).for_each(|(peer, _)| link.want(peer, false));
         for &peer in &wanted {
             let round = || candidates.iter().find(|one| one.node == peer).map_or(Duration::ZERO, |one| one.round);
-            core.relay.called.entry(peer).or_insert_with(|| now + MET_WITHIN.min(round() * MET_WITHIN_ROUNDS));
+            ways.called.entry(peer).or_insert_with(|| now + MET_WITHIN.min(round() * MET_WITHIN_ROUNDS));
             link.want(peer, true);
         }
         let unasked = link.earshot().filter(|heard| heard.is_met_unasked).map(|heard| heard.peer);
         for peer in unasked.chain(wanted) {
-            if let Some(neighbour) = core.neighbours.get_mut(&peer) {
+            if let Some(neighbour) = common.neighbours.get_mut(&peer) {
                 neighbour.used_at = now;
-                say_whether_needed(core, peer, true);
+                say_whether_needed(common, peer, true);
             }
         }
     }
 }
 
-/// What this node's beacons say to a crowd.
-pub fn banner(core: &mut Core) -> Vec<u8> {
-    let (now, leader) = (core.now(), core.relay.leader.unwrap_or(own_rank(core)));
-    let waits =
-        || if core.role == Role::Sensor { Vec::new() } else { core.scheme.profile(Role::Sensor, now).prospects };
-    Banner::new(&core.router, leader, waits).to_bytes()
+fn own_rank(common: &Common) -> Rank {
+    Rank { role: common.role, is_followed: common.neighbours.len() > company::FOLLOWING, node: common.me }
 }
 
-fn own_rank(core: &Core) -> Rank {
-    Rank { role: core.role, is_followed: core.neighbours.len() > company::FOLLOWING, node: core.me }
-}
-
-fn candidate(link: &Link, core: &Core, heard: Heard) -> Option<Candidate> {
-    let is_met = core.neighbours.contains_key(&heard.peer);
+fn candidate(link: &Link, common: &Common, heard: Heard) -> Option<Candidate> {
+    let is_met = common.neighbours.contains_key(&heard.peer);
     (is_met || heard.is_fresh).then(|| Candidate {
         node: heard.peer,
         role: heard.role,
@@ -137,29 +144,32 @@ fn candidate(link: &Link, core: &Core, heard: Heard) -> Option<Candidate> {
     })
 }
 
-fn close_idle(link: &mut Link, core: &mut Core) {
-    let now = core.now();
+fn close_idle(link: &mut Link, common: &mut Common) {
+    let now = common.now();
     // Hubs in a gathering would go on trading summaries.
-    let has_too_many = core.neighbours.len() > MOST_KEPT_IDLE || core.scheme.is_gathered();
+    let has_too_many = common.neighbours.len() > MOST_KEPT_IDLE || common.scheme.is_gathered();
     let idle =
-        core.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR && (has_too_many || !one.needs_meeting));
+        common.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR && (has_too_many || !one.needs_meeting));
     for peer in idle.map(|one| one.node).collect::<Vec<_>>() {
-        let is_relied_on = core
+        let is_relied_on = common
             .flows
             .values()
             .filter_map(|flow| flow.exchange(peer))
             .any(|one| one.watched || !(one.mirrors.is_empty() && one.succeeds.is_empty()));
-        if is_relied_on || core.neighbours[&peer].needs_meeting {
-            say_whether_needed(core, peer, is_relied_on);
+        if is_relied_on || common.neighbours[&peer].needs_meeting {
+            say_whether_needed(common, peer, is_relied_on);
         } else {
             link.close(peer);
         }
     }
 }
 
-fn say_whether_needed(core: &mut Core, peer: NodeId, is_needed: bool) {
-    if core.neighbours.get_mut(&peer).is_some_and(|one| std::mem::replace(&mut one.told_needed, is_needed) != is_needed)
+fn say_whether_needed(common: &mut Common, peer: NodeId, is_needed: bool) {
+    if common
+        .neighbours
+        .get_mut(&peer)
+        .is_some_and(|one| std::mem::replace(&mut one.told_needed, is_needed) != is_needed)
     {
-        core.tell(peer, Lane::Normal, Record::Needed(is_needed));
+        common.tell(peer, Lane::Normal, Record::Needed(is_needed));
     }
 }

@@ -11,8 +11,10 @@ use embermesh_bundle::{FlowId, Instant, NodeId, Role};
 use embermesh_routing::company::link_cost;
 use embermesh_routing::{Encounter, Hop, LATE};
 
-use crate::core::Core;
+use super::Ways;
+use crate::common::Common;
 use crate::neighbour::Neighbour;
+use crate::relay::view::View;
 
 /// News that is heard this soon after a carrier has gone probably came with it.
 const NEWS_SPREADS_WITHIN: Duration = Duration::from_secs(120);
@@ -31,7 +33,7 @@ const FAR_HOPS: u32 = 16;
 
 /// What a node has seen of the ways out of its island.
 #[derive(Default)]
-pub(super) struct Surroundings {
+pub(super) struct Environs {
     carriers: Carriers,
     /// Those that are in reach, and when the last of them came.
     nearby: Vec<NodeId>,
@@ -45,7 +47,7 @@ pub(super) struct Surroundings {
 }
 
 /// The terms on which a neighbour gets spare copies, with or without a share.
-pub(super) struct LastResort {
+pub struct LastResort {
     pub from: Instant,
     pub min_age: Duration,
 }
@@ -69,10 +71,11 @@ impl Carriers {
     }
 }
 
-impl Core {
-    pub(super) fn review_surroundings(&mut self) {
-        let (now, around) = (self.now(), &mut self.relay.surroundings);
-        let nearby: Vec<_> = self.router.hubs().map(|(hub, _)| hub).filter(|&hub| !self.keyring.is_post(hub)).collect();
+impl Ways {
+    pub fn review_environs(&mut self, common: &mut Common) {
+        let (now, around) = (common.now(), &mut self.environs);
+        let nearby: Vec<_> =
+            common.router.hubs().map(|(hub, _)| hub).filter(|&hub| !common.keyring.is_post(hub)).collect();
         if nearby.iter().any(|carrier| !around.nearby.contains(carrier)) {
             around.carrier_came_at = now;
         }
@@ -83,48 +86,51 @@ impl Core {
             around.carriers = Carriers::LeftAt(now);
         }
         let is_far = |&(hub, hop): &(NodeId, Hop)| {
-            let link = self.neighbours.get(&hop.via).filter(|_| self.role == Role::Post && !self.keyring.is_post(hub));
+            let link =
+                common.neighbours.get(&hop.via).filter(|_| common.role == Role::Post && !common.keyring.is_post(hub));
             link.is_some_and(|link| hop.cost / FAR_HOPS > link_cost(link.cost))
         };
-        let way = self.router.hubs().find(is_far).map(|(_, hop)| hop.via);
+        let way = common.router.hubs().find(is_far).map(|(_, hop)| hop.via);
         if std::mem::replace(&mut around.way_to_far_carrier, way) != way && way.is_some() {
-            self.dirty.extend(self.flows.keys());
+            common.dirty.extend(common.flows.keys());
         }
-        around.is_large = !self.router.knows_whole_island();
+        around.is_large = !common.router.knows_whole_island();
         if !around.is_large {
-            let sensors = self.router.island().count();
+            let sensors = common.router.island().count();
             if std::mem::replace(&mut around.sensors, sensors) < sensors {
                 around.joined_at = Some(now);
-                if self.role == Role::Sensor {
-                    self.dirty.extend(self.flows.keys());
+                if common.role == Role::Sensor {
+                    common.dirty.extend(common.flows.keys());
                 }
             }
         }
     }
+}
 
+impl View<'_> {
     /// The sensor that is a step toward `post`, and from when it may be given custody.
-    pub(super) fn way_of_news(&self, post: NodeId) -> Option<(NodeId, Instant)> {
+    pub fn way_of_news(&self, post: NodeId) -> Option<(NodeId, Instant)> {
         let (informant, heard_at) = self.informant(post)?;
-        let counts_from = self.relay.surroundings.carriers.absent_by(NEWS_SPREADS_WITHIN)?;
+        let counts_from = self.ways.environs.carriers.absent_by(NEWS_SPREADS_WITHIN)?;
         (heard_at >= counts_from).then_some((informant, heard_at + ADVERT_WITHIN))
     }
 
-    pub(super) fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
+    pub fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
         let (informant, heard_at) = self.scheme.informant(post)?;
         // Since an earlier meeting it may have restarted, and have this node's own news for its best. That would be a loop.
         (heard_at >= self.neighbours.get(&informant)?.opened_at).then_some((informant, heard_at))
     }
 
     /// What `taker` gets of a flow that has no route, when the usual ways have failed.
-    pub(super) fn last_resort(&self, id: FlowId, taker: &Neighbour) -> Option<LastResort> {
+    pub fn last_resort(&self, id: FlowId, taker: &Neighbour) -> Option<LastResort> {
         if !self.scheme.swaps_readings() {
             return None;
         }
         let by_island = || match self.role {
-            Role::Sensor if self.outlives_shares(id) && self.relay.uplink == Some(taker.node) => Some(Instant::ZERO),
+            Role::Sensor if self.outlives_shares(id) && self.ways.uplink == Some(taker.node) => Some(Instant::ZERO),
             _ if self.seeks_track_through(id, taker) => Some(Instant::ZERO),
             _ if taker.role != Role::Sensor => None,
-            _ if self.relay.tracks.leads_to(id.destination) == Some(taker.node) => Some(Instant::ZERO),
+            _ if self.ways.tracks.leads_to(id.destination) == Some(taker.node) => Some(Instant::ZERO),
             _ if self.posts_known_only_to(taker.node).contains(&id.destination) => Some(Instant::ZERO),
             _ => self.lone_from(),
         };
@@ -136,13 +142,13 @@ impl Core {
     }
 
     /// A carrier that meets no other can reach one only by what it leaves on an island that both call at.
-    pub(super) fn lone_from(&self) -> Option<Instant> {
+    pub fn lone_from(&self) -> Option<Instant> {
         self.secluded_from().filter(|_| self.role.is_carrier() && self.scheme.is_roaming(self.now()))
     }
 
     /// The posts that a sensor has news of, and this roaming carrier has not. Other carriers must call there, which no
     /// chain of meetings joins to this one.
-    pub(super) fn posts_known_only_to(&self, sensor: NodeId) -> Vec<NodeId> {
+    pub fn posts_known_only_to(&self, sensor: NodeId) -> Vec<NodeId> {
         let now = self.now();
         let is_passing =
             |one: &Encounter| one.role == Role::Sensor && self.role.is_carrier() && self.scheme.is_roaming(now);
@@ -152,13 +158,13 @@ impl Core {
     }
 
     fn secluded_from(&self) -> Option<Instant> {
-        self.relay.surroundings.carriers.absent_by(SECLUDED_AFTER)
+        self.ways.environs.carriers.absent_by(SECLUDED_AFTER)
     }
 
     /// News that came as a fixed link did has probably crossed it, whatever carriers are about. A large island does
     /// not notice such a link, so there it is enough that no carrier came with the news.
-    pub(super) fn retracing(&self, post: NodeId, taker: &Neighbour) -> Option<LastResort> {
-        let around = &self.relay.surroundings;
+    pub fn retracing(&self, post: NodeId, taker: &Neighbour) -> Option<LastResort> {
+        let around = &self.ways.environs;
         let (informant, heard_at) = self.informant(post)?;
         let (came_with_link, min_age) = match around.is_large {
             true => (heard_at >= around.carrier_came_at + NEWS_SPREADS_WITHIN, LATE),
@@ -168,7 +174,7 @@ impl Core {
     }
 
     fn flooding(&self, id: FlowId, taker: &Neighbour) -> Option<LastResort> {
-        let around = &self.relay.surroundings;
+        let around = &self.ways.environs;
         if around.is_large
             || taker.role != Role::Sensor
             || (self.role.is_carrier() && self.scheme.is_roaming(self.now()))

@@ -1,0 +1,139 @@
+//! What the parts of a node have in common: its clock, keys, store, flows, routes and neighbours.
+//!
+//! No part is in it. The inbox and the outbox are lent only a narrower [`Io`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Role};
+use embermesh_link::Lane;
+use embermesh_routing::{Router, Scheme};
+
+use crate::api::{Reply, RequestId};
+use crate::clock::Clock;
+use crate::config::{Config, Tuning};
+use crate::flow::{Flow, Flows};
+use crate::handles::{InboxRoom, OutboxRoom};
+use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
+use crate::keyring::Keyring;
+use crate::neighbour::{Neighbour, lane_of};
+use crate::notes::kinds::CalendarNote;
+use crate::piece::DateForm;
+use crate::room::Room;
+use crate::status::Counters;
+use crate::vault::{NoteSlot, Ticket, Vault};
+use crate::wire::{Record, Traits};
+
+pub struct Common {
+    pub me: NodeId,
+    pub role: Role,
+    pub epoch: Epoch,
+    pub tuning: Tuning,
+    pub memory_bytes: u64,
+    pub clock: Clock,
+    calendar_slot: NoteSlot,
+    pub keyring: Keyring,
+    pub vault: Vault,
+    pub router: Router,
+    pub scheme: Box<dyn Scheme>,
+    pub flows: Flows,
+    pub neighbours: BTreeMap<NodeId, Box<Neighbour>>,
+    pub counters: Counters,
+    /// The flows that have changed since they were last planned.
+    pub dirty: BTreeSet<FlowId>,
+    pub effects: VecDeque<(Ticket, Effect)>,
+    pub replies: VecDeque<(RequestId, Reply)>,
+    pub link_calls: Vec<LinkCall>,
+}
+
+impl Common {
+    /// `random` names this start.
+    pub fn new(config: Config, vault: Vault, clock: Clock, random: u64) -> Self {
+        let (me, role) = (config.credentials.certificate().node, config.credentials.certificate().role);
+        Self {
+            me,
+            role,
+            epoch: Epoch::new(random),
+            tuning: config.tuning,
+            memory_bytes: config.memory_bytes,
+            calendar_slot: NoteSlot::default(),
+            keyring: Keyring::new(config.credentials),
+            vault,
+            router: Router::new(me, role, (random >> 48) as u16),
+            scheme: config.tuning.policy.scheme(me, role, clock.now()),
+            clock,
+            flows: BTreeMap::new(),
+            neighbours: BTreeMap::new(),
+            counters: Counters::default(),
+            dirty: BTreeSet::new(),
+            effects: VecDeque::new(),
+            replies: VecDeque::new(),
+            link_calls: Vec::new(),
+        }
+    }
+
+    pub fn io(&mut self) -> Io<'_> {
+        Io {
+            me: self.me,
+            role: self.role,
+            epoch: self.epoch,
+            tuning: self.tuning,
+            memory_bytes: self.memory_bytes,
+            clock: &self.clock,
+            keyring: &mut self.keyring,
+            vault: &mut self.vault,
+            flows: &mut self.flows,
+            counters: &mut self.counters,
+            mesh: Surroundings::new(&*self.scheme, &mut self.router, &mut self.neighbours, &mut self.link_calls),
+            out: Outputs::new(&mut self.dirty, &mut self.replies, &mut self.effects),
+        }
+    }
+
+    pub fn room<'a>(&'a self, inbox: &'a dyn InboxRoom, outbox: &'a dyn OutboxRoom) -> Room<'a> {
+        let Self { me, role, memory_bytes, ref clock, ref vault, ref router, ref flows, .. } = *self;
+        Room { me, role, memory_bytes, clock, vault, router, flows, inbox, outbox }
+    }
+
+    /// Queues a record for a neighbour, if it is still met.
+    pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
+        self.io().mesh.tell(peer, lane, record);
+    }
+
+    pub fn recover_calendar(&mut self, slot: NoteSlot) {
+        self.vault.erase(std::mem::replace(&mut self.calendar_slot, slot));
+    }
+
+    pub fn now(&self) -> Instant {
+        self.clock.now()
+    }
+
+    /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.
+    pub fn flow_mut(&mut self, id: FlowId) -> &mut Flow {
+        self.dirty.insert(id);
+        self.flows.entry(id).or_default()
+    }
+
+    pub fn save_calendar(&mut self) {
+        self.vault.dater = self.clock.dater();
+        if let Some(calendar) = self.clock.unsaved()
+            && let Ok(permit) = self.vault.permit_to_note(1024)
+        {
+            self.vault.rewrite_note(&permit, &mut self.calendar_slot, &CalendarNote(calendar));
+            self.vault.sync();
+            self.clock.mark_saved();
+        }
+    }
+
+    pub fn tell_all(&mut self, id: FlowId, out: impl IntoIterator<Item = (NodeId, Record)>) {
+        out.into_iter().for_each(|(peer, record)| self.tell(peer, lane_of(id.class), record));
+    }
+
+    /// Whether more flows are remembered than the store's contents can account for.
+    pub fn is_crowded(&self) -> bool {
+        let empty_flows = if self.role == Role::Sensor { 2048 } else { 16_384 };
+        self.flows.len() as u64 > empty_flows + self.vault.store().used_bytes() / 256
+    }
+
+    pub fn traits(&self) -> Traits {
+        Traits { date_form: DateForm::Short, timekeeping: self.clock.timekeeping() }
+    }
+}

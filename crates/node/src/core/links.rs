@@ -1,0 +1,95 @@
+//! Hands what the link reports to the relay, the decrees or the outbox, and gives the link what they have to send.
+
+use embermesh_bundle::{Malformed, NodeId, Reader, Wire};
+use embermesh_link::{Event, Lane, Link, Outbound};
+
+use super::Core;
+use crate::neighbour::Neighbour;
+use crate::wire::{Hello, Record, Traits};
+
+impl Core {
+    pub fn handle_link_event(&mut self, event: Event) {
+        match event {
+            Event::Up { peer, certificate, cost, min_round_trip } => {
+                let neighbour = Neighbour::new(certificate, cost, min_round_trip, self.common.now());
+                self.relaying().meet(peer, neighbour);
+            }
+            Event::Cost { peer, cost } => self.relaying().handle_cost(peer, cost),
+            Event::Record { peer, bytes, .. } => {
+                if self.hear_record(peer, &bytes).is_err() {
+                    self.common.counters.rejected += 1;
+                }
+            }
+            Event::Stalled { peer } => self.relaying().consider_abandoning(peer),
+            Event::Down { peer } => self.relaying().part(peer),
+        }
+    }
+
+    /// Asks for the meetings that have a use, and ends those that have none. Returns whether it called the link.
+    pub fn follow_ties(&mut self, has_changed: bool, link: &mut Link) -> bool {
+        self.relay.follow_ties(has_changed, link, &mut self.common)
+    }
+
+    fn hear_record(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
+        let neighbour = self.common.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
+        if Record::may_be_skipped(bytes) {
+            return Ok(());
+        }
+        let mut input = Reader::new(bytes);
+        let record: Record = input.get()?;
+        tracing::trace!(%from, ?record);
+        record.check_size(bytes.len())?;
+        if matches!(record, Record::Run(_) | Record::Answer(_) | Record::Notice(_) | Record::Decree(_))
+            || matches!(&record, Record::Parcel(parcel) if !parcel.is_summary())
+        {
+            neighbour.used_at = self.common.clock.now();
+        }
+        match record {
+            Record::Needed(is_needed) => neighbour.needs_meeting = is_needed,
+            Record::Abridged => {
+                let record = neighbour.alerts_heard.restore(input.rest())?;
+                return self.hear_record(from, &record);
+            }
+            Record::Checkup(checkup) => return self.source().hear_checkup(*checkup),
+            Record::Hello(hello) => self.hear_hello(from, hello, Traits::read(input.rest())),
+            Record::Decree(decree) => return self.registrar().hear_decree(from, *decree),
+            Record::PagesOffered(offers) => self.registrar().hear_pages_offered(from, &offers),
+            Record::PagesWanted(names) => self.registrar().hear_pages_wanted(from, &names),
+            Record::Page { page, revoked } => return self.registrar().hear_page(from, *page, &revoked),
+            Record::DecreeSums(sums) => return self.registrar().hear_decree_sums(from, &sums),
+            record => return self.relaying().hear_record(from, record, input),
+        }
+        Ok(())
+    }
+
+    fn hear_hello(&mut self, from: NodeId, hello: Hello, traits: Traits) {
+        let digest = hello.decrees;
+        if self.relaying().hear_hello(from, hello, traits) {
+            self.registrar().compare_decrees(from, digest);
+        }
+        self.relaying().follow_hello(from);
+    }
+}
+
+impl Outbound for Core {
+    fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
+        let start = out.len();
+        let is_decree_due = self.common.neighbours.get(&peer).is_some_and(|neighbour| neighbour.decrees.is_due());
+        if lane == Lane::Normal
+            && is_decree_due
+            && let Some(decree) = self.registrar().next_decree_for(peer)
+        {
+            return decree.encode(out);
+        }
+        self.relay.giver(&mut self.common, self.parts.decrees.digest()).serve_tiers(peer, lane, out);
+        if lane == Lane::Normal && out.len() == start {
+            self.registrar().next_decree_for(peer).into_iter().for_each(|decree| decree.encode(out));
+        } else if let Some(neighbour) = self.common.neighbours.get_mut(&peer).filter(|_| lane == Lane::Normal) {
+            neighbour.decrees.handle_other_record(out.len() - start);
+        }
+    }
+
+    fn banner(&mut self) -> Vec<u8> {
+        self.relay.banner(&mut self.common)
+    }
+}

@@ -1,0 +1,54 @@
+//! All that the relay can ask of the other parts of its node.
+
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_store::Full;
+
+use crate::clock::{Age, Clock, Stamp};
+use crate::common::Common;
+use crate::piece::{Piece, Span};
+use crate::room::Room;
+use crate::tally::Tally;
+use crate::vault::{NoRoom, Vault};
+use crate::wire::{Reason, SharedNotice};
+
+/// The inbox, the outbox and the quarantine, where the flows of this node begin and end.
+pub trait Ends {
+    fn room<'a>(&'a self, common: &'a Common) -> Room<'a>;
+    /// Deletes what nobody was promised, if the store is getting full.
+    fn evict_spares(&mut self, common: &mut Common);
+    /// The pieces that this destination may sign for, if it has a ledger of the flow.
+    fn published(&self, id: FlowId) -> Option<Ranges>;
+    /// The same for every ledger, each with how long it has been idle.
+    fn all_published(&self, clock: &Clock) -> Vec<(Duration, FlowId, Ranges)>;
+    /// The pieces that have an outcome here, whether or not it is synced yet.
+    fn arrived(&self, id: FlowId) -> Ranges;
+    /// The pieces that wait in the inbox for the application.
+    fn queued(&self, id: FlowId) -> Ranges;
+    /// When the next notice of the flow may go.
+    fn quiet_until(&self, id: FlowId) -> Instant;
+    /// The messages that the inbox has refused, and still has no room for.
+    fn turned_away(&self, common: &Common, id: FlowId) -> Vec<(Full, Ranges)>;
+    /// The last piece of those that is in doubt.
+    fn last_turned_away_in_doubt(&self, common: &Common, id: FlowId) -> Option<Seq>;
+    /// Whether this destination takes a piece: its seal is good, and its message has room.
+    fn check_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason>;
+    /// This destination's signed notice of a flow.
+    fn own_notice(&mut self, common: &mut Common, id: FlowId) -> Option<SharedNotice>;
+    /// A notice that this destination once signed has come back, perhaps from before a lost disk.
+    fn hear_former_self(&mut self, common: &mut Common, notice: &SharedNotice);
+    /// Has this source report the outcomes in a verified notice, which came `from` that node.
+    fn conclude(&mut self, common: &mut Common, from: NodeId, notice: &SharedNotice) -> Result<(), NoRoom>;
+    /// This source's copies of what such a notice settled are gone.
+    fn handle_released(&mut self, common: &mut Common, id: FlowId, given_up: &Ranges, tally: &Tally);
+    /// A mirror has given this source back a cancellation of its own.
+    fn resume_cancellation(&mut self, common: &mut Common, id: FlowId, spans: &[Span], stamp: Stamp);
+    /// Lets this source look again at how much of a flow is on one disk.
+    fn review_exposure(&mut self, common: &mut Common, id: FlowId);
+    /// If a piece that has arrived belongs in the quarantine, returns whether its giver may let it go.
+    fn quarantine_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Option<bool>;
+    fn quarantine_awaits_a_sync(&self, vault: &Vault) -> bool;
+    /// Drops those `among` some pieces whose seals are of revoked keys, and returns them.
+    fn drop_revoked_pieces(&mut self, common: &mut Common, id: FlowId, among: &Ranges) -> Ranges;
+}

@@ -1,0 +1,65 @@
+//! A relay carries pieces whose seals may be of revoked keys, and takes better copies in their place when it can.
+
+use embermesh_bundle::{Class, FlowId, Ranges};
+
+use crate::common::Common;
+use crate::flow::Held;
+use crate::keyring::Standing;
+use crate::neighbour::lane_of;
+use crate::notes::Origin;
+use crate::piece::Head;
+use crate::wire::{MOST_RANGES, Record};
+
+/// Whether a message of this class is worth keeping when nobody can vouch for it. A task must never run then.
+pub fn may_be_quarantined(class: Class) -> bool {
+    matches!(class, Class::Reading | Class::Alert | Class::Bulk)
+}
+
+/// Whether the flow passes through this node with seals that may be revoked, and that it carries all the same.
+pub fn relays_revocable_seals(common: &Common, id: FlowId) -> bool {
+    let has_tags = id.class != Class::Task && common.keyring.is_post(id.destination);
+    (has_tags || may_be_quarantined(id.class))
+        && ![id.source, id.destination].contains(&common.me)
+        && common.keyring.may_have_outdated_seals(&id)
+}
+
+/// Whether a relay should take another copy in place of the one with this head.
+pub fn is_outdated(common: &Common, id: FlowId, head: &Head) -> bool {
+    relays_revocable_seals(common, id) && common.keyring.standing(&id, head) != Standing::InForce
+}
+
+pub fn mark_outdated_seals(common: &mut Common, id: FlowId) {
+    let Some(flow) = common.flows.get(&id).filter(|_| relays_revocable_seals(common, id)) else { return };
+    let is_outdated = |held: &&Held| {
+        let stored = common.vault.get_piece(held.record);
+        stored.is_some_and(|one| common.keyring.standing(&id, &one.piece.head) != Standing::InForce)
+    };
+    let outdated: Ranges = flow.all().filter(is_outdated).map(|held| held.seq).collect();
+    common.flow_mut(id).mark_outdated(&outdated);
+}
+
+/// Asks those who brought the outdated pieces `among` these to send them again.
+pub fn return_outdated(common: &mut Common, id: FlowId, among: &Ranges) {
+    let Some(flow) = common.flows.get(&id) else { return };
+    let mut returns = Vec::new();
+    for exchange in &flow.relay.exchanges {
+        let given = if exchange.peer == id.source { &exchange.has } else { &exchange.precedes };
+        let mut pieces = given.intersection(&flow.relay.outdated).intersection(among);
+        while !pieces.is_empty() {
+            returns.push((exchange.peer, Record::Returned { flow: id, pieces: pieces.split_lowest(MOST_RANGES) }));
+        }
+    }
+    returns.into_iter().for_each(|(peer, record)| common.tell(peer, lane_of(id.class), record));
+}
+
+/// Those `among` some pieces that came from elsewhere with a seal of their source's revoked keys.
+pub fn revoked_among(common: &mut Common, id: FlowId, among: &Ranges) -> Vec<Held> {
+    let Some(flow) = common.flows.get(&id).filter(|_| common.keyring.revoked_up_to(id.source).is_some()) else {
+        return Vec::new();
+    };
+    let is_revoked = |held: &&Held| {
+        held.origin == Origin::Received
+            && common.vault.get_piece(held.record).is_some_and(|one| common.keyring.has_revoked_seal(&id, &one.piece))
+    };
+    flow.among(among).filter(is_revoked).copied().collect()
+}

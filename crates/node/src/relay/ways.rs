@@ -1,0 +1,67 @@
+//! What a node knows of the ways out, beyond its live routes: which posts are in reach, whom it is calling, which
+//! carriers come, and where devices lie.
+
+mod seclusion;
+mod tracks;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_routing::Router;
+
+use crate::common::Common;
+use crate::flow::flows_to;
+
+#[derive(Default)]
+pub struct Ways {
+    environs: seclusion::Environs,
+    tracks: tracks::Tracks,
+    /// As it was when the flows were last planned.
+    uplink: Option<NodeId>,
+    /// The posts that can be reached now, and since when.
+    reachable_since: BTreeMap<NodeId, Instant>,
+    /// The neighbours that [ties](super::ties) have asked for a meeting, and until when what is bound for them waits for it.
+    pub(super) called: BTreeMap<NodeId, Instant>,
+}
+
+impl Ways {
+    pub fn uplink(&self) -> Option<NodeId> {
+        self.uplink
+    }
+
+    pub fn way_to_far_carrier(&self) -> Option<NodeId> {
+        self.environs.way_to_far_carrier
+    }
+
+    pub fn reachable_since(&self, post: NodeId) -> Option<Instant> {
+        self.reachable_since.get(&post).copied()
+    }
+
+    /// Whether a post that could be reached when the routes last changed no longer can.
+    pub fn has_lost_post(&self, router: &Router) -> bool {
+        self.reachable_since.keys().any(|&post| router.route(post).is_none())
+    }
+
+    /// Replans the flows that the `changed` routes concern.
+    pub fn handle_routes(&mut self, common: &mut Common, changed: &BTreeSet<NodeId>) {
+        let now = common.now();
+        self.review_environs(common);
+        let uplink = common.router.uplink();
+        if std::mem::replace(&mut self.uplink, uplink) != uplink {
+            common.dirty.extend(common.flows.keys());
+            self.extend_tracks(common);
+        }
+        for &destination in changed {
+            common.dirty.extend(common.flows.range(flows_to(destination)).map(|(&id, _)| id));
+        }
+        if changed.iter().any(|&destination| common.keyring.is_post(destination)) {
+            // Anyone can advertise a post, so only those with a certificate count.
+            let posts: Vec<NodeId> =
+                common.router.reachable_posts().filter(|&post| common.keyring.is_post(post)).collect();
+            common.scheme.reach(&posts, now);
+            let since = |post| self.reachable_since.get(&post).copied().unwrap_or(now);
+            self.reachable_since = posts.into_iter().map(|post| (post, since(post))).collect();
+            self.extend_tracks(common);
+        }
+    }
+}
