@@ -6,8 +6,8 @@ mod seen;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use embermesh_api::Booking;
 use embermesh_bundle::{Class, MessageId, Wire};
-use embermesh_node::api::Booking;
 use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 pub use self::queues::{Lane, Queues, Slot};

@@ -4,24 +4,24 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use embermesh_api::status::Counters;
+use embermesh_api::{Reply, RequestId};
 use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Role};
+use embermesh_clock::Clock;
+use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
 use embermesh_routing::{Router, Scheme};
+use embermesh_wire::piece::DateForm;
+use embermesh_wire::{Record, Traits};
 
-use crate::api::{Reply, RequestId};
-use crate::clock::Clock;
 use crate::config::{Config, Tuning};
 use crate::flow::{Flow, Flows};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
-use crate::keyring::Keyring;
 use crate::neighbour::{Neighbour, lane_of};
 use crate::notes::kinds::CalendarNote;
-use crate::piece::DateForm;
 use crate::room::Room;
-use crate::status::Counters;
 use crate::vault::{NoteSlot, Ticket, Vault};
-use crate::wire::{Record, Traits};
 
 pub struct Common {
     pub me: NodeId,

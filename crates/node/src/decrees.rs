@@ -11,10 +11,10 @@ mod warden;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Malformed, NodeId, Wire};
 use embermesh_trust::{Decree, Ruling};
 
-use crate::api::Refusal;
 use crate::common::Common;
 use crate::flight_plan::Itinerary;
 use crate::inbox::Inbox;

@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use embermesh_store::RecordId;
-
-use crate::piece::messages_of;
+use embermesh_wire::piece::messages_of;
 
 /// Three of the largest tasks.
 const MOST_BYTES: u64 = 256 << 10;

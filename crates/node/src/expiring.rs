@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, Ranges};
-
-use crate::wire::MOST_RANGES;
+use embermesh_wire::MOST_RANGES;
 
 /// Pieces of which something was found to be true, and when.
 #[derive(Debug, Default)]

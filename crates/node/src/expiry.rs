@@ -3,11 +3,11 @@
 //! That bound has been in relays' hands. It is enough for dropping a copy, but an outcome needs a *proven* age.
 
 use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_clock::{Clock, Stamp};
+use embermesh_wire::piece::Order;
 
-use crate::clock::{Clock, Stamp};
 use crate::flow::{Held, Proof};
 use crate::io::Io;
-use crate::piece::Order;
 
 /// A proven age leaves out the time on the way, which on a live path is less than this.
 const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use embermesh_api::{MAX_PLAN_SPAN, MAX_PLAN_VISITS, Refusal, Visit};
 use embermesh_bundle::{NodeId, Wire, wire_struct};
+use embermesh_clock::Stamp;
 
-use crate::api::{MAX_PLAN_SPAN, MAX_PLAN_VISITS, Refusal, Visit};
-use crate::clock::Stamp;
 use crate::common::Common;
 use crate::vault::NoteSlot;
 

@@ -10,14 +10,14 @@ use std::ops::{Deref, Range, RangeInclusive};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_clock::Stamp;
 use embermesh_store::RecordId;
+use embermesh_wire::piece::Retried;
 
-use crate::clock::Stamp;
 use crate::inbox::part::DestinationPart;
 use crate::invariants::{Broken, require, require_within};
 use crate::notes::{Origin, StoredPiece};
 use crate::outbox::part::SourcePart;
-use crate::piece::Retried;
 use crate::relay::part::RelayPart;
 use crate::vault::{Ticket, Vault};
 
@@ -43,7 +43,7 @@ pub struct Held {
     pub stamp: Stamp,
     pub record: RecordId,
     pub lifetime_ms: u32,
-    /// See [`Head::date_s`](crate::piece::Head::date_s).
+    /// See [`Head::date_s`](embermesh_wire::piece::Head::date_s).
     pub date_s: u32,
     /// Pieces from this one to the end of its message.
     pub to_end: u32,

@@ -3,20 +3,19 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use embermesh_api::{Envelope, Position, Read, Reply, Request, RequestId, Submission};
 use embermesh_bundle::fuzzing::Dice;
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Now, Ranges, Reader, Role, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Now, Ranges, Reader, Role, Wire, pieces_in};
+use embermesh_clock::Age;
 use embermesh_link::{Event, Lane, MAX_RECORD_BYTES, Outbound};
 use embermesh_store::{LogStore, MIN_CAP_BYTES, SimDisk};
 use embermesh_trust::{Authority, Credentials};
 use embermesh_wire::control::Control;
+use embermesh_wire::piece::{Head, Order, Piece, Span, Travel};
+use embermesh_wire::{Purpose, Record, RunHeader, RunReader, RunWriter, SharedNotice, Tally, Terms};
 
-use crate::api::{Envelope, Position, Read, Reply, Request, RequestId, Submission};
-use crate::clock::Age;
 use crate::core::{Core, timers};
 use crate::notes::{Note, StoredPiece};
-use crate::piece::{Head, Order, Piece, Span, Travel, pieces_in};
-use crate::tally::Tally;
-use crate::wire::{Purpose, Record, RunHeader, RunReader, RunWriter, SharedNotice, Terms};
 use crate::{Config, Node, Tuning};
 
 const ROLES: [Role; 4] = [Role::Post, Role::Sensor, Role::Sensor, Role::Truck];
@@ -258,7 +257,7 @@ impl Mesh {
             order,
             mark: (dice.below(2) == 0).then(|| [dice.below(3) as u8; 8]),
             retry: (dice.below(4) == 0)
-                .then(|| crate::piece::Retry { start: flow.epoch, booked_s_ago: 1 << dice.below(32) }),
+                .then(|| embermesh_wire::piece::Retry { start: flow.epoch, booked_s_ago: 1 << dice.below(32) }),
             seal: keyring.seal_kind(&flow),
         };
         let mut sealed = Vec::new();

@@ -1,10 +1,10 @@
 //! All that the inbox and the outbox can ask of each other, and all that the rules of room can ask of either.
 
+use embermesh_api::{Refusal, Report};
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Seq};
+use embermesh_clock::{Clock, Stamp};
 use embermesh_wire::control::Control;
 
-use crate::api::{Refusal, Report};
-use crate::clock::{Clock, Stamp};
 use crate::flow::Flows;
 use crate::io::Io;
 use crate::keys::Keys;

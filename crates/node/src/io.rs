@@ -4,20 +4,19 @@ use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use embermesh_api::status::Counters;
+use embermesh_api::{Reply, RequestId};
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Role};
+use embermesh_clock::Clock;
+use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
 use embermesh_routing::{Demand, Router, Scheme};
+use embermesh_wire::{Answer, Pending, Record, Tally};
 
-use crate::api::{Reply, RequestId};
-use crate::clock::Clock;
 use crate::config::Tuning;
 use crate::flow::{Flow, Flows, Proof};
-use crate::keyring::Keyring;
 use crate::neighbour::Neighbour;
-use crate::status::Counters;
-use crate::tally::Tally;
 use crate::vault::{Ticket, Vault};
-use crate::wire::{Answer, Pending, Record};
 
 /// How soon to try again what a full store prevented.
 pub const STALL: Duration = Duration::from_secs(1);

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use embermesh_api::Fingerprint;
 use embermesh_bundle::{Class, Malformed, MessageId, Reader, Wire};
+use embermesh_clock::Clock;
 
-use crate::clock::Clock;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 

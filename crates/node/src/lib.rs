@@ -42,10 +42,8 @@ mod vault;
 
 pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OpenError, holdings_on, served_on};
-use embermesh_api::position;
 pub use embermesh_api::{self as api, status};
 use embermesh_clock as clock;
-use embermesh_keyring as keyring;
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 use embermesh_wire::{self as wire, self as tally, piece};

@@ -11,12 +11,11 @@ mod watchers;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use embermesh_api::position::Kind;
+use embermesh_api::position::{Kind, Origin, Place};
+use embermesh_api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
 
-use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
-use crate::position::{Origin, Place};
 use crate::vault::{Encoded, NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 pub use history::History;
 pub use owner::Owner;

@@ -5,22 +5,21 @@ mod outline;
 pub mod v1;
 pub mod version;
 
+use embermesh_api::Report;
 use embermesh_api::position::Kind;
 use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum};
+use embermesh_clock::{Calendar, Stamp, Totals};
 use embermesh_trust::{Decree, RevocationPage};
 use embermesh_wire::control::{Alike, Holdup};
+use embermesh_wire::piece::{DateForm, Head, Piece};
+use embermesh_wire::{SharedNotice, Tally};
 
-use crate::api::Report;
-use crate::clock::{Calendar, Stamp, Totals};
 use crate::decrees::{Dropped, RevokedKeys};
 use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Listing, OutOfTurn, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Marks, Owner};
 use crate::outbox::{Awaited, Ended, Fold, Guessed, Tasked, Unsent, Unused};
-use crate::piece::{DateForm, Head, Piece};
-use crate::tally::Tally;
-use crate::wire::SharedNotice;
 pub use outline::{OUTLINE_BYTES, Outline};
 
 /// Raised in each release that adds a tag, so that the one before refuses the store by name. [`v1`] says how to change

@@ -11,18 +11,17 @@ mod usage;
 
 use std::collections::BTreeSet;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
+use embermesh_api::Refusal;
+use embermesh_bundle::{Class, FlowId, NodeId, PIECE_BYTES, Ranges, Role};
+use embermesh_clock::Clock;
 use embermesh_routing::Router;
 use embermesh_store::Full;
+use embermesh_wire::Purpose;
 
-use crate::api::Refusal;
-use crate::clock::Clock;
 use crate::flow::{Flow, Flows, Proof, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::Io;
-use crate::status::PIECE_BYTES;
 use crate::vault::{NoRoom, Permit, Vault};
-use crate::wire::Purpose;
 
 pub use own::PIECE_OVERHEAD;
 pub use quarantine::Footprint;

@@ -6,15 +6,15 @@ mod permit;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::Refusal;
+use embermesh_api::status::FaultStatus;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Wire};
+use embermesh_clock::Dater;
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
-use crate::api::Refusal;
-use crate::clock::Dater;
 use crate::escape_buffer::EscapeBuffer;
 use crate::flow::Held;
 use crate::notes::{Note as OldNote, Origin, Outline, StoredPiece};
-use crate::status::FaultStatus;
 pub use note::{Encoded, Note};
 use permit::STEP_BYTES;
 pub use permit::{NoRoom, Permit};

@@ -1,9 +1,9 @@
 //! The pieces of a run, each written as its difference from the one before.
 
-use embermesh_bundle::{Malformed, Reader, Seq, Wire};
+use embermesh_bundle::{MAX_SEQ, Malformed, Reader, Seq, Wire};
 use embermesh_clock::Age;
 
-use crate::piece::{DateForm, Head, MAX_SEQ, Piece, Travel};
+use crate::piece::{DateForm, Head, Piece, Travel};
 
 const SKIPS: u8 = 1;
 const NEW_HEAD: u8 = 2;

@@ -6,12 +6,12 @@ use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use embermesh_api::status::State;
+use embermesh_api::{Entry, Envelope, Outcome, Sighting, Submission, Watch};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::Client;
 use embermesh_gateway::bp::Bundle;
-use embermesh_node::api::{Entry, Envelope, Outcome, Sighting, Submission, Watch};
-use embermesh_node::status::State;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually, reading};

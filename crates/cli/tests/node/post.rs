@@ -4,10 +4,10 @@ use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use embermesh_api::{Entry, Read, Submission, TaskResult};
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_client::Client;
-use embermesh_node::api::{Entry, Read, Submission, TaskResult};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, UdpSocket};

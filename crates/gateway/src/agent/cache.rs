@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use embermesh_api::{Delivery, MAX_LIFETIME};
 use embermesh_bundle::{Class, MessageId};
-use embermesh_node::api::{Delivery, MAX_LIFETIME};
 
 use super::exports::name_of_whole;
 use super::{Agent, expired};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use embermesh_api::Delivery;
 use embermesh_bundle::{Class, MessageId, Wire};
-use embermesh_node::api::Delivery;
 use hardy_bpv7::dtn_time::DtnTime;
 
 use super::inherited::EXTRA_LIFETIME;

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use embermesh_api::status::State;
+use embermesh_api::{Delivery, Position, Refusal};
 use embermesh_bundle::{Class, Instant, MessageId};
 use embermesh_client::{Error, Lookout, json};
-use embermesh_node::api::{Delivery, Position, Refusal};
-use embermesh_node::status::State;
 use tokio::time::sleep;
 
 use super::inbox::Inbox;

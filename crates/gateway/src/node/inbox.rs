@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Reply, Request};
 use embermesh_bundle::{Class, Instant, MessageId};
 use embermesh_client::{Client, Error, Recorder};
 use embermesh_daemon::Fault;
-use embermesh_node::api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Reply, Request};
 use tokio::sync::Mutex;
 
 use super::finding::Search;

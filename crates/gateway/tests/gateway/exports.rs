@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use embermesh_api::Delivery;
 use embermesh_bundle::{Class, Epoch};
 use embermesh_gateway::agent::Transferred;
 use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS, Id};
-use embermesh_node::api::Delivery;
 
 use crate::rig::*;
 

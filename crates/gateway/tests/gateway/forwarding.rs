@@ -1,9 +1,9 @@
 use std::collections::VecDeque;
 
+use embermesh_api::{Delivery, Outcome, Refusal, Report};
 use embermesh_bundle::{Class, NodeId};
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, HopInfo, Id, ReasonCode, Type};
-use embermesh_node::api::{Delivery, Outcome, Refusal, Report};
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::rig::*;
@@ -175,7 +175,7 @@ fn a_full_node_delays_one_lane_and_keeps_its_order() {
         rig.receive(0, &bundle("ipn:100.1", to, number, &[number as u8])).unwrap();
     }
     rig.wait(SECOND);
-    let refuse = |(ticket, it): (_, embermesh_node::api::Submission)| {
+    let refuse = |(ticket, it): (_, embermesh_api::Submission)| {
         (
             ticket,
             Err(if it.envelope.to == NodeId(41) { Refusal::StoreFull } else { Refusal::TooLarge { limit_bytes: 0 } }),

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
+use embermesh_api::{Booking, Outcome, Refusal, Report};
 use embermesh_bundle::Class;
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, Type};
-use embermesh_node::api::{Booking, Outcome, Refusal, Report};
 
 use crate::rig::*;
 

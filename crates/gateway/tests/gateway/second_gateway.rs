@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Booking, Delivery, Outcome, Refusal, Report, Submission};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_gateway::agent::Transferred;
 use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
-use embermesh_node::api::{Booking, Delivery, Outcome, Refusal, Report, Submission};
 
 use crate::rig::*;
 

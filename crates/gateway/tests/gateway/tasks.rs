@@ -1,9 +1,9 @@
 //! A task crosses the gateway in order and within its lifetime, whatever the clocks say.
 
+use embermesh_api::{Booking, Delivery, Outcome, Report};
 use embermesh_bundle::{Class, MessageId};
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id, Type};
-use embermesh_node::api::{Booking, Delivery, Outcome, Report};
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::rig::*;

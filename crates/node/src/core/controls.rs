@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Outcome, Refusal, Report, TaskResult};
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Role};
+use embermesh_clock::Stamp;
 use embermesh_wire::control::Control;
+use embermesh_wire::{MOST_RANGES, SharedNotice};
 
 use super::Core;
-use crate::api::{Outcome, Refusal, Report, TaskResult};
-use crate::clock::Stamp;
 use crate::flow::every_epoch_of;
 use crate::io::STALL;
 use crate::outbox::Awaited;
-use crate::wire::{MOST_RANGES, SharedNotice};
 
 const CHASED_FOR: Duration = Duration::from_secs(1500);
 

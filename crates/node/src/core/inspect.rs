@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use embermesh_api::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use super::Core;
@@ -10,7 +11,6 @@ use crate::flow::{Flow, Held};
 use crate::handles::OutboxRoom;
 use crate::outbox::{Ending, Fate};
 use crate::relay::exchange::Exchange;
-use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 
 const PROMISED: Duration = Duration::from_secs(30);
 /// Longer than the pause before refused pieces are offered again.

@@ -2,10 +2,10 @@
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound};
+use embermesh_wire::{Hello, Record, Traits};
 
 use super::Core;
 use crate::neighbour::Neighbour;
-use crate::wire::{Hello, Record, Traits};
 
 impl Core {
     pub fn handle_link_event(&mut self, event: Event) {

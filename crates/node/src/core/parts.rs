@@ -3,20 +3,19 @@
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_store::Full;
 use embermesh_wire::control::Control;
+use embermesh_wire::piece::{Piece, Span};
+use embermesh_wire::{Reason, SharedNotice, Tally};
 
-use crate::clock::{Age, Clock, Stamp};
 use crate::common::Common;
 use crate::decrees::{Decrees, Warden};
 use crate::inbox::{Destination, Inbox};
 use crate::outbox::{Outbox, Source};
-use crate::piece::{Piece, Span};
 use crate::relay::ends::Ends;
 use crate::room::{Clearing, Room};
-use crate::tally::Tally;
 use crate::vault::{NoRoom, Vault};
-use crate::wire::{Reason, SharedNotice};
 
 pub(super) struct Parts {
     pub inbox: Inbox,

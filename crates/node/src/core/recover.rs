@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::status::Holding;
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Reader, Seq, Wire};
+use embermesh_clock::{Clock, Dates, Past};
 use embermesh_store::{Failed, Full, RecordId, Store};
+use embermesh_wire::Purpose;
+use embermesh_wire::piece::NO_SHARE;
 
 use super::Core;
 use super::parts::Parts;
-use crate::clock::{Clock, Dates, Past};
 use crate::common::Common;
 use crate::config::Config;
 use crate::decrees::Decrees;
@@ -20,11 +23,8 @@ use crate::notes::kinds::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::notes::version::Survey;
 use crate::notes::{FORMAT_VERSION, Note, OUTLINE_BYTES, Origin, StoredPiece, v1};
 use crate::outbox::Outbox;
-use crate::piece::NO_SHARE;
 use crate::relay::{Relay, mirrors_for};
-use crate::status::Holding;
 use crate::vault::{NoteSlot, Vault};
-use crate::wire::Purpose;
 
 const OUTLINED_AT_ONCE: usize = 256;
 const VERSION_OF_0_4_0: u16 = 3;

@@ -9,12 +9,11 @@ use std::time::Duration;
 use embermesh_bundle::{Malformed, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_trust::Ruling;
-use embermesh_wire::DecreeSums;
+use embermesh_wire::{DecreeSums, Record};
 
 use super::queue::DecreeQueue;
 use super::{KEY_BITS, Registrar, key_of};
 use crate::io::LinkCall;
-use crate::wire::Record;
 
 const PART_BITS: u32 = 4;
 const ALL_KEYS: Range<u64> = 0..1 << KEY_BITS;

@@ -7,16 +7,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Malformed, NodeId, Role, Wire};
 use embermesh_link::Lane;
 use embermesh_trust::{Generations, RevocationPage};
-use embermesh_wire::{PageName, PageOffer};
+use embermesh_wire::{PageName, PageOffer, Record};
 
 use super::Registrar;
-use crate::api::Refusal;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
-use crate::wire::Record;
 
 /// Both copies of the pages may take one part in so many of the store.
 const SHARE_OF_THE_STORE: u64 = 8;

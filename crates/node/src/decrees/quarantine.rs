@@ -10,21 +10,20 @@ mod versions;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Seq, Wire};
+use embermesh_api::{MAX_INLINE_BYTES, QuarantineName, Quarantined, Refusal};
+use embermesh_bundle::{FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, Wire};
+use embermesh_clock::{Age, Stamp};
+use embermesh_wire::piece::Piece;
 
 use self::dropped::DroppedPieces;
 use self::versions::{Alleged, Digest, Rival, Versions};
 use super::Warden;
-use crate::api::{MAX_INLINE_BYTES, QuarantineName, Quarantined, Refusal};
-use crate::clock::{Age, Stamp};
 use crate::flow::Held;
 use crate::inbox::largest_of;
 use crate::notes::kinds::TurnedAwayNote;
 use crate::notes::{Origin, StoredPiece};
-use crate::piece::Piece;
 use crate::relay::seals::may_be_quarantined;
 use crate::room::Footprint;
-use crate::status::PIECE_BYTES;
 use crate::vault::{NoteSlot, Ticket, Vault};
 
 pub use self::dropped::Dropped;

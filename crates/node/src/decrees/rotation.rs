@@ -5,11 +5,11 @@
 
 use embermesh_bundle::FlowId;
 use embermesh_store::Full;
+use embermesh_wire::piece::Piece;
 
 use super::Registrar;
 use crate::flow::Held;
 use crate::notes::{Note, Origin, StoredPiece};
-use crate::piece::Piece;
 use crate::vault::NoteSlot;
 
 impl Registrar<'_> {

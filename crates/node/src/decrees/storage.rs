@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{NodeId, Role, Wire, wire_struct};
 use embermesh_trust::{Generations, Ruling};
 
 use super::Registrar;
-use crate::api::Refusal;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
 

@@ -3,9 +3,8 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Entry, Envelope, Position, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 use embermesh_bundle::{Class, Instant, MessageId, NodeId};
-
-use crate::api::{Entry, Envelope, Position, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 
 const SUBMIT: usize = 0;
 const INBOX: usize = 1;
@@ -129,7 +128,7 @@ impl Application {
             Reply::Submitted(mut results) => {
                 let Submission { envelope, body } = &self.to_send[self.accepted.len()];
                 let ends_at = self.first_tried_at.take().unwrap() + envelope.lifetime;
-                let pieces = crate::piece::pieces_in(body.len() as u64);
+                let pieces = embermesh_bundle::pieces_in(body.len() as u64);
                 let id = results.remove(0).unwrap().id;
                 assert!(
                     envelope.booking.is_none_or(|booking| booking.id() == id),

@@ -1,14 +1,14 @@
 //! What must hold after every step of every schedule, and at its end.
 
+use embermesh_api::{Entry, Outcome, Warning};
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Reader};
 use embermesh_store::LogStore;
+use embermesh_wire::Record;
 
 use super::application::Accepted;
 use super::world::{CAP_BYTES, World};
-use crate::api::{Entry, Outcome, Warning};
 use crate::core::recover::holdings_on;
 use crate::handles::OutboxRoom;
-use crate::wire::Record;
 
 impl World<'_> {
     /// No custody signal, and no piece from its source, leaves a node before the pieces are on its synced disk.
@@ -17,7 +17,7 @@ impl World<'_> {
         let (flow, mut pieces) = match input.get().unwrap() {
             Record::Answer(answer) if !answer.taken.is_empty() => (answer.terms.flow, answer.taken),
             Record::Run(header) if header.terms.flow.source == self.hosts[node].core.common().me => {
-                let mut run = crate::wire::RunReader::new(input);
+                let mut run = embermesh_wire::RunReader::new(input);
                 let pieces = std::iter::from_fn(|| run.next_piece().unwrap());
                 // A copy that has come back is relayed like any other.
                 let own = pieces.filter(|(piece, _)| piece.travel.hops == 1);

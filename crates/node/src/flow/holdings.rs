@@ -18,15 +18,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use embermesh_bundle::{Ranges, Seq};
+use embermesh_clock::Clock;
+use embermesh_keyring::Verified;
 use embermesh_store::RecordId;
+use embermesh_wire::Tally;
 
 use super::Held;
-use crate::clock::Clock;
 use crate::inbox::part::Recorded;
 use crate::invariants::{Broken, require, require_within};
-use crate::keyring::Verified;
 use crate::outbox::part::Concluded;
-use crate::tally::Tally;
 
 /// Why some pieces may be deleted.
 #[derive(Clone, Copy)]

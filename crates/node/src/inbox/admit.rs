@@ -1,16 +1,16 @@
 //! From a piece's arrival to its message's entry in the inbox.
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
+use embermesh_clock::Age;
+use embermesh_wire::Reason;
+use embermesh_wire::piece::{Piece, SealKind};
 
 use super::border::Destination;
 use super::clerk::quota::largest_of;
 use super::deferred::Deferred;
-use crate::clock::Age;
 use crate::flow::{Held, Proof, flows_to};
-use crate::piece::{Piece, SealKind};
 use crate::room::Arrival;
 use crate::vault::NoRoom;
-use crate::wire::Reason;
 
 impl Destination<'_> {
     /// Takes a source's word of its floor, and of what is `known` above it.

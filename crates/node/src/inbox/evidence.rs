@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::{Record, Refusal};
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges};
 use embermesh_wire::control::{Hindsight, Query, Voucher};
+use embermesh_wire::{MOST_RANGES, SharedNotice};
 
 use super::border::Destination;
 use super::clerk::doubt::parts_in;
-use crate::api::{Record, Refusal};
 use crate::flow::{Held, Proof, every_epoch_of, flows_to};
 use crate::vault::NoRoom;
-use crate::wire::{MOST_RANGES, SharedNotice};
 
 impl Destination<'_> {
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.

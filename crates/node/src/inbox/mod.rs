@@ -33,11 +33,11 @@ mod unannounced;
 
 use std::collections::BTreeMap;
 
+use embermesh_api::RequestId;
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Seq};
+use embermesh_clock::{Clock, Stamp};
 use embermesh_store::Full;
 
-use crate::api::RequestId;
-use crate::clock::{Clock, Stamp};
 use crate::flow::{Flows, flows_to};
 use crate::handles::{InboxHandle, InboxRoom};
 use crate::log::Log;

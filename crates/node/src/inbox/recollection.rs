@@ -1,9 +1,9 @@
 //! What the inbox can tell others of what it has served.
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Epoch, MessageId};
 
 use super::Inbox;
-use crate::api::Refusal;
 use crate::flow::Flows;
 use crate::vault::Vault;
 

@@ -2,6 +2,7 @@
 
 use embermesh_api::position::Kind;
 use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_wire::Tally;
 
 use super::books::EnrolmentNote;
 use super::books::entry::by_flow;
@@ -10,7 +11,6 @@ use super::border::Destination;
 use super::desk::named::NamedNote;
 use crate::flow::{Held, Proof, flows_to};
 use crate::notes::Note;
-use crate::tally::Tally;
 use crate::vault::{NoteSlot, Permit};
 
 impl Destination<'_> {

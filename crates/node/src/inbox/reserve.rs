@@ -3,16 +3,15 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, PIECE_BYTES, Ranges, Wire};
+use embermesh_clock::Age;
 use embermesh_store::Full;
+use embermesh_wire::piece::{Piece, Retried, Span, messages_of};
 
 use super::books::arrivals::{Arriving, Need, pieces_here};
 use super::border::Destination;
-use crate::clock::Age;
 use crate::flow::{Proof, every_epoch_of};
-use crate::piece::{Piece, Retried, Span, messages_of};
 use crate::room::{Arrival, Placement};
-use crate::status::PIECE_BYTES;
 
 /// What storing a piece adds to its head and its sealed body.
 const RECORD_BYTES: u64 = 64;

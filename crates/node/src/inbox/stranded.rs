@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
 use super::books::ledgers::Ledgers;
 use super::clerk::Clerk;
 use super::clerk::doubt::parts_in;
-use crate::api::Refusal;
 use crate::flow::{Flows, Held, flows_to};
 
 /// On a live path the next piece comes well within this.

@@ -1,7 +1,8 @@
 //! Reports that nobody reads must not fill the store, so they are joined into large batches, which are stored as ranges.
 
+use embermesh_api::Report;
+
 use super::{Batch, Log, Stored};
-use crate::api::Report;
 use crate::vault::{NoteSlot, Vault};
 
 type Reports = Stored<Vec<Report>>;

@@ -2,17 +2,17 @@
 #![allow(dead_code)]
 
 use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, wire_struct};
+use embermesh_clock::{Calendar, Totals};
 use embermesh_trust::{Decree, RevocationPage};
+use embermesh_wire::SharedNotice;
 use embermesh_wire::control::Holdup;
 
-use crate::clock::{Calendar, Totals};
 use crate::decrees::{Dropped, RevokedKeys};
 use crate::flight_plan::FlightPlan;
 use crate::keys::KeyBatch;
 
 use crate::outbox::{Awaited, Ended, Fold, Guessed, Tasked, Unsent, Unused};
 use crate::vault::Note;
-use crate::wire::SharedNotice;
 
 /// The node whose folder this is.
 #[derive(Clone, Debug)]

@@ -2,12 +2,12 @@
 //! source writes the index entries of its pieces too.
 
 use embermesh_bundle::{Class, FlowId, Seq, wire_struct};
+use embermesh_clock::Stamp;
 use embermesh_store::RecordId;
+use embermesh_wire::piece::{NO_SHARE, Retried};
 
-use crate::clock::Stamp;
 use crate::flow::Held;
 use crate::notes::Origin;
-use crate::piece::{NO_SHARE, Retried};
 
 /// What one usually takes in the store.
 pub const OUTLINE_BYTES: u64 = 48;

@@ -4,13 +4,13 @@
 //! [`read`], with a copy here of any type that changes. An old note stays on disk until its owner next writes it.
 
 use embermesh_bundle::{Malformed, Reader, Wire, wire_struct};
+use embermesh_clock::{Basis, Calendar, Stamp, Start, Starts};
+use embermesh_wire::piece::Retried;
 
 use super::Note;
-use crate::clock::{Basis, Calendar, Stamp, Start, Starts};
 use crate::inbox::Issuer;
 use crate::keys::{KeyBatch, decode_keys};
 use crate::outbox::{Awaited, Unused};
-use crate::piece::Retried;
 
 pub const LAST_TAG: u8 = 24;
 /// The tags that count toward the notes' checksum. It is a sum over the bytes on disk, whatever they are read as.

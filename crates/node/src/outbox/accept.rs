@@ -3,24 +3,22 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_api::{Booking, Fingerprint};
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
+use embermesh_api::{Accepted, Booking, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
+use embermesh_clock::{Age, Stamp};
+use embermesh_wire::piece::{Head, Piece, Travel};
 
 use super::Source;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
-use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
-use crate::clock::{Age, Stamp};
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::io::Effect;
 use crate::keys::{Digest, Keyed, digest};
 use crate::notes::{OUTLINE_BYTES, Origin, StoredPiece};
-use crate::piece::{Head, Piece, Travel, pieces_in};
 use crate::relay::part::OwnPiece;
 use crate::relay::{may_split, mirrors_for};
 use crate::room::PIECE_OVERHEAD;
-use crate::status::PIECE_BYTES;
 
 /// The room that a message takes, with `extra_bytes` in the head of each piece.
 pub(super) fn stored_bytes(len: u64, extra_bytes: u64) -> u64 {

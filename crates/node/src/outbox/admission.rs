@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId};
 use embermesh_store::Full;
 
 use super::Source;
-use crate::api::Refusal;
 use crate::room::PIECE_OVERHEAD;
 
 const MOST_BEYOND_LEVELS: usize = 32;

@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId};
+use embermesh_api::{MAX_LIFETIME, Refusal};
+use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId};
+use embermesh_clock::{Age, Clock, Stamp};
+use embermesh_wire::Tally;
+use embermesh_wire::piece::{Retried, Span};
 
 use super::CONCLUDED;
 use super::Source;
 use super::fate::{AWAITED_BYTES, Awaited, Told};
-use crate::api::{MAX_LIFETIME, Refusal};
-use crate::clock::Clock;
-use crate::clock::{Age, Stamp};
 use crate::flow::{Held, Proof};
 use crate::notes::Origin;
-use crate::piece::{MAX_SEQ, Retried, Span};
-use crate::tally::Tally;
 use crate::vault::NoRoom;
 
 impl Source<'_> {

@@ -6,17 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_api::Health;
+use embermesh_api::{Health, HealthReport};
 use embermesh_bundle::{Class, FlowId, Instant, Malformed, MessageId, NodeId, Role, Wire};
 use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Hop};
-use embermesh_wire::{Checkup, Figures};
+use embermesh_wire::{Checkup, Figures, Record};
 
 use super::health::Pulse;
 use super::posts::posts;
-use crate::api::HealthReport;
 use crate::io::Io;
-use crate::wire::Record;
 
 /// It ends any loop among routes that are changing.
 const MOST_HOPS: u8 = 64;

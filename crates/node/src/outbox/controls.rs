@@ -1,15 +1,15 @@
 //! Sending this node's control messages.
 
+use embermesh_api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Refusal, TaskResult};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Wire};
+use embermesh_clock::Stamp;
+use embermesh_wire::Tally;
 use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME, Trailing};
+use embermesh_wire::piece::SealKind;
 
 use super::{Draft, Source};
-use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Refusal, TaskResult};
-use crate::clock::Stamp;
 use crate::io::Effect;
-use crate::piece::SealKind;
 use crate::relay::mirrors_for;
-use crate::tally::Tally;
 use embermesh_wire::control::Query;
 
 const RESULT_MIRRORS: u8 = 2;

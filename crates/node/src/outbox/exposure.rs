@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
-use crate::api::Refusal;
 use crate::io::Io;
 use crate::neighbour::Neighbour;
 use crate::relay::MIRROR_AFTER_MS;

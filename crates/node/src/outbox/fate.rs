@@ -5,13 +5,12 @@
 
 use std::ops::Range;
 
+use embermesh_api::Outcome;
+use embermesh_api::status::State;
 use embermesh_bundle::{MessageId, Seq, wire_enum, wire_struct};
-
-use crate::api::Outcome;
-use crate::clock::Stamp;
-use crate::piece::Retried;
-use crate::status::State;
-use crate::tally::Tally;
+use embermesh_clock::Stamp;
+use embermesh_wire::Tally;
+use embermesh_wire::piece::Retried;
 
 /// Room for a report and the note that stands in for its message.
 pub const AWAITED_BYTES: usize = 128;

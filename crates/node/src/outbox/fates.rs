@@ -7,15 +7,15 @@ mod warnings;
 
 use std::collections::BTreeMap;
 
+use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_wire::Tally;
+use embermesh_wire::piece::messages_of;
 
 use super::fate::{AWAITED_BYTES, Awaited, Ending, Fate, Happening, OwnMessage, Told};
-use crate::api::{Outcome, Report};
 use crate::flow::{Flow, Flows, Held, every_epoch_of};
 use crate::io::Io;
 use crate::notes::Origin;
-use crate::piece::messages_of;
-use crate::tally::Tally;
 use crate::vault::{NoteSlot, Permit, Vault};
 use ended::EndedFlows;
 use folded::Folds;

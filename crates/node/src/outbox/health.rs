@@ -4,13 +4,12 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Gauges, Health, are_sound};
-use embermesh_bundle::{Class, Instant, NodeId, Role, Wire};
+use embermesh_api::{Gauges, Health, Refusal, are_sound};
+use embermesh_bundle::{Class, Instant, NodeId, Role, Wire, pieces_in};
 use embermesh_wire::HEALTH_KIND;
+use embermesh_wire::piece::Extension;
 
-use crate::api::Refusal;
 use crate::io::Io;
-use crate::piece::{Extension, pieces_in};
 
 const EVERY: Duration = Duration::from_secs(300);
 /// Each byte of health on air takes more than this many bytes of readings to earn.

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire};
 use embermesh_wire::control::Holdup;
+use embermesh_wire::piece::Span;
 
 use super::fates::Fates;
 use crate::io::Io;
 use crate::notes::kinds::HeldUpNote;
-use crate::piece::Span;
 use crate::vault::NoteSlot;
 
 /// This many spans keep the message to one piece.

@@ -35,9 +35,9 @@ mod upload;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use embermesh_api::{Report, RequestId};
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
-use crate::api::{Report, RequestId};
 use crate::flow::Flows;
 use crate::handles::OutboxRoom;
 use crate::keys::Keys;

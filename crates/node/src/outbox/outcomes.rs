@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_wire::Tally;
 
 use super::CONCLUDED;
 use super::Reporter;
 use super::fate::{AWAITED_BYTES, Awaited, Ending, Fate, Happening, Told};
 use super::reports::PER_BATCH;
-use crate::api::{Outcome, Report};
 use crate::flow::{Held, Proof};
 use crate::notes::Origin;
-use crate::tally::Tally;
 use crate::vault::NoRoom;
 
 impl Reporter<'_> {

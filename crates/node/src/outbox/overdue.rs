@@ -5,17 +5,17 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_wire::Tally;
 
 use super::CONCLUDED;
 use super::Reporter;
 use super::fate::{AWAITED_BYTES, Awaited, Happening, Told};
 use super::reports::PER_BATCH;
-use crate::api::{Outcome, Report};
 use crate::flow::{Held, Proof};
 use crate::log::MARKS_BYTES;
 use crate::notes::Origin;
-use crate::tally::Tally;
 use crate::vault::NoRoom;
 
 /// A receipt that is only just late needs no question.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::{BEST_POST, Posts, Refusal};
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 
-use crate::api::{BEST_POST, Posts, Refusal};
 use crate::flow::every_epoch_of;
 use crate::io::Io;
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Backoff, Class, FlowId, MessageId, NodeId, Ranges, Wire};
+use embermesh_bundle::{Backoff, Class, FlowId, MAX_SEQ, MessageId, NodeId, Ranges, Wire};
 use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
+use embermesh_wire::piece::Span;
 
 use super::Source;
 use super::fate::{Awaited, Told};
 use super::inquiries::Inquiry;
 use crate::flow::{Held, every_epoch_of, flows_to};
-use crate::piece::{MAX_SEQ, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// Well within the time in which a cancellation is to have a second disk.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Wire};
 
 use super::devices::Devices;
@@ -12,7 +13,6 @@ use super::inquiries::Inquiries;
 use super::numbering::{BookingState, Numbering};
 use super::numbers::Numbers;
 use super::reports::{PER_BATCH, Reports, is_warning};
-use crate::api::{Outcome, Report};
 use crate::flow::Held;
 use crate::handles::InboxHandle;
 use crate::io::Io;

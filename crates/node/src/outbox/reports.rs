@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_api::position::Kind;
+use embermesh_api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
 use embermesh_bundle::{Class, Epoch, MessageId, NodeId, Ranges, Wire, wire_struct};
 use embermesh_wire::control::{Alike, as_ranges};
 
 use super::fates::Fates;
 use super::lineage::Lineage;
 use super::safekeeping::Safekeeping;
-use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
 use crate::io::Io;
 use crate::log::{Batch, Log, MARKS_BYTES, Marks, Stored};
 use crate::notes::kinds::{OutdatedNote, UnreadSinceNote};

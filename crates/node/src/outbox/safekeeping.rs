@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Backoff, Epoch, Instant, MessageId, NodeId, Ranges, Wire};
 use embermesh_wire::control::{Alike, Control, Lodged, as_ranges, in_log_order};
 
 use super::Source;
 use super::reports::{PER_BATCH, is_warning, one_by_one};
-use crate::api::{Outcome, Report};
 use crate::flow::Flow;
 
 /// An application that is reading has had a report by now. The wait grows while more and more go unread.

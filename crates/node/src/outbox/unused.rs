@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use embermesh_api::Booking;
 use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
+use embermesh_clock::{Age, Moment, Stamp};
 
 use super::Outbox;
 use super::fates::KEPT_FOR;
 use super::numbering::LAPSES_AFTER;
-use crate::clock::{Age, Moment, Stamp};
 use crate::io::Io;
 use crate::vault::{NoteSlot, Vault};
 

@@ -3,19 +3,17 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_api::{Accepted, Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
+use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId, PIECE_BYTES, Ranges, Seq};
+use embermesh_clock::Age;
 use sha2::{Digest as _, Sha256};
 
 use super::Draft;
 use super::Source;
 use super::identity::Identity;
-use crate::api::{Accepted, Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
-use crate::clock::Age;
 use crate::flow::Held;
 use crate::keys::digest;
 use crate::notes::Origin;
-use crate::piece::MAX_SEQ;
-use crate::status::PIECE_BYTES;
 
 #[derive(Debug)]
 pub struct Upload {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
+use embermesh_wire::{Answer, Purpose, Reason, Terms};
 
 use super::chain::Holder;
 use super::exchange::Answered;
 use crate::io::LinkCall;
 use crate::neighbour::lane_of;
-use crate::wire::{Answer, Purpose, Reason, Terms};
 
 const FULL_FOR: Duration = Duration::from_secs(60);
 const FULL_OF_MINE_FOR: Duration = Duration::from_secs(30);

@@ -5,16 +5,14 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
-use embermesh_wire::Query;
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, PIECE_BYTES, Ranges};
+use embermesh_wire::{MOST_RANGES, Pending, Purpose, Query, Record, SharedNotice};
 
 use super::queries::{LONGEST_WAIT, Outgoing};
 use super::receive::Taker;
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;
 use crate::neighbour::SILENCE;
-use crate::status::PIECE_BYTES;
-use crate::wire::{MOST_RANGES, Pending, Purpose, Record, SharedNotice};
 
 const _: () = assert!(2 * LONGEST_WAIT.as_secs() < SILENCE.as_secs(), "an honest relay would become a suspect");
 /// If no query is answered, the stored part of a file is sent nowhere for this long.

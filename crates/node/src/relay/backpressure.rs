@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
+use embermesh_wire::{Offer, Purpose, Queue, Record};
 
 use super::queries::Outgoing;
 use super::runs::LEAST_RUN_BYTES;
@@ -18,7 +19,6 @@ use super::view::View;
 use crate::common::Common;
 use crate::flow::{Flow, flows_to};
 use crate::neighbour::Neighbour;
-use crate::wire::{Offer, Purpose, Queue, Record};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const REVIEW_AFTER_BYTES: u64 = 8 << 10;

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_keyring::Verified;
 use embermesh_wire::control::QUESTION_LIFETIME;
 
 use super::ends::Ends;
 use super::queries::DOUBT_BELIEVED_FOR;
 use crate::common::Common;
-use crate::keyring::Verified;
 use carried::Carried;
 
 /// By now few copies are left for a notice to answer. Without an end, a hub's board grows for days.

@@ -3,6 +3,7 @@
 //! This keeps that so when a holder goes or loses its copy. [Queries](super::queries) check it.
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+use embermesh_wire::{MOST_RANGES, Record};
 
 use super::copies::Copies;
 use super::ends::Ends;
@@ -10,7 +11,6 @@ use crate::common::Common;
 use crate::flow::{Flow, Held, Proof};
 use crate::io::Io;
 use crate::neighbour::lane_of;
-use crate::wire::{MOST_RANGES, Record};
 
 impl Flow {
     /// The pieces that neighbours in earshot have handed to this node.

@@ -7,15 +7,15 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
+use embermesh_keyring::Standing;
+use embermesh_wire::piece::Piece;
+use embermesh_wire::{MOST_RANGES, Purpose, Record};
 
 use super::chain::Holder;
 use super::seals::{is_outdated, revoked_among};
 use crate::expiring::DatedRanges;
 use crate::flow::{Flow, Proof};
-use crate::keyring::Standing;
 use crate::neighbour::lane_of;
-use crate::piece::Piece;
-use crate::wire::{MOST_RANGES, Purpose, Record};
 
 /// A real piece is refused for as long as its destination has not heard of its source's keys.
 const RESEND_AFTER: Duration = Duration::from_secs(30);

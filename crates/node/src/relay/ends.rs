@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_store::Full;
+use embermesh_wire::piece::{Piece, Span};
+use embermesh_wire::{Reason, SharedNotice, Tally};
 
-use crate::clock::{Age, Clock, Stamp};
 use crate::common::Common;
-use crate::piece::{Piece, Span};
 use crate::room::Room;
-use crate::tally::Tally;
 use crate::vault::{NoRoom, Vault};
-use crate::wire::{Reason, SharedNotice};
 
 /// The inbox, the outbox and the quarantine, where the flows of this node begin and end.
 pub trait Ends {

@@ -1,12 +1,12 @@
 //! Where one flow stands with one neighbour.
 
 use embermesh_bundle::{Class, Instant, NodeId, Ranges, Seq};
+use embermesh_wire::{Answer, Purpose, Reason, Terms};
 use smallvec::SmallVec;
 
 use super::refusals::Refusals;
 use crate::expiring::{DatedRanges, ExpiringRanges};
 use crate::flow::Holdings;
-use crate::wire::{Answer, Purpose, Reason, Terms};
 
 /// Pieces on their way to a neighbour for one purpose.
 #[derive(Debug)]

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 use embermesh_routing::Demand;
-use embermesh_wire::Query;
+use embermesh_wire::{Pending, Query, Record, SharedNotice};
 
 use super::chain::Holder;
 use super::queries::Outgoing;
 use super::receive::Taker;
 use crate::io::Effect;
 use crate::neighbour::lane_of;
-use crate::wire::{Pending, Record, SharedNotice};
 
 impl Holder<'_> {
     /// Asks about what has brought no word, and returns when to look again.

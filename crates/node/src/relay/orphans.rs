@@ -10,16 +10,16 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
+use embermesh_clock::Clock;
+use embermesh_wire::{Purpose, Terms};
 
 use super::chain::Holder;
 use super::exchange::Exchange;
 use super::mirror::mirrors_for;
 use super::outlook::Outlook;
-use crate::clock::Clock;
 use crate::expiring::DatedRanges;
 use crate::flow::{Flow, Held, flows_to};
 use crate::neighbour::Neighbour;
-use crate::wire::{Purpose, Terms};
 
 /// Most are delivered sooner. With the wait for the chores, the second disk comes within two minutes.
 const ADOPTED_AFTER: Duration = Duration::from_secs(60);

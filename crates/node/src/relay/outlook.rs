@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_routing::{Demand, LATE};
+use embermesh_wire::{Purpose, Queue};
 use smallvec::SmallVec;
 
 use super::mirror::MIRROR_AFTER_MS;
@@ -13,7 +14,6 @@ use super::view::{ROUTES_SETTLE, View};
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;
 use crate::neighbour::{Action, Neighbour, Tier};
-use crate::wire::{Purpose, Queue};
 
 const HURRIED_BYTES: u64 = 1 << 10;
 /// A dozen readings.

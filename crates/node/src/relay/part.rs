@@ -5,6 +5,8 @@
 //! exactly one that acts, and a break is mended by the node next to it.
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_wire::Purpose;
+use embermesh_wire::piece::NO_SHARE;
 
 use super::exchange::Exchange;
 use super::queries::{OpenQuestion, QueryTimers};
@@ -12,9 +14,7 @@ use crate::expiring::{DatedRanges, ExpiringRanges};
 use crate::flow::{Flow, Holdings, Proof};
 use crate::invariants::{Broken, require, require_within};
 use crate::neighbour::Stall;
-use crate::piece::NO_SHARE;
 use crate::vault::{NoteSlot, Vault};
-use crate::wire::Purpose;
 
 /// A mirror partner that is out of earshot.
 #[derive(Debug)]

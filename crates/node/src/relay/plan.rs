@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_wire::Purpose;
 use smallvec::SmallVec;
 
 use super::cancellations::Cancellations;
@@ -20,7 +21,6 @@ use crate::expiring::DatedRanges;
 use crate::flow::{Flow, Held};
 use crate::io::LinkCall;
 use crate::neighbour::{Action, Tier};
-use crate::wire::Purpose;
 
 pub(super) const FRESH_FOR_MS: u64 = 28_000;
 /// Depth limits rise with age, and are looked at again this often.

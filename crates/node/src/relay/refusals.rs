@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, Instant, Ranges, Seq};
+use embermesh_wire::{Purpose, Reason};
 
 use super::aside::Aside;
-use crate::wire::{Purpose, Reason};
 
 /// The count must outlast each wait and the offer after it, or the waits would never grow.
 const COUNT_OUTLASTS: Duration = Duration::from_secs(10);

@@ -5,14 +5,14 @@ use std::time::Duration;
 use embermesh_bundle::{Backoff, Class, FlowId, NodeId, Ranges};
 use embermesh_link::Lane;
 use embermesh_routing::LATE;
+use embermesh_wire::piece::{DateForm, NO_SHARE, Travel};
+use embermesh_wire::{Purpose, RunWriter};
 
 use super::parcels::Courier;
 use super::shares::{divide, may_split};
 use crate::io::LinkCall;
 use crate::neighbour::Neighbour;
 use crate::notes::Origin;
-use crate::piece::{DateForm, NO_SHARE, Travel};
-use crate::wire::{Purpose, RunWriter};
 
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
 /// About one batch of a slow radio's frames.

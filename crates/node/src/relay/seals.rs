@@ -1,14 +1,14 @@
 //! A relay carries pieces whose seals may be of revoked keys, and takes better copies in their place when it can.
 
 use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_keyring::Standing;
+use embermesh_wire::piece::Head;
+use embermesh_wire::{MOST_RANGES, Record};
 
 use crate::common::Common;
 use crate::flow::Held;
-use crate::keyring::Standing;
 use crate::neighbour::lane_of;
 use crate::notes::Origin;
-use crate::piece::Head;
-use crate::wire::{MOST_RANGES, Record};
 
 /// Whether a message of this class is worth keeping when nobody can vouch for it. A task must never run then.
 pub fn may_be_quarantined(class: Class) -> bool {

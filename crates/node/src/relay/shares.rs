@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 use embermesh_routing::Policy;
+use embermesh_wire::Purpose;
+use embermesh_wire::piece::NO_SHARE;
 
 use super::view::View;
 use crate::flow::Flow;
-use crate::piece::NO_SHARE;
-use crate::wire::Purpose;
 
 pub fn may_split(policy: Policy, class: Class, depth: u8, age_ms: u64) -> bool {
     depth != NO_SHARE && policy.depth_limit(class, Duration::from_millis(age_ms)).is_none_or(|limit| depth < limit)

@@ -8,12 +8,12 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_link::{Heard, Lane, Link};
 use embermesh_routing::company::{self, Banner, Candidate, Company, Rank, Situation};
+use embermesh_wire::Record;
 
 use super::view::View;
 use super::ways::Ways;
 use crate::common::Common;
 use crate::flow::flows_to;
-use crate::wire::Record;
 
 /// A review looks at everybody in earshot, so each is followed by a rest that grows with their number.
 const REST_FOR_EACH: Duration = Duration::from_millis(4);

@@ -5,13 +5,13 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Role};
 use embermesh_routing::Encounter;
 use embermesh_wire::parcel::{Bulletin, Contents, Lot, Manifest, Parcel, Summary, Want};
+use embermesh_wire::{Purpose, RunReader, SharedNotice, Terms, Traits};
 
 use super::Relaying;
 use super::copies::{bulletin_marks, chase_limit};
 use super::parcels::MOST_HOPS;
 use super::receive::Taker;
 use super::view::View;
-use crate::wire::{Purpose, RunReader, SharedNotice, Terms, Traits};
 
 /// A post signs no new bulletin while its last is younger than this.
 const SIGNED_FOR_S: u16 = 5;

@@ -1,12 +1,11 @@
 //! Memory is room too. Each record has its entries in memory, so a large store of small messages can outgrow what the
 //! machine allows. The levels that share out the store therefore share out a budget of memory as well.
 
-use embermesh_bundle::Class;
+use embermesh_api::Refusal;
+use embermesh_bundle::{Class, PIECE_BYTES};
 use embermesh_store::Full;
 
 use super::Room;
-use crate::api::Refusal;
-use crate::status::PIECE_BYTES;
 
 // Each is the most that the thing can come to take, while a table grows or the node restarts. A node that took it
 // when it was cheaper could not refuse it later.

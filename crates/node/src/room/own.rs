@@ -1,12 +1,11 @@
 //! Room for this node's own messages, which stay until their receipts come.
 
-use embermesh_bundle::{Class, FlowId, NodeId};
+use embermesh_api::Refusal;
+use embermesh_bundle::{Class, FlowId, NodeId, PIECE_BYTES};
 use embermesh_store::Full;
 
 use super::{FINISHING, HALF_OF_THE_CAP, LODGED_REFUSING_FROM, OWN, PASSING_SHARE, Room, URGENT};
-use crate::api::Refusal;
 use crate::flow::{Flow, flows_to};
-use crate::status::PIECE_BYTES;
 
 /// What storing a piece adds to its body, apart from a certificate or a list of predecessors.
 pub const PIECE_OVERHEAD: u64 = 128;

@@ -1,10 +1,10 @@
 //! What fills the store, for an operator.
 
+use embermesh_api::status::StoreUse;
 use embermesh_bundle::Class;
 use embermesh_store::RECORD_OVERHEAD;
 
 use super::Room;
-use crate::status::StoreUse;
 
 /// About what stands for an awaited message, or a fold of them, in its two copies.
 const AWAITED_NOTE_BYTES: u64 = 80;

@@ -1,17 +1,17 @@
 //! A relay can lie about a message's age. That must never end the message, or have it delivered twice.
 
+use embermesh_api::Outcome::{Delivered, Expired};
+use embermesh_api::Request;
 use embermesh_bundle::Class::{self, Control, Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{MessageId, NodeId};
+use embermesh_clock::Age;
+use embermesh_wire::piece::Piece;
+use embermesh_wire::{Purpose, Record};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::{Conduct, Voice};
-use crate::api::Outcome::{Delivered, Expired};
-use crate::api::Request;
-use crate::clock::Age;
 use crate::flow::Proof;
-use crate::piece::Piece;
-use crate::wire::{Purpose, Record};
 
 const DAY_MS: u64 = 86_400_000;
 

@@ -6,20 +6,18 @@ use std::rc::Rc;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::fuzzing::Dice;
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Wire};
-use embermesh_wire::Query;
+use embermesh_clock::Age;
 use embermesh_wire::control::Control;
 use embermesh_wire::parcel::Parcel;
+use embermesh_wire::piece::{Head, Order, Piece, SealKind, Span, TAG_BYTES, Travel};
+use embermesh_wire::{Offer, Purpose, Query, Record, SharedNotice, Tally, Terms};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::{Voice, silent};
-use crate::clock::Age;
 use crate::fuzzing::{converse, decode};
-use crate::piece::{Head, Order, Piece, SealKind, Span, TAG_BYTES, Travel};
-use crate::tally::Tally;
-use crate::wire::{Offer, Purpose, Record, SharedNotice, Terms};
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 1000, rng_seed: RngSeed::Fixed(7), failure_persistence: None, ..Default::default() })]

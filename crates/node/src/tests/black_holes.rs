@@ -1,16 +1,16 @@
 //! A neighbour that lies about routes or custody delays messages, loses none, and shows in status.
 
+use embermesh_api::Outcome::Delivered;
 use embermesh_bundle::Class::{Bulk, Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_clock::Age;
 use embermesh_routing::{Gossip, Way};
+use embermesh_wire::piece::Piece;
+use embermesh_wire::{Answer, Purpose, Reason, Record};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::{Conduct, Voice, black_hole, numbers};
-use crate::api::Outcome::Delivered;
-use crate::clock::Age;
-use crate::piece::Piece;
-use crate::wire::{Answer, Purpose, Reason, Record};
 
 /// A post, two relays and sensor 4 in a line, and a rogue that is on no path of theirs.
 fn line(rogues_neighbours: &[u32], conduct: impl Conduct) -> Mesh {
@@ -89,7 +89,7 @@ fn one_that_claims_a_route_and_asks_for_everything_to_be_held() {
             voice.say(
                 from,
                 &Record::Hold {
-                    queue: crate::wire::Queue { destination: NodeId(1), class: Bulk, is_fresh: false },
+                    queue: embermesh_wire::Queue { destination: NodeId(1), class: Bulk, is_fresh: false },
                     held: true,
                 },
             );

@@ -1,5 +1,7 @@
 //! Storing and spreading the decrees of a whole fleet.
 
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::{Reply, Request};
 use embermesh_bundle::Class::{Alert, Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor};
@@ -7,8 +9,6 @@ use embermesh_trust::{Authority, Ruling};
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
-use crate::api::Outcome::Delivered;
-use crate::api::{Reply, Request};
 use crate::notes::Note;
 
 const FLEET: u32 = 4162;

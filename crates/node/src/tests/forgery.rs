@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
+use embermesh_api::Outcome::Delivered;
 use embermesh_bundle::Class::{Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
+use embermesh_clock::Age;
 use embermesh_trust::{Authority, Ruling};
 use embermesh_wire::parcel::{Bulletin, Watermarks};
+use embermesh_wire::piece::Piece;
+use embermesh_wire::{Answer, Notice, Offer, Purpose, Reason, Record, SharedNotice, Tally, Terms};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::{Voice, black_hole, numbers, silent};
-use crate::api::Outcome::Delivered;
-use crate::clock::Age;
-use crate::piece::Piece;
-use crate::tally::Tally;
-use crate::wire::{Answer, Notice, Offer, Purpose, Reason, Record, SharedNotice, Terms};
 
 /// A post, two relays and sensor 4, in a line.
 fn line() -> Mesh {

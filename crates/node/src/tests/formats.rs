@@ -8,10 +8,10 @@ use embermesh_bundle::{Reader, Variant, Wire};
 use embermesh_routing::Gossip;
 use embermesh_wire::control::Control;
 use embermesh_wire::parcel::Contents;
+use embermesh_wire::piece::Head;
+use embermesh_wire::{FIRST_OPTIONAL_TAG, Record};
 
 use crate::notes::{FORMAT_VERSION, Note, StoredPiece, v1};
-use crate::piece::Head;
-use crate::wire::{FIRST_OPTIONAL_TAG, Record};
 
 const SAMPLES: usize = 4;
 const TRIES: u32 = 3000;

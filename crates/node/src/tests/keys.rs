@@ -1,17 +1,17 @@
 //! Revoking, rotating and enrolling while messages wait.
 
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::Refusal;
 use embermesh_bundle::Class::{Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_keyring::Keyring;
 use embermesh_trust::{Certificate, Ruling};
+use embermesh_wire::Purpose;
+use embermesh_wire::piece::{Head, Piece, SealKind, Travel};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::silent;
-use crate::api::Outcome::Delivered;
-use crate::api::Refusal;
-use crate::keyring::Keyring;
-use crate::piece::{Head, Piece, SealKind, Travel};
-use crate::wire::Purpose;
 
 pub(super) fn revocation(node: u32) -> Ruling {
     Ruling::Revoke { node: NodeId(node), up_to_generation: 0 }

@@ -7,14 +7,13 @@ use std::rc::Rc;
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Reader, Wire};
+use embermesh_clock::Age;
+use embermesh_keyring::notice_digest;
+use embermesh_wire::piece::{Extension, Head, Piece, Travel};
+use embermesh_wire::{Notice, Purpose, Record, SharedNotice, Tally};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::Voice;
-use crate::clock::Age;
-use crate::keyring::notice_digest;
-use crate::piece::{Extension, Head, Piece, Travel};
-use crate::tally::Tally;
-use crate::wire::{Notice, Purpose, Record, SharedNotice};
 
 /// The upgraded sensor, relay 2 and post 1 in a line, and all that the sensor hears.
 fn line() -> (Mesh, Rc<RefCell<Vec<Record>>>) {

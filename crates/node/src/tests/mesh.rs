@@ -6,14 +6,14 @@ use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use embermesh_api::status::Status;
+use embermesh_api::{Entry, Envelope, Outcome, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Role};
 use embermesh_store::{LogStore, SimDisk};
 use embermesh_trust::{Authority, Credentials, Decree, Roster, Ruling};
 
 use super::rogue::{Conduct, Rogue};
-use crate::api::{Entry, Envelope, Outcome, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 use crate::core::Core;
-use crate::status::Status;
 use crate::{Config, Node, RadioSpec, Transmit, Tuning};
 
 pub const ROGUE: u32 = 9;

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use embermesh_bundle::Class::Reading;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{MessageId, Ranges};
+use embermesh_keyring::Verified;
+use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
 use super::mesh::Mesh;
 use crate::flow::Proof;
-use crate::keyring::Verified;
-use crate::tally::Tally;
-use crate::wire::{Notice, Pending, SharedNotice};
 
 /// Sensor 2 keeps one reading, and has never met post 1.
 fn stranded_reading() -> (Mesh, MessageId, Ranges) {

@@ -3,20 +3,20 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::status::State;
+use embermesh_api::{QuarantineName, Quarantined, Reply, Request};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId, PIECE_BYTES};
+use embermesh_keyring::Keyring;
 use embermesh_trust::Ruling;
+use embermesh_wire::piece::Piece;
+use embermesh_wire::{Purpose, Reason, Record};
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 use super::rogue::{Conduct, Voice, silent};
-use crate::api::Outcome::Delivered;
-use crate::api::{QuarantineName, Quarantined, Reply, Request};
-use crate::keyring::Keyring;
-use crate::piece::Piece;
-use crate::status::{PIECE_BYTES, State};
-use crate::wire::{Purpose, Reason, Record};
 
 const HALF_AN_HOUR: u64 = 1900;
 

@@ -1,16 +1,16 @@
 //! Small nodes prove every revocation, though they keep few decrees.
 
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::{Refusal, Reply, Request};
 use embermesh_bundle::Class::{Alert, Reading};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_trust::{Authority, Generations, Revocations, Ruling};
+use embermesh_wire::Record;
 
 use super::keys::revocation;
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::silent;
-use crate::api::Outcome::Delivered;
-use crate::api::{Refusal, Reply, Request};
-use crate::wire::Record;
 
 const SMALL_BYTES: u64 = 128_000;
 

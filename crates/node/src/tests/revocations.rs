@@ -1,5 +1,7 @@
 //! Once a node has a revocation, nothing under that key counts there, and what an honest node accepted still arrives.
 
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::{Request, Visit};
 use embermesh_bundle::Class::{Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{MessageId, NodeId};
@@ -7,8 +9,6 @@ use embermesh_trust::Ruling;
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
-use crate::api::Outcome::Delivered;
-use crate::api::{Request, Visit};
 
 /// Gives `node` new keys, and publishes both decrees `at` some nodes.
 fn rekey(mesh: &mut Mesh, node: u32, at: &[u32]) {

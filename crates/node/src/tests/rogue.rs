@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Now, Ranges, Reader, Role, Seq, Wire};
+use embermesh_clock::{Age, Clock};
+use embermesh_keyring::Keyring;
 use embermesh_link::{Event, Lane, Link, Outbound, Transmit};
 use embermesh_routing::Router;
 use embermesh_trust::Credentials;
-use embermesh_wire::Card;
+use embermesh_wire::piece::{Head, Order, Piece, Travel};
+use embermesh_wire::{Answer, Card, Hello, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
 
 use super::mesh::RADIO;
-use crate::clock::{Age, Clock};
-use crate::keyring::Keyring;
-use crate::piece::{Head, Order, Piece, Travel};
-use crate::wire::{Answer, Hello, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
 
 /// What the rogue does on hearing a record. A run comes with its pieces.
 pub trait Conduct: FnMut(&mut Voice, NodeId, &Record, &[Piece]) + 'static {}
@@ -139,7 +138,7 @@ impl Voice {
 
     /// Makes up a message of any length, and forwards it piece by piece.
     pub fn forge_file(&mut self, to: u32, id: MessageId, body: &[u8]) {
-        for (seq, part) in (id.seq..).zip(body.chunks(crate::status::PIECE_BYTES)) {
+        for (seq, part) in (id.seq..).zip(body.chunks(embermesh_bundle::PIECE_BYTES)) {
             let (head, sealed) = self.make_up(id, seq, body.len(), part);
             let piece = Piece { seq, head, travel: Travel::default(), sealed: &sealed };
             self.pass(NodeId(to), id.flow, Purpose::Forward, piece, Age::default());

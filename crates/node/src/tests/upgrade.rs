@@ -5,6 +5,8 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, iter};
 
+use embermesh_api::Outcome::{Delivered, Expired};
+use embermesh_api::{Delivery, Entry, Read, Reply, Request, RequestId};
 use embermesh_bundle::Class::{Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, Instant, Now};
@@ -13,8 +15,6 @@ use embermesh_trust::{Authority, Credentials};
 use tempfile::TempDir;
 
 use super::mesh::{Mesh, RADIO};
-use crate::api::Outcome::{Delivered, Expired};
-use crate::api::{Delivery, Entry, Read, Reply, Request, RequestId};
 use crate::{Config, Node, Tuning};
 
 const CAP_BYTES: u64 = 4_000_000;

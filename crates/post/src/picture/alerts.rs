@@ -146,9 +146,9 @@ impl Alerts {
 mod tests {
     use std::time::Duration;
 
+    use embermesh_api::Delivery;
     use embermesh_bundle::Role;
     use embermesh_daemon::fleet::{Member, Position};
-    use embermesh_node::api::Delivery;
 
     use super::*;
     use crate::clock::Moment;

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{FlowId, MessageId, NodeId, Seq, Wire};
+use embermesh_bundle::{FlowId, MessageId, NodeId, Seq, Wire, pieces_in};
 use embermesh_store::RECORD_OVERHEAD;
+use embermesh_wire::piece::Piece;
 use smallvec::SmallVec;
 
 use crate::flow::Held;
-use crate::piece::{Piece, pieces_in};
 use crate::room::Footprint;
 use crate::vault::Vault;
 

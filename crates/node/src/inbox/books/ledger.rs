@@ -1,6 +1,9 @@
 //! The record that makes delivery at most once: what has become of each flow, by sequence number.
 
 use embermesh_bundle::wire_struct;
+use embermesh_clock::Stamp;
+use embermesh_keyring::Keyring;
+use embermesh_wire::{MOST_RANGES, SharedNotice, Tally};
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +11,8 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq, Wire};
 
 use super::vouching::Vouching;
-use crate::clock::Stamp;
 use crate::flow::Flow;
-use crate::keyring::Keyring;
-use crate::tally::Tally;
 use crate::vault::{Encoded, Note, NoteSlot, Permit, Vault};
-use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many. Other holders wait
 /// only a little longer than this before they send the same pieces.

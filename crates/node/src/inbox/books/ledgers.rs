@@ -9,13 +9,13 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, Reader, Wire};
+use embermesh_clock::Stamp;
 use embermesh_store::RECORD_OVERHEAD;
+use embermesh_wire::Tally;
 
 use super::ledger::Ledger;
 
-use crate::clock::Stamp;
 use crate::flow::every_epoch_of;
-use crate::tally::Tally;
 use crate::vault::{NoRoom, Note, NoteSlot, Vault};
 
 const STARTS_PER_PACK: usize = 32;

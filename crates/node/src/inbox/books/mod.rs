@@ -13,13 +13,13 @@ pub mod vouching;
 pub mod watched;
 
 use embermesh_bundle::wire_struct;
+use embermesh_clock::{Clock, Stamp};
 
 use arrivals::Arrivals;
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, Seq};
 
-use crate::clock::{Clock, Stamp};
 use crate::flow::Flows;
 use crate::handles::{InboxHandle, InboxRoom};
 use crate::log::Log;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, NodeId};
+use embermesh_clock::Clock;
 
 use super::Books;
-use crate::clock::Clock;
 use crate::flow::{Flows, Held};
 
 /// One issuer's open entries, from the first that may be stale on, in their order.

@@ -9,12 +9,11 @@
 //! and has no record of what ran. A source also knows its messages' ages best, and so can clear a doubt that came of a
 //! guess or a slow path, whatever their class.
 
+use embermesh_wire::MOST_RANGES;
 use embermesh_wire::control::{Hindsight, Query, Voucher};
+use embermesh_wire::piece::Retry;
 
 use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, Ranges, Seq};
-
-use crate::piece::Retry;
-use crate::wire::MOST_RANGES;
 
 pub const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Over the minutes that these take, either end may confirm its clock, which can clear a doubt.

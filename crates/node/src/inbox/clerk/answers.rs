@@ -7,12 +7,12 @@
 
 use std::sync::Arc;
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+use embermesh_wire::SharedNotice;
 use embermesh_wire::control::Control;
 
 use super::Clerk;
-use crate::api::Refusal;
-use crate::wire::SharedNotice;
 
 /// With three sets of this many ranges, an answer is still one piece.
 const MOST_RANGES_TOLD: usize = 64;

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use embermesh_api::{Read, Reader};
 use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_clock::{Age, Stamp};
 
 use super::Clerk;
 use super::doubt::parts_in;
-use crate::api::{Read, Reader};
-use crate::clock::{Age, Stamp};
 use crate::flow::{Held, flows_to};
 use crate::inbox::books::record::Recall;
 use crate::vault::Permit;

@@ -10,20 +10,20 @@ mod progress;
 mod questions;
 pub mod quota;
 
+use embermesh_api::Refusal;
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges};
+use embermesh_clock::Age;
+use embermesh_wire::Tally;
 use embermesh_wire::control::Control;
 
 use super::books::Books;
 use super::books::ledger::{Amended, Ledger};
 use super::deferred::Deferred;
 use super::part::RECORDED;
-use crate::api::Refusal;
-use crate::clock::Age;
 use crate::flow::{Proof, every_epoch_of};
 use crate::handles::OutboxHandle;
 use crate::io::{Effect, Io, STALL};
 use crate::room::{Clearing, Room};
-use crate::tally::Tally;
 use crate::vault::{NoRoom, Permit, Vault};
 
 /// A step that changes more places drops a piece for each, and so must not wait for room.

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use embermesh_bundle::{FlowId, Ranges, Seq};
+use embermesh_wire::piece::Span;
 
 use super::Clerk;
 use crate::flow::Held;
-use crate::piece::Span;
 
 impl Clerk<'_> {
     /// The first pieces of the whole messages that have no entry yet and are surely within their lifetimes.

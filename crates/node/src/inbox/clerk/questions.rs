@@ -1,12 +1,12 @@
 //! When a device asks an issuer for its [word](crate::inbox::books::vouching).
 
 use embermesh_bundle::{Class, FlowId, Instant};
+use embermesh_clock::Age;
+use embermesh_wire::MOST_RANGES;
 use embermesh_wire::control::{Control, Query, Trailing};
 
 use super::Clerk;
-use crate::clock::Age;
 use crate::inbox::books::vouching::ASK_AGAIN_AFTER;
-use crate::wire::MOST_RANGES;
 
 impl Clerk<'_> {
     /// Asks the source about tasks in doubt, and about other messages that may be newer than the loss. Returns when to ask

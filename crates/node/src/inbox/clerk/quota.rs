@@ -3,16 +3,15 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+use embermesh_api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
+use embermesh_bundle::{Class, FlowId, PIECE_BYTES, Ranges, Seq};
+use embermesh_clock::{Age, Stamp};
+use embermesh_wire::piece::{Piece, Retried};
 
 use super::Clerk;
-use crate::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
-use crate::clock::{Age, Stamp};
 use crate::flow::every_epoch_of;
 use crate::inbox::books::ledger::Ledger;
 use crate::inbox::books::ledgers::LOOSE_BYTES;
-use crate::piece::{Piece, Retried};
-use crate::status::PIECE_BYTES;
 
 /// By now no copy of anything in the flow is alive.
 const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use embermesh_api::Position;
 use embermesh_bundle::{FlowId, Ranges};
 
 use super::Desk;
-use crate::api::Position;
 use crate::flow::Proof;
 use crate::inbox::books::ahead::{Listed, pieces_of};
 use crate::inbox::books::entry::by_flow;

@@ -3,14 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, MessageId, Seq};
+use embermesh_api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
+use embermesh_bundle::{FlowId, MessageId, PIECE_BYTES, Seq, pieces_in};
 use embermesh_wire::health_in;
 
 use super::Desk;
-use crate::api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
 use crate::inbox::clerk::Clerk;
-use crate::piece::pieces_in;
-use crate::status::PIECE_BYTES;
 
 pub const MOST_PAGE_BYTES: u64 = 2 << 20;
 

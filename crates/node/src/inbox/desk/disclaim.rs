@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::{Claim, Read, Reader, Refusal};
 use embermesh_bundle::{FlowId, MessageId, Ranges};
 
 use super::Desk;
-use crate::api::{Claim, Read, Reader, Refusal};
 use crate::inbox::clerk::Clerk;
 
 impl Desk {

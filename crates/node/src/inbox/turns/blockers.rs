@@ -5,16 +5,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Seq};
+use embermesh_clock::Age;
 use embermesh_wire::control::{Control, Holdup};
+use embermesh_wire::piece::{Piece, Span};
 
 use super::listed::Listings;
 use super::precedence::{Candidate, Leave};
-use crate::clock::Age;
 use crate::flow::{Held, every_epoch_of};
 use crate::inbox::books::vouching::ASK_AGAIN_AFTER;
 use crate::inbox::clerk::Clerk;
 use crate::outbox::MOST_BLOCKERS;
-use crate::piece::{Piece, Span};
 
 /// Most gaps close sooner than this, and are not worth a message.
 const LOOK_EVERY: Duration = Duration::from_secs(10);

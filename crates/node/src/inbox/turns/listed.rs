@@ -2,17 +2,17 @@
 //! lost its disk lists them no more. So the device remembers them, and new tasks wait as if they had listed them.
 
 use embermesh_bundle::wire_struct;
+use embermesh_clock::{Age, Stamp};
+use embermesh_wire::piece::{Order, Span};
 
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, Seq, Wire};
 
 use super::precedence::Candidate;
-use crate::clock::{Age, Stamp};
 use crate::flow::Held;
 use crate::inbox::books::issuers::Descent;
 use crate::inbox::clerk::Clerk;
-use crate::piece::{Order, Span};
 use crate::vault::{Note, NoteSlot};
 
 /// Of one issuer. The first to be noted hold a new task up, whatever is missing after them.

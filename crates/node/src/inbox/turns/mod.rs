@@ -8,12 +8,12 @@ mod precedence;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges};
+use embermesh_wire::piece::Span;
 
 use super::clerk::Clerk;
 use super::deferred::Deferred;
 use crate::flow::Held;
 use crate::io::STALL;
-use crate::piece::Span;
 use blockers::Blockers;
 use listed::Listings;
 use precedence::{Candidate, Leave};

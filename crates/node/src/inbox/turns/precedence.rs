@@ -4,11 +4,11 @@
 //! way, it waits.
 
 use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
+use embermesh_wire::piece::{Order, Retry};
 
 use crate::flow::{Held, every_epoch_of};
 use crate::inbox::books::issuers::{Descent, Precedence};
 use crate::inbox::clerk::Clerk;
-use crate::piece::{Order, Retry};
 use crate::vault::Vault;
 
 /// A task that asks for its turn, with what it says of its own place.

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
 
+use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
+use embermesh_clock::{Age, Clock, Stamp};
+use embermesh_wire::Tally;
 
 use super::unsent::KEPT_FOR;
-use crate::api::{Outcome, Report};
-use crate::clock::{Age, Clock, Stamp};
 use crate::flow::every_epoch_of;
-use crate::tally::Tally;
 use crate::vault::{NoteSlot, Vault};
 
 const MOST_RANGES: usize = 16;

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
+use embermesh_clock::{Clock, Stamp};
 use embermesh_store::Full;
+use embermesh_wire::piece::Retried;
 
 use super::Fates;
-use crate::clock::{Clock, Stamp};
 use crate::io::Io;
 use crate::outbox::fate::{Awaited, Told};
-use crate::piece::Retried;
 use crate::vault::{NoteSlot, Vault};
 
 /// Lone messages may have a note for each so many bytes of the store, and so may folds. That is about 3% for each.

@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::MAX_LIFETIME;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, wire_struct};
+use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_store::Full;
 
-use crate::api::MAX_LIFETIME;
-use crate::clock::{Age, Clock, Stamp};
 use crate::vault::{NoRoom, NoteSlot, Vault};
 
 /// A day longer than a booking lasts.

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Wire};
 use embermesh_store::RECORD_OVERHEAD;
+use embermesh_wire::SharedNotice;
 
 use super::{NoticeBoard, Pinned};
 use crate::common::Common;
 use crate::notes::kinds::CarriedNote;
 use crate::relay::ends::Ends;
 use crate::vault::{NoteSlot, Vault};
-use crate::wire::SharedNotice;
 
 /// The notices of this long share a sync.
 const SAVED_WITHIN: Duration = Duration::from_secs(2);

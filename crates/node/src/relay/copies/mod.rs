@@ -19,12 +19,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::Profile;
-use embermesh_wire::Card;
 use embermesh_wire::parcel::{Bloom, Bulletin, Cargo, Contents, Key, Lot, Manifest, Summary, Want};
+use embermesh_wire::{Card, SharedNotice};
 
 use super::view::{ROUTES_SETTLE, View};
 use crate::invariants::Broken;
-use crate::wire::SharedNotice;
 use manifests::Wants;
 use partners::Partners;
 use summaries::Summaries;

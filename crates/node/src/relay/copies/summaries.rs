@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 use embermesh_wire::parcel::{Bloom, Contents, Key, Summary};
+use embermesh_wire::{Notice, SharedNotice};
 
 use super::partners::{Partner, Partners, way_to};
 use super::{Order, depots};
 use crate::neighbour::Neighbour;
 use crate::relay::view::View;
-use crate::wire::{Notice, SharedNotice};
 
 const RENEW_AFTER: Duration = Duration::from_secs(100);
 /// Long enough for the next summary to come first.

@@ -10,13 +10,13 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_routing::LATE;
+use embermesh_wire::Record;
 
 use super::Ways;
 use crate::common::Common;
 use crate::flow::flows_to;
 use crate::neighbour::Neighbour;
 use crate::relay::view::View;
-use crate::wire::Record;
 
 /// The next message that comes makes the track anew.
 const FOLLOWED_FOR: Duration = Duration::from_secs(600);
