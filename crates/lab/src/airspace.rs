@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
+use embermesh_node::RadioSpec;
 use embermesh_radio::{Air, Contact, Mischief, Profile, RadioId, TooLarge, Usage};
 use embermesh_workload::{self as workload, Workload};
 use rustc_hash::FxHashMap;
@@ -171,10 +172,20 @@ impl Airspace {
 }
 
 pub(crate) fn profile(radio: &workload::Radio) -> Profile {
-    let &workload::Radio { rate_bps, mtu, shared, loss_by_length, .. } = radio;
+    let &workload::Radio { rate_bps, mtu, shared, collisions, loss_by_length, .. } = radio;
     let [delay, overhead, queue] =
         [radio.delay_ms / 1e3, radio.overhead_us / 1e6, radio.queue_ms / 1e3].map(Duration::from_secs_f64);
-    Profile { rate_bps, delay, mtu, shared, overhead, loss_by_length, queue }
+    Profile { rate_bps, delay, mtu, shared, collisions, overhead, loss_by_length, queue }
+}
+
+/// What a node is told of a radio.
+pub fn data_sheet(radio: &workload::Radio) -> RadioSpec {
+    let spec = if radio.collisions {
+        RadioSpec::modem(radio.nominal_bps(), radio.mtu, Duration::from_micros(radio.overhead_us.ceil() as u64))
+    } else {
+        RadioSpec::ip(radio.nominal_bps(), radio.mtu)
+    };
+    RadioSpec { duty_cycle: radio.duty_cycle, ..spec }
 }
 
 fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {
@@ -188,6 +199,7 @@ fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {
             sent_bytes: usage.sent_bytes,
             dropped: usage.dropped as u32,
             overheard_s: usage.overheard.as_secs_f64(),
+            sending_s: usage.sending.as_secs_f64(),
         }
     };
     usage.into_iter().map(row).collect()

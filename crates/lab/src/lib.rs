@@ -20,7 +20,7 @@ pub mod sim;
 mod slowest;
 mod summary;
 
-pub use airspace::{Airspace, Landing};
+pub use airspace::{Airspace, Landing, data_sheet};
 pub use application::{Application, Failure, Manners};
 pub use log::Log;
 pub use progress::Progress;

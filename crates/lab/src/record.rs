@@ -13,8 +13,9 @@ use crate::{Msg, Script};
 
 const EVENT_COLUMNS: [&str; 5] = ["t_s", "event", "node", "msg", "value"];
 const AIR_COLUMNS: [&str; 6] = ["start_s", "node", "radio", "busy_s", "sent_bytes", "dropped"];
-/// A last column, which older records lack.
+/// The last columns, which older records lack.
 const OVERHEARD: &str = "overheard_s";
+const SENDING: &str = "sending_s";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Record {
@@ -90,6 +91,8 @@ pub struct AirRow {
     pub dropped: u32,
     /// The further time for which a shared channel silenced it.
     pub overheard_s: f64,
+    /// The part of `busy_s` in which it sent. It is infinite if the record does not say, which breaks any duty cycle.
+    pub sending_s: f64,
 }
 
 impl Record {
@@ -103,11 +106,12 @@ impl Record {
             self.events.iter().try_for_each(|event| write_event(out, event))
         })?;
         write_file(folder, "air.csv", |out| {
-            writeln!(out, "{},{OVERHEARD}", AIR_COLUMNS.join(","))?;
+            writeln!(out, "{},{OVERHEARD},{SENDING}", AIR_COLUMNS.join(","))?;
             self.air.iter().try_for_each(
-                |&AirRow { start_s, node, radio, busy_s, sent_bytes, dropped, overheard_s }| {
+                |&AirRow { start_s, node, radio, busy_s, sent_bytes, dropped, overheard_s, sending_s }| {
                     let radio = &script.workload.radios[radio as usize].name;
-                    writeln!(out, "{start_s},{node},{radio},{busy_s:.6},{sent_bytes},{dropped},{overheard_s:.6}")
+                    write!(out, "{start_s},{node},{radio},{busy_s:.6},{sent_bytes},{dropped},")?;
+                    writeln!(out, "{overheard_s:.6},{sending_s:.6}")
                 },
             )
         })
@@ -172,6 +176,7 @@ fn read_air(script: &Script, row: &Row) -> Result<AirRow, Error> {
         sent_bytes: row.whole("sent_bytes")?,
         dropped: row.whole("dropped")? as u32,
         overheard_s: row.optional(OVERHEARD).map_or(Ok(0.0), |_| row.number(OVERHEARD))?,
+        sending_s: row.optional(SENDING).map_or(Ok(f64::INFINITY), |_| row.number(SENDING))?,
     })
 }
 

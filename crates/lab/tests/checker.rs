@@ -53,6 +53,7 @@ fn faultless() -> Run {
         sent_bytes: 3600,
         dropped: 0,
         overheard_s: 0.0,
+        sending_s: 0.0,
     }];
     let mut run = Run { workload, record: Record { events: Vec::new(), air }, inside: Inside::default() };
     for (msg, sent) in (0..).zip(run.workload.messages()) {
@@ -524,4 +525,18 @@ fn a_reading_may_be_refused_only_while_others_wait_for_the_air() {
     assert!(is_blamed(5000, 102.0, [0.0, 4.0, 0.0]));
     assert!(is_blamed(3000, 102.0, [5.0; 3]));
     assert!(is_blamed(5000, 30.0, [5.0; 3]));
+}
+
+#[test]
+fn a_duty_cycle_holds_for_every_hour_and_a_record_that_does_not_say_breaks_it() {
+    let sending = |windows: &[(u32, f64)]| {
+        let mut run = faultless();
+        run.workload.radios[0].duty_cycle = 0.001;
+        let row = |&(start_s, sending_s)| AirRow { start_s, sending_s, ..run.record.air[0] };
+        run.record.air = windows.iter().map(row).collect();
+        run.broken()
+    };
+    assert_eq!(sending(&[(100, 2.0), (3700, 2.0)]), NOTHING);
+    assert_eq!(sending(&[(100, 2.0), (3690, 2.0)]), ["over its duty cycle"]);
+    assert_eq!(sending(&[(100, f64::INFINITY)]), ["over its duty cycle"]);
 }

@@ -38,7 +38,16 @@ fn record(script: &Script, arrives_s: impl Fn(u32, f64) -> f64) -> Record {
 }
 
 fn busy(node: u32, radio: u32, busy_s: f64) -> impl Iterator<Item = AirRow> {
-    let row = AirRow { start_s: 0, node: NodeId(node), radio, busy_s, sent_bytes: 0, dropped: 0, overheard_s: 0.0 };
+    let row = AirRow {
+        start_s: 0,
+        node: NodeId(node),
+        radio,
+        busy_s,
+        sent_bytes: 0,
+        dropped: 0,
+        overheard_s: 0.0,
+        sending_s: 0.0,
+    };
     (0..600).step_by(10).map(move |start_s| AirRow { start_s, ..row })
 }
 

@@ -83,13 +83,29 @@ fn a_large_connected_mesh_gives_the_same_record_on_any_number_of_threads() {
     play_on_one_thread_and_three(&workload);
 }
 
+#[test]
+fn collisions_are_the_same_on_any_number_of_threads() {
+    let mut workload = line(1);
+    (workload.radios[0].shared, workload.radios[0].collisions) = (true, true);
+    for index in 4..130 {
+        let id = NodeId(index);
+        workload.nodes.push(embermesh_workload::Node { id, ..workload.nodes[2].clone() });
+        let hub = NodeId(index - index % 4);
+        workload.contacts.extend((hub != id).then_some(Contact { a: id, b: hub, ..workload.contacts[0] }));
+    }
+    let (record, _) = play_on(1, &workload);
+    assert!(record.air.iter().any(|row| row.overheard_s > 0.0 && (1e-6..row.busy_s).contains(&row.sending_s)));
+    assert!(record == play_on(3, &workload).0);
+}
+
+fn play_on(threads: usize, workload: &Workload) -> (Record, Summary) {
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| play(workload.clone(), |_| {}))
+}
+
 fn play_on_one_thread_and_three(workload: &Workload) {
-    let on = |threads| {
-        rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| play(workload.clone(), |_| {}))
-    };
-    let (record, summary) = on(1);
+    let (record, summary) = play_on(1, workload);
     assert!(summary.is_flawless() && summary.kinds.values().all(|kind| kind.delivered == kind.due), "{summary}");
-    assert!(record == on(3).0);
+    assert!(record == play_on(3, workload).0);
 }
 
 #[test]

@@ -39,6 +39,10 @@ impl Flights {
         copy
     }
 
+    pub fn vacate(&mut self, index: usize) {
+        self.vacant.push(index);
+    }
+
     pub fn launch(&mut self, lands_at: Nanos, ticket: Ticket, index: usize) {
         if self.slots[index].receivers.is_empty() {
             self.vacant.push(index);

@@ -12,6 +12,12 @@
 //! - Once one has been first in its queue for 100 ms, no younger one may silence either of its ends.
 //! - A radio that is busy or silenced misses a broadcast.
 //!
+//! One with [collisions](Profile::collisions) works as a LoRa modem does:
+//!
+//! - A radio hears those in contact with it as their datagrams start, but notices a datagram only after 1 ms.
+//! - It sends at once if it notices nobody. Otherwise, and after sending, it waits for quiet, pauses for up to 16 ms, and listens again.
+//! - A datagram is lost at each radio that sends, or hears another, at any time during it.
+//!
 //! ```
 //! # use std::time::Duration;
 //! # use embermesh_bundle::Instant;
@@ -62,6 +68,8 @@ pub struct Profile {
     pub mtu: usize,
     /// All in earshot use one channel.
     pub shared: bool,
+    /// Radios listen before they talk, and nothing more. This takes the place of the rules for `shared`.
+    pub collisions: bool,
     /// Added to each datagram's airtime: preamble, back-off, link acknowledgement, IP and UDP.
     pub overhead: Duration,
     /// A contact's loss is that of a full datagram, and shorter ones fare better.
@@ -76,7 +84,7 @@ impl Profile {
     /// A radio whose links each have their own channel, and whose frames cost only their bytes.
     pub const fn ideal(rate_bps: u64, delay: Duration, mtu: usize) -> Self {
         let (overhead, queue) = (Duration::ZERO, Duration::from_millis(200));
-        Self { rate_bps, delay, mtu, shared: false, overhead, loss_by_length: false, queue }
+        Self { rate_bps, delay, mtu, shared: false, collisions: false, overhead, loss_by_length: false, queue }
     }
 
     pub fn airtime(&self, len: usize) -> Duration {

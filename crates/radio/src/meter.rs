@@ -16,6 +16,8 @@ pub struct Usage {
     pub busy: Duration,
     /// The further time for which a shared channel silenced it.
     pub overheard: Duration,
+    /// The part of `busy` in which it sent.
+    pub sending: Duration,
     /// Every datagram put on air, without framing.
     pub sent_bytes: u64,
     pub sent_datagrams: u64,
@@ -27,6 +29,7 @@ pub struct Usage {
 pub(crate) struct Window {
     pub busy: Nanos,
     pub overheard: Nanos,
+    pub sending: Nanos,
     pub sent_bytes: u64,
     pub sent_datagrams: u64,
     pub dropped: u64,
@@ -52,10 +55,18 @@ impl Meter {
         &mut self.later[index]
     }
 
-    pub fn book(&mut self, mut from: Nanos, until: Nanos, account: impl Fn(&mut Window) -> &mut Nanos) {
+    pub fn book(&mut self, from: Nanos, until: Nanos, account: impl Fn(&mut Window) -> &mut Nanos) {
+        self.share_out(from, until, |window, share| *account(window) += share);
+    }
+
+    pub fn take_back(&mut self, from: Nanos, until: Nanos, account: impl Fn(&mut Window) -> &mut Nanos) {
+        self.share_out(from, until, |window, share| *account(window) -= share);
+    }
+
+    fn share_out(&mut self, mut from: Nanos, until: Nanos, enter: impl Fn(&mut Window, Nanos)) {
         while from < until {
             let edge = until.min(window_start(from) + WINDOW_NS);
-            *account(self.window(from)) += edge - from;
+            enter(self.window(from), edge - from);
             from = edge;
         }
     }
@@ -64,11 +75,11 @@ impl Meter {
     #[inline]
     pub fn close(&mut self, now: Nanos, radio: RadioId, closed: &mut Vec<Usage>) {
         while now.saturating_sub(self.start) >= WINDOW_NS {
-            let Window { busy, overheard, sent_bytes, sent_datagrams, dropped } = self.first;
+            let Window { busy, overheard, sending, sent_bytes, sent_datagrams, dropped } = self.first;
             if self.first != Window::default() {
-                let (start_s, [busy, overheard]) =
-                    (self.start / 1_000_000_000, [busy, overheard].map(Duration::from_nanos));
-                closed.push(Usage { start_s, radio, busy, overheard, sent_bytes, sent_datagrams, dropped });
+                let (start_s, [busy, overheard, sending]) =
+                    (self.start / 1_000_000_000, [busy, overheard, sending].map(Duration::from_nanos));
+                closed.push(Usage { start_s, radio, busy, overheard, sending, sent_bytes, sent_datagrams, dropped });
             }
             (self.start, self.first) = if self.later.is_empty() {
                 (window_start(now), Window::default())

@@ -110,3 +110,75 @@ fn the_queue_holds_the_airtime_that_is_set() {
     (0..200).for_each(|_| send(&mut air, 0, 0, Some(1), 984));
     assert_eq!(arrivals(&mut air).len(), 101);
 }
+
+const MODEM: Profile = Profile { collisions: true, ..SHARED };
+
+/// Each radio's milliseconds busy, overhearing and sending.
+fn spent_ms(air: Air) -> Vec<[u128; 3]> {
+    air.finish(ms(1000)).iter().map(|one| [one.busy, one.overheard, one.sending].map(|time| time.as_millis())).collect()
+}
+
+#[test]
+fn modems_that_cannot_hear_each_other_collide_only_where_both_are_heard() {
+    let mut air = chain(MODEM, 4, 0.0);
+    send(&mut air, 0, 0, Some(1), 984);
+    send(&mut air, 6, 2, None, 984);
+    assert_eq!(arrivals(&mut air), [(16, 2, 3)]);
+    assert_eq!(spent_ms(air), [[10, 0, 10], [10, 6, 0], [10, 0, 10], [10, 0, 0]]);
+}
+
+#[test]
+fn datagrams_that_only_touch_do_not_collide() {
+    let mut air = chain(MODEM, 3, 0.0);
+    send(&mut air, 0, 0, Some(1), 984);
+    send(&mut air, 10, 2, Some(1), 984);
+    assert_eq!(arrivals(&mut air), [(10, 0, 1), (20, 2, 1)]);
+}
+
+#[test]
+fn a_modem_talks_over_what_it_has_not_noticed_and_no_time_counts_twice() {
+    let mut air = chain(MODEM, 4, 0.0);
+    send(&mut air, 0, 1, Some(2), 984);
+    air.send(Instant::from_micros(999), RadioId(2), Some(RadioId(3)), &[0; 484]).unwrap();
+    air.send(Instant::from_micros(999), RadioId(0), Some(RadioId(1)), &[0; 484]).unwrap();
+    assert_eq!(arrivals(&mut air), [(5, 2, 3)]);
+    assert_eq!(spent_ms(air), [[5, 5, 5], [10, 0, 10], [10, 0, 5], [5, 0, 0]]);
+}
+
+#[test]
+fn a_modem_pauses_for_up_to_16_ms_after_a_datagram_of_its_own_or_one_that_it_noticed() {
+    for (after_ms, from, to) in [(1, 1, 0), (1, 0, 1), (10, 0, 1)] {
+        let mut air = chain(MODEM, 2, 0.0);
+        for round in 0..300 {
+            send(&mut air, 100 * round, 0, Some(1), 984);
+            send(&mut air, 100 * round + after_ms, from, Some(to), 984);
+        }
+        let seen = arrivals(&mut air);
+        let second = || seen.iter().skip(1).step_by(2).map(|arrival| arrival.0 % 100);
+        assert_eq!((seen.len(), second().min(), second().max()), (600, Some(20), Some(35)));
+    }
+}
+
+#[test]
+fn a_contact_that_loses_everything_collides_all_the_same() {
+    let mut air = chain(MODEM, 2, 0.0);
+    let far = air.add_radio(MODEM);
+    air.add_contact(Contact { loss: 1.0, ..Contact::lasting(RadioId(1), far, Instant::ZERO) });
+    send(&mut air, 0, 0, Some(1), 984);
+    send(&mut air, 8, 2, Some(7), 84);
+    assert_eq!(arrivals(&mut air), []);
+}
+
+#[test]
+fn a_datagram_on_air_can_arrive_or_collide_after_the_air_is_split() {
+    for (is_spoiled, expected) in [(false, &[(10, 0, 1)][..]), (true, &[])] {
+        let mut air = chain(MODEM, 3, 0.0);
+        send(&mut air, 0, 0, Some(1), 984);
+        let mut part = air.split(ms(8), 1, |_| 0).remove(0);
+        if is_spoiled {
+            send(&mut part, 5, 2, None, 84);
+        }
+        air.join(part);
+        assert_eq!(arrivals(&mut air), expected);
+    }
+}

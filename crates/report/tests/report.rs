@@ -45,6 +45,7 @@ fn record(delivered_at_s: &[f64]) -> Record {
         sent_bytes: 900,
         dropped: 0,
         overheard_s: 0.0,
+        sending_s: 0.0,
     }];
     Record { events, air }
 }

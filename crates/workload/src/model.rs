@@ -47,6 +47,12 @@ pub struct Radio {
     pub queue_ms: f64,
     /// The rate in the nodes' settings, if it is not the true one.
     pub told_bps: Option<u64>,
+    /// On a shared channel, radios listen before they talk, and nothing more.
+    #[serde(default)]
+    pub collisions: bool,
+    /// The share of any hour for which a radio may send.
+    #[serde(default = "Radio::no_duty_cycle")]
+    pub duty_cycle: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,12 +191,18 @@ impl Radio {
             loss_by_length: false,
             queue_ms,
             told_bps: None,
+            collisions: false,
+            duty_cycle: Self::no_duty_cycle(),
         }
     }
 
     /// The rate in the nodes' settings.
     pub fn nominal_bps(&self) -> u64 {
         self.told_bps.unwrap_or(self.rate_bps)
+    }
+
+    pub(crate) fn no_duty_cycle() -> f64 {
+        1.0
     }
 
     pub(crate) fn usual_queue_ms() -> f64 {
@@ -207,6 +219,10 @@ impl Radio {
         within("overhead_us", self.overhead_us, 0.0, 1e7)?;
         within("queue_ms", self.queue_ms, 0.0, 1e7)?;
         within("told_bps", self.nominal_bps() as f64, 1.0, 1e12)?;
+        within("duty_cycle", self.duty_cycle, 0.001, 1.0)?;
+        if self.collisions && !self.shared {
+            return Err("`collisions` needs `shared = true`, since only datagrams on one channel can collide".into());
+        }
         within("mtu", self.mtu as f64, 240.0, 1400.0)
     }
 }

@@ -91,7 +91,17 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let mut allowance = limits::RADIOS;
     let radios = spec.radios.iter().map(|(name, entry)| {
         let &spec::RadioSpec {
-            rate_bps, delay_ms, mtu, shared, overhead_us, loss_by_length, queue_ms, told_bps, ..
+            rate_bps,
+            delay_ms,
+            mtu,
+            shared,
+            overhead_us,
+            loss_by_length,
+            queue_ms,
+            told_bps,
+            collisions,
+            duty_cycle,
+            ..
         } = entry.get_ref();
         let radio = Radio {
             name: name.clone(),
@@ -103,6 +113,8 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
             loss_by_length,
             queue_ms,
             told_bps,
+            collisions,
+            duty_cycle,
         };
         radio.check().and_then(|()| allowance.spend(1)).map_err(|cause| source.error_at(entry.span().start, cause))?;
         Ok(radio)

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use embermesh_link::{MIN_MTU, RadioSpec};
+use embermesh_link::{MIN_MTU, RadioKind, RadioSpec};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Address;
@@ -12,6 +13,8 @@ use super::Address;
 /// The most is what an Ethernet frame holds after the IPv4 and UDP headers.
 const MTUS: RangeInclusive<usize> = MIN_MTU..=1472;
 const RATES_BPS: RangeInclusive<u64> = 1_000..=100_000_000_000;
+const DUTY_CYCLES: RangeInclusive<f64> = 0.001..=1.0;
+const MOST_OVERHEAD_US: u64 = 10_000_000;
 const USUAL_PORT: u16 = 4556;
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 
@@ -21,6 +24,10 @@ const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 pub struct Radio {
     pub rate_bps: u64,
     pub mtu: usize,
+    /// The airtime of each datagram's preamble and header. A radio that has it is a modem.
+    overhead_us: Option<u64>,
+    /// The share of any hour for which it may send.
+    duty_cycle: Option<f64>,
     /// The network interface, whatever addresses it has.
     interface: Option<String>,
     /// The address that this radio sends from and listens on.
@@ -43,9 +50,15 @@ pub struct Emulator {
 impl Radio {
     pub fn emulated(spec: RadioSpec, emulator: Emulator) -> Self {
         let RadioSpec { rate_bps, mtu, .. } = spec;
+        let overhead_us = match spec.kind {
+            RadioKind::Ip => None,
+            RadioKind::Modem { overhead } => Some(overhead.as_micros() as u64),
+        };
         Self {
             rate_bps,
             mtu,
+            overhead_us,
+            duty_cycle: Some(spec.duty_cycle).filter(|&share| share < 1.0),
             interface: None,
             bind: None,
             broadcast: None,
@@ -55,7 +68,11 @@ impl Radio {
     }
 
     pub fn spec(&self) -> RadioSpec {
-        RadioSpec::ip(self.rate_bps, self.mtu)
+        let spec = match self.overhead_us {
+            Some(overhead_us) => RadioSpec::modem(self.rate_bps, self.mtu, Duration::from_micros(overhead_us)),
+            None => RadioSpec::ip(self.rate_bps, self.mtu),
+        };
+        RadioSpec { duty_cycle: self.duty_cycle.unwrap_or(1.0), ..spec }
     }
 
     pub(crate) fn named_interface(&self) -> Option<&str> {
@@ -102,6 +119,12 @@ impl Radio {
         }
         if !MTUS.contains(&self.mtu) {
             return Err(format!("`mtu` must be from {} to {}", MTUS.start(), MTUS.end()));
+        }
+        if self.duty_cycle.is_some_and(|share| !DUTY_CYCLES.contains(&share)) {
+            return Err("`duty_cycle` is a share of the hour from 0.001 to 1, such as 0.1 for 10%".into());
+        }
+        if self.overhead_us > Some(MOST_OVERHEAD_US) {
+            return Err(format!("`overhead_us` must be at most {MOST_OVERHEAD_US}"));
         }
         let is_placed = self.bind.is_some() || self.named_interface().is_some();
         if self.emulator.is_some() && (is_placed || self.beacon_addresses().next().is_some()) {

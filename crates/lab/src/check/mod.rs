@@ -4,6 +4,7 @@
 
 mod custody;
 mod delivery;
+mod duty;
 mod floor;
 mod history;
 mod limits;
@@ -56,7 +57,7 @@ impl Promise {
             Self::TrueReports => "Expiry is reported, and reports are true",
             Self::TaskOrder => "Tasks run in the order issued",
             Self::Prompt => "A path that is 60 s old delivers within 30 s",
-            Self::Airtime => "No radio is busy for more than 90% of 10 s",
+            Self::Airtime => "No radio is busy for more than 90% of 10 s, or exceeds its duty cycle",
             Self::BoundedCopies => "Routing copies stay within their bound",
             Self::Settles => "A healed mesh drains, empties its stores and goes quiet",
         }
@@ -166,7 +167,7 @@ pub(crate) fn check(script: &Script, record: &Record, inside: &Inside) -> (Vec<L
     floor::fill_in(script, &case.troubles, &mut case.lives);
     case.overtaken = order::overtaken(&case);
     let mut findings = inside.findings.clone();
-    for check in [custody::check, limits::check, delivery::check, order::check] {
+    for check in [custody::check, limits::check, duty::check, delivery::check, order::check] {
         check(&case, &mut findings);
     }
     for (msg, limit_s) in prompt::check(&case, &mut findings) {

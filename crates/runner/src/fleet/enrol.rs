@@ -7,8 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use embermesh_daemon::enrol::mark_data_folder;
 use embermesh_daemon::settings::{Api, Emulator, Faults, Radio, Settings};
-use embermesh_lab::Script;
-use embermesh_link::RadioSpec;
+use embermesh_lab::{Script, data_sheet};
 use embermesh_trust::{Authority, Roster};
 use embermesh_workload::{FaultKind, Node};
 
@@ -54,7 +53,7 @@ impl<'a> Enroller<'a> {
         let workload = &self.script.workload;
         let radio = |&channel: &usize| {
             let radio = &workload.radios[channel];
-            let spec = RadioSpec::ip(radio.nominal_bps(), radio.mtu);
+            let spec = data_sheet(radio);
             (radio.name.clone(), Radio::emulated(spec, Emulator { address: self.emulator, channel: channel as u16 }))
         };
         // Only a node that will suffer the fault pays for its hook.

@@ -39,6 +39,10 @@ struct RadioSettings {
     #[serde(default = "Radio::usual_queue_ms")]
     queue_ms: f64,
     told_bps: Option<u64>,
+    #[serde(default)]
+    collisions: bool,
+    #[serde(default = "Radio::no_duty_cycle")]
+    duty_cycle: f64,
 }
 
 impl Workload {
@@ -73,9 +77,31 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
     within("duration_s", *duration_s.get_ref(), 0.001, limits::SECONDS)
         .map_err(|cause| source.error_at(duration_s.span().start, cause))?;
     let radios = radios.into_iter().map(|(name, settings)| {
-        let &RadioSettings { rate_bps, delay_ms, mtu, shared, overhead_us, loss_by_length, queue_ms, told_bps } =
-            settings.get_ref();
-        let radio = Radio { name, rate_bps, delay_ms, mtu, shared, overhead_us, loss_by_length, queue_ms, told_bps };
+        let &RadioSettings {
+            rate_bps,
+            delay_ms,
+            mtu,
+            shared,
+            overhead_us,
+            loss_by_length,
+            queue_ms,
+            told_bps,
+            collisions,
+            duty_cycle,
+        } = settings.get_ref();
+        let radio = Radio {
+            name,
+            rate_bps,
+            delay_ms,
+            mtu,
+            shared,
+            overhead_us,
+            loss_by_length,
+            queue_ms,
+            told_bps,
+            collisions,
+            duty_cycle,
+        };
         radio.check().map_err(|cause| source.error_at(settings.span().start, cause))?;
         Ok(radio)
     });

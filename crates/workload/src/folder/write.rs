@@ -62,10 +62,23 @@ impl Workload {
         writeln!(out, "duration_s = {}\nseed = {}", self.duration_s, self.seed)?;
         writeln!(out, "capacity_bound = {}", self.capacity_bound)?;
         self.radios.iter().try_for_each(
-            |Radio { name, rate_bps, delay_ms, mtu, shared, overhead_us, loss_by_length, queue_ms, told_bps }| {
+            |Radio {
+                 name,
+                 rate_bps,
+                 delay_ms,
+                 mtu,
+                 shared,
+                 overhead_us,
+                 loss_by_length,
+                 queue_ms,
+                 told_bps,
+                 collisions,
+                 duty_cycle,
+             }| {
                 writeln!(out, "\n[radios.\"{name}\"]\nrate_bps = {rate_bps}\ndelay_ms = {delay_ms}\nmtu = {mtu}")?;
                 writeln!(out, "shared = {shared}\noverhead_us = {overhead_us}")?;
                 writeln!(out, "loss_by_length = {loss_by_length}\nqueue_ms = {queue_ms}")?;
+                writeln!(out, "collisions = {collisions}\nduty_cycle = {duty_cycle}")?;
                 told_bps.map_or(Ok(()), |told_bps| writeln!(out, "told_bps = {told_bps}"))
             },
         )

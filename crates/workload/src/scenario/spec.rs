@@ -56,6 +56,10 @@ pub struct RadioSpec {
     #[serde(default = "Radio::usual_queue_ms")]
     pub queue_ms: f64,
     pub told_bps: Option<u64>,
+    #[serde(default)]
+    pub collisions: bool,
+    #[serde(default = "Radio::no_duty_cycle")]
+    pub duty_cycle: f64,
     pub range_m: Option<Length>,
     #[serde(default)]
     pub loss: Loss,
