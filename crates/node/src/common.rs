@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use embermesh_api::status::Counters;
 use embermesh_api::{Reply, RequestId};
-use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Role};
-use embermesh_clock::Clock;
+use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Role, wire_struct};
+use embermesh_clock::{Calendar, Clock};
 use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
 use embermesh_routing::{Router, Scheme};
+use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
 use embermesh_wire::piece::DateForm;
 use embermesh_wire::{Record, Traits};
 
@@ -19,9 +20,17 @@ use crate::flow::{Flow, Flows};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
-use crate::notes::kinds::CalendarNote;
 use crate::room::Room;
-use crate::vault::{NoteSlot, Ticket, Vault};
+
+/// The clock's calendar.
+#[derive(Clone, Debug)]
+pub struct CalendarNote(pub Calendar);
+wire_struct!(CalendarNote { 0 });
+
+impl Note for CalendarNote {
+    const TAG: u8 = 60;
+    const IS_VITAL: bool = true;
+}
 
 pub struct Common {
     pub me: NodeId,

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use embermesh_api::Refusal;
 use embermesh_bundle::{Malformed, NodeId, Wire};
 use embermesh_trust::{Decree, Ruling};
+use embermesh_vault::NoteSlot;
 
 use crate::common::Common;
 use crate::flight_plan::Itinerary;
@@ -22,11 +23,15 @@ use crate::io::LinkCall;
 use crate::outbox::{Outbox, Source};
 use crate::relay::Relay;
 use crate::room::Room;
-use crate::vault::NoteSlot;
 use list::List;
 use storage::Storage;
 
+pub use list::RevocationPageNote;
+pub use quarantine::TurnedAwayNote;
 pub use quarantine::{Dropped, Quarantine};
+pub use rotation::GenerationNote;
+pub use storage::DecreeNote;
+pub use storage::PublishedNote;
 pub use storage::RevokedKeys;
 pub use warden::Warden;
 
@@ -112,7 +117,8 @@ impl<'a> Registrar<'a> {
             return Err(Refusal::ForeignDecree);
         }
         // It is obeyed even if there is no room to store it, but the operator must not take it for durable.
-        let (key, room) = (key_of(&decree.ruling), self.common.vault.room_to_note(0));
+        let (key, room) =
+            (key_of(&decree.ruling), self.common.vault.permit_to_note(0).map(drop).map_err(Refusal::from));
         if !self.decrees.has(&decree) {
             self.spread(decree, self.common.me);
         }

@@ -3,7 +3,7 @@
 //! That bound has been in relays' hands. It is enough for dropping a copy, but an outcome needs a *proven* age.
 
 use embermesh_bundle::{Class, FlowId, Ranges};
-use embermesh_clock::{Clock, Stamp};
+use embermesh_clock::Stamp;
 use embermesh_wire::piece::Order;
 
 use crate::flow::{Held, Proof};
@@ -11,15 +11,6 @@ use crate::io::Io;
 
 /// A proven age leaves out the time on the way, which on a live path is less than this.
 const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;
-
-impl Held {
-    /// Whether it may be handed to an application: even the upper bound on its age is within its lifetime.
-    pub fn is_in_time(&self, class: Class, clock: &Clock) -> bool {
-        // A board with no clock of its own resumes from the time at which it stopped, however long ago that was.
-        let may_be_stale = class == Class::Task && clock.may_undercount(self.stamp);
-        class == Class::Control || (!may_be_stale && clock.age(self.stamp).most < self.lifetime_ms.into())
-    }
-}
 
 impl Io<'_> {
     /// A lower bound on an age that no relay can have raised. A wrong clock can only make it smaller.

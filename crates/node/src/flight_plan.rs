@@ -8,9 +8,9 @@ use std::time::Duration;
 use embermesh_api::{MAX_PLAN_SPAN, MAX_PLAN_VISITS, Refusal, Visit};
 use embermesh_bundle::{NodeId, Wire, wire_struct};
 use embermesh_clock::Stamp;
+use embermesh_vault::{Note, NoteSlot};
 
 use crate::common::Common;
-use crate::vault::NoteSlot;
 
 #[derive(Clone, Debug)]
 pub struct FlightPlan {
@@ -18,6 +18,14 @@ pub struct FlightPlan {
     visits: Vec<Visit>,
 }
 wire_struct!(FlightPlan { published, visits });
+
+impl Note for FlightPlan {
+    const TAG: u8 = 15;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.published.at)
+    }
+}
 
 /// When the plan that this carrier follows was published, and its note.
 #[derive(Default)]

@@ -6,21 +6,18 @@
 mod holdings;
 
 use std::collections::BTreeMap;
-use std::ops::{Deref, Range, RangeInclusive};
+use std::ops::{Deref, RangeInclusive};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Ranges, Seq};
-use embermesh_clock::Stamp;
-use embermesh_store::RecordId;
-use embermesh_wire::piece::Retried;
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Ranges};
+use embermesh_vault::{Ticket, Vault};
 
 use crate::inbox::part::DestinationPart;
 use crate::invariants::{Broken, require, require_within};
-use crate::notes::{Origin, StoredPiece};
 use crate::outbox::part::SourcePart;
 use crate::relay::part::RelayPart;
-use crate::vault::{Ticket, Vault};
 
+pub use embermesh_vault::Held;
 pub use holdings::{Holdings, Proof};
 
 pub type Flows = BTreeMap<FlowId, Box<Flow>>;
@@ -34,51 +31,6 @@ pub fn flows_to(destination: NodeId) -> RangeInclusive<FlowId> {
 /// The ids of the flows that differ from `flow` only in their epoch.
 pub fn every_epoch_of(flow: FlowId) -> RangeInclusive<FlowId> {
     FlowId { epoch: Epoch::new(0), ..flow }..=FlowId { epoch: Epoch::new(u64::MAX), ..flow }
-}
-
-/// The index entry of one stored piece.
-#[derive(Clone, Copy, Debug)]
-pub struct Held {
-    pub seq: Seq,
-    pub stamp: Stamp,
-    pub record: RecordId,
-    pub lifetime_ms: u32,
-    /// See [`Head::date_s`](embermesh_wire::piece::Head::date_s).
-    pub date_s: u32,
-    /// Pieces from this one to the end of its message.
-    pub to_end: u32,
-    pub bytes: u16,
-    pub is_first: bool,
-    pub retried: Retried,
-    pub origin: Origin,
-    pub depth: u8,
-    pub mirrors: u8,
-}
-
-impl Held {
-    pub fn new(stored: &StoredPiece, record: RecordId, bytes: usize) -> Self {
-        let piece = &stored.piece;
-        let message = piece.head.message(piece.seq);
-        Self {
-            seq: piece.seq,
-            stamp: stored.stamp,
-            record,
-            lifetime_ms: piece.head.lifetime_ms,
-            date_s: piece.head.date_s(),
-            to_end: (message.end - piece.seq) as u32,
-            bytes: bytes as u16,
-            is_first: piece.seq == message.start,
-            retried: Retried::of(piece.head.retry),
-            origin: stored.origin,
-            depth: piece.travel.depth,
-            mirrors: piece.travel.mirrors,
-        }
-    }
-
-    /// This piece and the rest of its message.
-    pub fn onward(&self) -> Range<Seq> {
-        self.seq..self.seq + u64::from(self.to_end)
-    }
 }
 
 #[derive(Debug, Default)]

@@ -10,12 +10,13 @@ use embermesh_clock::Age;
 use embermesh_link::{Event, Lane, MAX_RECORD_BYTES, Outbound};
 use embermesh_store::{LogStore, MIN_CAP_BYTES, SimDisk};
 use embermesh_trust::{Authority, Credentials};
+use embermesh_vault::StoredPiece;
 use embermesh_wire::control::Control;
 use embermesh_wire::piece::{Head, Order, Piece, Span, Travel};
 use embermesh_wire::{Purpose, Record, RunHeader, RunReader, RunWriter, SharedNotice, Tally, Terms};
 
 use crate::core::{Core, timers};
-use crate::notes::{Note, StoredPiece};
+use crate::notes::AnyNote;
 use crate::{Config, Node, Tuning};
 
 const ROLES: [Role; 4] = [Role::Post, Role::Sensor, Role::Sensor, Role::Truck];
@@ -41,7 +42,7 @@ pub fn decode(bytes: &[u8]) {
     }
     round_trip::<Record>(bytes);
     round_trip::<Control>(bytes);
-    round_trip::<Note>(bytes);
+    round_trip::<AnyNote>(bytes);
     if let Ok(stored) = StoredPiece::decode(bytes) {
         let mut encoded = Vec::new();
         stored.encode(&mut encoded);

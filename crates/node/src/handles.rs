@@ -3,13 +3,13 @@
 use embermesh_api::{Refusal, Report};
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Seq};
 use embermesh_clock::{Clock, Stamp};
+use embermesh_vault::Vault;
 use embermesh_wire::control::Control;
 
 use crate::flow::Flows;
 use crate::io::Io;
 use crate::keys::Keys;
 use crate::log::Log;
-use crate::vault::Vault;
 
 /// The room that the inbox takes or has promised.
 pub trait InboxRoom {

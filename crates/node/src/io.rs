@@ -11,12 +11,12 @@ use embermesh_clock::Clock;
 use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
 use embermesh_routing::{Demand, Router, Scheme};
+use embermesh_vault::{Ticket, Vault};
 use embermesh_wire::{Answer, Pending, Record, Tally};
 
 use crate::config::Tuning;
 use crate::flow::{Flow, Flows, Proof};
 use crate::neighbour::Neighbour;
-use crate::vault::{Ticket, Vault};
 
 /// How soon to try again what a full store prevented.
 pub const STALL: Duration = Duration::from_secs(1);

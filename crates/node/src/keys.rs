@@ -10,9 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use embermesh_api::Fingerprint;
 use embermesh_bundle::{Class, Malformed, MessageId, Reader, Wire};
 use embermesh_clock::Clock;
-
-use crate::notes::Note;
-use crate::vault::{NoteSlot, Vault};
+use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 
 /// Counted while the node runs, so a long outage does not use it up.
 const KEPT_FOR_MS: u64 = 3_600_000;
@@ -78,6 +76,21 @@ pub struct KeyBatch {
 }
 
 /// Each value leaves out the bytes with which the one before begins too, which are most of its id.
+impl KeyBatch {
+    /// The tag under which release 0.2.0 stored keys, with longer digests.
+    pub const V1_TAG: u8 = 5;
+
+    /// Reads a record of either layout.
+    pub fn read(record: &[u8]) -> Result<Self, Malformed> {
+        let [Self::V1_TAG, rest @ ..] = record else { return Self::from_record(record) };
+        let mut input = Reader::new(rest);
+        let ((steady_ms, _commit), (earlier, latest)): ((_, u8), (u8, u8)) = input.get()?;
+        let keys = decode_keys::<([u8; 10], [u8; 2])>(&mut input, usize::from(earlier) + usize::from(latest))?;
+        let keys = keys.into_iter().map(|((start_of_digest, _), keyed)| (start_of_digest, keyed)).collect();
+        Ok(Self { steady_ms, keys })
+    }
+}
+
 impl Wire for KeyBatch {
     fn encode(&self, out: &mut Vec<u8>) {
         (self.steady_ms, self.keys.len()).encode(out);
@@ -99,7 +112,15 @@ impl Wire for KeyBatch {
     }
 }
 
-pub fn decode_keys<K: Wire>(input: &mut Reader, count: usize) -> Result<Vec<(K, Keyed)>, Malformed> {
+impl Note for KeyBatch {
+    const TAG: u8 = 41;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.steady_ms)
+    }
+}
+
+fn decode_keys<K: Wire>(input: &mut Reader, count: usize) -> Result<Vec<(K, Keyed)>, Malformed> {
     let mut bytes = Vec::new();
     let next = |_| {
         let (key, (shared, own)): (K, (u8, u8)) = input.get()?;
@@ -122,7 +143,8 @@ pub struct Keys {
     open: KeyBatch,
     open_number: u32,
     opened_ms: u64,
-    is_saved: bool,
+    /// The permit under which the latest keys were inserted, until they are saved.
+    unsaved: Option<Permit>,
     /// How many keys each note from 0.2.0 has. That release could keep more than the share.
     inherited: BTreeMap<u32, u64>,
 }
@@ -135,7 +157,7 @@ impl Keys {
         if *number == self.open_number {
             return find(&self.open);
         }
-        if let Note::Keys(batch) = vault.read(&self.notes.get(number)?.1)? { find(&batch) } else { None }
+        find(&KeyBatch::read(vault.read(&self.notes.get(number)?.1)?).ok()?)
     }
 
     pub fn count(&self) -> u64 {
@@ -159,10 +181,10 @@ impl Keys {
     }
 
     pub fn is_saved(&self) -> bool {
-        self.is_saved || self.open.keys.is_empty()
+        self.unsaved.is_none()
     }
 
-    pub fn insert(&mut self, key: Digest, keyed: Keyed, clock: &Clock, vault: &mut Vault) {
+    pub fn insert(&mut self, key: Digest, keyed: Keyed, clock: &Clock, permit: &Permit, vault: &mut Vault) {
         if self.is_saved() && clock.steady_ms() > self.opened_ms + GATHERED_WITHIN_MS {
             self.close();
             self.opened_ms = clock.steady_ms();
@@ -170,7 +192,7 @@ impl Keys {
         self.index.insert(key, self.open_number);
         self.lasting.extend((keyed.kept_for_s > 0).then_some(self.open_number));
         self.open.keys.push((key, keyed));
-        self.is_saved = false;
+        self.unsaved = Some(permit.clone());
         if self.open.keys.len() == PER_NOTE {
             self.save(clock, vault);
         }
@@ -178,13 +200,11 @@ impl Keys {
 
     /// Must follow an insertion before the next commit.
     pub fn save(&mut self, clock: &Clock, vault: &mut Vault) {
-        if self.is_saved() {
-            return;
-        }
-        (self.open.steady_ms, self.is_saved) = (clock.steady_ms(), true);
+        let Some(permit) = self.unsaved.take() else { return };
+        self.open.steady_ms = clock.steady_ms();
         let (at_ms, slot) = self.notes.entry(self.open_number).or_default();
         *at_ms = self.open.steady_ms;
-        vault.rewrite(slot, &Note::Keys(self.open.clone()));
+        vault.rewrite_note(&permit, slot, &self.open);
         if self.open.keys.len() >= GATHERED {
             self.close();
             self.opened_ms = clock.steady_ms();
@@ -212,17 +232,18 @@ impl Keys {
     /// Moves the keys that still last out of an old note, so that they keep no others and share their notes. Returns until
     /// when the note must stay instead.
     fn carry_over(&mut self, slot: &NoteSlot, clock: &Clock, vault: &mut Vault) -> Option<u64> {
-        let (Note::Keys(batch), now_ms) = (vault.read(slot)?, clock.steady_ms()) else { return None };
+        let (batch, now_ms) = (KeyBatch::read(vault.read(slot)?).ok()?, clock.steady_ms());
         let left_ms = |keyed: &Keyed| (batch.steady_ms + u64::from(keyed.kept_for_s) * 1000).saturating_sub(now_ms);
         let alive: Vec<_> = batch.keys.iter().filter(|(_, keyed)| left_ms(keyed) > 0).collect();
         let least_ms = alive.iter().map(|(_, keyed)| left_ms(keyed)).min()?;
         if alive.len() == batch.keys.len() && alive.len() >= GATHERED {
             return Some(now_ms + least_ms);
-        } else if !vault.can_note(self.note_bytes() + alive.len() * MOST_KEY_BYTES) {
-            return Some(now_ms + ROOM_AWAITED_MS);
         }
+        let Ok(permit) = vault.permit_to_note(self.note_bytes() + alive.len() * MOST_KEY_BYTES) else {
+            return Some(now_ms + ROOM_AWAITED_MS);
+        };
         for &(key, keyed) in alive {
-            self.insert(key, Keyed::new(keyed.id, keyed.body, left_ms(&keyed)), clock, vault);
+            self.insert(key, Keyed::new(keyed.id, keyed.body, left_ms(&keyed)), clock, &permit, vault);
         }
         self.save(clock, vault);
         None

@@ -13,7 +13,6 @@ mod common;
 mod config;
 mod core;
 mod decrees;
-mod escape_buffer;
 #[cfg(test)]
 mod exhaustive;
 mod expiring;
@@ -38,7 +37,6 @@ mod room;
 mod tap;
 #[cfg(test)]
 mod tests;
-mod vault;
 
 pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OpenError, holdings_on, served_on};
@@ -46,6 +44,7 @@ pub use embermesh_api::{self as api, status};
 use embermesh_clock as clock;
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
+use embermesh_vault as vault;
 use embermesh_wire::{self as wire, self as tally, piece};
 pub use inbox::ServedSoFar;
 pub use invariants::Broken;

@@ -15,13 +15,12 @@ use embermesh_api::position::{Kind, Origin, Place};
 use embermesh_api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
+use embermesh_vault::{Encoded, NoRoom, Note, NoteSlot, Permit, Ticket, Vault, note_kinds};
 
-use crate::vault::{Encoded, NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 pub use history::History;
-pub use owner::Owner;
-use owner::Ownership;
+use owner::{LogOwnerNote, Ownership};
 pub use watchers::Watcher;
-use watchers::Watchers;
+use watchers::{LogHistoryNote, Watchers};
 
 const MOST_STARTS: usize = 24;
 /// The first start is never forgotten, and nor is the second while its position is presented. All from here on are recent.
@@ -65,6 +64,25 @@ impl Note for ForgottenStartsNote {
     const TAG: u8 = 112;
 }
 
+note_kinds! {
+    /// The notes that both logs write. Each names its log.
+    pub enum LogNote {
+        Owner(LogOwnerNote),
+        History(LogHistoryNote),
+        ForgottenStarts(ForgottenStartsNote),
+    }
+}
+
+impl LogNote {
+    pub fn log(&self) -> Kind {
+        match self {
+            Self::Owner(note) => note.log,
+            Self::History(note) => note.log,
+            Self::ForgottenStarts(note) => note.log,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct Stored<B> {
     pub index: u64,
@@ -79,7 +97,7 @@ impl<B: Batch> Stored<B> {
     }
 
     fn bytes(&self) -> u64 {
-        2 * (self.batch.to_note(self.index).record_bytes() as u64 + RECORD_OVERHEAD)
+        2 * (self.batch.to_note(self.index).record().len() as u64 + RECORD_OVERHEAD)
     }
 }
 
@@ -144,9 +162,15 @@ impl<B: Batch> Log<B> {
         vault.erase(std::mem::replace(&mut self.marks_slot, slot));
     }
 
-    pub fn recover_forgotten(&mut self, count: u32, slot: NoteSlot, vault: &mut Vault) {
-        let most = count.max(self.forgotten.0);
-        vault.erase(std::mem::replace(&mut self.forgotten, (most, slot)).1);
+    pub fn recover_note(&mut self, note: LogNote, slot: NoteSlot, vault: &mut Vault) {
+        match note {
+            LogNote::Owner(note) => self.ownership.recover(note.owner, slot, vault),
+            LogNote::History(note) => self.watchers.recover(note.history, slot, vault),
+            LogNote::ForgottenStarts(note) => {
+                let most = note.count.max(self.forgotten.0);
+                vault.erase(std::mem::replace(&mut self.forgotten, (most, slot)).1);
+            }
+        }
     }
 
     pub fn recover_batch(&mut self, index: u64, batch: B, slot: NoteSlot) {

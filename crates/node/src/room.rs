@@ -11,17 +11,16 @@ mod usage;
 
 use std::collections::BTreeSet;
 
-use embermesh_api::Refusal;
 use embermesh_bundle::{Class, FlowId, NodeId, PIECE_BYTES, Ranges, Role};
 use embermesh_clock::Clock;
 use embermesh_routing::Router;
 use embermesh_store::Full;
+use embermesh_vault::{NoRoom, Permit, Vault};
 use embermesh_wire::Purpose;
 
 use crate::flow::{Flow, Flows, Proof, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::Io;
-use crate::vault::{NoRoom, Permit, Vault};
 
 pub use own::PIECE_OVERHEAD;
 pub use quarantine::Footprint;
@@ -91,12 +90,6 @@ pub enum Placement {
     EscapeBuffer,
 }
 
-impl From<NoRoom> for Refusal {
-    fn from(NoRoom(limit): NoRoom) -> Self {
-        limit.into()
-    }
-}
-
 /// A look at everything that takes room or is waiting for it. It only answers questions.
 #[derive(Clone, Copy)]
 pub struct Room<'a> {
@@ -140,7 +133,7 @@ impl<'a> Room<'a> {
             && ![id.source, id.destination].contains(&self.me)
             && self.can_move_on(id, first)
             && !self.flows.get(&id).is_some_and(|flow| flow.held().contains(first))
-            && self.vault.can_note(ENTRY_NOTE_BYTES)
+            && self.vault.permit_to_note(ENTRY_NOTE_BYTES).is_ok()
             && self.vault.escape_buffer.has_room_for_followers(pieces * PIECE_BYTES as u64);
         if is_open { pieces } else { 0 }
     }
@@ -197,15 +190,15 @@ impl<'a> Room<'a> {
     /// A control message for this node may be the answer that empties it.
     fn has_room_for_placeholder(&self, id: FlowId) -> bool {
         match (id.class, id.destination == self.me) {
-            (Class::Control, true) => self.vault.can_settle(ENTRY_NOTE_BYTES),
-            _ => self.vault.can_note(ENTRY_NOTE_BYTES),
+            (Class::Control, true) => self.vault.permit_to_settle(ENTRY_NOTE_BYTES).is_ok(),
+            _ => self.vault.permit_to_note(ENTRY_NOTE_BYTES).is_ok(),
         }
     }
 
     fn admit_to_store(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
         let ends_here = id.destination == self.me;
         if ends_here && self.vault.escape_buffer.pieces_of(id).contains(first) {
-            return if self.vault.can_note(0) || self.has_room_for_placeholder(id) {
+            return if self.vault.permit_to_note(0).is_ok() || self.has_room_for_placeholder(id) {
                 Ok(())
             } else {
                 Err(self.vault.store().limit())

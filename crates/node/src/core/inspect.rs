@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embermesh_api::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
+use embermesh_api::status::{Backlog, FaultStatus, Holding, NeighbourStatus, State, Status, Trace};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use super::Core;
@@ -120,7 +120,7 @@ impl Core {
             in_earshot: 0,
             strangers: Vec::new(),
             counters: self.common.counters.clone(),
-            faults: self.common.vault.hang(now).into_iter().collect(),
+            faults: self.common.vault.hung_for(now).map(hung_disk).into_iter().collect(),
         }
     }
 
@@ -250,4 +250,8 @@ fn describe_blockers(tasks: &[MessageId]) -> String {
 fn messages_in(flow: &Flow, pieces: &Ranges) -> u64 {
     let mut end = None;
     flow.among(pieces).filter(|held| end.replace(held.onward().end) != end).count() as u64
+}
+
+fn hung_disk(waited: Duration) -> FaultStatus {
+    FaultStatus { part: "disk".into(), cause: "a write has not returned".into(), for_s: waited.as_secs_f64() }
 }

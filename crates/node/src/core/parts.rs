@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_store::Full;
+use embermesh_vault::{NoRoom, Vault};
 use embermesh_wire::control::Control;
 use embermesh_wire::piece::{Piece, Span};
 use embermesh_wire::{Reason, SharedNotice, Tally};
@@ -15,7 +16,6 @@ use crate::inbox::{Destination, Inbox};
 use crate::outbox::{Outbox, Source};
 use crate::relay::ends::Ends;
 use crate::room::{Clearing, Room};
-use crate::vault::{NoRoom, Vault};
 
 pub(super) struct Parts {
     pub inbox: Inbox,

@@ -3,28 +3,31 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embermesh_api::position::Kind;
 use embermesh_api::status::Holding;
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Reader, Seq, Wire};
 use embermesh_clock::{Clock, Dates, Past};
 use embermesh_store::{Failed, Full, RecordId, Store};
+use embermesh_vault::{
+    Checksum, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, Origin, Outline, StoredPiece, Vault, fingerprint,
+};
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
 
 use super::Core;
 use super::parts::Parts;
-use crate::common::Common;
+use crate::common::{CalendarNote, Common};
 use crate::config::Config;
-use crate::decrees::Decrees;
+use crate::decrees::{DecreeNote, Decrees, GenerationNote, PublishedNote, RevocationPageNote, TurnedAwayNote};
 use crate::flight_plan::Itinerary;
 use crate::flow::{Flow, Held, Proof};
-use crate::inbox::Inbox;
+use crate::inbox::{EnrolmentNote, Inbox, InboxRunNote, ServedNote};
 use crate::log::Batch;
-use crate::notes::kinds::{EnrolledNote, MergedStartsNote, OwnerNote};
+use crate::notes::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::notes::version::Survey;
-use crate::notes::{FORMAT_VERSION, Note, OUTLINE_BYTES, Origin, StoredPiece, v1};
-use crate::outbox::Outbox;
-use crate::relay::{Relay, mirrors_for};
-use crate::vault::{NoteSlot, Vault};
+use crate::notes::{AnyNote, FORMAT_VERSION, v1};
+use crate::outbox::{Outbox, OutboxNote};
+use crate::relay::{CarriedNote, KeepingNote, Relay, mirrors_for};
 
 const OUTLINED_AT_ONCE: usize = 256;
 const VERSION_OF_0_4_0: u16 = 3;
@@ -53,7 +56,7 @@ pub fn enrol(store: &mut dyn Store) -> Result<(), OpenError> {
     if store.used_bytes() > 0 {
         return Err(OpenError::NotEmpty);
     }
-    let mark = Note::Enrolment { version: FORMAT_VERSION, lost_at: None }.to_bytes();
+    let mark = EnrolmentNote { version: FORMAT_VERSION, lost_at: None }.to_record();
     for _ in 0..2 {
         store.put(&mark).map_err(|_: Full| OpenError::NoRoom)?;
     }
@@ -73,15 +76,14 @@ pub fn holdings_on(store: &mut dyn Store) -> Vec<Holding> {
 /// The pieces that a stopped node holds, and by its disk may have served.
 pub fn served_on(store: &mut dyn Store) -> Vec<(FlowId, Ranges)> {
     let contents = DiskContents::read(store);
-    let notes = || contents.notes.keys().filter_map(|bytes| Note::from_bytes(bytes).ok());
-    let mark = notes().filter_map(|note| if let Note::Served(mark) = note { Some(mark) } else { None }).max();
-    let served = |note| {
-        let Note::InboxRun { index, run } = note else { return None };
+    let mark = contents.notes.keys().filter_map(|record| Some(ServedNote::from_record(record).ok()?.0)).max();
+    let served = |record: &Vec<u8>| {
+        let InboxRunNote { index, run } = InboxRunNote::from_record(record).ok()?;
         let pieces = run.pieces(0..mark?.saturating_sub(index).min(run.len()));
         let held = contents.pieces.get(&run.flow)?.iter().map(|held| held.seq);
         Some((run.flow, held.filter(|seq| pieces.contains(seq)).collect()))
     };
-    notes().filter_map(served).collect()
+    contents.notes.keys().filter_map(served).collect()
 }
 
 #[derive(Default)]
@@ -105,7 +107,9 @@ impl DiskContents {
         let (mut contents, mut outlines) = (Self::default(), Vec::new());
         store.scan(&mut |record, bytes| {
             if !StoredPiece::is_one(bytes) {
-                if let Ok(Note::Outline(outline)) = Reader::new(bytes).get() {
+                if let [Outline::TAG, rest @ ..] = bytes
+                    && let Ok(outline) = Reader::new(rest).get::<Outline>()
+                {
                     return outlines.push((outline.flow, outline.stand_in(record)));
                 }
                 return contents.surplus.extend(contents.notes.entry(bytes.to_vec()).or_default().adopt(record));
@@ -133,7 +137,11 @@ impl DiskContents {
     }
 }
 
-fn past_of(pieces: &BTreeMap<FlowId, Vec<Held>>, quarantined: &[(FlowId, Held)], notes: &[(Note, NoteSlot)]) -> Past {
+fn past_of(
+    pieces: &BTreeMap<FlowId, Vec<Held>>,
+    quarantined: &[(FlowId, Held)],
+    notes: &[(AnyNote, NoteSlot)],
+) -> Past {
     let mut past = Past::default();
     past.stamps.extend(quarantined.iter().map(|(_, held)| held.stamp.at));
     for (id, pieces) in pieces {
@@ -142,14 +150,14 @@ fn past_of(pieces: &BTreeMap<FlowId, Vec<Held>>, quarantined: &[(FlowId, Held)],
     }
     for (note, _) in notes {
         match note {
-            Note::Calendar(calendar) => _ = past.calendar.get_or_insert_with(|| calendar.clone()),
-            Note::MergedStarts(totals) => past.totals.push(totals.clone()),
-            Note::Fold(fold) => _ = past.stamps.insert(fold.oldest.at),
-            Note::Awaited(awaited) => _ = past.stamps.insert(awaited.stamp.at),
+            AnyNote::Calendar(CalendarNote(calendar)) => _ = past.calendar.get_or_insert_with(|| calendar.clone()),
+            AnyNote::MergedStarts(MergedStartsNote(totals)) => past.totals.push(totals.clone()),
+            AnyNote::Outbox(OutboxNote::Fold(fold)) => _ = past.stamps.insert(fold.oldest.at),
+            AnyNote::Outbox(OutboxNote::Awaited(awaited)) => _ = past.stamps.insert(awaited.stamp.at),
             _ => {}
         }
     }
-    let noted = notes.iter().filter_map(|(note, _)| note.steady_ms());
+    let noted = notes.iter().filter_map(|(note, _)| note.latest_ms());
     past.latest_stamp = noted.chain(past.stamps.last().copied()).max().unwrap_or(0);
     past
 }
@@ -164,7 +172,7 @@ impl Core {
             DiskContents::read(&mut *store);
         let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
-            slot.fingerprint = note.fingerprint(&bytes);
+            slot.fingerprint = if note.is_vital() { fingerprint(&bytes) } else { 0 };
             slot.mend(&bytes, &mut *store);
             Some((note, slot))
         };
@@ -176,16 +184,18 @@ impl Core {
         }
         let past = past_of(&pieces, &quarantined, &notes);
         // Credentials are written anew as the fleet changes, so only those of the first start can show it to be too early.
-        let enrolled = notes.iter().find_map(|(note, _)| if let Note::Enrolled(ms) = note { Some(*ms) } else { None });
+        let enrolled = notes
+            .iter()
+            .find_map(|(note, _)| if let AnyNote::Enrolled(EnrolledNote(ms)) = note { Some(*ms) } else { None });
         let began_ms = past.calendar.as_ref().filter(|_| version >= VERSION_OF_0_4_0).map(|one| one.offset_ms);
         let enrolled_ms = enrolled.or(began_ms).unwrap_or(i64::MAX).min(config.enrolled_ms);
         let past = Past { dates, enrolled_ms, lacks_battery: !config.has_battery_clock, ..past };
-        let is_spent = |note: &Note| matches!(note, Note::MergedStarts(totals) if !totals.holds_any(&past.stamps));
+        let is_spent = |note: &AnyNote| matches!(note, AnyNote::MergedStarts(MergedStartsNote(totals)) if !totals.holds_any(&past.stamps));
         let (spent, notes): (Vec<_>, Vec<_>) = notes.into_iter().partition(|(note, _)| is_spent(note));
         let notes_checksum = notes.iter().fold(0, |sum: u32, (_, slot)| sum.wrapping_add(slot.fingerprint));
         let mut recorded = notes
             .iter()
-            .filter_map(|(note, _)| if let Note::NotesChecksum(sum) = note { Some(*sum) } else { None })
+            .filter_map(|(note, _)| if let AnyNote::Checksum(Checksum(sum)) = note { Some(*sum) } else { None })
             .peekable();
         let notes_are_whole = if recorded.peek().is_some() {
             recorded.any(|sum| sum == notes_checksum)
@@ -205,9 +215,9 @@ impl Core {
             .into_iter()
             .for_each(|(id, held)| core.parts.decrees.quarantine.recover(id, held, &mut core.common.vault));
         damaged.into_iter().for_each(|(id, seq)| core.common.io().lose_to_damage(id, &(seq..seq + 1).into()));
-        let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
+        let is_owned = notes.iter().any(|(note, _)| matches!(note, AnyNote::Owner(_)));
         let (notices, notes): (Vec<_>, Vec<_>) =
-            notes.into_iter().partition(|(note, _)| matches!(note, Note::Carried { .. }));
+            notes.into_iter().partition(|(note, _)| matches!(note, AnyNote::Carried(CarriedNote { .. })));
         notes.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
         core.destination().finish_recovery();
         core.source().finish_recovery();
@@ -308,33 +318,39 @@ impl Core {
         }
     }
 
-    fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Result<(), OpenError> {
-        let Some((note, slot)) = self.destination().recover_note(note, slot) else { return Ok(()) };
-        let Some((note, slot)) = self.source().recover_note(note, slot) else { return Ok(()) };
+    fn recover_note(&mut self, note: AnyNote, slot: NoteSlot) -> Result<(), OpenError> {
         match note {
-            Note::NotesChecksum(sum) => self.common.vault.recover_notes_checksum(sum, slot),
-            Note::Owner(owner) if owner != self.common.me => return Err(OpenError::WrongOwner { owner }),
-            Note::Owner(_) | Note::MergedStarts(_) | Note::Enrolled(_) => {}
-            Note::Calendar(_) => self.common.recover_calendar(slot),
-            Note::Keeping(id) => match self.common.flows.get_mut(&id) {
+            AnyNote::Inbox(note) => self.destination().recover_note(note, slot),
+            AnyNote::Outbox(note) => self.source().recover_note(note, slot),
+            AnyNote::Log(note) => match note.log() {
+                Kind::Inbox => self.destination().recover_log_note(note, slot),
+                Kind::Reports => self.source().recover_log_note(note, slot),
+            },
+            AnyNote::Checksum(Checksum(sum)) => self.common.vault.recover_notes_checksum(sum, slot),
+            AnyNote::Owner(OwnerNote(owner)) if owner != self.common.me => return Err(OpenError::WrongOwner { owner }),
+            AnyNote::Owner(_) | AnyNote::MergedStarts(_) | AnyNote::Enrolled(_) => {}
+            AnyNote::Calendar(_) => self.common.recover_calendar(slot),
+            AnyNote::Keeping(KeepingNote(id)) => match self.common.flows.get_mut(&id) {
                 Some(flow) => flow.recover_keeping(slot),
                 None => self.common.vault.erase(slot),
             },
-            Note::FlightPlan(plan) => self.itinerary.follow_plan(&mut self.common, &plan, slot),
-            Note::Carried { serial, notice } => self.relay.recover_notice(&mut self.common, serial, &notice, slot),
-            Note::Placeholder => self.common.vault.erase(slot),
-            Note::Decree(decree) => self.registrar().recover_decree(*decree, slot, false),
-            Note::Published(decree) => self.registrar().recover_decree(*decree, slot, true),
-            Note::Generation(generation) => self.registrar().recover_generation(generation, slot),
-            Note::RevokedKeys(page) => self.registrar().recover_revoked_keys(page, slot),
-            Note::RevocationPage(page) => self.registrar().recover_page(*page, slot),
-            Note::Dropped(dropped) => {
+            AnyNote::FlightPlan(plan) => self.itinerary.follow_plan(&mut self.common, &plan, slot),
+            AnyNote::Carried(CarriedNote { serial, notice }) => {
+                self.relay.recover_notice(&mut self.common, serial, &notice, slot)
+            }
+            AnyNote::Placeholder(_) | AnyNote::Grace(_) => self.common.vault.erase(slot),
+            AnyNote::Decree(DecreeNote(decree)) => self.registrar().recover_decree(*decree, slot, false),
+            AnyNote::Published(PublishedNote(decree)) => self.registrar().recover_decree(*decree, slot, true),
+            AnyNote::Generation(GenerationNote(generation)) => self.registrar().recover_generation(generation, slot),
+            AnyNote::RevokedKeys(page) => self.registrar().recover_revoked_keys(page, slot),
+            AnyNote::RevocationPage(RevocationPageNote(page)) => self.registrar().recover_page(*page, slot),
+            AnyNote::Dropped(dropped) => {
                 self.parts.decrees.quarantine.recover_dropped(dropped, slot, &mut self.common.vault)
             }
-            Note::TurnedAway(sources) => {
+            AnyNote::TurnedAway(TurnedAwayNote(sources)) => {
                 self.parts.decrees.quarantine.recover_turned_away(sources, slot, &mut self.common.vault)
             }
-            note => unreachable!("{note:?} belongs to no part"),
+            AnyNote::Outline(_) => unreachable!("outlines are set apart as the disk is read"),
         }
         Ok(())
     }

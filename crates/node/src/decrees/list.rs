@@ -8,18 +8,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{Malformed, NodeId, Role, Wire};
+use embermesh_bundle::{Malformed, NodeId, Role, Wire, wire_struct};
 use embermesh_link::Lane;
 use embermesh_trust::{Generations, RevocationPage};
+use embermesh_vault::{Note, NoteSlot};
 use embermesh_wire::{PageName, PageOffer, Record};
 
 use super::Registrar;
-use crate::notes::Note;
-use crate::vault::NoteSlot;
 
 /// Both copies of the pages may take one part in so many of the store.
 const SHARE_OF_THE_STORE: u64 = 8;
 const MOST_OFFERED_AT_ONCE: usize = 256;
+
+/// One page of the list of revoked keys.
+#[derive(Clone, Debug)]
+pub struct RevocationPageNote(pub Box<RevocationPage>);
+wire_struct!(RevocationPageNote { 0 });
+
+impl Note for RevocationPageNote {
+    const TAG: u8 = 130;
+}
 
 #[derive(Default)]
 pub struct List {
@@ -50,7 +58,7 @@ impl Registrar<'_> {
             return Err(Refusal::ForeignDecree);
         }
         // They are obeyed even if there is no room to store them, but the operator must not take them for durable.
-        let room = self.common.vault.room_to_note(0);
+        let room = self.common.vault.permit_to_note(0).map(drop).map_err(Refusal::from);
         pages.into_iter().for_each(|page| self.learn_page(page, self.common.me));
         self.save_decrees();
         room
@@ -137,8 +145,10 @@ impl Registrar<'_> {
             taken_bytes += 2 * bytes as u64;
             if taken_bytes > self.common.vault.store().capacity_bytes() / SHARE_OF_THE_STORE {
                 self.common.vault.erase(std::mem::take(slot));
-            } else if !slot.is_written() && self.common.vault.can_note(bytes) {
-                *slot = self.common.vault.write(&Note::RevocationPage(Box::new(page.clone())));
+            } else if !slot.is_written()
+                && let Ok(permit) = self.common.vault.permit_to_note(bytes)
+            {
+                *slot = self.common.vault.write_note(&permit, &RevocationPageNote(Box::new(page.clone())));
                 self.common.vault.sync();
             } else {
                 *is_unsaved |= !slot.is_written();

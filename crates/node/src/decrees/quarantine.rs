@@ -11,8 +11,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_api::{MAX_INLINE_BYTES, QuarantineName, Quarantined, Refusal};
-use embermesh_bundle::{FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, Wire};
+use embermesh_bundle::{FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, Wire, wire_struct};
 use embermesh_clock::{Age, Stamp};
+use embermesh_vault::{Note, NoteSlot, Origin, StoredPiece, Ticket, Vault};
 use embermesh_wire::piece::Piece;
 
 use self::dropped::DroppedPieces;
@@ -20,11 +21,8 @@ use self::versions::{Alleged, Digest, Rival, Versions};
 use super::Warden;
 use crate::flow::Held;
 use crate::inbox::largest_of;
-use crate::notes::kinds::TurnedAwayNote;
-use crate::notes::{Origin, StoredPiece};
 use crate::relay::seals::may_be_quarantined;
 use crate::room::Footprint;
-use crate::vault::{NoteSlot, Ticket, Vault};
 
 pub use self::dropped::Dropped;
 
@@ -34,6 +32,15 @@ const HEAD_BYTES: u64 = 64;
 const MOST_REPLY_BYTES: u64 = 1 << 20;
 const MOST_SOURCES_NAMED: usize = 256;
 const MOST_VERSIONS: usize = 16;
+
+/// The sources of messages that the quarantine could not take.
+#[derive(Clone, Debug)]
+pub struct TurnedAwayNote(pub Vec<NodeId>);
+wire_struct!(TurnedAwayNote { 0 });
+
+impl Note for TurnedAwayNote {
+    const TAG: u8 = 132;
+}
 
 /// Where a dropped piece is remembered. A large message has one place for each of its pieces, so that only its latest
 /// dropped version counts. Otherwise two forgeries could between them cover every piece of the real one.

@@ -3,14 +3,22 @@
 //!
 //! A successor never ran on its disk with the old keys. What it is given under them may be a captor's, and stays as it is.
 
-use embermesh_bundle::FlowId;
+use embermesh_bundle::{FlowId, wire_struct};
 use embermesh_store::Full;
+use embermesh_vault::{Note, NoteSlot, Origin, StoredPiece};
 use embermesh_wire::piece::Piece;
 
 use super::Registrar;
 use crate::flow::Held;
-use crate::notes::{Note, Origin, StoredPiece};
-use crate::vault::NoteSlot;
+
+/// The generation of the keys that the node last ran with. There is none for the first.
+#[derive(Clone, Debug)]
+pub struct GenerationNote(pub u16);
+wire_struct!(GenerationNote { 0 });
+
+impl Note for GenerationNote {
+    const TAG: u8 = 111;
+}
 
 impl Registrar<'_> {
     pub fn recover_generation(&mut self, generation: u16, slot: NoteSlot) {
@@ -29,10 +37,10 @@ impl Registrar<'_> {
         let pieces = own.flat_map(|(&id, flow)| flow.all().map(move |&held| (id, held)));
         let returned: Vec<_> = pieces.filter(|(_, held)| held.origin == Origin::Received).collect();
         if returned.into_iter().all(|(id, held)| self.store_resealed(id, held).is_ok())
-            && self.common.vault.has_room_for(8)
+            && let Ok(permit) = self.common.vault.permit_to_free(8)
         {
             self.decrees.generation.0 = generation;
-            self.common.vault.rewrite(&mut self.decrees.generation.1, &Note::Generation(generation));
+            self.common.vault.rewrite_note(&permit, &mut self.decrees.generation.1, &GenerationNote(generation));
         }
     }
 

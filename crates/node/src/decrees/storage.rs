@@ -8,11 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_api::Refusal;
 use embermesh_bundle::{NodeId, Role, Wire, wire_struct};
-use embermesh_trust::{Generations, Ruling};
+use embermesh_trust::{Decree, Generations, Ruling};
+use embermesh_vault::{Note, NoteSlot, Permit};
 
 use super::Registrar;
-use crate::notes::Note;
-use crate::vault::NoteSlot;
 
 /// Decrees that a node only carries may take about a twentieth of its store.
 const STORE_BYTES_PER_DECREE: u64 = 8 << 10;
@@ -20,6 +19,24 @@ const STORE_BYTES_PER_DECREE: u64 = 8 << 10;
 const LEFT_FOR_READINGS_BYTES: u64 = 16 << 10;
 /// A page is written again for each change, so it is short.
 const NODES_PER_PAGE: usize = 64;
+
+/// A decree that was published at this node, which may have the only copy.
+#[derive(Clone, Debug)]
+pub struct PublishedNote(pub Box<Decree>);
+wire_struct!(PublishedNote { 0 });
+
+impl Note for PublishedNote {
+    const TAG: u8 = 115;
+}
+
+/// A decree that this node has heard.
+#[derive(Clone, Debug)]
+pub struct DecreeNote(pub Box<Decree>);
+wire_struct!(DecreeNote { 0 });
+
+impl Note for DecreeNote {
+    const TAG: u8 = 13;
+}
 
 /// One page of the list of revoked keys.
 #[derive(Clone, Debug)]
@@ -29,6 +46,10 @@ pub struct RevokedKeys {
     up_to: Generations,
 }
 wire_struct!(RevokedKeys { fleet, up_to });
+
+impl Note for RevokedKeys {
+    const TAG: u8 = 110;
+}
 
 #[derive(Default)]
 pub struct Storage {
@@ -92,12 +113,12 @@ impl Registrar<'_> {
                 false => self.common.vault.erase(slot),
             }
         }
-        while self.common.vault.can_note(0)
+        while let Ok(permit) = self.common.vault.permit_to_note(0)
             && let Some(key) = self.decrees.storage.unsaved.pop_first()
         {
             // A revocation that is news matters more to the next neighbour than an old decree does.
             if self.is_needed(key) || self.has_share_left() || self.decrees.recent.contains(&key) {
-                self.write_decree(key);
+                self.write_decree(&permit, key);
             }
         }
     }
@@ -108,7 +129,7 @@ impl Registrar<'_> {
         if needed.contains(&key) || published.contains_key(&key) {
             return Ok(());
         }
-        self.common.vault.room_to_note(0)?;
+        let permit = self.common.vault.permit_to_note(0)?;
         if published.len() as u64 >= self.share_of_decrees() {
             self.room().fits_as_own(LEFT_FOR_READINGS_BYTES)?;
         }
@@ -117,7 +138,10 @@ impl Registrar<'_> {
             list.extract_if(.., |(one, _)| *one == key).for_each(|(_, slot)| self.common.vault.erase(slot));
         }
         unsaved.remove(&key);
-        published.insert(key, self.common.vault.write(&Note::Published(Box::new(self.decrees.by_key[&key].clone()))));
+        published.insert(
+            key,
+            self.common.vault.write_note(&permit, &PublishedNote(Box::new(self.decrees.by_key[&key].clone()))),
+        );
         self.common.vault.sync();
         Ok(())
     }
@@ -134,13 +158,13 @@ impl Registrar<'_> {
         let up_to = nodes.filter_map(|&node| Some((node, self.common.keyring.revoked_up_to(node)?))).collect();
         let page = RevokedKeys { fleet: self.common.keyring.fleet_id(), up_to };
         let is_news = page.up_to.0 != old;
-        if is_news && !self.common.vault.has_room_for(page.to_bytes().len()) {
+        let Ok(permit) = is_news.then(|| self.common.vault.permit_to_free(page.to_bytes().len())).transpose() else {
             return false;
-        }
+        };
         page.up_to.0.keys().for_each(|node| _ = unlisted.remove(node));
-        if is_news {
+        if let Some(permit) = permit {
             let mut slot = at.map(|at| pages.swap_remove(at).1).unwrap_or_default();
-            self.common.vault.rewrite(&mut slot, &Note::RevokedKeys(page.clone()));
+            self.common.vault.rewrite_note(&permit, &mut slot, &page);
             self.common.vault.sync();
             pages.push((page, slot));
         }
@@ -164,12 +188,12 @@ impl Registrar<'_> {
         (self.decrees.storage.carried.len() as u64) < self.share_of_decrees()
     }
 
-    fn write_decree(&mut self, key: u64) {
+    fn write_decree(&mut self, permit: &Permit, key: u64) {
         self.decrees.storage.unsaved.remove(&key);
         if !self.is_needed(key) && !self.has_share_left() && !self.decrees.storage.carried.is_empty() {
             self.common.vault.erase(self.decrees.storage.carried.remove(0).1);
         }
-        let slot = self.common.vault.write(&Note::Decree(Box::new(self.decrees.by_key[&key].clone())));
+        let slot = self.common.vault.write_note(permit, &DecreeNote(Box::new(self.decrees.by_key[&key].clone())));
         self.common.vault.sync();
         self.keep_decree(key, slot);
     }

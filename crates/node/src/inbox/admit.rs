@@ -2,6 +2,7 @@
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 use embermesh_clock::Age;
+use embermesh_vault::NoRoom;
 use embermesh_wire::Reason;
 use embermesh_wire::piece::{Piece, SealKind};
 
@@ -10,7 +11,6 @@ use super::clerk::quota::largest_of;
 use super::deferred::Deferred;
 use crate::flow::{Held, Proof, flows_to};
 use crate::room::Arrival;
-use crate::vault::NoRoom;
 
 impl Destination<'_> {
     /// Takes a source's word of its floor, and of what is `known` above it.

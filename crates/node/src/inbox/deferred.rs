@@ -1,6 +1,6 @@
 //! Why the inbox has put a step off. Whoever asked for the step asks again later.
 
-use crate::vault::NoRoom;
+use embermesh_vault::NoRoom;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deferred {

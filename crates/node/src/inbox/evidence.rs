@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use embermesh_api::{Record, Refusal};
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges};
+use embermesh_vault::NoRoom;
 use embermesh_wire::control::{Hindsight, Query, Voucher};
 use embermesh_wire::{MOST_RANGES, SharedNotice};
 
 use super::border::Destination;
 use super::clerk::doubt::parts_in;
 use crate::flow::{Held, Proof, every_epoch_of, flows_to};
-use crate::vault::NoRoom;
 
 impl Destination<'_> {
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.

@@ -37,12 +37,12 @@ use embermesh_api::RequestId;
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Seq};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_store::Full;
+use embermesh_vault::{Permit, Vault};
 
 use crate::flow::{Flows, flows_to};
 use crate::handles::{InboxHandle, InboxRoom};
 use crate::log::Log;
 use crate::room::Room;
-use crate::vault::{Permit, Vault};
 use books::Books;
 use books::ledgers::Ledgers;
 use books::stalled::Stalled;
@@ -51,16 +51,17 @@ use stranded::Strays;
 use turns::Turns;
 use unannounced::Unannounced;
 
-pub use books::ahead::OutOfTurn;
-pub use books::entry::EntryRange;
+pub use books::EnrolmentNote;
+use books::entry::EntryRange;
+pub use books::entry::InboxRunNote;
 pub use books::issuers::Issuer;
 pub use books::ledger::Announcement;
-pub use books::ledgers::Pack;
+pub use books::served::ServedNote;
 pub use border::Destination;
 pub use clerk::quota::largest_of;
 pub use recollection::ServedSoFar;
+pub use recover::InboxNote;
 pub use turns::SKIP_MARGIN_MS;
-pub use turns::listed::Listing;
 
 pub struct Inbox {
     books: Books,

@@ -2,10 +2,10 @@
 
 use embermesh_api::Refusal;
 use embermesh_bundle::{Epoch, MessageId};
+use embermesh_vault::Vault;
 
 use super::Inbox;
 use crate::flow::Flows;
-use crate::vault::Vault;
 
 /// How far a node knew that it had served. Its disk may say more.
 #[derive(Clone, Debug)]

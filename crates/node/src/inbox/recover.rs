@@ -1,17 +1,44 @@
 //! Rebuilding the inbox from its notes.
 
-use embermesh_api::position::Kind;
 use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_vault::{NoteSlot, Permit, note_kinds};
 use embermesh_wire::Tally;
 
 use super::books::EnrolmentNote;
-use super::books::entry::by_flow;
-use super::books::ledger::Ledger;
+use super::books::ahead::OutOfTurn;
+use super::books::entry::{InboxMarksNote, InboxRunNote, by_flow};
+use super::books::issuers::{Issuer, MovedNote};
+use super::books::ledger::{Ledger, LedgerNote, MayHaveRunNote, ThinnedLedgerNote};
+use super::books::ledgers::Pack;
+use super::books::record::KeepsRecordNote;
+use super::books::served::ServedNote;
 use super::border::Destination;
+use super::clerk::lacks::LackedNote;
 use super::desk::named::NamedNote;
+use super::turns::listed::ListedNote;
 use crate::flow::{Held, Proof, flows_to};
-use crate::notes::Note;
-use crate::vault::{NoteSlot, Permit};
+use crate::log::LogNote;
+
+note_kinds! {
+    /// The inbox's notes.
+    pub enum InboxNote {
+        Enrolment(EnrolmentNote),
+        Lacked(LackedNote),
+        Listed(ListedNote),
+        Ledger(LedgerNote),
+        ThinnedLedger(ThinnedLedgerNote),
+        Issuer(Issuer),
+        Moved(MovedNote),
+        InboxMarks(InboxMarksNote),
+        InboxRun(InboxRunNote),
+        Pack(Pack),
+        OutOfTurn(OutOfTurn),
+        KeepsRecord(KeepsRecordNote),
+        Named(NamedNote),
+        Served(ServedNote),
+        MayHaveRun(MayHaveRunNote),
+    }
+}
 
 impl Destination<'_> {
     fn recover_ledger(&mut self, id: FlowId, ledger: Ledger) {
@@ -26,49 +53,37 @@ impl Destination<'_> {
         ledger.recover_may_have_run(pieces, slot, vault);
     }
 
-    /// Takes a note from the disk if it is the inbox's, and otherwise gives it back.
-    pub fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Option<(Note, NoteSlot)> {
+    pub fn recover_note(&mut self, note: InboxNote, slot: NoteSlot) {
+        let (books, vault) = (&mut *self.clerk.books, &mut *self.clerk.io.vault);
         match note {
-            Note::Enrolment { version, lost_at } => {
-                self.clerk.books.recover_enrolment(EnrolmentNote { version, lost_at }, slot)
+            InboxNote::Enrolment(note) => books.recover_enrolment(note, slot),
+            InboxNote::Lacked(LackedNote { flow, pieces }) => {
+                books.lacks.insert(flow, (pieces, slot)).into_iter().for_each(|(_, other)| vault.erase(other))
             }
-            Note::Grace(_) => self.clerk.io.vault.erase(slot),
-            Note::Lacked { flow, pieces } => self
-                .clerk
-                .books
-                .lacks
-                .insert(flow, (pieces, slot))
-                .into_iter()
-                .for_each(|(_, other)| self.clerk.io.vault.erase(other)),
-            Note::Listed(listings) => self.turns.listings.recover_listed(&mut self.clerk, listings, slot),
-            Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, slot)),
-            Note::ThinnedLedger { flow, tally, touched, forgotten } => {
+            InboxNote::Listed(ListedNote(listings)) => {
+                self.turns.listings.recover_listed(&mut self.clerk, listings, slot)
+            }
+            InboxNote::Ledger(LedgerNote { flow, tally, touched }) => {
+                self.recover_ledger(flow, Ledger::new(tally, touched, slot))
+            }
+            InboxNote::ThinnedLedger(ThinnedLedgerNote { ledger: LedgerNote { flow, tally, touched }, forgotten }) => {
                 self.recover_ledger(flow, Ledger::new(Tally { forgotten, ..tally }, touched, slot))
             }
-            Note::Issuer(issuer) => self.clerk.books.issuers.recover(issuer, slot),
-            Note::Moved(flow) => self.clerk.books.issuers.recover_move(flow, slot, self.clerk.io.vault),
-            Note::InboxMarks(marks) => self.clerk.books.log.recover_marks(marks, slot, self.clerk.io.vault),
-            Note::InboxRun { index, run } => self.clerk.books.log.recover_batch(index, run, slot),
-            Note::LogOwner { log: Kind::Inbox, owner } => {
-                self.clerk.books.log.ownership.recover(owner, slot, self.clerk.io.vault)
-            }
-            Note::ForgottenStarts { log: Kind::Inbox, count } => {
-                self.clerk.books.log.recover_forgotten(count, slot, self.clerk.io.vault)
-            }
-            Note::LogHistory { log: Kind::Inbox, history } => {
-                self.clerk.books.log.watchers.recover(history, slot, self.clerk.io.vault)
-            }
-            Note::Pack(pack) => self.clerk.books.ledgers.shelve(pack, slot),
-            Note::OutOfTurn(entries) => self.clerk.books.ahead.recover(entries, slot, self.clerk.io.vault),
-            Note::KeepsRecord => self.clerk.books.keeper.recover(slot, self.clerk.io.vault),
-            Note::Named { revision, flow, pieces, are_skipped } => {
-                self.desk.recover_named(NamedNote { revision, flow, pieces, are_skipped }, slot)
-            }
-            Note::Served(index) => self.clerk.books.served.recover(index, slot, self.clerk.io.vault),
-            Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, slot),
-            note => return Some((note, slot)),
+            InboxNote::Issuer(issuer) => books.issuers.recover(issuer, slot),
+            InboxNote::Moved(MovedNote(flow)) => books.issuers.recover_move(flow, slot, vault),
+            InboxNote::InboxMarks(InboxMarksNote(marks)) => books.log.recover_marks(marks, slot, vault),
+            InboxNote::InboxRun(InboxRunNote { index, run }) => books.log.recover_batch(index, run, slot),
+            InboxNote::Pack(pack) => books.ledgers.shelve(pack, slot),
+            InboxNote::OutOfTurn(entries) => books.ahead.recover(entries, slot, vault),
+            InboxNote::KeepsRecord(KeepsRecordNote) => books.keeper.recover(slot, vault),
+            InboxNote::Named(note) => self.desk.recover_named(note, slot),
+            InboxNote::Served(ServedNote(index)) => books.served.recover(index, slot, vault),
+            InboxNote::MayHaveRun(MayHaveRunNote { flow, pieces }) => self.recover_may_have_run(flow, &pieces, slot),
         }
-        None
+    }
+
+    pub fn recover_log_note(&mut self, note: LogNote, slot: NoteSlot) {
+        self.clerk.books.log.recover_note(note, slot, self.clerk.io.vault);
     }
 
     pub fn finish_recovery(&mut self) {

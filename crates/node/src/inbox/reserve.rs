@@ -1,4 +1,4 @@
-//! Room for a message that has begun to arrive, in the store or the [escape buffer](crate::escape_buffer), and what
+//! Room for a message that has begun to arrive, in the store or the [escape buffer](embermesh_vault::EscapeBuffer), and what
 //! found none.
 
 use std::time::Duration;

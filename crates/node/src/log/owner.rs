@@ -5,8 +5,7 @@ use std::time::Duration;
 use embermesh_api::position::Kind;
 use embermesh_api::{Claim, MAX_READER_NAME_BYTES, Read, Reader, Refusal};
 use embermesh_bundle::{Instant, wire_struct};
-
-use crate::vault::{Note, NoteSlot, Ticket, Vault};
+use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
 
 /// A stand-in that follows the log counts as present this long after its wait, so that it keeps it between pages.
 const BETWEEN_READS: Duration = Duration::from_secs(10);

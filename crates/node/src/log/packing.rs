@@ -1,9 +1,9 @@
 //! Reports that nobody reads must not fill the store, so they are joined into large batches, which are stored as ranges.
 
 use embermesh_api::Report;
+use embermesh_vault::{NoteSlot, Vault};
 
 use super::{Batch, Log, Stored};
-use crate::vault::{NoteSlot, Vault};
 
 type Reports = Stored<Vec<Report>>;
 

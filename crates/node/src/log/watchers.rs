@@ -5,10 +5,10 @@ use std::time::Duration;
 use embermesh_api::position::Kind;
 use embermesh_api::{Refusal, RequestId, Vantage, View, Watch};
 use embermesh_bundle::{Epoch, Instant, wire_struct};
+use embermesh_vault::{NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 
 use super::history::HISTORY_BYTES;
 use super::{History, MOST_PER_PAGE};
-use crate::vault::{NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 
 /// Nothing more is kept for watchers once none has come for this much running time.
 const EXPECTED_FOR: Duration = Duration::from_secs(86_400);

@@ -1,50 +1,53 @@
 //! The notes of version 1 (release 0.2.0) whose layouts are no longer written.
 //!
-//! A released tag keeps its layout for ever. To change a note, give it a new tag in [`Note`], and add the old tag to
+//! A released tag keeps its layout for ever. To change a note, give it a new tag, and add the old tag to
 //! [`read`], with a copy here of any type that changes. An old note stays on disk until its owner next writes it.
 
-use embermesh_bundle::{Malformed, Reader, Wire, wire_struct};
+use embermesh_bundle::{Malformed, Wire, wire_struct};
 use embermesh_clock::{Basis, Calendar, Stamp, Start, Starts};
+use embermesh_vault::Placeholder;
 use embermesh_wire::piece::Retried;
 
-use super::Note;
-use crate::inbox::Issuer;
-use crate::keys::{KeyBatch, decode_keys};
-use crate::outbox::{Awaited, Unused};
+use super::AnyNote;
+use crate::common::CalendarNote;
+use crate::inbox::{InboxNote, Issuer};
+use crate::keys::KeyBatch;
+use crate::outbox::{Awaited, OutboxNote, Unused};
 
-pub const LAST_TAG: u8 = 24;
-/// The tags that count toward the notes' checksum. It is a sum over the bytes on disk, whatever they are read as.
-pub const IN_CHECKSUM: [u8; 5] = [3, 7, 8, 9, 10];
+/// The tags that only [`read`] knows. No new kind of note may take one.
+#[cfg(test)]
+pub const RETIRED_TAGS: [u8; 7] = [3, 5, 6, 8, 17, 84, 86];
 
-/// Today's note for a stored one. One that is needed no more becomes a [`Note::Placeholder`], which a start erases.
-pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {
+/// Today's note for a stored one. One that is needed no more becomes a [`Placeholder`], which a start erases.
+pub fn read(bytes: &[u8]) -> Result<AnyNote, Malformed> {
     Ok(match bytes {
-        [5, rest @ ..] => {
-            let mut input = Reader::new(rest);
-            let ((steady_ms, _commit), (earlier, latest)): ((_, u8), (u8, u8)) = input.get()?;
-            let keys = decode_keys::<([u8; 10], [u8; 2])>(&mut input, usize::from(earlier) + usize::from(latest))?;
-            let keys = keys.into_iter().map(|((start_of_digest, _), keyed)| (start_of_digest, keyed)).collect();
-            Note::Keys(KeyBatch { steady_ms, keys })
-        }
-        [3, rest @ ..] => Note::Calendar(OldCalendar::from_bytes(rest)?.into()),
+        [KeyBatch::V1_TAG, ..] => AnyNote::Outbox(OutboxNote::Keys(KeyBatch::read(bytes)?)),
+        [3, rest @ ..] => AnyNote::Calendar(CalendarNote(OldCalendar::from_bytes(rest)?.into())),
         [6, rest @ ..] => {
             let ((id, pieces), ((stamp, lifetime_ms), (_mark, told))): (_, (_, (Option<[u8; 8]>, _))) =
                 Wire::from_bytes(rest)?;
-            Note::Awaited(Awaited { id, pieces, stamp, lifetime_ms, retried: Retried::default(), told })
+            AnyNote::Outbox(OutboxNote::Awaited(Awaited {
+                id,
+                pieces,
+                stamp,
+                lifetime_ms,
+                retried: Retried::default(),
+                told,
+            }))
         }
         [8, rest @ ..] => {
             let ((node, epoch), (_first_task, _uptime_s)): (_, (Stamp, u32)) = Wire::from_bytes(rest)?;
-            Note::Issuer(Issuer { node, epoch, earlier: Vec::new() })
+            AnyNote::Inbox(InboxNote::Issuer(Issuer { node, epoch, earlier: Vec::new() }))
         }
         [84, rest @ ..] => {
             let ((flow, pieces), (_unix_s, noted)): (_, (u32, _)) = Wire::from_bytes(rest)?;
-            Note::Unused(Unused { flow, pieces, noted })
+            AnyNote::Outbox(OutboxNote::Unused(Unused { flow, pieces, noted }))
         }
         // Tag 86 held the dates of bookings, which nothing trusts now. Their retries keep the ages in their seals.
-        [86, ..] => Note::Placeholder,
+        [86, ..] => AnyNote::Placeholder(Placeholder),
         // Tag 17 held the marks by which a destination guessed at retries.
-        [16] | [17, ..] => Note::Placeholder,
-        _ => Note::from_bytes(bytes)?,
+        [16] | [17, ..] => AnyNote::Placeholder(Placeholder),
+        _ => AnyNote::from_bytes(bytes)?,
     })
 }
 

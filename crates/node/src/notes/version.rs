@@ -2,8 +2,10 @@
 
 use embermesh_bundle::{Malformed, NodeId, Reader};
 use embermesh_store::Store;
+use embermesh_vault::StoredPiece;
 
-use super::{FORMAT_VERSION, Note, StoredPiece, v1};
+use super::start::OwnerNote;
+use super::{AnyNote, FORMAT_VERSION, v1};
 use crate::OpenError;
 
 /// Every version's enrolment mark begins with this tag, and then the version.
@@ -43,7 +45,7 @@ pub fn check_store(store: &mut dyn Store, me: NodeId) -> Result<(), OpenError> {
     store.scan(&mut |_, bytes| {
         if StoredPiece::is_one(bytes) {
             survey.note(bytes, StoredPiece::decode(bytes));
-        } else if let Some(Note::Owner(owner)) = survey.note(bytes, v1::read(bytes)) {
+        } else if let Some(AnyNote::Owner(OwnerNote(owner))) = survey.note(bytes, v1::read(bytes)) {
             stranger = stranger.or(Some(owner).filter(|&owner| owner != me));
         }
     });

@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_api::{Accepted, Booking, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
+use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::{Head, Piece, Travel};
 
 use super::Source;
@@ -15,7 +16,6 @@ use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::io::Effect;
 use crate::keys::{Digest, Keyed, digest};
-use crate::notes::{OUTLINE_BYTES, Origin, StoredPiece};
 use crate::relay::part::OwnPiece;
 use crate::relay::{may_split, mirrors_for};
 use crate::room::PIECE_OVERHEAD;
@@ -35,6 +35,8 @@ pub struct Draft {
     place: IdSource,
     origin: Origin,
     pub(super) stamp: Stamp,
+    /// Room for its key. A control message has none.
+    pub(super) key_permit: Option<Permit>,
 }
 
 impl Draft {
@@ -43,10 +45,8 @@ impl Draft {
     }
 }
 
-impl Origin {
-    pub(super) fn of(envelope: &Envelope) -> Self {
-        if envelope.receipt || envelope.class == Class::Task { Self::AcceptedWithReceipt } else { Self::Accepted }
-    }
+pub(super) fn origin_of(envelope: &Envelope) -> Origin {
+    if envelope.receipt || envelope.class == Class::Task { Origin::AcceptedWithReceipt } else { Origin::Accepted }
 }
 
 impl Source<'_> {
@@ -105,10 +105,10 @@ impl Source<'_> {
         if flow.class.is_urgent() {
             self.io.mesh.expedite_lookup(flow.destination);
         }
-        if let Some(key) = key {
+        if let Some((key, permit)) = key.zip(draft.key_permit.as_ref()) {
             let is_lasting = flow.class == Class::Task && draft.place != IdSource::Next;
             let at_least_ms = if is_lasting { draft.head.lifetime_ms.into() } else { 0 };
-            self.outbox.keys.insert(key, Keyed::new(id, body, at_least_ms), self.io.clock, self.io.vault);
+            self.outbox.keys.insert(key, Keyed::new(id, body, at_least_ms), self.io.clock, permit, self.io.vault);
         }
         Ok(Accepted { id, is_repeat: false, outcome: None })
     }
@@ -194,7 +194,7 @@ impl Source<'_> {
         if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.io.vault) {
             return Err(Refusal::TooManyKeys);
         }
-        let origin = Origin::of(envelope);
+        let origin = origin_of(envelope);
         self.room().check_lodged(to, class, origin == Origin::AcceptedWithReceipt)?;
         let mut draft = Draft { origin, ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
@@ -232,9 +232,8 @@ impl Source<'_> {
         if class == Class::Reading {
             self.outbox.exposures.check_air(flow, &self.io)?;
         }
-        if class != Class::Control {
-            _ = self.io.vault.permit_to_note(self.outbox.keys.note_bytes())?;
-        }
+        let ask = || self.io.vault.permit_to_note(self.outbox.keys.note_bytes());
+        let key_permit = (class != Class::Control).then(ask).transpose()?;
         // Only the start that numbered a flow knows which of its ids may still be used.
         let (floor, now) = (if retry.is_some() { 0 } else { self.outbox.floor(flow, self.io.flows) }, self.io.now());
         if retry.is_none() {
@@ -244,6 +243,7 @@ impl Source<'_> {
         let accepted_s = self.io.clock.plausible_date_s().filter(|_| ![Class::Task, Class::Control].contains(&class));
         Ok(Draft {
             id,
+            key_permit,
             mirrors: mirrors_for(class),
             head: Head {
                 extensions: Vec::new(),

@@ -41,8 +41,10 @@ impl Source<'_> {
         let mut admitted = std::mem::take(&mut self.outbox.beyond_levels);
         admitted.retain(|&message| self.io.is_holding(message));
         let has_room = match self.io.mesh.router().route(id.destination) {
-            Some(_) => admitted.len() < MOST_BEYOND_LEVELS && self.io.vault.can_settle(bytes as usize / 2),
-            None => admitted.len() < MOST_BEYOND_LEVELS / 4 && self.io.vault.can_note(bytes as usize / 2),
+            Some(_) => {
+                admitted.len() < MOST_BEYOND_LEVELS && self.io.vault.permit_to_settle(bytes as usize / 2).is_ok()
+            }
+            None => admitted.len() < MOST_BEYOND_LEVELS / 4 && self.io.vault.permit_to_note(bytes as usize / 2).is_ok(),
         };
         let fits = has_room && admitted.iter().all(|message| message.flow.destination != id.destination);
         admitted.extend(fits.then(|| MessageId { flow: id, seq: self.outbox.numbers.next_seq(id) }));

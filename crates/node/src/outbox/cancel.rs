@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_api::{MAX_LIFETIME, Refusal};
 use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId};
 use embermesh_clock::{Age, Clock, Stamp};
+use embermesh_vault::{NoRoom, Origin};
 use embermesh_wire::Tally;
 use embermesh_wire::piece::{Retried, Span};
 
@@ -12,8 +13,6 @@ use super::CONCLUDED;
 use super::Source;
 use super::fate::{AWAITED_BYTES, Awaited, Told};
 use crate::flow::{Held, Proof};
-use crate::notes::Origin;
-use crate::vault::NoRoom;
 
 impl Source<'_> {
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {

@@ -4,8 +4,7 @@
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Ranges, Seq, wire_struct};
-
-use crate::vault::{NoteSlot, Vault};
+use embermesh_vault::{Note, NoteSlot, Vault};
 
 const STARTS_KEPT: usize = 3;
 /// So the notes take a fortieth of the store at most. A device that gets none may have to ask its issuer.
@@ -20,6 +19,10 @@ pub struct Tasked {
     ran: Option<Epoch>,
 }
 wire_struct!(Tasked { device, starts, ran });
+
+impl Note for Tasked {
+    const TAG: u8 = 81;
+}
 
 #[derive(Default)]
 pub struct Devices(BTreeMap<NodeId, (Tasked, NoteSlot)>);

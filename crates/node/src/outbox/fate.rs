@@ -9,6 +9,7 @@ use embermesh_api::Outcome;
 use embermesh_api::status::State;
 use embermesh_bundle::{MessageId, Seq, wire_enum, wire_struct};
 use embermesh_clock::Stamp;
+use embermesh_vault::Note;
 use embermesh_wire::Tally;
 use embermesh_wire::piece::Retried;
 
@@ -52,6 +53,14 @@ pub struct Awaited {
     pub told: Told,
 }
 wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
+
+impl Note for Awaited {
+    const TAG: u8 = 40;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.stamp.at)
+    }
+}
 
 /// What the application has been told of an awaited message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

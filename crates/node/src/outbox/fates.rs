@@ -9,14 +9,13 @@ use std::collections::BTreeMap;
 
 use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_vault::{NoteSlot, Origin, Permit, Vault};
 use embermesh_wire::Tally;
 use embermesh_wire::piece::messages_of;
 
 use super::fate::{AWAITED_BYTES, Awaited, Ending, Fate, Happening, OwnMessage, Told};
 use crate::flow::{Flow, Flows, Held, every_epoch_of};
 use crate::io::Io;
-use crate::notes::Origin;
-use crate::vault::{NoteSlot, Permit, Vault};
 use ended::EndedFlows;
 use folded::Folds;
 use unsent::UnsentFlows;
@@ -25,6 +24,7 @@ use warnings::Warnings;
 pub use ended::Ended;
 pub use folded::Fold;
 pub use unsent::{KEPT_FOR, Unsent};
+pub use warnings::{DoubtedNote, WarnedNote};
 
 const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;

@@ -1,13 +1,13 @@
 //! A source tells a destination which outcomes it knows, so that the ledger there need not remember them.
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_vault::Origin;
 use embermesh_wire::Tally;
 
 use super::Outbox;
 use super::Told;
 use crate::flow::Held;
 use crate::io::Io;
-use crate::notes::Origin;
 
 /// Well below what one notice can list, and what the smallest ledger takes.
 const GAPS_WORTH_CLOSING: usize = 64;

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_struct};
+use embermesh_vault::{Note, NoteSlot};
 use embermesh_wire::control::Holdup;
 use embermesh_wire::piece::Span;
 
 use super::fates::Fates;
 use crate::io::Io;
-use crate::notes::kinds::HeldUpNote;
-use crate::vault::NoteSlot;
 
 /// This many spans keep the message to one piece.
 pub const MOST_BLOCKERS: usize = 48;
@@ -21,6 +20,18 @@ const MOST_SHOWN: usize = 1000;
 const BELIEVED_FOR: Duration = Duration::from_secs(24 * 3600);
 /// The part of the store that these may take. Beyond that they are kept in memory, and a restart waits for the repeat.
 const STORE_SHARE: u64 = 64;
+
+/// What a device has last said holds up its tasks.
+#[derive(Clone, Debug)]
+pub struct HeldUpNote {
+    pub device: NodeId,
+    pub holdup: Holdup,
+}
+wire_struct!(HeldUpNote { device, holdup });
+
+impl Note for HeldUpNote {
+    const TAG: u8 = 82;
+}
 
 #[derive(Default)]
 pub struct Holdups(BTreeMap<NodeId, Heard>);

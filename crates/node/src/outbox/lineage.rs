@@ -3,10 +3,26 @@
 //! Starts do not overlap, so any other start that this one hears of came before it.
 
 use embermesh_api::STARTS_NAMED;
-use embermesh_bundle::Epoch;
+use embermesh_bundle::{Epoch, wire_struct};
+use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
 
-use crate::notes::kinds::{LineageNote, UnbrokenNote};
-use crate::vault::{NoteSlot, Ticket, Vault};
+/// The starts since which this disk has lost nothing that it knows of.
+#[derive(Clone, Debug)]
+pub struct UnbrokenNote(pub Vec<Epoch>);
+wire_struct!(UnbrokenNote { 0 });
+
+impl Note for UnbrokenNote {
+    const TAG: u8 = 71;
+}
+
+/// The starts for new tasks to name.
+#[derive(Clone, Debug)]
+pub struct LineageNote(pub Vec<Epoch>);
+wire_struct!(LineageNote { 0 });
+
+impl Note for LineageNote {
+    const TAG: u8 = 24;
+}
 
 /// As many of `starts` as a task can name, each once.
 pub fn first_names(starts: impl Iterator<Item = Epoch>) -> Vec<Epoch> {

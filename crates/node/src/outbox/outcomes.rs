@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_vault::{NoRoom, Origin};
 use embermesh_wire::Tally;
 
 use super::CONCLUDED;
@@ -11,8 +12,6 @@ use super::Reporter;
 use super::fate::{AWAITED_BYTES, Awaited, Ending, Fate, Happening, Told};
 use super::reports::PER_BATCH;
 use crate::flow::{Held, Proof};
-use crate::notes::Origin;
-use crate::vault::NoRoom;
 
 impl Reporter<'_> {
     /// Reports what an answer to a question settles.

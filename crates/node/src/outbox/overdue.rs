@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_vault::{NoRoom, Origin};
 use embermesh_wire::Tally;
 
 use super::CONCLUDED;
@@ -15,8 +16,6 @@ use super::fate::{AWAITED_BYTES, Awaited, Happening, Told};
 use super::reports::PER_BATCH;
 use crate::flow::{Held, Proof};
 use crate::log::MARKS_BYTES;
-use crate::notes::Origin;
-use crate::vault::NoRoom;
 
 /// A receipt that is only just late needs no question.
 const ASK_AFTER: Duration = Duration::from_secs(2);

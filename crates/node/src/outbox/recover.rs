@@ -1,53 +1,83 @@
 //! Rebuilding the outbox from its notes.
 
+use embermesh_vault::{NoteSlot, note_kinds};
 use embermesh_wire::control::in_log_order;
 
 use super::Outbox;
+use super::devices::Tasked;
+use super::fate::Awaited;
+use super::fates::{DoubtedNote, Ended, Fold, Unsent, WarnedNote};
+use super::holdups::HeldUpNote;
+use super::lineage::{LineageNote, UnbrokenNote};
+use super::reports::{OutdatedNote, PackedReportsNote, ReportMarksNote, ReportsNote, UnreadSinceNote};
+use super::retries::Guessed;
+use super::unused::Unused;
 use crate::io::Io;
-use crate::notes::Note;
-use crate::vault::NoteSlot;
+use crate::keys::KeyBatch;
+
+note_kinds! {
+    /// The outbox's notes.
+    pub enum OutboxNote {
+        Lineage(LineageNote),
+        Unbroken(UnbrokenNote),
+        Unsent(Unsent),
+        Ended(Ended),
+        Unused(Unused),
+        GuessedRetries(Guessed),
+        Tasked(Tasked),
+        HeldUp(HeldUpNote),
+        Keys(KeyBatch),
+        Awaited(Awaited),
+        Fold(Fold),
+        PackedReports(PackedReportsNote),
+        ReportMarks(ReportMarksNote),
+        Reports(ReportsNote),
+        Outdated(OutdatedNote),
+        UnreadSince(UnreadSinceNote),
+        Warned(WarnedNote),
+        Doubted(DoubtedNote),
+    }
+}
 
 impl Outbox {
-    /// Takes a note from the disk if it is the outbox's, and otherwise gives it back.
-    pub(super) fn recover_note(&mut self, note: Note, slot: NoteSlot, io: &mut Io) -> Option<(Note, NoteSlot)> {
+    pub(super) fn recover_note(&mut self, note: OutboxNote, slot: NoteSlot, io: &mut Io) {
         match note {
-            Note::Lineage(starts) => self.lineage.recover(starts, slot),
-            Note::Unbroken(starts) => self.lineage.recover_unbroken(starts, slot, io.vault),
-            Note::Unsent(unsent) => self.fates.recover_unsent(unsent, slot, io.vault),
-            Note::Ended(ended) => {
+            OutboxNote::Lineage(LineageNote(starts)) => self.lineage.recover(starts, slot),
+            OutboxNote::Unbroken(UnbrokenNote(starts)) => self.lineage.recover_unbroken(starts, slot, io.vault),
+            OutboxNote::Unsent(unsent) => self.fates.recover_unsent(unsent, slot, io.vault),
+            OutboxNote::Ended(ended) => {
                 self.devices.handle_receipts(ended.flow, &ended.tally().delivered, io.vault);
                 self.fates.remember(ended.flow, &ended.tally());
                 self.fates.ended.recover(ended, slot, io.vault);
             }
-            Note::Unused(unused) => self.unused.recover(unused, slot, io.vault),
-            Note::GuessedRetries(guessed) => self.recover_guessed_retries(guessed, slot, io),
-            Note::Tasked(tasked) => self.devices.recover(tasked, slot, io.vault),
-            Note::HeldUp { device, holdup } => self.holdups.recover_holdup(device, holdup, slot, io),
-            Note::Keys(batch) => self.keys.recover(&batch, slot),
-            Note::Awaited(awaited) => {
+            OutboxNote::Unused(unused) => self.unused.recover(unused, slot, io.vault),
+            OutboxNote::GuessedRetries(guessed) => self.recover_guessed_retries(guessed, slot, io),
+            OutboxNote::Tasked(tasked) => self.devices.recover(tasked, slot, io.vault),
+            OutboxNote::HeldUp(HeldUpNote { device, holdup }) => self.holdups.recover_holdup(device, holdup, slot, io),
+            OutboxNote::Keys(batch) => self.keys.recover(&batch, slot),
+            OutboxNote::Awaited(awaited) => {
                 self.inquiries.inquire_by(awaited.id.flow, io.now());
                 self.fates.recover_awaited(awaited, slot);
             }
-            Note::Fold(fold) => {
+            OutboxNote::Fold(fold) => {
                 let flow = self.fates.folds.push(fold, slot);
                 self.inquiries.inquire_by(flow, io.now());
             }
-            Note::PackedReports(packed) => {
+            OutboxNote::PackedReports(PackedReportsNote(packed)) => {
                 let (indexes, reports): (Vec<u64>, _) = in_log_order(&packed).into_iter().unzip();
                 self.reports.log.recover_batch(indexes.first().copied().unwrap_or(0), reports, slot);
             }
-            Note::ReportMarks(marks) => self.reports.log.recover_marks(marks, slot, io.vault),
-            Note::Reports { index, reports } => self.reports.log.recover_batch(index, reports, slot),
-            Note::LogOwner { owner, .. } => self.reports.log.ownership.recover(owner, slot, io.vault),
-            Note::ForgottenStarts { count, .. } => self.reports.log.recover_forgotten(count, slot, io.vault),
-            Note::LogHistory { history, .. } => self.reports.log.watchers.recover(history, slot, io.vault),
-            Note::Outdated(starts) => self.reports.recover_outdated(starts, slot, io.vault),
-            Note::UnreadSince(at) => self.reports.recover_unread_since(at, slot, io.vault),
-            Note::Warned { flow, pieces } => self.fates.warnings.recover_overdue(flow, &pieces, slot, io),
-            Note::Doubted { flow, pieces } => self.fates.warnings.recover_in_doubt(flow, &pieces, slot, io),
-            note => return Some((note, slot)),
+            OutboxNote::ReportMarks(ReportMarksNote(marks)) => self.reports.log.recover_marks(marks, slot, io.vault),
+            OutboxNote::Reports(ReportsNote { index, reports }) => self.reports.log.recover_batch(index, reports, slot),
+            OutboxNote::Outdated(OutdatedNote(starts)) => self.reports.recover_outdated(starts, slot, io.vault),
+            OutboxNote::UnreadSince(UnreadSinceNote(at)) => self.reports.recover_unread_since(at, slot, io.vault),
+            OutboxNote::Warned(WarnedNote { flow, pieces }) => {
+                self.fates.warnings.recover_overdue(flow, &pieces, slot, io)
+            }
+            OutboxNote::Doubted(DoubtedNote { flow, pieces }) => {
+                self.fates.warnings.recover_in_doubt(flow, &pieces, slot, io)
+            }
         }
-        None
     }
 
     pub(super) fn finish_recovery(&mut self, io: &mut Io) {

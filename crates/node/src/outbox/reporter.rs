@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Wire};
+use embermesh_vault::{NoRoom, Permit};
 
 use super::devices::Devices;
 use super::fate::{Awaited, Told};
@@ -16,7 +17,6 @@ use super::reports::{PER_BATCH, Reports, is_warning};
 use crate::flow::Held;
 use crate::handles::InboxHandle;
 use crate::io::Io;
-use crate::vault::{NoRoom, Permit};
 
 pub struct Reporter<'a> {
     pub(super) fates: &'a mut Fates,

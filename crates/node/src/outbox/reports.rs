@@ -7,6 +7,7 @@ use std::time::Duration;
 use embermesh_api::position::Kind;
 use embermesh_api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
 use embermesh_bundle::{Class, Epoch, MessageId, NodeId, Ranges, Wire, wire_struct};
+use embermesh_vault::{Encoded, NoRoom, Note, NoteSlot, Permit, Vault};
 use embermesh_wire::control::{Alike, as_ranges};
 
 use super::fates::Fates;
@@ -14,13 +15,33 @@ use super::lineage::Lineage;
 use super::safekeeping::Safekeeping;
 use crate::io::Io;
 use crate::log::{Batch, Log, MARKS_BYTES, Marks, Stored};
-use crate::notes::kinds::{OutdatedNote, UnreadSinceNote};
-use crate::vault::{self, Encoded, NoRoom, NoteSlot, Permit, Vault};
 
 pub const PER_BATCH: usize = 32;
 const BRAND_BITS: u8 = 63;
 /// Reports that have been read stay up to this and for a minute of running, so that a retry after a restart learns its outcome.
 const RECENT_REPORTS_BYTES: u64 = 64 << 10;
+
+/// The steady time of the first start since reports were last served.
+#[derive(Clone, Debug)]
+pub struct UnreadSinceNote(pub u64);
+wire_struct!(UnreadSinceNote { 0 });
+
+impl Note for UnreadSinceNote {
+    const TAG: u8 = 63;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.0)
+    }
+}
+
+/// The application has read reports that this disk has lost, perhaps of messages from these starts.
+#[derive(Clone, Debug)]
+pub struct OutdatedNote(pub Vec<Epoch>);
+wire_struct!(OutdatedNote { 0 });
+
+impl Note for OutdatedNote {
+    const TAG: u8 = 18;
+}
 
 /// Some reports, from `index` on.
 #[derive(Clone, Debug)]
@@ -30,7 +51,7 @@ pub struct ReportsNote {
 }
 wire_struct!(ReportsNote { index, reports });
 
-impl vault::Note for ReportsNote {
+impl Note for ReportsNote {
     const TAG: u8 = 12;
 }
 
@@ -39,7 +60,7 @@ impl vault::Note for ReportsNote {
 pub struct PackedReportsNote(pub Vec<Alike>);
 wire_struct!(PackedReportsNote { 0 });
 
-impl vault::Note for PackedReportsNote {
+impl Note for PackedReportsNote {
     const TAG: u8 = 101;
 }
 
@@ -48,7 +69,7 @@ impl vault::Note for PackedReportsNote {
 pub struct ReportMarksNote(pub Marks);
 wire_struct!(ReportMarksNote { 0 });
 
-impl vault::Note for ReportMarksNote {
+impl Note for ReportMarksNote {
     const TAG: u8 = 11;
 }
 

@@ -1,14 +1,15 @@
 //! The outbox at work. Here are the calls that it only passes on to one of its parts.
 
 use embermesh_bundle::{Epoch, FlowId, Instant, Malformed, MessageId, NodeId, Ranges};
+use embermesh_vault::{NoteSlot, Permit, Vault};
 use embermesh_wire::Checkup;
 
+use super::recover::OutboxNote;
 use super::{Outbox, Reporter, posts};
 use crate::handles::{InboxHandle, OutboxHandle};
 use crate::io::Io;
-use crate::notes::Note;
+use crate::log::LogNote;
 use crate::room::{Clearing, Room};
-use crate::vault::{NoteSlot, Permit, Vault};
 use embermesh_api::{Gauges, HealthReport, Posts, Read, Reader, Refusal, RequestId, Watch};
 use embermesh_wire::control::{Control, Holdup};
 
@@ -64,8 +65,12 @@ impl<'a> Source<'a> {
         outbox.holdups.forget_holdups(&outbox.fates, io);
     }
 
-    pub fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Option<(Note, NoteSlot)> {
-        self.outbox.recover_note(note, slot, &mut self.io)
+    pub fn recover_note(&mut self, note: OutboxNote, slot: NoteSlot) {
+        self.outbox.recover_note(note, slot, &mut self.io);
+    }
+
+    pub fn recover_log_note(&mut self, note: LogNote, slot: NoteSlot) {
+        self.outbox.reports.log.recover_note(note, slot, self.io.vault);
     }
 
     pub fn finish_recovery(&mut self) {

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use embermesh_api::Booking;
 use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
 use embermesh_clock::{Age, Moment, Stamp};
+use embermesh_vault::{Note, NoteSlot, Vault};
 
 use super::Outbox;
 use super::fates::KEPT_FOR;
 use super::numbering::LAPSES_AFTER;
 use crate::io::Io;
-use crate::vault::{NoteSlot, Vault};
 
 /// A booking that goes on being refused is noted afresh this often.
 const NOTED_AGAIN_AFTER_MS: u64 = 5000;
@@ -29,6 +29,14 @@ pub struct Unused {
     pub noted: Stamp,
 }
 wire_struct!(Unused { flow, pieces, noted });
+
+impl Note for Unused {
+    const TAG: u8 = 91;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.noted.at)
+    }
+}
 
 #[derive(Default)]
 pub struct UnusedBookings(BTreeMap<FlowId, (Unused, NoteSlot)>);

@@ -6,6 +6,7 @@ use std::ops::Range;
 use embermesh_api::{Accepted, Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
 use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId, PIECE_BYTES, Ranges, Seq};
 use embermesh_clock::Age;
+use embermesh_vault::Origin;
 use sha2::{Digest as _, Sha256};
 
 use super::Draft;
@@ -13,7 +14,6 @@ use super::Source;
 use super::identity::Identity;
 use crate::flow::Held;
 use crate::keys::digest;
-use crate::notes::Origin;
 
 #[derive(Debug)]
 pub struct Upload {
@@ -125,7 +125,7 @@ impl Source<'_> {
         if let Some(first) = self.id_under(key, envelope.to, envelope.class, Some(body))? {
             return self.repeat(first, envelope);
         }
-        _ = self.io.vault.permit_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
+        draft.key_permit = Some(self.io.vault.permit_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?);
         draft.stamp = self.io.clock.stamp(Age::default());
         self.write_piece(draft, &upload.partial)?;
         self.date_from_last_piece(draft.id.flow, draft.pieces());

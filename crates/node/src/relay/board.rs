@@ -13,6 +13,7 @@ use super::ends::Ends;
 use super::queries::DOUBT_BELIEVED_FOR;
 use crate::common::Common;
 use carried::Carried;
+pub use carried::CarriedNote;
 
 /// By now few copies are left for a notice to answer. Without an end, a hub's board grows for days.
 const PINNED_FOR: Duration = Duration::from_secs(7200);

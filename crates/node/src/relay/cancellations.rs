@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+use embermesh_vault::Origin;
 use embermesh_wire::control::Control;
 use embermesh_wire::piece::{SealKind, Span};
 
 use super::ends::Ends;
 use crate::common::Common;
 use crate::flow::{Held, Proof, every_epoch_of};
-use crate::notes::Origin;
 
 /// What the control messages that are held here cancel, by their flow.
 #[derive(Default)]

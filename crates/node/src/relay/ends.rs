@@ -5,12 +5,12 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_store::Full;
+use embermesh_vault::{NoRoom, Vault};
 use embermesh_wire::piece::{Piece, Span};
 use embermesh_wire::{Reason, SharedNotice, Tally};
 
 use crate::common::Common;
 use crate::room::Room;
-use crate::vault::{NoRoom, Vault};
 
 /// The inbox, the outbox and the quarantine, where the flows of this node begin and end.
 pub trait Ends {

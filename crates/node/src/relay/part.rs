@@ -5,6 +5,7 @@
 //! exactly one that acts, and a break is mended by the node next to it.
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_vault::{NoteSlot, Vault};
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
 
@@ -14,7 +15,6 @@ use crate::expiring::{DatedRanges, ExpiringRanges};
 use crate::flow::{Flow, Holdings, Proof};
 use crate::invariants::{Broken, require, require_within};
 use crate::neighbour::Stall;
-use crate::vault::{NoteSlot, Vault};
 
 /// A mirror partner that is out of earshot.
 #[derive(Debug)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Backoff, Class, FlowId, NodeId, Ranges};
 use embermesh_link::Lane;
 use embermesh_routing::LATE;
+use embermesh_vault::Origin;
 use embermesh_wire::piece::{DateForm, NO_SHARE, Travel};
 use embermesh_wire::{Purpose, RunWriter};
 
@@ -12,7 +13,6 @@ use super::parcels::Courier;
 use super::shares::{divide, may_split};
 use crate::io::LinkCall;
 use crate::neighbour::Neighbour;
-use crate::notes::Origin;
 
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
 /// About one batch of a slow radio's frames.

@@ -2,13 +2,13 @@
 
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_keyring::Standing;
+use embermesh_vault::Origin;
 use embermesh_wire::piece::Head;
 use embermesh_wire::{MOST_RANGES, Record};
 
 use crate::common::Common;
 use crate::flow::Held;
 use crate::neighbour::lane_of;
-use crate::notes::Origin;
 
 /// Whether a message of this class is worth keeping when nobody can vouch for it. A task must never run then.
 pub fn may_be_quarantined(class: Class) -> bool {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_vault::{Ticket, Vault};
 use embermesh_wire::{Answer, Terms};
 
 use crate::flow::Flows;
-use crate::vault::{Ticket, Vault};
 
 /// How long a relay on a live path waits for a notice before it syncs and takes custody.
 const NOTICE_MAY_COME_WITHIN: Duration = Duration::from_secs(1);

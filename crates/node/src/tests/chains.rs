@@ -5,11 +5,11 @@ use std::sync::Arc;
 use embermesh_bundle::Class::Reading;
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_vault::Vault;
 use embermesh_wire::{SharedNotice, Tally};
 
 use super::mesh::Mesh;
 use crate::flow::{Flow, Proof};
-use crate::vault::Vault;
 
 /// A reading goes from sensor 4 through sensor 3 to truck 2, where `damage` is done before the post appears.
 #[track_caller]

@@ -1,11 +1,11 @@
 //! Whatever bytes come from the air or the disk, no decoder panics.
 
+use crate::notes::AnyNote;
 use embermesh_bundle::{Reader, Wire};
+use embermesh_vault::StoredPiece;
 use embermesh_wire::control::Control;
 use embermesh_wire::{Record, RunReader};
 use proptest::prelude::*;
-
-use crate::notes::{Note, StoredPiece};
 
 proptest! {
     /// Small bytes are the valid tags, flags and counts, so they lead furthest in.
@@ -18,6 +18,6 @@ proptest! {
         while let Ok(Some((piece, _))) = run.next_piece() {
             prop_assert!(piece.head.message(piece.seq).contains(&piece.seq));
         }
-        _ = (Control::from_bytes(&bytes), Note::from_bytes(&bytes), StoredPiece::decode(&bytes));
+        _ = (Control::from_bytes(&bytes), AnyNote::from_bytes(&bytes), StoredPiece::decode(&bytes));
     }
 }

@@ -6,10 +6,11 @@ use embermesh_bundle::Class::{Alert, Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_trust::{Authority, Ruling};
+use embermesh_vault::Placeholder;
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
-use crate::notes::Note;
+use crate::decrees::DecreeNote;
 
 const FLEET: u32 = 4162;
 const SMALL_BYTES: u64 = 128_000;
@@ -74,9 +75,9 @@ fn a_post_that_has_lost_its_disk_learns_of_a_rotation_from_the_small_node_itself
 fn a_store_that_an_earlier_release_filled_with_revocations_recovers() {
     let mut mesh = Mesh::with_caps(&[Post, Sensor], &[], &[(2, SMALL_BYTES)]);
     let mut count = 0;
-    while mesh.core(2).common().vault.can_note(0) {
+    while let Ok(permit) = mesh.core(2).common().vault.permit_to_note(0) {
         let decree = mesh.authority.decree(revocation(100 + count));
-        mesh.core(2).common_mut().vault.write(&Note::Decree(Box::new(decree)));
+        mesh.core(2).common_mut().vault.write_note(&permit, &DecreeNote(Box::new(decree)));
         count += 1;
     }
     mesh.run_for(60);
@@ -93,8 +94,8 @@ fn a_revocation_that_finds_no_room_is_written_once_there_is_some() {
     let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, SMALL_BYTES)]);
     mesh.run_for(30);
     let (vault, mut ballast) = (&mut mesh.core(2).common_mut().vault, Vec::new());
-    while vault.has_room_for(1) {
-        ballast.push(vault.write(&Note::Placeholder));
+    while let Ok(permit) = vault.permit_to_free(1) {
+        ballast.push(vault.write_note(&permit, &Placeholder));
     }
     mesh.publish(1, revocation(100));
     mesh.run_for(10);

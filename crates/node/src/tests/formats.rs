@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 
 use embermesh_bundle::{Reader, Variant, Wire};
 use embermesh_routing::Gossip;
+use embermesh_vault::{NoteKinds, StoredPiece};
 use embermesh_wire::control::Control;
 use embermesh_wire::parcel::Contents;
 use embermesh_wire::piece::Head;
 use embermesh_wire::{FIRST_OPTIONAL_TAG, Record};
 
-use crate::notes::{FORMAT_VERSION, Note, StoredPiece, v1};
+use crate::notes::{AnyNote, FORMAT_VERSION, v1};
 
 const SAMPLES: usize = 4;
 const TRIES: u32 = 3000;
@@ -92,7 +93,8 @@ fn stored_piece(bytes: &[u8]) -> Option<(Vec<u8>, String)> {
 #[test]
 fn the_layouts_on_disk_are_those_of_their_version() {
     let pieces = [("piece".into(), samples(&[0], stored_piece)), ("head".into(), samples_of::<Head>(&[]))];
-    let kinds = kinds_of::<Note>("note").chain(kinds_of::<Control>("control")).chain(pieces);
+    let notes = AnyNote::tags().into_iter().map(|tag| (format!("note-{tag}"), samples_of::<AnyNote>(&[tag])));
+    let kinds = notes.chain(kinds_of::<Control>("control")).chain(pieces);
     assert_unchanged(&format!("store-{FORMAT_VERSION}"), kinds.collect());
 }
 
@@ -118,9 +120,17 @@ fn all_that_earlier_versions_stored_is_still_read_and_no_tag_has_changed_its_lay
                     _ => Control::from_bytes(&bytes).ok().map(|control| control.to_bytes()),
                 };
                 let again = again.unwrap_or_else(|| panic!("{kind} of version {version} is not read"));
-                let has_new_tag = kind.starts_with("note") && !Note::TAGS.contains(&bytes[0]);
+                let has_new_tag = kind.starts_with("note") && !AnyNote::tags().contains(&bytes[0]);
                 assert!(again == bytes || has_new_tag, "{kind} of version {version} is read differently");
             }
         }
     }
+}
+
+#[test]
+fn no_two_kinds_of_record_share_a_tag() {
+    let mut tags = [&AnyNote::tags()[..], &v1::RETIRED_TAGS].concat();
+    tags.sort_unstable();
+    assert_eq!(tags.windows(2).find(|pair| pair[0] == pair[1]), None);
+    assert!(!tags.iter().any(|&tag| StoredPiece::is_one(&[tag])));
 }

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Wire, wire_struct};
+use embermesh_vault::{Note, NoteSlot, Vault};
 
 use super::versions::Digest;
-use crate::vault::{NoteSlot, Vault};
 
 const STORE_BYTES_A_PIECE: u64 = 1 << 10;
 const MOST_PIECES: u64 = 1 << 18;
@@ -20,6 +20,10 @@ pub struct Dropped {
     pieces: Vec<(Digest, Digest)>,
 }
 wire_struct!(Dropped { serial, pieces });
+
+impl Note for Dropped {
+    const TAG: u8 = 131;
+}
 
 #[derive(Default)]
 pub struct DroppedPieces {

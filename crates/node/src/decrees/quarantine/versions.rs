@@ -8,12 +8,12 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, NodeId, Seq, Wire, pieces_in};
 use embermesh_store::RECORD_OVERHEAD;
+use embermesh_vault::Vault;
 use embermesh_wire::piece::Piece;
 use smallvec::SmallVec;
 
 use crate::flow::Held;
 use crate::room::Footprint;
-use crate::vault::Vault;
 
 pub type Digest = [u8; 8];
 

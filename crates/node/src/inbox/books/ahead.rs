@@ -2,6 +2,7 @@
 //! and its own reads pass over them.
 
 use embermesh_bundle::wire_struct;
+use embermesh_vault::{NoRoom, Note, NoteSlot, Permit, Vault};
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +12,6 @@ use embermesh_bundle::{FlowId, Ranges, Seq, Wire};
 use super::Books;
 use super::entry::by_flow;
 use crate::log::Batch;
-use crate::vault::{NoRoom, Note, NoteSlot, Permit, Vault};
 
 /// An entry's index, its flow and its pieces.
 pub type Listed = (u64, FlowId, Range<Seq>);

@@ -2,6 +2,7 @@
 
 use embermesh_api::position::Kind;
 use embermesh_bundle::wire_struct;
+use embermesh_vault::{Encoded, Note};
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +10,6 @@ use std::ops::Range;
 use embermesh_bundle::{FlowId, Ranges, Seq};
 
 use crate::log::{Batch, Marks};
-use crate::vault::{Encoded, Note};
 
 pub fn by_flow(entries: impl Iterator<Item = (FlowId, Range<Seq>)>) -> BTreeMap<FlowId, Ranges> {
     let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();

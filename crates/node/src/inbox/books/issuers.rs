@@ -5,6 +5,7 @@
 //! [word](super::vouching).
 
 use embermesh_bundle::wire_struct;
+use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 use embermesh_wire::piece::{Order, Retry};
 
 use std::collections::BTreeMap;
@@ -13,7 +14,6 @@ use embermesh_bundle::{Class, Epoch, FlowId, NodeId};
 
 use crate::flow::Held;
 use crate::outbox::first_names;
-use crate::vault::{Note, NoteSlot, Permit, Vault};
 
 /// The start from which a device last ran one issuer's tasks.
 #[derive(Clone, Debug)]

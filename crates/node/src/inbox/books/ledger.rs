@@ -3,6 +3,7 @@
 use embermesh_bundle::wire_struct;
 use embermesh_clock::Stamp;
 use embermesh_keyring::Keyring;
+use embermesh_vault::{Encoded, Note, NoteSlot, Permit, Vault};
 use embermesh_wire::{MOST_RANGES, SharedNotice, Tally};
 
 use std::sync::Arc;
@@ -12,7 +13,6 @@ use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq, Wire};
 
 use super::vouching::Vouching;
 use crate::flow::Flow;
-use crate::vault::{Encoded, Note, NoteSlot, Permit, Vault};
 
 /// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many. Other holders wait
 /// only a little longer than this before they send the same pieces.

@@ -11,12 +11,12 @@ use std::collections::btree_map::Entry;
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, Reader, Wire};
 use embermesh_clock::Stamp;
 use embermesh_store::RECORD_OVERHEAD;
+use embermesh_vault::{NoRoom, Note, NoteSlot, Vault};
 use embermesh_wire::Tally;
 
 use super::ledger::Ledger;
 
 use crate::flow::every_epoch_of;
-use crate::vault::{NoRoom, Note, NoteSlot, Vault};
 
 const STARTS_PER_PACK: usize = 32;
 /// What a small ledger takes in the store while it has a note of its own.

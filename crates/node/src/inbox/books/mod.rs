@@ -14,6 +14,7 @@ pub mod watched;
 
 use embermesh_bundle::wire_struct;
 use embermesh_clock::{Clock, Stamp};
+use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 
 use arrivals::Arrivals;
 use std::collections::BTreeMap;
@@ -24,7 +25,6 @@ use crate::flow::Flows;
 use crate::handles::{InboxHandle, InboxRoom};
 use crate::log::Log;
 use crate::notes::FORMAT_VERSION;
-use crate::vault::{Note, NoteSlot, Permit, Vault};
 use ahead::Ahead;
 use entry::EntryRange;
 use issuers::Issuers;

@@ -4,8 +4,7 @@
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
 use embermesh_bundle::wire_struct;
-
-use crate::vault::{NoRoom, Note, NoteSlot, Vault};
+use embermesh_vault::{NoRoom, Note, NoteSlot, Vault};
 
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;

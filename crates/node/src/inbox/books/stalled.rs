@@ -11,13 +11,6 @@ use crate::flow::{Flows, Held};
 /// One issuer's open entries, from the first that may be stale on, in their order.
 pub type Stalled = Vec<(FlowId, Held)>;
 
-impl Held {
-    /// Whether a task can neither be served nor, for all that this node has seen, be ended.
-    pub fn may_be_stale(&self, clock: &Clock) -> bool {
-        !self.is_in_time(Class::Task, clock) && clock.held_for_ms(self.stamp) < self.lifetime_ms.into()
-    }
-}
-
 impl Books {
     pub fn stalled(&self, flows: &Flows, clock: &Clock) -> BTreeMap<NodeId, Stalled> {
         let mut by_issuer: BTreeMap<NodeId, Stalled> = BTreeMap::new();

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+use embermesh_vault::Vault;
 
 use crate::flow::{Flow, Held, Proof};
 use crate::inbox::part::RECORDED;
-use crate::vault::Vault;
 
 /// The pieces of acknowledged entries. They keep the records that they arrived in.
 #[derive(Debug, Default)]

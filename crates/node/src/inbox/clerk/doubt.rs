@@ -5,13 +5,13 @@
 use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
+use embermesh_vault::{NoRoom, Permit};
 use embermesh_wire::MOST_RANGES;
 
 use super::Clerk;
 use crate::flow::{Flow, Held, Proof};
 use crate::inbox::deferred::Deferred;
 use crate::inbox::part::RECORDED;
-use crate::vault::{NoRoom, Permit};
 
 /// The pieces of messages that are not whole.
 pub fn parts_in(flow: &Flow) -> Ranges {

@@ -1,11 +1,11 @@
 //! The application's word that it lacks a task is kept on disk, since that task may wait long for its turn.
 
 use embermesh_bundle::wire_struct;
+use embermesh_vault::{NoRoom, Note};
 
 use embermesh_bundle::{Class, FlowId, Ranges, Wire};
 
 use super::Clerk;
-use crate::vault::{NoRoom, Note};
 
 /// The application lacks these tasks in doubt.
 #[derive(Clone, Debug)]

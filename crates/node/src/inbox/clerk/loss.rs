@@ -5,12 +5,12 @@ use std::time::Duration;
 use embermesh_api::{Read, Reader};
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_clock::{Age, Stamp};
+use embermesh_vault::Permit;
 
 use super::Clerk;
 use super::doubt::parts_in;
 use crate::flow::{Held, flows_to};
 use crate::inbox::books::record::Recall;
-use crate::vault::Permit;
 
 impl Clerk<'_> {
     /// The stamp by which to judge whether a message came before a loss. A captured relay can make one that was delivered

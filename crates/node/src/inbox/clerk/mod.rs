@@ -4,7 +4,7 @@
 mod answers;
 pub mod doubt;
 mod entries;
-mod lacks;
+pub mod lacks;
 mod loss;
 mod progress;
 mod questions;
@@ -13,6 +13,7 @@ pub mod quota;
 use embermesh_api::Refusal;
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_clock::Age;
+use embermesh_vault::{NoRoom, Permit, Vault};
 use embermesh_wire::Tally;
 use embermesh_wire::control::Control;
 
@@ -24,7 +25,6 @@ use crate::flow::{Proof, every_epoch_of};
 use crate::handles::OutboxHandle;
 use crate::io::{Effect, Io, STALL};
 use crate::room::{Clearing, Room};
-use crate::vault::{NoRoom, Permit, Vault};
 
 /// A step that changes more places drops a piece for each, and so must not wait for room.
 const MOST_RANGES_CHARGED: usize = 32;

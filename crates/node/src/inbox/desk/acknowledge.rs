@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_api::Position;
 use embermesh_bundle::{FlowId, Ranges};
+use embermesh_vault::NoRoom;
 
 use super::Desk;
 use crate::flow::Proof;
@@ -11,7 +12,6 @@ use crate::inbox::books::ahead::{Listed, pieces_of};
 use crate::inbox::books::entry::by_flow;
 use crate::inbox::clerk::Clerk;
 use crate::inbox::part::RECORDED;
-use crate::vault::NoRoom;
 
 /// About what an entry takes in the store, if it shares no note.
 const ENTRY_BYTES: u64 = 32;

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_vault::{NoRoom, Permit};
 
 use super::Desk;
 use crate::flow::Held;
 use crate::inbox::books::entry::EntryRange;
 use crate::inbox::clerk::Clerk;
 use crate::log::Batch;
-use crate::vault::{NoRoom, Permit};
 
 /// The bounds on an age are closer than this, unless a clock is in doubt.
 const ENDS_SOON_MS: u64 = 10_000;

@@ -3,6 +3,7 @@
 
 use embermesh_bundle::wire_struct;
 use embermesh_clock::{Age, Stamp};
+use embermesh_vault::{Note, NoteSlot};
 use embermesh_wire::piece::{Order, Span};
 
 use std::collections::BTreeMap;
@@ -13,7 +14,6 @@ use super::precedence::Candidate;
 use crate::flow::Held;
 use crate::inbox::books::issuers::Descent;
 use crate::inbox::clerk::Clerk;
-use crate::vault::{Note, NoteSlot};
 
 /// Of one issuer. The first to be noted hold a new task up, whatever is missing after them.
 const MOST_LISTINGS: usize = 32;

@@ -4,12 +4,12 @@
 //! way, it waits.
 
 use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
+use embermesh_vault::Vault;
 use embermesh_wire::piece::{Order, Retry};
 
 use crate::flow::{Held, every_epoch_of};
 use crate::inbox::books::issuers::{Descent, Precedence};
 use crate::inbox::clerk::Clerk;
-use crate::vault::Vault;
 
 /// A task that asks for its turn, with what it says of its own place.
 pub struct Candidate {

@@ -9,11 +9,11 @@ use std::ops::{Range, RangeBounds};
 use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
 use embermesh_clock::{Age, Clock, Stamp};
+use embermesh_vault::{Note, NoteSlot, Vault};
 use embermesh_wire::Tally;
 
 use super::unsent::KEPT_FOR;
 use crate::flow::every_epoch_of;
-use crate::vault::{NoteSlot, Vault};
 
 const MOST_RANGES: usize = 16;
 /// For each destination and class.
@@ -34,6 +34,14 @@ pub struct Ended {
     pub noted: Stamp,
 }
 wire_struct!(Ended { flow, reported, delivered, expired, lapsed, noted });
+
+impl Note for Ended {
+    const TAG: u8 = 90;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.noted.at)
+    }
+}
 
 impl Ended {
     fn sets(&mut self) -> [&mut Ranges; 4] {

@@ -9,12 +9,12 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_store::Full;
+use embermesh_vault::{Note, NoteSlot, Vault};
 use embermesh_wire::piece::Retried;
 
 use super::Fates;
 use crate::io::Io;
 use crate::outbox::fate::{Awaited, Told};
-use crate::vault::{NoteSlot, Vault};
 
 /// Lone messages may have a note for each so many bytes of the store, and so may folds. That is about 3% for each.
 const STORE_BYTES_A_NOTE: u64 = 3000;
@@ -38,6 +38,14 @@ pub struct Fold {
     pub newest_at: u64,
 }
 wire_struct!(Fold { flow, firsts, rests, oldest, newest_at });
+
+impl Note for Fold {
+    const TAG: u8 = 100;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.newest_at)
+    }
+}
 
 impl Fold {
     fn of(one: &Awaited) -> Self {

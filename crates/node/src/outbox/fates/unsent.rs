@@ -8,8 +8,7 @@ use embermesh_api::MAX_LIFETIME;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, wire_struct};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_store::Full;
-
-use crate::vault::{NoRoom, NoteSlot, Vault};
+use embermesh_vault::{NoRoom, Note, NoteSlot, Vault};
 
 /// A day longer than a booking lasts.
 pub const KEPT_FOR: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
@@ -28,6 +27,14 @@ pub struct Unsent {
     pub noted: Stamp,
 }
 wire_struct!(Unsent { flow, pieces, below, noted });
+
+impl Note for Unsent {
+    const TAG: u8 = 72;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.noted.at)
+    }
+}
 
 #[derive(Default)]
 pub struct UnsentFlows(BTreeMap<FlowId, (Unsent, NoteSlot)>);

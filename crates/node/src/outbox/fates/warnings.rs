@@ -3,13 +3,35 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{FlowId, Ranges, Wire};
+use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
+use embermesh_vault::{Note, NoteSlot, Origin};
 
 use crate::flow::Held;
 use crate::io::Io;
-use crate::notes::Origin;
-use crate::notes::kinds::{DoubtedNote, WarnedNote};
-use crate::vault::NoteSlot;
+
+/// The application has been told that these pieces are overdue, and they are still kept.
+#[derive(Clone, Debug)]
+pub struct WarnedNote {
+    pub flow: FlowId,
+    pub pieces: Ranges,
+}
+wire_struct!(WarnedNote { flow, pieces });
+
+impl Note for WarnedNote {
+    const TAG: u8 = 62;
+}
+
+/// The application has been told that these pieces are in doubt.
+#[derive(Clone, Debug)]
+pub struct DoubtedNote {
+    pub flow: FlowId,
+    pub pieces: Ranges,
+}
+wire_struct!(DoubtedNote { flow, pieces });
+
+impl Note for DoubtedNote {
+    const TAG: u8 = 19;
+}
 
 #[derive(Default)]
 pub struct Warnings {

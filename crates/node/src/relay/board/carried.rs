@@ -5,18 +5,29 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, Wire};
+use embermesh_bundle::{FlowId, Instant, Wire, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
+use embermesh_vault::{Note, NoteSlot, Vault};
 use embermesh_wire::SharedNotice;
 
 use super::{NoticeBoard, Pinned};
 use crate::common::Common;
-use crate::notes::kinds::CarriedNote;
 use crate::relay::ends::Ends;
-use crate::vault::{NoteSlot, Vault};
 
 /// The notices of this long share a sync.
 const SAVED_WITHIN: Duration = Duration::from_secs(2);
+
+/// Another's notice, on its way to its source.
+#[derive(Clone, Debug)]
+pub struct CarriedNote {
+    pub serial: u64,
+    pub notice: SharedNotice,
+}
+wire_struct!(CarriedNote { serial, notice });
+
+impl Note for CarriedNote {
+    const TAG: u8 = 106;
+}
 
 struct Stored {
     /// The lowest makes way first.

@@ -1,23 +1,16 @@
-//! The store as the node uses it: typed records, and tickets that say when they are synced.
-
-mod note;
-mod permit;
+//! Writing and reading records, and the commits that make them durable.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_api::Refusal;
-use embermesh_api::status::FaultStatus;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Wire};
 use embermesh_clock::Dater;
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
-use crate::escape_buffer::EscapeBuffer;
-use crate::flow::Held;
-use crate::notes::{Note as OldNote, Origin, Outline, StoredPiece};
-pub use note::{Encoded, Note};
-use permit::STEP_BYTES;
-pub use permit::{NoRoom, Permit};
+use crate::permit::STEP_BYTES;
+use crate::{
+    Checksum, Encoded, EscapeBuffer, Held, NoRoom, Note, Origin, Outline, Permit, Placeholder, StoredPiece, fingerprint,
+};
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
 const TIDY_WITHIN: Duration = Duration::from_secs(45);
@@ -31,7 +24,7 @@ pub struct Ticket(u64);
 #[derive(Debug, Default)]
 pub struct NoteSlot {
     records: [Option<RecordId>; 2],
-    /// See [`OldNote::fingerprint`].
+    /// Its [`fingerprint`] if it is vital, and otherwise zero.
     pub fingerprint: u32,
 }
 
@@ -140,10 +133,9 @@ impl Vault {
         Some(self.store.begin_commit())
     }
 
-    /// A disk that hangs returns no error, so only the wait shows it.
-    pub fn hang(&self, now: Instant) -> Option<FaultStatus> {
-        let waited = Some(now - self.begun_at).filter(|&waited| self.begun > self.synced && waited >= HUNG_AFTER)?;
-        Some(FaultStatus { part: "disk".into(), cause: "a write has not returned".into(), for_s: waited.as_secs_f64() })
+    /// A disk that hangs returns no error, so only the wait shows it. Returns how long that has lasted.
+    pub fn hung_for(&self, now: Instant) -> Option<Duration> {
+        Some(now - self.begun_at).filter(|&waited| self.begun > self.synced && waited >= HUNG_AFTER)
     }
 
     pub fn handle_committed(&mut self, done: Committed) -> Result<(), Failed> {
@@ -203,10 +195,10 @@ impl Vault {
         StoredPiece::decode(&self.buffer).ok()
     }
 
-    /// `None` if both copies are damaged.
-    pub fn read(&mut self, slot: &NoteSlot) -> Option<OldNote> {
+    /// A note's record. `None` if both copies are damaged.
+    pub fn read(&mut self, slot: &NoteSlot) -> Option<&[u8]> {
         slot.records.iter().flatten().find(|&&record| self.store.get(record, &mut self.buffer).is_ok())?;
-        crate::notes::v1::read(&self.buffer).ok()
+        Some(&self.buffer)
     }
 
     pub fn remove(&mut self, record: RecordId) {
@@ -218,7 +210,7 @@ impl Vault {
     /// Writes the [`Outline`] of a piece, if it needs one and has none.
     pub fn outline(&mut self, flow: FlowId, held: Held) {
         let outline = Outline::of(flow, held).filter(|_| !self.outlines.contains_key(&held.record));
-        if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&OldNote::Outline(outline).to_bytes())) {
+        if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&outline.to_record())) {
             self.attach_outline(held.record, outline);
         }
     }
@@ -252,7 +244,7 @@ impl Vault {
         let Encoded { record, is_vital } = note.into();
         self.untidy = true;
         let records = [(); 2].map(|()| Some(self.store.put_reserved(&record)));
-        let fingerprint = if is_vital { note::fingerprint(&record) } else { 0 };
+        let fingerprint = if is_vital { fingerprint(&record) } else { 0 };
         self.notes_checksum = self.notes_checksum.wrapping_add(fingerprint);
         NoteSlot { records, fingerprint }
     }
@@ -261,53 +253,6 @@ impl Vault {
     pub fn rewrite_note(&mut self, permit: &Permit, slot: &mut NoteSlot, note: impl Into<Encoded>) {
         let old = std::mem::replace(slot, self.write_note(permit, note));
         self.erase(old);
-    }
-
-    /// Whether one step of bookkeeping fits, along with `extra_bytes` of notes whose size varies.
-    ///
-    /// A step must ask first, because it has to write all its notes or none.
-    pub fn can_note(&self, extra_bytes: usize) -> bool {
-        fits(&*self.store, Reserve::Bookkeeping, STEP_BYTES / 2 + extra_bytes)
-    }
-
-    /// The same, for a step that frees room or leads to one that does. Other bookkeeping leaves room for these.
-    pub fn can_settle(&self, extra_bytes: usize) -> bool {
-        fits(&*self.store, Reserve::Settling, STEP_BYTES / 2 + extra_bytes)
-    }
-
-    /// Checks that one step of bookkeeping fits.
-    pub fn room_to_note(&self, extra_bytes: usize) -> Result<(), Refusal> {
-        if self.can_note(extra_bytes) { Ok(()) } else { Err(self.store().limit().into()) }
-    }
-
-    pub fn room_to_settle(&self, extra_bytes: usize) -> Result<(), Refusal> {
-        if self.can_settle(extra_bytes) { Ok(()) } else { Err(self.store().limit().into()) }
-    }
-
-    /// Checks that an acknowledgement fits. It only rewrites a log's marks, so any room at all will do.
-    pub fn room_to_acknowledge(&self) -> Result<(), Refusal> {
-        if self.has_room_for(0) { Ok(()) } else { Err(self.store().limit().into()) }
-    }
-
-    /// Whether a note fits in the very last of the room.
-    pub fn has_room_for(&self, note_bytes: usize) -> bool {
-        fits(&*self.store, Reserve::Freeing, note_bytes)
-    }
-
-    /// Writes `note` in place of whatever `slot` held. The caller has checked [`Vault::can_note`].
-    pub fn rewrite(&mut self, slot: &mut NoteSlot, note: &OldNote) {
-        let old = std::mem::replace(slot, self.write(note));
-        self.erase(old);
-    }
-
-    pub fn write(&mut self, note: &OldNote) -> NoteSlot {
-        self.buffer.clear();
-        note.encode(&mut self.buffer);
-        self.untidy = true;
-        let records = [(); 2].map(|()| Some(self.store.put_reserved(&self.buffer)));
-        let fingerprint = note.fingerprint(&self.buffer);
-        self.notes_checksum = self.notes_checksum.wrapping_add(fingerprint);
-        NoteSlot { records, fingerprint }
     }
 
     pub fn erase(&mut self, slot: NoteSlot) {
@@ -325,9 +270,9 @@ impl Vault {
         if self.saved_notes_checksum.0 != Some(self.notes_checksum) {
             let (_, old) = std::mem::take(&mut self.saved_notes_checksum);
             self.erase(old);
-            if self.has_room_for(8) {
+            if let Ok(permit) = self.permit_to_free(8) {
                 self.saved_notes_checksum =
-                    (Some(self.notes_checksum), self.write(&OldNote::NotesChecksum(self.notes_checksum)));
+                    (Some(self.notes_checksum), self.write_note(&permit, &Checksum(self.notes_checksum)));
             }
         }
     }
@@ -347,7 +292,7 @@ fn put(store: &mut dyn Store, class: Class, record: &[u8]) -> Result<RecordId, F
 
 /// It is bookkeeping, so it fits on a full disk and over a lowered cap, which is when pieces must pass through memory.
 fn put_placeholder(store: &mut dyn Store, class: Class) -> Result<RecordId, Full> {
-    let record = OldNote::Placeholder.to_bytes();
+    let record = Placeholder.to_record();
     match fits(store, Reserve::Bookkeeping, STEP_BYTES / 2) {
         true => Ok(store.put_reserved(&record)),
         false => put(store, class, &record),

@@ -2,13 +2,14 @@
 //!
 //! A *step* is a change whose notes must all be written, or none. It asks for one permit before it changes anything.
 
+use embermesh_api::Refusal;
 use embermesh_store::{Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, Reserve, Store};
 
 /// Enough for the few fixed-size notes that any one step writes.
 pub(super) const STEP_BYTES: usize = 1536;
 
-/// Shows that the store had room for one step's notes. It sets nothing aside, so it is used at once and never kept.
-#[derive(Debug)]
+/// Shows that the store had room for one step's notes. It sets nothing aside, so it is good only until its step ends.
+#[derive(Clone, Debug)]
 #[must_use]
 pub struct Permit(());
 
@@ -19,6 +20,12 @@ pub struct NoRoom(pub Full);
 impl From<NoRoom> for Full {
     fn from(NoRoom(limit): NoRoom) -> Self {
         limit
+    }
+}
+
+impl From<NoRoom> for Refusal {
+    fn from(NoRoom(limit): NoRoom) -> Self {
+        limit.into()
     }
 }
 

@@ -6,8 +6,7 @@ use embermesh_clock::Stamp;
 use embermesh_store::RecordId;
 use embermesh_wire::piece::{NO_SHARE, Retried};
 
-use crate::flow::Held;
-use crate::notes::Origin;
+use crate::{Held, Note, Origin};
 
 /// What one usually takes in the store.
 pub const OUTLINE_BYTES: u64 = 48;
@@ -25,6 +24,10 @@ pub struct Outline {
     origin: Origin,
 }
 wire_struct!(Outline { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin });
+
+impl Note for Outline {
+    const TAG: u8 = 73;
+}
 
 impl Outline {
     /// Reports hang on a message's first piece, and the last shows that it was accepted. Only a task needs the rest.

@@ -6,13 +6,24 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, wire_struct};
 use embermesh_store::RecordId;
 use embermesh_wire::piece::messages_of;
+
+use crate::Note;
 
 /// Three of the largest tasks.
 const MOST_BYTES: u64 = 256 << 10;
 const TASK_BYTES: u64 = MOST_BYTES / 3;
+
+/// Stands in the store for a piece in the escape buffer. A start erases it.
+#[derive(Clone, Debug)]
+pub struct Placeholder;
+wire_struct!(Placeholder {});
+
+impl Note for Placeholder {
+    const TAG: u8 = 16;
+}
 
 #[derive(Debug, Default)]
 pub struct EscapeBuffer {
