@@ -105,7 +105,7 @@ impl Room<'_> {
     /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,
     /// the older ones wait for its operator, and say nothing of the path.
     fn own_bytes_waiting(&self, flow: &Flow) -> u64 {
-        if flow.destination.in_doubt().is_empty() {
+        if flow.in_doubt().is_empty() {
             return flow.bytes_of(&flow.held().without(&flow.blocked(self.clock.now())));
         }
         let recent = flow.all().rev().take_while(|held| self.clock.age(held.stamp).least < RECENT_MS);
