@@ -16,7 +16,7 @@ use embermesh_wire::piece::DateForm;
 use embermesh_wire::{Record, Traits};
 
 use crate::config::{Config, Tuning};
-use crate::flow::{Flow, Flows};
+use crate::flow::{Flow, Flows, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
@@ -119,6 +119,15 @@ impl Common {
     pub fn flow_mut(&mut self, id: FlowId) -> &mut Flow {
         self.dirty.insert(id);
         self.flows.entry(id).or_default()
+    }
+
+    /// Its cost grows with the store, so it is only for a change that may concern any flow.
+    pub fn replan_every_flow(&mut self) {
+        self.dirty.extend(self.flows.keys());
+    }
+
+    pub fn replan_flows_to(&mut self, destination: NodeId) {
+        self.dirty.extend(self.flows.range(flows_to(destination)).map(|(&id, _)| id));
     }
 
     pub fn save_calendar(&mut self) {

@@ -141,7 +141,7 @@ impl Rota {
 }
 
 #[derive(Debug, Default)]
-pub struct Turns {
+pub struct LinkTurns {
     /// For each tier after `Control`, which has no flows.
     rotas: [Rota; 6],
     /// Bytes, by lane and rank. One is negative after a turn that was longer than what the tier was owed.
@@ -152,7 +152,7 @@ pub struct Turns {
     serving: Option<FlowId>,
 }
 
-impl Turns {
+impl LinkTurns {
     /// Returns whether the flow was not yet waiting for this turn.
     pub fn enlist(&mut self, tier: Tier, action: Action, flow: FlowId) -> bool {
         let rota = self.rota(tier);

@@ -259,7 +259,7 @@ impl Flow {
     }
 
     /// Records how much of a share of the copies piece `seq` now has.
-    pub fn note_share(&mut self, seq: Seq, depth: u8, may_split: bool) {
+    pub(super) fn note_share(&mut self, seq: Seq, depth: u8, may_split: bool) {
         if !may_split {
             self.relay.spent.pieces.insert_one(seq);
         }
@@ -269,16 +269,20 @@ impl Flow {
     }
 
     pub fn sendable(&self) -> Ranges {
-        self.mirrorable().without(&self.in_doubt())
+        let mut sendable = self.mirrorable();
+        for doubted in [&self.relay.in_doubt, self.source.in_doubt(), self.destination.in_doubt()] {
+            sendable.subtract(doubted);
+        }
+        sendable
     }
 
     /// What is in doubt goes no further, but needs its two disks for as long as the doubt lasts.
-    pub fn mirrorable(&self) -> Ranges {
+    pub(super) fn mirrorable(&self) -> Ranges {
         self.sound().without(self.embargoed())
     }
 
     /// The pieces that are neither damaged nor resting.
-    pub fn sound(&self) -> Ranges {
+    pub(super) fn sound(&self) -> Ranges {
         self.held().without(self.damaged()).without(&self.relay.disowned.pieces)
     }
 
@@ -300,7 +304,7 @@ impl Flow {
     }
 
     /// The cached pieces that nobody has since asked this node to answer for.
-    pub fn only_cached(&self) -> Ranges {
+    pub(super) fn only_cached(&self) -> Ranges {
         self.relay.cached.without(self.custody()).without(self.kept())
     }
 
@@ -308,7 +312,7 @@ impl Flow {
     ///
     /// A hand-off that is under way is void too. Otherwise two nodes that gave each other the same piece could
     /// both be released by the other's answer.
-    pub fn take_custody(&mut self, pieces: &Ranges, mut new_round: impl FnMut() -> u32) {
+    pub(super) fn take_custody(&mut self, pieces: &Ranges, mut new_round: impl FnMut() -> u32) {
         self.holdings.take_custody(pieces);
         for exchange in &mut self.relay.exchanges {
             exchange.succeeds.subtract(pieces);
@@ -324,7 +328,7 @@ impl Flow {
         self.relay.exchanges.iter().find(|exchange| exchange.peer == peer)
     }
 
-    pub fn exchange_mut(&mut self, peer: NodeId) -> Option<&mut Exchange> {
+    pub(super) fn exchange_mut(&mut self, peer: NodeId) -> Option<&mut Exchange> {
         self.relay.exchanges.iter_mut().find(|exchange| exchange.peer == peer)
     }
 

@@ -10,7 +10,6 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_routing::Router;
 
 use crate::common::Common;
-use crate::flow::flows_to;
 
 #[derive(Default)]
 pub struct Ways {
@@ -48,11 +47,11 @@ impl Ways {
         self.review_environs(common);
         let uplink = common.router.uplink();
         if std::mem::replace(&mut self.uplink, uplink) != uplink {
-            common.dirty.extend(common.flows.keys());
+            common.replan_every_flow();
             self.extend_tracks(common);
         }
         for &destination in changed {
-            common.dirty.extend(common.flows.range(flows_to(destination)).map(|(&id, _)| id));
+            common.replan_flows_to(destination);
         }
         if changed.iter().any(|&destination| common.keyring.is_post(destination)) {
             // Anyone can advertise a post, so only those with a certificate count.

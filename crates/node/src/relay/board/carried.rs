@@ -29,7 +29,7 @@ impl Note for CarriedNote {
     const TAG: u8 = 106;
 }
 
-struct Stored {
+struct Saved {
     /// The lowest makes way first.
     serial: u64,
     bytes: u64,
@@ -38,7 +38,7 @@ struct Stored {
 
 #[derive(Default)]
 pub(super) struct Carried {
-    stored: BTreeMap<FlowId, Stored>,
+    stored: BTreeMap<FlowId, Saved>,
     bytes: u64,
     next_serial: u64,
     save_at: Option<Instant>,
@@ -53,7 +53,7 @@ impl Carried {
         self.stored.is_empty()
     }
 
-    fn insert(&mut self, id: FlowId, stored: Stored, vault: &mut Vault) {
+    fn insert(&mut self, id: FlowId, stored: Saved, vault: &mut Vault) {
         self.erase(id, vault);
         self.bytes += stored.bytes;
         self.next_serial = self.next_serial.max(stored.serial + 1);
@@ -105,7 +105,7 @@ impl NoticeBoard {
             let Ok(permit) = ends.room(common).permit_for_notice(bytes) else { continue };
             let serial = self.carried.next_serial;
             let slot = common.vault.write_note(&permit, &CarriedNote { serial, notice });
-            self.carried.insert(id, Stored { serial, bytes, slot }, &mut common.vault);
+            self.carried.insert(id, Saved { serial, bytes, slot }, &mut common.vault);
             self.by_flow.entry(id).and_modify(|pinned| pinned.is_unsaved = false);
             common.vault.sync();
         }
@@ -119,7 +119,7 @@ impl NoticeBoard {
         let Some(verified) = common.keyring.verify_notice(notice).filter(|_| is_latest) else {
             return common.vault.erase(slot);
         };
-        self.carried.insert(id, Stored { serial, bytes: stored_bytes(notice), slot }, &mut common.vault);
+        self.carried.insert(id, Saved { serial, bytes: stored_bytes(notice), slot }, &mut common.vault);
         // Nothing says how long the node was off, so its doubts are stale.
         let pinned = Pinned { is_carried: true, doubts_until: Instant::ZERO, ..Pinned::new(verified, now) };
         if self.by_flow.insert(id, pinned).is_none() {

@@ -92,7 +92,7 @@ impl Ways {
         };
         let way = common.router.hubs().find(is_far).map(|(_, hop)| hop.via);
         if std::mem::replace(&mut around.way_to_far_carrier, way) != way && way.is_some() {
-            common.dirty.extend(common.flows.keys());
+            common.replan_every_flow();
         }
         around.is_large = !common.router.knows_whole_island();
         if !around.is_large {
@@ -100,7 +100,7 @@ impl Ways {
             if std::mem::replace(&mut around.sensors, sensors) < sensors {
                 around.joined_at = Some(now);
                 if common.role == Role::Sensor {
-                    common.dirty.extend(common.flows.keys());
+                    common.replan_every_flow();
                 }
             }
         }

@@ -14,7 +14,6 @@ use embermesh_wire::Record;
 
 use super::Ways;
 use crate::common::Common;
-use crate::flow::flows_to;
 use crate::neighbour::Neighbour;
 use crate::relay::view::View;
 
@@ -123,7 +122,7 @@ impl Ways {
         let is_noted = !common.keyring.is_post(device) && (ways.len() < MOST_TRACKS || ways.contains_key(&device));
         if is_noted {
             ways.insert(device, (giver, common.clock.now() + FOLLOWED_FOR));
-            common.dirty.extend(common.flows.range(flows_to(device)).map(|(&id, _)| id));
+            common.replan_flows_to(device);
         }
         is_noted
     }

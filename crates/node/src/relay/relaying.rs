@@ -1,0 +1,112 @@
+//! The topmost role of the relay. It has every part, and lends each of the other roles those that it needs.
+
+use std::collections::BTreeSet;
+
+use embermesh_bundle::{FlowId, Instant, Ranges};
+
+use super::backpressure::Holds;
+use super::board::NoticeBoard;
+use super::cancellations::Cancellations;
+use super::chain::{Holder, Rounds};
+use super::copies::Copies;
+use super::ends::Ends;
+use super::notices::Herald;
+use super::parcels::Courier;
+use super::partings::Partings;
+use super::plan::Planner;
+use super::receive::Taker;
+use super::signals::Signals;
+use super::suspicion::Departed;
+use super::tidings::Tidings;
+use super::view::View;
+use super::ways::Ways;
+use crate::common::Common;
+
+/// The relay at work, for one call.
+pub struct Relaying<'a> {
+    pub(super) common: &'a mut Common,
+    pub(super) ends: &'a mut dyn Ends,
+    pub(super) ways: &'a mut Ways,
+    pub(super) copies: &'a mut Copies,
+    pub(super) rounds: &'a mut Rounds,
+    pub(super) board: &'a mut NoticeBoard,
+    pub(super) signals: &'a mut Signals,
+    pub(super) holds: &'a mut Holds,
+    pub(super) cancellations: &'a mut Cancellations,
+    pub(super) partings: &'a mut Partings,
+    pub(super) departed: &'a mut Departed,
+    pub(super) tidings: &'a mut Tidings,
+    pub(super) alarms: &'a mut BTreeSet<(Instant, FlowId)>,
+}
+
+impl Relaying<'_> {
+    pub(super) fn courier(&mut self) -> Courier<'_> {
+        Courier { common: self.common, ways: self.ways, copies: self.copies }
+    }
+
+    pub fn herald(&mut self) -> Herald<'_> {
+        Herald {
+            common: self.common,
+            ends: self.ends,
+            copies: self.copies,
+            rounds: self.rounds,
+            board: self.board,
+            signals: self.signals,
+        }
+    }
+
+    pub fn holder(&mut self) -> Holder<'_> {
+        Holder { common: self.common, ends: self.ends, copies: self.copies, rounds: self.rounds }
+    }
+
+    pub fn planner(&mut self) -> Planner<'_> {
+        Planner {
+            common: self.common,
+            ends: self.ends,
+            ways: self.ways,
+            copies: self.copies,
+            rounds: self.rounds,
+            cancellations: self.cancellations,
+            alarms: self.alarms,
+        }
+    }
+
+    pub fn taker(&mut self) -> Taker<'_> {
+        Taker {
+            common: self.common,
+            ends: self.ends,
+            ways: self.ways,
+            copies: self.copies,
+            rounds: self.rounds,
+            board: self.board,
+            signals: self.signals,
+            holds: self.holds,
+        }
+    }
+
+    pub(super) fn view(&self) -> View<'_> {
+        View::new(self.common, self.ways)
+    }
+
+    pub fn handle_timeout(&mut self) {
+        let now = self.common.now();
+        if self.signals.poll_deadline().is_some_and(|at| at <= now) {
+            self.signals.handle_timeout(now, &self.common.flows, &mut self.common.vault);
+            self.taker().send_custody_signals();
+        }
+        self.taker().holding(Holds::handle_timeout);
+        self.courier().copying(Copies::handle_timeout);
+    }
+
+    /// These pieces of this node's own are synced, and so may leave.
+    pub fn lift_embargo(&mut self, id: FlowId, pieces: &Ranges) {
+        self.common.flow_mut(id).holdings.lift_embargo(pieces);
+        self.courier().copying(|copies, view| copies.handle_stock(view, id));
+    }
+
+    pub fn do_chores(&mut self) {
+        self.board.forget_old(self.common.now());
+        self.ways.review_tracks(self.common);
+        self.courier().copying(Copies::handle_chores);
+    }
+}
