@@ -49,16 +49,23 @@ An id does not say which serving is meant. If the disk was restored between a pa
 So the call can say `?skipped=true`, as the gateway's and the bridge's do, and the note keeps that word (`nor_if_the_restore_does_not_show`). Doubting every id that a start has not served itself would need no word,
 but any restart between a page and its call would then cost a receipt. If the position does show the restore, what was named in that start goes to doubt.
 
+That left the false `delivered` to every program of 0.4.0. So we now do both. A call with no word is believed only of what this start has shown, and `?skipped=false` keeps the receipt across a restart.
+A restart and a restore leave the same disk and get the same call, so an old program must lose either its receipt in the one or the truth in the other. It takes one index in memory, and no note.
+A watch counts as showing only once the owner has had a page, since a post's console always watches.
+
 The notes could at first take the very last of the room. After some 150 calls with gaps between them, a full store of 128 kB refused every read for good, since the read needed more room than the calls had left.
 A call now leaves room for the largest step of that read (`calls_by_id_leave_a_full_store_the_room_to_read_on`).
 
 ## Programs written for 0.4.0
 
 On real processes, 0.4.0's `follow_inbox` and `task_runner.py` keep working through restarts and cancellations, and the runner through a wipe. So does a program that stops keeping a record, after two empty pages.
-A cancellation after a restore works with a device or an issuer of 0.4.0, though not with both. Two kinds of program wait for ever. Each has an upgrade step, and a test in `restores::` that is expected to fail.
+A cancellation after a restore works with a device or an issuer of 0.4.0, though not with both. Two kinds of program waited for ever.
 
-- One presents a record and reads once in each start, and something waits to expire each time. Not waiting for its record would bring back N3.
+- One presents a record and reads once in each start, and something waits to expire each time. Not waiting for its record would bring back N3. But only the expiry need wait, and we had held back the whole page.
+  The page is now held back only for something that could pass for alive, such as a cancelled task. The program gets the rest a start later at worst, and its test passes.
 - One retries a result after a lost disk, and does not read meanwhile. A final refusal would make 0.4.0's `task_runner.py` drop the result, which it now gets through.
+  No design avoids this. The disk and the call are the same whether the task ran or its id is wrong. To send the result is K50's false `finished`. To take it and wait for a record, which may never come,
+  loses what was confirmed. Only a refusal is left, and its test is expected to fail.
 
 ## The wait for a late mount
 

@@ -63,6 +63,9 @@ pub enum Request {
     /// The same, for messages that a page has shown as skipped. They are never called delivered, even by a disk from before
     /// that page.
     AcknowledgeSkipped(Reader, Vec<MessageId>),
+    /// The same, from a reader that does not say which of the two it means. What this start has not shown counts as skipped,
+    /// since a disk that is lost may have shown it so.
+    AcknowledgeAsShown(Reader, Vec<MessageId>),
     /// The reader of this name has never acted on these messages, which a page now shows as skipped. Those that only it was
     /// served, and only in this start, expire instead of ending in doubt. Replies `Done` once that is synced.
     Disclaim(Reader, Vec<MessageId>),

@@ -196,6 +196,10 @@ impl Client {
             Request::ReadReportsAs(reader, read) => self.reading_as(reader).reports(read).await.map(Reply::Reports),
             Request::AcknowledgeAhead(reader, ids) => {
                 let acknowledgement = json::Acknowledgement { reader: reader.name, ids };
+                self.post_for_done("/v1/inbox/acknowledge?skipped=false", &acknowledgement).await.map(|()| Reply::Done)
+            }
+            Request::AcknowledgeAsShown(reader, ids) => {
+                let acknowledgement = json::Acknowledgement { reader: reader.name, ids };
                 self.post_for_done("/v1/inbox/acknowledge", &acknowledgement).await.map(|()| Reply::Done)
             }
             Request::AcknowledgeSkipped(reader, ids) => {

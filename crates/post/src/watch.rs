@@ -64,7 +64,9 @@ impl Observer for Watcher {
         let position = match request {
             Request::ReadInbox(read) | Request::ReadInboxAs(_, read) => read.from,
             &Request::Cancel(task) => return self.vouch_for(task),
-            Request::AcknowledgeAhead(..) | Request::AcknowledgeSkipped(..) => self.page_end,
+            Request::AcknowledgeAhead(..) | Request::AcknowledgeSkipped(..) | Request::AcknowledgeAsShown(..) => {
+                self.page_end
+            }
             _ => None,
         };
         follow::until_kept(&self.post, position?)

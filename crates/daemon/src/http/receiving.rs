@@ -31,9 +31,9 @@ pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) ->
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct AcknowledgementQuery {
-    /// A page showed these messages as skipped. They are then never reported `delivered`.
-    #[serde(default)]
-    skipped: bool,
+    /// Whether a page showed these messages as skipped. They are then never reported `delivered`. If this is left out,
+    /// those that the node has not shown since it started count as skipped.
+    skipped: Option<bool>,
 }
 
 /// Acknowledge messages before their turn
@@ -50,7 +50,11 @@ pub async fn acknowledge(
     Query(AcknowledgementQuery { skipped }): Query<AcknowledgementQuery>,
     Json(Acknowledgement { reader, ids }): Json<Acknowledgement>,
 ) -> Result<Json<Done>, Failure> {
-    let request = if skipped { Request::AcknowledgeSkipped } else { Request::AcknowledgeAhead };
+    let request = match skipped {
+        Some(true) => Request::AcknowledgeSkipped,
+        Some(false) => Request::AcknowledgeAhead,
+        None => Request::AcknowledgeAsShown,
+    };
     done(node.call(request(Reader { name: reader, claim: Claim::Own }, ids)).await?)
 }
 

@@ -227,7 +227,8 @@ fn a_skipped_task_that_is_acknowledged_by_id_to_an_old_disk_is_not_called_delive
 /// The application's position is from before the copy, so nothing shows that the disk has gone back.
 #[test]
 fn nor_if_the_restore_does_not_show() {
-    for restarts in [false, true] {
+    let calls = [Request::AcknowledgeSkipped, Request::AcknowledgeAsShown];
+    for (call, restarts) in calls.into_iter().flat_map(|call| [(call, false), (call, true)]) {
         let mut device = Device::new(None);
         let [head, task] = device.send(Class::Task, [DAY_S; 2]);
         assert_eq!(device.read(10).items.len(), 2);
@@ -237,7 +238,7 @@ fn nor_if_the_restore_does_not_show() {
         assert!((0..3).any(|_| device.read(10).items.iter().any(|(entry, _)| *entry == Entry::Skipped(task))));
         device.mesh.cut(1, 2);
         device.mesh.act(2, [Kill, Restore(0), Start]);
-        assert!(matches!(device.mesh.call(2, Request::AcknowledgeSkipped(Reader::default(), vec![task])), Reply::Done));
+        assert!(matches!(device.mesh.call(2, call(Reader::default(), vec![task])), Reply::Done));
         device.mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
         device.take(0);
         device.take(0);
@@ -277,9 +278,28 @@ fn damage_anywhere_forgets_neither_what_was_named_nor_that_a_record_is_kept() {
     }
 }
 
-/// An open bug. Only a page can ask for the record, and that page is empty if something waits to expire.
 #[test]
-#[should_panic(expected = "it is never served")]
+fn a_call_by_id_gives_a_receipt_on_its_callers_word_or_for_what_this_start_has_shown() {
+    for (call, reads_again, outcome) in [
+        (Request::AcknowledgeAhead as fn(_, _) -> _, false, Delivered),
+        (Request::AcknowledgeAsShown, true, Delivered),
+        (Request::AcknowledgeAsShown, false, InDoubt),
+    ] {
+        let mut device = Device::new(None);
+        let [_, task] = device.send(Class::Task, [DAY_S; 2]);
+        assert_eq!(device.read(10).items.len(), 2);
+        device.mesh.act(2, POWER_CUT);
+        device.mesh.run_for(30.0);
+        assert!(!reads_again || device.read(10).items.len() == 2);
+        assert!(matches!(device.mesh.call(2, call(Reader::default(), vec![task])), Reply::Done));
+        device.take(0);
+        device.take(0);
+        assert!(!device.work().contains(&(task, true)));
+        assert_eq!(device.mesh.outcomes(task), [outcome]);
+    }
+}
+
+#[test]
 fn an_application_that_presents_its_record_and_reads_once_in_each_start_is_served() {
     let mut device = Device::new(Some(Record::default()));
     let is_served = (0..5).any(|_| {
@@ -291,7 +311,7 @@ fn an_application_that_presents_its_record_and_reads_once_in_each_start_is_serve
     assert!(is_served, "it is never served");
 }
 
-/// An open bug. The refusal says to retry, and only a read or the caller's word can end it.
+/// A limit. The refusal says to retry, and only a read or the caller's word can end it.
 #[test]
 #[should_panic(expected = "it retries for ever")]
 fn an_application_that_retries_a_result_after_a_lost_disk_gets_to_read_again() {

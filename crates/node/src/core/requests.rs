@@ -55,11 +55,15 @@ impl Core {
                 self.parts.inbox.in_doubt(self.common.me, &self.common.flows).take(max_entries).collect(),
             )),
             Request::AcknowledgeAhead(reader, messages) => {
-                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, false);
+                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, Some(false));
                 acknowledged.map(|()| self.common.io().reply_when_synced(id, Reply::Done))
             }
             Request::AcknowledgeSkipped(reader, messages) => {
-                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, true);
+                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, Some(true));
+                acknowledged.map(|()| self.common.io().reply_when_synced(id, Reply::Done))
+            }
+            Request::AcknowledgeAsShown(reader, messages) => {
+                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, None);
                 acknowledged.map(|()| self.common.io().reply_when_synced(id, Reply::Done))
             }
             Request::Disclaim(reader, messages) => self

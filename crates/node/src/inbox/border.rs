@@ -76,7 +76,7 @@ impl<'a> Destination<'a> {
         &mut self,
         reader: &Reader,
         messages: &[MessageId],
-        are_skipped: bool,
+        are_skipped: Option<bool>,
     ) -> Result<(), Refusal> {
         self.desk.acknowledge_ahead(&mut self.clerk, reader, messages, are_skipped)
     }

@@ -3,6 +3,7 @@
 use embermesh_bundle::{Class, FlowId, Ranges};
 
 use super::border::Destination;
+use super::clerk::Clerk;
 use super::deferred::Deferred;
 use crate::clock::{Age, Stamp};
 use crate::flow::{Held, every_epoch_of};
@@ -19,7 +20,10 @@ impl Destination<'_> {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return Ok(());
         }
-        if !self.clerk.books.log.is_open() || self.clerk.asks_for_the_record() {
+        let could_be_served = |clerk: &Clerk| {
+            spans.iter().any(|span| span.ends_in_s > 0 || clerk.any_may_be_alive(id, &span.pieces().into()))
+        };
+        if !self.clerk.books.log.is_open() || self.clerk.asks_for_the_record(could_be_served) {
             return Err(Deferred::ForOwner);
         }
         self.clerk.make_room_for_ledger(id);

@@ -30,6 +30,8 @@ pub struct Keeper {
     slot: NoteSlot,
     /// Something cannot expire until the record has come.
     pub is_awaited: bool,
+    /// Some of that would pass for alive, as a cancelled task does, so no page may have entries meanwhile.
+    pub holds_back_entries: bool,
 }
 
 impl Keeper {
@@ -43,7 +45,7 @@ impl Keeper {
 
     /// Returns the step's permit, if that is news and there was room to note it.
     pub fn handle_record(&mut self, vault: &mut Vault) -> Option<Permit> {
-        self.is_awaited = false;
+        (self.is_awaited, self.holds_back_entries) = (false, false);
         let permit = vault.permit_to_settle(MARKS_BYTES).ok().filter(|_| !self.is_known())?;
         self.slot = vault.write_note(&permit, &KeepsRecordNote);
         Some(permit)

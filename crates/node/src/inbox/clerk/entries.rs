@@ -36,7 +36,7 @@ impl Clerk<'_> {
 
     /// Has those of `pieces` end in doubt that the application's record shows it to have been handed.
     fn keep_from_expiring(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
-        if self.asks_for_the_record() {
+        if self.asks_for_the_record(|clerk| clerk.any_may_be_alive(id, pieces)) {
             return Err(Deferred::ForOwner);
         }
         let unsure = self.books.recall.unsure(id).union(&self.books.recall.had(id)).intersection(pieces);
@@ -61,14 +61,20 @@ impl Clerk<'_> {
         self.books.log.readable(self.io.vault).map(|_| self.books.log.synced_end(self.io.vault))
     }
 
-    /// Whether the owner keeps a record, and has yet to present it. If so, its waiting read is answered, to ask for it.
-    pub fn asks_for_the_record(&mut self) -> bool {
+    /// Whether the owner keeps a record, and has yet to present it. If so, its waiting read will be answered, to ask for it.
+    pub fn asks_for_the_record(&mut self, could_be_served: impl FnOnce(&Self) -> bool) -> bool {
         let is_due = self.books.keeper.is_known() && self.books.recall.may_come();
         if is_due {
             self.books.keeper.is_awaited = true;
-            self.ask_for_the_record();
+            self.books.keeper.holds_back_entries |= could_be_served(self);
         }
         is_due
+    }
+
+    pub fn any_may_be_alive(&self, id: FlowId, pieces: &Ranges) -> bool {
+        self.io.flows.get(&id).is_some_and(|flow| {
+            flow.among(pieces).any(|held| self.io.clock.age(held.stamp).least < held.lifetime_ms.into())
+        })
     }
 
     pub fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> Result<(), Deferred> {

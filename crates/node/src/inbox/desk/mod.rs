@@ -16,6 +16,8 @@ use named::{Named, NamedNote};
 pub struct Desk {
     named: Named,
     requeued: Requeued,
+    /// This start has shown the owner its entries before this index.
+    shown_end: u64,
 }
 
 impl Desk {

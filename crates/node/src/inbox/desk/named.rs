@@ -26,7 +26,7 @@ pub struct NamedNote {
     pub revision: u64,
     pub flow: FlowId,
     pub pieces: Ranges,
-    /// The owner says that a page showed them as skipped.
+    /// The owner says that a page showed them as skipped, or may mean that.
     pub are_skipped: bool,
 }
 wire_struct!(NamedNote { revision, flow, pieces, are_skipped });
@@ -74,7 +74,7 @@ impl Desk {
         clerk: &mut Clerk,
         reader: &Reader,
         messages: &[MessageId],
-        are_skipped: bool,
+        are_skipped: Option<bool>,
     ) -> Result<(), Refusal> {
         let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, clerk.io.now());
         clerk.books.log.admit(reader, &read, now, clerk.io.vault)?;
@@ -103,7 +103,10 @@ impl Desk {
         let flows: BTreeSet<_> = open.keys().chain(self.named.calls.keys().map(|(flow, _)| flow)).collect();
         let ledger_bytes = flows.into_iter().map(|&flow| clerk.ledger_bytes(flow, usize::MAX)).max().unwrap_or(0);
         let step_bytes = 2 * ledger_bytes + clerk.books.log.marks_bytes();
+        let unshown: BTreeSet<_> =
+            entries.iter().filter(|entry| entry.0 >= self.shown_end).map(|entry| entry.1).collect();
         for (flow, pieces) in open {
+            let are_skipped = are_skipped.unwrap_or(self.shown_end == 0 || unshown.contains(&flow));
             let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;
             let permit = match clerk.io.vault.permit_to_settle(bytes + step_bytes) {
                 Ok(permit) => permit,

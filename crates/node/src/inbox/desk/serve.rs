@@ -108,6 +108,7 @@ impl Desk {
             match self.standing(clerk, index, id, pieces) {
                 EntryState::Ready(task) => {
                     (*count, *bytes) = (*count + 1, *bytes + task.len);
+                    self.shown_end = self.shown_end.max(index + 1);
                     tasks.push(task);
                 }
                 EntryState::Stale | EntryState::Damaged => _ = held_up.insert(id.source),
@@ -118,10 +119,12 @@ impl Desk {
     }
 
     pub fn serve_inbox(&mut self, clerk: &mut Clerk) -> Option<()> {
+        let served = if clerk.books.keeper.holds_back_entries { None } else { self.serve_entries(clerk) };
+        served.or_else(|| clerk.books.keeper.is_awaited.then(|| clerk.ask_for_the_record())?)
+    }
+
+    fn serve_entries(&mut self, clerk: &mut Clerk) -> Option<()> {
         let most = clerk.books.log.waiter.as_ref()?.max_entries;
-        if clerk.books.keeper.is_awaited {
-            return clerk.ask_for_the_record();
-        }
         let (end, allowed) = (clerk.prepare_page()?, clerk.books.served.allowed());
         let entries: Vec<_> = clerk.books.waiting().take_while(|&(index, ..)| index < end).take(most).collect();
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
@@ -179,7 +182,9 @@ impl Desk {
         }
         let page_end = items.last().map_or(0, |(_, last)| last.page_end);
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
-        clerk.hand_over(clerk.books.log.page(items, clerk.io.now())?, served_end)
+        let page = clerk.books.log.page(items, clerk.io.now())?;
+        self.shown_end = self.shown_end.max(page_end);
+        clerk.hand_over(page, served_end)
     }
 
     fn standing(&mut self, clerk: &mut Clerk, index: u64, id: FlowId, pieces: Range<Seq>) -> EntryState {
