@@ -17,7 +17,7 @@ use embermesh_vault::{Note, NoteSlot, Origin, StoredPiece, Ticket, Vault};
 use embermesh_wire::piece::Piece;
 
 use self::dropped::DroppedPieces;
-use self::versions::{Alleged, Digest, Rival, Versions};
+use self::versions::{Alleged, PieceDigest, Rival, Versions};
 use super::Warden;
 use crate::flow::Held;
 use crate::inbox::largest_of;
@@ -44,7 +44,7 @@ impl Note for TurnedAwayNote {
 
 /// Where a dropped piece is remembered. A large message has one place for each of its pieces, so that only its latest
 /// dropped version counts. Otherwise two forgeries could between them cover every piece of the real one.
-fn place_of(message: Alleged, seq: Seq, digest: Digest) -> Digest {
+fn place_of(message: Alleged, seq: Seq, digest: PieceDigest) -> PieceDigest {
     if message.is_one_piece() { digest } else { message.digest(seq, &[]) }
 }
 
@@ -99,7 +99,7 @@ impl Quarantine {
         }
     }
 
-    fn holds(&self, message: Alleged, seq: Seq, digest: Digest) -> bool {
+    fn holds(&self, message: Alleged, seq: Seq, digest: PieceDigest) -> bool {
         self.versions.rivals(message, seq).iter().any(|rival| rival.digest == digest)
     }
 

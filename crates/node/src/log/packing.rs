@@ -5,7 +5,7 @@ use embermesh_vault::{NoteSlot, Vault};
 
 use super::{Batch, Log, Stored};
 
-type Reports = Stored<Vec<Report>>;
+type StoredReports = Stored<Vec<Report>>;
 
 /// A batch is copied whole for each item that is forgotten, and damage to its notes loses it whole.
 const MOST_PACKED: u64 = 256;
@@ -51,12 +51,12 @@ impl Log<Vec<Report>> {
     }
 }
 
-fn may_follow(group: &[Reports], next: &Reports) -> bool {
+fn may_follow(group: &[StoredReports], next: &StoredReports) -> bool {
     group.last().is_some_and(|last| last.end() == next.index) && next.end() - group[0].index <= MOST_PACKED
 }
 
 /// The batches as one, if that saves a third of their room. Results do not shrink.
-fn packed(group: Vec<Reports>, vault: &mut Vault) -> Vec<Reports> {
+fn packed(group: Vec<StoredReports>, vault: &mut Vault) -> Vec<StoredReports> {
     let (index, written) = (group[0].index, group[group.len() - 1].written);
     let batch: Vec<Report> = group.iter().flat_map(|stored| stored.batch.iter().cloned()).collect();
     let mut joined = Stored { index, batch, slot: NoteSlot::default(), written };

@@ -27,7 +27,7 @@ const SPANS_PER_QUESTION: usize = 60;
 const SPAN_WIDTH_S: u32 = 3;
 
 /// What came of one turn at asking.
-struct Asked {
+struct QuestionsSent {
     count: usize,
     /// The latest question that has yet to arrive.
     latest: Option<MessageId>,
@@ -134,9 +134,9 @@ impl Source<'_> {
     /// Writes up to `most` questions about what those that are still here leave out.
     ///
     /// A carrier takes all that are ready, so with no route another is added once it is full or the last is old.
-    fn ask_about(&mut self, id: FlowId, is_near: bool, most: usize) -> Asked {
+    fn ask_about(&mut self, id: FlowId, is_near: bool, most: usize) -> QuestionsSent {
         let (latest, mut covered) = if is_near { Default::default() } else { self.questions_about(id) };
-        let mut asked = Asked { count: 0, latest: latest.map(|(_, question)| question), has_more: false };
+        let mut asked = QuestionsSent { count: 0, latest: latest.map(|(_, question)| question), has_more: false };
         let mut takes_any = latest.is_none_or(|(age, _)| age >= BRIEF_LIFETIME);
         loop {
             let spans = self.spans_to_ask(id, &covered);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Wire, wire_struct};
 use embermesh_vault::{Note, NoteSlot, Vault};
 
-use super::versions::Digest;
+use super::versions::PieceDigest;
 
 const STORE_BYTES_A_PIECE: u64 = 1 << 10;
 const MOST_PIECES: u64 = 1 << 18;
@@ -17,7 +17,7 @@ const PIECES_A_NOTE: usize = 32;
 #[derive(Clone, Debug)]
 pub struct Dropped {
     serial: u64,
-    pieces: Vec<(Digest, Digest)>,
+    pieces: Vec<(PieceDigest, PieceDigest)>,
 }
 wire_struct!(Dropped { serial, pieces });
 
@@ -29,11 +29,11 @@ impl Note for Dropped {
 pub struct DroppedPieces {
     notes: BTreeMap<u64, (Dropped, NoteSlot)>,
     /// For each place, the serial of the latest note that has it, and the digest there.
-    latest: BTreeMap<Digest, (u64, Digest)>,
+    latest: BTreeMap<PieceDigest, (u64, PieceDigest)>,
 }
 
 impl DroppedPieces {
-    pub fn has(&self, place: Digest, digest: Digest) -> bool {
+    pub fn has(&self, place: PieceDigest, digest: PieceDigest) -> bool {
         self.latest.get(&place).is_some_and(|&(_, dropped)| dropped == digest)
     }
 
@@ -48,7 +48,7 @@ impl DroppedPieces {
     }
 
     /// Dropping is what frees a full store, so this does not wait for room.
-    pub fn add(&mut self, pieces: Vec<(Digest, Digest)>, vault: &mut Vault) {
+    pub fn add(&mut self, pieces: Vec<(PieceDigest, PieceDigest)>, vault: &mut Vault) {
         if pieces.is_empty() {
             return;
         }

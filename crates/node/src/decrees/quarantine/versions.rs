@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use crate::flow::Held;
 use crate::room::Footprint;
 
-pub type Digest = [u8; 8];
+pub type PieceDigest = [u8; 8];
 
 /// What a piece says of the message that it belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,8 +38,8 @@ impl Alleged {
     }
 
     /// Of these bytes, at that place in this message.
-    pub fn digest(self, seq: Seq, bytes: &[u8]) -> Digest {
-        let (place, mut digest) = (((self.id.flow, self.id.seq), (self.len, seq)).to_bytes(), Digest::default());
+    pub fn digest(self, seq: Seq, bytes: &[u8]) -> PieceDigest {
+        let (place, mut digest) = (((self.id.flow, self.id.seq), (self.len, seq)).to_bytes(), PieceDigest::default());
         blake3::Hasher::new().update(&place).update(bytes).finalize_xof().fill(&mut digest);
         digest
     }
@@ -47,7 +47,7 @@ impl Alleged {
 
 #[derive(Clone, Copy)]
 pub struct Rival {
-    pub digest: Digest,
+    pub digest: PieceDigest,
     pub held: Held,
 }
 
