@@ -1,6 +1,5 @@
 //! What a node can tell an operator, or a checker, about itself.
 
-pub use embermesh_bundle::PIECE_BYTES;
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Role};
 use embermesh_trust::Credentials;
 use serde::{Deserialize, Serialize};

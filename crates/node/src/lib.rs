@@ -40,14 +40,10 @@ mod tests;
 
 pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OpenError, holdings_on, served_on};
-pub use embermesh_api::{self as api, status};
-use embermesh_clock as clock;
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
-use embermesh_vault as vault;
-use embermesh_wire::{self as wire, self as tally, piece};
+pub use embermesh_wire::RecordKind;
 pub use inbox::ServedSoFar;
 pub use invariants::Broken;
 pub use node::Node;
 pub use notes::version::check_store;
-pub use wire::RecordKind;

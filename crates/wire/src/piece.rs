@@ -3,9 +3,9 @@
 use std::ops::{Range, RangeInclusive};
 
 use embermesh_bundle::{
-    Epoch, FlowId, MAX_MESSAGE_BYTES, Malformed, MessageId, PIECE_BYTES, Reader, Seq, Wire, wire_struct,
+    Epoch, FlowId, MAX_MESSAGE_BYTES, MAX_SEQ, Malformed, MessageId, PIECE_BYTES, Reader, Seq, Wire, pieces_in,
+    wire_struct,
 };
-pub use embermesh_bundle::{MAX_SEQ, pieces_in};
 use embermesh_trust::Certificate;
 
 pub const TAG_BYTES: usize = 12;

@@ -1,11 +1,10 @@
 //! Hands each of the application's requests to the part that answers it.
 
-use embermesh_api::Reader;
+use embermesh_api::{Reader, Refusal, Reply, Request, RequestId, Visit};
 use embermesh_bundle::NodeId;
 use embermesh_wire::control::Control;
 
 use super::Core;
-use crate::api::{Refusal, Reply, Request, RequestId, Visit};
 use crate::flight_plan;
 
 impl Core {

@@ -3,7 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use embermesh_api::{Delivery, Read, Reader, Refusal, RequestId, Watch};
 use embermesh_bundle::{FlowId, MessageId, Seq};
+use embermesh_clock::Stamp;
+use embermesh_vault::{NoRoom, Permit};
+use embermesh_wire::{SharedNotice, Tally};
 
 use super::Inbox;
 use super::books::ledger::Announcement;
@@ -13,14 +17,9 @@ use super::desk::bodies::About;
 use super::stranded::Strays;
 use super::turns::Turns;
 use super::unannounced::Unannounced;
-use crate::api::{Delivery, Read, Reader, Refusal, RequestId, Watch};
-use crate::clock::Stamp;
 use crate::flow::Held;
 use crate::handles::OutboxHandle;
 use crate::io::Io;
-use crate::tally::Tally;
-use crate::vault::{NoRoom, Permit};
-use crate::wire::SharedNotice;
 
 /// The inbox at work, for one call.
 pub struct Destination<'a> {

@@ -1,15 +1,15 @@
 //! Making `expired` true: the destination records that it will never deliver a message.
 
 use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_clock::{Age, Stamp};
+use embermesh_vault::NoRoom;
+use embermesh_wire::piece::{Piece, Span};
 
 use super::border::Destination;
 use super::clerk::Clerk;
 use super::deferred::Deferred;
-use crate::clock::{Age, Stamp};
 use crate::flow::{Held, every_epoch_of};
 use crate::notes::StoredPiece;
-use crate::piece::{Piece, Span};
-use crate::vault::NoRoom;
 
 /// More than an honest source can have awaited in one question.
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;

@@ -3,14 +3,14 @@
 //! It is asked for after every start. A position shows nothing of the page that followed it, so only the record can tell a
 //! restart from a return to a copy that was made before that page.
 
+use embermesh_api::Record;
 use embermesh_bundle::wire_struct;
+use embermesh_clock::{Age, Clock, Stamp};
+use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges};
 
-use crate::api::Record;
-use crate::clock::{Age, Clock, Stamp};
 use crate::log::MARKS_BYTES;
-use crate::vault::{Note, NoteSlot, Permit, Vault};
 
 /// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
 const READS_TO_ANSWER: u8 = 3;
@@ -62,7 +62,7 @@ impl Keeper {
 pub struct Recall {
     presented: Option<(Record, Stamp)>,
     reader: String,
-    /// As [`crate::api::Continuity`] says it of the last read.
+    /// As [`embermesh_api::Continuity`] says it of the last read.
     reader_follows_on: bool,
     reads: u8,
 }

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
+use embermesh_api::{Continuity, Entry, Page, Reply};
 use embermesh_bundle::{FlowId, Ranges, Seq};
+use embermesh_vault::{NoRoom, Permit};
 
 use super::Clerk;
-use crate::api::{Continuity, Entry, Page, Reply};
 use crate::inbox::books::entry::EntryRange;
 use crate::inbox::deferred::Deferred;
 use crate::log::Batch;
-use crate::vault::{NoRoom, Permit};
 
 impl Clerk<'_> {
     /// Gives each message an entry.

@@ -8,8 +8,9 @@ mod serve;
 mod watch;
 mod withdraw;
 
+use embermesh_vault::NoteSlot;
+
 use super::books::watched::Requeued;
-use crate::vault::NoteSlot;
 use named::{Named, NamedNote};
 
 #[derive(Default)]

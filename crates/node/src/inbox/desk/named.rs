@@ -1,7 +1,9 @@
 //! Acknowledging by id. The call only names messages, and the owner's next position acknowledges them. As with any other
 //! acknowledgement, no receipt then leaves before the owner holds a position that shows an earlier disk to be old.
 
+use embermesh_api::{Read, Reader, Refusal};
 use embermesh_bundle::wire_struct;
+use embermesh_vault::{Note, NoteSlot};
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,12 +12,10 @@ use embermesh_bundle::{FlowId, MessageId, Ranges, Wire};
 use embermesh_store::RECORD_OVERHEAD;
 
 use super::Desk;
-use crate::api::{Read, Reader, Refusal};
 use crate::flow::Held;
 use crate::inbox::books::ahead::{Listed, pieces_of};
 use crate::inbox::books::entry::by_flow;
 use crate::inbox::clerk::Clerk;
-use crate::vault::{Note, NoteSlot};
 
 /// In one flow, whose ledger must fit in one record.
 const MOST_GAPS: usize = 50_000;

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use embermesh_api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::Desk;
 use super::bodies::MOST_PAGE_BYTES;
-use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
 use crate::flow::flows_to;
 use crate::inbox::clerk::Clerk;
 

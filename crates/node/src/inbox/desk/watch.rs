@@ -3,11 +3,11 @@
 //! A watch changes no message's fate. What the owner has acknowledged stays in the store for a while, and is the
 //! first thing to go when room is short, so no watcher can fill the store or hold the owner up.
 
+use embermesh_api::{Entry, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Sighting, View, Watch};
 use embermesh_bundle::{FlowId, MessageId, Ranges};
 
 use super::Desk;
 use super::bodies::MOST_PAGE_BYTES;
-use crate::api::{Entry, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Sighting, View, Watch};
 use crate::flow::flows_to;
 use crate::inbox::clerk::Clerk;
 use crate::log::Watcher;
