@@ -3,6 +3,9 @@
 //! Every match here names every state, so that a new one has to be thought through for each reader.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
 
 use embermesh_api::Outcome;

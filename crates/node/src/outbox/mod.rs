@@ -29,6 +29,8 @@ mod reports;
 mod retries;
 mod safekeeping;
 mod source;
+#[cfg(test)]
+mod tests;
 mod unused;
 mod upload;
 
