@@ -78,7 +78,7 @@ We first thought that no small design mends both. One does, once nothing in the 
   and dropping it leaves what another version shares. No record on the disk changes, since a start digests the pieces again.
 - **Names.** The operator names a version by its id and a digest of all its pieces. With ids alone, a repeated `drop` would have deleted the real one unseen, and `take` would have overwritten its own file.
 - **What was dropped is remembered by digest**, one piece for each KiB of the store, which takes about 3% of it. The objection above was wrong: a captor who overruns that share only makes dropped messages come again.
-  A backlog larger than the share can keep its own tail out, which `status` reports as it does any full quarantine.
+  Our first version let those fill the quarantine each time, so that 509 of a backlog of 900 never got into a store of 256 kB. What may have been forgotten now gets half of its source's room, and all 900 arrive.
 - **A dropped piece of a file proves nothing about the file**, since a forgery can copy all but one of the real pieces. So its holder is told to keep it, and it is taken again once any unknown piece has begun a version.
   Only the latest dropped version of a file is remembered, or two forgeries could cover the real one between them. The cost is that a custodian keeps a dropped file until its lifetime ends.
 

@@ -2,9 +2,10 @@
 
 import io
 
+import pytest
 from rig import eventually
 
-from embermesh import Outgoing
+from embermesh import Outgoing, Refused
 
 
 def test_a_revoked_sensors_unread_messages_are_listed_read_and_dropped(rig):
@@ -21,5 +22,7 @@ def test_a_revoked_sensors_unread_messages_are_listed_read_and_dropped(rig):
     assert (small.id, small.source, small.body, large.body) == (reading, 2, b"smoke=41", None)
     post.download(large, saved := io.BytesIO())
     assert saved.getvalue() == photo
+    with pytest.raises(Refused, match="not a name from the quarantine"):
+        post.drop_quarantined([small.id])
     post.drop_quarantined([large.name])
     assert [one.id for one in post.quarantine()] == [reading]

@@ -25,7 +25,7 @@ def test_a_second_application_can_watch_and_takes_over_only_on_purpose(rig):
     assert first.read_inbox(page.next).items == []
 
 
-@pytest.mark.parametrize(("skipped", "outcome"), [(None, "delivered"), ("true", "in_doubt")])
+@pytest.mark.parametrize(("skipped", "outcome"), [(None, "delivered"), ("false", "delivered"), ("true", "in_doubt")])
 def test_a_call_by_id_says_whether_it_names_messages_or_skips(rig, skipped, outcome):
     post, sensor = rig.enrol().start(1), rig.start(2)
     position = sensor.read_inbox(None, most=0, wait_s=0.01).next

@@ -159,7 +159,11 @@ impl Warden<'_> {
         // A message that cannot fit whole is not begun.
         let pieces = if has_begun { 1 } else { message.pieces().count() as u64 };
         let more = Footprint { bytes: pieces * (piece.sealed.len() as u64 + HEAD_BYTES), pieces };
-        let (all, its_own) = (versions.footprint(), versions.footprint_of(flow.source));
+        let (all, mut its_own) = (versions.footprint(), versions.footprint_of(flow.source));
+        // What comes again must leave half of its source's room to the rest of the backlog.
+        if !has_begun && quarantine.dropped.may_have_forgotten(message.id) {
+            its_own = its_own + its_own + its_own;
+        }
         let its_version = (message, versions.rivals(message, seq).len());
         let other_versions = versions.of(message.id).filter(|&version| version != its_version).count();
         let fits = in_inbox.is_some()
@@ -285,13 +289,13 @@ impl Warden<'_> {
             let versions = &mut self.quarantine.versions;
             // A part may belong to another version too.
             if is_whole {
-                let remembered = |one: &Rival| (place_of(message, one.held.seq, one.digest), one.digest);
+                let remembered = |one: &Rival| (name.id, (place_of(message, one.held.seq, one.digest), one.digest));
                 dropped.extend(versions.pieces(message, rank).map(remembered));
             }
             versions.remove_version(message, rank, &mut self.common.vault);
         }
         let quarantine = &mut *self.quarantine;
-        quarantine.dropped.add(dropped, &mut self.common.vault);
+        quarantine.dropped.add(&dropped, &mut self.common.vault);
         self.common.vault.erase(std::mem::take(&mut quarantine.turned_away).1);
     }
 

@@ -214,6 +214,24 @@ fn a_full_quarantine_says_so_shuts_out_nobody_else_and_gets_the_rest_later() {
 }
 
 #[test]
+fn a_backlog_gets_through_though_it_is_larger_than_the_memory_of_what_was_dropped() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor], &[(2, 3)], &[(1, 256_000)]);
+    let mut missing: Vec<_> = (0..900).map(|_| mesh.send(3, 1, Reading, b"smoke=41")).collect();
+    mesh.run_for(90);
+    mesh.cut(2, 3);
+    mesh.publish(1, revocation(3));
+    mesh.connect(1, 2);
+    for _ in 0..30 {
+        mesh.run_for(HALF_AN_HOUR);
+        let taken = drop_all(&mut mesh, 1);
+        missing.retain(|id| !taken.contains(id));
+        mesh.start(1);
+    }
+    assert_eq!(missing.len(), 0);
+    assert!(mesh.status(1).store_free_bytes > mesh.status(1).store_capacity_bytes * 8 / 10);
+}
+
+#[test]
 fn a_mirror_offers_a_replaced_sensors_backlog_ever_more_rarely() {
     let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
     mesh.send(3, 1, Reading, b"reading");
