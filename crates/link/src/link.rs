@@ -11,6 +11,7 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_trust::Credentials;
 
 use crate::broadcast::Bulletin;
+use crate::duty::{Duty, ip_airtime, ip_burst};
 use crate::ip::IpLink;
 use crate::modem::Modem;
 use crate::wire::FRAME_OVERHEAD;
@@ -35,6 +36,7 @@ pub struct Link {
     modems: Vec<Modem>,
     /// By the caller's number.
     places: Vec<Place>,
+    duties: Vec<Duty>,
     events: VecDeque<Event>,
 }
 
@@ -47,13 +49,23 @@ impl Link {
         ips.iter().enumerate().for_each(|(place, (radio, _))| places[*radio] = Place::Ip(place));
         modems.iter().enumerate().for_each(|(place, (radio, _))| places[*radio] = Place::Modem(place));
         let ip = IpLink::new(credentials, &ips, now, seed);
-        Self {
+        let mut link = Self {
             modems: modems.into_iter().map(|(radio, spec)| Modem::new(&ip.identity, radio, spec, now, seed)).collect(),
             ip,
             ip_radios: ips.into_iter().map(|(radio, _)| radio).collect(),
             places,
+            duties: radios.iter().map(|spec| Duty::new(spec.duty_cycle, now)).collect(),
             events: VecDeque::new(),
-        }
+        };
+        (0..radios.len()).for_each(|radio| link.ration(radio));
+        link
+    }
+
+    /// Gives each radio with a duty cycle some airtime that it has not earned, so that a new mesh forms quickly.
+    /// Call it once in a node's life, when its disk would show any later start that it has been called.
+    pub fn take_first_airtime(&mut self) {
+        self.duties.iter_mut().for_each(Duty::take_gift);
+        (0..self.duties.len()).for_each(|radio| self.ration(radio));
     }
 
     /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
@@ -83,9 +95,22 @@ impl Link {
 
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
-        for modem in &mut self.modems {
-            if modem.poll_transmit(now, [Instant::ZERO; 2], source, out) {
-                return Some(Transmit { radio: modem.radio, to: None });
+        let transmit = self.compose(now, source, out)?;
+        let airtime = match self.places[transmit.radio] {
+            Place::Ip(place) => ip_airtime(self.ip.channel(place), self.ip.is_measured(place), out.len()),
+            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel().airtime(out.len())),
+        };
+        self.duties[transmit.radio].spend(now, airtime);
+        self.ration(transmit.radio);
+        Some(transmit)
+    }
+
+    fn compose(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
+        for place in 0..self.modems.len() {
+            let radio = self.modems[place].radio;
+            let allowed = self.allowed(radio);
+            if self.modems[place].poll_transmit(now, allowed, source, out) {
+                return Some(Transmit { radio, to: None });
             }
         }
         let Transmit { radio, to } = self.ip.poll_transmit(now, source, out)?;
@@ -94,7 +119,7 @@ impl Link {
 
     /// When to call [`Self::handle_timeout`] and poll again. `None` only without radios.
     pub fn poll_deadline(&self) -> Option<Instant> {
-        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline([Instant::ZERO; 2]));
+        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(self.allowed(modem.radio)));
         modems.chain(self.ip.poll_deadline()).min()
     }
 
@@ -235,13 +260,32 @@ impl Link {
             frame: Duration::from_nanos(channel.frame),
             frame_bytes: channel.frame_bytes,
             bare_frame: Duration::from_nanos(channel.airtime(FRAME_OVERHEAD)),
-            free: ((1.0 - load) * pace).clamp(0.0, 1.0),
+            free: ((1.0 - load) * pace).clamp(0.0, self.duties[radio].free(now)),
         }
     }
 
     /// Of the radio on which the meeting with `peer` sends.
     pub fn air_to(&self, peer: NodeId, now: Instant) -> Option<Air> {
         Some(self.air(self.link_report(peer)?.radio, now))
+    }
+
+    /// What a radio with a duty cycle could send at once.
+    pub fn airtime_left(&self, radio: usize, now: Instant) -> Option<Duration> {
+        self.duties[radio].left(now)
+    }
+
+    /// By lane, the earliest that its duty cycle lets a radio send.
+    fn allowed(&self, radio: usize) -> [Instant; 2] {
+        self.duties[radio].allowed(match self.places[radio] {
+            Place::Ip(place) => ip_burst(self.ip.channel(place), self.ip.is_measured(place)),
+            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel().frame),
+        })
+    }
+
+    fn ration(&mut self, radio: usize) {
+        if let Place::Ip(place) = self.places[radio] {
+            self.ip.allow(place, self.allowed(radio));
+        }
     }
 
     fn radio_report(&self, radio: usize, now: Instant) -> RadioReport {

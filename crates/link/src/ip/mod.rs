@@ -189,6 +189,15 @@ impl IpLink {
         &self.radios[radio].channel
     }
 
+    pub fn is_measured(&self, radio: usize) -> bool {
+        self.radios[radio].knows_rate()
+    }
+
+    /// Says, by lane, when a radio's duty cycle next lets it send.
+    pub fn allow(&mut self, radio: usize, allowed: [Instant; 2]) {
+        self.radios[radio].allowed = allowed;
+    }
+
     pub fn report(&self, radio: usize, now: Instant) -> RadioReport {
         self.radios[radio].report(now)
     }
@@ -465,7 +474,7 @@ impl IpLink {
 
 /// When a beacon is to go for the sake of broadcast records.
 fn early_beacon_at(radio: &Radio, bulletin: &Bulletin) -> Option<Instant> {
-    bulletin.due().map(|due| due.max(radio.airtime.urgent_gate()))
+    bulletin.due().map(|due| due.max(radio.airtime.urgent_gate()).max(radio.allowed[Lane::Normal as usize]))
 }
 
 fn leave(id: NodeId, path: &mut Path, earshots: &mut [Earshot], radios: &mut [Radio]) {

@@ -5,6 +5,7 @@ mod crowds;
 mod cuts;
 mod delays;
 mod discovery;
+mod duty;
 mod lanes;
 mod mesh;
 mod radios;

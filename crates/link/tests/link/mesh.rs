@@ -100,7 +100,7 @@ pub struct Node {
     pub relays: BTreeMap<usize, usize>,
     pub wake_ups: u64,
     credentials: Credentials,
-    specs: Vec<RadioSpec>,
+    pub specs: Vec<RadioSpec>,
     outbox: Outbox,
     expected: BTreeMap<(NodeId, Lane), u32>,
     /// While it is paused: what has piled up in its socket.

@@ -90,6 +90,10 @@ pub struct Radio {
     /// The meetings that began on it. Only they can send to it.
     pub meetings: u32,
     pub airtime: Airtime,
+    /// By lane, the earliest that its duty cycle lets it send. What belongs to no lane counts as urgent.
+    pub allowed: [Instant; 2],
+    duty_cycle: f64,
+    next_beacon_allowed: Instant,
     pub beacons: Beacons,
     pub hearing: Hearing,
     pub polling: Polling,
@@ -121,6 +125,9 @@ impl Radio {
             meetings: 0,
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, now),
+            allowed: [Instant::ZERO; 2],
+            duty_cycle: spec.duty_cycle,
+            next_beacon_allowed: Instant::ZERO,
             hearing: Hearing::default(),
             polling: Polling::default(),
             crowd: 0,
@@ -349,7 +356,7 @@ impl Radio {
         if let Some(peer) = self.pair_for.take() {
             return Some((Turn::Control, peer));
         }
-        if self.is_idle() || now < self.gauge.gate() {
+        if self.is_idle() || now < self.gate() {
             return None;
         }
         let grant = order(self.grant_streak)
@@ -357,7 +364,8 @@ impl Radio {
             .find(|lane| self.waits(Turn::Grant(*lane)) && self.grant_gate(*lane) <= now);
         let lowest = self.lowest_lane(now);
         // Urgent frames go early and can keep the normal gate shut, so the turn that is owed is one of theirs.
-        let may_send = |lane| Some(lane) <= lowest || (lowest.is_some() && self.waits(Turn::Send(Lane::Urgent)));
+        let is_owed = lowest.is_some() && self.waits(Turn::Send(Lane::Urgent));
+        let may_send = |lane| Some(lane) <= lowest || is_owed && self.allowed[lane as usize] <= now;
         let send = order(self.send_streak).into_iter().find(|&lane| self.waits(Turn::Send(lane)) && may_send(lane));
         let turn = if self.waits(Turn::Greeting) && self.greeting_gate() <= now {
             self.greeted_at = now;
@@ -383,7 +391,7 @@ impl Radio {
 
     /// The least urgent lane that may be sent now.
     pub fn lowest_lane(&self, now: Instant) -> Option<Lane> {
-        if self.completes_pair || self.airtime.normal_gate() <= now {
+        if self.completes_pair || self.normal_gate() <= now {
             Some(Lane::Normal)
         } else {
             (self.airtime.urgent_gate() <= now).then_some(Lane::Urgent)
@@ -391,7 +399,7 @@ impl Radio {
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let mut deadline = self.beacons.due;
+        let mut deadline = self.beacon_gate();
         if self.is_idle() {
             return deadline;
         }
@@ -400,12 +408,12 @@ impl Radio {
             (Turn::Probe, self.probe_gate()),
             (Turn::Greeting, self.greeting_gate()),
             (Turn::Send(Lane::Urgent), self.airtime.urgent_gate()),
-            (Turn::Send(Lane::Normal), self.airtime.normal_gate()),
+            (Turn::Send(Lane::Normal), self.normal_gate()),
             (Turn::Grant(Lane::Urgent), self.grant_gate(Lane::Urgent)),
             (Turn::Grant(Lane::Normal), self.grant_gate(Lane::Normal)),
         ] {
             if self.waits(turn) {
-                let gate = gate.max(self.gauge.gate());
+                let gate = gate.max(self.gate());
                 deadline = deadline.min(if gate > now { gate.max(now + SHORTEST_SLEEP) } else { gate });
             }
         }
@@ -441,6 +449,26 @@ impl Radio {
         let turns = self.waiting(Turn::Grant);
         let wait = self.airtime.wait(now, turns, self.waiting(Turn::Send) > 0);
         if self.polls(now) { wait.max(self.polling.wait(turns)) } else { wait }
+    }
+
+    pub fn beacon_gate(&self) -> Instant {
+        self.beacons.due.max(self.next_beacon_allowed).max(self.allowed[Lane::Urgent as usize])
+    }
+
+    pub fn beaconed(&mut self, now: Instant) {
+        if self.duty_cycle < 1.0 {
+            let airtime = Duration::from_nanos(self.channel.airtime(CALL_BYTES));
+            self.next_beacon_allowed = now + airtime.div_f64(self.duty_cycle / 8.0);
+        }
+    }
+
+    /// Nothing goes before this.
+    fn gate(&self) -> Instant {
+        self.gauge.gate().max(self.allowed[Lane::Urgent as usize])
+    }
+
+    fn normal_gate(&self) -> Instant {
+        self.airtime.normal_gate().max(self.allowed[Lane::Normal as usize])
     }
 
     /// While data waits, greetings have every other turn: no fewer, and no more.

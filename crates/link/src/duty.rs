@@ -1,0 +1,110 @@
+//! The airtime that a duty cycle leaves a radio.
+//!
+//! A radio earns airtime as it runs, saves a little, and never spends what it has yet to earn. Each start begins with
+//! nothing. So the limit needs no disk and no wall clock, and holds however often a node restarts or forgets.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::channel::Channel;
+use crate::{Lane, RadioSpec};
+
+const HOUR_S: f64 = 3600.0;
+/// The parts of an hour's allowance that a radio earns in an hour, and that it can save.
+const EARNED: f64 = 0.88;
+const SAVED: f64 = 0.08;
+/// The part that a node is given once, at its first start. What is left over covers datagrams that wait in the radio.
+const GIFT: f64 = 0.035;
+/// Until half of the savings are set aside for the urgent lane, this part of the earnings goes to that.
+const SET_ASIDE: f64 = 1.0 / 8.0;
+const FEARED_OVERHEAD: Duration = Duration::from_millis(5);
+
+pub struct Duty {
+    /// In seconds of airtime, as are the rest. It is `None` for a radio with no limit.
+    hourly: Option<f64>,
+    credit: f64,
+    reserve: f64,
+    counted_at: Instant,
+}
+
+impl Duty {
+    pub fn new(duty_cycle: f64, now: Instant) -> Self {
+        Self { hourly: (duty_cycle < 1.0).then_some(duty_cycle * HOUR_S), credit: 0.0, reserve: 0.0, counted_at: now }
+    }
+
+    pub fn take_gift(&mut self) {
+        let hourly = self.hourly.unwrap_or(0.0);
+        self.earn(hourly, hourly * GIFT);
+    }
+
+    /// By lane, when the radio will have earned a `burst`: the most that it sends before it asks again.
+    pub fn allowed(&self, burst: Duration) -> [Instant; 2] {
+        let Some(hourly) = self.hourly else { return [Instant::ZERO; 2] };
+        let burst = burst.as_secs_f64();
+        Lane::ALL.map(|lane| {
+            let kept = if lane == Lane::Urgent { 0.0 } else { self.reserve.min(hourly * SAVED - burst) };
+            match burst + kept - self.credit {
+                _ if burst > hourly * SAVED => Instant::from_micros(u64::MAX),
+                ..=0.0 => Instant::ZERO,
+                lacking => self.counted_at + Duration::from_micros((1e6 * lacking / rate(hourly)).ceil() as u64),
+            }
+        })
+    }
+
+    pub fn spend(&mut self, now: Instant, airtime: Duration) {
+        let Some(hourly) = self.hourly else { return };
+        self.earn(hourly, self.earned_by(hourly, now));
+        self.credit -= airtime.as_secs_f64();
+        self.counted_at = self.counted_at.max(now);
+    }
+
+    /// The airtime in hand, reserve included.
+    pub fn left(&self, now: Instant) -> Option<Duration> {
+        let hourly = self.hourly?;
+        Some(Duration::from_secs_f64((self.credit + self.earned_by(hourly, now)).clamp(0.0, hourly * SAVED)))
+    }
+
+    /// The share of the time for which the radio could send more, and keep it up. It falls as the savings do.
+    pub fn free(&self, now: Instant) -> f32 {
+        let Some((hourly, left)) = self.hourly.zip(self.left(now)) else { return 1.0 };
+        (rate(hourly) * ((left.as_secs_f64() - self.reserve) / (hourly * SAVED / 2.0)).clamp(0.0, 1.0)) as f32
+    }
+
+    fn earned_by(&self, hourly: f64, now: Instant) -> f64 {
+        (now.max(self.counted_at) - self.counted_at).as_secs_f64() * rate(hourly)
+    }
+
+    fn earn(&mut self, hourly: f64, airtime: f64) {
+        self.credit = (self.credit + airtime).min(hourly * SAVED);
+        self.reserve = (self.reserve + airtime * SET_ASIDE).min(hourly * SAVED / 2.0);
+    }
+}
+
+/// The share of the time for which a radio with this duty cycle can send for ever.
+pub fn sustained_share(duty_cycle: f64) -> f64 {
+    if duty_cycle < 1.0 { duty_cycle * EARNED } else { 1.0 }
+}
+
+impl RadioSpec {
+    /// Whether its duty cycle lets it save up for its longest burst. If not, it can never send.
+    pub fn can_send(&self) -> bool {
+        let channel = Channel::new(*self);
+        let burst = if self.is_modem() { Duration::from_nanos(channel.frame) } else { ip_burst(&channel, false) };
+        self.duty_cycle >= 1.0 || burst.as_secs_f64() <= self.duty_cycle * HOUR_S * SAVED
+    }
+}
+
+/// The most that a datagram is likely to take on an IP radio, whose overhead a node can only measure.
+pub fn ip_airtime(channel: &Channel, is_measured: bool, bytes: usize) -> Duration {
+    Duration::from_nanos(channel.airtime(bytes) * 17 / 16) + if is_measured { Duration::ZERO } else { FEARED_OVERHEAD }
+}
+
+/// An IP radio is timed with two frames that go together, behind a mark.
+pub fn ip_burst(channel: &Channel, is_measured: bool) -> Duration {
+    3 * ip_airtime(channel, is_measured, channel.frame_bytes)
+}
+
+fn rate(hourly: f64) -> f64 {
+    hourly * EARNED / HOUR_S
+}

@@ -1,0 +1,81 @@
+//! A duty cycle holds in every hour, on both kinds of radio, and leaves room for what is urgent.
+
+use std::time::Duration;
+
+use embermesh_bundle::Role;
+use embermesh_link::{Lane, RadioSpec};
+use embermesh_radio::Profile;
+
+use crate::mesh::{FOREVER, Mesh, SLOW, profile, within};
+
+const LORA: Profile =
+    Profile { shared: true, collisions: true, overhead: Duration::from_millis(20), ..profile(5470, 20, 240) };
+/// The node is not told this one's overhead.
+const IP: Profile = Profile { shared: true, overhead: Duration::from_millis(5), ..SLOW };
+
+fn pair(profile: Profile, duty_cycle: f64) -> Mesh {
+    let Profile { rate_bps, mtu, overhead, collisions, .. } = profile;
+    let spec = if collisions { RadioSpec::modem(rate_bps, mtu, overhead) } else { RadioSpec::ip(rate_bps, mtu) };
+    let mut mesh = Mesh::new(1);
+    for role in [Role::Post, Role::Sensor] {
+        let node = mesh.add(role, &[profile]);
+        mesh.nodes[node].specs = vec![RadioSpec { duty_cycle, ..spec }];
+        mesh.restart(node);
+        mesh.nodes[node].link.take_first_airtime();
+        mesh.serve(node);
+    }
+    mesh.connect(0, 1, 0.0..FOREVER, 0.02);
+    mesh
+}
+
+/// The most that any radio sent in any hour, as a share of it.
+fn worst_hour(mesh: &mut Mesh) -> f64 {
+    let usage = mesh.usage();
+    let hours = usage.iter().map(|first| {
+        let hour = usage.iter().filter(|one| (first.start_s..first.start_s + 3600).contains(&one.start_s));
+        hour.filter(|one| one.radio == first.radio).map(|one| one.sending.as_secs_f64()).sum::<f64>() / 3600.0
+    });
+    hours.fold(0.0, f64::max)
+}
+
+#[test]
+fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
+    for (profile, duty_cycle) in [(LORA, 0.1), (LORA, 0.01), (IP, 0.1), (IP, 0.01)] {
+        let mut mesh = pair(profile, duty_cycle);
+        mesh.run_until(1000.0);
+        mesh.flood(1, 0, Lane::Normal);
+        mesh.run_until(6000.0);
+        within("the share of the allowance that was used", worst_hour(&mut mesh) / duty_cycle, 0.75..=1.0);
+        let carried_s = mesh.nodes[0].bytes_from(1, 2000.0..5600.0) as f64 * 8.0 / profile.rate_bps as f64;
+        within("the share of it that was records", carried_s / 3600.0 / duty_cycle, 0.3..);
+    }
+}
+
+#[test]
+fn restarts_renew_nothing() {
+    for (profile, every_s) in [(LORA, 0.5), (LORA, 7.0), (LORA, 90.0), (IP, 0.5), (IP, 7.0), (IP, 90.0)] {
+        let mut mesh = pair(profile, 0.1);
+        mesh.run_until(500.0);
+        mesh.flood(1, 0, Lane::Urgent);
+        mesh.flood(0, 1, Lane::Urgent);
+        mesh.run_until(600.0);
+        while mesh.seconds() < 4200.0 {
+            mesh.restart(0);
+            mesh.run_until(mesh.seconds() + every_s);
+        }
+        within("the worst hour", worst_hour(&mut mesh), 0.005..=0.1);
+    }
+}
+
+#[test]
+fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
+    for (profile, count) in [(LORA, 20), (IP, 150)] {
+        let mut mesh = pair(profile, 0.1);
+        mesh.flood(1, 0, Lane::Normal);
+        mesh.run_until(3000.0);
+        mesh.send(1, 0, Lane::Urgent, 200, count);
+        // Earning their airtime would take over a minute.
+        mesh.run_until(3025.0);
+        assert_eq!(mesh.nodes[0].waits(Lane::Urgent).len(), count);
+    }
+}
