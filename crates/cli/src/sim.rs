@@ -71,7 +71,7 @@ struct SearchArgs {
     /// How many seeds to explore
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The seed to explore first. Those from 2000000000 are large meshes under overload, those from 3000000000 have damaged stores, and those from 4000000000 have uneven delay
+    /// The seed to explore first. Those from 2000000000 are large meshes under overload, those from 3000000000 have damaged stores, those from 4000000000 have uneven delay, and those from 5000000000 have modems and duty cycles
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     first_seed: u64,
     /// List delays, but fail only on a wrong answer or a loss

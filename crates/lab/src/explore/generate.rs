@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
 use super::{
-    FIRST_ALARM, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_JITTER, FIRST_OVERLOAD, damage, jitter,
-    overload,
+    FIRST_ALARM, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_JITTER, FIRST_MODEM, FIRST_OVERLOAD,
+    damage, jitter, overload,
 };
 use crate::Manners;
 use crate::check::sending_s;
@@ -31,18 +31,20 @@ const MOST_FULL_S: f64 = 15.0;
 /// How often one node starts, over and above its faults, and in how many cases of a thousand.
 const STARTS: [(u64, u32); 3] = [(0, 969), (50, 30), (2000, 1)];
 const BOOT_EVERY_S: f64 = 1.2;
+/// The longest that a modem takes to send a row of traffic.
+const ROW_S: f64 = 120.0;
 
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
-        if seed >= FIRST_JITTER {
-            return jitter::draw(seed, tuning);
+        match seed {
+            FIRST_OVERLOAD..FIRST_DAMAGE => overload::draw(seed, Options { tuning, ..Options::default() }),
+            FIRST_DAMAGE..FIRST_JITTER => damage::draw(seed, tuning),
+            FIRST_JITTER..FIRST_MODEM => jitter::draw(seed, tuning),
+            _ => Self::small(seed, tuning),
         }
-        if seed >= FIRST_DAMAGE {
-            return damage::draw(seed, tuning);
-        }
-        if seed >= FIRST_OVERLOAD {
-            return overload::draw(seed, Options { tuning, ..Options::default() });
-        }
+    }
+
+    fn small(seed: u64, tuning: Tuning) -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let starts =
             *STARTS.choose_weighted(&mut dice, |(_, weight)| *weight).map(|(starts, _)| starts).expect("not empty");
@@ -50,9 +52,12 @@ impl Case {
             [20.0f64, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty").max(starts as f64 * BOOT_EVERY_S);
         let mut draw = Draw { dice, heal_s, settled_s: 0.0, workload: Workload { seed, ..Workload::default() } };
         draw.mesh();
-        let orders = if seed >= FIRST_DRILL { draw.orders() } else { Vec::new() };
+        let orders = if (FIRST_DRILL..FIRST_OVERLOAD).contains(&seed) { draw.orders() } else { Vec::new() };
         if orders.is_empty() {
             draw.traffic(false);
+        }
+        if seed >= FIRST_MODEM {
+            draw.modems();
         }
         if (FIRST_FULL..FIRST_ALARM).contains(&seed) {
             draw.fill_stores();
@@ -144,6 +149,31 @@ impl Draw {
             told_bps: self.pick(&[None, None, Some(2), Some(20)]).map(|times| times * ideal.rate_bps),
             ..ideal
         }
+    }
+
+    /// Makes the first radio a modem, and perhaps the second, and cuts the traffic down to what they can carry in minutes.
+    fn modems(&mut self) {
+        for index in 0..self.workload.radios.len() {
+            let drawn = self.workload.radios[index].clone();
+            let kinds = [(3000, 40_000.0), (5470, 20_000.0), (20_000, 5000.0), (50_000, 2000.0), (250_000, 500.0)];
+            let (rate_bps, overhead_us) = self.pick(&kinds);
+            let ideal =
+                Radio::ideal(&drawn.name, rate_bps, self.pick(&[2.0, 20.0, 20.0, 100.0]), self.pick(&[240, 240, 576]));
+            let modem =
+                Radio { shared: true, collisions: true, overhead_us, loss_by_length: self.chance(0.7), ..ideal };
+            let radio = if index == 0 || self.chance(0.3) { modem } else { Radio { told_bps: None, ..drawn } };
+            self.workload.radios[index] = Radio { duty_cycle: self.pick(&[1.0, 1.0, 0.1, 0.1, 0.01]), ..radio };
+        }
+        let row_bytes = (1e6 * ROW_S / self.one_hop_s(1_000_000, 0.0)) as u64;
+        for row in &mut self.workload.traffic {
+            row.bytes = row.bytes.min(row_bytes);
+            row.count = row.count.min(row_bytes / row.bytes);
+        }
+    }
+
+    /// How long the slowest radio takes over so many bytes, with the pauses that its duty cycle needs.
+    fn one_hop_s(&self, bytes: u64, loss: f64) -> f64 {
+        self.workload.radios.iter().map(|radio| sending_s(radio, bytes, loss) / radio.duty_cycle).fold(0.0, f64::max)
     }
 
     /// One node starts over and over, as a solar sensor does, and may send a reading each time.
@@ -345,7 +375,7 @@ impl Draw {
         let loss = self.pick(&[0.0, 0.02, 0.02, 0.1, 0.29]);
 
         let bytes: u64 = self.workload.traffic.iter().map(|row| row.count * (row.bytes + 200)).sum();
-        let one_hop_s = self.workload.radios.iter().map(|radio| sending_s(radio, bytes, loss)).fold(0.0, f64::max);
+        let one_hop_s = self.one_hop_s(bytes, loss);
         let round_trips_s =
             self.workload.radios.iter().map(|radio| radio.delay_ms).fold(0.0, f64::max) * bytes as f64 / 4e6;
         // On a shared channel the hops take turns.

@@ -34,6 +34,8 @@ pub const FIRST_OVERLOAD: u64 = 2_000_000_000;
 pub const FIRST_DAMAGE: u64 = 3_000_000_000;
 /// The seeds from here on give ordinary cases with jitter, changes of delay and lasting one-way links.
 pub const FIRST_JITTER: u64 = 4_000_000_000;
+/// The seeds from here on give ordinary cases on modems, whose frames collide, and under duty cycles.
+pub const FIRST_MODEM: u64 = 5_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;
