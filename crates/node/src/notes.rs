@@ -6,7 +6,6 @@ pub mod v1;
 pub mod version;
 
 pub use any::AnyNote;
-pub use embermesh_vault::StoredPiece;
 
 /// Raised in each release that adds a tag, so that the one before refuses the store by name. [`v1`] says how to change
 /// a note.

@@ -2,14 +2,13 @@
 
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_clock::{Age, Stamp};
-use embermesh_vault::NoRoom;
+use embermesh_vault::{NoRoom, StoredPiece};
 use embermesh_wire::piece::{Piece, Span};
 
 use super::border::Destination;
 use super::clerk::Clerk;
 use super::deferred::Deferred;
 use crate::flow::{Held, every_epoch_of};
-use crate::notes::StoredPiece;
 
 /// More than an honest source can have awaited in one question.
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;

@@ -27,6 +27,8 @@ mod recollection;
 mod recover;
 mod reserve;
 mod stranded;
+#[cfg(test)]
+mod tests;
 mod timer;
 mod turns;
 mod unannounced;

@@ -102,14 +102,14 @@ pub struct Ledger {
     /// The pieces that have entries in the inbox log.
     pub queued: Ranges,
     /// Pieces that were in doubt. No custody chain leads back from them, so their outcome must be posted.
-    pub(in crate::inbox) once_in_doubt: Ranges,
+    pub once_in_doubt: Ranges,
     /// Tasks in doubt that the application says it lacks, and that wait for their turn. A restart lists them again.
     pub lacked: Ranges,
     /// Pieces whose entries were taken back. The application is told of those that then expire.
-    pub(in crate::inbox) withdrawn: Ranges,
+    pub withdrawn: Ranges,
     /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
     pub untold: Ranges,
-    pub(in crate::inbox) vouching: Vouching,
+    pub vouching: Vouching,
     /// Pieces that were served, and lost their entries unacknowledged. They can end in doubt, but never expire.
     may_have_run: (Ranges, NoteSlot),
     pub touched: Stamp,
@@ -165,7 +165,7 @@ impl Ledger {
     }
 
     /// Whether its tally is synced, and a pack can hold all that there is to remember.
-    pub(in crate::inbox) fn is_finished(&self) -> bool {
+    pub fn is_finished(&self) -> bool {
         let pending = [&self.queued, &self.once_in_doubt, &self.lacked, &self.untold, &self.may_have_run.0];
         pending.iter().all(|set| set.is_empty())
             && self.tally.forgotten.is_empty()
@@ -173,46 +173,46 @@ impl Ledger {
     }
 
     /// Whether its tally alone would let a message expire that was served.
-    pub(in crate::inbox) fn has_served_in_doubt(&self) -> bool {
+    pub fn has_served_in_doubt(&self) -> bool {
         !self.may_have_run.0.without(&self.tally.closed()).is_empty()
     }
 
-    pub(in crate::inbox) fn may_have_run(&self) -> Option<&Ranges> {
+    pub fn may_have_run(&self) -> Option<&Ranges> {
         Some(&self.may_have_run.0).filter(|pieces| !pieces.is_empty())
     }
 
     /// About the size of its notes.
-    pub(in crate::inbox) fn note_bytes(&self) -> usize {
+    pub fn note_bytes(&self) -> usize {
         self.tally.to_bytes().len() + 12 * (self.tally.forgotten.iter().len() + self.may_have_run.0.iter().len())
     }
 
-    pub(in crate::inbox) fn erase(self, vault: &mut Vault) {
+    pub fn erase(self, vault: &mut Vault) {
         vault.erase(self.slot);
         vault.erase(self.may_have_run.1);
     }
 
     /// The tasks that their issuer has shown to be newer than this node's loss, and that this disk has never served.
-    pub(in crate::inbox) fn cleared(&self, id: FlowId) -> Ranges {
+    pub fn cleared(&self, id: FlowId) -> Ranges {
         self.vouching.since_loss(id.epoch).without(&self.may_have_run.0)
     }
 
     /// The pieces that the application has had as messages, or may have had, or is about to have.
-    pub(in crate::inbox) fn handed_over(&self) -> Ranges {
+    pub fn handed_over(&self) -> Ranges {
         self.may_have_run.0.intersection(&self.tally.in_doubt).union(&self.tally.delivered).union(&self.queued)
     }
 
     /// Whether a piece is over, is in doubt, or was served under an entry that it has since lost.
-    pub(in crate::inbox) fn has_had_its_turn(&self, seq: Seq) -> bool {
+    pub fn has_had_its_turn(&self, seq: Seq) -> bool {
         self.tally.arrived().contains(seq) || self.may_have_run.0.contains(seq)
     }
 
     /// The pieces that are not to be given an entry: they have had one, or are over, or are in doubt.
-    pub(in crate::inbox) fn placed(&self) -> Ranges {
+    pub fn placed(&self) -> Ranges {
         self.tally.arrived().without(&self.lacked).union(&self.queued)
     }
 
     /// Damage can bring an older version of a ledger back. This keeps the later of the two.
-    pub(in crate::inbox) fn recover_beside(&mut self, mut other: Self, vault: &mut Vault) {
+    pub fn recover_beside(&mut self, mut other: Self, vault: &mut Vault) {
         let progress = |ledger: &Self| (ledger.touched.at, ledger.tally.closed().count());
         // Notes are read in the order of their tags, so the other may have been begun only to hold this.
         let may_have_run = std::mem::take(&mut other.may_have_run);
@@ -223,12 +223,12 @@ impl Ledger {
         other.erase(vault);
     }
 
-    pub(in crate::inbox) fn recover_may_have_run(&mut self, pieces: &Ranges, slot: NoteSlot, vault: &mut Vault) {
+    pub fn recover_may_have_run(&mut self, pieces: &Ranges, slot: NoteSlot, vault: &mut Vault) {
         self.may_have_run.0.add(pieces);
         vault.erase(std::mem::replace(&mut self.may_have_run.1, slot));
     }
 
-    pub(in crate::inbox) fn edit_may_have_run(
+    pub fn edit_may_have_run(
         &mut self,
         flow: FlowId,
         change: impl FnOnce(&mut Ranges),
@@ -242,7 +242,7 @@ impl Ledger {
     }
 
     /// Changes the tally, and keeps the other sets in accord with it. The pieces that are `awaited` were held in doubt.
-    pub(in crate::inbox) fn amend(&mut self, change: impl FnOnce(&mut Tally), awaited: &Ranges) -> Amended {
+    pub fn amend(&mut self, change: impl FnOnce(&mut Tally), awaited: &Ranges) -> Amended {
         change(&mut self.tally);
         let unsure = self.tally.expired.extract(&self.may_have_run.0);
         self.tally.in_doubt.add(&unsure);
@@ -254,17 +254,17 @@ impl Ledger {
         Amended { resolved: self.once_in_doubt.extract(&closed), closed, unsure }
     }
 
-    pub(in crate::inbox) fn save(&mut self, id: FlowId, now: Stamp, permit: &Permit, vault: &mut Vault) {
+    pub fn save(&mut self, id: FlowId, now: Stamp, permit: &Permit, vault: &mut Vault) {
         self.touched = now;
         vault.rewrite_note(permit, &mut self.slot, ledger_note(id, &self.tally, now));
     }
 
-    pub(in crate::inbox) fn publish(&mut self, synced: Tally) {
+    pub fn publish(&mut self, synced: Tally) {
         self.publish_from(self.uncut.as_ref().map_or(0, |uncut| uncut.1), synced);
     }
 
     /// The notice is signed only when somebody needs it.
-    pub(in crate::inbox) fn notice(&mut self, id: FlowId, given_up: &Ranges, keyring: &mut Keyring) -> SharedNotice {
+    pub fn notice(&mut self, id: FlowId, given_up: &Ranges, keyring: &mut Keyring) -> SharedNotice {
         let end = given_up.last().map_or(0, |last| last + 1);
         self.notice.take_if(|notice| notice.0.given_up() != *given_up);
         let sign = || SharedNotice(Arc::new(keyring.sign_notice(id, self.published.clone(), end)));
@@ -272,13 +272,7 @@ impl Ledger {
     }
 
     /// Whether to send the notice back now to those who brought the pieces. If so, the next waits for at least `pause`.
-    pub(in crate::inbox) fn poll_notice(
-        &mut self,
-        class: Class,
-        flow: &Flow,
-        now: Instant,
-        pause: Duration,
-    ) -> Option<Announcement> {
+    pub fn poll_notice(&mut self, class: Class, flow: &Flow, now: Instant, pause: Duration) -> Option<Announcement> {
         let is_cut = self.uncut.is_some();
         if is_cut {
             if let Some(due) = self.announced_at.map(|last| last + PAGES_APART).filter(|&due| due > now) {

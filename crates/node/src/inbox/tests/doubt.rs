@@ -1,0 +1,50 @@
+//! After a lost disk, an old message is handed over only on the application's word.
+
+use embermesh_api::Record;
+use embermesh_bundle::Class::Reading;
+use embermesh_bundle::{MessageId, Seq};
+
+use super::device::Seen::Message;
+use super::device::{Device, flow};
+
+const START: u64 = 1;
+
+fn id(seq: Seq) -> MessageId {
+    MessageId { flow: flow(Reading, START), seq }
+}
+
+/// Readings 0 and 1 are older than the loss, and reading 2 is newer.
+fn after_a_loss() -> Device {
+    let mut device = Device::on_a_new_disk();
+    device.read_all();
+    device.wait_s(60);
+    for (seq, age_s) in [(0, 120), (1, 120), (2, 1)] {
+        device.receive_reading(START, seq, age_s);
+    }
+    device.read_all();
+    device
+}
+
+#[test]
+fn only_what_is_older_than_the_loss_is_in_doubt() {
+    let device = after_a_loss();
+    assert_eq!(device.in_doubt(), [id(0), id(1)]);
+    assert_eq!(device.seen, [Message(START, 2)]);
+}
+
+#[test]
+fn the_applications_word_or_its_record_settles_a_doubt() {
+    for has_record in [false, true] {
+        let mut device = after_a_loss();
+        if has_record {
+            let record = Record { had: [(id(0).flow, (0..1).into())].into(), ..Record::default() };
+            device.call(|inbox| inbox.present_record(record));
+        } else {
+            device.call(|inbox| inbox.settle_doubt(&[id(0)], &[id(1)])).unwrap();
+        }
+        device.read_all();
+        assert_eq!(device.in_doubt(), []);
+        assert_eq!(device.seen, [Message(START, 2), Message(START, 1)]);
+        assert_eq!(device.signed(id(0).flow).closed(), (0..3).into());
+    }
+}
