@@ -191,7 +191,8 @@ impl Warden<'_> {
             if let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) =
                 self.common.vault.get_piece(held.record)
             {
-                let piece = Piece { seq, head, travel, sealed: &sealed.to_vec() };
+                let copy = sealed.to_vec();
+                let piece = Piece { seq, head, travel, sealed: &copy };
                 let message = Alleged::by(flow, &piece);
                 self.quarantine(flow, piece, held.stamp, Some(held));
                 let rivals = self.quarantine.versions.rivals(message, seq);
