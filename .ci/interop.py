@@ -36,9 +36,7 @@ GATEWAYS = [1, 3, 4]
 
 
 def run(*command: object, stdin: bytes = b"") -> bytes:
-    done = subprocess.run(
-        [str(word) for word in command], input=stdin, capture_output=True, check=False
-    )
+    done = subprocess.run([str(word) for word in command], input=stdin, capture_output=True, check=False)
     if done.returncode != 0:
         raise SystemExit(f"{command} failed:\n{done.stderr.decode()}")
     return done.stdout
@@ -60,10 +58,7 @@ def require(what: str, holds: bool, evidence: object = "") -> None:
 
 
 def install_dtn7() -> Path:
-    root = (
-        Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
-        / f"dtn7-{DTN7_VERSION}"
-    )
+    root = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve() / f"dtn7-{DTN7_VERSION}"
     if not (root / "bin/dtnd").exists():
         print(f"building dtn7 {DTN7_VERSION}", flush=True)
         quickly = [
@@ -88,10 +83,7 @@ def install_dtn7() -> Path:
 
 def free_ports(kind: socket.SocketKind, names: list[int]) -> dict[int, int]:
     with ExitStack() as sockets:
-        held = {
-            name: sockets.enter_context(socket.socket(socket.AF_INET, kind))
-            for name in names
-        }
+        held = {name: sockets.enter_context(socket.socket(socket.AF_INET, kind)) for name in names}
         for one in held.values():
             one.bind(("127.0.0.1", 0))
         return {name: one.getsockname()[1] for name, one in held.items()}
@@ -114,9 +106,7 @@ class Bench:
 
     def start(self, name: str, *command: object) -> None:
         with open(self.folder / f"{name}.log", "ab") as log:
-            self.processes[name] = subprocess.Popen(
-                [str(word) for word in command], stdout=log, stderr=log
-            )
+            self.processes[name] = subprocess.Popen([str(word) for word in command], stdout=log, stderr=log)
 
     def stop(self, name: str, *, crash: bool = False) -> None:
         process = self.processes.pop(name)
@@ -171,9 +161,7 @@ class Bench:
 
         def peer(node: int, more: str = "") -> str:
             address = f"connect = '127.0.0.1:{self.tcpcl_ports[node]}'\naccept_from = ['127.0.0.1']"
-            return (
-                f"[[peers]]\nid = 'ipn:{node}.0'\n{address}\nplaintext = true\n{more}"
-            )
+            return f"[[peers]]\nid = 'ipn:{node}.0'\n{address}\nplaintext = true\n{more}"
 
         own_parts = {
             1: "mesh = ['ipn:2']\nexport.to = 'ipn:100.1'\nexport.alert = 'ipn:300.1'\n"
@@ -186,9 +174,7 @@ class Bench:
         }
         for node, own_part in own_parts.items():
             common = f"socket = 'api.sock'\nspool = 'spool'\nlisten = '127.0.0.1:{self.tcpcl_ports[node]}'\n"
-            (self.home(node) / "gateway.toml").write_text(
-                common + "status_reports = true\n" + own_part
-            )
+            (self.home(node) / "gateway.toml").write_text(common + "status_reports = true\n" + own_part)
 
     def start_node(self, node: int) -> None:
         self.start(
@@ -234,9 +220,7 @@ class Bench:
         )
 
     def start_capture(self) -> None:
-        our_ports = " or ".join(
-            f"tcp port {port}" for port in self.tcpcl_ports.values()
-        )
+        our_ports = " or ".join(f"tcp port {port}" for port in self.tcpcl_ports.values())
         self.start(
             "capture",
             "tshark",
@@ -249,9 +233,7 @@ class Bench:
             "-w",
             self.folder / "wire.pcapng",
         )
-        wait_until(
-            "tshark is capturing", lambda: "Capture started" in self.log("capture")
-        )
+        wait_until("tshark is capturing", lambda: "Capture started" in self.log("capture"))
 
     def frames(self, display_filter: str, *options: str) -> list[str]:
         # One pass: with -2, tshark 4.0 skips the bundles of a frame that holds several.
@@ -287,9 +269,7 @@ class Bench:
             "-e",
             f"ipn:{node}.1",
         ]
-        while (
-            taken := subprocess.run(command, capture_output=True, check=False)
-        ).returncode == 0 and taken.stdout:
+        while (taken := subprocess.run(command, capture_output=True, check=False)).returncode == 0 and taken.stdout:
             self.received[node].append(taken.stdout)
         return sorted(self.received[node])
 
@@ -313,16 +293,12 @@ class Bench:
         return [base64.b64decode(json.loads(line)["base64"]).decode() for line in lines]
 
     def relay_receives(self) -> bytes:
-        entry = self.on_relay(
-            "recv", "--json", "--count", 1, "--wait", f"{DEADLINE_S}s"
-        )
+        entry = self.on_relay("recv", "--json", "--count", 1, "--wait", f"{DEADLINE_S}s")
         return base64.b64decode(json.loads(entry)["base64"]) if entry else b""
 
 
 def cross_the_partition(bench: Bench) -> None:
-    eastward = sorted(
-        [*(f"east {number}".encode() for number in range(20)), os.urandom(50_000)]
-    )
+    eastward = sorted([*(f"east {number}".encode() for number in range(20)), os.urandom(50_000)])
     for payload in eastward:
         bench.dtn7_send(100, "ipn:200.1", payload)
     bench.dtn7_send(200, "ipn:100.1", b"west")
@@ -349,18 +325,14 @@ def cross_the_partition(bench: Bench) -> None:
 
     for payload in eastward:
         bench.dtn7_send(200, "ipn:100.1", payload)
-    wait_until(
-        "all come back", lambda: bench.dtn7_inbox(100) == sorted([*eastward, b"west"])
-    )
+    wait_until("all come back", lambda: bench.dtn7_inbox(100) == sorted([*eastward, b"west"]))
 
 
 def reach_mesh_applications(bench: Bench) -> None:
     bench.dtn7_send(100, "ipn:2.3", b"from dtn7")
     require("a bundle becomes a mesh message", bench.relay_receives() == b"from dtn7")
     bench.on_relay("send", "--to", 1, "to dtn7")
-    wait_until(
-        "a mesh message becomes a bundle", lambda: b"to dtn7" in bench.dtn7_inbox(100)
-    )
+    wait_until("a mesh message becomes a bundle", lambda: b"to dtn7" in bench.dtn7_inbox(100))
     bench.on_relay("send", "--to", 3, "under custody")
     require(
         "a message passes between gateways with custody and BPSec",
@@ -411,24 +383,17 @@ def check_the_wire(bench: Bench) -> None:
         "confidentiality": 12,
         "custody": 13,
     }
-    expected = {
-        f"{name} blocks": f"bpv7.canonical.type_code == {code}"
-        for name, code in blocks.items()
-    }
+    expected = {f"{name} blocks": f"bpv7.canonical.type_code == {code}" for name, code in blocks.items()}
     expected["administrative records"] = "bpv7.primary.bundle_flags.payload_admin == 1"
     for name, display_filter in expected.items():
         require(f"tshark finds {name}", bool(bench.frames(display_filter)))
-    decoded = ",".join(
-        bench.frames("bpv7", "-Tfields", "-ebpv7.primary.version")
-    ).count("7")
+    decoded = ",".join(bench.frames("bpv7", "-Tfields", "-ebpv7.primary.version")).count("7")
     # Each that dtn7 received was on the wire twice, but for the export; and two more went to applications.
     require(
         f"tshark decodes all {decoded} bundles",
         decoded >= 2 * sum(map(len, bench.received.values())) + 1,
     )
-    broken = bench.frames(
-        '_ws.malformed || _ws.expert.group == "Malformed" || bpv7.crc_status == "Bad"'
-    )
+    broken = bench.frames('_ws.malformed || _ws.expert.group == "Malformed" || bpv7.crc_status == "Bad"')
     require(
         f"no malformed field or bad CRC in {len(bench.frames('tcpcl'))} frames",
         not broken,
@@ -438,9 +403,7 @@ def check_the_wire(bench: Bench) -> None:
 
 def keep_custody_through_crashes(bench: Bench) -> None:
     """Readings circle from the relay through gateways 3 and 4, which keep being killed."""
-    victims = itertools.cycle(
-        [("gateway", 3), ("gateway", 4), ("node", 3), ("node", 4)]
-    )
+    victims = itertools.cycle([("gateway", 3), ("gateway", 4), ("node", 3), ("node", 4)])
     starters = {"gateway": bench.start_gateway, "node": bench.start_node}
     sent: list[str] = []
     for number, (kind, node) in zip(range(LOAD_ROUNDS), victims):
@@ -483,9 +446,7 @@ def outlive_the_nodes_disk(bench: Bench) -> None:
 
 def main() -> None:
     os.environ["EMBERMESH_VOLATILE"] = "1"  # The temporary folder may be a tmpfs.
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("embermesh", type=Path)
     parser.add_argument(
         "--keep",
@@ -495,13 +456,9 @@ def main() -> None:
     arguments = parser.parse_args()
     dtn7 = install_dtn7()
     with ExitStack() as stack:
-        folder = (
-            arguments.keep or Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        ).resolve()
+        folder = (arguments.keep or Path(stack.enter_context(tempfile.TemporaryDirectory()))).resolve()
         folder.mkdir(exist_ok=True)
-        bench = stack.enter_context(
-            closing(Bench(arguments.embermesh.resolve(), dtn7, folder))
-        )
+        bench = stack.enter_context(closing(Bench(arguments.embermesh.resolve(), dtn7, folder)))
         try:
             bench.enrol()
             bench.configure_gateways()

@@ -17,22 +17,14 @@ def parser() -> argparse.ArgumentParser:
     top = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     commands = top.add_subparsers(dest="command", required=True)
 
-    local = commands.add_parser(
-        "local", help="run, break and check a fleet on loopback"
-    )
+    local = commands.add_parser("local", help="run, break and check a fleet on loopback")
     local.add_argument("embermesh", type=Path, help="the binary")
     local.add_argument("out", type=Path, help="a new folder, for the record and logs")
     local.add_argument("--seed", type=int, default=1, help="picks the faults' victims")
     local.add_argument("--rounds", type=int, default=1, help="75 s of faults each")
-    local.add_argument(
-        "--outage-s", type=float, default=0, help="then stop a post so long, under load"
-    )
-    local.add_argument(
-        "--reboots", action="store_true", help="give each start a boot id of its own"
-    )
-    local.add_argument(
-        "--upgrade-from", type=Path, help="begin on this binary, and upgrade under load"
-    )
+    local.add_argument("--outage-s", type=float, default=0, help="then stop a post so long, under load")
+    local.add_argument("--reboots", action="store_true", help="give each start a boot id of its own")
+    local.add_argument("--upgrade-from", type=Path, help="begin on this binary, and upgrade under load")
 
     enrol = commands.add_parser("enrol", help="enrol a fleet for separate machines")
     enrol.add_argument("embermesh", type=Path, help="the binary")
@@ -48,9 +40,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("fleet", type=Path)
     load.add_argument("record", type=Path, help="a new file")
     load.add_argument("--seconds", type=float, default=300)
-    load.add_argument(
-        "--seed", type=int, default=1, help="picks the applications' ways"
-    )
+    load.add_argument("--seed", type=int, default=1, help="picks the applications' ways")
 
     check = commands.add_parser("check", help="check a record")
     check.add_argument("files", type=Path, nargs="+", help="the record, and the faults")
@@ -85,9 +75,7 @@ def main() -> int:
         case "replace":
             Fleet(options.fleet).replace(options.embermesh.resolve(), options.node)
         case "load":
-            load = Load(
-                Fleet(options.fleet), record.Recorder(options.record), options.seed
-            )
+            load = Load(Fleet(options.fleet), record.Recorder(options.record), options.seed)
             load.start()
             time.sleep(options.seconds)
             load.drain()

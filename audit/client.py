@@ -159,9 +159,4 @@ class Client:
 
 
 def _query(fields: Json) -> str:
-    return urlencode(
-        {
-            name: json.dumps(value) if isinstance(value, bool) else value
-            for name, value in fields.items()
-        }
-    )
+    return urlencode({name: json.dumps(value) if isinstance(value, bool) else value for name, value in fields.items()})

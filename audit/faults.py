@@ -56,25 +56,16 @@ class Faults:
         return [each for each in self.on(node, start, end) if each.what in DISK_LOSSES]
 
     def on(self, node: int, start: float, end: float) -> list[Fault]:
-        return [
-            each
-            for each in self.all
-            if each.node == node and each.start <= end and start <= each.end
-        ]
+        return [each for each in self.all if each.node == node and each.start <= end and start <= each.end]
 
     def may_have_burnt(self, loss: Fault, written: Span, takes_s: float) -> bool:
         """The disk went before a second copy was due, or along with a neighbour's."""
         near = neighbours(loss.node)
         repairs = [
-            other.end + SILENCE_S
-            for neighbour in near
-            for other in self.losses(neighbour, written[0], loss.end)
+            other.end + SILENCE_S for neighbour in near for other in self.losses(neighbour, written[0], loss.end)
         ]
         due = self._second_copy_due(loss.node, max([written[1], *repairs]), takes_s)
-        return due > loss.start or any(
-            self.losses(neighbour, loss.start, loss.end + REPAIR_S)
-            for neighbour in near
-        )
+        return due > loss.start or any(self.losses(neighbour, loss.start, loss.end + REPAIR_S) for neighbour in near)
 
     def _second_copy_due(self, node: int, written: float, takes_s: float) -> float:
         """When a neighbour with room has first been in reach for long enough."""
@@ -91,8 +82,7 @@ class Faults:
         return _join(
             span
             for span, active in self._eras
-            if destination in _island(source, _links(active))
-            and not _suffers(destination, DEAFNESSES, active)
+            if destination in _island(source, _links(active)) and not _suffers(destination, DEAFNESSES, active)
         )
 
     def _linked(self, node: int, neighbour: int) -> list[Span]:
@@ -110,11 +100,7 @@ def _suffers(node: int, kinds: set[str], active: list[Fault]) -> bool:
 
 def _links(active: list[Fault]) -> list[tuple[int, int]]:
     up = {node for node in NODES if not _suffers(node, OUTAGES, active)}
-    return [
-        (a, b)
-        for a, b in LINKS
-        if {a, b} <= up and all((a in each.side) == (b in each.side) for each in active)
-    ]
+    return [(a, b) for a, b in LINKS if {a, b} <= up and all((a in each.side) == (b in each.side) for each in active)]
 
 
 def _island(node: int, links: list[tuple[int, int]]) -> set[int]:

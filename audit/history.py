@@ -85,9 +85,7 @@ class Story:
 
     def after_final_report(self) -> list[Json]:
         finals = ("delivered", "expired")
-        return list(
-            dropwhile(lambda each: each.get("outcome") not in finals, self.events)
-        )[1:]
+        return list(dropwhile(lambda each: each.get("outcome") not in finals, self.events))[1:]
 
 
 Findings = Iterator[tuple[str, Story | object]]
@@ -104,38 +102,23 @@ class History:
                 by_id[event["id"]].append(event)
         self.began: float = self.of("offered")[0]["t"]
         self.ended: float = events[-1]["t"]
-        self.faults = Faults(
-            [Fault.of(event) for event in self.of("fault")], (self.began, self.ended)
-        )
+        self.faults = Faults([Fault.of(event) for event in self.of("fault")], (self.began, self.ended))
         self.offers = {event["key"]: event for event in self.of("offered")}
         self.by_id: dict[str, Story] = {}
         for event in self.of("accepted"):
             name, at = event["id"], event["t"]
-            story = Story(
-                name, self.offers[event["key"]], event["tried"], at, by_id[name], at
-            )
+            story = Story(name, self.offers[event["key"]], event["tried"], at, by_id[name], at)
             story = self.by_id.setdefault(name, story)
-            if event.get("repeat") is False and self.faults.on(
-                story.source, story.tried, at
-            ):
+            if event.get("repeat") is False and self.faults.on(story.source, story.tried, at):
                 story.last_accepted = at
         self.stories = list(self.by_id.values())
         self.task_chains: dict[tuple[int, int], list[Story]] = defaultdict(list)
         for story in self.stories:
             if story.is_task:
                 self.task_chains[story.source, story.destination].append(story)
-        self._settled = {
-            name: each["t"]
-            for each in self.of("settled")
-            for name in each["had"] + each["lacks"]
-        }
+        self._settled = {name: each["t"] for each in self.of("settled") for name in each["had"] + each["lacks"]}
         self._naps = {
-            node: [
-                (each["t"], each["until"])
-                for each in self.of("nap")
-                if each["node"] == node
-            ]
-            for node in NODES
+            node: [(each["t"], each["until"]) for each in self.of("nap") if each["node"] == node] for node in NODES
         }
 
     def of(self, kind: str) -> list[Json]:
@@ -147,19 +130,14 @@ class History:
         records = (
             each["t"]
             for each in self.of("recorded")
-            if each["node"] == story.destination
-            and losses
-            and losses[0].start < each["t"]
+            if each["node"] == story.destination and losses and losses[0].start < each["t"]
         )
         return self._settled.get(story.id, next(records, math.inf))
 
     def awake(self, node: int, at: float) -> float:
         """The first time from `at` at which a slow application has had the time to read."""
         naps = self._naps[node]
-        return max(
-            [at]
-            + [end + SLACK_S for start, end in naps if start <= at <= end + SLACK_S]
-        )
+        return max([at] + [end + SLACK_S for start, end in naps if start <= at <= end + SLACK_S])
 
     def acknowledged(self, story: Story) -> float:
         return self.awake(story.destination, story.delivered + SLACK_S) - SLACK_S
@@ -172,8 +150,7 @@ class History:
                 for each in self.of("released")
                 if (other := self.by_id.get(each["id"]))
                 and other.accepted <= story.accepted
-                and (other.source, other.destination)
-                == (story.source, story.destination)
+                and (other.source, other.destination) == (story.source, story.destination)
                 and each["t"] == other.when("released")
             ),
             default=0,
@@ -187,29 +164,22 @@ class History:
 
     def cut_replies(self, story: Story) -> list[Fault]:
         """The outages of its destination that may have taken a page with this in it."""
-        faults = self.faults.on(
-            story.destination, story.tried, story.latest_end + SLACK_S
-        )
+        faults = self.faults.on(story.destination, story.tried, story.latest_end + SLACK_S)
         return [
             each
             for each in faults
-            if each.what in OUTAGES
-            and (story.tried <= each.start + SLACK_S or each.what == "pause")
+            if each.what in OUTAGES and (story.tried <= each.start + SLACK_S or each.what == "pause")
         ]
 
     def was_given_again(self, story: Story) -> bool:
         """It came late, as the end of a reply that a crash may have cut off. No task may."""
         return not story.is_task and any(
-            story.asked < each.end + REOPENING_S and each.what != "pause"
-            for each in self.cut_replies(story)
+            story.asked < each.end + REOPENING_S and each.what != "pause" for each in self.cut_replies(story)
         )
 
     def was_passed_over(self, story: Story) -> bool:
         """It was or may have been served in time, and was acknowledged only as `skipped`."""
-        if any(
-            each["event"] == "again" and each["kind"] == "skipped"
-            for each in story.events
-        ):
+        if any(each["event"] == "again" and each["kind"] == "skipped" for each in story.events):
             return True
         return story.earliest_end - SLACK_S < story.skipped < story.delivered and (
             story.when("glimpsed") < story.skipped or bool(self.cut_replies(story))
@@ -247,8 +217,7 @@ class History:
 
     def tell(self, story: Story) -> str:
         steps = [
-            f"{each.get('outcome', each['event'])}"
-            f"{' report' if 'outcome' in each else ''} {each['t'] - self.began:.1f}"
+            f"{each.get('outcome', each['event'])}{' report' if 'outcome' in each else ''} {each['t'] - self.began:.1f}"
             for each in story.events
         ]
         return f"{story.id} (lifetime {story.offer['lifetime_s']} s): " + ", ".join(

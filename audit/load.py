@@ -42,9 +42,7 @@ def streams_of(node: int) -> list[Stream]:
 
 class Load:
     def __init__(self, fleet: Fleet, recorder: Recorder, seed: int) -> None:
-        self.applications = {
-            node: Application(node, fleet, recorder, seed) for node in NODES
-        }
+        self.applications = {node: Application(node, fleet, recorder, seed) for node in NODES}
         self._clients = {node: fleet.client(node) for node in NODES}
         self._recorder = recorder
         self._stop = threading.Event()

@@ -77,9 +77,7 @@ def _leaves_no_excuse(wiped: int, steps: dict[int, list[Step]]) -> bool:
     """No neighbour of the wiped sensor loses its disk, and one with room stays up."""
     near = {node: steps[node] for node in neighbours(wiped)}
     loses = any(step.fault in DISK_LOSSES for each in near.values() for step in each)
-    return not loses and any(
-        node not in SMALL_STORES and near[node][0].fault not in OUTAGES for node in near
-    )
+    return not loses and any(node not in SMALL_STORES and near[node][0].fault not in OUTAGES for node in near)
 
 
 class Machine:
@@ -116,9 +114,7 @@ class Machine:
                 self._process = self._start()
                 self._application.reads_reports.set()
             since = self._copied_at if step.fault == "rollback" else 0
-            self._recorder.note(
-                "fault", self._node, what=step.fault, start=start, t=end, since=since
-            )
+            self._recorder.note("fault", self._node, what=step.fault, start=start, t=end, since=since)
 
     def upgrade(self, binary: Path, chance: random.Random) -> None:
         """The first start of the new release is killed at some point of its opening."""
@@ -243,14 +239,9 @@ def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
     addresses = [f"127.{high}.{low}.{node}:{PORT}" for node in NODES]
     fleet = Fleet.enrol(first, out / "fleet", addresses)
     load = Load(fleet, recorder, trial.seed)
-    machines = {
-        node: Machine(node, first, fleet, load, recorder, trial.reboots)
-        for node in NODES
-    }
+    machines = {node: Machine(node, first, fleet, load, recorder, trial.reboots) for node in NODES}
     try:
-        threading.Thread(
-            target=watch_sizes, args=(fleet, recorder), daemon=True
-        ).start()
+        threading.Thread(target=watch_sizes, args=(fleet, recorder), daemon=True).start()
         load.start(is_upgraded=not trial.released)
         chance = random.Random(trial.seed)
         if trial.released:
@@ -258,18 +249,13 @@ def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
         for _ in range(trial.rounds):
             began = now()
             with ThreadPoolExecutor(len(NODES)) as pool:
-                plays = [
-                    pool.submit(machines[node].play, steps, began)
-                    for node, steps in plan(chance).items()
-                ]
+                plays = [pool.submit(machines[node].play, steps, began) for node, steps in plan(chance).items()]
             for play in plays:
                 play.result()
             time.sleep(max(0, began + ROUND_S - now()))
         if trial.outage_s:
             # The other post stays in reach, of a mesh that fills with what cannot arrive.
-            machines[chance.choice(POSTS)].play(
-                [Step(0, "kill", trial.outage_s)], now()
-            )
+            machines[chance.choice(POSTS)].play([Step(0, "kill", trial.outage_s)], now())
         load.drain()
     finally:
         for machine in machines.values():

@@ -37,15 +37,9 @@ class Owner:
         if page["asked"] > self._repeats_until and not ids & self._may_repeat:
             self._may_repeat.clear()
         handle = self._take_all
-        if (
-            len(page["entries"]) > 0
-            and now() > self._polite_until
-            and self._application.upgraded.is_set()
-        ):
+        if len(page["entries"]) > 0 and now() > self._polite_until and self._application.upgraded.is_set():
             manners = [self._take_part, self._take_one_by_one, self._take_and_restart]
-            handle = self._chance.choices([*manners, self._take_slowly], [4, 2, 2, 1])[
-                0
-            ]
+            handle = self._chance.choices([*manners, self._take_slowly], [4, 2, 2, 1])[0]
             self._note("manner", name=handle.__name__.removeprefix("_take_"))
         try:
             handle(client, page)
@@ -191,11 +185,7 @@ class Owner:
             self._listed = set(doubts)
             doubts = [each for each in doubts if "-task-" not in each]
         had = [each for each in doubts if each in self._had]
-        lacks = [
-            each
-            for each in doubts
-            if each not in self._had and each not in self._skipped
-        ]
+        lacks = [each for each in doubts if each not in self._had and each not in self._skipped]
         if had or lacks:
             self._note("settled", had=had, lacks=lacks)
             client.settle(had, lacks)

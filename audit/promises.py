@@ -24,8 +24,7 @@ TEMPORARY_CAUSES = FULL_CAUSES | {
 def may_be_lost(history: History, story: Story) -> bool:
     written = story.tried, story.accepted
     return any(
-        history.faults.may_have_burnt(loss, written, SECOND_COPY_S + SLACK_S)
-        for loss in history.source_forgot(story)
+        history.faults.may_have_burnt(loss, written, SECOND_COPY_S + SLACK_S) for loss in history.source_forgot(story)
     )
 
 
@@ -82,9 +81,7 @@ def at_most_once(history: History) -> Findings:
         if not history.offers[event["key"]]["books"]
         and history.faults.losses(event["node"], event["tried"], event["t"])
     ]
-    stray_flows = tuple(
-        f"{each['node']}-{each['to']}-{each['class']}" for each in strays
-    )
+    stray_flows = tuple(f"{each['node']}-{each['to']}-{each['class']}" for each in strays)
     seen = set()
     for event in history.of("delivered"):
         story = history.by_id.get(event["id"])
@@ -107,9 +104,7 @@ def at_most_once(history: History) -> Findings:
         if story is None:
             if not event["id"].startswith(stray_flows):
                 yield "word of a message that was never accepted", event
-        elif event["node"] != (
-            story.source if "outcome" in event else story.destination
-        ):
+        elif event["node"] != (story.source if "outcome" in event else story.destination):
             yield "word of another node's message", story
 
 
@@ -124,10 +119,7 @@ def refusals(history: History) -> Findings:
         elif event["cause"] in FULL_CAUSES and event["node"] not in SMALL_STORES:
             yield "a large store called itself full", event
         elif event["cause"] == "disk_full" and all(
-            each.what != "disk_full"
-            for each in history.faults.on(
-                event["node"], event["t"] - DELIVERY_S, event["t"]
-            )
+            each.what != "disk_full" for each in history.faults.on(event["node"], event["t"] - DELIVERY_S, event["t"])
         ):
             yield "a disk with room was called full", event
     accepted = {event["key"] for event in history.of("accepted")}
@@ -167,12 +159,8 @@ def best_post_is_in_reach(history: History) -> Findings:
         spans = {post: history.faults.connected(story.source, post) for post in POSTS}
         if story.destination not in POSTS:
             yield "the best post is no post", story
-        elif all(
-            end < since or until < start for start, end in spans[story.destination]
-        ) and any(
-            start <= since and until <= end
-            for post in POSTS
-            for start, end in spans[post]
+        elif all(end < since or until < start for start, end in spans[story.destination]) and any(
+            start <= since and until <= end for post in POSTS for start, end in spans[post]
         ):
             yield "the best post was out of reach", story
 
@@ -205,18 +193,13 @@ def reports_are_true(history: History) -> Findings:
             yield "served, and reported expired", story
         doubted = story.reported("in_doubt")
         if doubted < inf and not (
-            history.faults.losses(
-                story.destination, story.tried - DOUBT_MARGIN_S, doubted
-            )
+            history.faults.losses(story.destination, story.tried - DOUBT_MARGIN_S, doubted)
             or history.was_passed_over(story)
         ):
             yield "in doubt, with no disk lost", story
         yield from _retractions(story)
         for event in story.events:
-            if (
-                event.get("outcome") == "finished"
-                and event["text"] != f"did {story.id}"
-            ):
+            if event.get("outcome") == "finished" and event["text"] != f"did {story.id}":
                 yield "wrong result", story
 
 
@@ -224,9 +207,7 @@ def _is_cancelled_unseen(history: History, story: Story) -> bool:
     """Within its lifetime, `expired` must wait until the application has had `skipped`."""
     expired = story.reported("expired")
     full_end = story.tried + story.offer["lifetime_s"]
-    return story.when("cancel") < expired < min(
-        story.skipped, full_end - SLACK_S
-    ) and not may_end_early(history, story)
+    return story.when("cancel") < expired < min(story.skipped, full_end - SLACK_S) and not may_end_early(history, story)
 
 
 def _retractions(story: Story) -> Findings:
@@ -265,9 +246,7 @@ def reports_come(history: History) -> Findings:
         if history.source_forgot(story):
             continue
         final = story.reported("delivered", "expired")
-        outlasted = story.earliest_end < min(
-            history.ended, history.settled(story) + SLACK_S
-        )
+        outlasted = story.earliest_end < min(history.ended, history.settled(story) + SLACK_S)
         if outlasted or history.was_passed_over(story):
             # A doubt that outlasts its message's lifetime, or is cancelled, is never settled.
             final = min(final, story.reported("in_doubt"), _untold(history, story))
@@ -284,10 +263,7 @@ def reports_come(history: History) -> Findings:
         if (
             min(story.delivered, history.ended, final) > due
             and story.reported("overdue") > due
-            and all(
-                each.what == "clock"
-                for each in history.faults.on(story.source, story.tried, due)
-            )
+            and all(each.what == "clock" for each in history.faults.on(story.source, story.tried, due))
         ):
             yield "overdue raised late", story
         finished = story.when("finished")
@@ -331,8 +307,7 @@ def blockers_are_named(history: History) -> Findings:
         if due < min(story.when("named"), over):
             yield "a blocker was not named", story
         if released < min(story.closed, story.latest_end) and (
-            history.was_cleared(story, released)
-            or (not losses and deadline(history, *ends, story.accepted) < released)
+            history.was_cleared(story, released) or (not losses and deadline(history, *ends, story.accepted) < released)
         ):
             yield "a task had to be cancelled for no reason", story
 
@@ -368,8 +343,7 @@ def prompt_receipts(history: History) -> Findings:
         due = deadline(history, story.destination, story.source, since)
         # `reports_come` judges one that never came.
         if due < story.reported("delivered") < inf and all(
-            each.what != "reports_unread"
-            for each in history.faults.on(story.source, due, due)
+            each.what != "reports_unread" for each in history.faults.on(story.source, due, due)
         ):
             yield "late receipt on a connected path", story
 
@@ -396,8 +370,7 @@ def _leftovers(history: History, status: Json) -> Json:
     left = {name: status[name] for name in waiting if status[name]}
     for owed in status["owed"]:
         allowed = owed["messages"] and sum(
-            story.offer["class"] == owed["class"] and _may_linger(history, story)
-            for story in history.stories
+            story.offer["class"] == owed["class"] and _may_linger(history, story) for story in history.stories
         )
         if owed["messages"] > allowed:
             left[owed["class"]] = owed["messages"]

@@ -36,9 +36,5 @@ class Recorder:
 
 
 def read(paths: Iterable[Path]) -> list[Json]:
-    events = [
-        json.loads(line)
-        for path in paths
-        for line in path.read_text(encoding="utf-8").splitlines()
-    ]
+    events = [json.loads(line) for path in paths for line in path.read_text(encoding="utf-8").splitlines()]
     return sorted(events, key=lambda event: event["t"])

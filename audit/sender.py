@@ -55,9 +55,7 @@ class Sender:
                 self._repeat(last)
             elif newest and stream.kind == "task" and chance.random() < 0.05:
                 self._cancel(newest)
-            elif (
-                newest and self._application.upgraded.is_set() and not newest.shared_key
-            ):
+            elif newest and self._application.upgraded.is_set() and not newest.shared_key:
                 with suppress(NoAnswer):
                     self._misuse(newest)
             tail = messages if stream.to == ALL_POSTS else messages[-1:]
@@ -100,9 +98,7 @@ class Sender:
             self._expect("key_in_use", self._chance.choice(others))
             self._submit([message])
         elif message.kind == "task" and self._chance.random() < 0.05:
-            stray = replace(
-                message, to=STRANGER, key="stray", books=False, booking=None
-            )
+            stray = replace(message, to=STRANGER, key="stray", books=False, booking=None)
             self._expect("unknown_node", stray)
 
     def _expect(self, cause: str, message: Message) -> None:

@@ -49,9 +49,7 @@ def released(named: float, t: float) -> list[Json]:
 
 
 def view(t: float, log: str, items: list[tuple[str, str]]) -> Json:
-    return event(
-        t, "watched", POST, log=log, items=items, asked=t, missed=0, lost_track=False
-    )
+    return event(t, "watched", POST, log=log, items=items, asked=t, missed=0, lost_track=False)
 
 
 READING = delivered(5, "reading")
@@ -158,9 +156,7 @@ class Checks(unittest.TestCase):
             fault("rollback", POST, 40, 41) | {"since": 5},
             fault("wipe", SENSOR, 40, 41),
         ]
-        self.assertEqual(
-            findings([doubt, *losses], []), {"in doubt after a final report"}
-        )
+        self.assertEqual(findings([doubt, *losses], []), {"in doubt after a final report"})
         for loss in losses:
             self.assertIn("in doubt after a final report", findings([doubt, loss], []))
 
@@ -179,9 +175,7 @@ class Checks(unittest.TestCase):
         renamed = findings([*losses, retry | {"id": "other"}], [])
         self.assertIn("two ids for one key", renamed)
         taken = event(42, "misuse", POST, due="wrong_booking", cause=None, retry=False)
-        self.assertEqual(
-            findings([*losses, taken], []), {"not refused as wrong_booking"}
-        )
+        self.assertEqual(findings([*losses, taken], []), {"not refused as wrong_booking"})
 
     def test_no_task_passes_one_that_is_in_doubt(self) -> None:
         doubt = [
@@ -231,9 +225,7 @@ class Checks(unittest.TestCase):
         forgot = [*ran, fault("wipe", SENSOR, 5, 6)]
         self.assertEqual(findings(forgot, [OVERDUE, EXPIRED]), set())
         told = event(7, "settled", SENSOR, had=["short"], lacks=[])
-        self.assertEqual(
-            findings([*forgot, told], [OVERDUE, EXPIRED]), {"delivered, and skipped"}
-        )
+        self.assertEqual(findings([*forgot, told], [OVERDUE, EXPIRED]), {"delivered, and skipped"})
 
     def test_an_old_disk_that_still_has_the_task_excuses_no_receipt(self) -> None:
         rollback = fault("rollback", POST, 40, 41)
@@ -245,9 +237,7 @@ class Checks(unittest.TestCase):
         doubt = report(20, "short", "in_doubt")
         self.assertEqual(findings([glimpse], []), {"served, and reported expired"})
         self.assertEqual(findings([glimpse, doubt], [EXPIRED]), set())
-        self.assertEqual(
-            findings([fault("kill", SENSOR, 5, 6), doubt], [EXPIRED]), set()
-        )
+        self.assertEqual(findings([fault("kill", SENSOR, 5, 6), doubt], [EXPIRED]), set())
         too_late = findings([fault("kill", SENSOR, 14.5, 14.9), doubt], [EXPIRED])
         self.assertIn("in doubt, with no disk lost", too_late)
 
@@ -259,9 +249,7 @@ class Checks(unittest.TestCase):
         skip = [fault("wipe", SENSOR, 5, 6), event(70, "skipped", SENSOR, id="first")]
         by_id = event(8, "settled", SENSOR, had=[], lacks=["first"])
         for settling in by_id, event(8, "recorded", SENSOR):
-            self.assertIn(
-                "expired early", findings([*skip, settling], [FIRST, RECEIPT])
-            )
+            self.assertIn("expired early", findings([*skip, settling], [FIRST, RECEIPT]))
 
     def test_only_an_unsettled_loss_excuses_a_task_that_must_be_cancelled(self) -> None:
         needless = "a task had to be cancelled for no reason"

@@ -43,45 +43,26 @@ def _describe(history: History) -> None:
     ]
     tallies = {
         "accepted": Counter(story.offer["class"] for story in history.stories),
-        "best post": Counter(
-            story.destination
-            for story in history.stories
-            if story.offer["to"] == BEST_POST
-        ),
-        "alerts for all posts": Counter(
-            story.destination for story in history.stories if story.offer.get("for_all")
-        ),
+        "best post": Counter(story.destination for story in history.stories if story.offer["to"] == BEST_POST),
+        "alerts for all posts": Counter(story.destination for story in history.stories if story.offer.get("for_all")),
         "inboxes": {kind: len(history.of(kind)) for kind in ("delivered", "skipped")},
         "reports": Counter(event["outcome"] for event in history.of("report")),
         "refusals": Counter(event["cause"] for event in history.of("refused")),
-        "doubts": {
-            side: sum(len(event[side]) for event in history.of("settled"))
-            for side in ("had", "lacks")
-        },
+        "doubts": {side: sum(len(event[side]) for event in history.of("settled")) for side in ("had", "lacks")},
         "records presented": Counter(event["node"] for event in history.of("recorded")),
-        "tasks left in doubt": Counter(
-            event["node"] for event in history.of("neglected")
-        ),
-        "pages taken impolitely": Counter(
-            event["name"] for event in history.of("manner")
-        ),
+        "tasks left in doubt": Counter(event["node"] for event in history.of("neglected")),
+        "pages taken impolitely": Counter(event["name"] for event in history.of("manner")),
         "misuses": Counter(event["cause"] for event in history.of("misuse")),
         "watchers": {
             "saw": sum(len(view["items"]) for view in history.of("watched")),
             "missed": sum(view["missed"] for view in history.of("watched")),
         },
         "excused": {
-            "given again late": sum(
-                story.asked > story.latest_end for story in history.stories
-            ),
+            "given again late": sum(story.asked > story.latest_end for story in history.stories),
             "served, then skipped and in doubt": sum(
-                history.was_passed_over(story) and story.reported("in_doubt") < inf
-                for story in history.stories
+                history.was_passed_over(story) and story.reported("in_doubt") < inf for story in history.stories
             ),
-            "cancelled to free others": sum(
-                story.when("released") < story.skipped < inf
-                for story in history.stories
-            ),
+            "cancelled to free others": sum(story.when("released") < story.skipped < inf for story in history.stories),
         },
         "undelivered when the source's disk went": {
             "all": len(orphans),
@@ -89,15 +70,12 @@ def _describe(history: History) -> None:
             "arrived": sum(story.delivered < inf for story in orphans),
         },
         "accepted again": Counter(
-            story.offer["class"]
-            for story in history.stories
-            if story.last_accepted > story.accepted
+            story.offer["class"] for story in history.stories if story.last_accepted > story.accepted
         ),
         "sent along a path 60 s old": Counter(
             story.offer["class"]
             for story in history.stories
-            if deadline(history, story.source, story.destination, story.accepted)
-            == story.accepted + DELIVERY_S
+            if deadline(history, story.source, story.destination, story.accepted) == story.accepted + DELIVERY_S
         ),
     }
     for name, tally in tallies.items():

@@ -23,9 +23,7 @@ class Watcher:
             log=self._log,
             asked=view["asked"],
             items=[
-                (item["id"], item.get("outcome") or item["kind"])
-                for item in view["items"]
-                if not item.get("in_doubt")
+                (item["id"], item.get("outcome") or item["kind"]) for item in view["items"] if not item.get("in_doubt")
             ],
             missed=view["missed"],
             lost_track=view["lost_track"],

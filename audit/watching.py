@@ -18,9 +18,7 @@ def watchers_see_all(history: History) -> Findings:
     for view in history.of("watched"):
         views[view["node"], view["log"]].append(view)
     for (node, log), own in views.items():
-        lost_s = min(
-            (each.start for each in history.faults.losses(node, 0)), default=inf
-        )
+        lost_s = min((each.start for each in history.faults.losses(node, 0)), default=inf)
         if any(view["lost_track"] and view["t"] < lost_s for view in own):
             yield "lost track, with no disk lost", (node, log)
         seen = Counter(tuple(item) for view in own for item in view["items"])
@@ -39,11 +37,7 @@ def watchers_see_all(history: History) -> Findings:
 
 
 def _owned(history: History, node: int, log: str) -> list[tuple[Item, float]]:
-    kinds = (
-        {"report": ""}
-        if log == "reports"
-        else {"delivered": "message", "skipped": "skipped"}
-    )
+    kinds = {"report": ""} if log == "reports" else {"delivered": "message", "skipped": "skipped"}
     return [
         ((event["id"], kind or event["outcome"]), event["t"])
         for name, kind in kinds.items()
@@ -59,9 +53,7 @@ def _is_among(item: Item, seen: Counter[tuple[str, ...]]) -> bool:
     return any((name, each) in seen for each in kinds)
 
 
-def _went_with_a_disk(
-    history: History, node: int, at: float, views: list[Json]
-) -> bool:
+def _went_with_a_disk(history: History, node: int, at: float, views: list[Json]) -> bool:
     next_look = next(view["t"] for view in views if view["asked"] > at)
     return bool(history.faults.losses(node, at - SLACK_S, next_look))
 
@@ -78,9 +70,7 @@ def reports_outlive_disks(history: History) -> Findings:
                 outcome in FINAL
                 and (name, outcome) not in read
                 and not any(
-                    history.faults.may_have_burnt(
-                        loss, (seen, seen), LODGED_S + SLACK_S
-                    )
+                    history.faults.may_have_burnt(loss, (seen, seen), LODGED_S + SLACK_S)
                     for loss in history.faults.losses(node, seen - SLACK_S)
                 )
             ):

@@ -93,9 +93,7 @@ until_s = {UNTIL_S}
         )
         with (folder / "events.csv").open() as events:
             readings = sum(
-                row["event"] == "delivered"
-                and row["node"] == "1"
-                and FROM_S <= float(row["t_s"]) < UNTIL_S
+                row["event"] == "delivered" and row["node"] == "1" and FROM_S <= float(row["t_s"]) < UNTIL_S
                 for row in csv.DictReader(events)
             )
         summary = json.loads((folder / "summary.json").read_text())
@@ -105,9 +103,7 @@ until_s = {UNTIL_S}
         """Of the channel's time, from the moment that all are switched on, with nothing to send."""
         groups = [("truck", crowd * 2 // 5), ("sensor", crowd - 1 - crowd * 2 // 5)]
         nodes = "".join(
-            f'[[nodes]]\nrole = "{role}"\ncount = {count}\nscatter = "camp"\n'
-            for role, count in groups
-            if count
+            f'[[nodes]]\nrole = "{role}"\ncount = {count}\nscatter = "camp"\n' for role, count in groups if count
         )
         areas = "[areas]\ncamp = { centre = [0, 0], radius_m = 100 }\n"
         folder = self.play(f"crowd-{crowd}", f"duration_s = 600\n{RADIO}{areas}{nodes}")

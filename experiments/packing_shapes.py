@@ -74,18 +74,12 @@ def nested(m: Moment) -> bytes:
     }
     sensors = [{"name": name, "value": value} for name, value in m.values(2).items()]
     at_ms = m.unix_s * 1000 + int(m.rng.integers(200))
-    return json.dumps(
-        {"ts": at_ms, "device": device, "gps": place, "sensors": sensors}
-    ).encode()
+    return json.dumps({"ts": at_ms, "device": device, "gps": place, "sensors": sensors}).encode()
 
 
 def optional(m: Moment) -> bytes:
     return compact(
-        {
-            name: value if m.rng.random() > 0.03 else None
-            for name, value in m.flat().items()
-            if m.rng.random() > 0.15
-        }
+        {name: value if m.rng.random() > 0.03 else None for name, value in m.flat().items() if m.rng.random() > 0.15}
     )
 
 
@@ -105,20 +99,11 @@ def mixed(m: Moment) -> bytes:
         "at": m.stamp(),
         "level": int(m.rng.integers(5)),
     }
-    return compact(
-        {"reading": m.flat(), "health": health, "event": event}[
-            m.word("reading", "health", "event")
-        ]
-    )
+    return compact({"reading": m.flat(), "health": health, "event": event}[m.word("reading", "health", "event")])
 
 
 def csv_row(m: Moment) -> bytes:
-    return (
-        ",".join(
-            [str(m.station), m.stamp(), *(f"{value:.2f}" for value in m.exact.values())]
-        ).encode()
-        + b"\n"
-    )
+    return ",".join([str(m.station), m.stamp(), *(f"{value:.2f}" for value in m.exact.values())]).encode() + b"\n"
 
 
 def nmea(m: Moment) -> bytes:
@@ -133,9 +118,7 @@ def nmea(m: Moment) -> bytes:
 
 def integers(m: Moment, order: str) -> bytes:
     tenths = [round(value * 10) % 65536 for value in m.exact.values()]
-    return struct.pack(
-        f"{order}BHIH{len(tenths)}H", 3, m.station, m.unix_s, m.seq % 65536, *tenths
-    )
+    return struct.pack(f"{order}BHIH{len(tenths)}H", 3, m.station, m.unix_s, m.seq % 65536, *tenths)
 
 
 def task(m: Moment) -> bytes:
@@ -161,9 +144,7 @@ SHAPES: dict[str, Callable[[Moment], bytes]] = {
     "flat-json": lambda m: compact(m.flat()),
     "nested-json": nested,
     "json-unrounded": lambda m: compact({**m.flat(), **m.exact}),
-    "json-with-uuid": lambda m: compact(
-        {"id": str(uuid.UUID(bytes=m.rng.bytes(16), version=4)), **m.flat()}
-    ),
+    "json-with-uuid": lambda m: compact({"id": str(uuid.UUID(bytes=m.rng.bytes(16), version=4)), **m.flat()}),
     "json-optional-fields": optional,
     "layout-changes": changing,
     "layouts-mixed": mixed,
@@ -171,15 +152,11 @@ SHAPES: dict[str, Callable[[Moment], bytes]] = {
     "nmea": nmea,
     "cbor": lambda m: cbor2.dumps(m.flat()),
     "cbor-shortest": lambda m: cbor2.dumps(m.flat(), canonical=True),
-    "cbor-integers": lambda m: cbor2.dumps(
-        dict(enumerate([m.unix_s, *(round(v * 10) for v in m.exact.values())]))
-    ),
+    "cbor-integers": lambda m: cbor2.dumps(dict(enumerate([m.unix_s, *(round(v * 10) for v in m.exact.values())]))),
     "msgpack": lambda m: msgpack.packb(m.flat(), use_single_float=True),
     "struct-little-endian": lambda m: integers(m, "<"),
     "struct-big-endian": lambda m: integers(m, ">"),
-    "struct-floats": lambda m: struct.pack(
-        f"<HI{len(m.exact)}f", m.station, m.unix_s, *m.exact.values()
-    ),
+    "struct-floats": lambda m: struct.pack(f"<HI{len(m.exact)}f", m.station, m.unix_s, *m.exact.values()),
     "random": lambda m: m.rng.bytes(300),
     "prose": lambda m: m.text(int(m.rng.integers(60, 400))),
     "tasks": task,
@@ -224,10 +201,7 @@ def main() -> None:
         args.prose.read_bytes(),
     )
     for station in range(FLOWS):
-        flows = {
-            name: list(map(shape, moments(rng, table, prose, station, BODIES)))
-            for name, shape in SHAPES.items()
-        }
+        flows = {name: list(map(shape, moments(rng, table, prose, station, BODIES))) for name, shape in SHAPES.items()}
         day = moments(rng, table, prose, station, 1000)
         flows |= {
             "file-csv": [b"".join(map(csv_row, day))],

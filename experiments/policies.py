@@ -35,10 +35,7 @@ class Run:
     seed: int
 
     def folder(self, out: Path) -> Path:
-        return (
-            out
-            / f"{self.policy}-{'with' if self.notices else 'without'}-notices-{self.seed}"
-        )
+        return out / f"{self.policy}-{'with' if self.notices else 'without'}-notices-{self.seed}"
 
 
 @dataclass(frozen=True)
@@ -78,9 +75,7 @@ def play(run: Run, binary: Path, out: Path) -> Figures:
         over_floor_s={kind: kinds[kind]["over_floor_s"]["mean"] for kind in KINDS},
         over_floor_p99_s={kind: kinds[kind]["over_floor_s"]["p99"] for kind in KINDS},
         missed=sum(waits["missed"] for waits in kinds.values()),
-        broken=[
-            verdict["promise"] for verdict in summary["verdicts"] if not verdict["kept"]
-        ],
+        broken=[verdict["promise"] for verdict in summary["verdicts"] if not verdict["kept"]],
     )
 
 
@@ -106,9 +101,7 @@ def table(results: dict[Run, Figures]) -> str:
             row.append(f"{mean(one.over_floor_s[kind] for one in seeds):.1f} s")
             row.append(f"{max(one.over_floor_p99_s[kind] for one in seeds):,.0f} s")
         broken = sorted({promise for one in seeds for promise in one.broken})
-        rows.append(
-            [*row, f"{sum(one.missed for one in seeds):,}", ", ".join(broken) or "none"]
-        )
+        rows.append([*row, f"{sum(one.missed for one in seeds):,}", ", ".join(broken) or "none"])
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
@@ -133,17 +126,13 @@ def plot(results: dict[Run, Figures], path: Path) -> None:
             axis.set_minor_formatter(NullFormatter())
         axes.grid(alpha=0.25)
     key = "Hollow: delivery notices off. Small: one seed. Large: their mean."
-    figure.legend(
-        loc="outside lower center", ncols=len(POLICIES), title=key, frameon=False
-    )
+    figure.legend(loc="outside lower center", ncols=len(POLICIES), title=key, frameon=False)
     figure.savefig(path, dpi=100)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "scenario", type=Path, help="a scenario file with readings and tasks"
-    )
+    parser.add_argument("scenario", type=Path, help="a scenario file with readings and tasks")
     parser.add_argument(
         "--out",
         type=Path,
@@ -152,14 +141,10 @@ def main() -> None:
     )
     parser.add_argument("--binary", type=Path, default=Path("target/release/embermesh"))
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
-    parser.add_argument(
-        "--jobs", type=int, default=os.cpu_count(), help="how many runs to play at once"
-    )
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many runs to play at once")
     args = parser.parse_args()
     if not args.binary.is_file():
-        parser.error(
-            f"there is no {args.binary}; run `cargo build --release`, or give --binary"
-        )
+        parser.error(f"there is no {args.binary}; run `cargo build --release`, or give --binary")
 
     for seed in args.seeds:
         command = [

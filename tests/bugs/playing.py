@@ -22,9 +22,7 @@ def play(*command: object, **settings: str) -> subprocess.CompletedProcess[str]:
     # `timeout` asks first, so that a script can stop its nodes.
     return subprocess.run(
         ["timeout", "--kill-after=10", str(PATIENCE_S), *map(str, command)],
-        env=os.environ
-        | {"EMBERMESH_SOURCE": str(ROOT), "RAYON_NUM_THREADS": "2"}
-        | settings,
+        env=os.environ | {"EMBERMESH_SOURCE": str(ROOT), "RAYON_NUM_THREADS": "2"} | settings,
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
@@ -43,9 +41,7 @@ def play_script(line: str, binary: str = BINARY) -> None:
         # A script that begins on an earlier release can reach its verdict with no word from this one.
         assert play(binary, "--version").returncode == 0
     settings = dict(word.split("=") for word in words)
-    settings |= {
-        name: build(it[1:]) for name, it in settings.items() if it.startswith("@")
-    }
+    settings |= {name: build(it[1:]) for name, it in settings.items() if it.startswith("@")}
     own, kits = Path(__file__).parent / "scripts" / path, (FINDS / path).parent
     script = own if own.exists() else FINDS / path
     # On a loaded machine a script can miss the moment for its fault, and says so.

@@ -20,9 +20,7 @@ RANGES = {
 def test_no_other_seed_fails(first, count):
     search = [BINARY, "sim", "--explore", f"--first-seed={first}", f"--seeds={count}"]
     said = subprocess.run(search, capture_output=True, text=True, check=False).stdout
-    kinds = re.findall(
-        r"^(.*): \d+ seeds, such as (?s:.*?)the first seeds: (.*)", said, re.MULTILINE
-    )
+    kinds = re.findall(r"^(.*): \d+ seeds, such as (?s:.*?)the first seeds: (.*)", said, re.MULTILINE)
     named = [(seed, how) for how, seeds in kinds for seed in re.findall(r"\d+", seeds)]
     assert re.search(rf"\b{len(dict(named))} of {count} seeds failed", said), said
     known = allowed("seeds.txt")

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from embermesh import Node
 
-BINARY = os.environ.get("EMBERMESH_BINARY", str(Path(__file__).parents[3] / "target/debug/embermesh"))
+BINARY = os.environ.get("EMBERMESH_BINARY", str(Path(__file__).parents[1] / "target/debug/embermesh"))
 PATIENCE_S = 120  # It only turns a hang into a failure.
 # Each worker has its own ports, below those that the kernel hands out, so nobody takes one before its server starts.
 FIRST_PORT = 11_000 + 400 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])

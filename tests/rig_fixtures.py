@@ -1,3 +1,5 @@
+"""The fixtures that all tests on real nodes share. pytest.ini loads them."""
+
 import os
 import shutil
 import tempfile

@@ -32,7 +32,7 @@ from embermesh import Outgoing
 
 broker = test_mqtt.broker
 
-MANUAL = Path(__file__).parents[3] / "docs/bridges.md"
+MANUAL = Path(__file__).parents[2] / "docs/bridges.md"
 
 
 def test_the_manuals_consumer_takes_every_kind(rig, broker):
