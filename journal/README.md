@@ -35,6 +35,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [What a node uses over a day, and in a fleet ten times the size](fleet-footprint.md)
 - [Backlogs that freeze or outgrow a node](huge-backlogs.md)
 - [Cutting the node into parts](node-parts.md)
+- [Who owns a flow, and the relay's roles](relay-borders.md)
 - [Winning back one node's speed](one-node-speed.md)
 
 ## Routing and copies
