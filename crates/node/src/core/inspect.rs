@@ -138,8 +138,8 @@ impl Core {
             exchanges.filter(|exchange| copies(exchange).covers(pieces.clone())).map(|exchange| exchange.peer);
         let absences = flow.iter().flat_map(|flow| flow.relay.absences());
         let absent = absences.filter(|absence| absence.pieces.covers(pieces.clone())).map(|absence| absence.peer);
-        let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
-            Some(flow) => self.state_of_held(id, flow),
+        let (state, waiting_for) = match flow.filter(|_| matches!(fate, Fate::Stored(_))) {
+            Some(flow) => self.state_of_held(id, flow, &fate),
             None if self.parts.decrees.quarantine.has(id) => {
                 (State::Arrived, Some("someone to take it from the quarantine, since its key is revoked".into()))
             }
@@ -177,7 +177,7 @@ impl Core {
         }
     }
 
-    fn state_of_held(&self, id: MessageId, flow: &Flow) -> (State, Option<String>) {
+    fn state_of_held(&self, id: MessageId, flow: &Flow, fate: &Fate) -> (State, Option<String>) {
         let (seq, destination) = (id.seq, id.flow.destination);
         if flow.in_doubt().contains(seq) {
             let reason = match self.parts.inbox.ledgers().get(&id.flow) {
@@ -195,11 +195,8 @@ impl Core {
                 true => "a clock that agrees on how long this node was off",
                 false => "proof that its lifetime is over",
             };
-            let state = match flow.source.overdue().contains(seq) {
-                true => State::Overdue,
-                false if destination == self.common.me => State::Arrived,
-                false => State::Accepted,
-            };
+            let state =
+                fate.state().unwrap_or(if destination == self.common.me { State::Arrived } else { State::Accepted });
             return (state, Some(format!("{reason}; it is withheld, since it may be stale")));
         }
         if destination == self.common.me {
@@ -228,13 +225,7 @@ impl Core {
         let promised = promised.chain(flow.relay.absences().iter().map(|absence| &absence.pieces));
         let here = flow.custody().union(flow.embargoed()).intersection(&pieces.into());
         let has_gone_on = promised.fold(here, |only_here, set| only_here.without(set)).is_empty();
-        let state = if flow.source.overdue().contains(seq) {
-            State::Overdue
-        } else if has_gone_on {
-            State::HandedOn
-        } else {
-            State::Accepted
-        };
+        let state = fate.state().unwrap_or(if has_gone_on { State::HandedOn } else { State::Accepted });
         (state, Some(reason))
     }
 }

@@ -196,47 +196,33 @@ impl Fate {
         }
     }
 
-    /// The latest news, with which a repeat is answered.
+    /// The latest news, with which a repeat is answered. A destination's doubt says more than its source's `overdue`.
     pub fn news(&self) -> Option<Outcome> {
         match self {
-            Self::Stored(one) if one.told_overdue => Some(Outcome::Overdue),
-            Self::Stored(one) => one.is_in_doubt.then_some(Outcome::InDoubt),
+            Self::Stored(one) if one.is_in_doubt => Some(Outcome::InDoubt),
+            Self::Stored(one) => one.told_overdue.then_some(Outcome::Overdue),
             Self::Awaited(one) => match one.told {
                 Told::Overdue => Some(Outcome::Overdue),
                 Told::Expired => Some(Outcome::Expired),
-                Told::InDoubt => Some(Outcome::InDoubt),
-                Told::Nothing
-                | Told::Hearsay
-                | Told::Unknown
-                | Told::InDoubtEarly
-                | Told::GivenUp
-                | Told::Forgotten => None,
+                Told::InDoubt | Told::InDoubtEarly | Told::GivenUp => Some(Outcome::InDoubt),
+                Told::Nothing | Told::Hearsay | Told::Unknown | Told::Forgotten => None,
             },
             Self::Ended(ending) => ending.outcome(),
             Self::Unknown => None,
         }
     }
 
-    /// What `trace` shows. It is `None` while that depends on where the copies are.
+    /// The same news, as `trace` shows it. It is `None` while that depends on where the copies are.
     pub fn state(&self) -> Option<State> {
-        Some(match self {
-            Self::Stored(_) => return None,
-            Self::Awaited(one) => match one.told {
-                Told::GivenUp => State::InDoubt,
-                Told::Expired => State::Expired,
-                Told::Nothing
-                | Told::Overdue
-                | Told::Hearsay
-                | Told::Unknown
-                | Told::InDoubt
-                | Told::InDoubtEarly
-                | Told::Forgotten => State::Overdue,
-            },
-            Self::Ended(Ending::Delivered) => State::Delivered,
-            Self::Ended(Ending::Expired) => State::Expired,
-            Self::Ended(Ending::InDoubt) => State::InDoubt,
-            Self::Ended(Ending::Forgotten) | Self::Unknown => State::Unknown,
-        })
+        match (self.news(), self) {
+            (Some(Outcome::Delivered), _) => Some(State::Delivered),
+            (Some(Outcome::Expired), _) => Some(State::Expired),
+            (Some(Outcome::InDoubt), _) => Some(State::InDoubt),
+            // A cancelled message has no state of its own.
+            (Some(_), _) | (None, Self::Awaited(_)) => Some(State::Overdue),
+            (None, Self::Stored(_)) => None,
+            (None, Self::Ended(_) | Self::Unknown) => Some(State::Unknown),
+        }
     }
 
     /// Whether this disk knows of the open message only from a copy that a neighbour has brought.

@@ -48,10 +48,14 @@ pub struct Fates {
 impl Fates {
     pub fn of(&self, id: MessageId, flows: &Flows) -> Fate {
         let stored = || flows.get(&id.flow).and_then(|flow| Some(self.of_stored(id.flow, flow, flow.get(id.seq)?)));
-        let ending = || self.remembered(id.flow).map(|known| Ending::of(id.seq, known));
-        let ended = || ending().filter(|&ending| ending != Ending::Forgotten).map(Fate::Ended);
-        // A copy that comes back of an awaited message changes nothing.
-        self.awaiting(id).map(Fate::Awaited).or_else(stored).or_else(ended).unwrap_or(Fate::Unknown)
+        let ending = self.remembered(id.flow).map_or(Ending::Forgotten, |known| Ending::of(id.seq, known));
+        let is_final = matches!(ending, Ending::Delivered | Ending::Expired);
+        // A copy that comes back changes nothing for a message that is awaited, or has ended for good.
+        match self.awaiting(id).map(Fate::Awaited).or_else(stored) {
+            Some(open) if !(is_final && open.has_come_back()) => open,
+            _ if ending == Ending::Forgotten => Fate::Unknown,
+            _ => Fate::Ended(ending),
+        }
     }
 
     /// The same for a message that is not awaited, given its `first` piece.

@@ -93,3 +93,32 @@ fn each_happening_moves_an_awaited_message_on() {
         assert_eq!(happenings.map(|happening| told.after(happening)), next, "{told:?}");
     }
 }
+
+#[test]
+fn a_repeat_and_a_trace_tell_the_same_news() {
+    let told = |told| Fate::Awaited(awaited(told));
+    let (overdue, in_doubt) = ((Some(Outcome::Overdue), Some(State::Overdue)), (IN_DOUBT, Some(State::InDoubt)));
+    let (expired, unreported) = ((EXPIRED, Some(State::Expired)), (None, Some(State::Overdue)));
+    let table = [
+        (stored(|_| {}), &(None, None)),
+        (stored(|one| one.told_overdue = true), &overdue),
+        (stored(|one| one.is_in_doubt = true), &in_doubt),
+        (stored(|one| (one.told_overdue, one.is_in_doubt) = (true, true)), &in_doubt),
+        (told(Told::Nothing), &unreported),
+        (told(Told::Hearsay), &unreported),
+        (told(Told::Unknown), &unreported),
+        (told(Told::Forgotten), &unreported),
+        (told(Told::Overdue), &overdue),
+        (told(Told::InDoubt), &in_doubt),
+        (told(Told::InDoubtEarly), &in_doubt),
+        (told(Told::GivenUp), &in_doubt),
+        (told(Told::Expired), &expired),
+        (Fate::Ended(Ending::Delivered), &(DELIVERED, Some(State::Delivered))),
+        (Fate::Ended(Ending::Expired), &expired),
+        (Fate::Ended(Ending::InDoubt), &in_doubt),
+        (Fate::Unknown, &(None, Some(State::Unknown))),
+    ];
+    for (fate, answers) in table {
+        assert_eq!(&(fate.news(), fate.state()), answers, "{fate:?}");
+    }
+}

@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Now, Ra
 use embermesh_clock::{Clock, Past, Stamp};
 use embermesh_store::{LogStore, SimDisk};
 use embermesh_trust::Authority;
-use embermesh_vault::Vault;
+use embermesh_vault::{Held, Origin, StoredPiece, Vault};
 use embermesh_wire::control::Control;
 
 use crate::common::Common;
@@ -127,6 +127,21 @@ impl Alone {
         let Common { flows, vault, .. } = &mut self.common;
         let pieces = flows.iter().filter(|(id, _)| id.class == Class::Control).flat_map(|(_, flow)| flow.all());
         pieces.map(|held| Control::read(vault.get_piece(held.record).unwrap().piece.body()).unwrap()).collect()
+    }
+
+    /// The record of a message, as a neighbour might keep it.
+    pub fn copy_of(&mut self, id: MessageId) -> Vec<u8> {
+        let (record, mut copy) = (self.common.flows[&id.flow].get(id.seq).unwrap().record, Vec::new());
+        self.common.vault.get_piece(record).unwrap().encode(&mut copy);
+        copy
+    }
+
+    pub fn bring_back(&mut self, copy: &[u8]) {
+        let stored = StoredPiece { origin: Origin::Received, ..StoredPiece::decode(copy).unwrap() };
+        let (record, bytes) = self.common.vault.put_piece(&stored).unwrap();
+        let holdings = &mut self.common.flow_mut(stored.flow).holdings;
+        holdings.insert_own(Held::new(&stored, record, bytes));
+        holdings.lift_embargo(&holdings.held().clone());
     }
 
     pub fn wait(&mut self, span: Duration) {

@@ -110,3 +110,26 @@ fn a_message_is_kept_until_there_is_room_for_its_report() {
     assert_eq!(outbox.reports(), [(task, Outcome::Delivered)]);
     assert!(!outbox.common.io().is_holding(task));
 }
+
+#[test]
+fn a_repeat_and_a_trace_agree_on_a_cancelled_task_that_is_in_doubt() {
+    let (mut outbox, task) = with_one(Class::Task);
+    outbox.source().cancel(task).unwrap();
+    answer(&mut outbox, task, Ending::InDoubt).unwrap();
+    assert_eq!(outbox.reports(), [(task, Outcome::InDoubt)]);
+    assert_eq!(repeat_and_trace(&mut outbox, task), (Some(Outcome::InDoubt), Some(State::InDoubt)));
+}
+
+#[test]
+fn a_copy_that_comes_back_does_not_reopen_a_delivered_task() {
+    let (mut outbox, task) = with_one(Class::Task);
+    let copy = outbox.copy_of(task);
+    answer(&mut outbox, task, Ending::Delivered).unwrap();
+    outbox.bring_back(&copy);
+    let delivered = (Some(Outcome::Delivered), Some(State::Delivered));
+    assert_eq!(repeat_and_trace(&mut outbox, task), delivered);
+    outbox.wait(LIFETIME + MOMENT);
+    outbox.source().reporter().expire_own(task.flow, &pieces_of(task)).unwrap();
+    assert_eq!(repeat_and_trace(&mut outbox, task), delivered);
+    assert_eq!(outbox.reports(), [(task, Outcome::Delivered)]);
+}
