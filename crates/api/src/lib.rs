@@ -617,7 +617,7 @@ wire_enum!(Outcome {
 });
 
 /// The outcomes that are true only until a final one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Warning {
     Overdue,
     InDoubt,

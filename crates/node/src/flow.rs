@@ -77,7 +77,7 @@ impl Flow {
     ) {
         let removed = self.holdings.remove(pieces, proof, |held| dispose(held, vault));
         self.too_old.subtract(&removed);
-        self.source.handle_removed(&removed);
+        self.source.forget(&removed);
         self.destination.handle_removed(&removed);
         self.relay.handle_removed(&removed, &self.holdings, vault);
     }
@@ -88,11 +88,11 @@ impl Flow {
         let (held, kept) = (("held", self.held()), ("kept", self.kept()));
         require_within(("too_old", &self.too_old), held)?;
         require_within(("in_doubt", &self.in_doubt()), held)?;
-        require_within(("overdue", self.source.overdue()), kept)?;
+        require_within(("warned", &self.source.pieces()), kept)?;
         if id.source == me {
             require_within(held, kept)?;
         } else {
-            let of_a_source = [self.embargoed(), self.source.overdue(), self.source.in_doubt()];
+            let of_a_source = [self.embargoed(), &self.source.pieces()];
             require(of_a_source.iter().all(|set| set.is_empty()), "only a source embargoes or warns")?;
         }
         let misplaced = if id.destination == me { self.relay.in_doubt() } else { self.destination.in_doubt() };
@@ -102,7 +102,7 @@ impl Flow {
 
     /// The pieces that their destination has in doubt, by whichever part this node knows that.
     pub fn in_doubt(&self) -> Ranges {
-        self.relay.in_doubt().union(self.source.in_doubt()).union(self.destination.in_doubt())
+        self.relay.in_doubt().union(self.destination.in_doubt())
     }
 
     pub fn sweep_by(&mut self, at: Instant) {

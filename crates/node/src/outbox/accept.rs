@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_api::{Accepted, Booking, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
+use embermesh_api::{
+    Accepted, Booking, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission, Warning,
+};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
@@ -125,7 +127,7 @@ impl Source<'_> {
         let flow = self.io.flow_mut(id);
         if is_spent {
             // `overdue` would take that report back.
-            flow.source.overdue.insert(draft.pieces());
+            flow.source.warn(Warning::Overdue, &draft.pieces().into(), flow.holdings.kept());
         }
         let is_later = |other: &Held| other.is_first && other.seq > seq && other.origin == Origin::AcceptedWithReceipt;
         let passed =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{MAX_LIFETIME, Refusal};
+use embermesh_api::{MAX_LIFETIME, Refusal, Warning};
 use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_vault::{NoRoom, Origin};
@@ -82,7 +82,7 @@ impl Source<'_> {
         let permit = self.io.vault.permit_to_settle(AWAITED_BYTES)?;
         let told = match first.origin {
             Origin::Received => Told::Unknown,
-            _ if self.io.flow_mut(id).source.overdue.contains(first.seq) => Told::Overdue,
+            _ if self.io.flow_mut(id).source.warned(Warning::Overdue).contains(first.seq) => Told::Overdue,
             _ => Told::Nothing,
         };
         self.reporter().note_awaited(&permit, id, first, told, Duration::ZERO);

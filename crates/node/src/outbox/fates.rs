@@ -7,7 +7,7 @@ mod warnings;
 
 use std::collections::BTreeMap;
 
-use embermesh_api::{Outcome, Report};
+use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use embermesh_vault::{NoteSlot, Origin, Permit, Vault};
 use embermesh_wire::Tally;
@@ -47,7 +47,7 @@ pub struct Fates {
 
 impl Fates {
     pub fn of(&self, id: MessageId, flows: &Flows) -> Fate {
-        let stored = || flows.get(&id.flow).and_then(|flow| Some(self.of_stored(id.flow, flow, flow.get(id.seq)?)));
+        let stored = || flows.get(&id.flow).and_then(|flow| Some(Self::of_stored(id.flow, flow, flow.get(id.seq)?)));
         let ending = self.remembered(id.flow).map_or(Ending::Forgotten, |known| Ending::of(id.seq, known));
         let is_final = matches!(ending, Ending::Delivered | Ending::Expired);
         // A copy that comes back changes nothing for a message that is awaited, or has ended for good.
@@ -59,16 +59,16 @@ impl Fates {
     }
 
     /// The same for a message that is not awaited, given its `first` piece.
-    pub fn of_stored(&self, id: FlowId, flow: &Flow, first: &Held) -> Fate {
+    pub fn of_stored(id: FlowId, flow: &Flow, first: &Held) -> Fate {
         Fate::Stored(OwnMessage {
             pieces: first.onward(),
             stamp: first.stamp,
             retried: first.retried,
             has_come_back: first.origin == Origin::Received,
             wants_receipt: first.origin == Origin::AcceptedWithReceipt || id.class == Class::Task,
-            told_overdue: flow.source.overdue.contains(first.seq),
-            told_in_doubt: self.warnings.in_doubt(id).is_some_and(|told| told.contains(first.seq)),
-            is_in_doubt: flow.source.in_doubt.contains(first.seq) || flow.relay.in_doubt().contains(first.seq),
+            told_overdue: flow.source.warned(Warning::Overdue).contains(first.seq),
+            told_in_doubt: flow.source.warned(Warning::InDoubt).contains(first.seq),
+            is_in_doubt: flow.relay.in_doubt().contains(first.seq),
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Outcome, Report};
+use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_vault::{NoRoom, Origin};
 use embermesh_wire::Tally;
@@ -10,8 +10,10 @@ use embermesh_wire::Tally;
 use super::CONCLUDED;
 use super::Reporter;
 use super::fate::{AWAITED_BYTES, Awaited, Ending, Fate, Happening, Told};
+use super::fates::Fates;
 use super::reports::PER_BATCH;
 use crate::flow::{Held, Proof};
+use crate::io::Io;
 
 impl Reporter<'_> {
     /// Reports what an answer to a question settles.
@@ -31,21 +33,24 @@ impl Reporter<'_> {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt()));
             let is_awaited = |seq| self.fates.awaiting(MessageId { flow: id, seq }).is_some();
             let firsts = flow.among(&news).filter(|held| held.is_first && !is_awaited(held.seq));
-            reports.extend(firsts.filter_map(|first| report_on(first.seq, self.fates.of_stored(id, flow, first))));
+            reports.extend(firsts.filter_map(|first| report_on(first.seq, Fates::of_stored(id, flow, first))));
         }
         let is_answered =
             |one: &&Awaited| if one.told == Told::GivenUp { &tally.delivered } else { &arrived }.contains(one.id.seq);
         let lone = self.fates.awaited_in(id).filter(is_answered).cloned();
         let answered: Vec<_> = self.fates.unfold(id, &arrived).chain(lone).collect();
         reports.extend(answered.iter().filter_map(|one| report_on(one.id.seq, Fate::Awaited(one.clone()))));
-        let told_in_doubt = self.fates.warnings.in_doubt(id).cloned().unwrap_or_default();
+        let told_in_doubt = |io: &Io| io.flows.get(&id).map(|flow| flow.source.warned(Warning::InDoubt).clone());
+        let before = told_in_doubt(&self.io);
         // In a tight store each batch makes room for the next, so progress is kept batch by batch.
         let reported: Result<(), NoRoom> = reports.chunks(PER_BATCH).try_for_each(|batch| {
             self.report(batch.to_vec())?;
             batch.iter().for_each(|report| self.retire(report.id, report.outcome == Outcome::InDoubt));
             Ok(())
         });
-        self.fates.warnings.save_in_doubt(id, &told_in_doubt, &mut self.io);
+        if told_in_doubt(&self.io) != before {
+            self.fates.warnings.save(id, Warning::InDoubt, &mut self.io);
+        }
         reported?;
         // These had nothing to report.
         for awaited in answered {
@@ -68,8 +73,7 @@ impl Reporter<'_> {
         let Some(flow) = self.io.flows.get_mut(&id.flow) else { return };
         let pieces = flow.get(id.seq).map(|held| Ranges::from(held.onward())).unwrap_or_default();
         if in_doubt {
-            flow.source.in_doubt.add(&pieces.intersection(flow.held()));
-            self.fates.warnings.add_in_doubt(id.flow, &pieces);
+            flow.source.warn(Warning::InDoubt, &pieces, flow.holdings.kept());
         } else {
             flow.discard(&pieces, Proof::Concluded(CONCLUDED), self.io.vault);
         }
@@ -79,7 +83,8 @@ impl Reporter<'_> {
     /// Their device has signed that it skipped these tasks for good, so their copies are no more use.
     pub fn let_go_of_skipped(&mut self, id: FlowId, given_up: &Ranges) {
         let Some(flow) = self.io.flows.get(&id) else { return };
-        let is_unwarned = |held: &&Held| held.origin != Origin::Received && !flow.source.overdue.contains(held.seq);
+        let is_unwarned =
+            |held: &&Held| held.origin != Origin::Received && !flow.source.warned(Warning::Overdue).contains(held.seq);
         let unwarned = flow.among(given_up).filter(|held| held.is_first).filter(is_unwarned);
         let mut pieces = flow.held().intersection(given_up);
         for first in unwarned.copied().collect::<Vec<_>>() {

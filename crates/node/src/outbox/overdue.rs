@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Outcome, Report};
+use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_vault::{NoRoom, Origin};
 use embermesh_wire::Tally;
@@ -25,13 +25,15 @@ impl Reporter<'_> {
     /// if that guess is too young to act on, or there is no room.
     pub fn raise_overdue(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let Some(flow) = self.io.flows.get(&id) else { return true };
-        let unreported = pieces.without(&flow.source.overdue);
+        let unreported = pieces.without(flow.source.warned(Warning::Overdue));
         if !unreported.is_empty() && !self.io.clock.guess_stands() {
             return false;
         }
         let (warned, finished) = self.for_each_batch(id, &unreported, |core, batch| core.warn_of(id, batch));
         if !warned.is_empty() {
-            self.fates.warnings.note_overdue(id, &warned, &mut self.io);
+            let flow = self.io.flow_mut(id);
+            flow.source.warn(Warning::Overdue, &warned, flow.holdings.kept());
+            self.fates.warnings.save(id, Warning::Overdue, &mut self.io);
         }
         finished.is_ok()
     }
@@ -117,7 +119,7 @@ impl Reporter<'_> {
     /// Raises `overdue` where it is news. A copy that has come back is of a message that was settled long ago, unless a
     /// disk has been lost since. Then nobody here can tell, so its warning is marked.
     fn warn_of(&mut self, id: FlowId, firsts: &[Held]) -> Result<(), NoRoom> {
-        let overdue = self.io.flow_mut(id).source.overdue.clone();
+        let overdue = self.io.flow_mut(id).source.warned(Warning::Overdue).clone();
         let was_lost =
             |held: &Held| id.epoch != self.io.epoch && self.inbox.may_predate_loss(held.stamp, self.io.clock);
         let may_be_open = |held: &&Held| held.origin != Origin::Received || was_lost(held);

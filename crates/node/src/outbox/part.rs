@@ -1,5 +1,6 @@
 //! The source's part of a flow: what its application has been told of the pieces that are still held.
 
+use embermesh_api::Warning;
 use embermesh_bundle::Ranges;
 
 /// The outbox's word for [`Proof::Concluded`](crate::flow::Proof), which no other part can give.
@@ -9,27 +10,34 @@ pub(super) const CONCLUDED: Concluded = Concluded(());
 
 #[derive(Debug, Default)]
 pub struct SourcePart {
-    /// The source has reported these `overdue`.
-    pub(super) overdue: Ranges,
-    /// The source has reported these `in_doubt`, and has not begun to send them again since.
-    pub(super) in_doubt: Ranges,
+    overdue: Ranges,
+    in_doubt: Ranges,
 }
 
 impl SourcePart {
-    pub fn overdue(&self) -> &Ranges {
-        &self.overdue
+    /// The pieces whose messages have had this warning, or are not to have it.
+    pub(super) fn warned(&self, warning: Warning) -> &Ranges {
+        match warning {
+            Warning::Overdue => &self.overdue,
+            Warning::InDoubt => &self.in_doubt,
+        }
     }
 
-    pub fn in_doubt(&self) -> &Ranges {
-        &self.in_doubt
+    /// After a lost disk, only some of a message's `pieces` may have come back and be `kept`.
+    pub(super) fn warn(&mut self, warning: Warning, pieces: &Ranges, kept: &Ranges) {
+        let warned = match warning {
+            Warning::Overdue => &mut self.overdue,
+            Warning::InDoubt => &mut self.in_doubt,
+        };
+        warned.add(&pieces.intersection(kept));
     }
 
-    /// These pieces are to be sent again, so the next notice of a doubt about them is news.
-    pub fn handle_resumed(&mut self, pieces: &Ranges) {
-        self.in_doubt.subtract(pieces);
+    /// All the pieces that it speaks of.
+    pub fn pieces(&self) -> Ranges {
+        self.overdue.union(&self.in_doubt)
     }
 
-    pub fn handle_removed(&mut self, pieces: &Ranges) {
+    pub fn forget(&mut self, pieces: &Ranges) {
         self.overdue.subtract(pieces);
         self.in_doubt.subtract(pieces);
     }

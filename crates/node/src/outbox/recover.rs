@@ -1,5 +1,6 @@
 //! Rebuilding the outbox from its notes.
 
+use embermesh_api::Warning;
 use embermesh_vault::{NoteSlot, note_kinds};
 use embermesh_wire::control::in_log_order;
 
@@ -72,10 +73,10 @@ impl Outbox {
             OutboxNote::Outdated(OutdatedNote(starts)) => self.reports.recover_outdated(starts, slot, io.vault),
             OutboxNote::UnreadSince(UnreadSinceNote(at)) => self.reports.recover_unread_since(at, slot, io.vault),
             OutboxNote::Warned(WarnedNote { flow, pieces }) => {
-                self.fates.warnings.recover_overdue(flow, &pieces, slot, io)
+                self.fates.warnings.recover(flow, Warning::Overdue, &pieces, slot, io)
             }
             OutboxNote::Doubted(DoubtedNote { flow, pieces }) => {
-                self.fates.warnings.recover_in_doubt(flow, &pieces, slot, io)
+                self.fates.warnings.recover(flow, Warning::InDoubt, &pieces, slot, io)
             }
         }
     }

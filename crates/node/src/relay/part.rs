@@ -225,7 +225,6 @@ impl Flow {
     /// These pieces are to be sent again, whatever their destination has said of them.
     pub(super) fn resume(&mut self, pieces: &Ranges) {
         self.relay.in_doubt.subtract(pieces);
-        self.source.handle_resumed(pieces);
     }
 
     /// Makes a source forget the copies that are abroad, and returns the pieces that it must take up again.
@@ -270,7 +269,7 @@ impl Flow {
 
     pub fn sendable(&self) -> Ranges {
         let mut sendable = self.mirrorable();
-        for doubted in [&self.relay.in_doubt, self.source.in_doubt(), self.destination.in_doubt()] {
+        for doubted in [&self.relay.in_doubt, self.destination.in_doubt()] {
             sendable.subtract(doubted);
         }
         sendable
