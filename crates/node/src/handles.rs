@@ -55,7 +55,7 @@ pub trait OutboxHandle: OutboxRoom {
         inbox: &mut dyn InboxHandle,
     ) -> Result<MessageId, Refusal>;
     /// How many messages of the same kind as `control` are on their way to a node, from any start.
-    fn count_on_their_way(&mut self, to: NodeId, control: &Control, io: &mut Io, inbox: &mut dyn InboxHandle) -> usize;
+    fn count_on_their_way(&mut self, to: NodeId, control: &Control, io: &mut Io) -> usize;
     /// The application has named a start of this node that a lost disk took with it.
     fn learn_of_start(&mut self, start: Epoch, is_old_disk: bool, vault: &mut Vault);
 }

@@ -333,6 +333,23 @@ fn an_issuer_that_returns_among_strangers_asks_a_former_neighbour_for_its_time_o
     }
 }
 
+#[test]
+fn a_former_neighbour_is_asked_for_the_time_though_a_cancellation_waits_for_it() {
+    use embermesh_bundle::Role::{Post, Sensor, Truck};
+    let mut mesh = Harness::new(&[Post, Sensor, Truck, Truck]);
+    [3, 4].into_iter().for_each(|truck| mesh.connect(2, truck));
+    mesh.meet(1, 3, 20.0);
+    let old = mesh.task(1, 2, 1800.0);
+    let cancelled = mesh.task(1, 3, 1800.0);
+    mesh.call(1, embermesh_api::Request::Cancel(cancelled));
+    mesh.act(1, [Kill]);
+    mesh.run_for(HOUR_S / 2.0 + 300.0);
+    mesh.act(1, [Start]);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 4, 60.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![Overdue, Expired]));
+}
+
 /// An open bug. The truck and the device see just what they would if both their clocks were an hour ahead.
 #[test]
 #[should_panic(expected = "the live task waits")]

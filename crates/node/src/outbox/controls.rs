@@ -74,4 +74,12 @@ impl Source<'_> {
             }
         }
     }
+
+    /// Asks a former neighbour what its clock shows. What earlier starts have asked may still be here, and must not pile up.
+    pub fn ask_for_the_time(&mut self, witness: NodeId) {
+        if self.outbox.underway.like(&Control::AskTime, witness, &mut self.io).all(|id| id.flow.epoch == self.io.epoch)
+        {
+            _ = self.send_control(witness, &Control::AskTime);
+        }
+    }
 }

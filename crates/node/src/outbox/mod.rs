@@ -31,6 +31,7 @@ mod safekeeping;
 mod source;
 #[cfg(test)]
 mod tests;
+mod underway;
 mod unused;
 mod upload;
 
@@ -66,6 +67,7 @@ pub use reporter::Reporter;
 use reports::Reports;
 use retries::GuessedRetries;
 pub use source::Source;
+use underway::Underway;
 pub use unused::Unused;
 use unused::UnusedBookings;
 use upload::{Gathering, Upload};
@@ -81,6 +83,7 @@ pub struct Outbox {
     fates: Fates,
     reports: Reports,
     inquiries: Inquiries,
+    underway: Underway,
     /// The outcomes that the last message about a floor said were known.
     floor_told: Option<(FlowId, Ranges)>,
     lineage: Lineage,
@@ -109,6 +112,7 @@ impl Outbox {
             fates: Fates::default(),
             reports: Reports::new(me, epoch),
             inquiries: Inquiries::default(),
+            underway: Underway::default(),
             floor_told: None,
             lineage: Lineage::new(epoch),
             devices: Devices::default(),

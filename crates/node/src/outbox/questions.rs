@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Backoff, Class, FlowId, MAX_SEQ, MessageId, NodeId, Ranges, Wire};
-use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
+use embermesh_bundle::{Backoff, FlowId, MAX_SEQ, MessageId, NodeId, Ranges, Wire};
+use embermesh_wire::control::{BRIEF_LIFETIME, Control};
 use embermesh_wire::piece::Span;
 
 use super::Source;
 use super::fate::{Awaited, Told};
 use super::inquiries::Inquiry;
-use crate::flow::{Held, every_epoch_of, flows_to};
+use crate::flow::flows_to;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// Well within the time in which a cancellation is to have a second disk.
@@ -32,10 +32,6 @@ struct QuestionsSent {
     /// The latest question that has yet to arrive.
     latest: Option<MessageId>,
     has_more: bool,
-}
-
-fn lasts(held: &Held, lifetime: Duration) -> bool {
-    u128::from(held.lifetime_ms) == lifetime.as_millis()
 }
 
 impl Source<'_> {
@@ -163,38 +159,18 @@ impl Source<'_> {
     /// Of the questions about a flow that have yet to arrive, from any start: the latest, and all that they ask about.
     fn questions_about(&mut self, id: FlowId) -> (Option<(Duration, MessageId)>, Ranges) {
         let (mut questions, mut covered) = (Vec::new(), Ranges::default());
-        for (question, held) in self.controls_to(id.destination).collect::<Vec<_>>() {
-            let control = self.io.vault.get_piece(held.record).map(|stored| Control::read(stored.piece.body()));
-            if let Some(Ok(Control::Close { flow, spans })) = control
-                && flow == id
-            {
-                questions.push((self.io.clock.least_age(held.stamp), question));
-                spans.iter().for_each(|span| covered.insert(span.pieces()));
+        for (&question, gist) in self.outbox.underway.to(id.destination, &mut self.io) {
+            if let Some((_, pieces)) = gist.asks_about.as_ref().filter(|(flow, _)| *flow == id) {
+                questions.push((self.io.clock.least_age(gist.sent), question));
+                covered.add(pieces);
             }
         }
         (questions.into_iter().min(), covered)
     }
 
-    fn controls_to(&self, destination: NodeId) -> impl Iterator<Item = (MessageId, Held)> {
-        let controls = FlowId { destination, source: self.io.me, class: Class::Control, epoch: self.io.epoch };
-        let flows = self.io.flows.range(every_epoch_of(controls));
-        flows.flat_map(|(&flow, pieces)| pieces.all().map(move |&held| (MessageId { flow, seq: held.seq }, held)))
-    }
-
-    /// How many messages of the same kind as `control` are on their way to `destination`, from any start.
-    pub fn count_on_their_way(&mut self, destination: NodeId, control: &Control) -> usize {
-        let tag = control.to_bytes()[0];
-        let firsts = self.controls_to(destination).filter(|(_, held)| held.is_first && lasts(held, QUESTION_LIFETIME));
-        let records: Vec<_> = firsts.map(|(_, held)| held.record).collect();
-        let is_alike =
-            |&record: &_| self.io.vault.get_piece(record).is_some_and(|one| one.piece.body().starts_with(&[tag]));
-        records.into_iter().filter(is_alike).count()
-    }
-
     /// The questions to `destination` that are on their way, from any start, and those whose answers may be.
-    fn questions_open(&self, destination: NodeId) -> usize {
-        let is_a_question = |(_, held): &(_, Held)| lasts(held, QUESTION_LIFETIME) || lasts(held, BRIEF_LIFETIME);
-        let leaving = self.controls_to(destination).filter(is_a_question).count();
+    fn questions_open(&mut self, destination: NodeId) -> usize {
+        let leaving = self.outbox.underway.to(destination, &mut self.io).filter(|(_, gist)| gist.is_question).count();
         let awaits_its_answer = |one: &&Inquiry| {
             let has_arrived = one.question.is_some_and(|question| !self.io.is_holding(question));
             has_arrived && !one.is_answered && one.repeat_at > self.io.now()

@@ -62,6 +62,7 @@ impl<'a> Source<'a> {
         outbox.forget_old_bookings(io);
         outbox.forget_ended_retries(io);
         outbox.fates.warnings.forget_ended(io);
+        outbox.underway.forget_arrived(io);
         outbox.holdups.forget_holdups(&outbox.fates, io);
     }
 
@@ -154,8 +155,8 @@ impl OutboxHandle for Outbox {
         Source::new(self, io.reborrow(), inbox).send_control(to, control)
     }
 
-    fn count_on_their_way(&mut self, to: NodeId, control: &Control, io: &mut Io, inbox: &mut dyn InboxHandle) -> usize {
-        Source::new(self, io.reborrow(), inbox).count_on_their_way(to, control)
+    fn count_on_their_way(&mut self, to: NodeId, control: &Control, io: &mut Io) -> usize {
+        self.underway.like(control, to, io).count()
     }
 
     fn learn_of_start(&mut self, start: Epoch, is_old_disk: bool, vault: &mut Vault) {

@@ -129,7 +129,7 @@ impl<'a> Clerk<'a> {
     }
 
     pub fn count_on_their_way(&mut self, to: NodeId, control: &Control) -> usize {
-        self.outbox.count_on_their_way(to, control, &mut self.io, self.books)
+        self.outbox.count_on_their_way(to, control, &mut self.io)
     }
 
     /// The owner's position names a start of this node that a lost disk took with it.

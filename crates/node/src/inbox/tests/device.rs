@@ -218,7 +218,7 @@ impl OutboxHandle for ListingOutbox {
         Ok(MessageId { flow, seq: self.sent.len() as Seq })
     }
 
-    fn count_on_their_way(&mut self, _: NodeId, _: &Control, _: &mut Io, _: &mut dyn InboxHandle) -> usize {
+    fn count_on_their_way(&mut self, _: NodeId, _: &Control, _: &mut Io) -> usize {
         0
     }
 

@@ -144,6 +144,11 @@ impl Alone {
         holdings.lift_embargo(&holdings.held().clone());
     }
 
+    /// From now on, a copy of the message may have left.
+    pub fn lose_track_of(&mut self, id: MessageId) {
+        self.common.flow_mut(id.flow).relay = Default::default();
+    }
+
     pub fn wait(&mut self, span: Duration) {
         for _ in 0..span.as_secs() {
             self.common.clock.tick(clocks(self.common.now() + Duration::from_secs(1)));

@@ -13,7 +13,7 @@ use embermesh_wire::control::Control;
 
 use super::Ending;
 use super::reports::UnreadSinceNote;
-use alone::{Alone, LIFETIME, pieces_of};
+use alone::{Alone, LIFETIME, TRUCK, pieces_of};
 
 const MOMENT: Duration = Duration::from_secs(3);
 
@@ -132,4 +132,16 @@ fn a_copy_that_comes_back_does_not_reopen_a_delivered_task() {
     outbox.source().reporter().expire_own(task.flow, &pieces_of(task)).unwrap();
     assert_eq!(repeat_and_trace(&mut outbox, task), delivered);
     assert_eq!(outbox.reports(), [(task, Outcome::Delivered)]);
+}
+
+#[test]
+fn other_control_messages_do_not_use_up_the_allowance_of_questions() {
+    let (mut outbox, task) = with_one(Class::Task);
+    outbox.lose_track_of(task);
+    (0..40).for_each(|_| _ = outbox.source().send_control(TRUCK, &Control::Time(Vec::new())).unwrap());
+    outbox.wait(LIFETIME + MOMENT);
+    outbox.source().reporter().expire_own(task.flow, &pieces_of(task)).unwrap();
+    outbox.wait(LIFETIME);
+    assert_eq!(outbox.reports(), [(task, Outcome::Overdue)]);
+    assert_eq!(outbox.controls().iter().filter(|control| matches!(control, Control::Close { .. })).count(), 1);
 }
