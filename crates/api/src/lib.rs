@@ -2,6 +2,7 @@
 
 mod booking;
 mod health;
+mod ports;
 pub mod position;
 pub mod status;
 mod timer;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 pub use embermesh_bundle::MAX_MESSAGE_BYTES;
 use embermesh_bundle::{
-    BadName, Class, Epoch, FlowId, MessageId, NodeId, Ranges, Role, pieces_in, wire_enum, wire_struct,
+    BadName, Class, Epoch, FlowId, MessageId, NodeId, Port, Ranges, Role, pieces_in, wire_enum, wire_struct,
 };
 pub use embermesh_routing::Visit;
 use embermesh_store::Full;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
 pub use health::{Gauges, Health, are_sound};
+pub use ports::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortRequest, PortSubmission};
 pub use position::{Position, Vantage};
 use status::{Status, Trace};
 pub use timer::{Elapsed, Timer};
@@ -132,13 +134,18 @@ pub enum Request {
     Posts,
     /// Replies `Status`.
     Status,
+    /// From a built-in service. No application can make it.
+    Port(Port, PortRequest),
 }
 
 impl Request {
     /// Whether its reply may wait for something to read. If its caller leaves, tell the node with [`Self::HangUp`].
     pub fn is_read(&self) -> bool {
         let of_the_inbox = matches!(self, Self::ReadInbox(_) | Self::ReadInboxAs(..) | Self::WatchInbox(_));
-        of_the_inbox || matches!(self, Self::ReadReports(_) | Self::ReadReportsAs(..) | Self::WatchReports(_))
+        let of_a_port = matches!(self, Self::Port(_, PortRequest::Receive { .. }));
+        of_the_inbox
+            || of_a_port
+            || matches!(self, Self::ReadReports(_) | Self::ReadReportsAs(..) | Self::WatchReports(_))
     }
 }
 
@@ -169,6 +176,8 @@ pub enum Reply {
     Status(Box<Status>),
     Done,
     Refused(Refusal),
+    PortMessages(Vec<PortMessage>),
+    PortBacklog(BTreeMap<NodeId, u64>),
 }
 
 #[derive(Clone, Debug)]
@@ -386,6 +395,10 @@ pub enum Refusal {
     UploadInterrupted,
     #[error("the decree is not signed by this fleet's authority")]
     ForeignDecree,
+    #[error("a port carries only alerts and files, each to a node that is named by its number")]
+    NotForPorts,
+    #[error("unacknowledged messages fill this port's share of the store, or that destination's part of it")]
+    PortFull,
 }
 
 impl Refusal {
@@ -404,6 +417,7 @@ impl Refusal {
                 | Self::FindingPost
                 | Self::NotKnownServed
                 | Self::UploadInterrupted
+                | Self::PortFull
         )
     }
 }

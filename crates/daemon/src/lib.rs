@@ -15,6 +15,7 @@ pub mod fleet;
 mod handle;
 pub mod http;
 mod memory;
+mod port;
 mod radio;
 pub mod settings;
 
@@ -22,4 +23,5 @@ pub use clock::Clock;
 pub use daemon::Daemon;
 pub use fault::Fault;
 pub use handle::{Handle, Observer, Unavailable};
+pub use port::{PortError, PortHandle};
 pub use radio::addresses_by_interface;

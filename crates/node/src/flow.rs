@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::{Deref, RangeInclusive};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Port, Ranges};
 use embermesh_vault::{Ticket, Vault};
 
 use crate::inbox::part::DestinationPart;
@@ -21,6 +21,11 @@ pub use embermesh_vault::Held;
 pub use holdings::{Holdings, Proof};
 
 pub type Flows = BTreeMap<FlowId, Box<Flow>>;
+
+/// See [`Flow::port`].
+pub fn port_of(flows: &Flows, id: FlowId) -> Option<Port> {
+    flows.get(&id)?.port()
+}
 
 /// The ids of all flows to `destination`.
 pub fn flows_to(destination: NodeId) -> RangeInclusive<FlowId> {
@@ -60,6 +65,11 @@ impl Flow {
     pub fn recovered(pieces: Vec<Held>, now: Instant) -> Self {
         let holdings = Holdings::recovered(pieces);
         Self { relay: RelayPart::recovered(&holdings), holdings, sweep_at: Some(now), ..Self::default() }
+    }
+
+    /// The service that the pieces here are for. A source never mixes ports in a flow, nor a port with the application.
+    pub fn port(&self) -> Option<Port> {
+        self.all().next()?.port
     }
 
     /// Deletes pieces, but remembers what neighbours have to do with them.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embermesh_api::status::Counters;
 use embermesh_api::{Reply, RequestId};
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Role};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Role};
 use embermesh_clock::Clock;
 use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
@@ -15,7 +15,7 @@ use embermesh_vault::{Ticket, Vault};
 use embermesh_wire::{Answer, Pending, Record, Tally};
 
 use crate::config::Tuning;
-use crate::flow::{Flow, Flows, Proof};
+use crate::flow::{Flow, Flows, Proof, port_of};
 use crate::neighbour::Neighbour;
 
 /// How soon to try again what a full store prevented.
@@ -142,6 +142,11 @@ impl Io<'_> {
 
     pub fn now(&self) -> Instant {
         self.clock.now()
+    }
+
+    /// Whether the flow is one of this node's application, which is told how its messages end.
+    pub fn is_reported(&self, id: FlowId) -> bool {
+        id.source == self.me && id.class != Class::Control && port_of(self.flows, id).is_none()
     }
 
     /// Whether a message of this node's has still to reach its destination.

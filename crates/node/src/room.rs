@@ -59,6 +59,10 @@ const MOST_FOR_NOTICES_BYTES: u64 = 4 << 20;
 const LODGED_SHARE: u64 = 25;
 /// A node refuses messages from here, before its reports outgrow their share of a like neighbour.
 const LODGED_REFUSING_FROM: u64 = 20;
+/// What the messages on one port may take at their source or their destination, and at a relay for each destination.
+const PORT_SHARE: u64 = 10;
+/// In a large store, a share full of tiny messages would take the memory that the application's need.
+const MOST_FOR_A_PORT_BYTES: u64 = 4 << 20;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
 /// In a small store that share is only a piece or two for each round trip. So this many more of a flow's pieces may
@@ -112,6 +116,9 @@ impl<'a> Room<'a> {
 
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
     pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Placement, Full> {
+        if self.is_beyond_port_share(id, first) {
+            return Err(Full::Cap);
+        }
         match self.admit_to_store(id, purpose, first, bytes) {
             Ok(()) => Ok(Placement::Store),
             Err(_) if purpose == Purpose::Forward && self.may_pass_through(id, first, bytes) => {
@@ -253,6 +260,21 @@ impl<'a> Room<'a> {
     pub fn room_for_unread_spares(&self) -> u64 {
         let level = if self.role.is_carrier() { UNREAD_ON_A_CARRIER } else { COPIES };
         (self.share(level) + self.retained_bytes()).saturating_sub(self.vault.store().used_bytes())
+    }
+
+    /// Whether a port that holds so much must take no further message. The last that it took may have gone beyond.
+    pub fn fills_port_share(&self, bytes: u64) -> bool {
+        bytes >= self.share(PORT_SHARE).min(MOST_FOR_A_PORT_BYTES)
+    }
+
+    /// Whether piece `first` begins another message on a port for whose destination this node owes enough. The front
+    /// message of each flow always passes, since its destination may be waiting for the rest of it.
+    fn is_beyond_port_share(&self, id: FlowId, first: u64) -> bool {
+        let Some(flow) = self.flows.get(&id).filter(|flow| flow.port().is_some()) else { return false };
+        let on_port = self.flows.range(flows_to(id.destination)).filter(|(_, other)| other.port() == flow.port());
+        flow.whole_messages(&flow.owed()).next().is_some_and(|front| front.onward().end <= first)
+            && !is_mid_message(flow, first)
+            && self.fills_port_share(on_port.map(|(_, other)| other.bytes_of(&other.owed())).sum())
     }
 
     pub fn room_for_notices(&self) -> u64 {

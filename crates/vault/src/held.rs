@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, Seq};
+use embermesh_bundle::{Class, Port, Seq};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_store::RecordId;
 use embermesh_wire::piece::Retried;
@@ -26,6 +26,7 @@ pub struct Held {
     pub origin: Origin,
     pub depth: u8,
     pub mirrors: u8,
+    pub port: Option<Port>,
 }
 
 impl Held {
@@ -45,6 +46,7 @@ impl Held {
             origin: stored.origin,
             depth: piece.travel.depth,
             mirrors: piece.travel.mirrors,
+            port: piece.head.port(),
         }
     }
 

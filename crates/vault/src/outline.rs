@@ -33,7 +33,7 @@ impl Outline {
     /// Reports hang on a message's first piece, and the last shows that it was accepted. Only a task needs the rest.
     pub fn of(flow: FlowId, held: Held) -> Option<Self> {
         let Held { seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin, .. } = held;
-        let is_own = origin != Origin::Received && flow.class != Class::Control;
+        let is_own = origin != Origin::Received && flow.class != Class::Control && held.port.is_none();
         let is_needed = is_own && (is_first || to_end == 1 || flow.class == Class::Task);
         is_needed.then_some(Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin })
     }
@@ -41,7 +41,7 @@ impl Outline {
     /// The entry of a piece that is lost. Its `record` is the outline's, which reads as a damaged piece.
     pub fn stand_in(self, record: RecordId) -> Held {
         let Self { seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin, .. } = self;
-        let (date_s, depth, mirrors) = (0, NO_SHARE, 0);
-        Held { seq, stamp, record, lifetime_ms, date_s, to_end, bytes, is_first, retried, origin, depth, mirrors }
+        let (date_s, depth, mirrors, port) = (0, NO_SHARE, 0, None);
+        Held { seq, stamp, record, lifetime_ms, date_s, to_end, bytes, is_first, retried, origin, depth, mirrors, port }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use embermesh_bundle::{
-    Epoch, FlowId, MAX_MESSAGE_BYTES, MAX_SEQ, Malformed, MessageId, PIECE_BYTES, Reader, Seq, Wire, pieces_in,
+    Epoch, FlowId, MAX_MESSAGE_BYTES, MAX_SEQ, Malformed, MessageId, PIECE_BYTES, Port, Reader, Seq, Wire, pieces_in,
     wire_struct,
 };
 use embermesh_trust::Certificate;
@@ -16,6 +16,8 @@ const DATED_BIT: u8 = 6;
 const EXTENDED_BIT: u8 = 7;
 /// The extension in which releases up to 0.4.0 pass a head's date on.
 const DATE_KIND: u16 = 8;
+/// The extension that names a port. It is odd, so that a release without ports does not give the message to its application.
+const PORT_KIND: u16 = 5;
 const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
@@ -96,6 +98,16 @@ pub struct Extension {
     pub value: Vec<u8>,
 }
 wire_struct!(Extension { kind, value });
+
+impl Extension {
+    pub fn naming(port: Port) -> Self {
+        Self { kind: PORT_KIND, value: vec![port.number()] }
+    }
+
+    fn port(&self) -> Option<Port> {
+        if let (PORT_KIND, &[number]) = (self.kind, &self.value[..]) { Port::new(number) } else { None }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SealKind {
@@ -183,9 +195,14 @@ impl Wire for Head {
 }
 
 impl Head {
-    /// Whether this release may deliver the message. It knows no odd kind of extension.
+    /// Whether this release may deliver the message. The only odd extension that it knows is a port.
     pub fn is_understood(&self) -> bool {
-        self.extensions.iter().all(|one| one.kind % 2 == 0)
+        self.extensions.iter().all(|one| one.kind % 2 == 0 || one.port().is_some())
+    }
+
+    /// The service that the message is for, unless it is for the application.
+    pub fn port(&self) -> Option<Port> {
+        self.extensions.iter().find_map(Extension::port)
     }
 
     /// The Unix time at which its source accepted it, or zero if that is not sealed.

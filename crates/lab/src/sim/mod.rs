@@ -12,6 +12,7 @@ mod inspector;
 mod island;
 mod lockstep;
 mod mesh;
+mod ports;
 mod spending;
 mod timers;
 mod whereabouts;

@@ -19,6 +19,7 @@ mod many_starts;
 mod needless_doubt;
 mod old_sources;
 mod overdue;
+mod ports;
 mod questions;
 mod readers;
 mod records;

@@ -56,7 +56,7 @@ impl Core {
                 tasks_behind_a_gap += flow.whole_messages(&waiting).filter(is_behind).count() as u64;
                 continue;
             }
-            if id.source == self.common.me && id.class != Class::Control {
+            if id.source == self.common.me && id.class != Class::Control && flow.port().is_none() {
                 on_one_disk += messages_in(flow, &flow.on_one_disk());
             }
             if !pieces.is_empty() && flow.relay.seals_refused_at().is_some_and(|at| now - at < REFUSAL_STANDS_FOR) {

@@ -1,7 +1,7 @@
 //! Hands each of the application's requests to the part that answers it.
 
-use embermesh_api::{Reader, Refusal, Reply, Request, RequestId, Visit};
-use embermesh_bundle::NodeId;
+use embermesh_api::{PortRequest, Reader, Refusal, Reply, Request, RequestId, Visit};
+use embermesh_bundle::{NodeId, Port};
 use embermesh_wire::control::Control;
 
 use super::Core;
@@ -107,11 +107,30 @@ impl Core {
             Request::ListRevoked => at_once(Reply::Revoked(self.common.keyring.revocations())),
             Request::ListAnnounced => at_once(Reply::Announced(self.common.keyring.announced_nodes())),
             Request::Posts => self.source().posts().map(|posts| Some(Reply::Posts(posts))),
+            Request::Port(port, request) => self.handle_port_request(id, port, request),
             Request::Status => at_once(Reply::Status(Box::new(self.status()))),
         };
         if let Some(reply) = answer.unwrap_or_else(|refusal: Refusal| Some(Reply::Refused(refusal))) {
             self.common.replies.push_back((id, reply));
         }
+    }
+
+    fn handle_port_request(
+        &mut self,
+        id: RequestId,
+        port: Port,
+        request: PortRequest,
+    ) -> Result<Option<Reply>, Refusal> {
+        match request {
+            PortRequest::Send(message) => self.source().send_on_port(port, &message)?,
+            PortRequest::Acknowledge(messages) => self.destination().acknowledge_on_port(port, &messages)?,
+            PortRequest::Backlog => return Ok(Some(Reply::PortBacklog(self.source().backlog_on_port(port)))),
+            PortRequest::Receive { max_messages, waits } => {
+                self.destination().receive_on_port(port, id, max_messages, waits);
+                return Ok(None);
+            }
+        }
+        Ok(self.common.io().reply_when_synced(id, Reply::Done))
     }
 
     fn publish_plan(&mut self, carrier: NodeId, visits: Vec<Visit>) -> Result<(), Refusal> {

@@ -21,7 +21,7 @@ impl Core {
     pub fn sweep(&mut self, id: FlowId) {
         let now = self.common.now();
         let Some(flow) = self.common.flows.get(&id) else { return };
-        let is_own = id.source == self.common.me && id.class != Class::Control;
+        let is_own = id.source == self.common.me && id.class != Class::Control && flow.port().is_none();
         let promised = self.parts.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&ledger.tally.in_doubt));
         let (mut over, mut maybe_over, mut next_ms) = (Ranges::default(), Ranges::default(), None);
         let (mut ended, mut unproven_ms) = (0, 0);

@@ -132,7 +132,7 @@ impl Warden<'_> {
 
     fn is_for_quarantine(&mut self, flow: FlowId, piece: &Piece) -> bool {
         flow.destination == self.common.me
-            && may_be_quarantined(flow.class)
+            && may_be_quarantined(flow.class, piece.head.port())
             && piece.head.len <= largest_of(flow.class)
             && piece.head.is_understood()
             && self.common.keyring.was_genuine_until_revoked(&flow, piece)

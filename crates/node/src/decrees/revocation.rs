@@ -7,6 +7,7 @@
 use embermesh_bundle::{FlowId, NodeId, Seq};
 
 use super::Registrar;
+use crate::flow::port_of;
 use crate::relay::seals::{mark_outdated_seals, may_be_quarantined, relays_revocable_seals, return_outdated};
 
 impl Registrar<'_> {
@@ -52,7 +53,7 @@ impl Registrar<'_> {
     }
 
     fn review_seals(&mut self, id: FlowId) {
-        if id.destination == self.common.me || !may_be_quarantined(id.class) {
+        if id.destination == self.common.me || !may_be_quarantined(id.class, port_of(&self.common.flows, id)) {
             let dropped = self.warden().drop_revoked_pieces(id, &(0..Seq::MAX).into());
             self.relay.forget_seen(id, &dropped);
         }

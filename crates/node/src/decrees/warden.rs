@@ -4,7 +4,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use super::Quarantine;
 use crate::common::Common;
-use crate::flow::Proof;
+use crate::flow::{Proof, port_of};
 use crate::inbox::{Destination, Inbox};
 use crate::outbox::{Outbox, Source};
 use crate::relay::seals::{may_be_quarantined, revoked_among};
@@ -54,7 +54,8 @@ impl<'a> Warden<'a> {
             return Ranges::default();
         }
         tracing::warn!(?id, count = pieces.count(), "dropping pieces that were sealed with a revoked key");
-        let is_for_quarantine = id.destination == self.common.me && may_be_quarantined(id.class);
+        let is_for_quarantine =
+            id.destination == self.common.me && may_be_quarantined(id.class, port_of(&self.common.flows, id));
         let taken_over = if is_for_quarantine { self.quarantine_stored(id, &pieces) } else { Ranges::default() };
         if id.source == self.common.me && id.class == Class::Task {
             // This node's own tasks may already name these as their predecessors.

@@ -48,17 +48,25 @@ impl Destination<'_> {
             self.clerk.io.counters.rejected += 1;
             return Err(Reason::StoreFull);
         }
-        if id.class != Class::Control && age.guessed && age.most >= piece.head.lifetime_ms.into() {
+        let (port, here) = (piece.head.port(), self.clerk.io.flows.get(&id).and_then(|flow| flow.all().next()));
+        if here.is_some_and(|held| held.port != port) {
+            return Err(Reason::Invalid);
+        }
+        if id.class != Class::Control && port.is_none() && age.guessed && age.most >= piece.head.lifetime_ms.into() {
             // By its guessed age it is too old to deliver. Refusing it as invalid has it sent again from its source,
             // whose clock may be confirmed by then.
             return Err(Reason::Invalid);
         }
-        if !(self.clerk.make_room_for_ledger(id) && self.clerk.may_doubt_forgotten(id, piece, age)) {
+        if !(self.clerk.make_room_for_ledger(id) && (port.is_some() || self.clerk.may_doubt_forgotten(id, piece, age)))
+        {
             return Err(Reason::StoreFull);
         }
         self.raise_floor(id, piece.head.floor);
         if !self.clerk.may_record(id, piece.seq) {
             return Err(Reason::StoreFull);
+        }
+        if let Some(port) = port {
+            return self.check_arrival_on_port(id, port, piece);
         }
         if !self.clerk.books.arrivals.is_arriving(id, piece.seq)
             && !self.clerk.io.vault.escape_buffer.pieces_of(id).contains(piece.seq)
@@ -95,6 +103,9 @@ impl Destination<'_> {
 
     /// Gives entries to the messages of a flow that are ready for them, and returns when to try again.
     pub fn admit_messages(&mut self, id: FlowId) -> Option<Instant> {
+        if self.review_port(id) {
+            return None;
+        }
         let review_at = self.review_arrivals(id);
         self.review_escape_buffer(id);
         let retry_at = match id.class {

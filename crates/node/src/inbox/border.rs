@@ -11,6 +11,7 @@ use embermesh_wire::{SharedNotice, Tally};
 
 use super::Inbox;
 use super::books::ledger::Announcement;
+use super::books::ports::Ports;
 use super::clerk::Clerk;
 use super::desk::Desk;
 use super::desk::bodies::About;
@@ -26,14 +27,15 @@ pub struct Destination<'a> {
     pub(super) clerk: Clerk<'a>,
     pub(super) turns: &'a mut Turns,
     pub(super) desk: &'a mut Desk,
+    pub(super) ports: &'a mut Ports,
     pub(super) strays: &'a mut Strays,
     pub(super) unannounced: &'a mut Unannounced,
 }
 
 impl<'a> Destination<'a> {
     pub fn new(inbox: &'a mut Inbox, io: Io<'a>, outbox: &'a mut dyn OutboxHandle) -> Self {
-        let Inbox { books, turns, desk, strays, unannounced } = inbox;
-        Self { clerk: Clerk::new(books, io, outbox), turns, desk, strays, unannounced }
+        let Inbox { books, turns, desk, ports, strays, unannounced } = inbox;
+        Self { clerk: Clerk::new(books, io, outbox), turns, desk, ports, strays, unannounced }
     }
 
     pub fn handle_timeout(&mut self) {

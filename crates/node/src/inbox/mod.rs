@@ -23,6 +23,7 @@ mod deferred;
 mod desk;
 mod evidence;
 pub mod part;
+mod ports;
 mod recollection;
 mod recover;
 mod reserve;
@@ -47,6 +48,7 @@ use crate::log::Log;
 use crate::room::Room;
 use books::Books;
 use books::ledgers::Ledgers;
+use books::ports::Ports;
 use books::stalled::Stalled;
 use desk::Desk;
 use stranded::Strays;
@@ -69,14 +71,15 @@ pub struct Inbox {
     books: Books,
     turns: Turns,
     desk: Desk,
+    ports: Ports,
     strays: Strays,
     pub unannounced: Unannounced,
 }
 
 impl Inbox {
     pub fn new(me: NodeId, epoch: Epoch) -> Self {
-        let (turns, desk, strays, unannounced) = Default::default();
-        Self { books: Books::new(me, epoch), turns, desk, strays, unannounced }
+        let (turns, desk, ports, strays, unannounced) = Default::default();
+        Self { books: Books::new(me, epoch), turns, desk, ports, strays, unannounced }
     }
 
     pub fn room(&self) -> &dyn InboxRoom {
@@ -118,7 +121,7 @@ impl Inbox {
 
     /// Returns whether `request` was waiting here.
     pub fn handle_hang_up(&mut self, request: RequestId) -> bool {
-        self.books.log.hang_up(request)
+        self.books.log.hang_up(request) || self.ports.hang_up(request)
     }
 
     pub fn save_enrolment(&mut self, permit: &Permit, vault: &mut Vault) {

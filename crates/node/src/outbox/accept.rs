@@ -27,6 +27,10 @@ pub(super) fn stored_bytes(len: u64, extra_bytes: u64) -> u64 {
     len + pieces_in(len) * (PIECE_OVERHEAD + extra_bytes)
 }
 
+pub(super) fn check_lifetime(lifetime: Duration) -> Result<(), Refusal> {
+    (Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime).then_some(()).ok_or(Refusal::BadLifetime)
+}
+
 /// A message that has its numbers, and whose pieces are being written.
 #[derive(Debug)]
 pub struct Draft {
@@ -37,7 +41,7 @@ pub struct Draft {
     place: IdSource,
     origin: Origin,
     pub(super) stamp: Stamp,
-    /// Room for its key. A control message has none.
+    /// Room for its key. Only the application's messages have one.
     pub(super) key_permit: Option<Permit>,
 }
 
@@ -189,9 +193,7 @@ impl Source<'_> {
             IdSource::Booked(id) | IdSource::Retried(Booking { id, .. }, _) => id.flow.destination,
         };
         self.check_address(to, class, len)?;
-        if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
-            return Err(Refusal::BadLifetime);
-        }
+        check_lifetime(lifetime)?;
         self.outbox.alert_limit.check(to, class, &self.io)?;
         if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.io.vault) {
             return Err(Refusal::TooManyKeys);
@@ -221,10 +223,10 @@ impl Source<'_> {
         len: u64,
     ) -> Result<Draft, Refusal> {
         let flow = FlowId { destination: to, source: self.io.me, class, epoch: self.io.epoch };
-        let (id @ MessageId { flow, seq }, booking, retry) = match place {
-            IdSource::Next => (MessageId { flow, seq: self.outbox.numbers.next_seq(flow) }, None, None),
-            IdSource::Booked(id) => (id, None, None),
-            IdSource::Retried(booking, retry) => (booking.id, Some(booking), Some(retry)),
+        let (id @ MessageId { flow, .. }, booking) = match place {
+            IdSource::Next => (MessageId { flow, seq: self.outbox.numbers.next_seq(flow) }, None),
+            IdSource::Booked(id) => (id, None),
+            IdSource::Retried(booking, _) => (booking.id, Some(booking)),
         };
         let order =
             (class == Class::Task).then(|| self.outbox.order_for(id, booking, &mut self.io)).transpose()?.map(Box::new);
@@ -236,6 +238,15 @@ impl Source<'_> {
         }
         let ask = || self.io.vault.permit_to_note(self.outbox.keys.note_bytes());
         let key_permit = (class != Class::Control).then(ask).transpose()?;
+        let mut draft = self.number(id, place, lifetime, len);
+        (draft.head.order, draft.key_permit) = (order, key_permit);
+        Ok(draft)
+    }
+
+    /// Takes the numbers of a message that has been admitted, and makes its head.
+    pub(super) fn number(&mut self, id: MessageId, place: IdSource, lifetime: Duration, len: u64) -> Draft {
+        let MessageId { flow: flow @ FlowId { class, .. }, seq } = id;
+        let retry = if let IdSource::Retried(_, retry) = place { Some(retry) } else { None };
         // Only the start that numbered a flow knows which of its ids may still be used.
         let (floor, now) = (if retry.is_some() { 0 } else { self.outbox.floor(flow, self.io.flows) }, self.io.now());
         if retry.is_none() {
@@ -243,9 +254,9 @@ impl Source<'_> {
         }
         let (lifetime_ms, first) = (lifetime.as_millis() as u32, (pieces_in(len) > 1).then_some(seq));
         let accepted_s = self.io.clock.plausible_date_s().filter(|_| ![Class::Task, Class::Control].contains(&class));
-        Ok(Draft {
+        Draft {
             id,
-            key_permit,
+            key_permit: None,
             mirrors: mirrors_for(class),
             head: Head {
                 extensions: Vec::new(),
@@ -253,7 +264,7 @@ impl Source<'_> {
                 floor,
                 len,
                 first,
-                order,
+                order: None,
                 mark: None,
                 retry,
                 accepted_s,
@@ -263,7 +274,14 @@ impl Source<'_> {
             place,
             origin: Origin::Accepted,
             stamp: self.io.clock.stamp(Age::default()),
-        })
+        }
+    }
+
+    /// Sends a message of which the application knows nothing.
+    pub fn send_unreported(&mut self, mut draft: Draft, body: &[u8]) -> Result<MessageId, Refusal> {
+        self.write_whole(&mut draft, body)?;
+        self.io.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
+        Ok(draft.id)
     }
 
     pub fn write_whole(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {

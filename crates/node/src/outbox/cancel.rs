@@ -16,7 +16,7 @@ use crate::flow::{Held, Proof};
 
 impl Source<'_> {
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
-        if id.flow.source != self.io.me || id.flow.class == Class::Control {
+        if !self.io.is_reported(id.flow) {
             return Err(Refusal::UnknownMessage);
         }
         // Whatever a device says holds up its tasks can be cancelled, whether this node knows it as open, over or not at all.
@@ -59,7 +59,7 @@ impl Source<'_> {
     /// Nor does it settle a doubt, which the exact age in a question may clear.
     pub fn conclude_from_notice(&mut self, id: FlowId, tally: &Tally) -> Result<(), NoRoom> {
         let ended = tally.expired.without(&tally.known_to_source());
-        if id.class == Class::Control || (ended.is_empty() && tally.in_doubt.is_empty()) {
+        if !self.io.is_reported(id) || (ended.is_empty() && tally.in_doubt.is_empty()) {
             return self.reporter().conclude(id, tally);
         }
         let is_alive = |clock: &Clock, stamp, lifetime_ms: u32| clock.age(stamp).least < lifetime_ms.into();

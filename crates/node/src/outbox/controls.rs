@@ -8,7 +8,6 @@ use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME, Traili
 use embermesh_wire::piece::SealKind;
 
 use super::{Draft, Source};
-use crate::io::Effect;
 use crate::relay::mirrors_for;
 use embermesh_wire::control::Query;
 
@@ -45,9 +44,7 @@ impl Source<'_> {
             // Relays act on it too, so it must have a seal that they can check.
             draft.head.seal = SealKind::Signature(self.io.keyring.introduction());
         }
-        self.write_whole(&mut draft, &body)?;
-        self.io.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
-        Ok(draft.id)
+        self.send_unreported(draft, &body)
     }
 
     /// Answers a device's question about its tasks. Returns false if it has to wait.

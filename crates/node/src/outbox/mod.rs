@@ -20,6 +20,7 @@ mod numbers;
 mod outcomes;
 mod overdue;
 pub mod part;
+mod ports;
 mod posts;
 mod predecessors;
 mod questions;

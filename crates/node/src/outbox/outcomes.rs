@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::{Outcome, Report, Warning};
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_bundle::{FlowId, MessageId, Ranges};
 use embermesh_vault::{NoRoom, Origin};
 use embermesh_wire::Tally;
 
@@ -18,7 +18,7 @@ use crate::io::Io;
 impl Reporter<'_> {
     /// Reports what an answer to a question settles.
     pub fn conclude(&mut self, id: FlowId, tally: &Tally) -> Result<(), NoRoom> {
-        if id.class == Class::Control {
+        if !self.io.is_reported(id) {
             return Ok(());
         }
         let report_on = |seq, fate: Fate| {

@@ -318,7 +318,7 @@ impl Reports {
     fn note_outdated(&mut self, last_read: Option<Epoch>, fates: &Fates, lineage: &mut Lineage, io: &mut Io) {
         let copied_in = last_read.filter(|_| self.log.last_served_in() == last_read);
         let since = copied_in.map_or(Vec::new(), |start| lineage.since(start).to_vec());
-        let own = io.flows.iter().filter(|(id, _)| id.source == io.me);
+        let own = io.flows.iter().filter(|&(&id, _)| io.is_reported(id));
         let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));
         let later = self.unread_since.as_ref().filter(|_| copied_in.is_some());
         let is_later = |id: &MessageId| later.is_some_and(|&(at, _)| fates.of(*id, io.flows).stored_at() >= Some(at));

@@ -231,7 +231,12 @@ impl View<'_> {
     fn queue_percent(&self, Queue { destination, class, is_fresh }: Queue) -> u64 {
         let route = self.router.route(destination);
         let Some(next) = self.onward(destination) else { return 0 };
-        let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
+        // A service that takes nothing must not have the application's messages held.
+        let is_stuck = |flow: &Flow| {
+            flow.port().is_some()
+                && flow.relay.exchanges.iter().any(|one| one.peer == next.node && !one.refusals.no_room().is_empty())
+        };
+        let flows = self.flows.range(flows_to(destination)).filter(|(id, flow)| id.class == class && !is_stuck(flow));
         let movable = |flow: &Flow| {
             flow.active().without(&if route.is_some() {
                 flow.blocked(self.now())

@@ -1,24 +1,24 @@
 //! A relay carries pieces whose seals may be of revoked keys, and takes better copies in their place when it can.
 
-use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_bundle::{Class, FlowId, Port, Ranges};
 use embermesh_keyring::Standing;
 use embermesh_vault::Origin;
 use embermesh_wire::piece::Head;
 use embermesh_wire::{MOST_RANGES, Record};
 
 use crate::common::Common;
-use crate::flow::Held;
+use crate::flow::{Held, port_of};
 use crate::neighbour::lane_of;
 
 /// Whether a message of this class is worth keeping when nobody can vouch for it. A task must never run then.
-pub fn may_be_quarantined(class: Class) -> bool {
-    matches!(class, Class::Reading | Class::Alert | Class::Bulk)
+pub fn may_be_quarantined(class: Class, port: Option<Port>) -> bool {
+    port.is_none() && matches!(class, Class::Reading | Class::Alert | Class::Bulk)
 }
 
 /// Whether the flow passes through this node with seals that may be revoked, and that it carries all the same.
 pub fn relays_revocable_seals(common: &Common, id: FlowId) -> bool {
     let has_tags = id.class != Class::Task && common.keyring.is_post(id.destination);
-    (has_tags || may_be_quarantined(id.class))
+    (has_tags || may_be_quarantined(id.class, port_of(&common.flows, id)))
         && ![id.source, id.destination].contains(&common.me)
         && common.keyring.may_have_outdated_seals(&id)
 }

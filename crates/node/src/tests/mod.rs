@@ -11,6 +11,7 @@ mod formats;
 mod keys;
 mod later_releases;
 pub(crate) mod mesh;
+mod ports;
 mod proofs;
 mod quarantine;
 mod revocation_list;

@@ -6,6 +6,7 @@ pub mod entry;
 pub mod issuers;
 pub mod ledger;
 pub mod ledgers;
+pub mod ports;
 pub mod record;
 pub mod served;
 pub mod stalled;

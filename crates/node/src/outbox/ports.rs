@@ -1,0 +1,84 @@
+//! Sending for a built-in service.
+//!
+//! Each port has flows of its own, so a message that is stuck there holds up nothing of the application's. Such a message
+//! has no fate: it is kept until a notice or the end of its lifetime, and neither is reported.
+
+use std::collections::BTreeMap;
+
+use embermesh_api::{BEST_POST, MAX_PORT_MESSAGE_BYTES, PortSubmission, Refusal};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Port, Wire};
+use embermesh_wire::piece::Extension;
+
+use super::accept::{Draft, check_lifetime, stored_bytes};
+use super::identity::IdSource;
+use super::source::Source;
+use crate::flow::{Flow, Flows};
+
+/// A destination that is gone, or takes nothing, may have one part in so many of a port's share.
+const DESTINATIONS_PER_SHARE: u64 = 4;
+
+impl Source<'_> {
+    pub fn send_on_port(&mut self, port: Port, message: &PortSubmission) -> Result<(), Refusal> {
+        let draft = self.draft_on_port(port, message)?;
+        self.send_unreported(draft, &message.body).map(drop)
+    }
+
+    pub fn draft_on_port(&mut self, port: Port, message: &PortSubmission) -> Result<Draft, Refusal> {
+        let (&PortSubmission { to, class, lifetime, is_mirrored, .. }, len) = (message, message.body.len() as u64);
+        if !Port::carries(class) || to == BEST_POST {
+            return Err(Refusal::NotForPorts);
+        }
+        self.check_address(to, class, len.min(MAX_PORT_MESSAGE_BYTES))?;
+        if len > MAX_PORT_MESSAGE_BYTES {
+            return Err(Refusal::TooLarge { limit_bytes: MAX_PORT_MESSAGE_BYTES });
+        }
+        check_lifetime(lifetime)?;
+        self.admit_on_port(port, to, len)?;
+        let flow = FlowId { destination: to, source: self.io.me, class, epoch: epoch_of(self.io.epoch, port) };
+        let id = MessageId { flow, seq: self.outbox.numbers.next_seq(flow) };
+        let mut draft = self.number(id, IdSource::Next, lifetime, len);
+        draft.head.extensions.push(Extension::naming(port));
+        // A date only serves to put a message in doubt.
+        draft.head.accepted_s = None;
+        if !is_mirrored {
+            draft.mirrors = 0;
+        }
+        Ok(draft)
+    }
+
+    /// How many of this node's messages on the port each destination has yet to acknowledge.
+    pub fn backlog_on_port(&self, port: Port) -> BTreeMap<NodeId, u64> {
+        let mut backlog = BTreeMap::new();
+        for (id, flow) in sent_on(port, self.io.me, self.io.flows) {
+            *backlog.entry(id.destination).or_default() += flow.all().filter(|held| held.is_first).count() as u64;
+        }
+        backlog
+    }
+
+    /// Whatever its class, it stops where the application's readings do, and leaves the room for tasks and alerts.
+    fn admit_on_port(&mut self, port: Port, to: NodeId, len: u64) -> Result<(), Refusal> {
+        let (mut for_all, mut for_it, bytes) = (0, 0, stored_bytes(len, 0));
+        for (id, flow) in sent_on(port, self.io.me, self.io.flows) {
+            for_all += flow.bytes();
+            for_it += if id.destination == to { flow.bytes() } else { 0 };
+        }
+        let room = self.room();
+        if room.fills_port_share(for_all) || room.fills_port_share(DESTINATIONS_PER_SHARE * for_it) {
+            return Err(Refusal::PortFull);
+        }
+        if room.fits_as_own(bytes).is_err() {
+            self.clearing().evict_spares(bytes);
+        }
+        self.room().fits_as_own(bytes).map_err(|full| self.room().refusal_for(full, len))
+    }
+}
+
+fn sent_on(port: Port, me: NodeId, flows: &Flows) -> impl Iterator<Item = (&FlowId, &Flow)> {
+    flows.iter().filter(move |(id, flow)| id.source == me && flow.port() == Some(port)).map(|(id, flow)| (id, &**flow))
+}
+
+/// To other nodes, the flows on a port look like those of another start. Only the pieces say which port they are on.
+fn epoch_of(start: Epoch, port: Port) -> Epoch {
+    let key = blake3::derive_key("embermesh 1 port", &(start, port.number()).to_bytes());
+    Epoch::new(u64::from_le_bytes(std::array::from_fn(|index| key[index])))
+}
