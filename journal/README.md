@@ -30,6 +30,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## The node's parts and their speed
 
+- [Crates below the node](lower-crates.md)
+- [A port has flows of its own, and carries no readings](ports.md)
 - [The process around the node](daemon-event-loop.md)
 - [The client interface and enrolment](daemon-interface.md)
 - [What a node uses over a day, and in a fleet ten times the size](fleet-footprint.md)
