@@ -71,6 +71,8 @@ fn assert_cases(cases: &[(&str, &[Step], &[Seen])]) {
 
 const A0: Step = Task(A, 0, &[], &[]);
 const A1_AFTER_A0: Step = Task(A, 1, &[(A, 0)], &[]);
+const C0: Step = Task(C, 0, &[], &[]);
+const B0_NAMING_BOTH: Step = Task(B, 0, &[], &[A, C]);
 const B0: Step = Task(B, 0, &[], &[]);
 const B0_NAMING_A: Step = Task(B, 0, &[], &[A]);
 
@@ -101,7 +103,17 @@ fn no_task_runs_after_one_from_a_later_start() {
             &[Message(A, 0), Message(B, 0), Skipped(A, 1)],
         ),
         ("a later start waits for what the device holds of an earlier", &[A1_AFTER_A0, B0_NAMING_A], &[]),
-        ("and then follows it", &[A1_AFTER_A0, B0_NAMING_A, A0], &[Message(A, 0), Message(A, 1), Message(B, 0)]),
+        ("it waits for one that needs its issuer's word", &[C0, Reads, A0, B0_NAMING_BOTH], &[Message(C, 0)]),
+        (
+            "and follows that too",
+            &[C0, Reads, A0, B0_NAMING_BOTH, Answers(Word::MayRun)],
+            &[Message(C, 0), Message(A, 0), Message(B, 0)],
+        ),
+        (
+            "the earlier start's gap is filled",
+            &[A1_AFTER_A0, B0_NAMING_A, A0],
+            &[Message(A, 0), Message(A, 1), Message(B, 0)],
+        ),
     ]);
 }
 
