@@ -18,6 +18,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [One owner, and watchers](owners-and-watchers.md)
 - [Pieces, and custody as a chain](pieces-and-chains.md)
 - [A retried task has the place of its booking](place-of-a-retry.md)
+- [A destination still asks about marginal doubts](questions-about-marginal-doubts.md)
 - [Second copies were rationed by guesses](rationed-second-copies.md)
 - [Receipts, expiry and task order](receipts-and-order.md)
 - [Second copies behind fresh readings](second-copies-behind-fresh-readings.md)
@@ -30,6 +31,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## The node's parts and their speed
 
+- [Permits, kinds of note, and the inbox's layers](permits-and-the-inboxs-layers.md)
 - [Crates below the node](lower-crates.md)
 - [A port has flows of its own, and carries no readings](ports.md)
 - [The process around the node](daemon-event-loop.md)
