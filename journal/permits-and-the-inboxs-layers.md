@@ -25,7 +25,7 @@ Three writes had no check, and take `Vault::overdraft`, which is never refused:
 | backdating a loss (`inbox/evidence.rs`) | It replaces the note that this start has just written. |
 | what is left of a fold (`outbox/fates/folded.rs`) | The note grows by one range at most. |
 
-One wrong answer was kept, since a move changes no behaviour. If a disclaimer has to wait for the application's record, it is refused as if the store were full.
+One misleading refusal was found by reading and kept, since a move changes no behaviour. If a disclaimer has to wait for the application's record, it is refused as if the store were full.
 
 ## Kinds of note
 
@@ -46,3 +46,5 @@ The turns and the desk own their state. The books' fields are still open to the 
 The new lines are mostly declarations of notes, imports, and calls that pass through to a layer.
 
 The moves changed no digest that other changes do not account for. Of four faults that were planted to try the new tests, one passed unseen: with the wait for unlisted tasks taken out, a remembered listing held the same task up. Two more cases now catch it.
+
+No test was replaced or loosened. The samples of note 131 were written again, because a fix to the quarantine had changed that unreleased layout.
