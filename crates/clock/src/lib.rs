@@ -1,7 +1,7 @@
 //! Ages that survive wrong clocks.
 //!
 //! Ages are measured on *steady time*, which is the monotonic clock continued across restarts. Time spent switched off
-//! counts toward the lower bound of an age, which deletes, only if a [monotonic clock](stopwatches) ran through it.
+//! counts toward the lower bound of an age, which deletes, only if a monotonic clock ran through it.
 //! Wall clocks move only the upper bound, which withholds, and that can be taken back. One with no battery stands still
 //! while its board is off, so it vouches for no time off, however many others agree with it.
 

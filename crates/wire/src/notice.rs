@@ -12,7 +12,7 @@ use crate::Tally;
 pub struct Pending {
     pub stored: Ranges,
     pub no_room: Ranges,
-    /// As in [`Reason::Blocked`], for the holders that nobody has refused.
+    /// As in [`Reason::Blocked`](crate::Reason::Blocked), for the holders that nobody has refused.
     pub blocked_below: Option<Seq>,
 }
 wire_struct!(Pending { stored, no_room, blocked_below });
