@@ -19,7 +19,7 @@ use crate::{Broadcast, MAX_BANNER_BYTES, MAX_BROADCAST_BYTES, MIN_MTU, Outbound}
 const FENCE: u8 = 0xff;
 const FENCE_BYTES: usize = 3;
 /// The most that a beacon takes before its tail.
-const HEAD_BYTES: usize = 21;
+const HEAD_BYTES: usize = 22;
 /// If all in earshot broadcast as fast as they may, they take a quarter of the air.
 const CROWD_STRETCH: u32 = 4;
 /// Records that the caller has not taken. Further ones are dropped.

@@ -20,6 +20,9 @@ use crate::{
     Transmit,
 };
 
+/// Back-offs and the waits for replies take the rest of a modem's time.
+const MOST_MODEM_LOAD: f32 = 0.6;
+
 /// A radio's place among those of its kind.
 #[derive(Clone, Copy)]
 enum Place {
@@ -260,7 +263,8 @@ impl Link {
             frame: Duration::from_nanos(channel.frame),
             frame_bytes: channel.frame_bytes,
             bare_frame: Duration::from_nanos(channel.airtime(FRAME_OVERHEAD)),
-            free: ((1.0 - load) * pace).clamp(0.0, self.duties[radio].free(now)),
+            free: ((1.0 - load / if is_modem { MOST_MODEM_LOAD } else { 1.0 }) * pace)
+                .clamp(0.0, self.duties[radio].free(now)),
         }
     }
 

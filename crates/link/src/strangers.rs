@@ -113,6 +113,10 @@ impl Strangers {
 pub struct Starts([(Incarnation, u32); 2]);
 
 impl Starts {
+    pub fn has_seen(&self, incarnation: Incarnation, counter: u32) -> bool {
+        self.0.iter().any(|(start, highest)| *start == incarnation && counter <= *highest)
+    }
+
     /// Whether this is a new call from a start that another had followed. After a true restart the old one is silent.
     pub fn runs_twice(&mut self, incarnation: Incarnation, counter: u32) -> bool {
         let ([latest, former], heard) = (self.0, (incarnation, counter));

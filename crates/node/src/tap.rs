@@ -21,4 +21,8 @@ impl<S: Outbound> Outbound for Tap<'_, S> {
     fn banner(&mut self) -> Vec<u8> {
         self.source.banner()
     }
+
+    fn distance(&mut self) -> Option<u64> {
+        self.source.distance()
+    }
 }

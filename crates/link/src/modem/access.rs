@@ -1,37 +1,47 @@
-//! When one modem may begin an exchange.
+//! When one modem may send.
 //!
 //! The modem itself waits for quiet, but it cannot hear all that its receiver hears. So a radio has one frame awaiting
 //! a reply, backs off at random when none comes, and leaves room for the replies to the frames that it overhears.
+//! Every random wait grows with the load, so an idle channel is taken at once.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 use rand::Rng;
 
+use super::load::Load;
 use super::wire::BARE_BYTES;
 use crate::channel::Channel;
+use crate::{Lane, MIN_MTU, RadioSpec, sustained_share};
 
-/// The widest back-off, in frames and in seconds. The second leaves a slow radio several tries within the 30 s.
+/// The widest that loss makes the back-off, in frames and in seconds. The second leaves a slow radio several tries
+/// within the 30 s.
 const WIDEST_FRAMES: f32 = 32.0;
-const WIDEST_S: f32 = 4.0;
-/// The first back-off, in frames, and what each frame that is unanswered or answered multiplies it by.
-const NARROWEST: f32 = 1.0;
-const WIDENS: f32 = 2.0;
-const NARROWS: f32 = 0.5;
+const WIDEST_S: f32 = 5.0;
+/// The back-off is no narrower than this many frames, times the load.
+const LOADED_WINDOW: f32 = 24.0;
+/// Those who have waited for the same reply are spread over so many frames, and so many more times the load.
+const SCATTER: f32 = 0.5;
+const LOADED_SCATTER: f32 = 16.0;
+/// The urgent lane waits out only this part of that.
+const URGENT_PART: f32 = 0.4;
+/// A neighbour that is nearer to a post and is sending is left this many frames, times the load. It hears more than this
+/// node does, and would otherwise be given more than it could pass on.
+const RIGHT_OF_WAY: f32 = 20.0;
+/// The back-off halves in this many frames while the radio has nothing to ask.
+const HALF_LIFE: f32 = 64.0;
 /// A reply waits this long for the disk, so that a custody signal can ride on it.
-const GATHER_S: f32 = 0.005;
-/// Those who have waited for the same reply are spread over this many frames.
-const SCATTER: f32 = 0.3;
+pub const GATHER: Duration = Duration::from_millis(5);
 /// What a round trip is taken to add to its airtime, until one has been timed.
 const FIRST_LAG: Duration = Duration::from_millis(60);
-/// The load is averaged over this many frames, within these bounds in seconds.
-const LOAD_FRAMES: f32 = 64.0;
-const LOAD_SPAN_S: [f32; 2] = [2.0, 8.0];
-/// Above this load a radio begins nothing, which keeps it well under 90% of any 10 s.
-const FULL: f32 = 0.65;
+/// About how many tries the strain is averaged over.
+const STRAIN_MEMORY: f32 = 12.0;
 
 pub struct Access {
     pub channel: Channel,
+    /// The share of the time for which its duty cycle lets it send.
+    pub share: f32,
+    pub load: Load,
     /// When this radio's last datagram should have left.
     pub free_at: Instant,
     /// Whose reply is awaited, and when the frame that asked for it should have left.
@@ -41,28 +51,41 @@ pub struct Access {
     back_off: Duration,
     /// The next back-off is drawn from so many frames.
     window: f32,
+    /// The share of its recent tries that failed, among those that were answered in the end.
+    pub strain: f32,
     /// Until then a neighbour is expected to be receiving.
-    pub hushed_until: Instant,
+    hushed_until: Instant,
+    /// How much quiet it lets pass after that. It is counted down across hushes, or a node among busy ones would starve.
+    scatter: Option<Duration>,
+    /// Until then a neighbour is expected to be receiving a full frame, which is worth holding up a reply for.
+    lent_until: Instant,
+    /// Whom this radio has invited, and by when that frame should have come.
+    guest: Option<(NodeId, Instant)>,
+    /// When the last datagram that it heard began.
+    heard_from: Instant,
     /// What the latest round trips took beyond their airtime. The least is the modems' own delay.
     lags: [Option<Duration>; 8],
-    /// The share of the time taken by what it has sent or heard, as of `load_at`.
-    load: f32,
-    load_at: Instant,
 }
 
 impl Access {
-    pub fn new(channel: Channel, now: Instant) -> Self {
+    pub fn new(spec: RadioSpec, now: Instant) -> Self {
+        let channel = Channel::new(spec);
         Self {
             channel,
+            share: sustained_share(spec.duty_cycle) as f32,
+            load: Load::new(Duration::from_nanos(channel.frame), now),
             free_at: now,
             asked: None,
             overdue_at: now,
             back_off: Duration::ZERO,
-            window: NARROWEST,
+            window: 1.0,
+            strain: 0.0,
             hushed_until: now,
+            scatter: None,
+            lent_until: now,
+            guest: None,
+            heard_from: now,
             lags: [None; 8],
-            load: 0.0,
-            load_at: now,
         }
     }
 
@@ -75,13 +98,9 @@ impl Access {
         Duration::from_nanos((self.channel.frame as f32 * count) as u64)
     }
 
-    pub fn gather(&self) -> Duration {
-        Duration::from_secs_f32(GATHER_S)
-    }
-
     /// From the end of a frame to the arrival of its reply, less the reply's airtime.
     pub fn lag(&self) -> Duration {
-        self.lags.into_iter().flatten().min().unwrap_or(FIRST_LAG) + self.gather()
+        self.lags.into_iter().flatten().min().unwrap_or(FIRST_LAG) + GATHER
     }
 
     /// How long a full frame and its bare reply take.
@@ -89,81 +108,104 @@ impl Access {
         self.frames(1.0) + self.lag() + self.airtime(BARE_BYTES)
     }
 
-    pub fn load(&self, now: Instant) -> f32 {
-        self.load * (-(now - self.load_at).as_secs_f32() / self.load_span_s()).exp()
-    }
-
-    pub fn is_full(&self, now: Instant) -> bool {
-        self.load(now) > FULL
-    }
-
-    /// The share of its tries that the back-off leaves this radio.
-    pub fn pace(&self) -> f32 {
-        (NARROWEST * WIDENS * WIDENS / self.window).min(1.0)
+    /// The share of its tries that the back-off leaves this radio. Two losses in a row are only chance.
+    pub fn pace(&self, now: Instant) -> f32 {
+        (4.0 / self.window(now)).min(1.0)
     }
 
     /// When it may send what nobody has asked for.
-    pub fn gate(&self) -> Instant {
-        let easing_s = if self.load > FULL { (self.load / FULL).ln() * self.load_span_s() } else { 0.0 };
-        let eased_at = self.load_at + Duration::from_secs_f32(easing_s);
-        self.free_at.max(self.hushed_until).max(self.overdue_at + self.back_off).max(eased_at)
+    pub fn gate(&self, lane: Lane) -> Instant {
+        let scatter = self.scatter.unwrap_or_default().mul_f32(if lane == Lane::Urgent { URGENT_PART } else { 1.0 });
+        self.reply_gate(true).max(self.hushed_until + scatter).max(self.overdue_at + self.back_off)
+    }
+
+    /// When it may reply. One that may invite a frame waits for the last that was invited.
+    pub fn reply_gate(&self, may_invite: bool) -> Instant {
+        let gate = self.free_at.max(self.lent_until);
+        if may_invite { self.guest.map_or(gate, |(_, until)| gate.max(until)).max(self.load.eased_at) } else { gate }
     }
 
     pub fn sent(&mut self, now: Instant, bytes: usize) {
         self.free_at = now + self.airtime(bytes);
-        self.count(now, bytes);
+        self.load.count(now, now, self.airtime(bytes));
     }
 
     pub fn heard(&mut self, now: Instant, bytes: usize) {
-        self.count(now, bytes);
-        if now < self.overdue_at {
-            // This radio's frame, or the reply, may have had to wait for that one.
-            let latest = self.free_at + self.round_trip() * 4;
-            self.overdue_at = (self.overdue_at + self.airtime(bytes)).min(latest);
+        let airtime = self.airtime(bytes);
+        self.heard_from = Instant::ZERO + (now - Instant::ZERO).saturating_sub(airtime);
+        self.load.count(now, self.heard_from, airtime);
+        // This radio's last frame, or what is to follow it, may have had to wait for that one.
+        let latest = self.free_at + self.round_trip() * 3;
+        let guest_until = self.guest.as_mut().map(|(_, until)| until);
+        for until in guest_until.into_iter().chain([&mut self.overdue_at]).filter(|until| now < **until) {
+            *until = latest.min(*until + airtime);
         }
+    }
+
+    /// A datagram for this node has come from `peer`.
+    pub fn addressed_by(&mut self, peer: NodeId) {
+        self.guest.take_if(|(guest, _)| *guest == peer);
     }
 
     /// Leaves room for a datagram that somebody is about to send in reply to one that was just heard.
     pub fn hush(&mut self, now: Instant, bytes: usize, dice: &mut impl Rng) {
-        let wait = self.gather() + self.airtime(bytes) + self.lag() / 2 + self.frames(SCATTER * dice.random::<f32>());
-        self.hushed_until = self.hushed_until.max(now + wait);
+        let over_at = now + GATHER + self.airtime(bytes) + self.lag() / 2;
+        if bytes >= MIN_MTU {
+            self.lent_until = over_at;
+        }
+        let left = self.scatter.and_then(|left| left.checked_sub(self.heard_from - self.hushed_until));
+        let mut draw = || self.frames((SCATTER + LOADED_SCATTER * self.load.at(now)) * dice.random::<f32>());
+        (self.hushed_until, self.scatter) = (self.hushed_until.max(over_at), Some(left.unwrap_or_else(&mut draw)));
+    }
+
+    pub fn give_way(&mut self, now: Instant, dice: &mut impl Rng) {
+        let way = self.frames(RIGHT_OF_WAY * self.load.at(now) * dice.random_range(0.5..1.5));
+        self.scatter = self.scatter.max(Some(way));
     }
 
     /// The datagram that has just been sent invites a full one.
-    pub fn invited(&mut self) {
-        self.hushed_until = self.hushed_until.max(self.free_at + self.lag() + self.frames(1.0));
+    pub fn invited(&mut self, peer: NodeId) {
+        self.guest = Some((peer, self.free_at + self.lag() + self.frames(1.25)));
     }
 
     /// The datagram that has just been sent asks for a reply. It counts as lost until that comes.
     pub fn ask(&mut self, peer: NodeId, reply_bytes: usize, dice: &mut impl Rng) {
-        self.asked = Some((peer, self.free_at));
+        let (window, load) = (self.window(self.free_at), self.load.at(self.free_at));
+        (self.asked, self.scatter) = (Some((peer, self.free_at)), None);
         self.overdue_at = self.free_at + self.lag() + self.airtime(reply_bytes.min(self.channel.frame_bytes));
-        self.back_off = self.gather() + self.frames(self.window * dice.random::<f32>());
-        let widest = WIDEST_FRAMES.min(WIDEST_S / self.frames(1.0).as_secs_f32()).max(4.0 * NARROWEST);
-        self.window = (self.window * WIDENS).min(widest);
+        self.back_off = GATHER + self.frames(window.max(LOADED_WINDOW * load) * dice.random::<f32>());
+        self.window = (2.0 * window).min((WIDEST_S / self.frames(1.0).as_secs_f32()).clamp(4.0, WIDEST_FRAMES));
     }
 
     /// A reply of `bytes` has come. It is timed if it is known to answer the last try.
     pub fn answered(&mut self, now: Instant, peer: NodeId, bytes: usize, is_timed: bool) {
         let Some((_, asked_at)) = self.asked.take_if(|(asked, _)| *asked == peer) else { return };
         if is_timed {
-            self.note_lag((now - asked_at).saturating_sub(self.airtime(bytes)));
+            self.time(now - asked_at, bytes);
         }
-        self.window = (self.window / WIDENS * NARROWS).max(NARROWEST);
-        (self.overdue_at, self.back_off) = (now, Duration::ZERO);
+        // The window was doubled when the frame went.
+        (self.window, self.overdue_at, self.back_off) = ((self.window / 4.0).max(1.0), now, Duration::ZERO);
     }
 
-    pub fn note_lag(&mut self, lag: Duration) {
+    /// A reply of `bytes` has come so long after the end of the frame that asked for it.
+    pub fn time(&mut self, after: Duration, bytes: usize) {
         self.lags.rotate_right(1);
-        self.lags[0] = Some(lag.min(crate::ip::LONGEST_ROUND_TRIP));
+        self.lags[0] = Some(after.saturating_sub(self.airtime(bytes)).min(crate::ip::LONGEST_ROUND_TRIP));
     }
 
-    fn count(&mut self, now: Instant, bytes: usize) {
-        let load = self.load(now) + self.airtime(bytes).as_secs_f32() / self.load_span_s();
-        (self.load, self.load_at) = (load.min(1.0), now);
+    pub fn note_tries(&mut self, tries: u8) {
+        self.strain = average_loss(self.strain, tries, STRAIN_MEMORY);
     }
 
-    fn load_span_s(&self) -> f32 {
-        self.frames(LOAD_FRAMES).as_secs_f32().clamp(LOAD_SPAN_S[0], LOAD_SPAN_S[1])
+    fn window(&self, now: Instant) -> f32 {
+        let halvings = (now - (self.overdue_at + self.back_off)).div_duration_f32(self.frames(HALF_LIFE));
+        (self.window / halvings.min(16.0).exp2()).max(1.0)
     }
+}
+
+/// Brings a share of tries that fail up to date with a run of them, of which only the last succeeded.
+pub fn average_loss(loss: f32, tries: u8, memory: f32) -> f32 {
+    let kept = 1.0 - 1.0 / memory;
+    // A longer run of losses was a cut, which says nothing of the link.
+    (1.0 - (1.0 - loss) * kept.powi(i32::from(tries.min(8)) - 1)) * kept
 }

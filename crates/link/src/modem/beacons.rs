@@ -13,6 +13,7 @@ const MUTE: f32 = 96.0;
 /// News is told within so many frames, and the pause after it is so many.
 const NEWS_WITHIN: f32 = 6.0;
 const FIRST_PAUSE: f32 = 24.0;
+const GROWTH: f32 = 4.0;
 /// The longest pauses, in frames: of a carrier in company, of a fixed node that is cut off, and of one that is not.
 const CARRIER_PAUSE: f32 = 96.0;
 const CUT_OFF_PAUSE: f32 = 64.0;
@@ -21,6 +22,8 @@ const SETTLED_PAUSE: f32 = 800.0;
 const TIMELY_PAUSE: Duration = Duration::from_secs(15);
 /// All the beacons that a radio hears take a twentieth of its time at most.
 const CROWD_STRETCH: u32 = 20;
+/// Its own take an eighth of its duty cycle at most.
+const DUTY_STRETCH: f32 = 8.0;
 /// An answer is dropped once this many others have given theirs.
 const ENOUGH_ANSWERS: u8 = 2;
 
@@ -46,6 +49,10 @@ impl Beacons {
 
     pub fn due(&self) -> Instant {
         self.answer.map_or(self.regular, |(at, _)| at.min(self.regular))
+    }
+
+    pub fn put_off(&mut self, until: Instant) {
+        (self.regular, self.answer) = (until, None);
     }
 
     pub fn is_mute(&self) -> bool {
@@ -86,7 +93,7 @@ impl Beacons {
         };
         let pause = self.pause.min(longest).max(self.bearable(access, crowd));
         if self.regular <= now {
-            self.pause = longest.min(2 * self.pause);
+            self.pause = longest.min(self.pause.mul_f32(GROWTH));
         }
         (self.regular, self.sent_at, self.answer) = (now + pause.mul_f32(dice.random_range(0.7..1.0)), Some(now), None);
         pause
@@ -100,7 +107,8 @@ impl Beacons {
 
     /// Everybody waits for a post, so a crowd does not slow it.
     fn bearable(&self, access: &Access, crowd: u32) -> Duration {
-        access.airtime(CALL_BYTES) * CROWD_STRETCH * (1 + if self.role == Role::Post { crowd.min(4) } else { crowd })
+        let stretch = CROWD_STRETCH * (1 + if self.role == Role::Post { crowd.min(4) } else { crowd });
+        access.airtime(CALL_BYTES).mul_f32((DUTY_STRETCH / access.share).max(stretch as f32))
     }
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
+use super::access::Access;
 use super::beacons::first_pause;
 use super::peer::Peer;
-use super::wire::{Call, Handle};
+use super::wire::{CUT_OFF, Call, Handle};
 use super::{Modem, handle_of};
 use crate::broadcast::Tail;
 use crate::ip::{FEW, MAX_ABSENT_PEERS};
@@ -17,11 +18,13 @@ use crate::{Heard, MAX_PEERS, Oddity};
 
 /// A handshake, two hellos and the short frames around them take about so many full frames.
 const MEETING_FRAMES: f32 = 3.0;
+const PC: f32 = 8.0;
+const SC: f32 = 1.0;
 /// A crowd slows its neighbours, so a lie about one is bounded.
 const LARGEST_CROWD: u32 = 960;
 /// Until its first beacon, a node is taken to beacon every so many frames.
 const ASSUMED_INTERVAL: f32 = 200.0;
-/// The silence of a peer that is met calls for a probe after so many of its beacons, or so many if it is watched.
+/// The silence of a peer that is met calls for a probe after so many of its beacons, or so many if it is watched or can move.
 const MISSED: f32 = 4.2;
 const MISSED_IF_WATCHED: f32 = 2.1;
 /// Overheard frames are not authenticated, so they put off a probe for no more than so many times as long.
@@ -41,7 +44,10 @@ impl Modem {
                 cost: self.cost_to(id),
                 is_met_unasked: self.is_among_few(peer),
                 is_fresh: peer.is_fresh(self.now),
-                round: self.access.frames(MEETING_FRAMES * self.crowd.max(peer.crowd) as f32),
+                round: self.access.frames(
+                    MEETING_FRAMES
+                        * (self.crowd.max(peer.crowd) as f32).max(if peer.role == Role::Post { PC } else { SC }),
+                ),
             })
         })
     }
@@ -52,7 +58,7 @@ impl Modem {
     }
 
     pub fn contenders(&self) -> u32 {
-        if self.access.load(self.now) > CONTENDED { self.widest_crowd() } else { 0 }
+        if self.access.load.at(self.now) > CONTENDED { self.widest_crowd() } else { 0 }
     }
 
     pub fn take_news(&mut self) -> bool {
@@ -96,19 +102,20 @@ impl Modem {
         let peer = self.peers.entry(id).or_insert_with(|| {
             let handle = handle_of(&self.identity, id);
             self.handles.insert((handle, id));
-            Box::new(Peer::new(handle, address, call, self.access.frames(ASSUMED_INTERVAL), now))
+            Box::new(Peer::new(handle, address, call, assumed_interval(&self.access), now))
         });
+        let meeting = self.meetings.get_mut(&id);
+        if !peer.heeds(now, call, meeting.is_some()) {
+            return false;
+        }
         if peer.starts.runs_twice(call.incarnation, call.counter) {
             self.strangers.note(now, address, Oddity::Clone { node: id });
-        }
-        let meeting = self.meetings.get_mut(&id);
-        if peer.is_replay(now, call, meeting.is_some()) {
-            return false;
         }
         if peer.incarnation != call.incarnation {
             (peer.offer, peer.answer, peer.calls) = (None, None, 0);
         }
-        (peer.incarnation, peer.counter, peer.called_at) = (call.incarnation, call.counter, now);
+        (peer.incarnation, peer.called_at) = (call.incarnation, now);
+        peer.depth = call.depth;
         (peer.address, peer.role, peer.crowd) = (address, call.role, call.crowd.get().min(LARGEST_CROWD));
         if let Some(meeting) = meeting.filter(|_| peer.live_session().is_some()) {
             meeting.proven_at = now;
@@ -127,13 +134,18 @@ impl Modem {
             tail.banner.clone_into(&mut peer.banner);
             self.has_heard_news = true;
         }
+        self.plan_probe(call.node);
         self.bulletin.hear(call.node, tail.records);
-        if self.role == Role::Sensor && (self.is_cut_off || !call.is_cut_off) {
+        if self.role == Role::Sensor && call.depth <= self.depth {
             self.beacons.heard_rival();
         }
-        let is_looking = is_newcomer && (call.is_cut_off || call.role.is_carrier()) && !self.beacons.is_mute();
+        let is_looking = is_newcomer && (call.depth == CUT_OFF || call.role.is_carrier()) && !self.beacons.is_mute();
         let is_met = self.meetings.contains_key(&call.node) || self.elsewhere.contains(&call.node);
-        if !is_met && (is_looking || call.is_cut_off && !self.is_cut_off) {
+        if !is_met
+            && (is_looking
+                || self.depth.saturating_add(1) < call.depth
+                    && (call.depth == CUT_OFF || self.role == Role::Post || self.access.load.peak(now) < CONTENDED))
+        {
             self.beacons.answer(now, &self.access, crowd, &mut self.dice);
         }
     }
@@ -183,7 +195,7 @@ impl Modem {
 
     /// Drops from the crowd those who have long been silent, and forgets those that have no session or are longest gone.
     pub(super) fn take_roll(&mut self) {
-        let lingers = self.access.frames(ASSUMED_INTERVAL);
+        let lingers = assumed_interval(&self.access);
         let has_left = |peer: &Peer| !peer.is_present || self.now > peer.heard_at + 4 * peer.interval + lingers;
         let gone = self.peers.iter().filter(|(id, peer)| has_left(peer) && !self.meetings.contains_key(id));
         let mut gone: Vec<_> = gone.map(|(id, peer)| (peer.session.is_some(), peer.heard_at, *id)).collect();
@@ -198,15 +210,23 @@ impl Modem {
     pub(super) fn plan_probe(&mut self, id: NodeId) {
         let Some((meeting, peer)) = self.meetings.get_mut(&id).zip(self.peers.get(&id)) else { return };
         let age = peer.heard_at - meeting.opened_at;
-        let mut silence = peer.interval.mul_f32(if meeting.is_watched { MISSED_IF_WATCHED } else { MISSED });
+        let mut silence = peer.interval.mul_f32(if meeting.is_watched || peer.role.is_carrier() {
+            MISSED_IF_WATCHED
+        } else {
+            MISSED
+        });
         if self.role.is_carrier() {
             // Fixed nodes beacon too seldom to show a carrier that it has moved on. A meeting that has lasted will last.
             silence = silence.min((3 * first_pause(&self.access)).max(age / 4) * (1 + self.crowd / FEW));
         } else if !peer.role.is_carrier() {
             // Fixed nodes do not drift apart, so the quick beacons that follow news are no promise.
-            silence = silence.max(self.access.frames(ASSUMED_INTERVAL));
+            silence = silence.max(assumed_interval(&self.access));
         }
         let unproven_for = HEARSAY_STRETCH * silence.max(peer.interval);
         meeting.probe_at = (peer.heard_at + silence).min(meeting.proven_at + unproven_for);
     }
+}
+
+fn assumed_interval(access: &Access) -> Duration {
+    access.frames(ASSUMED_INTERVAL.max(8.0 / access.share))
 }

@@ -19,6 +19,8 @@ struct Outgoing {
     /// What has been pulled and is not acknowledged, and how much of that is in the parcel.
     bytes: Vec<u8>,
     parcel: usize,
+    /// How much of that has been on air. The rest can still make way for the other lane.
+    sent: usize,
 }
 
 #[derive(Default)]
@@ -30,7 +32,7 @@ pub struct Exchange {
     /// Frames are numbered from 1.
     pub last_sent: u64,
     pub last_acked: u64,
-    /// A bit for each recent frame that held the whole parcel, at its number's low bits.
+    /// A bit for each recent frame that held all that has been on air, at its number's low bits.
     bearers: u32,
     receiving: [ReceiveLane; 2],
     last_heard: u64,
@@ -79,17 +81,18 @@ impl Exchange {
         self.last_sent - self.last_acked >= NUMBERS - 1
     }
 
-    /// Lets the parcel grow to `room` bytes, from the lanes down to `lowest`.
-    pub fn load(&mut self, room: usize, lowest: Lane, is_reply: bool, mut pull: impl FnMut(Lane, &mut Vec<u8>)) {
+    /// Lets the parcel grow, to a length that is given for each lane.
+    pub fn load(&mut self, rooms: [usize; 2], is_reply: bool, mut pull: impl FnMut(Lane, &mut Vec<u8>)) {
+        self.sending.iter_mut().for_each(|lane| lane.parcel = lane.sent);
         // An end that is asking must go on, or each could wait for the other.
         let will_be_asked = is_reply && self.has_news && !self.awaits_ack();
         let (before, mut record) = (self.parcel_bytes(), Vec::new());
-        for lane in order(self.urgent_streak).into_iter().filter(|lane| *lane <= lowest) {
+        for lane in order(self.urgent_streak) {
             let other = self.parcel_bytes() - self.sending[lane as usize].parcel;
-            let room = room.saturating_sub(if other > 0 { other + Body::SPLIT_BYTES } else { 0 });
+            let room = rooms[lane as usize].saturating_sub(if other > 0 { other + Body::SPLIT_BYTES } else { 0 });
             let sending = &mut self.sending[lane as usize];
             // It pulls one byte more than there is room for, so as to know whether more waits.
-            while sending.due.is_some() && sending.bytes.len() <= room {
+            while sending.due.is_some() && sending.bytes.len() <= room && rooms[lane as usize] > 0 {
                 if !append_record(&mut sending.bytes, &mut record, |record| pull(lane, record)) {
                     sending.due = None;
                 }
@@ -97,21 +100,25 @@ impl Exchange {
             sending.parcel = sending.bytes.len().min(room).max(sending.parcel);
         }
         if self.parcel_bytes() > before {
-            (self.bearers, self.is_covered) = (0, false);
+            self.is_covered = false;
         }
         let has_more = Lane::ALL.into_iter().any(|lane| self.has_more(lane));
         self.is_covered = (self.is_covered || will_be_asked && self.parcel_bytes() > 0) && !has_more;
     }
 
     /// Appends the body of the next frame, and returns its number.
-    pub fn write(&mut self, with_parcel: bool, out: &mut Vec<u8>) -> u64 {
+    pub fn write(&mut self, with_parcel: bool, is_short: bool, out: &mut Vec<u8>) -> u64 {
         self.last_sent += 1;
         let place = low_bits(self.last_sent);
+        if with_parcel && self.sending.iter().any(|lane| lane.parcel > lane.sent) {
+            self.bearers = 0;
+        }
         self.bearers = self.bearers & !(1 << place) | u32::from(with_parcel) << place;
         self.is_covered &= with_parcel;
         self.has_news = false;
+        self.sending.iter_mut().filter(|_| with_parcel).for_each(|lane| lane.sent = lane.parcel);
         let parcel = self.sending.each_ref().map(|lane| &lane.bytes[..if with_parcel { lane.parcel } else { 0 }]);
-        Body { ack: low_bits(self.last_heard), is_odd: self.is_odd, parcel }.encode(out);
+        Body { ack: low_bits(self.last_heard), is_odd: self.is_odd, is_short, parcel }.encode(out);
         self.last_sent
     }
 
@@ -127,7 +134,7 @@ impl Exchange {
             return Err(Malformed("acknowledges a frame that was never sent"));
         }
         (self.last_heard, self.last_acked) = (number, acked);
-        if self.bearers >> body.ack & 1 == 1 && self.parcel_bytes() > 0 {
+        if self.bearers >> body.ack & 1 == 1 && self.sending.iter().any(|lane| lane.sent > 0) {
             self.retire_parcel();
         }
         if std::mem::replace(&mut self.heard_odd, body.is_odd) != body.is_odd {
@@ -147,7 +154,7 @@ impl Exchange {
         let was_passed_over = self.sending[Lane::Normal as usize].parcel == 0 && self.has_more(Lane::Normal);
         self.urgent_streak = if was_passed_over { streak_after(Lane::Urgent, self.urgent_streak) } else { 0 };
         for lane in &mut self.sending {
-            lane.bytes = lane.bytes[std::mem::take(&mut lane.parcel)..].to_vec();
+            *lane = Outgoing { bytes: lane.bytes[lane.sent..].to_vec(), due: lane.due, parcel: 0, sent: 0 };
         }
         (self.is_odd, self.is_covered, self.bearers) = (!self.is_odd, false, 0);
     }

@@ -7,40 +7,48 @@ use std::time::Duration;
 
 use embermesh_bundle::Instant;
 
-use super::access::Access;
+use super::access::{Access, average_loss};
 use super::exchange::Exchange;
 use super::wire::{BARE_BYTES, Cue};
 use crate::Lane;
 
 /// A silent peer is given up after this many tries, once they have taken so many frames and so many seconds.
 const SILENT_TRIES: f32 = 7.0;
+const CHANCE: f32 = 0.0001;
 const SILENT_FRAMES: f32 = 36.0;
 const SILENT_S: f32 = 4.0;
 /// The same for one that is heard, and may be deaf.
-const DEAF_TRIES: f32 = 20.0;
+const DEAF_TRIES: f32 = 28.0;
 const DEAF_S: f32 = 15.0;
+/// Above this load, losses are put down to collisions and do not raise a link's price.
+const CLEAR: f32 = 0.15;
 /// About how many tries the loss is averaged over.
 const LOSS_MEMORY: f32 = 32.0;
 /// The price of a link doubles as its loss passes each of the first, and halves as it falls below each of the second.
-const DEARER_FROM: [f32; 2] = [0.65, 0.8];
-const CHEAPER_BELOW: [f32; 2] = [0.4, 0.65];
+const DEARER_FROM: [f32; 2] = [0.55, 0.75];
+const CHEAPER_BELOW: [f32; 2] = [0.3, 0.55];
 
 pub struct Meeting {
     pub exchange: Exchange,
     pub opened_at: Instant,
-    /// The cue that awaits this node's reply, and when that is to go.
-    pub owed: Option<(Cue, Instant)>,
+    /// The cue that awaits this node's reply, the lane whose airtime pays for that, and when it is to go.
+    pub owed: Option<(Cue, Lane, Instant)>,
     /// Until then the peer's neighbours leave room for a frame of this node's.
     pub invited_until: Instant,
     /// The peer has declined to invite a backlog this often in a row, and so the backlog waits until then.
     pub declines: u8,
     pub yields_until: Instant,
+    /// Since when the peer has had a backlog that this node has declined.
+    pub waits_since: Option<Instant>,
     pub unanswered: Option<Unanswered>,
     /// When the peer's silence calls for a probe.
     pub probe_at: Instant,
     /// When a frame or call last came that is known to be the peer's.
     pub proven_at: Instant,
     pub is_watched: bool,
+    /// How many frames have borne the parcel, if the channel was clear when the first went.
+    bearers: Option<u8>,
+    is_bearing: bool,
     pub loss: f32,
     /// How often the link's price has doubled.
     pub doublings: usize,
@@ -69,10 +77,13 @@ impl Meeting {
             invited_until: Instant::ZERO,
             declines: 0,
             yields_until: Instant::ZERO,
+            waits_since: None,
             unanswered: None,
             probe_at: now,
             proven_at: now,
             is_watched: false,
+            bearers: None,
+            is_bearing: false,
             loss: 0.0,
             doublings: 0,
         }
@@ -120,9 +131,13 @@ impl Meeting {
     pub fn is_spent(&self, access: &Access) -> bool {
         let is_in_vain = |asks: Unanswered| {
             let is_deaf = f32::from(asks.tries) >= DEAF_TRIES && (asks.last_at - asks.since).as_secs_f32() >= DEAF_S;
-            let patience = || (access.frames(SILENT_FRAMES) + 4 * access.lag()).max(Duration::from_secs_f32(SILENT_S));
+            let patience = || {
+                (access.frames(SILENT_FRAMES.max(2.0 / access.share)) + 4 * access.lag())
+                    .max(Duration::from_secs_f32(SILENT_S))
+            };
             is_deaf
-                || f32::from(asks.silent_tries) >= SILENT_TRIES * (1.0 + self.doublings as f32)
+                || f32::from(asks.silent_tries) >= SILENT_TRIES
+                    && access.strain.max(self.loss).powi(asks.silent_tries.into()) < CHANCE
                     && asks.last_at - asks.silent_since >= patience()
         };
         self.exchange.is_out_of_numbers() || self.unanswered.is_some_and(is_in_vain)
@@ -132,11 +147,19 @@ impl Meeting {
         self.is_spent(access).then(|| self.unanswered.map_or(Instant::ZERO, |asks| asks.last_at + access.round_trip()))
     }
 
-    /// A reply has come after so many tries. Returns whether that changes the link's price.
-    pub fn note_tries(&mut self, tries: u8) -> bool {
-        let kept = 1.0 - 1.0 / LOSS_MEMORY;
-        // A longer run of losses was a cut, which says nothing of the link.
-        self.loss = (1.0 - (1.0 - self.loss) * kept.powi(i32::from(tries.min(8)) - 1)) * kept;
+    /// A frame that bears the parcel and asks for a reply goes at this load.
+    pub fn note_bearer(&mut self, load: f32) {
+        if !std::mem::replace(&mut self.is_bearing, true) {
+            self.bearers = (load < CLEAR).then_some(0);
+        }
+        self.bearers = self.bearers.map(|count| count.saturating_add(1));
+    }
+
+    /// Counts the tries that the parcel took, if it has arrived. Returns whether that changes the link's price.
+    pub fn review_price(&mut self) -> bool {
+        self.is_bearing &= self.exchange.awaits_ack();
+        let Some(tries) = self.bearers.take_if(|_| !self.is_bearing) else { return false };
+        self.loss = average_loss(self.loss, tries, LOSS_MEMORY);
         let least = DEARER_FROM.iter().filter(|from| self.loss > **from).count();
         let most = CHEAPER_BELOW.iter().filter(|below| self.loss >= **below).count();
         let doublings = self.doublings.clamp(least, most);

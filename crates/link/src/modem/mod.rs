@@ -3,7 +3,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `wire` | the layout of frames and calls |
-//! | `access` | when the radio may begin an exchange |
+//! | `access`, `load` | when the radio may send, and how busy it is |
 //! | `beacons` | when it beacons |
 //! | `peer`, `earshot` | who is heard, met or not |
 //! | `greet` | from a call to a meeting |
@@ -15,6 +15,7 @@ mod beacons;
 mod earshot;
 mod exchange;
 mod greet;
+mod load;
 mod meeting;
 mod peer;
 mod receive;
@@ -25,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use self::access::Access;
@@ -33,7 +34,7 @@ use self::beacons::Beacons;
 use self::greet::{Attempt, Response};
 use self::meeting::{Meeting, clean_cost};
 use self::peer::Peer;
-use self::wire::Handle;
+use self::wire::{CUT_OFF, Depth, Handle};
 use crate::broadcast::Bulletin;
 use crate::channel::Channel;
 use crate::handshake::Identity;
@@ -59,7 +60,9 @@ pub struct Modem {
     access: Access,
     beacons: Beacons,
     pub bulletin: Bulletin,
-    is_cut_off: bool,
+    /// Neighbours often have the same news at once, so each puts its next broadcast off by a random part of a spread.
+    lot: f32,
+    depth: Depth,
     peers: BTreeMap<NodeId, Box<Peer>>,
     handles: BTreeSet<(Handle, NodeId)>,
     /// How many peers are present, and the most that any of them hears.
@@ -72,9 +75,12 @@ pub struct Modem {
     last_asked: NodeId,
     /// How many frames in a row this radio has invited.
     invitations: u8,
+    /// How many frames it may invite though it has a backlog of its own. It earns them by passing frames on.
+    credit: f32,
     attempts: BTreeMap<NodeId, Attempt>,
-    /// What the last greeting that was heard calls for.
-    response: Option<(NodeId, Response)>,
+    /// What the greetings that were heard call for.
+    responses: VecDeque<(NodeId, Response)>,
+    shook_hands_at: Instant,
     /// When it may next call a neighbour that nobody has asked for.
     leisure_at: Instant,
     /// Those that are met on a better radio.
@@ -88,7 +94,7 @@ impl Modem {
         let seed = blake3::derive_key("embermesh modem seed", &(seed, radio).to_bytes());
         let mut dice = ChaCha20Rng::from_seed(seed);
         let identity = identity.twin(ChaCha20Rng::from_rng(&mut dice));
-        let (role, access) = (identity.credentials.certificate().role, Access::new(Channel::new(spec), now));
+        let (role, access) = (identity.credentials.certificate().role, Access::new(spec, now));
         Self {
             radio,
             spec,
@@ -99,7 +105,8 @@ impl Modem {
             now,
             beacons: Beacons::new(role, now, &access, &mut dice),
             bulletin: Bulletin::new(radio),
-            is_cut_off: role != Role::Post,
+            lot: dice.random(),
+            depth: if role == Role::Post { 0 } else { CUT_OFF },
             peers: BTreeMap::new(),
             handles: BTreeSet::new(),
             crowd: 0,
@@ -108,8 +115,10 @@ impl Modem {
             meetings: BTreeMap::new(),
             last_asked: identity.party.node,
             invitations: 0,
+            credit: 0.0,
             attempts: BTreeMap::new(),
-            response: None,
+            responses: VecDeque::new(),
+            shook_hands_at: now,
             leisure_at: now + greet::leisure(&access, &mut dice),
             elsewhere: BTreeSet::new(),
             strangers: Strangers::default(),
@@ -166,7 +175,7 @@ impl Modem {
     pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
         self.identity.ban(node, up_to_generation);
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        peer.answer.take_if(|answer| self.identity.refuses(&answer.session));
+        peer.answer.take_if(|(answer, _)| self.identity.refuses(&answer.session));
         if peer.session.as_ref().is_some_and(|session| self.identity.refuses(session)) {
             self.end_meeting(node);
             self.forget(node);
@@ -191,8 +200,8 @@ impl Modem {
             measured_bps: None,
             frame_price: Duration::from_nanos(self.access.channel.price),
             clean_cost: clean_cost(&self.access),
-            load: self.access.load(now),
-            pace: self.access.pace(),
+            load: self.access.load.at(now),
+            pace: self.access.pace(now),
             contenders: self.contenders(),
         }
     }
@@ -206,6 +215,10 @@ impl Modem {
             round_trip: self.access.round_trip(),
             is_poor: meeting.doublings > 1,
         })
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.depth == CUT_OFF
     }
 
     fn cost_to(&self, peer: NodeId) -> u32 {

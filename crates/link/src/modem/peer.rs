@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, Role};
 
-use super::wire::{Call, Handle};
+use super::wire::{CUT_OFF, Call, Depth, Handle};
 use crate::handshake::{Answer, Offer};
 use crate::session::Session;
 use crate::strangers::Starts;
@@ -16,9 +16,9 @@ pub struct Peer {
     pub address: SocketAddr,
     /// These four are as its last call had them.
     pub incarnation: Incarnation,
-    pub counter: u32,
     pub role: Role,
     pub crowd: u32,
+    pub depth: Depth,
     pub called_at: Instant,
     pub starts: Starts,
     /// When its last beacon came, what that said, and how soon it promised the next.
@@ -31,9 +31,9 @@ pub struct Peer {
     /// It counts toward the crowd.
     pub is_present: bool,
     pub session: Option<Session>,
-    /// The handshake in progress, as the one who was called or as the caller.
+    /// The handshake in progress, as the caller or as the one who was called. An answer has its date.
     pub offer: Option<Box<Offer>>,
-    pub answer: Option<Box<Answer>>,
+    pub answer: Option<(Box<Answer>, Instant)>,
     /// When this node first said what lets the peer begin their next meeting.
     pub proposed_at: Option<Instant>,
     /// How often it has been called since they last met.
@@ -49,9 +49,9 @@ impl Peer {
             handle,
             address,
             incarnation: call.incarnation,
-            counter: 0,
             role: call.role,
             crowd: 0,
+            depth: CUT_OFF,
             called_at: now,
             starts: Starts::default(),
             beaconed_at: None,
@@ -70,9 +70,12 @@ impl Peer {
         }
     }
 
-    pub fn is_replay(&self, now: Instant, call: &Call, in_meeting: bool) -> bool {
-        let is_stale = call.incarnation == self.incarnation && call.counter <= self.counter;
-        is_stale && (in_meeting || now < self.called_at + COUNTER_LIFE)
+    /// Whether a call is no replay. Outside a meeting, a high counter shuts out lower ones only for a while.
+    pub fn heeds(&mut self, now: Instant, call: &Call, in_meeting: bool) -> bool {
+        if !in_meeting && now >= self.called_at + COUNTER_LIFE && self.starts.has_seen(call.incarnation, call.counter) {
+            self.starts = Starts::default();
+        }
+        !self.starts.has_seen(call.incarnation, call.counter)
     }
 
     /// The session, unless the peer seems to have restarted since.
@@ -87,7 +90,7 @@ impl Peer {
 
     /// Moves the session on to its next meeting.
     pub fn skip_meeting(&mut self) {
-        self.proposed_at = self.proposed_at.filter(|_| self.answer.is_some());
+        self.proposed_at = None;
         self.session = self.session.take().and_then(Session::into_next);
     }
 }

@@ -8,16 +8,17 @@ use rand::Rng;
 
 use super::Modem;
 use super::wire::{BARE_BYTES, Body, Call, Cue, Header, Purpose, Word, at_least};
-use crate::Event;
 use crate::session::Session;
+use crate::{Event, Lane};
 
 /// The room that is left for a reply that nobody has invited: enough for a few custody signals.
 const REPLY_BYTES: f32 = 30.0;
 /// A backlog that is not invited waits about so many frames, doubled for each time in a row, up to so many seconds.
-const YIELD: f32 = 2.0;
-const LONGEST_YIELD_S: f32 = 6.0;
-/// Above this load, losses are put down to collisions and do not raise a link's price.
-const CLEAR: f32 = 0.15;
+const SHORT_YIELD: f32 = 8.0;
+const CREDIT: f32 = 0.5;
+const BURST: f32 = 3.0;
+const YIELD: f32 = 80.0;
+const MOST_DECLINES: f32 = 3.0;
 
 impl Modem {
     /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
@@ -37,9 +38,12 @@ impl Modem {
                     self.hear_greeting(call.node, word, bytes);
                 }
                 Purpose::Greeting { word: Word::Close(..), .. } => {}
+                Purpose::Greeting { word: Word::Hello(None), .. } => {
+                    self.access.hush(self.now, REPLY_BYTES as usize, &mut self.dice)
+                }
                 Purpose::Greeting { .. } => self.access.hush(self.now, crate::MIN_MTU, &mut self.dice),
             }
-            if self.response.is_none() {
+            if self.responses.is_empty() {
                 self.consider_calling(call.node);
             }
         }
@@ -62,6 +66,9 @@ impl Modem {
         let is_near = |id: &NodeId| self.now < self.peers[id].heard_at + 4 * self.peers[id].interval;
         let mut near = senders.into_iter().filter(is_near);
         if let (Some(id), None) = (near.next(), near.next()) {
+            if header.cue.asks() && self.peers[&id].depth < self.depth {
+                self.access.give_way(self.now, &mut self.dice);
+            }
             self.hear(id);
             self.consider_calling(id);
         }
@@ -72,7 +79,7 @@ impl Modem {
         let untold = senders.iter().filter(|id| self.peers[id].closes_left > 0);
         if let Some(&id) = untold.max_by_key(|id| self.peers[id].heard_at) {
             self.peers.entry(id).and_modify(|peer| peer.closes_left -= 1);
-            self.response.get_or_insert((id, super::Response::Close));
+            self.respond(id, super::Response::Close);
         } else if self.beacons.is_mute() {
             self.beacons.hurry(self.now, &self.access, self.crowd.max(self.largest_crowd), &mut self.dice);
         }
@@ -90,9 +97,9 @@ impl Modem {
             Some(opened) if present.is_some() => opened,
             Some(opened) => self.begin_meeting(id).map(|_| opened)?,
             None => {
-                let opened = open(&peer.answer.as_ref()?.session, first)?;
-                let answer = peer.answer.take()?;
-                self.adopt(id, answer.session).map(|()| opened)?
+                let opened = open(&peer.answer.as_ref()?.0.session, first)?;
+                let (answer, opened_at) = peer.answer.take()?;
+                self.adopt(id, answer.session, opened_at).map(|()| opened)?
             }
         };
         if self.take_frame(id, header.cue, number, &body, datagram.len()).is_none() {
@@ -105,28 +112,37 @@ impl Modem {
     fn take_frame(&mut self, id: NodeId, cue: Cue, number: u64, body: &[u8], bytes: usize) -> Option<()> {
         let (now, meeting, peer) = (self.now, self.meetings.get_mut(&id)?, self.peers.get_mut(&id)?);
         let deliver = |lane, bytes| self.events.push_back(Event::Record { peer: id, lane, bytes });
-        meeting.exchange.read(number, &Body::parse(body).ok()?, deliver).ok()?;
+        let was_bearing = meeting.exchange.awaits_ack();
+        let body = Body::parse(body).ok()?;
+        meeting.exchange.read(number, &body, deliver).ok()?;
         meeting.proven_at = now;
+        self.access.addressed_by(id);
         if peer.live_session().is_none() {
             // The call that told of a restart was a replay.
-            (peer.incarnation, peer.counter) = (peer.session.as_ref()?.incarnation, 0);
+            peer.incarnation = peer.session.as_ref()?.incarnation;
             self.attempts.remove(&id);
         }
 
         let acked = meeting.exchange.last_acked;
+        if meeting.unanswered.is_some() && was_bearing && !meeting.exchange.awaits_ack() {
+            self.credit = (self.credit + CREDIT).min(BURST);
+        }
         if let Some(asks) = meeting.unanswered.take_if(|asks| acked >= asks.first_number) {
             if acked == asks.first_number {
-                self.access.note_lag((now - asks.since).saturating_sub(self.access.airtime(bytes)));
+                self.access.time(now - asks.since, bytes);
             }
-            if cue.invites() {
+            self.access.note_tries(asks.tries);
+            meeting.waits_since = meeting.waits_since.filter(|_| cue.asks() || !asks.last_cue.invites());
+            if !body.is_short && meeting.exchange.due(Lane::Normal).is_none() {
                 meeting.declines = 0;
-            } else if matches!(asks.last_cue, Cue::More | Cue::Knock) {
-                let usual = self.access.frames(YIELD * f32::from(meeting.declines).exp2());
-                let usual = usual.min(Duration::from_secs_f32(LONGEST_YIELD_S));
-                meeting.yields_until = now + usual.mul_f32(self.dice.random_range(0.5..1.5));
-                meeting.declines = (meeting.declines + 1).min(6);
+            } else if (body.is_short || asks.last_cue == Cue::More) && !cue.invites() {
+                let usual = self.access.frames(
+                    if asks.last_cue == Cue::More { YIELD } else { SHORT_YIELD } * f32::from(meeting.declines).exp2(),
+                );
+                meeting.yields_until = now + usual.mul_f32(self.dice.random_range(1.0..2.0));
+                meeting.declines = (meeting.declines + 1).min(MOST_DECLINES as u8);
             }
-            if self.access.load(now) < CLEAR && meeting.note_tries(asks.tries) {
+            if meeting.review_price() {
                 let cost = super::clean_cost(&self.access).saturating_mul(1 << meeting.doublings);
                 self.events.push_back(Event::Cost { peer: id, cost });
             }
@@ -138,8 +154,19 @@ impl Modem {
             (meeting.invited_until, meeting.yields_until) = (now + self.access.round_trip() / 2, now);
         }
         if cue.asks() {
-            let gather = if cue == Cue::Ask && bytes > BARE_BYTES { self.access.gather() } else { Duration::ZERO };
-            meeting.owed = Some((cue, now + gather));
+            let is_full = bytes + Body::SPLIT_BYTES >= self.access.channel.frame_bytes;
+            let cue = if cue != Cue::Trade {
+                cue
+            } else if is_full {
+                Cue::More
+            } else {
+                Cue::Ask
+            };
+            let gather = if cue == Cue::Ask && bytes > BARE_BYTES { super::access::GATHER } else { Duration::ZERO };
+            let [has_urgent, has_normal] = body.parcel.map(|bytes| !bytes.is_empty());
+            let is_normal = (has_normal || cue == Cue::More) && !has_urgent && cue != Cue::Knock;
+            let lane = if is_normal { Lane::Normal } else { Lane::Urgent };
+            meeting.owed = Some((cue, lane, now + gather));
         }
         self.hear(id);
         Some(())

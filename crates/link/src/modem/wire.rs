@@ -19,6 +19,11 @@ pub const NUMBERS: u64 = 32;
 /// Stands for a node in frames. Nodes can share one, and the tag then tells them apart.
 pub type Handle = u8;
 
+/// About how many of a radio's hops away the nearest post is.
+pub type Depth = u8;
+/// The depth of a node with no route to one.
+pub const CUT_OFF: Depth = u8::MAX;
+
 /// What follows a frame on air. All who hear the frame leave room for that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cue {
@@ -89,6 +94,9 @@ pub struct Body<'a> {
     pub ack: u8,
     /// It alternates from one parcel to the next.
     pub is_odd: bool,
+    /// The sender is short of airtime, so the peer's normal lane should gather more for each frame.
+    /// A frame with urgent bytes has no room to say so.
+    pub is_short: bool,
     /// By lane.
     pub parcel: [&'a [u8]; 2],
 }
@@ -101,18 +109,17 @@ impl<'a> Body<'a> {
         let mut input = Reader::new(bytes);
         let first: u8 = input.get()?;
         let urgent_bytes = match first >> 5 & 3 {
-            0 => 0,
             1 => input.rest().len(),
             2 => input.get()?,
-            _ => return Err(Malformed("unknown lanes")),
+            _ => 0,
         };
         let parcel = [input.take(urgent_bytes)?, input.rest()];
-        Ok(Self { ack: low_bits(first.into()), is_odd: first >> 7 == 1, parcel })
+        Ok(Self { ack: low_bits(first.into()), is_odd: first >> 7 == 1, is_short: first >> 5 & 3 == 3, parcel })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         let [urgent, normal] = self.parcel;
-        let lanes = if urgent.is_empty() { 0 } else { 1 + u8::from(!normal.is_empty()) };
+        let lanes = if urgent.is_empty() { 3 * u8::from(self.is_short) } else { 1 + u8::from(!normal.is_empty()) };
         out.push(u8::from(self.is_odd) << 7 | lanes << 5 | self.ack);
         if lanes == 2 {
             urgent.len().encode(out);
@@ -129,8 +136,7 @@ pub struct Call<'a> {
     /// Rises with each call, so that a replay shows.
     pub counter: u32,
     pub role: Role,
-    /// See [`Outbound::is_cut_off`](crate::Outbound::is_cut_off).
-    pub is_cut_off: bool,
+    pub depth: Depth,
     /// How many the caller hears.
     pub crowd: Level,
     pub purpose: Purpose<'a>,
@@ -170,8 +176,8 @@ impl<'a> Call<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut input = Reader::new(bytes);
         let (node, incarnation, counter, crowd) = (input.get()?, input.get()?, input.get()?, input.get()?);
-        let packed: u8 = input.get()?;
-        let purpose = match packed >> 3 {
+        let (depth, packed): (Depth, u8) = input.get()?;
+        let purpose = match packed >> 2 {
             0 => Purpose::Beacon { interval: input.get()?, tail: input.rest() },
             code => {
                 let to = input.get()?;
@@ -187,8 +193,8 @@ impl<'a> Call<'a> {
                 Purpose::Greeting { to, word }
             }
         };
-        let (role, is_cut_off) = (ROLES[usize::from(packed & 3)], packed & 4 != 0);
-        Ok(Self { node, incarnation, counter, role, is_cut_off, crowd, purpose })
+        let role = ROLES[usize::from(packed & 3)];
+        Ok(Self { node, incarnation, counter, role, depth, crowd, purpose })
     }
 
     pub fn to_bytes(self) -> Vec<u8> {
@@ -205,7 +211,7 @@ impl<'a> Call<'a> {
         };
         let role = ROLES.iter().take_while(|role| **role != self.role).count() as u8;
         let mut out = ((self.node, self.incarnation), (self.counter, self.crowd)).to_bytes();
-        out.push(code << 3 | u8::from(self.is_cut_off) << 2 | role);
+        out.extend([self.depth, code << 2 | role]);
         out.extend(head.iter().chain(tail));
         out
     }

@@ -6,19 +6,34 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_link::{Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
+use embermesh_link::{Broadcast, Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
 use embermesh_radio::{Air, Contact, Profile, RadioId, Usage};
 use embermesh_trust::{Authority, Credentials, Roster};
 
 pub const FIELD: Profile = profile(1_000_000, 5, 1200);
 pub const TRUNK: Profile = profile(20_000_000, 2, 1400);
 pub const SLOW: Profile = profile(50_000, 20, 240);
+pub const LORA: Profile = modem(5470, 20_000);
+pub const SUB_GHZ: Profile = modem(50_000, 2000);
 pub const FOREVER: f64 = 1e6;
 /// A record starts with its number in its lane, and the time at which it was queued.
 const STAMP_BYTES: usize = 12;
 
 pub const fn profile(rate_bps: u64, delay_ms: u64, mtu: usize) -> Profile {
     Profile::ideal(rate_bps, Duration::from_millis(delay_ms), mtu)
+}
+
+pub const fn modem(rate_bps: u64, overhead_us: u64) -> Profile {
+    let overhead = Duration::from_micros(overhead_us);
+    Profile { shared: true, collisions: true, loss_by_length: true, overhead, ..profile(rate_bps, 20, 240) }
+}
+
+pub fn data_sheet(profile: &Profile) -> RadioSpec {
+    if profile.collisions {
+        RadioSpec::modem(profile.rate_bps, profile.mtu, profile.overhead)
+    } else {
+        RadioSpec::ip(profile.rate_bps, profile.mtu)
+    }
 }
 
 pub fn at(seconds: f64) -> Instant {
@@ -66,9 +81,11 @@ pub struct Datagram {
 type Batch = (usize, usize, Instant);
 
 #[derive(Default)]
-struct Outbox {
+pub struct Outbox {
     queues: BTreeMap<(NodeId, Lane), VecDeque<Batch>>,
     pulled: BTreeMap<(NodeId, Lane), u32>,
+    broadcasts: VecDeque<Vec<u8>>,
+    distance: Option<u64>,
 }
 
 impl Outbound for Outbox {
@@ -85,6 +102,14 @@ impl Outbound for Outbox {
             queue.pop_front();
         }
     }
+
+    fn pull_broadcast(&mut self, _: usize, out: &mut Vec<u8>) {
+        out.extend(self.broadcasts.pop_front().unwrap_or_default());
+    }
+
+    fn distance(&mut self) -> Option<u64> {
+        self.distance
+    }
 }
 
 pub struct Node {
@@ -96,6 +121,7 @@ pub struct Node {
     pub stalls: Vec<f64>,
     pub costs: Vec<u32>,
     pub received: Vec<Received>,
+    pub broadcasts: Vec<(f64, Broadcast)>,
     /// Passes on what comes from the key to the value.
     pub relays: BTreeMap<usize, usize>,
     pub wake_ups: u64,
@@ -184,7 +210,7 @@ impl Mesh {
 
     pub fn add_enrolled(&mut self, credentials: Credentials, profiles: &[Profile]) -> usize {
         let node = self.nodes.len();
-        let specs: Vec<_> = profiles.iter().map(|one| RadioSpec::ip(one.rate_bps, one.mtu)).collect();
+        let specs: Vec<_> = profiles.iter().map(data_sheet).collect();
         self.owners.extend((0..profiles.len()).map(|radio| (node, radio)));
         let link = Link::new(credentials.clone(), &specs, self.now, self.fresh_seed());
         self.nodes.push(Node {
@@ -196,6 +222,7 @@ impl Mesh {
             stalls: Vec::new(),
             costs: Vec::new(),
             received: Vec::new(),
+            broadcasts: Vec::new(),
             relays: BTreeMap::new(),
             wake_ups: 0,
             credentials,
@@ -229,6 +256,27 @@ impl Mesh {
         node.outbox.queues.entry((id(to), lane)).or_default().push_back((bytes, count, self.now));
         node.link.wake(id(to), lane);
         self.serve(from);
+    }
+
+    /// Sends one record that may wait so many seconds for a ride.
+    pub fn send_within(&mut self, from: usize, to: usize, bytes: usize, patience: f64) {
+        let node = &mut self.nodes[from];
+        node.outbox.queues.entry((id(to), Lane::Normal)).or_default().push_back((bytes, 1, self.now));
+        node.link.wake_by(id(to), Lane::Normal, self.now + Duration::from_secs_f64(patience));
+        self.serve(from);
+    }
+
+    pub fn broadcast(&mut self, from: usize, record: Vec<u8>, patience: f64) {
+        self.nodes[from].outbox.broadcasts.push_back(record);
+        self.nodes[from].link.wake_broadcast(0, self.now + Duration::from_secs_f64(patience));
+        self.serve(from);
+    }
+
+    /// Tells a link that a post is so many hops of its first radio away.
+    pub fn set_hops(&mut self, index: usize, hops: u64) {
+        let node = &mut self.nodes[index];
+        node.outbox.distance = node.link.radio_reports(self.now).next().map(|it| hops * u64::from(it.clean_cost));
+        self.serve(index);
     }
 
     pub fn flood(&mut self, from: usize, to: usize, lane: Lane) {
@@ -321,6 +369,9 @@ impl Mesh {
         }
         while let Some(event) = self.nodes[index].link.poll_event() {
             self.nodes[index].check(seconds(self.now), event);
+        }
+        while let Some(broadcast) = self.nodes[index].link.poll_broadcast() {
+            self.nodes[index].broadcasts.push((seconds(self.now), broadcast));
         }
         let (node, mut bytes) = (&mut self.nodes[index], Vec::with_capacity(1400));
         while let Some(transmit) = node.link.poll_transmit(self.now, &mut node.outbox, &mut bytes) {

@@ -29,7 +29,7 @@ fn history() -> (Mesh, Vec<Datagram>) {
     (mesh, tape)
 }
 
-fn events(mesh: &Mesh) -> Vec<[usize; 3]> {
+pub fn events(mesh: &Mesh) -> Vec<[usize; 3]> {
     mesh.nodes.iter().map(|node| [node.ups.len(), node.downs.len(), node.received.len()]).collect()
 }
 
@@ -72,19 +72,23 @@ fn a_replay_neither_keeps_a_departed_peer_nor_brings_it_back() {
     assert_eq!(events(&mesh)[0], expected);
 }
 
+pub fn damage(bytes: &mut Vec<u8>, dice: &mut impl Rng) {
+    let place = dice.random_range(0..bytes.len());
+    match dice.random_range(0..4) {
+        0 => bytes[place] ^= 1 << dice.random_range(0..8),
+        1 => bytes.truncate(place),
+        2 => bytes.resize(bytes.len() + dice.random_range(1..300), 0),
+        _ => dice.fill(&mut bytes[place..]),
+    }
+}
+
 #[test]
 fn damaged_datagrams_and_noise_do_nothing() {
     survives(|mesh, tape| {
         let mut dice = ChaCha8Rng::seed_from_u64(1);
         for _ in 0..20_000 {
             let Datagram { from, mut bytes, .. } = tape.choose(&mut dice).unwrap().clone();
-            let place = dice.random_range(0..bytes.len());
-            match dice.random_range(0..4) {
-                0 => bytes[place] ^= 1 << dice.random_range(0..8),
-                1 => bytes.truncate(place),
-                2 => bytes.resize(bytes.len() + dice.random_range(1..300), 0),
-                _ => dice.fill(&mut bytes[place..]),
-            }
+            damage(&mut bytes, &mut dice);
             mesh.inject(from, RadioId(1 - from.0), &mut bytes);
             mesh.run_until(mesh.seconds() + 0.02);
         }

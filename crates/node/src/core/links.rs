@@ -92,4 +92,10 @@ impl Outbound for Core {
     fn banner(&mut self) -> Vec<u8> {
         self.relay.banner(&mut self.common)
     }
+
+    fn distance(&mut self) -> Option<u64> {
+        let router = &self.common.router;
+        let routes = router.reachable_posts().filter_map(|post| router.route(post));
+        routes.map(|hop| hop.airtime(1000).as_micros() as u64).min()
+    }
 }
