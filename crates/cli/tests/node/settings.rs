@@ -8,6 +8,7 @@ use crate::shell::{fails, run};
 
 const CHECK: &str = "check --settings node.toml";
 const RADIO: &str = "[radios.a]\nrate_bps = 9600\nmtu = 240\nbind = \"127.0.0.1:4556\"\n";
+const MODEM: &str = "[radios.a]\nrate_bps = 5470\nmtu = 240\nkiss = \"tcp://127.0.0.1:8001\"\noverhead_us = 20000\n";
 
 #[tokio::test]
 async fn the_largest_cap_means_no_limit() {
@@ -28,6 +29,13 @@ fn a_mistake_is_named_by_file_line_and_cause() {
         (RADIO.replace(":4556", ""), "node.toml:4: invalid socket address"),
         (format!("{RADIO}[radios.b]\nrate_bps = 9600\nmtu = 100"), "node.toml:5: `mtu` must be from 240"),
         (format!("{RADIO}peers = [\"[::1]:4556\"]"), "node.toml:1: nothing can be sent from"),
+        (MODEM.replace(":8001", ""), "node.toml:4: `kiss` is a serial port"),
+        (MODEM.replace("overhead_us", "#"), "node.toml:1: a modem needs `overhead_us`"),
+        (format!("{MODEM}baud = 9600"), "`baud` is only for a modem on a serial port"),
+        (format!("{MODEM}interface = \"lo\""), "a radio with `kiss` takes no `interface`"),
+        (format!("{MODEM}duty_cycle = 10"), "such as 0.1 for 10%"),
+        (format!("{MODEM}duty_cycle = 0.001"), "too small for frames as slow"),
+        (format!("{RADIO}duty_cycle = 0.1"), "needs broadcast"),
         ("data = \"dtaa\"".to_owned(), "dtaa: there is no such data folder"),
     ] {
         fs::write(rig.path(1, "node.toml"), settings).unwrap();

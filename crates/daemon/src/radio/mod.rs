@@ -1,9 +1,10 @@
-//! One radio: UDP on an IP radio's network, or one socket to the link emulator.
+//! One radio: UDP on an IP radio's network, a KISS modem, or one socket to the link emulator.
 //!
 //! A radio that is missing is a fault of that radio alone. It is taken up whenever it appears.
 
 mod attachment;
 mod audience;
+mod kiss;
 mod sockets;
 
 pub use attachment::addresses_by_interface;
@@ -22,6 +23,7 @@ use tracing::warn;
 
 use self::attachment::{Attachment, Locator, on_link};
 use self::audience::Audience;
+use self::kiss::KissRadio;
 use self::sockets::Sockets;
 use crate::Fault;
 use crate::emulated::{self, Envelope};
@@ -33,15 +35,17 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub enum Radio {
     Real(Box<RealRadio>),
+    Kiss(KissRadio),
     Emulated(EmulatedRadio),
 }
 
 impl Radio {
     pub fn open_all(settings: &Settings, node: NodeId) -> Result<Vec<Self>> {
         let spoken_for: Vec<_> = settings.radios.values().map(|radio| radio.local_address().ip()).collect();
-        let open = |(name, radio): (&String, &settings::Radio)| match radio.emulator {
-            None => Ok(Self::Real(RealRadio::open(name, radio, spoken_for.clone()).into())),
-            Some(emulator) => EmulatedRadio::open(radio.local_address(), emulator, node).map(Self::Emulated),
+        let open = |(name, radio): (&String, &settings::Radio)| match (&radio.kiss, radio.emulator) {
+            (Some(line), _) => Ok(Self::Kiss(KissRadio::open(name, line.clone(), radio.baud()))),
+            (None, None) => Ok(Self::Real(RealRadio::open(name, radio, spoken_for.clone()).into())),
+            (None, Some(emulator)) => EmulatedRadio::open(radio.local_address(), emulator, node).map(Self::Emulated),
         };
         settings.radios.iter().map(open).collect()
     }
@@ -49,6 +53,7 @@ impl Radio {
     /// `None` broadcasts. A datagram that cannot be sent is lost, as it might have been on air.
     pub fn send(&mut self, now: Instant, to: Option<SocketAddr>, datagram: &[u8]) -> Option<Copies> {
         match (self, to) {
+            (Self::Kiss(radio), _) => radio.send(datagram),
             (Self::Emulated(radio), _) => radio.send(to, datagram),
             (Self::Real(radio), Some(to)) => radio.send(to, datagram),
             (Self::Real(radio), None) => return radio.beacon(now, datagram),
@@ -66,6 +71,8 @@ impl Radio {
     ) -> io::Result<bool> {
         match self {
             Self::Real(radio) => radio.receive(cx, now, buffer, each),
+            // A modem has no addresses.
+            Self::Kiss(radio) => Ok(radio.receive(cx, |datagram| each(([0; 4], 0).into(), datagram))),
             Self::Emulated(radio) => radio.sockets.receive(cx, buffer, |_, bytes| {
                 if let Some((envelope, _)) = Envelope::split(bytes) {
                     each(emulated::address_of(envelope.from), &mut bytes[Envelope::BYTES..]);
@@ -75,7 +82,11 @@ impl Radio {
     }
 
     pub fn fault(&self) -> Option<FaultStatus> {
-        if let Self::Real(radio) = self { radio.fault.status() } else { None }
+        match self {
+            Self::Real(radio) => radio.fault.status(),
+            Self::Kiss(radio) => radio.fault.status(),
+            Self::Emulated(_) => None,
+        }
     }
 }
 

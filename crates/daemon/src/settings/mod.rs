@@ -2,6 +2,7 @@
 
 mod address;
 mod file;
+mod kiss;
 mod radio;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ pub use address::Address;
 use embermesh_node::Tuning;
 use embermesh_store::MIN_CAP_BYTES;
 pub use file::{SettingsError, SettingsFile};
+pub use kiss::KissLine;
 pub use radio::{Emulator, Radio};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -113,8 +115,7 @@ impl Settings {
 
     /// What is allowed, but probably not meant.
     pub fn warnings(&self) -> Vec<String> {
-        let mute =
-            self.radios.iter().filter(|(_, it)| it.emulator.is_none() && it.group().is_none() && it.peers.is_empty());
+        let mute = self.radios.iter().filter(|(_, it)| it.lacks_broadcast() && it.peers.is_empty());
         let mut warnings: Vec<_> =
             mute.map(|(name, _)| format!("radio `{name}` has no `broadcast` or `peers`, so it only answers")).collect();
         if self.radios.is_empty() {

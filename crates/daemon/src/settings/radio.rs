@@ -8,17 +8,18 @@ use std::time::Duration;
 use embermesh_link::{MIN_MTU, RadioKind, RadioSpec};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::Address;
+use super::{Address, KissLine};
 
 /// The most is what an Ethernet frame holds after the IPv4 and UDP headers.
 const MTUS: RangeInclusive<usize> = MIN_MTU..=1472;
 const RATES_BPS: RangeInclusive<u64> = 1_000..=100_000_000_000;
 const DUTY_CYCLES: RangeInclusive<f64> = 0.001..=1.0;
 const MOST_OVERHEAD_US: u64 = 10_000_000;
+const USUAL_BAUD: u32 = 115_200;
 const USUAL_PORT: u16 = 4556;
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 
-/// Either `interface` or `bind` or both, or `emulator`.
+/// Either `interface` or `bind` or both, or `kiss`, or `emulator`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Radio {
@@ -28,6 +29,9 @@ pub struct Radio {
     overhead_us: Option<u64>,
     /// The share of any hour for which it may send.
     duty_cycle: Option<f64>,
+    pub kiss: Option<KissLine>,
+    /// The speed of the serial port.
+    baud: Option<u32>,
     /// The network interface, whatever addresses it has.
     interface: Option<String>,
     /// The address that this radio sends from and listens on.
@@ -59,6 +63,8 @@ impl Radio {
             mtu,
             overhead_us,
             duty_cycle: Some(spec.duty_cycle).filter(|&share| share < 1.0),
+            kiss: None,
+            baud: None,
             interface: None,
             bind: None,
             broadcast: None,
@@ -73,6 +79,14 @@ impl Radio {
             None => RadioSpec::ip(self.rate_bps, self.mtu),
         };
         RadioSpec { duty_cycle: self.duty_cycle.unwrap_or(1.0), ..spec }
+    }
+
+    pub(crate) fn baud(&self) -> u32 {
+        self.baud.unwrap_or(USUAL_BAUD)
+    }
+
+    pub(crate) fn lacks_broadcast(&self) -> bool {
+        self.kiss.is_none() && self.emulator.is_none() && self.group().is_none()
     }
 
     pub(crate) fn named_interface(&self) -> Option<&str> {
@@ -120,19 +134,22 @@ impl Radio {
         if !MTUS.contains(&self.mtu) {
             return Err(format!("`mtu` must be from {} to {}", MTUS.start(), MTUS.end()));
         }
-        if self.duty_cycle.is_some_and(|share| !DUTY_CYCLES.contains(&share)) {
-            return Err("`duty_cycle` is a share of the hour from 0.001 to 1, such as 0.1 for 10%".into());
-        }
-        if self.overhead_us > Some(MOST_OVERHEAD_US) {
-            return Err(format!("`overhead_us` must be at most {MOST_OVERHEAD_US}"));
-        }
         let is_placed = self.bind.is_some() || self.named_interface().is_some();
-        if self.emulator.is_some() && (is_placed || self.beacon_addresses().next().is_some()) {
+        let is_on_a_network = is_placed || self.beacon_addresses().next().is_some();
+        if self.kiss.is_some() && (is_on_a_network || self.emulator.is_some()) {
+            return Err("a radio with `kiss` takes no `interface`, `bind`, `broadcast`, `peers` or `emulator`".into());
+        }
+        if self.emulator.is_some() && is_on_a_network {
             return Err("a radio with `emulator` takes no `interface`, `bind`, `broadcast` or `peers`".into());
         }
-        if self.emulator.is_none() && !is_placed {
-            return Err("a radio needs `bind`, such as \"192.168.7.2:4556\", or `interface`, such as \"wlan0\"".into());
+        if self.emulator.is_none() && self.kiss.is_none() && !is_placed {
+            return Err(
+                "a radio needs `bind`, such as \"192.168.7.2:4556\", or `interface`, such as \"wlan0\", or `kiss`"
+                    .into(),
+            );
         }
+        self.check_modem()?;
+        self.check_duty_cycle()?;
         if self.interface_names().any(|name| Some(name) != self.named_interface()) {
             return Err("a radio has one interface, and these settings name two".into());
         }
@@ -143,6 +160,39 @@ impl Radio {
         match self.beacon_addresses().find(|to| to.socket.is_ipv4() != own.is_ipv4() || to.socket.port() == 0) {
             Some(to) => Err(format!("nothing can be sent from {own} to {to}")),
             None => Ok(()),
+        }
+    }
+
+    fn check_modem(&self) -> Result<(), String> {
+        if self.kiss.is_some() && self.overhead_us.is_none() {
+            return Err(
+                "a modem needs `overhead_us`, the airtime of a frame's preamble and header, such as 20000".into()
+            );
+        }
+        if self.overhead_us > Some(MOST_OVERHEAD_US) {
+            return Err(format!("`overhead_us` must be at most {MOST_OVERHEAD_US}"));
+        }
+        match self.kiss {
+            Some(KissLine::Serial(_)) if u64::from(self.baud()) < *RATES_BPS.start() => {
+                Err(format!("`baud` must be at least {}", RATES_BPS.start()))
+            }
+            None | Some(KissLine::Tcp(_)) if self.baud.is_some() => {
+                Err("`baud` is only for a modem on a serial port".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_duty_cycle(&self) -> Result<(), &'static str> {
+        match self.duty_cycle {
+            Some(share) if !DUTY_CYCLES.contains(&share) => {
+                Err("`duty_cycle` is a share of the hour from 0.001 to 1, such as 0.1 for 10%")
+            }
+            Some(..1.0) if !self.peers.is_empty() || self.lacks_broadcast() => {
+                Err("a radio with a `duty_cycle` needs broadcast, and no `peers`: a beacon for each could exceed it")
+            }
+            _ if !self.spec().can_send() => Err("this `duty_cycle` is too small for frames as slow as this radio's"),
+            _ => Ok(()),
         }
     }
 }

@@ -1,0 +1,98 @@
+"""Nodes whose only radio is a KISS modem."""
+
+import random
+import shutil
+import time
+
+import pytest
+from modems import Direwolf, SerialMock, TcpMock
+from rig import eventually
+
+from embermesh import Outgoing
+
+FAST = "rate_bps = 250000\noverhead_us = 500"
+
+
+@pytest.fixture
+def channel(rig):
+    modems = []
+    yield modems
+    for modem in modems:
+        modem.unplug()
+
+
+def start(rig, node, modem, settings):
+    (rig.home(node) / "node.toml").write_text(f"[radios.lora]\nkiss = '{modem.address}'\nmtu = 240\n{settings}")
+    return rig.restart(node)
+
+
+def payloads(node, count):
+    eventually(lambda: len(node.read_inbox(None).items) >= count)
+    return sorted(message.body for message in node.read_inbox(None).items)
+
+
+def test_readings_and_a_task_cross_two_real_tncs_that_are_joined_by_their_audio(rig):
+    one, other = Direwolf(rig.enrol(), "one"), Direwolf(rig, "other")
+    one.listen_to(other)
+    other.listen_to(one)
+    settings = "rate_bps = 9600\noverhead_us = 70000"
+    post, sensor = start(rig, 1, one, settings), start(rig, 2, other, settings)
+    bodies = [random.Random(size).randbytes(size) for size in (1, 30, 1500)]
+    for body in bodies:
+        sensor.send(Outgoing(1, body))
+    post.send(Outgoing(2, b"\xc0\xdb" * 20, "task"))
+    assert payloads(post, 3) == sorted(bodies)
+    assert payloads(sensor, 1) == [b"\xc0\xdb" * 20]
+
+
+@pytest.mark.parametrize("kind", [TcpMock, SerialMock])
+def test_a_modem_that_is_missing_unplugged_or_garbled_costs_only_time(rig, channel, kind):
+    ours, theirs = kind(channel, rig.enrol().folder), kind(channel, rig.folder)
+    ours.unplug()
+    post, sensor = start(rig, 1, theirs, FAST), start(rig, 2, ours, FAST)
+    dice, bodies = random.Random(1), []
+
+    def mangle(frame):
+        cut, noise = dice.randrange(len(frame)), dice.randbytes(dice.choice([1, 40, 3000]))
+        return dice.choice(
+            [frame[:cut], frame[:cut] + noise + frame[cut + 1 :], noise + frame, frame * 2, *[frame] * 8]
+        )
+
+    ours.mangle = theirs.mangle = mangle
+    for _ in range(3):
+        (fault,) = eventually(lambda: [fault for fault in sensor.status()["faults"] if fault["part"] == "radio lora"])
+        assert str(ours.address) in fault["cause"]
+        for _ in range(10):
+            bodies.append(random.Random(len(bodies)).randbytes(300))
+            sensor.send(Outgoing(1, bodies[-1]))
+        ours.plug_in()
+        eventually(lambda: len(post.read_inbox(None).items) > len(bodies) - 10)
+        ours.unplug()
+    ours.plug_in()
+    assert payloads(post, 30) == sorted(bodies)
+    eventually(lambda: all(fault["part"] != "radio lora" for fault in sensor.status()["faults"]))
+    assert max(size for _, size in ours.sent) <= 240
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_a_crash_loop_does_not_renew_the_duty_cycle(rig, channel, loses_disk):
+    ours, theirs = TcpMock(channel, rig.enrol().folder), TcpMock(channel, rig.folder)
+    start(rig, 1, theirs, FAST)
+    sensor = start(rig, 2, ours, f"{FAST}\nduty_cycle = 0.05")
+    eventually(lambda: sensor.status()["neighbours"])
+    rig.kill(2)
+    began = time.monotonic()
+
+    def airtime_s():
+        return sum(0.0005 + (size + 16) * 8 / 250_000 for at, size in ours.sent if at > began)
+
+    for _ in range(4):
+        if loses_disk:
+            shutil.rmtree(rig.home(2) / "data")
+            (rig.home(2) / "data").mkdir()
+        enough_s = airtime_s() + 0.1
+        rig.restart(2).send(Outgoing(1, random.randbytes(60_000), "bulk"))
+        eventually(lambda enough_s=enough_s: airtime_s() > enough_s)
+        time.sleep(1)
+        rig.kill(2)
+    assert airtime_s() <= 0.05 * (time.monotonic() - began)
