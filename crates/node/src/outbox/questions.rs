@@ -53,8 +53,7 @@ impl Source<'_> {
         let Some(one) = lone.filter(|_| !self.io.clock.is_guessing_alone()) else {
             return;
         };
-        let spans =
-            vec![self.outbox.span_of(id.flow, id, one.pieces, one.stamp, one.retried, one.lifetime_ms, &self.io)];
+        let spans = vec![self.outbox.span_of(id, one.pieces, one.stamp, one.retried, one.lifetime_ms, &self.io)];
         if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
             let has_folds = self.outbox.fates.folds.lowest(id.flow).is_some();
             let (now, is_outdated) =
@@ -115,7 +114,7 @@ impl Source<'_> {
         let mut left = std::mem::take(&mut inquiry.cancelled);
         while let Some(first) = left.first() {
             let cancelled = self.outbox.fates.awaited_from(MessageId { flow: id, seq: first });
-            let spans = self.spans_of(id, cancelled.filter(|one| left.contains(one.id.seq)).cloned());
+            let spans = self.spans_of(cancelled.filter(|one| left.contains(one.id.seq)).cloned());
             let Some(end) = spans.last().map(|last| last.pieces().end) else { return };
             let close = Control::Close { flow: id, spans };
             let room = self.admit_lasting_control(id.destination, close.to_bytes().len() as u64);
@@ -209,15 +208,14 @@ impl Source<'_> {
             let is_lower = |one: &Awaited| single.peek().is_none_or(|other| one.id < other.id);
             folded.next_if(is_lower).or_else(|| single.next().cloned())
         });
-        self.spans_of(id, in_order)
+        self.spans_of(in_order)
     }
 
     /// As many of `messages` as one question can name.
-    fn spans_of(&self, id: FlowId, messages: impl Iterator<Item = Awaited>) -> Vec<Span> {
+    fn spans_of(&self, messages: impl Iterator<Item = Awaited>) -> Vec<Span> {
         let mut spans: Vec<Span> = Vec::new();
         for awaited in messages {
             let span = self.outbox.span_of(
-                id,
                 awaited.id,
                 awaited.pieces,
                 awaited.stamp,
