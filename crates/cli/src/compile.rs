@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::ensure;
+use embermesh_lab::Strain;
 use embermesh_workload::Workload;
 
 #[derive(clap::Args)]
@@ -41,5 +42,10 @@ pub fn save_and_describe(workload: &Workload, out: Option<&Path>) -> anyhow::Res
         workload.message_count(),
         workload.faults.len(),
     );
+    warn_of_strain(workload);
     Ok(ExitCode::SUCCESS)
+}
+
+pub fn warn_of_strain(workload: &Workload) {
+    Strain::find(workload).iter().for_each(|strain| eprintln!("warning: {strain}"));
 }

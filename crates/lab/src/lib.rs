@@ -18,6 +18,7 @@ mod record;
 mod script;
 pub mod sim;
 mod slowest;
+mod strain;
 mod summary;
 
 pub use airspace::{Airspace, Landing, data_sheet};
@@ -27,6 +28,7 @@ pub use progress::Progress;
 pub use record::{AirRow, Event, EventKind, Record};
 pub use script::{Msg, Script, after};
 pub use slowest::{Cause, Delay, SlowMessage, field_end, slowest};
+pub use strain::Strain;
 pub use summary::{
     AirFigures, FLOOR, Gate, Lateness, RealWaits, Shortfall, Spread, Summary, TargetVerdict, Verdict, Wait, Waits,
 };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use embermesh_bundle::NodeId;
 use embermesh_lab::sim::{Mesh, Options, Whereabouts};
 use embermesh_lab::{
-    AirRow, Cause, Event, EventKind, Lateness, Record, Script, Shortfall, SlowMessage, Summary, slowest,
+    AirRow, Cause, Event, EventKind, Lateness, Record, Script, Shortfall, SlowMessage, Strain, Summary, slowest,
 };
 use embermesh_workload::Workload;
 
@@ -212,4 +212,23 @@ fn a_carrier_that_left_without_a_copy_is_named_but_only_from_inside() {
 
     let script = a_full_carrier();
     assert_eq!(from_outside(&script, &record(&script, |_, _| 500.5)), [(Cause::NoPath, 190.0), (Cause::Unseen, 300.0)]);
+}
+
+#[test]
+fn a_scenario_that_exceeds_its_channel_or_its_duty_cycle_says_which_and_where() {
+    // The sensors reach post 1 through sensor 2. A reading takes 146 ms on each hop, and its acknowledgement 61 ms.
+    let strains = |sensors: u32, duty_cycle: f64| {
+        let script = script(&format!(
+            r#"nodes = [{{ role = "post" }}, {{ role = "sensor" }}, {{ role = "sensor", name = "far", count = {sensors} }}]
+            contacts = [{{ chain = [1, 2], radio = "lora" }}, {{ a = "far", b = 2, radio = "lora" }}]
+            traffic = [{{ kind = "reading", from = "far", to = 1, bytes = 30, lifetime_s = 600, every_s = 30 }}]
+            radios.lora = {{ rate_bps = 5470, delay_ms = 20, mtu = 240, overhead_us = 20000, shared = true, collisions = true, duty_cycle = {duty_cycle} }}"#
+        ));
+        Strain::find(&script.workload).iter().map(Strain::to_string).collect::<String>()
+    };
+    assert_eq!(strains(12, 0.1) + &strains(36, 1.0), "");
+    assert!(
+        strains(14, 0.1).ends_with("node 2 would send for about 9.6% of the time, and its duty cycle sustains 8.8%")
+    );
+    assert!(strains(40, 1.0).contains("the channel at node 2 would be about 55% busy"));
 }
