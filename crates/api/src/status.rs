@@ -186,6 +186,8 @@ pub struct RadioStatus {
     pub load: f64,
     /// The share of the time for which the node lets itself send. Below 1, others are filling the channel.
     pub pace: f64,
+    /// Under a duty cycle, the airtime that it has saved and could use at once.
+    pub airtime_left_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -77,7 +77,8 @@ fn describe_radio(radio: &RadioStatus) -> String {
     });
     let held =
         if radio.pace < 1.0 { format!("; held to {:.0}% by a full channel", 100.0 * radio.pace) } else { "".into() };
-    format!("{name}: set to {} kbit/s, {carries}; {:.0}% busy{held}", configured_bps / 1000, 100.0 * radio.load)
+    let left = radio.airtime_left_s.map(|left_s| format!("; its duty cycle leaves {left_s:.1} s")).unwrap_or_default();
+    format!("{name}: set to {} kbit/s, {carries}; {:.0}% busy{held}{left}", configured_bps / 1000, 100.0 * radio.load)
 }
 
 fn describe_neighbour(neighbour: &NeighbourStatus) -> String {

@@ -1,10 +1,12 @@
 //! The link's figures, in the form that a node's status gives them.
 
+use std::time::Duration;
+
 use embermesh_api::status::{LinkStatus, RadioStatus, StrangerKind, StrangerStatus};
 use embermesh_bundle::Instant;
 use embermesh_link::{LinkReport, Oddity, RadioReport, Stranger};
 
-pub fn radio_status((index, report): (usize, RadioReport)) -> RadioStatus {
+pub fn radio_status(index: usize, report: RadioReport, airtime_left: Option<Duration>) -> RadioStatus {
     RadioStatus {
         name: index.to_string(),
         configured_bps: report.configured_bps,
@@ -12,6 +14,7 @@ pub fn radio_status((index, report): (usize, RadioReport)) -> RadioStatus {
         frame_price_ms: report.frame_price.as_secs_f64() * 1e3,
         load: report.load.into(),
         pace: report.pace.into(),
+        airtime_left_s: airtime_left.map(|left| left.as_secs_f64()),
     }
 }
 

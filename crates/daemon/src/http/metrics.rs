@@ -94,6 +94,7 @@ fn add_families(registry: &mut Registry, status: &Status) {
         "radio",
         of_radios(|it| Some(it.frame_price_ms / 1e3)),
     );
+    add("radio_airtime_left_seconds", "What a duty cycle leaves it", "radio", of_radios(|it| it.airtime_left_s));
     add("radio_load", "The share of the last 10 s for which it was busy", "radio", of_radios(|it| Some(it.load)));
     add("radio_pace", "Below 1 while the node holds back for a full channel", "radio", of_radios(|it| Some(it.pace)));
 

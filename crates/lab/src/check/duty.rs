@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{Case, Findings, Promise};
 use crate::AirRow;
 
+pub(crate) const OVER_DUTY: &str = "over its duty cycle";
 const HOUR_S: u32 = 3600;
 
 pub(super) fn check(case: &Case, findings: &mut Findings) {
@@ -27,7 +28,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
             let name = &radio.name;
             let example =
                 || format!("node {node}, radio {name}: {sent_s:.1} of {allowed_s:.1} s in the hour from {start_s} s");
-            findings.add(Promise::Airtime, "over its duty cycle", example);
+            findings.add(Promise::Airtime, OVER_DUTY, example);
         }
     }
 }

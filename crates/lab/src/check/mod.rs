@@ -18,6 +18,7 @@ use embermesh_bundle::NodeId;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
+pub(crate) use self::duty::OVER_DUTY;
 pub use self::history::Life;
 pub use self::prompt::WITHIN_S;
 pub(crate) use self::prompt::had_a_path;

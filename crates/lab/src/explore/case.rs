@@ -146,6 +146,7 @@ impl Case {
                     detail: one.examples[0].clone(),
                     harm: match one.promise {
                         _ if one.needless_doubt => Harm::NeedlessDoubt,
+                        _ if one.what == crate::check::OVER_DUTY => Harm::Wrong,
                         Promise::Prompt | Promise::Settles | Promise::Airtime => Harm::Delay,
                         _ => Harm::Wrong,
                     },

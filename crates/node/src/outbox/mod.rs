@@ -182,6 +182,11 @@ impl Outbox {
         self.reports.safekeeping.is_unanswered(message)
     }
 
+    /// Whether this node has run before, on this disk or on one that is lost.
+    pub fn has_a_past(&self) -> bool {
+        self.reports.has_a_past
+    }
+
     pub fn note_past(&mut self, has_a_past: bool) {
         self.reports.has_a_past = has_a_past;
     }

@@ -78,8 +78,11 @@ def test_a_modem_that_is_missing_unplugged_or_garbled_costs_only_time(rig, chann
 def test_a_crash_loop_does_not_renew_the_duty_cycle(rig, channel, loses_disk):
     ours, theirs = TcpMock(channel, rig.enrol().folder), TcpMock(channel, rig.folder)
     start(rig, 1, theirs, FAST)
+    born = time.monotonic()
     sensor = start(rig, 2, ours, f"{FAST}\nduty_cycle = 0.05")
     eventually(lambda: sensor.status()["neighbours"])
+    eventually(lambda: sensor.status()["radios"][0]["airtime_left_s"] > 0.05 * (time.monotonic() - born) + 1)
+    assert b"its duty cycle leaves" in rig.run("status", "--socket", rig.home(2) / "api.sock")
     rig.kill(2)
     began = time.monotonic()
 

@@ -1,0 +1,40 @@
+# Keeping a duty cycle with no disk
+
+A radio may send for only a share of any hour, and neither a restart nor a lost disk renews that. Nodes had no such limit.
+
+## Options
+
+Only the last was built. The others fell to argument, and have no figures.
+
+| option | why not |
+| --- | --- |
+| An account on disk | A lost or old disk forgets it. A node would have to stay silent for an hour after a loss, and cannot tell an old disk from a restart. |
+| Allowances tied to the wall clock | Clocks jump when GPS is jammed. |
+| A sliding window of an hour | It lets one start spend the whole allowance just before it dies, so the next may send nothing for an hour. |
+| A bucket that starts partly full | A crash loop multiplies any such gift. A start that knows nothing may spend at most its duty cycle of its own uptime. |
+| **A bucket that starts empty** | It needs no state. Any hour holds at most the savings and an hour's earnings. |
+
+The hour's allowance is shared out as 88% earnings, 8% savings and 4% slack for datagrams that wait in the radio. Larger savings would serve a passing drone better, and lower what a relay can keep up.
+Those shares were not tuned.
+
+An empty bucket would slow a new mesh: a LoRa post at 10% earns one handshake in 4 s. So the very first start, which enrolment's mark proves, gets 3.5%, and only once its first commit has synced. The slack covers one repeat of that in an hour.
+
+The reserve for the urgent lane grows from an eighth of the earnings. Had it been filled first, readings would wait 160 s after each start.
+
+## Measured
+
+Two links and an endless backlog, in `crates/link/tests/link/duty.rs`, as the accounts were first written:
+
+| radio | duty cycle | the worst hour, as a share of the allowance | records, as a share of it |
+| --- | --- | --- | --- |
+| LoRa | 10% | 92% | 69% |
+| LoRa | 1% | 91% | 45% |
+| IP, 50 kbit/s, with 5 ms of overhead that it is not told | 10% | 87% | 62% |
+| the same | 1% | 86% | 45% |
+
+With a restart every 0.5, 7 or 90 s, the worst hour at 10% was 9.6%. None of 1,500 seeds from 5,000,020,001 exceeded a duty cycle, though most of those cases are shorter than an hour.
+
+## What it costs
+
+A radio waits until it has a full frame in hand, or three on IP, where frames are timed in pairs. On LoRa that is 4.5 s after a restart at 10%, and 45 s at 1%.
+An IP radio that copies its beacons to a list of peers could overdraw by any amount, so the settings refuse that together with a duty cycle.
