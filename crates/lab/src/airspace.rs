@@ -185,7 +185,7 @@ pub fn data_sheet(radio: &workload::Radio) -> RadioSpec {
     } else {
         RadioSpec::ip(radio.nominal_bps(), radio.mtu)
     };
-    RadioSpec { duty_cycle: radio.duty_cycle, ..spec }
+    RadioSpec { duty_cycle: radio.duty_cycle, is_metered: radio.metered, ..spec }
 }
 
 fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {

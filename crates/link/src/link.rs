@@ -40,6 +40,7 @@ pub struct Link {
     /// By the caller's number.
     places: Vec<Place>,
     duties: Vec<Duty>,
+    metered: Vec<bool>,
     events: VecDeque<Event>,
 }
 
@@ -57,6 +58,7 @@ impl Link {
             ip,
             ip_radios: ips.into_iter().map(|(radio, _)| radio).collect(),
             places,
+            metered: radios.iter().map(|spec| spec.is_metered).collect(),
             duties: radios.iter().map(|spec| Duty::new(spec.duty_cycle, now)).collect(),
             events: VecDeque::new(),
         };
@@ -271,6 +273,11 @@ impl Link {
     /// Of the radio on which the meeting with `peer` sends.
     pub fn air_to(&self, peer: NodeId, now: Instant) -> Option<Air> {
         Some(self.air(self.link_report(peer)?.radio, now))
+    }
+
+    /// Whether the meeting with `peer` sends on a metered radio. A change comes with an [`Event::Cost`].
+    pub fn is_metered(&self, peer: NodeId) -> bool {
+        self.link_report(peer).is_some_and(|link| self.metered[link.radio])
     }
 
     /// What a radio with a duty cycle could send at once.

@@ -53,6 +53,9 @@ pub struct Radio {
     /// The share of any hour for which a radio may send.
     #[serde(default = "Radio::no_duty_cycle")]
     pub duty_cycle: f64,
+    /// The nodes are told that each byte is paid for.
+    #[serde(default)]
+    pub metered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -192,6 +195,7 @@ impl Radio {
             queue_ms,
             told_bps: None,
             collisions: false,
+            metered: false,
             duty_cycle: Self::no_duty_cycle(),
         }
     }
@@ -220,6 +224,9 @@ impl Radio {
         within("queue_ms", self.queue_ms, 0.0, 1e7)?;
         within("told_bps", self.nominal_bps() as f64, 1.0, 1e12)?;
         within("duty_cycle", self.duty_cycle, 0.001, 1.0)?;
+        if self.collisions && self.metered {
+            return Err("only a radio without `collisions` can be `metered`".into());
+        }
         if self.collisions && !self.shared {
             return Err("`collisions` needs `shared = true`, since only datagrams on one channel can collide".into());
         }

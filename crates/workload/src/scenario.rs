@@ -101,6 +101,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
             told_bps,
             collisions,
             duty_cycle,
+            metered,
             ..
         } = entry.get_ref();
         let radio = Radio {
@@ -115,6 +116,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
             told_bps,
             collisions,
             duty_cycle,
+            metered,
         };
         radio.check().and_then(|()| allowance.spend(1)).map_err(|cause| source.error_at(entry.span().start, cause))?;
         Ok(radio)

@@ -29,6 +29,8 @@ pub struct Radio {
     overhead_us: Option<u64>,
     /// The share of any hour for which it may send.
     duty_cycle: Option<f64>,
+    /// Each byte is paid for.
+    metered: Option<bool>,
     pub kiss: Option<KissLine>,
     /// The speed of the serial port.
     baud: Option<u32>,
@@ -63,6 +65,7 @@ impl Radio {
             mtu,
             overhead_us,
             duty_cycle: Some(spec.duty_cycle).filter(|&share| share < 1.0),
+            metered: spec.is_metered.then_some(true),
             kiss: None,
             baud: None,
             interface: None,
@@ -78,7 +81,7 @@ impl Radio {
             Some(overhead_us) => RadioSpec::modem(self.rate_bps, self.mtu, Duration::from_micros(overhead_us)),
             None => RadioSpec::ip(self.rate_bps, self.mtu),
         };
-        RadioSpec { duty_cycle: self.duty_cycle.unwrap_or(1.0), ..spec }
+        RadioSpec { duty_cycle: self.duty_cycle.unwrap_or(1.0), is_metered: self.metered == Some(true), ..spec }
     }
 
     pub(crate) fn baud(&self) -> u32 {
@@ -168,6 +171,9 @@ impl Radio {
             return Err(
                 "a modem needs `overhead_us`, the airtime of a frame's preamble and header, such as 20000".into()
             );
+        }
+        if self.overhead_us.is_some() && self.metered == Some(true) {
+            return Err("only an IP radio can be `metered`".into());
         }
         if self.overhead_us > Some(MOST_OVERHEAD_US) {
             return Err(format!("`overhead_us` must be at most {MOST_OVERHEAD_US}"));

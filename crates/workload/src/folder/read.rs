@@ -43,6 +43,8 @@ struct RadioSettings {
     collisions: bool,
     #[serde(default = "Radio::no_duty_cycle")]
     duty_cycle: f64,
+    #[serde(default)]
+    metered: bool,
 }
 
 impl Workload {
@@ -88,6 +90,7 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
             told_bps,
             collisions,
             duty_cycle,
+            metered,
         } = settings.get_ref();
         let radio = Radio {
             name,
@@ -101,6 +104,7 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
             told_bps,
             collisions,
             duty_cycle,
+            metered,
         };
         radio.check().map_err(|cause| source.error_at(settings.span().start, cause))?;
         Ok(radio)

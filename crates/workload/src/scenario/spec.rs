@@ -60,6 +60,8 @@ pub struct RadioSpec {
     pub collisions: bool,
     #[serde(default = "Radio::no_duty_cycle")]
     pub duty_cycle: f64,
+    #[serde(default)]
+    pub metered: bool,
     pub range_m: Option<Length>,
     #[serde(default)]
     pub loss: Loss,

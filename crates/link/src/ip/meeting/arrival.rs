@@ -216,11 +216,13 @@ impl Meeting {
         events: &mut VecDeque<Event>,
     ) {
         let (peer, cost) = (session.certificate.node, radio.cost_to(session.certificate.node));
+        let was_metered = std::mem::replace(&mut self.was_metered, radio.is_metered);
         events.push_back(match self.cost {
             None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip },
             Some(known) if u64::from(cost.max(known)) * 10 > u64::from(cost.min(known)) * 13 => {
                 Event::Cost { peer, cost }
             }
+            Some(_) if was_metered != radio.is_metered => Event::Cost { peer, cost },
             Some(_) => return,
         });
         self.cost = Some(cost);

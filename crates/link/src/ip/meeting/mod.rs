@@ -39,6 +39,7 @@ const URGENT_ECHO_FROM: Duration = Duration::from_millis(500);
 pub struct Meeting {
     /// The cost last reported. `None` until the first acknowledgement, which is when the caller learns of the meeting.
     cost: Option<u32>,
+    was_metered: bool,
     pub send_radio: usize,
     receive_radio: usize,
     /// The radio among whose meetings this one counts.
@@ -81,6 +82,7 @@ impl Meeting {
         recovery.move_to(radio);
         Self {
             cost: None,
+            was_metered: false,
             send_radio: radio,
             receive_radio: radio,
             counted_on: None,

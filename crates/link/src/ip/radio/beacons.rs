@@ -19,6 +19,8 @@ const QUICK_STRETCH: u32 = 208;
 /// of these have passed, down to a quarter.
 const SOLITUDE: Duration = Duration::from_secs(90);
 const MOST_SOLITUDES: f32 = 4.0;
+/// Two such beacons, with their IP headers, come to under 4 MB a month.
+const METERED_INTERVAL: Duration = Duration::from_secs(80);
 const SENSOR_INTERVAL: Duration = Duration::from_secs(5);
 /// A sensor that hears nobody has the most to gain, and two of its beacons then fall within any 8 s.
 const LONE_SENSOR_INTERVAL: Duration = Duration::from_millis(3600);
@@ -57,6 +59,7 @@ pub struct Beacons {
     /// What the last beacon promised.
     pub interval: Level,
     role: Role,
+    is_metered: bool,
     /// The length of the last beacon.
     bytes: usize,
     /// How many of the crowd are posts, and how many carriers.
@@ -74,7 +77,7 @@ pub struct Beacons {
 }
 
 impl Beacons {
-    pub fn new(role: Role, channel: &Channel, now: Instant) -> Self {
+    pub fn new(role: Role, channel: &Channel, is_metered: bool, now: Instant) -> Self {
         let is_sensor = role == Role::Sensor;
         Self {
             due: now,
@@ -83,6 +86,7 @@ impl Beacons {
             had_company_at: now,
             interval: Level::tenths(if is_sensor { SENSOR_INTERVAL } else { quick_interval(channel) }),
             role,
+            is_metered,
             bytes: CALL_BYTES,
             hubs: [0; 2],
             listeners: 0,
@@ -154,6 +158,7 @@ impl Beacons {
         }
         let shortest = self.shortest(now, channel, crowd).max(self.solitary(now, channel));
         let settled = shortest.max(match self.role {
+            _ if self.is_metered => METERED_INTERVAL,
             Role::Sensor => self.thrifty(now, channel, crowd),
             Role::Post => quick_interval(channel),
             Role::Drone | Role::Truck => quick_interval(channel).max(self.time_at(CARRIER_BYTES_PER_S) * self.hubs[1]),

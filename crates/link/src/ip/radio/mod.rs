@@ -38,6 +38,9 @@ use crate::{Lane, MIN_MTU, RadioReport, RadioSpec};
 /// A radio with more meetings than this is the hub of a crowd.
 const HUB_FROM: u32 = 8;
 
+/// Puts a metered radio behind every free one that passes anything.
+const METERED_RANK: u32 = u32::MAX / 2;
+
 /// What a radio usually queues before it drops anything.
 const FULL_QUEUE: Duration = Duration::from_millis(200);
 
@@ -93,6 +96,7 @@ pub struct Radio {
     /// By lane, the earliest that its duty cycle lets it send. What belongs to no lane counts as urgent.
     pub allowed: [Instant; 2],
     duty_cycle: f64,
+    pub is_metered: bool,
     next_beacon_allowed: Instant,
     pub beacons: Beacons,
     pub hearing: Hearing,
@@ -124,9 +128,10 @@ impl Radio {
             promptest: LONGEST_ROUND_TRIP,
             meetings: 0,
             airtime: Airtime::new(channel, now),
-            beacons: Beacons::new(role, &channel, now),
+            beacons: Beacons::new(role, &channel, spec.is_metered, now),
             allowed: [Instant::ZERO; 2],
             duty_cycle: spec.duty_cycle,
+            is_metered: spec.is_metered,
             next_beacon_allowed: Instant::ZERO,
             hearing: Hearing::default(),
             polling: Polling::default(),
@@ -161,7 +166,7 @@ impl Radio {
 
     /// Of the radios that reach a neighbour, the one with the lowest is best.
     pub fn rank(&self, now: Instant, peer: NodeId) -> u32 {
-        self.links.rank(now, peer, &self.channel)
+        self.links.rank(now, peer, &self.channel).saturating_add(if self.is_metered { METERED_RANK } else { 0 })
     }
 
     /// Microseconds of airtime to get 1,000 bytes to a neighbour, repeats included.
