@@ -21,6 +21,7 @@ use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
 use crate::room::Room;
+use crate::talk::Talk;
 
 /// The clock's calendar.
 #[derive(Clone, Debug)]
@@ -46,6 +47,7 @@ pub struct Common {
     pub scheme: Box<dyn Scheme>,
     pub flows: Flows,
     pub neighbours: BTreeMap<NodeId, Box<Neighbour>>,
+    pub talk: Talk,
     pub counters: Counters,
     /// The flows that have changed since they were last planned.
     pub dirty: BTreeSet<FlowId>,
@@ -72,6 +74,7 @@ impl Common {
             clock,
             flows: BTreeMap::new(),
             neighbours: BTreeMap::new(),
+            talk: Talk::default(),
             counters: Counters::default(),
             dirty: BTreeSet::new(),
             effects: VecDeque::new(),
@@ -92,7 +95,13 @@ impl Common {
             vault: &mut self.vault,
             flows: &mut self.flows,
             counters: &mut self.counters,
-            mesh: Surroundings::new(&*self.scheme, &mut self.router, &mut self.neighbours, &mut self.link_calls),
+            mesh: Surroundings::new(
+                &*self.scheme,
+                &mut self.router,
+                &mut self.neighbours,
+                &mut self.talk,
+                &mut self.link_calls,
+            ),
             out: Outputs::new(&mut self.dirty, &mut self.replies, &mut self.effects),
         }
     }

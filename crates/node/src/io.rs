@@ -17,6 +17,7 @@ use embermesh_wire::{Answer, Pending, Record, Tally};
 use crate::config::Tuning;
 use crate::flow::{Flow, Flows, Proof, port_of};
 use crate::neighbour::Neighbour;
+use crate::talk::Talk;
 
 /// How soon to try again what a full store prevented.
 pub const STALL: Duration = Duration::from_secs(1);
@@ -55,6 +56,7 @@ pub struct Io<'a> {
 /// The routes and the neighbours. A part may look at them, ask for a lookup and queue a record, but change neither.
 pub struct Surroundings<'a> {
     pub scheme: &'a dyn Scheme,
+    pub talk: &'a mut Talk,
     router: &'a mut Router,
     neighbours: &'a mut BTreeMap<NodeId, Box<Neighbour>>,
     link_calls: &'a mut Vec<LinkCall>,
@@ -72,9 +74,10 @@ impl<'a> Surroundings<'a> {
         scheme: &'a dyn Scheme,
         router: &'a mut Router,
         neighbours: &'a mut BTreeMap<NodeId, Box<Neighbour>>,
+        talk: &'a mut Talk,
         link_calls: &'a mut Vec<LinkCall>,
     ) -> Self {
-        Self { scheme, router, neighbours, link_calls }
+        Self { scheme, talk, router, neighbours, link_calls }
     }
 
     pub fn router(&self) -> &Router {
@@ -134,7 +137,7 @@ impl Io<'_> {
             vault: self.vault,
             flows: self.flows,
             counters: self.counters,
-            mesh: Surroundings::new(mesh.scheme, mesh.router, mesh.neighbours, mesh.link_calls),
+            mesh: Surroundings::new(mesh.scheme, mesh.router, mesh.neighbours, mesh.talk, mesh.link_calls),
             out: Outputs::new(out.dirty, out.replies, out.effects),
             ..*self
         }

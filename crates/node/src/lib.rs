@@ -34,6 +34,7 @@ mod notes;
 mod outbox;
 mod relay;
 mod room;
+mod talk;
 mod tap;
 #[cfg(test)]
 mod tests;
