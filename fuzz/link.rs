@@ -3,5 +3,5 @@
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    embermesh_link::fuzzing::converse(bytes);
+    embermesh_link::fuzzing::converse(&embermesh_link::fuzzing::IP_RADIOS, bytes);
 });

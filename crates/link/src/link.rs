@@ -32,11 +32,11 @@ enum Place {
 
 /// See the [crate's documentation](crate) for the order of calls.
 pub struct Link {
-    ip: IpLink,
+    pub(crate) ip: IpLink,
     /// The caller's number for each IP radio.
     ip_radios: Vec<usize>,
     /// The best first.
-    modems: Vec<Modem>,
+    pub(crate) modems: Vec<Modem>,
     /// By the caller's number.
     places: Vec<Place>,
     duties: Vec<Duty>,

@@ -36,6 +36,8 @@ pub const GATHER: Duration = Duration::from_millis(5);
 const FIRST_LAG: Duration = Duration::from_millis(60);
 /// About how many tries the strain is averaged over.
 const STRAIN_MEMORY: f32 = 12.0;
+/// A start is when everybody may be talking at once.
+const FIRST_STRAIN: f32 = 0.4;
 
 pub struct Access {
     pub channel: Channel,
@@ -79,7 +81,7 @@ impl Access {
             overdue_at: now,
             back_off: Duration::ZERO,
             window: 1.0,
-            strain: 0.0,
+            strain: FIRST_STRAIN,
             hushed_until: now,
             scatter: None,
             lent_until: now,
@@ -142,9 +144,9 @@ impl Access {
         }
     }
 
-    /// A datagram for this node has come from `peer`.
-    pub fn addressed_by(&mut self, peer: NodeId) {
-        self.guest.take_if(|(guest, _)| *guest == peer);
+    /// A datagram for this node has come from `peer`. Returns whether that was invited.
+    pub fn addressed_by(&mut self, peer: NodeId) -> bool {
+        self.guest.take_if(|(guest, _)| *guest == peer).is_some()
     }
 
     /// Leaves room for a datagram that somebody is about to send in reply to one that was just heard.
@@ -174,7 +176,7 @@ impl Access {
         (self.asked, self.scatter) = (Some((peer, self.free_at)), None);
         self.overdue_at = self.free_at + self.lag() + self.airtime(reply_bytes.min(self.channel.frame_bytes));
         self.back_off = GATHER + self.frames(window.max(LOADED_WINDOW * load) * dice.random::<f32>());
-        self.window = (2.0 * window).min((WIDEST_S / self.frames(1.0).as_secs_f32()).clamp(4.0, WIDEST_FRAMES));
+        self.window = (2.0 * window).min(self.widest());
     }
 
     /// A reply of `bytes` has come. It is timed if it is known to answer the last try.
@@ -193,8 +195,21 @@ impl Access {
         self.lags[0] = Some(after.saturating_sub(self.airtime(bytes)).min(crate::ip::LONGEST_ROUND_TRIP));
     }
 
+    /// Holds the next back-off to so many frames.
+    pub fn narrow(&mut self, frames: f32) {
+        self.window = self.window.min(frames);
+    }
+
+    pub fn widen(&mut self, frames: f32) {
+        self.window = self.window.max(frames.min(self.widest()));
+    }
+
     pub fn note_tries(&mut self, tries: u8) {
         self.strain = average_loss(self.strain, tries, STRAIN_MEMORY);
+    }
+
+    fn widest(&self) -> f32 {
+        (WIDEST_S / self.frames(1.0).as_secs_f32()).clamp(4.0, WIDEST_FRAMES).max(0.5 / self.share)
     }
 
     fn window(&self, now: Instant) -> f32 {

@@ -1,4 +1,4 @@
-//! When one modem beacons. As in Trickle (RFC 6206), the pause doubles while nothing changes.
+//! When one modem beacons. As in Trickle (RFC 6206), the pause grows while nothing changes.
 
 use std::time::Duration;
 
@@ -13,11 +13,16 @@ const MUTE: f32 = 96.0;
 /// News is told within so many frames, and the pause after it is so many.
 const NEWS_WITHIN: f32 = 6.0;
 const FIRST_PAUSE: f32 = 24.0;
+/// What each beacon multiplies the pause by.
 const GROWTH: f32 = 4.0;
 /// The longest pauses, in frames: of a carrier in company, of a fixed node that is cut off, and of one that is not.
 const CARRIER_PAUSE: f32 = 96.0;
 const CUT_OFF_PAUSE: f32 = 64.0;
-const SETTLED_PAUSE: f32 = 800.0;
+const SETTLED_PAUSE: f32 = 1000.0;
+/// A carrier whose company has not changed is parked, and pauses for this part of the time for which it has been.
+const STILL_PART: u32 = 32;
+/// Frames stand in for a settled node's beacons for up to so many pauses.
+const MOST_SKIPPED: f32 = 5.0;
 /// However fast the radio, fixed nodes need no shorter pause to find a new link well within 60 s.
 const TIMELY_PAUSE: Duration = Duration::from_secs(15);
 /// All the beacons that a radio hears take a twentieth of its time at most.
@@ -31,9 +36,12 @@ pub struct Beacons {
     role: Role,
     regular: Instant,
     pause: Duration,
+    news_at: Instant,
     sent_at: Option<Instant>,
     /// A beacon for the sake of a neighbour that is not met, and how many others have been heard since it was planned.
     answer: Option<(Instant, u8)>,
+    /// Somebody has been heard since the last beacon who may not know this node.
+    pub is_owed: bool,
 }
 
 impl Beacons {
@@ -44,11 +52,19 @@ impl Beacons {
             Role::Sensor => MUTE * dice.random_range(0.5..1.0),
         };
         let regular = now + access.frames(frames).min(2 * TIMELY_PAUSE.mul_f32(dice.random_range(0.7..1.3)));
-        Self { role, regular, pause: first_pause(access), sent_at: None, answer: None }
+        Self { role, regular, pause: first_pause(access), news_at: now, sent_at: None, answer: None, is_owed: true }
     }
 
     pub fn due(&self) -> Instant {
         self.answer.map_or(self.regular, |(at, _)| at.min(self.regular))
+    }
+
+    /// A frame has gone. It shows the neighbours that this node is there, and makes any that is new beacon in its turn.
+    pub fn sent_frame(&mut self, now: Instant, access: &Access) {
+        let is_settled = self.pause >= access.frames(SETTLED_PAUSE) && !self.is_owed;
+        if let Some(sent_at) = self.sent_at.filter(|_| is_settled) {
+            self.regular = self.regular.max((now + self.pause).min(sent_at + self.pause.mul_f32(MOST_SKIPPED)));
+        }
     }
 
     pub fn put_off(&mut self, until: Instant) {
@@ -61,7 +77,7 @@ impl Beacons {
 
     /// Something has changed that the neighbours should hear of.
     pub fn hurry(&mut self, now: Instant, access: &Access, crowd: u32, dice: &mut impl Rng) {
-        self.pause = first_pause(access);
+        (self.pause, self.news_at) = (first_pause(access), now);
         self.regular = self.regular.min(self.soon(now, access, crowd, dice));
     }
 
@@ -88,14 +104,19 @@ impl Beacons {
     ) -> Duration {
         let longest = match self.role.is_carrier() {
             true if crowd == 0 => first_pause(access),
-            true => first_pause(access).mul_f32(CARRIER_PAUSE / FIRST_PAUSE).min(TIMELY_PAUSE),
+            true => first_pause(access)
+                .mul_f32(CARRIER_PAUSE / FIRST_PAUSE)
+                .max((now - self.news_at) / STILL_PART)
+                .min(TIMELY_PAUSE),
             false => access.frames(if is_cut_off { CUT_OFF_PAUSE } else { SETTLED_PAUSE }).max(TIMELY_PAUSE),
         };
         let pause = self.pause.min(longest).max(self.bearable(access, crowd));
         if self.regular <= now {
             self.pause = longest.min(self.pause.mul_f32(GROWTH));
         }
-        (self.regular, self.sent_at, self.answer) = (now + pause.mul_f32(dice.random_range(0.7..1.0)), Some(now), None);
+        (self.regular, self.sent_at, self.answer) =
+            (now + pause.mul_f32(dice.random_range(0.75..1.0)), Some(now), None);
+        self.is_owed = is_cut_off || self.role.is_carrier();
         pause
     }
 

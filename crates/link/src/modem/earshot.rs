@@ -18,8 +18,6 @@ use crate::{Heard, MAX_PEERS, Oddity};
 
 /// A handshake, two hellos and the short frames around them take about so many full frames.
 const MEETING_FRAMES: f32 = 3.0;
-const PC: f32 = 8.0;
-const SC: f32 = 1.0;
 /// A crowd slows its neighbours, so a lie about one is bounded.
 const LARGEST_CROWD: u32 = 960;
 /// Until its first beacon, a node is taken to beacon every so many frames.
@@ -44,10 +42,7 @@ impl Modem {
                 cost: self.cost_to(id),
                 is_met_unasked: self.is_among_few(peer),
                 is_fresh: peer.is_fresh(self.now),
-                round: self.access.frames(
-                    MEETING_FRAMES
-                        * (self.crowd.max(peer.crowd) as f32).max(if peer.role == Role::Post { PC } else { SC }),
-                ),
+                round: self.access.frames(MEETING_FRAMES * peer.rivals().max(self.crowd as f32)),
             })
         })
     }
@@ -130,6 +125,7 @@ impl Modem {
         let Some((peer, tail)) = self.peers.get_mut(&call.node).zip(Tail::parse(tail)) else { return };
         let is_newcomer = peer.beaconed_at.replace(now).is_none_or(|at| at < peer.heard_since);
         peer.interval = Duration::from_millis(100) * interval.get();
+        self.beacons.is_owed |= is_newcomer;
         if is_newcomer || peer.banner != tail.banner {
             tail.banner.clone_into(&mut peer.banner);
             self.has_heard_news = true;

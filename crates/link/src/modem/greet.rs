@@ -9,59 +9,18 @@
 //! Only the caller repeats, and only its short first word. The one who is called is usually the busier, and its
 //! neighbours leave room for the offer when they hear `Proceed`.
 
-use std::time::Duration;
-
-use embermesh_bundle::{Instant, NodeId, Role};
-use rand::Rng;
+use embermesh_bundle::{Instant, NodeId};
 
 use super::Modem;
-use super::access::Access;
-use super::wire::{CUT_OFF, Depth, OfferName, Purpose, Word};
+use super::wire::{OfferName, Purpose, Word};
 use crate::Oddity;
 use crate::handshake::Party;
 use crate::session::Session;
 use crate::wire::Proof;
 
-/// All who heard a node may call it, so a first call is spread over so many frames for each of them.
-const SPREAD: f32 = 1.5;
-/// A post that has only just started has not counted its crowd, which is taken to be at least this large.
-const POST_CROWD: f32 = 8.0;
-/// Each call in vain doubles the spread, from and to so many frames.
-const LEAST_RETRY: f32 = 4.0;
-const EAGER_CALLS: f32 = 4.0;
-const CALLS_A_DOUBLING: f32 = 2.0;
-const MOST_DOUBLINGS: f32 = 6.0;
-/// A neighbour that nobody has asked for is called about every so many frames, if the load is below this.
-const LEISURE: f32 = 1000.0;
-const LEISURE_OF_DUTY: f32 = 100.0;
-const CALM: f32 = 0.1;
-/// After a handshake, a sensor calls no other for about so many frames, or so many if it still has no route.
-const REST: f32 = 800.0;
-const HOPEFUL_CALLS: f32 = 8.0;
-const BUSY: f32 = 0.3;
-const SHORT_REST: f32 = 160.0;
-const MOST_RESPONSES: f32 = 3.0;
-/// How often such a one is called before it has to be heard again.
-const UNASKED_CALLS: u8 = 4;
 /// A peer that has been called this often in vain is reported.
 const IN_VAIN_AFTER: u8 = 12;
-
-/// The calls that are to go to one peer.
-pub struct Attempt {
-    pub at: Instant,
-    /// How many more go even if the peer is not wanted.
-    unasked: u8,
-    /// It only says that their meeting is over.
-    is_farewell: bool,
-    /// The peer's, when the first call was planned.
-    depth: Depth,
-}
-
-impl Attempt {
-    pub fn farewell(now: Instant) -> Self {
-        Self { at: now, unasked: 1, is_farewell: true, depth: 0 }
-    }
-}
+const MOST_RESPONSES: usize = 3;
 
 #[derive(Clone, Copy)]
 pub enum Response {
@@ -71,122 +30,10 @@ pub enum Response {
     Close,
 }
 
-pub fn leisure(access: &Access, dice: &mut impl Rng) -> Duration {
-    access.frames(LEISURE.max(LEISURE_OF_DUTY / access.share) * dice.random_range(0.5..1.5))
-}
-
 impl Modem {
-    pub fn want(&mut self, id: NodeId, wanted: bool) {
-        if self.peers.get_mut(&id).is_some_and(|peer| !std::mem::replace(&mut peer.is_wanted, wanted)) && wanted {
-            self.consider_calling(id);
-        }
-    }
-
-    /// Plans a call to a peer that is in earshot, if there is a use for one.
-    pub(super) fn consider_calling(&mut self, id: NodeId) {
-        let Some(peer) = self.peers.get(&id).filter(|peer| peer.is_fresh(self.now)) else { return };
-        let (is_met, has_session) = (self.meetings.contains_key(&id), peer.live_session().is_some());
-        if is_met && has_session
-            || self.attempts.get(&id).is_some_and(|it| it.depth <= peer.depth)
-            || self.elsewhere.contains(&id)
-        {
-            return;
-        }
-        let is_calm =
-            self.access.load.at(self.now) < CALM && self.access.pace(self.now) == 1.0 && self.attempts.is_empty();
-        let is_due = has_session || peer.role.is_carrier() || self.leisure_at <= self.now;
-        // A peer that is met and has no session has restarted.
-        let (is_unasked, is_shortcut) = (is_met || is_calm && is_due && self.is_among_few(peer), self.is_shortcut(id));
-        if is_unasked || is_shortcut || peer.is_wanted {
-            self.leisure_at = self.now + leisure(&self.access, &mut self.dice);
-            let at = self.now + self.call_pause(id);
-            self.attempts.insert(
-                id,
-                Attempt {
-                    at,
-                    unasked: if is_unasked { UNASKED_CALLS } else { 0 },
-                    is_farewell: false,
-                    depth: self.peers[&id].depth,
-                },
-            );
-        }
-    }
-
-    fn call_pause(&mut self, id: NodeId) -> Duration {
-        let peer = &self.peers[&id];
-        let rivals = (peer.crowd as f32).max(if peer.role == Role::Post { POST_CROWD } else { 1.0 });
-        let first = SPREAD * rivals;
-        // The peer may be deaf, or be drowned by more callers than it can count.
-        let doublings = ((f32::from(peer.calls) - EAGER_CALLS) / CALLS_A_DOUBLING).clamp(0.0, MOST_DOUBLINGS);
-        // With an offer, the peer has heard, and half of the price has been paid.
-        let backed_off = first.clamp(LEAST_RETRY, SPREAD * POST_CROWD) * doublings.exp2();
-        let frames = if peer.offer.is_some() { backed_off / 4.0 } else { backed_off.max(first) };
-        let frames = if peer.calls > 1 { frames.max(1.0 / self.access.share) } else { frames };
-        self.access.frames(frames * self.dice.random::<f32>())
-    }
-
-    /// Stops calling. The meeting that was proposed lapses, or a frame that was held up could begin it at any time.
-    pub(super) fn drop_attempt(&mut self, id: NodeId) {
-        self.attempts.remove(&id);
-        if let Some(peer) = self.peers.get_mut(&id) {
-            peer.offer = None;
-            if peer.proposed_at.is_some() {
-                peer.skip_meeting();
-            }
-        }
-    }
-
-    /// Whether a peer that has just been met or is being called has a route.
-    pub(super) fn has_prospect(&self) -> bool {
-        let is_new = self.now < self.shook_hands_at + self.access.frames(SHORT_REST);
-        let mut peers = self.attempts.keys().chain(self.meetings.keys().filter(|_| is_new)).map(|id| &self.peers[id]);
-        peers.any(|peer| peer.depth != CUT_OFF && peer.calls < HOPEFUL_CALLS as u8)
-    }
-
-    /// Whether the peer would shorten the way to a post, beyond what those that are met or being called will.
-    fn is_shortcut(&self, id: NodeId) -> bool {
-        let (peer, depth) = (&self.peers[&id], self.peers[&id].depth);
-        let is_no_worse = |other: &NodeId| {
-            let rival = &self.peers[other];
-            *other != id
-                && rival.calls < HOPEFUL_CALLS as u8
-                && (rival.depth, peer.calls.min(1)) <= (depth, rival.calls.min(1))
-        };
-        let has_rival =
-            self.meetings.keys().any(|met| self.peers[met].depth <= depth) || self.attempts.keys().any(is_no_worse);
-        depth.saturating_add(1) < self.depth && !has_rival
-    }
-
-    /// When a handshake that gives no first route may begin. On a busy channel it would hold up the neighbours' first.
-    fn rested_at(&self, id: NodeId, is_shortcut: bool) -> Instant {
-        let peer = &self.peers[&id];
-        if [self.role, peer.role] != [Role::Sensor; 2] || peer.session.is_some() || is_shortcut && self.is_cut_off() {
-            return self.now;
-        }
-        let longest = if is_shortcut || self.is_cut_off() && !self.has_prospect() { SHORT_REST } else { REST };
-        let busyness = (self.access.load.peak(self.now) / BUSY).min(1.0).powi(2);
-        self.shook_hands_at + self.access.frames(longest * busyness * (0.5 + f32::from(self.handle) / 256.0))
-    }
-
-    pub(super) fn write_call(&mut self, id: NodeId, out: &mut Vec<u8>) -> Option<()> {
-        let is_shortcut = self.is_shortcut(id);
-        let rested_at = self.rested_at(id, is_shortcut);
-        let (attempt, peer) = (self.attempts.get_mut(&id)?, self.peers.get_mut(&id)?);
-        if attempt.is_farewell {
-            self.attempts.remove(&id);
-            return self.write_response(id, Response::Close, out);
-        }
-        // A replayed call can make a peer seem to have restarted, and must not end a meeting that is sound.
-        let is_sound = self.meetings.contains_key(&id) && peer.live_session().is_some();
-        if is_sound || !peer.is_fresh(self.now) || attempt.unasked == 0 && !peer.is_wanted && !is_shortcut {
-            self.drop_attempt(id);
-            return None;
-        }
-        if self.now < rested_at {
-            attempt.at = rested_at.min(self.now + self.access.frames(SHORT_REST / 4.0));
-            return None;
-        }
-        (attempt.unasked, peer.calls) = (attempt.unasked.saturating_sub(1), peer.calls.saturating_add(1));
+    /// Writes the caller's first word.
+    pub(super) fn write_greeting(&mut self, id: NodeId, out: &mut Vec<u8>) -> Option<()> {
+        let peer = self.peers.get_mut(&id)?;
         if peer.calls >= IN_VAIN_AFTER {
             self.strangers.note(self.now, peer.address, Oddity::Unanswering { node: id });
         }
@@ -210,7 +57,7 @@ impl Modem {
         } else {
             self.responses.push_back((id, response));
         }
-        self.responses.truncate(MOST_RESPONSES as usize);
+        self.responses.truncate(MOST_RESPONSES);
     }
 
     pub(super) fn write_response(&mut self, id: NodeId, response: Response, out: &mut Vec<u8>) -> Option<()> {
@@ -318,7 +165,7 @@ impl Modem {
     /// The caller waits for a frame, and its neighbours leave room for one.
     fn speak_first(&mut self, id: NodeId) {
         let until = self.now + self.access.round_trip();
-        self.meetings.entry(id).and_modify(|meeting| meeting.invited_until = until);
+        self.meetings.entry(id).and_modify(|meeting| meeting.turns.invited_until = until);
     }
 }
 

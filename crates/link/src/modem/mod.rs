@@ -6,20 +6,27 @@
 //! | `access`, `load` | when the radio may send, and how busy it is |
 //! | `beacons` | when it beacons |
 //! | `peer`, `earshot` | who is heard, met or not |
-//! | `greet` | from a call to a meeting |
+//! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
 //! | `meeting`, `exchange` | whose move it is in a meeting, and its lanes |
-//! | `receive`, `transmit` | one datagram in, and one out |
+//! | `turns`, `price` | the turns that backlogs take, and what a link costs |
+//! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
 
 mod access;
 mod beacons;
+mod calling;
+mod compose;
 mod earshot;
 mod exchange;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod greet;
 mod load;
 mod meeting;
 mod peer;
+mod price;
 mod receive;
 mod transmit;
+mod turns;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,9 +38,12 @@ use rand_chacha::ChaCha20Rng;
 
 use self::access::Access;
 use self::beacons::Beacons;
-use self::greet::{Attempt, Response};
-use self::meeting::{Meeting, clean_cost};
+use self::calling::Attempt;
+use self::greet::Response;
+use self::meeting::Meeting;
 use self::peer::Peer;
+use self::price::clean_cost;
+use self::turns::Host;
 use self::wire::{CUT_OFF, Depth, Handle};
 use crate::broadcast::Bulletin;
 use crate::channel::Channel;
@@ -73,10 +83,7 @@ pub struct Modem {
     meetings: BTreeMap<NodeId, Box<Meeting>>,
     /// The peer that was last asked, so that the others come first.
     last_asked: NodeId,
-    /// How many frames in a row this radio has invited.
-    invitations: u8,
-    /// How many frames it may invite though it has a backlog of its own. It earns them by passing frames on.
-    credit: f32,
+    host: Host,
     attempts: BTreeMap<NodeId, Attempt>,
     /// What the greetings that were heard call for.
     responses: VecDeque<(NodeId, Response)>,
@@ -114,12 +121,11 @@ impl Modem {
             has_heard_news: false,
             meetings: BTreeMap::new(),
             last_asked: identity.party.node,
-            invitations: 0,
-            credit: 0.0,
+            host: Host::default(),
             attempts: BTreeMap::new(),
             responses: VecDeque::new(),
             shook_hands_at: now,
-            leisure_at: now + greet::leisure(&access, &mut dice),
+            leisure_at: now + calling::leisure(&access, &mut dice),
             elsewhere: BTreeSet::new(),
             strangers: Strangers::default(),
             events: VecDeque::new(),
@@ -210,10 +216,10 @@ impl Modem {
         let meeting = self.meetings.get(&peer)?;
         Some(LinkReport {
             radio: self.radio,
-            loss: meeting.loss,
+            loss: meeting.price.loss,
             frame_limit: None,
             round_trip: self.access.round_trip(),
-            is_poor: meeting.doublings > 1,
+            is_poor: meeting.price.is_poor(),
         })
     }
 
@@ -222,7 +228,7 @@ impl Modem {
     }
 
     fn cost_to(&self, peer: NodeId) -> u32 {
-        clean_cost(&self.access).saturating_mul(1 << self.meetings.get(&peer).map_or(0, |meeting| meeting.doublings))
+        self.meetings.get(&peer).map_or_else(|| clean_cost(&self.access), |meeting| meeting.price.cost(&self.access))
     }
 
     /// Starts the meeting that the peer's session names.

@@ -11,6 +11,9 @@ use crate::session::Session;
 use crate::strangers::Starts;
 use crate::wire::{COUNTER_LIFE, Incarnation};
 
+/// A post that has only just started has not counted its crowd, which is taken to be at least this large.
+pub const POST_CROWD: f32 = 8.0;
+
 pub struct Peer {
     pub handle: Handle,
     pub address: SocketAddr,
@@ -76,6 +79,11 @@ impl Peer {
             self.starts = Starts::default();
         }
         !self.starts.has_seen(call.incarnation, call.counter)
+    }
+
+    /// How many may be calling it at once.
+    pub fn rivals(&self) -> f32 {
+        (self.crowd as f32).max(if self.role == Role::Post { POST_CROWD } else { 1.0 })
     }
 
     /// The session, unless the peer seems to have restarted since.

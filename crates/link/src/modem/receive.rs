@@ -1,24 +1,19 @@
 //! Takes in one datagram, whoever it is for.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
-use rand::Rng;
 
 use super::Modem;
+use super::access::GATHER;
+use super::greet::Response;
+use super::meeting::Owed;
 use super::wire::{BARE_BYTES, Body, Call, Cue, Header, Purpose, Word, at_least};
 use crate::session::Session;
 use crate::{Event, Lane};
 
 /// The room that is left for a reply that nobody has invited: enough for a few custody signals.
-const REPLY_BYTES: f32 = 30.0;
-/// A backlog that is not invited waits about so many frames, doubled for each time in a row, up to so many seconds.
-const SHORT_YIELD: f32 = 8.0;
-const CREDIT: f32 = 0.5;
-const BURST: f32 = 3.0;
-const YIELD: f32 = 80.0;
-const MOST_DECLINES: f32 = 3.0;
+const REPLY_BYTES: usize = 30;
 
 impl Modem {
     /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
@@ -39,7 +34,7 @@ impl Modem {
                 }
                 Purpose::Greeting { word: Word::Close(..), .. } => {}
                 Purpose::Greeting { word: Word::Hello(None), .. } => {
-                    self.access.hush(self.now, REPLY_BYTES as usize, &mut self.dice)
+                    self.access.hush(self.now, REPLY_BYTES, &mut self.dice)
                 }
                 Purpose::Greeting { .. } => self.access.hush(self.now, crate::MIN_MTU, &mut self.dice),
             }
@@ -60,12 +55,14 @@ impl Modem {
             }
         }
         if header.cue != Cue::Done {
-            let bytes = if header.cue.invites() { self.access.channel.frame_bytes } else { REPLY_BYTES as usize };
+            let bytes = if header.cue.invites() { self.access.channel.frame_bytes } else { REPLY_BYTES };
             self.access.hush(self.now, bytes, &mut self.dice);
         }
         let is_near = |id: &NodeId| self.now < self.peers[id].heard_at + 4 * self.peers[id].interval;
         let mut near = senders.into_iter().filter(is_near);
-        if let (Some(id), None) = (near.next(), near.next()) {
+        let near = (near.next(), near.next());
+        self.beacons.is_owed |= near.0.is_none();
+        if let (Some(id), None) = near {
             if header.cue.asks() && self.peers[&id].depth < self.depth {
                 self.access.give_way(self.now, &mut self.dice);
             }
@@ -79,7 +76,7 @@ impl Modem {
         let untold = senders.iter().filter(|id| self.peers[id].closes_left > 0);
         if let Some(&id) = untold.max_by_key(|id| self.peers[id].heard_at) {
             self.peers.entry(id).and_modify(|peer| peer.closes_left -= 1);
-            self.respond(id, super::Response::Close);
+            self.respond(id, Response::Close);
         } else if self.beacons.is_mute() {
             self.beacons.hurry(self.now, &self.access, self.crowd.max(self.largest_crowd), &mut self.dice);
         }
@@ -112,63 +109,68 @@ impl Modem {
     fn take_frame(&mut self, id: NodeId, cue: Cue, number: u64, body: &[u8], bytes: usize) -> Option<()> {
         let (now, meeting, peer) = (self.now, self.meetings.get_mut(&id)?, self.peers.get_mut(&id)?);
         let deliver = |lane, bytes| self.events.push_back(Event::Record { peer: id, lane, bytes });
-        let was_bearing = meeting.exchange.awaits_ack();
         let body = Body::parse(body).ok()?;
         meeting.exchange.read(number, &body, deliver).ok()?;
         meeting.proven_at = now;
-        self.access.addressed_by(id);
+        let was_polled = meeting
+            .unanswered
+            .is_some_and(|asks| asks.last_cue.invites() && meeting.exchange.last_acked >= asks.last_number);
+        let was_invited =
+            self.access.addressed_by(id) && meeting.exchange.last_acked == meeting.exchange.last_sent || was_polled;
         if peer.live_session().is_none() {
             // The call that told of a restart was a replay.
             peer.incarnation = peer.session.as_ref()?.incarnation;
             self.attempts.remove(&id);
         }
 
-        let acked = meeting.exchange.last_acked;
-        if meeting.unanswered.is_some() && was_bearing && !meeting.exchange.awaits_ack() {
-            self.credit = (self.credit + CREDIT).min(BURST);
-        }
-        if let Some(asks) = meeting.unanswered.take_if(|asks| acked >= asks.first_number) {
-            if acked == asks.first_number {
-                self.access.time(now - asks.since, bytes);
-            }
-            self.access.note_tries(asks.tries);
-            meeting.waits_since = meeting.waits_since.filter(|_| cue.asks() || !asks.last_cue.invites());
-            if !body.is_short && meeting.exchange.due(Lane::Normal).is_none() {
-                meeting.declines = 0;
-            } else if (body.is_short || asks.last_cue == Cue::More) && !cue.invites() {
-                let usual = self.access.frames(
-                    if asks.last_cue == Cue::More { YIELD } else { SHORT_YIELD } * f32::from(meeting.declines).exp2(),
-                );
-                meeting.yields_until = now + usual.mul_f32(self.dice.random_range(1.0..2.0));
-                meeting.declines = (meeting.declines + 1).min(MOST_DECLINES as u8);
-            }
-            if meeting.review_price() {
-                let cost = super::clean_cost(&self.access).saturating_mul(1 << meeting.doublings);
-                self.events.push_back(Event::Cost { peer: id, cost });
-            }
-        }
-        if meeting.unanswered.is_none() {
-            self.access.answered(now, id, bytes, false);
-        }
-        if cue.invites() {
-            (meeting.invited_until, meeting.yields_until) = (now + self.access.round_trip() / 2, now);
+        let is_full = bytes + Body::SPLIT_BYTES >= self.access.channel.frame_bytes;
+        let wish = match cue {
+            Cue::Trade if is_full => Cue::More,
+            Cue::Trade => Cue::Ask,
+            cue => cue,
+        };
+        let [has_urgent, has_normal] = body.parcel.map(|bytes| !bytes.is_empty());
+        if wish == Cue::More {
+            meeting.turns.waits_since.get_or_insert(now);
+        } else if wish != Cue::Knock && (was_invited || has_normal && cue.asks()) {
+            meeting.turns.waits_since = None;
         }
         if cue.asks() {
-            let is_full = bytes + Body::SPLIT_BYTES >= self.access.channel.frame_bytes;
-            let cue = if cue != Cue::Trade {
-                cue
-            } else if is_full {
-                Cue::More
-            } else {
-                Cue::Ask
-            };
-            let gather = if cue == Cue::Ask && bytes > BARE_BYTES { super::access::GATHER } else { Duration::ZERO };
-            let [has_urgent, has_normal] = body.parcel.map(|bytes| !bytes.is_empty());
-            let is_normal = (has_normal || cue == Cue::More) && !has_urgent && cue != Cue::Knock;
-            let lane = if is_normal { Lane::Normal } else { Lane::Urgent };
-            meeting.owed = Some((cue, lane, now + gather));
+            let is_normal = (has_normal || wish == Cue::More) && !has_urgent && wish != Cue::Knock;
+            let at = if wish == Cue::Ask && bytes > BARE_BYTES { now + GATHER } else { now };
+            meeting.owed = Some(Owed { cue: wish, lane: if is_normal { Lane::Normal } else { Lane::Urgent }, at });
         }
+        if cue.invites() {
+            meeting.turns.invited(now, &self.access);
+        }
+        self.take_answer(id, cue, body.is_short, bytes);
         self.hear(id);
+        Some(())
+    }
+
+    /// Settles this node's frames that asked for a reply, if the peer's last frame is one.
+    fn take_answer(&mut self, id: NodeId, cue: Cue, is_short: bool, bytes: usize) -> Option<()> {
+        let (now, meeting) = (self.now, self.meetings.get_mut(&id)?);
+        let (acked, has_arrived) = (meeting.exchange.last_acked, !meeting.exchange.awaits_ack());
+        let asks = meeting.unanswered.take_if(|asks| acked >= asks.first_number)?;
+        if acked == asks.first_number {
+            self.access.time(now - asks.since, bytes);
+        }
+        self.access.note_tries(asks.tries);
+        self.access.answered(now, id, bytes, false);
+        if !is_short && meeting.exchange.due(Lane::Normal).is_none() {
+            meeting.turns.drained();
+        } else if (is_short || asks.last_cue == Cue::More) && !cue.invites() {
+            // A reply to an earlier frame does not show that the peer knows of the backlog.
+            let will_be_polled = asks.last_cue == Cue::More && acked >= asks.last_number;
+            meeting.turns.declined(now, will_be_polled, &self.access, &mut self.dice);
+        }
+        if has_arrived && meeting.price.tries > 0 {
+            self.host.passed_on();
+        }
+        if meeting.price.answered(has_arrived) {
+            self.events.push_back(Event::Cost { peer: id, cost: meeting.price.cost(&self.access) });
+        }
         Some(())
     }
 }

@@ -115,6 +115,7 @@ fn a_poor_link_costs_more() {
     };
     assert_eq!(cost(0.2), cost(0.0));
     assert!(cost(0.75) >= 2 * cost(0.0));
+    assert!(cost(0.9) >= 4 * cost(0.0));
 }
 
 #[test]

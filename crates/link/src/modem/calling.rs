@@ -1,0 +1,189 @@
+//! Whom a modem calls, and when.
+//!
+//! A first meeting takes three full frames, so a node first meets one neighbour that is nearer to a post. It meets those
+//! that its caller wants once the rush is over, and a few others at leisure.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use rand::Rng;
+
+use super::Modem;
+use super::access::Access;
+use super::greet::Response;
+use super::peer::POST_CROWD;
+use super::price::clean_cost;
+use super::wire::{CUT_OFF, Depth};
+
+/// All who heard a node may call it, so a call is spread over so many frames for each of them, and so many at least.
+const SPREAD: f32 = 1.5;
+const LEAST_SPREAD: f32 = 4.0;
+/// After so many calls in vain, the spread doubles with every so many more, so many times at most.
+const EAGER_CALLS: f32 = 4.0;
+const CALLS_A_DOUBLING: f32 = 2.0;
+const MOST_DOUBLINGS: f32 = 6.0;
+/// After so many calls in vain, others are called too.
+const HOPEFUL_CALLS: u8 = 8;
+/// A neighbour that nobody has asked for is called about every so many frames, or so many of what a duty cycle allows.
+const LEISURE: f32 = 2000.0;
+const LEISURE_OF_DUTY: f32 = 100.0;
+/// That takes a load below this, and it is called so many times before it has to be heard again.
+const CALM: f32 = 0.1;
+const UNASKED_CALLS: u8 = 4;
+/// After a handshake at this load, a sensor calls no other for about so many frames, or so many if that would mend its route.
+const BUSY: f32 = 0.3;
+const REST: f32 = 800.0;
+const SHORT_REST: f32 = 160.0;
+
+/// The calls that are to go to one peer.
+pub struct Attempt {
+    pub at: Instant,
+    /// How many more go even if the peer is not wanted.
+    unasked: u8,
+    /// It only says that their meeting is over.
+    pub is_farewell: bool,
+    /// The peer's, when the first call was planned.
+    depth: Depth,
+}
+
+impl Attempt {
+    pub fn farewell(now: Instant) -> Self {
+        Self { at: now, unasked: 1, is_farewell: true, depth: 0 }
+    }
+}
+
+pub fn leisure(access: &Access, dice: &mut impl Rng) -> Duration {
+    access.frames(LEISURE.max(LEISURE_OF_DUTY / access.share) * dice.random_range(0.5..1.5))
+}
+
+impl Modem {
+    pub fn want(&mut self, id: NodeId, wanted: bool) {
+        if self.peers.get_mut(&id).is_some_and(|peer| !std::mem::replace(&mut peer.is_wanted, wanted)) && wanted {
+            self.consider_calling(id);
+        }
+    }
+
+    /// Plans a call to a peer that is in earshot, if there is a use for one.
+    pub(super) fn consider_calling(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get(&id).filter(|peer| peer.is_fresh(self.now)) else { return };
+        let (is_met, has_session) = (self.meetings.contains_key(&id), peer.live_session().is_some());
+        if is_met && has_session
+            || self.attempts.get(&id).is_some_and(|it| it.depth <= peer.depth)
+            || self.elsewhere.contains(&id)
+        {
+            return;
+        }
+        let is_calm =
+            self.access.load.at(self.now) < CALM && self.access.pace(self.now) == 1.0 && self.attempts.is_empty();
+        let is_due = has_session || peer.role.is_carrier() || self.leisure_at <= self.now;
+        // A peer that is met and has no session has restarted.
+        let (is_unasked, is_shortcut) = (is_met || is_calm && is_due && self.is_among_few(peer), self.is_shortcut(id));
+        if is_unasked || is_shortcut || peer.is_wanted {
+            self.leisure_at = self.now + leisure(&self.access, &mut self.dice);
+            let at = self.now + self.call_pause(id);
+            self.attempts.insert(
+                id,
+                Attempt {
+                    at,
+                    unasked: if is_unasked { UNASKED_CALLS } else { 0 },
+                    is_farewell: false,
+                    depth: self.peers[&id].depth,
+                },
+            );
+        }
+    }
+
+    pub(super) fn call_pause(&mut self, id: NodeId) -> Duration {
+        let peer = &self.peers[&id];
+        let first = SPREAD * peer.rivals();
+        // The peer may be deaf, or be drowned by more callers than it can count.
+        let doublings = ((f32::from(peer.calls) - EAGER_CALLS) / CALLS_A_DOUBLING).clamp(0.0, MOST_DOUBLINGS);
+        // With an offer, the peer has heard, and half of the price has been paid.
+        let backed_off = first.clamp(LEAST_SPREAD, SPREAD * POST_CROWD) * doublings.exp2();
+        let frames = if peer.offer.is_some() { backed_off / 4.0 } else { backed_off.max(first) };
+        let frames = if peer.calls > 1 { frames.max(1.0 / self.access.share) } else { frames };
+        self.access.frames(frames * self.dice.random::<f32>())
+    }
+
+    /// Stops calling. The meeting that was proposed lapses, or a frame that was held up could begin it at any time.
+    pub(super) fn drop_attempt(&mut self, id: NodeId) {
+        self.attempts.remove(&id);
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.offer = None;
+            if peer.proposed_at.is_some() {
+                peer.skip_meeting();
+            }
+        }
+    }
+
+    /// Whether a peer that has just been met or is being called has a route.
+    pub(super) fn has_prospect(&self) -> bool {
+        let is_new = self.now < self.shook_hands_at + self.access.frames(SHORT_REST);
+        let mut peers = self.attempts.keys().chain(self.meetings.keys().filter(|_| is_new)).map(|id| &self.peers[id]);
+        peers.any(|peer| peer.depth != CUT_OFF && peer.calls < HOPEFUL_CALLS)
+    }
+
+    /// Whether the peer would shorten the way to a post, beyond what those that are met or being called will.
+    fn is_shortcut(&self, id: NodeId) -> bool {
+        let (peer, depth) = (&self.peers[&id], self.peers[&id].depth);
+        let is_no_worse = |other: &NodeId| {
+            let rival = &self.peers[other];
+            *other != id
+                && rival.calls < HOPEFUL_CALLS
+                && (rival.depth, peer.calls.min(1)) <= (depth, rival.calls.min(1))
+        };
+        let has_rival =
+            self.meetings.keys().any(|met| self.peers[met].depth <= depth) || self.attempts.keys().any(is_no_worse);
+        depth.saturating_add(1) < self.depth && !has_rival
+    }
+
+    /// When a handshake that gives no first route may begin. On a busy channel it would hold up the neighbours' first.
+    fn rested_at(&self, id: NodeId, is_shortcut: bool) -> Instant {
+        let peer = &self.peers[&id];
+        if [self.role, peer.role] != [Role::Sensor; 2] || peer.session.is_some() || is_shortcut && self.is_cut_off() {
+            return self.now;
+        }
+        let longest = if is_shortcut || self.is_cut_off() && !self.has_prospect() { SHORT_REST } else { REST };
+        let busyness = (self.access.load.peak(self.now) / BUSY).min(1.0).powi(2);
+        self.shook_hands_at + self.access.frames(longest * busyness * (0.5 + f32::from(self.handle) / 256.0))
+    }
+
+    pub(super) fn write_call(&mut self, id: NodeId, out: &mut Vec<u8>) -> Option<()> {
+        let is_shortcut = self.is_shortcut(id);
+        let rested_at = self.rested_at(id, is_shortcut);
+        let (attempt, peer) = (self.attempts.get_mut(&id)?, self.peers.get_mut(&id)?);
+        if attempt.is_farewell {
+            self.attempts.remove(&id);
+            return self.write_response(id, Response::Close, out);
+        }
+        // A replayed call can make a peer seem to have restarted, and must not end a meeting that is sound.
+        let is_sound = self.meetings.contains_key(&id) && peer.live_session().is_some();
+        if is_sound || !peer.is_fresh(self.now) || attempt.unasked == 0 && !peer.is_wanted && !is_shortcut {
+            self.drop_attempt(id);
+            return None;
+        }
+        if self.now < rested_at {
+            attempt.at = rested_at.min(self.now + self.access.frames(SHORT_REST / 4.0));
+            return None;
+        }
+        (attempt.unasked, peer.calls) = (attempt.unasked.saturating_sub(1), peer.calls.saturating_add(1));
+        self.write_greeting(id, out)
+    }
+
+    /// See [`Outbound::distance`](crate::Outbound::distance).
+    pub(super) fn set_distance(&mut self, distance: Option<u64>) {
+        let (former, hop) = (self.depth, u64::from(clean_cost(&self.access)).max(1));
+        if self.role != Role::Post {
+            let hops = distance.map(|distance| distance.saturating_add(hop / 2) / hop);
+            self.depth = hops.map_or(CUT_OFF, |hops| hops.min(u64::from(CUT_OFF) - 2) as Depth);
+        }
+        if self.depth > former {
+            let mut peers: Vec<_> = self.peers.iter().map(|(id, peer)| (peer.depth, *id)).collect();
+            peers.sort_unstable();
+            peers.into_iter().for_each(|(_, id)| self.consider_calling(id));
+        }
+        if self.is_cut_off() != (former == CUT_OFF) {
+            self.beacons.hurry(self.now, &self.access, self.crowd.max(self.largest_crowd), &mut self.dice);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What a link on a modem costs. The price moves seldom and in large steps, since each change sets off adverts.
+
+use super::access::{Access, average_loss};
+use super::wire::BARE_BYTES;
+
+/// Above this load, losses are put down to collisions and do not raise the price.
+const CLEAR: f32 = 0.15;
+/// Collisions do not explain so many losses of one parcel, whose later tries are invited.
+const TOO_MANY_TRIES: u8 = 8;
+/// About how many tries the loss is averaged over.
+const LOSS_MEMORY: f32 = 32.0;
+/// The price doubles as the loss passes each of the first, and halves as it falls below each of the second.
+const DEARER_FROM: [f32; 2] = [0.55, 0.75];
+const CHEAPER_BELOW: [f32; 2] = [0.3, 0.55];
+
+#[derive(Default)]
+pub struct Price {
+    /// How many frames have borne the present parcel, and whether the channel was clear when the first went.
+    pub tries: u8,
+    was_clear: bool,
+    /// The share of frames with data that are lost.
+    pub loss: f32,
+    doublings: usize,
+}
+
+impl Price {
+    /// A frame that bears the parcel and asks for a reply goes at this load.
+    pub fn tried(&mut self, load: f32) {
+        if self.tries == 0 {
+            self.was_clear = load < CLEAR;
+        }
+        self.tries = self.tries.saturating_add(1);
+    }
+
+    /// A reply has come, so the link is not cut. Returns whether the price has changed.
+    pub fn answered(&mut self, has_arrived: bool) -> bool {
+        if has_arrived && self.tries > 0 && self.was_clear {
+            self.loss = average_loss(self.loss, self.tries, LOSS_MEMORY);
+        } else if self.tries >= TOO_MANY_TRIES {
+            // The link passes short frames and fails long ones.
+            self.loss += (1.0 - self.loss) / f32::from(TOO_MANY_TRIES);
+        }
+        self.tries *= u8::from(!has_arrived);
+        let least = DEARER_FROM.iter().filter(|from| self.loss > **from).count();
+        let most = CHEAPER_BELOW.iter().filter(|below| self.loss >= **below).count();
+        let doublings = self.doublings.clamp(least, most);
+        std::mem::replace(&mut self.doublings, doublings) != doublings
+    }
+
+    pub fn is_poor(&self) -> bool {
+        self.doublings == DEARER_FROM.len()
+    }
+
+    pub fn cost(&self, access: &Access) -> u32 {
+        clean_cost(access).saturating_mul(1 << self.doublings)
+    }
+}
+
+/// Microseconds of airtime to get 1,000 bytes across, if no frame is lost.
+pub fn clean_cost(access: &Access) -> u32 {
+    let exchange = access.frames(1.0) + access.airtime(BARE_BYTES);
+    u32::try_from(exchange.as_micros() * 1000 / (access.channel.frame_bytes - BARE_BYTES) as u128).unwrap_or(u32::MAX)
+}
