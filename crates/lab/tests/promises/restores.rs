@@ -19,7 +19,10 @@ struct Device {
 
 impl Device {
     fn new(record: Option<Record>) -> Self {
-        let mut mesh = pair();
+        Self::among(pair(), record)
+    }
+
+    fn among(mut mesh: Harness, record: Option<Record>) -> Self {
         mesh.act(2, [StopApplication]);
         mesh.connect(1, 2);
         mesh.run_for(10.0);
@@ -247,6 +250,49 @@ fn nor_if_the_restore_does_not_show() {
         device.mesh.run_for(120.0);
         assert_eq!([head, task].map(|id| device.mesh.outcomes(id)), [[Delivered], [InDoubt]]);
     }
+}
+
+fn watch_both_entries(device: &mut Device) {
+    let watch = embermesh_api::Watch { from: None, max_entries: 10, wait: Duration::ZERO };
+    assert!(matches!(device.mesh.call(2, Request::WatchInbox(watch)), Reply::InboxView(view) if view.items.len() == 2));
+}
+
+#[test]
+fn nor_if_another_program_has_watched_it_since() {
+    let mut device = Device::among(Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]), None);
+    let [head, task] = device.send(Class::Task, [DAY_S; 2]);
+    assert_eq!(device.read(10).items.len(), 2);
+    device.mesh.act(2, [Snapshot(0)]);
+    device.mesh.call(1, Request::Cancel(task));
+    device.mesh.run_for(5.0);
+    assert!((0..3).any(|_| device.read(10).items.iter().any(|(entry, _)| *entry == Entry::Skipped(task))));
+    device.mesh.cut(1, 2);
+    device.mesh.act(2, [Kill, Restore(0), Start]);
+    device.mesh.connect(2, 3);
+    device.mesh.run_for(30.0);
+    assert!((0..3).any(|_| device.read(1).items.len() == 1));
+    watch_both_entries(&mut device);
+    assert!(matches!(device.mesh.call(2, Request::AcknowledgeAsShown(Reader::default(), vec![task])), Reply::Done));
+    device.take(0);
+    device.take(0);
+    device.mesh.connect(1, 2);
+    assert_eq!(device.work(), [(head, true)]);
+    device.mesh.run_for(120.0);
+    assert_eq!([head, task].map(|id| device.mesh.outcomes(id)), [[Delivered], [InDoubt]]);
+}
+
+#[test]
+fn an_owner_that_watches_beyond_its_page_gets_receipts_for_what_is_newer_than_the_start() {
+    let mut device = Device::new(None);
+    device.mesh.run_for(10.0);
+    let [_, reading] = device.send(Class::Reading, [DAY_S; 2]);
+    assert_eq!(device.read(1).items.len(), 1);
+    watch_both_entries(&mut device);
+    device.mesh.call(2, Request::AcknowledgeAsShown(Reader::default(), vec![reading]));
+    device.take(0);
+    device.take(0);
+    device.mesh.run_for(30.0);
+    assert_eq!(device.mesh.outcomes(reading), [Delivered]);
 }
 
 #[test]

@@ -103,8 +103,15 @@ impl Desk {
         let flows: BTreeSet<_> = open.keys().chain(self.named.calls.keys().map(|(flow, _)| flow)).collect();
         let ledger_bytes = flows.into_iter().map(|&flow| clerk.ledger_bytes(flow, usize::MAX)).max().unwrap_or(0);
         let step_bytes = 2 * ledger_bytes + clerk.books.log.marks_bytes();
-        let unshown: BTreeSet<_> =
-            entries.iter().filter(|entry| entry.0 >= self.shown_end).map(|entry| entry.1).collect();
+        // The owner may have watched what lies beyond its page. No lost disk can have shown what is newer than this start.
+        let is_new = |id: &FlowId, seq| {
+            let held = clerk.io.flows.get(id).and_then(|flow| flow.get(seq));
+            held.is_some_and(|held| {
+                Duration::from_millis(clerk.io.clock.age(held.stamp).most) < clerk.io.clock.uptime()
+            })
+        };
+        let is_unshown = |(index, id, pieces): &&Listed| *index >= self.shown_end && !is_new(id, pieces.start);
+        let unshown: BTreeSet<_> = entries.iter().filter(is_unshown).map(|entry| entry.1).collect();
         for (flow, pieces) in open {
             let are_skipped = are_skipped.unwrap_or(self.shown_end == 0 || unshown.contains(&flow));
             let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;

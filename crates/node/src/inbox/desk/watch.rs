@@ -29,10 +29,6 @@ impl Desk {
         for watcher in clerk.books.log.watchers.take(clerk.io.vault) {
             let view = self.view_of_inbox(clerk, &watcher);
             if let Some((request, view)) = clerk.books.log.watchers.answer(watcher, view, clerk.io.clock.now()) {
-                // An owner may watch what lies beyond its page. Any other watcher may be the first to come after a start.
-                if self.shown_end > 0 {
-                    self.shown_end = self.shown_end.max(view.next.index);
-                }
                 clerk.io.out.reply(request, Reply::InboxView(view));
             }
         }
