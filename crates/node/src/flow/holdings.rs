@@ -132,9 +132,10 @@ impl Holdings {
         self.custody.subtract(stored);
     }
 
-    /// Ends custody of those of `pieces` that this node keeps and their destination has in doubt, and returns them.
-    pub fn hand_over_in_doubt(&mut self, pieces: &Ranges, notice: &Verified) -> Ranges {
-        let doubted = pieces.intersection(&notice.tally().in_doubt).intersection(&self.kept);
+    /// Ends custody of those of `pieces` that their destination has in doubt, if they are kept or among `spares`. Returns them.
+    pub fn hand_over_in_doubt(&mut self, pieces: &Ranges, spares: &Ranges, notice: &Verified) -> Ranges {
+        let staying = spares.intersection(self.held()).union(&self.kept);
+        let doubted = pieces.intersection(&notice.tally().in_doubt).intersection(&staying);
         self.custody.subtract(&doubted);
         doubted
     }

@@ -37,7 +37,7 @@ pub struct Exchange {
     pub answers_for: Ranges,
     /// It and this node are each other's second disk for these.
     pub mirrors: Ranges,
-    /// The part of `has` that this node, as its destination, gave it with no promise.
+    /// The part of `has` that their destination, which is one of the two, gave the other with no promise.
     pub spares: Ranges,
     /// The part of `spares` that it has had since that time.
     pub spares_checked: DatedRanges,

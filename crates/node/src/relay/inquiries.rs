@@ -57,8 +57,11 @@ impl Holder<'_> {
 
     fn resume_doubted(&mut self, id: FlowId, pieces: &Ranges) {
         if !pieces.is_empty() {
-            self.common.flow_mut(id).resume(pieces);
-            self.take_up_again(id, pieces);
+            let flow = self.common.flow_mut(id);
+            flow.resume(pieces);
+            // A spare goes again too, but must stay free to make way.
+            let kept = pieces.intersection(flow.kept());
+            self.take_up_again(id, &kept);
         }
     }
 }

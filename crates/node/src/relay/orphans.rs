@@ -49,8 +49,6 @@ impl Exchange {
 impl Outlook<'_> {
     /// Who should have spares of `due`, which wait at their destination and which no neighbour will mirror.
     pub(super) fn next_spare(&self, mut due: Ranges) -> Option<(NodeId, Ranges)> {
-        // The notice of a doubt clears spares away.
-        due.subtract(self.flow.destination.in_doubt());
         for DatedRanges { pieces, at } in self.flow.relay.exchanges.iter().map(|exchange| &exchange.spares_checked) {
             if !pieces.is_empty() && !self.has_come(*at + SPARES_CHECKED_EVERY) {
                 due.subtract(pieces);
@@ -64,6 +62,8 @@ impl Outlook<'_> {
         let willing = self.view.neighbours.values().map(Box::as_ref).filter(suits);
         let holds_some = |one: &Neighbour| self.flow.exchange(one.node).is_some_and(|it| !it.spares.is_empty());
         let best = willing.max_by_key(|one| (holds_some(one), !one.role.is_carrier()))?;
+        // A neighbour of 0.4.0 takes no copy of what it believes delivered.
+        due.remove(0..self.flow.exchange(best.node).map_or(0, |exchange| exchange.stale_below));
         (!due.is_empty()).then_some((best.node, due))
     }
 }

@@ -304,6 +304,62 @@ fn a_doubt_gets_one_mirror_which_is_released_when_it_is_settled() {
     assert_eq!(mirrors(&mesh), 0);
 }
 
+/// Node 1 is left alone with 90 messages in doubt, which is more than its small neighbour 3 will mirror.
+fn with_spares_in_doubt(class: Class) -> (Harness, Vec<MessageId>) {
+    let mut mesh = with_small_stores(&[Post, Post, Sensor], &[3]);
+    let body = if class == Class::Task { &READING[..220] } else { &READING };
+    let ids: Vec<_> = (0..90).map(|_| mesh.send(2, 1, class, body, DAY_S).unwrap()).collect();
+    mesh.run_for(30.0);
+    mesh.act(1, WIPE);
+    mesh.meet(1, 2, 20.0);
+    mesh.act(2, [Kill]);
+    mesh.connect(1, 3);
+    mesh.run_for(300.0);
+    assert_eq!(mesh.in_doubt(1), ids);
+    let holding = &mesh.holdings(3)[0];
+    assert!(holding.held.count() == 90 && holding.owed.count() < 90, "{class:?}: {holding:?}");
+    (mesh, ids)
+}
+
+#[test]
+fn spares_of_doubts_outlive_their_destinations_disk_again_and_again() {
+    for class in [Class::Reading, Class::Task] {
+        let (mut mesh, ids) = with_spares_in_doubt(class);
+        for restarts in [false, true, false] {
+            mesh.act(3, POWER_CUT.into_iter().filter(|_| restarts));
+            mesh.run_for(120.0);
+            mesh.act(1, WIPE);
+            mesh.run_for(900.0);
+            assert_eq!(mesh.in_doubt(1).len(), ids.len(), "{class:?} {restarts}");
+        }
+    }
+}
+
+#[test]
+fn spares_of_doubts_are_sent_once_and_go_when_they_are_settled() {
+    for class in [Class::Reading, Class::Task] {
+        let (mut mesh, ids) = with_spares_in_doubt(class);
+        let pieces_sent = |mesh: &mut Harness| [1, 3].map(|node| mesh.status(node).counters.pieces_sent);
+        let before = pieces_sent(&mut mesh);
+        mesh.run_for(3.0 * HOUR_S);
+        assert_eq!(pieces_sent(&mut mesh), before, "{class:?}");
+        assert!(ids.iter().all(|&id| mesh.holds(3, id)), "{class:?}");
+        mesh.call(1, Request::SettleDoubt { had: ids, lacks: vec![] });
+        mesh.run_for(60.0);
+        assert_eq!(mesh.holdings(3), [], "{class:?}");
+    }
+}
+
+#[test]
+fn spares_of_doubts_stay_spares_while_their_destination_is_away() {
+    let (mut mesh, _) = with_spares_in_doubt(Class::Reading);
+    let owed = mesh.holdings(3)[0].owed.clone();
+    mesh.cut(1, 3);
+    mesh.run_for(3.0 * HOUR_S);
+    let holding = &mesh.holdings(3)[0];
+    assert_eq!((holding.held.count(), &holding.owed), (90, &owed));
+}
+
 #[test]
 fn doubts_in_many_flows_do_not_each_ask_a_full_neighbour_again() {
     let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[3]);
