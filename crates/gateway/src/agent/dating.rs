@@ -40,7 +40,9 @@ impl Witnesses {
     }
 
     pub fn hear_peer(&mut self, bundle: &Bundle, now: Moment) {
-        if let Some(created) = bundle.primary.id.timestamp.creation_time() {
+        // Another gateway's exports may be from January 2000, which is no clock's reading.
+        let is_set = |created: &&DtnTime| created.millisecs() >= (EARLIEST_UNIX_MS - DTN_EPOCH_UNIX_MS) as u64;
+        if let Some(created) = bundle.primary.id.timestamp.creation_time().filter(is_set) {
             self.peer = Some((DTN_EPOCH_UNIX_MS - now.clock_ms as i64).saturating_add_unsigned(created.millisecs()));
         }
     }

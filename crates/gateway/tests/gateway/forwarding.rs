@@ -405,6 +405,24 @@ fn an_export_is_aged_only_by_a_clock_that_others_bear_out() {
     assert!(!exported(&[0], Some(DAY_MS)));
 }
 
+/// The gateway and its mesh are three days slow, which only the peer's first bundle shows.
+#[test]
+fn another_gateways_export_from_january_2000_hides_no_wrong_date() {
+    let mut rig = Rig::new("", "", "");
+    let peers_ms = rig.now.wall_ms + 3 * 86_400_000;
+    rig.agent.hear_clocks([rig.now.wall_ms].into_iter());
+    for since_2000_ms in [peers_ms - embermesh_gateway::bp::DTN_EPOCH_UNIX_MS, 123_456] {
+        let mut dated = bundle("ipn:100.1", "ipn:41.3", 1, b"x");
+        dated.primary.set_creation_time(Some(hardy_bpv7::dtn_time::DtnTime::new(since_2000_ms as u64)));
+        rig.receive(0, &dated).unwrap();
+    }
+    rig.export(&brief_reading(), 0, b"wind".to_vec()).unwrap();
+    rig.wait(SECOND);
+    let sent = rig.sent_to(0).remove(0);
+    let ends_ms = created_unix_ms(&sent).unwrap() + sent.primary.lifetime.as_millis() as i64;
+    assert!(ends_ms > peers_ms, "the peer would acknowledge it, and delete it");
+}
+
 #[test]
 fn the_fragments_of_an_export_share_a_date_even_across_a_crash() {
     let mut rig = Rig::new("max_bundle_bytes = 40000", "", "");
