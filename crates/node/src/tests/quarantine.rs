@@ -495,6 +495,34 @@ fn a_file_outlives_two_dropped_forgeries_that_have_all_its_pieces_between_them()
     assert_the_real_one_is_taken(&mut mesh, id, &altered(&[]));
 }
 
+/// Two forgeries of a file are both there when the real one comes. The operator drops one of them, between restarts.
+fn assert_a_third_version_is_taken(forgeries: [Vec<u8>; 2], dropped: usize) {
+    let (mut mesh, id) = leave_with_a_mirror(Bulk, &altered(&[]), Some(&forgeries[0]));
+    mesh.rogue().voice.forge_file(1, id, &forgeries[1]);
+    mesh.run_for(30);
+    mesh.start(1);
+    burn_the_mirror_after_a_minute(&mut mesh);
+    let names = |mesh: &mut Mesh| Vec::from_iter(listed(mesh, 1).iter().map(|one| one.name));
+    let before = names(&mut mesh);
+    mesh.start(1);
+    assert_eq!(names(&mut mesh), before);
+    mesh.call(1, Request::DropQuarantined(vec![before[dropped]]));
+    mesh.start(1);
+    assert_the_real_one_is_taken(&mut mesh, id, &altered(&[]));
+}
+
+#[test]
+fn a_file_outlives_two_forgeries_at_once_and_restarts() {
+    (0..2).for_each(|dropped| assert_a_third_version_is_taken([vec![b'f'; 10_000], vec![b'g'; 10_000]], dropped));
+}
+
+/// An open bug. The third version takes the second's pieces wherever it shares the first's.
+#[test]
+#[should_panic(expected = "the real message is lost")]
+fn a_file_outlives_two_forgeries_of_which_only_the_first_shares_pieces_with_it() {
+    assert_a_third_version_is_taken([altered(&[0]), vec![b'g'; 10_000]], 0);
+}
+
 #[test]
 fn too_many_versions_of_one_id_are_reported_and_the_real_one_waits_with_its_holder() {
     let (mut mesh, id) = leave_with_a_mirror(Reading, b"real", None);
