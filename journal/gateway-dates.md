@@ -45,3 +45,11 @@ Withholding it would let it expire though its peer is there, even a peer that go
 | `a_wrong_date_at_the_gateway…` | a new creation time | the whole time left, by the age and by the date |
 | `an_export_is_dated_only_by_a_clock…` | a date or a century | an age that matches the date, or a century, in the same seven cases |
 | `a_peer_cannot_pass_its_bundle_off…` | a lifetime of a day | a day left |
+
+## What a second reader found
+
+dtn7 0.21 keeps exports from January 2000. Tasks, readings and alerts that live for 120 s all outlasted 8 s in its store: from a source of 0.4.0, with the gateway's clock three days out either way,
+and by way of a second gateway with either of the two on 0.4.0. They also arrive when a gateway of 0.4.0 is the peer of a new one, in both directions.
+
+But a gateway took such a date for its peer's clock, and forgot the bundle that had shown its whole mesh to be slow. Its own exports then died at the peer.
+A date from before 2025 is no longer a witness (`another_gateways_export_from_january_2000_hides_no_wrong_date`, which failed before).

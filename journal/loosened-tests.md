@@ -190,3 +190,15 @@ A third reader checked these:
 | `nor_do_those_for_five_burnt_devices_or_for_twenty` | Stricter for the task, with one flight in place of three. Looser for the receipt, with four in all in place of three. The old test never passed, and a limit of three fails even with no burnt device. |
 | `a_sensor_that_never_reads_its_reports…`, `a_source_on_idle_air…` | They are new, and replace nothing. The second tries 40 timings, and one of its cases [still fails at 9 of 300](window-for-readings.md). |
 | `live_paths.rs` | It is unchanged since 0.4.0. The node was mended instead. |
+
+## Exports' ids, the quarantine's versions and the alerts' numbers
+
+| test | verdict |
+| --- | --- |
+| `a_reading_is_the_same_bundle…`, `two_undated_readings…`, `a_task_is_the_same_bundle…`, `a_task_that_is_cancelled_while_it_waits…` | Stricter: expected failures and an exception are gone. |
+| `a_message_expands_to_the_same_bundle…`, `a_peer_cannot_pass_its_bundle_off…` | As strict: the same time left, exactly. |
+| `an_export_is_dated_and_keeps_its_identity…` | As strict on the identity. The date has a second of play, which holds bits of the id. |
+| `a_wrong_date_at_the_gateway…` | Stricter on early expiry, which is its subject. It no longer bounds how long the peer may keep the reading. |
+| `an_export_is_aged_only_by_a_clock…` | As strict, in the same seven cases. |
+| The quarantine's tests | Stricter: three expected failures pass. The refusal of a bare id moved from the command line's test to Python's. |
+| The alerts' tests | As strict, and a wrong number must now be refused. The console's test no longer shows that a replaced post counts again, which a unit test does. |

@@ -85,3 +85,6 @@ We first thought that no small design mends both. One does, once nothing in the 
 No seal covers a whole file. If forged and real pieces arrive in turns, the real bytes are all kept, but in different versions. Chaining each piece's seal to the last would sort them, and would cost bytes on every file's every piece.
 
 `an_invalid_piece_does_not_make_invalid_those_of_its_run_that_lack_room` tests the answer with one reason, from the second look. With the refusals merged again, it fails: both pieces are called `Invalid`.
+
+A second reader tried three versions of a file, with restarts. The real one survives two forgeries that share nothing with it. If only the first shares pieces with it, the third version takes the second's pieces in their place,
+though each came whole. A shared piece is stored once, and nothing records with which versions it came. That test is expected to fail.

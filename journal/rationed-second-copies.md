@@ -34,7 +34,11 @@ A destination cannot tell whether its unread messages still have keepers, so its
 The destination remembers which copies are only spares. It goes on asking for a mirror, and offers the spares again every ten minutes, since they are evicted without a word.
 They stop at 42% of a store, and at 32% of a carrier's, which must go on ferrying copies.
 
-**Left.** What is in doubt gets no spares, because the notice of a doubt clears spares away. Beyond the mirrors' share it has only its source and that one's mirror.
+What is in doubt at first got no spares, because the notice of a doubt cleared them away. A holder now parks the spares that the destination gave it, as a keeper parks its copies, and takes no custody of them.
+Of 90 doubts beside a store of 128 kB, 73 had a second disk, and now all do (`spares_of_doubts_…`, which failed before). A neighbour of 0.4.0 still drops them.
+
+That exposed a loop in case 855003731. A neighbour whose bulletin, from a lost disk, called the pieces delivered turned the offer down, and got it again 250 times a second.
+A bulletin no longer overrules the destination, and the destination no longer offers below what a neighbour calls stale.
 
 ## Expiry reports that were never read (K16)
 
@@ -43,7 +47,11 @@ The refusal has a cause of its own, `reports_unread`, since "the store is at its
 **Cost:** a program that never reads reports, on a node without that setting, is stopped in the end while its partition lasts. The refusal names the remedy.
 
 At first it stayed stopped for good. On real processes, a sensor of 128 kB that had let 46,000 readings expire refused every reading after the heal, where 0.4.0 took them all. A delivered reading makes no report, so that refusal protected nothing.
-A node whose application has never read a report now takes what asks for no receipt, if it has a route. **Left:** those that expire in spite of a route, say at a post whose application has stopped, add reports beyond the share, as on 0.4.0.
+A node whose application has never read a report now takes what asks for no receipt, if it has a route. Those that expire in spite of a route, say at a post whose application has stopped, add reports beyond the share, as on 0.4.0.
+
+**That is a limit of any design that goes on taking readings.** Which readings expired is information that grows without bound, nobody ever takes it away, and a neighbour's room is finite. So the room runs out, however reports are packed.
+Then take two histories that are alike until the next reading is accepted. In one it is delivered, and in the other its route fails a moment later. Accepting leaves a report on one disk in the second.
+Refusing stops a healthy sensor for good in the first, and loses every later reading for the sake of reports that nobody has ever read. Taking one reading at a time as a probe would only slow the growth.
 
 ## Backlogs for burnt devices (K56)
 

@@ -51,7 +51,8 @@ but any restart between a page and its call would then cost a receipt. If the po
 
 That left the false `delivered` to every program of 0.4.0. So we now do both. A call with no word is believed only of what this start has shown, and `?skipped=false` keeps the receipt across a restart.
 A restart and a restore leave the same disk and get the same call, so an old program must lose either its receipt in the one or the truth in the other. It takes one index in memory, and no note.
-A watch counts as showing only once the owner has had a page, since a post's console always watches.
+A watch at first counted as showing once the owner had had a page. But a watcher has no name, so after a restore and a short page a console vouched for a task that the owner meant as skipped
+(`nor_if_another_program_has_watched_it_since`). Watches now count for nothing. Beyond the owner's pages, a call is believed only of messages that are surely newer than this start, which no lost disk can have shown.
 
 The notes could at first take the very last of the room. After some 150 calls with gaps between them, a full store of 128 kB refused every read for good, since the read needed more room than the calls had left.
 A call now leaves room for the largest step of that read (`calls_by_id_leave_a_full_store_the_room_to_read_on`).

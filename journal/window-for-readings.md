@@ -45,6 +45,26 @@ and six of 30 s or more, the worst 43 s. The usual allowance gives 16 s, two and
   in place of 228, but that of 860000279 failed 29 times in place of 25: there the neighbour restarts, and the source accepts the rest while it is alone. It also refused batches that the air could carry, which two tests forbid.
   No more readings reached a second disk, so it is not kept. What would save readings is a link that stays busy under loss: it moves 2.3 a second where the air allows about 4.
 
+## Lost frames are paid for twice
+
+We blamed the sender's wait for credit, and in seed 873008952 a radio that is set to twenty times its rate. Both guesses were wrong. With the true rate that case fails 83 of 100 timings, against 74, and with no late frames it fails none.
+
+The receiver's airtime is the limit. It seems idle while a lost frame is on air, and a slow radio can save only 120 ms of idle time. When the next frame shows the gap, it is charged for the lost ones from that moment on.
+`experiments/backdate-lost-frames.patch` sets the charge against the time that was just forfeited. These are the failures in 100 timings of each shrunk case:
+
+| change | 860000279 | 873008952 |
+| --- | --- | --- |
+| none | 9 | 74 |
+| two, three or five batches of cover under loss | 8, 7, 8 | 65, 62, 65 |
+| lost frames are backdated | 4 | 25 |
+| **that, with two batches of cover** | 0 | 21 |
+| that, with three | 0 | 15 |
+| lost frames are free, with three batches and a quicker estimate of loss, which would let a crowd saturate its hub | 0 | 2 |
+
+On 300 other timings the patch lowers the failures from 25 to 4, and from 228 to 51. The whole of seed 860000279 still fails.
+**It is not applied,** since three tests fail with it. A hub among 200 strangers is busy for 90.7% of a window, and that is the same if only radios that hear eight or fewer use the patch.
+`a_source_on_idle_air_keeps_no_reading_waiting` fails at one timing, and `that_takes_no_more_than_thirty_seconds_and_the_time_to_send_it` no longer shows its limit.
+
 ## What is left
 
 - Several sources that burst at once on one channel each see it idle, and cannot know of the others until they have tried.
