@@ -265,7 +265,13 @@ impl Mesh {
         keyring.seal(&flow, seq, &head, &body, &mut sealed);
 
         let terms = Terms { flow, purpose: PURPOSES[dice.below(5)], round: 0 };
-        let header = RunHeader { terms, sole_copy: true, fresh: dice.below(2) == 0, takers_ms: self.now.as_millis() };
+        let header = RunHeader {
+            terms,
+            sole_copy: true,
+            fresh: dice.below(2) == 0,
+            patience: Default::default(),
+            takers_ms: self.now.as_millis(),
+        };
         let travel = Travel { hops: dice.byte(), depth: dice.byte(), mirrors: dice.byte() };
         let mut record = Record::Run(header).to_bytes();
         let age = Age::with_slack(dice.number(), dice.number() as u32);

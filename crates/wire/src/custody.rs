@@ -1,7 +1,9 @@
 //! How neighbours offer, take and ask after pieces.
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Seq, wire_enum, wire_struct};
+use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Wire, wire_enum, wire_struct};
 use embermesh_store::Full;
+
+use crate::Patience;
 
 /// The pieces that wait together at a relay. Fresh readings pass the backlog, so they have a queue of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,10 +131,24 @@ pub struct RunHeader {
     /// No other node can be sending these, so the taker may pass them on without asking first.
     pub sole_copy: bool,
     pub fresh: bool,
+    /// It shares a byte with `fresh`, so releases up to 0.4.0 can be sent only [`Patience::NONE`].
+    pub patience: Patience,
     /// The taker's monotonic clock read at least this when the ages were written, which bounds their transit.
     pub takers_ms: u64,
 }
-wire_struct!(RunHeader { terms, sole_copy, fresh, takers_ms });
+
+impl Wire for RunHeader {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let haste = u8::from(self.fresh) | self.patience.bits() << 1;
+        ((self.terms, self.sole_copy), (haste, self.takers_ms)).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((terms, sole_copy), (haste, takers_ms)): (_, (u8, _)) = input.get()?;
+        let patience = Patience::from_bits(haste >> 1).ok_or(Malformed("a run's patience is out of range"))?;
+        Ok(Self { terms, sole_copy, fresh: haste & 1 == 1, patience, takers_ms })
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {

@@ -28,6 +28,11 @@ pub struct Traits {
 }
 
 impl Traits {
+    /// Whether the sender reads all that release 0.5.0 added to the wire.
+    pub fn is_after_0_4(self) -> bool {
+        self.date_form == DateForm::Short
+    }
+
     pub fn to_byte(self) -> u8 {
         u8::from(self.date_form == DateForm::Short) | (self.timekeeping as u8) << 1
     }

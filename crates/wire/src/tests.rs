@@ -21,7 +21,7 @@ proptest! {
         for (which, len) in drawn {
             let mut body = vec![0; len];
             blake3::Hasher::new().update(&[which]).finalize_xof().fill(&mut body);
-            let record = [Record::Run(RunHeader { terms, sole_copy: true, fresh: true, takers_ms: 0 }).to_bytes(), body].concat();
+            let record = [Record::Run(RunHeader { terms, sole_copy: true, fresh: true, patience: Default::default(), takers_ms: 0 }).to_bytes(), body].concat();
             let mut out = record.clone();
             sent.abridge(&mut out, 0);
             prop_assert_eq!(heard.restore(&out[1..]), Ok(record));

@@ -116,6 +116,6 @@ impl<'a> Destination<'a> {
 
     pub fn poll_notice(&mut self, id: FlowId, pause: Duration) -> Option<Announcement> {
         let Clerk { books, io, .. } = &mut self.clerk;
-        books.ledgers.get_mut(&id)?.poll_notice(id.class, io.flows.get(&id)?, io.now(), pause)
+        books.ledgers.get_mut(&id)?.poll_notice(id, io.flows.get(&id)?, io.now(), pause)
     }
 }

@@ -30,6 +30,7 @@ impl Flow {
         // Those that wait behind the refused ones are never offered, so nothing else would be signed for them.
         let named = pending.stored.union(&pending.no_room).union(&(0..pending.blocked_below.unwrap_or(0)).into());
         self.relay.attested = DatedRanges { pieces: named.intersection(self.held()), at: now };
+        self.relay.receipt.handle_signed_word();
         if let Some((exchange, below)) = self.exchange_mut(from).zip(pending.blocked_below) {
             exchange.refusals.handle_blocked(below, now);
         }

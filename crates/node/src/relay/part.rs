@@ -10,6 +10,7 @@ use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
 
 use super::exchange::Exchange;
+use super::patience::NextReceipt;
 use super::queries::{OpenQuestion, QueryTimers};
 use crate::expiring::{DatedRanges, ExpiringRanges};
 use crate::flow::{Flow, Holdings, Proof};
@@ -63,6 +64,7 @@ pub struct RelayPart {
     pub(super) attested: DatedRanges,
     /// The part of a file that is attested, and so is sent nowhere unless a query shows that it is wanted.
     pub(super) at_destination: Ranges,
+    pub(super) receipt: NextReceipt,
     pub(super) stall: Option<Stall>,
     pub(super) query_timers: QueryTimers,
     /// Since when offers have been put off for another neighbour's, with nothing arriving.
@@ -96,6 +98,10 @@ impl RelayPart {
 
     pub fn in_doubt(&self) -> &Ranges {
         &self.in_doubt
+    }
+
+    pub fn receipt(&self) -> NextReceipt {
+        self.receipt
     }
 
     pub fn sole_copy(&self) -> &Ranges {
@@ -249,6 +255,9 @@ impl Flow {
     /// Deletes pieces that nobody needs any more, and all memory of them.
     pub fn release(&mut self, pieces: &Ranges, proof: Proof, vault: &mut Vault) {
         let is_receipt = matches!(proof, Proof::Notice(notice) if notice.notice().0.flow.class == Class::Task);
+        if matches!(proof, Proof::Notice(_)) && !self.held().intersection(pieces).is_empty() {
+            self.relay.receipt.handle_signed_word();
+        }
         if is_receipt {
             // A full device takes only the task whose turn it is, and now that is the next.
             self.relay.exchanges.iter_mut().for_each(|exchange| exchange.refusals.resume(Purpose::Forward));

@@ -120,6 +120,7 @@ impl Planner<'_> {
         self.copies.forget_seen(&id, &evicted);
         self.cancellations.heed(self.common, self.ends, id);
         self.review_ages(id);
+        let receipt_at = self.review_patience(id);
         self.ends.review_exposure(self.common, id);
         let retry_at = self.holder().review_disowned(id);
         let query_at = self.holder().inquire(id);
@@ -127,7 +128,10 @@ impl Planner<'_> {
         let ripe_at =
             id.class.is_urgent().then(|| self.courier().copying(|copies, view| copies.handle_flow(view, id))).flatten();
         self.common.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
-        [self.plan_turns(id), suspicion_at, answer_by, ripe_at, query_at, retry_at].into_iter().flatten().min()
+        [self.plan_turns(id), suspicion_at, answer_by, ripe_at, query_at, retry_at, receipt_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Queues a flow wherever it has something to send, and returns when that may change.

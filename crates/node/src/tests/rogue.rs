@@ -108,7 +108,9 @@ impl Voice {
         age: Age,
     ) {
         let (terms, takers_ms) = (Terms { flow, purpose, round: 0 }, self.now.mono.as_millis());
-        let mut bytes = Record::Run(RunHeader { terms, sole_copy: true, fresh: true, takers_ms }).to_bytes();
+        let mut bytes =
+            Record::Run(RunHeader { terms, sole_copy: true, fresh: true, patience: Default::default(), takers_ms })
+                .to_bytes();
         let mut run = RunWriter::default();
         for piece in pieces {
             run.push(piece, age, &mut bytes);

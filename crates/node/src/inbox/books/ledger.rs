@@ -9,7 +9,7 @@ use embermesh_wire::{MOST_RANGES, SharedNotice, Tally};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq, Wire};
+use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 
 use super::vouching::Vouching;
 use crate::flow::Flow;
@@ -272,7 +272,7 @@ impl Ledger {
     }
 
     /// Whether to send the notice back now to those who brought the pieces. If so, the next waits for at least `pause`.
-    pub fn poll_notice(&mut self, class: Class, flow: &Flow, now: Instant, pause: Duration) -> Option<Announcement> {
+    pub fn poll_notice(&mut self, id: FlowId, flow: &Flow, now: Instant, pause: Duration) -> Option<Announcement> {
         let is_cut = self.uncut.is_some();
         if is_cut {
             if let Some(due) = self.announced_at.map(|last| last + PAGES_APART).filter(|&due| due > now) {
@@ -284,15 +284,19 @@ impl Ledger {
         // A mirror is told that a doubt is over only once the notice can say how.
         let doubted = self.published.in_doubt.without(&self.tally.in_doubt).union(&flow.destination.in_doubt);
         let untold = flow.relay.exchanges().iter().map(|one| one.mirrors.without(&doubted).union(&one.has));
-        let waiting: u64 = untold.map(|pieces| pieces.intersection(&settled).count()).sum();
+        let untold_among = |among: &Ranges| untold.clone().map(|pieces| pieces.intersection(among).count()).sum();
+        let waiting: u64 = untold_among(&settled);
         if waiting == 0 {
             return None;
         }
-        if waiting < NOTICE_AT_PIECES && now < self.quiet_until {
-            return Some(Announcement::Later(self.quiet_until));
+        // Only good news is held back.
+        let turn = flow.relay.receipt().turn(id).filter(|_| untold_among(&self.published.delivered) == waiting);
+        let due = self.quiet_until.max(turn.unwrap_or(now));
+        if waiting < NOTICE_AT_PIECES && now < due {
+            return Some(Announcement::Later(due));
         }
         self.announced_at = Some(now);
-        if !class.is_urgent() {
+        if !id.class.is_urgent() {
             self.quiet_until = now + NOTICES_APART.max(pause);
         }
         Some(Announcement::Now { settled, doubted, next_page_at: is_cut.then(|| now + PAGES_APART) })
