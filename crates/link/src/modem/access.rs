@@ -18,16 +18,19 @@ use crate::{Lane, MIN_MTU, RadioSpec, sustained_share};
 /// within the 30 s.
 const WIDEST_FRAMES: f32 = 32.0;
 const WIDEST_S: f32 = 5.0;
-/// The back-off is no narrower than this many frames, times the load.
+/// The back-off is no narrower than this many frames, times the pressure.
 const LOADED_WINDOW: f32 = 24.0;
-/// Those who have waited for the same reply are spread over so many frames, and so many more times the load.
+/// Those who have waited for the same reply are spread over so many frames, and so many more times the pressure.
 const SCATTER: f32 = 0.5;
 const LOADED_SCATTER: f32 = 16.0;
 /// The urgent lane waits out only this part of that.
 const URGENT_PART: f32 = 0.4;
-/// A neighbour that is nearer to a post and is sending is left this many frames, times the load. It hears more than this
+/// A neighbour that is nearer to a post and is sending is left this many frames, times the pressure. It hears more than this
 /// node does, and would otherwise be given more than it could pass on.
 const RIGHT_OF_WAY: f32 = 20.0;
+/// The pressure is the load times this, and times the load again up to this.
+const STEEPNESS: f32 = 3.6;
+const HEAVY: f32 = 0.36;
 /// The back-off halves in this many frames while the radio has nothing to ask.
 const HALF_LIFE: f32 = 64.0;
 /// A reply waits this long for the disk, so that a custody signal can ride on it.
@@ -156,12 +159,12 @@ impl Access {
             self.lent_until = over_at;
         }
         let left = self.scatter.and_then(|left| left.checked_sub(self.heard_from - self.hushed_until));
-        let mut draw = || self.frames((SCATTER + LOADED_SCATTER * self.load.at(now)) * dice.random::<f32>());
+        let mut draw = || self.frames((SCATTER + LOADED_SCATTER * self.pressure(now)) * dice.random::<f32>());
         (self.hushed_until, self.scatter) = (self.hushed_until.max(over_at), Some(left.unwrap_or_else(&mut draw)));
     }
 
     pub fn give_way(&mut self, now: Instant, dice: &mut impl Rng) {
-        let way = self.frames(RIGHT_OF_WAY * self.load.at(now) * dice.random_range(0.5..1.5));
+        let way = self.frames(RIGHT_OF_WAY * self.pressure(now) * dice.random_range(0.5..1.5));
         self.scatter = self.scatter.max(Some(way));
     }
 
@@ -172,7 +175,7 @@ impl Access {
 
     /// The datagram that has just been sent asks for a reply. It counts as lost until that comes.
     pub fn ask(&mut self, peer: NodeId, reply_bytes: usize, dice: &mut impl Rng) {
-        let (window, load) = (self.window(self.free_at), self.load.at(self.free_at));
+        let (window, load) = (self.window(self.free_at), self.pressure(self.free_at));
         (self.asked, self.scatter) = (Some((peer, self.free_at)), None);
         self.overdue_at = self.free_at + self.lag() + self.airtime(reply_bytes.min(self.channel.frame_bytes));
         self.back_off = GATHER + self.frames(window.max(LOADED_WINDOW * load) * dice.random::<f32>());
@@ -206,6 +209,12 @@ impl Access {
 
     pub fn note_tries(&mut self, tries: u8) {
         self.strain = average_loss(self.strain, tries, STRAIN_MEMORY);
+    }
+
+    /// What the random waits grow with: the square of a light load, and a little more than a heavy one.
+    fn pressure(&self, now: Instant) -> f32 {
+        let load = self.load.at(now);
+        load * load.min(HEAVY) * STEEPNESS
     }
 
     fn widest(&self) -> f32 {

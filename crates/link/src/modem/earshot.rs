@@ -53,7 +53,7 @@ impl Modem {
     }
 
     pub fn contenders(&self) -> u32 {
-        if self.access.load.at(self.now) > CONTENDED { self.widest_crowd() } else { 0 }
+        if self.access.load.at(self.now) > CONTENDED && self.widest_crowd() > FEW / 2 { self.widest_crowd() } else { 0 }
     }
 
     pub fn take_news(&mut self) -> bool {

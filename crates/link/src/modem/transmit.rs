@@ -107,7 +107,7 @@ impl Modem {
                 let Some(at) = meeting.ask_at(lane).map(|at| at.max(allowed[lane as usize]).max(free_at)) else {
                     continue;
                 };
-                if at.max(self.now) < meeting.turns.invited_until {
+                if at.max(self.now) < meeting.turns.invited_until && meeting.owed.is_none() {
                     list(at, Move::Invited(peer));
                 } else {
                     let is_failing = meeting.tries() > 1 && peer == self.last_asked;

@@ -161,3 +161,18 @@ fn an_urgent_flood_does_not_starve_the_normal_lane() {
     let [urgent, normal] = Lane::ALL.map(|lane| mesh.nodes[0].waits(lane).len() as f64);
     within("the normal lane's share", normal / (urgent + normal), 0.1..0.15);
 }
+
+#[test]
+fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
+    for lane in Lane::ALL {
+        let mut mesh = met_pair(Profile { delay: std::time::Duration::from_millis(2), ..LORA }, 0.0);
+        mesh.flood(0, 1, lane);
+        mesh.flood(1, 0, lane);
+        mesh.run_until(360.0);
+        for node in 0..2 {
+            let bits = 8 * mesh.nodes[node].bytes_from(1 - node, 60.0..360.0);
+            within("share of the rate", bits as f64 / 300.0 / LORA.rate_bps as f64, 0.25..);
+        }
+        within("busiest 10 s", mesh.usage().iter().map(|usage| usage.busy).max().unwrap().as_secs_f64(), ..9.0);
+    }
+}
