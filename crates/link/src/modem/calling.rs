@@ -14,6 +14,7 @@ use super::greet::Response;
 use super::peer::POST_CROWD;
 use super::price::clean_cost;
 use super::wire::{CUT_OFF, Depth};
+use crate::ip::FEW;
 
 /// All who heard a node may call it, so a call is spread over so many frames for each of them, and so many at least.
 const SPREAD: f32 = 1.5;
@@ -98,10 +99,12 @@ impl Modem {
         let first = SPREAD * peer.rivals();
         // The peer may be deaf, or be drowned by more callers than it can count.
         let doublings = ((f32::from(peer.calls) - EAGER_CALLS) / CALLS_A_DOUBLING).clamp(0.0, MOST_DOUBLINGS);
-        // With an offer, the peer has heard, and half of the price has been paid.
         let backed_off = first.clamp(LEAST_SPREAD, SPREAD * POST_CROWD) * doublings.exp2();
+        let backed_off = if peer.is_serving && peer.crowd > FEW { backed_off.min(first) } else { backed_off };
+        // With an offer, the peer has heard, and half of the price has been paid.
         let frames = if peer.offer.is_some() { backed_off / 4.0 } else { backed_off.max(first) };
         let frames = if peer.calls > 1 { frames.max(1.0 / self.access.share) } else { frames };
+        self.peers.entry(id).and_modify(|peer| peer.is_serving = false);
         self.access.frames(frames * self.dice.random::<f32>())
     }
 

@@ -41,6 +41,8 @@ pub struct Peer {
     pub proposed_at: Option<Instant>,
     /// How often it has been called since they last met.
     pub calls: u8,
+    /// It has been overheard to answer another caller since this node last called, so it is not drowned.
+    pub is_serving: bool,
     pub is_wanted: bool,
     /// How many more of its frames are answered by saying that their meeting is over.
     pub closes_left: u8,
@@ -68,6 +70,7 @@ impl Peer {
             answer: None,
             proposed_at: None,
             calls: 0,
+            is_serving: false,
             is_wanted: false,
             closes_left: 0,
         }

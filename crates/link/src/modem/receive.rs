@@ -36,7 +36,10 @@ impl Modem {
                 Purpose::Greeting { word: Word::Hello(None), .. } => {
                     self.access.hush(self.now, REPLY_BYTES, &mut self.dice)
                 }
-                Purpose::Greeting { .. } => self.access.hush(self.now, crate::MIN_MTU, &mut self.dice),
+                Purpose::Greeting { word, .. } => {
+                    self.peers.entry(call.node).and_modify(|peer| peer.is_serving |= matches!(word, Word::Answer(_)));
+                    self.access.hush(self.now, crate::MIN_MTU, &mut self.dice);
+                }
             }
             if self.responses.is_empty() {
                 self.consider_calling(call.node);
