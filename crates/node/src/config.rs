@@ -48,7 +48,7 @@ pub enum Custody {
     /// off because the default needs 20 to 60% fewer syncs. Choose it to compare, or where flash wear does not matter.
     /// See journal/custody-where.md.
     EveryHop,
-    /// Only if the delivery notice has not come back within a second.
+    /// Only if the delivery notice has not come back within a second. What came over a modem is always synced at once.
     #[default]
     AtBreaks,
 }

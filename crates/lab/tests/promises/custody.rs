@@ -3,6 +3,7 @@
 mod carried_receipts;
 mod full_air;
 mod last_disk;
+mod next_hop;
 mod second_copies;
 mod urgent_cargo;
 

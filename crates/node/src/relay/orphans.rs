@@ -125,9 +125,13 @@ impl Holder<'_> {
             let is_orphan = |held: &&Held| held.mirrors > 0 && self.common.clock.least_age(held.stamp) >= ADOPTED_AFTER;
             flow.among(&alone).filter(is_orphan).map(|held| held.seq).collect()
         };
-        let is_stuck =
-            |id: &FlowId| id.destination != self.common.me && self.common.router.route(id.destination).is_none();
-        let all = self.common.flows.iter().filter(|(id, _)| is_stuck(id)).map(|(&id, flow)| (id, orphans_in(flow)));
+        let is_stuck = |id: &FlowId, flow: &Flow| {
+            let refuses = |peer| flow.exchange(peer).is_some_and(|exchange| exchange.refusals.any());
+            id.destination != self.common.me
+                && self.common.router.route(id.destination).is_none_or(|hop| refuses(hop.via))
+        };
+        let stuck = self.common.flows.iter().filter(|(id, flow)| is_stuck(id, flow));
+        let all = stuck.map(|(&id, flow)| (id, orphans_in(flow)));
         for (id, orphans) in all.filter(|(_, orphans)| !orphans.is_empty()).collect::<Vec<_>>() {
             if self.may_keep(id, &orphans) && self.become_keeper(id, &orphans, None) {
                 self.common.dirty.insert(id);

@@ -1,0 +1,108 @@
+//! A next hop is a reading's second disk once it has signalled custody, and only for as long as it answers for it.
+
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_lab::faults::Action::{Kill, StopApplication};
+use embermesh_workload::Radio;
+
+use crate::*;
+
+const POST: u32 = 1;
+const SOURCE: u32 = 2;
+const HOP: u32 = 3;
+const BYSTANDER: u32 = 4;
+
+/// A chain on each kind of radio, with the source between its next hop and a bystander. No receipt ever comes.
+fn chains() -> [Harness; 2] {
+    let modem =
+        Radio { shared: true, collisions: true, overhead_us: 2000.0, ..Radio::ideal("field", 50_000, 1.0, 240) };
+    [Radio::ideal("field", 1_000_000, 5.0, 1200), modem].map(|radio| {
+        let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor, Post]);
+        workload.radios = vec![radio];
+        workload.nodes[HOP as usize - 1].storage_bytes = 128_000;
+        let mut mesh = Harness::of(workload, Options::default());
+        [(POST, HOP), (HOP, SOURCE), (SOURCE, BYSTANDER)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(60.0);
+        mesh.act(POST, [StopApplication]);
+        mesh
+    })
+}
+
+fn owes(mesh: &Harness, node: u32, id: MessageId) -> bool {
+    mesh.holdings(node).iter().any(|holding| holding.flow == id.flow && holding.owed.contains(id.seq))
+}
+
+fn gets_a_second_disk_in_time(mesh: &mut Harness, id: MessageId, among: &[u32]) -> bool {
+    mesh.run_for(30.0);
+    among.iter().any(|&node| {
+        mesh.act(node, POWER_CUT);
+        mesh.holds(node, id)
+    })
+}
+
+#[test]
+fn what_a_next_hop_has_taken_over_a_modem_gets_no_mirror() {
+    let [_, mut mesh] = chains();
+    let id = mesh.reading(SOURCE, POST, DAY_S);
+    mesh.run_for(25.0);
+    assert_eq!([POST, SOURCE, HOP, BYSTANDER].map(|node| owes(&mesh, node, id)), [true, true, false, false]);
+}
+
+#[test]
+fn a_modems_next_hop_that_is_lost_with_all_beyond_it_is_replaced() {
+    for (fault, left) in [(&[Kill][..], &[BYSTANDER][..]), (&WIPE, &[HOP, BYSTANDER]), (&POWER_CUT, &[HOP, BYSTANDER])]
+    {
+        let [_, mut mesh] = chains();
+        let id = mesh.reading(SOURCE, POST, DAY_S);
+        mesh.run_for(20.0);
+        mesh.act(POST, [Kill]);
+        mesh.act(HOP, fault.to_vec());
+        // A modem notices a silent neighbour when it next has something to send.
+        mesh.reading(SOURCE, POST, DAY_S);
+        assert!(gets_a_second_disk_in_time(&mut mesh, id, left), "{fault:?}");
+    }
+}
+
+#[test]
+fn a_next_hop_that_cannot_sync_is_no_second_disk() {
+    for mut mesh in chains() {
+        mesh.mesh().delay_commits(NodeId(HOP), Duration::from_secs(3600)).unwrap();
+        let id = mesh.reading(SOURCE, POST, DAY_S);
+        assert!(gets_a_second_disk_in_time(&mut mesh, id, &[BYSTANDER]));
+    }
+}
+
+#[test]
+fn a_next_hop_that_is_full_is_no_second_disk() {
+    for mut mesh in chains() {
+        mesh.cut(HOP, SOURCE);
+        mesh.fill(HOP, 5);
+        mesh.connect(HOP, SOURCE);
+        mesh.run_for(600.0);
+        mesh.mesh().delay_commits(NodeId(POST), Duration::from_secs(3600)).unwrap();
+        let ids = mesh.readings(SOURCE, POST, 10);
+        assert!(gets_a_second_disk_in_time(&mut mesh, ids[9], &[HOP, BYSTANDER]));
+    }
+}
+
+#[test]
+fn a_modems_signal_comes_with_its_reply() {
+    let [_, mut mesh] = chains();
+    mesh.reading(SOURCE, POST, DAY_S);
+    mesh.run_for(0.5);
+    assert_eq!(mesh.status(SOURCE).on_one_disk, 0);
+}
+
+#[test]
+fn a_next_hop_whose_way_is_full_takes_the_place_of_a_lost_source() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor, Sensor], &[POST]);
+    [(POST, HOP), (HOP, SOURCE), (HOP, BYSTANDER), (POST, 5)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.act(POST, [StopApplication]);
+    mesh.readings(5, POST, 600);
+    mesh.run_for(60.0);
+    let id = mesh.readings(SOURCE, POST, 300)[299];
+    mesh.run_for(25.0);
+    assert!(owes(&mesh, HOP, id) && !mesh.holds(POST, id));
+    mesh.act(SOURCE, [Kill]);
+    mesh.run_for(120.0);
+    assert!(owes(&mesh, BYSTANDER, id));
+}
