@@ -64,6 +64,7 @@ The receiver's airtime is the limit. It seems idle while a lost frame is on air,
 On 300 other timings the patch lowers the failures from 25 to 4, and from 228 to 51. The whole of seed 860000279 still fails.
 **It is not applied,** since three tests fail with it. A hub among 200 strangers is busy for 90.7% of a window, and that is the same if only radios that hear eight or fewer use the patch.
 `a_source_on_idle_air_keeps_no_reading_waiting` fails at one timing, and `that_takes_no_more_than_thirty_seconds_and_the_time_to_send_it` no longer shows its limit.
+Backdating only credited frames, and only on slow radios, was meant to spare the hub. It failed the same three tests, and two more at one timing each.
 
 ## What is left
 
