@@ -234,7 +234,8 @@ impl Source<'_> {
             order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64 + OUTLINE_BYTES);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
         if class == Class::Reading {
-            self.outbox.exposures.check_air(flow, &self.io)?;
+            let verdict = self.outbox.exposures.check_air(flow, &self.io);
+            verdict.inspect_err(|_| self.io.flow_mut(flow).send_oldest_first())?;
         }
         let ask = || self.io.vault.permit_to_note(self.outbox.keys.note_bytes());
         let key_permit = (class != Class::Control).then(ask).transpose()?;

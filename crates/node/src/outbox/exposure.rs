@@ -132,9 +132,11 @@ impl Exposures {
     /// Whether the air is taking the flow's readings away too slowly. The oldest has `waited` so long.
     fn is_falling_behind(&mut self, id: FlowId, waited: Duration, io: &Io) -> bool {
         let now = io.now();
+        // A source that is starved of the channel finds its radio idle, so it also goes by its own refusals.
+        let is_metered = self.0.get(&id).is_some_and(|exposure| exposure.is_metered(now));
         let is_short_of_air = |one: &Neighbour| {
             let is_taking = one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
-            one.contenders > 0 || (is_taking && one.spare_air.was_full_lately())
+            one.contenders > 0 || (is_taking && (is_metered || one.spare_air.was_full_lately()))
         };
         let is_air_full = takers(id, io).any(is_short_of_air);
         let repeats = takers(id, io).map(|one| one.round_trip).min().unwrap_or_default() * MEASURED_AFTER_TRIPS;
@@ -146,7 +148,8 @@ impl Exposures {
         if !(is_air_full || is_slow) {
             return false;
         }
-        let is_measured = waited >= LATE_AFTER.min(pause + MEASURED_AFTER.max(repeats));
+        let measured_after = if is_air_full { MEASURED_AFTER } else { MEASURED_AFTER.max(repeats) };
+        let is_measured = waited >= LATE_AFTER.min(pause + measured_after);
         let will_be_late = is_measured && exposure.outlasts(LATE_AFTER.saturating_sub(waited));
         let has_enough =
             exposure.waiting.count() as f64 >= exposure.left * (pause + LEAVES_WITHIN).div_duration_f64(LEAVES_WITHIN);

@@ -213,6 +213,11 @@ impl Flow {
         optional.into_iter().filter(|(_, applies)| *applies).for_each(|(set, _)| set.insert_one(seq));
     }
 
+    /// Fresh readings go newest first. Once the air is short, that would leave the oldest on one disk until it is stale.
+    pub fn send_oldest_first(&mut self) {
+        self.relay.fresh = Ranges::default();
+    }
+
     /// The note in `slot` says that this node is a mirror of the flow.
     pub fn recover_keeping(&mut self, slot: NoteSlot) {
         self.keep_all();

@@ -111,6 +111,11 @@ impl Gauge {
         self.long.count > 0
     }
 
+    /// Whether enough pairs have been timed to outvote a late one.
+    pub fn is_sure_of_rate(&self) -> bool {
+        self.long.count >= RUN
+    }
+
     /// A setting can be far too high, so until a radio has been timed it sends half of what the slowest could.
     pub fn gate(&self) -> Instant {
         let blind_for = if self.knows_rate() { Duration::ZERO } else { self.blind_until - Instant::ZERO };

@@ -152,7 +152,7 @@ impl Radio {
             configured_bps: self.gauge.told().rate_bps(),
             measured_bps: self.gauge.knows_rate().then(|| self.channel.rate_bps()),
             frame_price: Duration::from_nanos(self.channel.price),
-            clean_cost: self.channel.cost(0.0),
+            clean_cost: if self.gauge.is_sure_of_rate() { &self.channel } else { self.gauge.told() }.cost(0.0),
             load: self.airtime.load(now, Duration::from_secs(10)),
             pace: self.airtime.governor.share(now),
             contenders: self.contenders(now),
