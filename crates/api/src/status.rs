@@ -235,6 +235,15 @@ pub struct Counters {
     pub submissions_refused: u64,
     pub custody_refused: u64,
     pub custody_refused_by_neighbours: u64,
+    /// The bytes of the readings, files and tasks that were submitted here.
+    #[serde(default)]
+    pub bytes_before_packing: u64,
+    /// What those were packed to, with each of their patterns counted once.
+    #[serde(default)]
+    pub bytes_after_packing: u64,
+    /// Their pieces that relays can read, because this node lacks the destination's key or has yet to hear that it is upgraded.
+    #[serde(default)]
+    pub pieces_not_encrypted: u64,
     pub pieces_sent: u64,
     /// What those pieces carried for applications. All else on air is control.
     pub body_bytes_sent: u64,

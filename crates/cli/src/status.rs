@@ -46,6 +46,11 @@ fn describe(status: &Status) -> String {
         "totals",
         format!("{} accepted, {} delivered, {} expired", counters.accepted, counters.delivered, counters.expired),
     );
+    if counters.bytes_before_packing > 0 {
+        let (before, after) = (counters.bytes_before_packing, counters.bytes_after_packing);
+        let percent = 100 * before.saturating_sub(after) / before;
+        row("packing", format!("{} sent as {}, which saves {percent}%", ByteSize(before), ByteSize(after)));
+    }
     let (submissions, custody) = (counters.submissions_refused, counters.custody_refused);
     let by_neighbours = counters.custody_refused_by_neighbours;
     row("refusals", format!("{submissions} of submissions, {custody} of custody, {by_neighbours} by neighbours"));
@@ -97,6 +102,7 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         (status.quarantined, "messages whose keys are revoked (see `embermesh quarantine`)"),
         (status.tasks_behind_a_gap, "tasks held behind a missing one"),
         (status.damaged_records, "damaged records on disk"),
+        (status.counters.pieces_not_encrypted, "pieces not encrypted, for want of their destination's key or release"),
         (status.counters.rejected, "malformed or forged items heard"),
     ];
     let flagged = [

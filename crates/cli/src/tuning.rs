@@ -16,14 +16,18 @@ pub struct Args {
     /// Where custody moves: every-hop or at-breaks
     #[arg(long)]
     custody: Option<Custody>,
+    /// Send every message at its full length
+    #[arg(long)]
+    no_packing: bool,
 }
 
 impl From<Args> for Tuning {
-    fn from(Args { policy, no_notices, custody }: Args) -> Self {
+    fn from(Args { policy, no_notices, custody, no_packing }: Args) -> Self {
         let default = Self::default();
         Self {
             policy: policy.unwrap_or(default.policy),
             notices: !no_notices,
+            packing: !no_packing,
             custody: custody.unwrap_or(default.custody),
         }
     }

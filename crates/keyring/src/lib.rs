@@ -1,20 +1,27 @@
-//! End-to-end authentication of pieces and notices, and the decrees that change whom to trust.
+//! End-to-end encryption and authentication of pieces and notices, and the decrees that change whom to trust.
 
-use std::collections::BTreeMap;
+mod bodies;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_api::{Refusal, Revocation};
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Roster, Signature, Tag};
 use embermesh_wire::parcel::{Bulletin, Watermarks};
-use embermesh_wire::piece::{Extension, Head, Piece, SealKind};
+use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
+
+use self::bodies::decrypt_body;
+pub use self::bodies::{Body, plain_body};
 
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;
 const PENDING_DOMAIN: u8 = 3;
 const BULLETIN_DOMAIN: u8 = 4;
 const CHECKUP_DOMAIN: u8 = 5;
-/// The kind of [`Extension`] that names the generations of the source's and the post's keys that made a tag.
+const BODY_DOMAIN: u8 = 16;
+const PATTERN_DOMAIN: u8 = 17;
+/// The kind of extension that names the generations of the source's and the post's keys that made a tag.
 const GENERATIONS_KIND: u16 = 6;
 
 /// A notice that its flow's destination has signed. Only [`Keyring::verify_notice`] makes one.
@@ -57,6 +64,8 @@ pub struct Keyring {
     pair_keys: BTreeMap<NodeId, Vec<SharedKey>>,
     announced: Roster,
     revoked: BTreeMap<NodeId, u16>,
+    /// In a fleet that admits old releases, the nodes that are known to run none of them.
+    upgraded: BTreeSet<NodeId>,
     scratch: Vec<u8>,
 }
 
@@ -67,6 +76,7 @@ impl Keyring {
             pair_keys: BTreeMap::new(),
             announced: Roster::default(),
             revoked: BTreeMap::new(),
+            upgraded: BTreeSet::new(),
             scratch: Vec::new(),
         }
     }
@@ -129,35 +139,12 @@ impl Keyring {
         }
     }
 
-    /// Appends `body` and its seal to `out`.
+    /// Appends `body`, which stays plain, and its seal to `out`.
     pub fn seal(&mut self, flow: &FlowId, seq: Seq, head: &Head, body: &[u8], out: &mut Vec<u8>) {
-        self.describe(flow, seq, head, body);
+        let (travel, coding) = Default::default();
+        self.describe_with(flow, &Piece { seq, head: head.clone(), travel, coding, sealed: &[] }, body);
         out.extend_from_slice(body);
-        if head.seal == SealKind::Tag {
-            self.derive_keys(flow.destination);
-            self.newest_key(flow.destination).key.tag(&self.scratch).encode(out);
-        } else {
-            self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);
-        }
-    }
-
-    /// The same piece, sealed with the newest keys. Its bytes go in `buffer`, which is empty.
-    pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
-        let body = piece.body();
-        piece.head.seal = match piece.head.seal {
-            // Relays check a cancellation too.
-            SealKind::Signature(_) if flow.class == Class::Control => SealKind::Signature(self.introduction()),
-            _ => self.seal_kind(flow),
-        };
-        piece.head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
-        if piece.head.seal == SealKind::Tag {
-            self.derive_keys(flow.destination);
-            let newest = self.newest_key(flow.destination);
-            let value = (newest.own_generation, newest.peers_generation).to_bytes();
-            piece.head.extensions.push(Extension { kind: GENERATIONS_KIND, value });
-        }
-        self.seal(flow, piece.seq, &piece.head, body, buffer);
-        Piece { sealed: buffer, ..piece }
+        self.seal_described(flow, head, out);
     }
 
     /// It takes the head's word, so a forgery can pass for in force.
@@ -179,13 +166,13 @@ impl Keyring {
 
     /// Whether a piece for this node really comes from its flow's source, and that source may send it.
     pub fn is_genuine(&mut self, flow: &FlowId, piece: &Piece) -> bool {
-        self.describe(flow, piece.seq, &piece.head, piece.body());
+        self.describe(flow, piece);
         let is_task = flow.class == Class::Task;
         match &piece.head.seal {
             // Either end's secret can make a tag.
             SealKind::Tag => {
                 !is_task
-                    && self.generations_of_tag(flow.source, piece).is_some_and(|(own, peers)| {
+                    && self.generations_of_tag(flow, piece).is_some_and(|(own, peers)| {
                         !self.is_revoked(self.me().node, own) && !self.is_revoked(flow.source, peers)
                     })
             }
@@ -203,9 +190,9 @@ impl Keyring {
         if !self.may_have_outdated_seals(flow) {
             return false;
         }
-        self.describe(flow, piece.seq, &piece.head, piece.body());
+        self.describe(flow, piece);
         let SealKind::Signature(enclosed) = &piece.head.seal else {
-            return self.generations_of_tag(flow.source, piece).is_some_and(|(own, peers)| {
+            return self.generations_of_tag(flow, piece).is_some_and(|(own, peers)| {
                 self.is_revoked(self.me().node, own) || self.is_revoked(flow.source, peers)
             });
         };
@@ -249,17 +236,11 @@ impl Keyring {
 
     /// The tasks in doubt below `end` are [given up](Notice::given_up).
     pub fn sign_notice(&self, flow: FlowId, tally: Tally, end: Seq) -> Notice {
-        let says_more = flow.class == Class::Task && tally.in_doubt.first().is_some_and(|first| first < end);
-        let extra = match says_more {
-            _ if !tally.forgotten.is_empty() => (end, tally.forgotten.clone()).to_bytes(),
-            true => end.to_bytes(),
-            false => Vec::new(),
-        };
-        self.sign_tally(flow, tally, None, extra)
+        self.sign_tally(flow, tally, None, end)
     }
 
     pub fn sign_pending(&self, flow: FlowId, pending: Pending) -> Notice {
-        self.sign_tally(flow, Tally::default(), Some(Box::new(pending)), Vec::new())
+        self.sign_tally(flow, Tally::default(), Some(Box::new(pending)), 0)
     }
 
     pub fn verify_notice(&self, notice: &SharedNotice) -> Option<Verified> {
@@ -342,7 +323,8 @@ impl Keyring {
         (!self.credentials.is_post(me.node) || me.generation > 0).then(|| Box::new(me.clone()))
     }
 
-    fn sign_tally(&self, flow: FlowId, tally: Tally, pending: Option<Box<Pending>>, extra: Vec<u8>) -> Notice {
+    fn sign_tally(&self, flow: FlowId, tally: Tally, pending: Option<Box<Pending>>, given_up_below: Seq) -> Notice {
+        let extra = Notice::extra_for(flow, &tally, given_up_below, self.may_meet_old_releases());
         let signature = self.credentials.sign(&notice_digest(&flow, &tally, pending.as_deref(), &extra));
         Notice { flow, tally, pending, certificate: self.introduction(), extra, signature }
     }
@@ -379,14 +361,12 @@ impl Keyring {
 
     /// Which of its source's keys sealed a piece, if this node can tell. A relay takes an enclosed certificate's word.
     pub fn sources_generation(&mut self, flow: &FlowId, piece: &Piece) -> Option<u16> {
-        self.describe(flow, piece.seq, &piece.head, piece.body());
+        self.describe(flow, piece);
         let me = self.me().node;
         let SealKind::Signature(enclosed) = &piece.head.seal else {
-            return match flow {
-                _ if flow.source == me => self.generations_of_tag(flow.destination, piece).map(|(own, _)| own),
-                _ if flow.destination == me => self.generations_of_tag(flow.source, piece).map(|(_, peers)| peers),
-                _ => None,
-            };
+            return self
+                .generations_of_tag(flow, piece)
+                .map(|(own, peers)| if flow.source == me { own } else { peers });
         };
         let (digest, signature) = (blake3::hash(&self.scratch), Signature::from_bytes(piece.seal()).ok()?);
         if flow.source == me {
@@ -396,12 +376,22 @@ impl Keyring {
         enclosed.as_deref().or_else(signer).map(|one| one.generation)
     }
 
-    /// This node's generation and `peer`'s that give the tag of `piece`, which has just been described.
-    fn generations_of_tag(&mut self, peer: NodeId, piece: &Piece) -> Option<(u16, u16)> {
+    /// This node's generation and the other end's that give the tag of `piece`, which has just been described.
+    fn generations_of_tag(&mut self, flow: &FlowId, piece: &Piece) -> Option<(u16, u16)> {
+        let peer = self.other_end(flow)?;
         self.derive_keys(peer);
         let tag = Tag::from_bytes(piece.seal()).ok()?;
-        let shared = self.pair_keys.get(&peer)?.iter().find(|shared| tag == shared.key.tag(&self.scratch))?;
+        let shared = self.pair_keys.get(&peer)?.iter().find(|shared| match piece.coding.is_encrypted {
+            true => decrypt_body(piece, &shared.key.flow_key(flow)).is_some(),
+            false => tag == shared.key.tag(&self.scratch),
+        })?;
         Some((shared.own_generation, shared.peers_generation))
+    }
+
+    /// `None` at a relay.
+    fn other_end(&self, flow: &FlowId) -> Option<NodeId> {
+        let me = self.me().node;
+        (flow.source == me).then_some(flow.destination).or((flow.destination == me).then_some(flow.source))
     }
 
     /// Only a post is sent tags, and a post's certificate is what makes it one. So its keys can always be derived first.
@@ -427,11 +417,26 @@ impl Keyring {
         }
     }
 
-    fn describe(&mut self, flow: &FlowId, seq: Seq, head: &Head, body: &[u8]) {
+    fn describe(&mut self, flow: &FlowId, piece: &Piece) {
+        self.describe_with(flow, piece, piece.body());
+    }
+
+    /// A MAC or a signature is made over the long form, so that every release can check it.
+    fn describe_with(&mut self, flow: &FlowId, piece: &Piece, body: &[u8]) {
         self.scratch.clear();
-        (PIECE_DOMAIN, (*flow, seq)).encode(&mut self.scratch);
-        head.encode(&mut self.scratch);
+        (PIECE_DOMAIN, (*flow, piece.seq)).encode(&mut self.scratch);
+        piece.long_head().encode(&mut self.scratch);
+        piece.coding.encode_long_prefix(&mut self.scratch);
         self.scratch.extend_from_slice(body);
+    }
+
+    fn seal_described(&mut self, flow: &FlowId, head: &Head, out: &mut Vec<u8>) {
+        if head.seal == SealKind::Tag {
+            self.derive_keys(flow.destination);
+            self.newest_key(flow.destination).key.tag(&self.scratch).encode(out);
+        } else {
+            self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);
+        }
     }
 }
 

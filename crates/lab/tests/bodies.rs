@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_lab::explore::{FIRST_PACKED, search};
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{EventKind, Script, Summary};
+use embermesh_node::Tuning;
 use embermesh_workload::{Contact, Traffic, Workload};
 
 #[test]
@@ -29,4 +31,10 @@ fn given_bodies_are_each_delivered_once_though_some_are_equal_and_some_large() {
     assert!(delivered.into_iter().eq((0..8).map(Some)));
     let summary = Summary::new(&script, &record, Some(&inside));
     assert!(summary.is_flawless(), "{summary}");
+}
+
+#[test]
+fn the_first_seeds_with_packed_bodies_find_nothing() {
+    let found = search(FIRST_PACKED..FIRST_PACKED + 100, Tuning::default(), |_| {});
+    assert_eq!((found.tried, found.failed()), (100, 0), "{:#?}", found.failures);
 }

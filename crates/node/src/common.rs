@@ -20,6 +20,7 @@ use crate::flow::{Flow, Flows, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
+use crate::releases::Releases;
 use crate::room::Room;
 use crate::talk::Talk;
 
@@ -42,6 +43,7 @@ pub struct Common {
     pub clock: Clock,
     calendar_slot: NoteSlot,
     pub keyring: Keyring,
+    pub releases: Releases,
     pub vault: Vault,
     pub router: Router,
     pub scheme: Box<dyn Scheme>,
@@ -68,6 +70,7 @@ impl Common {
             memory_bytes: config.memory_bytes,
             calendar_slot: NoteSlot::default(),
             keyring: Keyring::new(config.credentials),
+            releases: Releases::default(),
             vault,
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, clock.now()),
@@ -114,6 +117,11 @@ impl Common {
     /// Queues a record for a neighbour, if it is still met.
     pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
         self.io().mesh.tell(peer, lane, record);
+    }
+
+    /// Takes a node's own word on whether it reads packed and encrypted pieces.
+    pub fn hear_release(&mut self, node: NodeId, is_upgraded: bool) {
+        self.releases.hear(node, is_upgraded, &mut self.keyring, &mut self.vault);
     }
 
     pub fn recover_calendar(&mut self, slot: NoteSlot) {

@@ -32,11 +32,14 @@ pub struct Tuning {
     /// journal/policies-compared.md.
     pub notices: bool,
     pub custody: Custody,
+    /// Whether this node packs what it sends. Without that a weather reading takes 17 times the bytes. Turn it off to
+    /// compare, or where a packed length could betray a secret. See journal/packing-bodies.md.
+    pub packing: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { policy: Policy::default(), notices: true, custody: Custody::default() }
+        Self { policy: Policy::default(), notices: true, custody: Custody::default(), packing: true }
     }
 }
 

@@ -275,7 +275,11 @@ impl Mesh {
         let travel = Travel { hops: dice.byte(), depth: dice.byte(), mirrors: dice.byte() };
         let mut record = Record::Run(header).to_bytes();
         let age = Age::with_slack(dice.number(), dice.number() as u32);
-        RunWriter::default().push(Piece { seq, head, travel, sealed: &sealed }, age, &mut record);
+        RunWriter::default().push(
+            Piece { seq, head, travel, coding: Default::default(), sealed: &sealed },
+            age,
+            &mut record,
+        );
         self.hear(from, to, record);
     }
 

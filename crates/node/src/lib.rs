@@ -33,6 +33,7 @@ mod node;
 mod notes;
 mod outbox;
 mod relay;
+mod releases;
 mod room;
 mod talk;
 mod tap;

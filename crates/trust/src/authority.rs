@@ -11,6 +11,7 @@ use crate::{Certificate, Credentials, Decree, RevocationPage, Revocations, Roste
 pub struct Authority {
     pub(crate) seed: Secret,
     keys: KeyPair,
+    pub(crate) admits_old_releases: bool,
 }
 
 impl Authority {
@@ -19,7 +20,17 @@ impl Authority {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { seed: Secret(seed), keys: KeyPair::new(&Secret(derive("embermesh 1 authority key", &seed))) }
+        Self {
+            seed: Secret(seed),
+            keys: KeyPair::new(&Secret(derive("embermesh 1 authority key", &seed))),
+            admits_old_releases: false,
+        }
+    }
+
+    /// The same, for a fleet that release 0.4.0 or an earlier one founded. See [`Credentials::admit_old_releases`].
+    #[must_use]
+    pub fn admitting_old_releases(self) -> Self {
+        Self { admits_old_releases: true, ..self }
     }
 
     pub fn certify(&self, node: NodeId, role: Role, issuer: bool, generation: u16) -> Certificate {
@@ -29,7 +40,7 @@ impl Authority {
     }
 
     /// Makes a node's credentials from a roster of this authority's certificates. A post gets all of the roster,
-    /// and any other node only the posts.
+    /// and so does an issuer, which encrypts tasks for any node. Any other node gets only the posts.
     ///
     /// If the roster already lists the node in this form, no curve arithmetic is needed.
     pub fn enrol(&self, node: NodeId, role: Role, issuer: bool, generation: u16, roster: &Roster) -> Credentials {
@@ -40,9 +51,9 @@ impl Authority {
             earlier_secrets: (0..generation).rev().map(|earlier| self.node_secret(node, earlier)).collect(),
             authority: self.keys.public(),
             fleet_key: Secret(derive("embermesh 1 fleet key", &self.seed.0)),
-            roster: if role == Role::Post { roster.clone() } else { roster.only_posts() },
+            roster: if role == Role::Post || issuer { roster.clone() } else { roster.only_posts() },
         };
-        Credentials::new(issued, Vec::new())
+        Credentials::new(issued, Vec::new(), self.admits_old_releases)
     }
 
     pub fn decree(&self, ruling: Ruling) -> Decree {

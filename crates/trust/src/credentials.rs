@@ -34,7 +34,7 @@ impl Wire for Filed {
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let issued = input.get()?;
         let decrees = iter::from_fn(|| (!input.is_empty()).then(|| input.get())).collect::<Result<_, _>>()?;
-        Ok(Self(Credentials::new(issued, decrees)))
+        Ok(Self(Credentials::new(issued, decrees, true)))
     }
 }
 
@@ -45,18 +45,24 @@ pub struct Credentials(Arc<Shared>);
 struct Shared {
     issued: Issued,
     decrees: Vec<Decree>,
+    admit_old_releases: bool,
     /// Expanded on first use, so that enrolling a whole fleet is only hashing.
     keys: OnceLock<KeyPair>,
 }
 
 impl Credentials {
-    pub(crate) fn new(issued: Issued, decrees: Vec<Decree>) -> Self {
-        Self(Arc::new(Shared { issued, decrees, keys: OnceLock::new() }))
+    pub(crate) fn new(issued: Issued, decrees: Vec<Decree>, admit_old_releases: bool) -> Self {
+        Self(Arc::new(Shared { issued, decrees, admit_old_releases, keys: OnceLock::new() }))
     }
 
     /// The same, for a node that is to obey `decrees` from its first start.
     pub fn with_decrees(&self, decrees: Vec<Decree>) -> Self {
-        Self::new(self.issued().clone(), decrees)
+        Self::new(self.issued().clone(), decrees, self.admit_old_releases())
+    }
+
+    /// Whether some member may run release 0.4.0 or an earlier one. Those refuse the files of a fleet that was founded later.
+    pub fn admit_old_releases(&self) -> bool {
+        self.0.admit_old_releases
     }
 
     pub fn decrees(&self) -> &[Decree] {
@@ -67,12 +73,12 @@ impl Credentials {
         &self.issued().certificate
     }
 
-    /// A post knows the whole fleet. Any other node knows itself and the posts.
+    /// A post or an issuer knows the whole fleet. Any other node knows itself and the posts.
     pub fn known(&self, node: NodeId) -> Option<&Certificate> {
         Some(self.certificate()).filter(|own| own.node == node).or_else(|| self.roster().get(node))
     }
 
-    /// The whole fleet on a post, and only the posts elsewhere.
+    /// The whole fleet on a post or an issuer, and only the posts elsewhere.
     pub fn roster(&self) -> &Roster {
         &self.issued().roster
     }

@@ -69,31 +69,38 @@ struct Kind {
     replaceable: bool,
 }
 
-const AUTHORITY: Kind = Kind { name: "authority", version: 1, newest_version: 1, mode: 0o600, replaceable: false };
-/// Format 2 has decrees.
-const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 2, mode: 0o600, replaceable: true };
+/// Format 2 is for a fleet that admits no release before 0.5.0.
+const AUTHORITY: Kind = Kind { name: "authority", version: 1, newest_version: 2, mode: 0o600, replaceable: false };
+/// Format 2 has decrees. Format 3 is the same, for a fleet that admits no release before 0.5.0.
+const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 3, mode: 0o600, replaceable: true };
 /// Format 3 has the list of revoked keys. There is no format 2, which release 0.4.0 would have called damaged.
 const DECREE: Kind = Kind { name: "decree", version: 1, newest_version: 3, mode: 0o644, replaceable: true };
 
 impl Authority {
     /// Refuses to replace a file, because a lost authority means enrolling the whole fleet again.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        AUTHORITY.save(path, &self.seed)
+        Kind { version: if self.admits_old_releases { 1 } else { 2 }, ..AUTHORITY }.save(path, &self.seed)
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        AUTHORITY.load(path).map(|Secret(seed)| Self::from_seed(seed))
+        let (version, Secret(seed)) = AUTHORITY.load(path)?;
+        Ok(if version < 2 { Self::from_seed(seed).admitting_old_releases() } else { Self::from_seed(seed) })
     }
 }
 
 impl Credentials {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let version = if self.decrees().is_empty() { CREDENTIALS.version } else { CREDENTIALS.newest_version };
+        let version = match self.decrees() {
+            _ if !self.admit_old_releases() => 3,
+            [] => 1,
+            _ => 2,
+        };
         Kind { version, ..CREDENTIALS }.save(path, &Filed(self.clone()))
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        CREDENTIALS.load(path).map(|Filed(credentials)| credentials)
+        let (version, Filed(filed)) = CREDENTIALS.load(path)?;
+        Ok(Self::new(filed.issued().clone(), filed.decrees().to_vec(), version < 3))
     }
 }
 
@@ -104,7 +111,7 @@ impl DecreeFile {
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        DECREE.load(path)
+        DECREE.load(path).map(|(_, decree)| decree)
     }
 }
 
@@ -115,7 +122,8 @@ impl Kind {
         draft.and_then(keep).map_err(|io| FileError { path: path.to_owned(), problem: io.into() })
     }
 
-    fn load<T: Wire>(self, path: &Path) -> Result<T, FileError> {
+    /// Returns the file's format too.
+    fn load<T: Wire>(self, path: &Path) -> Result<(u32, T), FileError> {
         let read = || self.parse(&fs::read_to_string(path)?);
         read().map_err(|problem| FileError { path: path.to_owned(), problem })
     }
@@ -127,7 +135,7 @@ impl Kind {
         format!("embermesh {} {}\n{body}", self.name, self.version)
     }
 
-    fn parse<T: Wire>(self, text: &str) -> Result<T, FileProblem> {
+    fn parse<T: Wire>(self, text: &str) -> Result<(u32, T), FileProblem> {
         let mut words = text.trim_start_matches('\u{feff}').split_whitespace();
         if (words.next(), words.next()) != (Some("embermesh"), Some(self.name)) {
             return Err(FileProblem::WrongKind(self.name));
@@ -138,7 +146,7 @@ impl Kind {
         }
         let bytes = BASE64_STANDARD.decode(words.collect::<String>()).map_err(|_| FileProblem::Damaged)?;
         let intact = bytes.split_last_chunk().filter(|(content, sum)| checksum(content) == **sum);
-        intact.and_then(|(content, _)| T::from_bytes(content).ok()).ok_or(FileProblem::Damaged)
+        intact.and_then(|(content, _)| Some((version, T::from_bytes(content).ok()?))).ok_or(FileProblem::Damaged)
     }
 }
 

@@ -3,9 +3,10 @@
 use std::fmt;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use embermesh_bundle::wire_struct;
+use embermesh_bundle::{FlowId, Wire, wire_struct};
 use subtle::ConstantTimeEq;
 
+use crate::FlowKey;
 use crate::verified::Claim;
 
 /// Hashes `bytes` so that the result means nothing under any other `purpose`.
@@ -121,6 +122,11 @@ fn write_start_in_hex(f: &mut fmt::Formatter, bytes: &[u8]) -> fmt::Result {
 pub struct PairKey(Secret);
 
 impl PairKey {
+    pub fn flow_key(&self, flow: &FlowId) -> FlowKey {
+        let key = derive("embermesh 1 flow key", &(self.0.0, *flow).to_bytes());
+        FlowKey(std::array::from_fn(|index| key[index]))
+    }
+
     pub fn tag(&self, bytes: &[u8]) -> Tag {
         let mut tag = Tag([0; 12]);
         tag.0.copy_from_slice(&blake3::keyed_hash(&self.0.0, bytes).as_bytes()[..12]);

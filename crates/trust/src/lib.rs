@@ -5,6 +5,7 @@
 
 mod authority;
 mod certificate;
+mod cipher;
 mod credentials;
 mod decree;
 mod draft;
@@ -16,6 +17,7 @@ mod verified;
 
 pub use authority::Authority;
 pub use certificate::Certificate;
+pub use cipher::{CIPHER_TAG_BYTES, FlowKey};
 pub use credentials::Credentials;
 pub use decree::{Decree, DecreeFile, Ruling};
 pub use draft::Draft;

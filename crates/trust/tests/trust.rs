@@ -117,7 +117,7 @@ fn a_file_survives_an_editor_and_says_what_else_is_wrong() {
         Credentials::load(&path).map_err(|error| error.problem)
     };
     assert!(load(format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))).is_ok());
-    assert!(matches!(load(text.replace("credentials 1", "credentials 3")), Err(FileProblem::UnknownVersion(3))));
+    assert!(matches!(load(text.replace("credentials 3", "credentials 4")), Err(FileProblem::UnknownVersion(4))));
     assert!(matches!(load(text.replace("credentials", "roster")), Err(FileProblem::WrongKind(_))));
     assert!(matches!(load(text[..text.len() - 9].to_owned()), Err(FileProblem::Damaged)));
 }
@@ -127,4 +127,22 @@ fn debug_output_shows_no_secret() {
     let Fleet { authority, post, sensor, .. } = fleet(171);
     let shown = format!("{authority:?} {post:?} {:?}", post.pair_key(sensor.certificate()));
     assert!(!shown.contains('['), "no array of bytes in {shown}");
+}
+
+#[test]
+fn only_a_fleet_that_an_old_release_founded_has_files_that_one_can_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let (new, old) = (Authority::from_seed([1; 32]), Authority::from_seed([1; 32]).admitting_old_releases());
+    for (authority, is_old, first_lines) in
+        [(new, false, ["authority 2", "credentials 3"]), (old, true, ["authority 1", "credentials 1"])]
+    {
+        let paths = first_lines.map(|name| folder.path().join(name));
+        authority.save(&paths[0]).unwrap();
+        let enrolled = Authority::load(&paths[0]).unwrap().enrol(NodeId(2), Role::Sensor, false, 0, &Roster::default());
+        enrolled.save(&paths[1]).unwrap();
+        assert_eq!(Credentials::load(&paths[1]).unwrap().admit_old_releases(), is_old);
+        for (path, line) in paths.iter().zip(first_lines) {
+            assert!(fs::read_to_string(path).unwrap().starts_with(&format!("embermesh {line}\n")));
+        }
+    }
 }

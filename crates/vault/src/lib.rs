@@ -1,14 +1,15 @@
 //! The store as a node uses it. A [`Vault`] holds the [pieces](StoredPiece) of messages, and [notes](Note) of everything
 //! else. A note is written only with a [`Permit`] for its room, and a [`Ticket`] says when a write is synced.
 //!
-//! Each part of the node declares its own kinds of note. The vault knows only the three that it needs itself: the
-//! [`Outline`] and the [`Placeholder`] of a piece, and the [`Checksum`] of the vital notes.
+//! Each part of the node declares its own kinds of note. The vault knows only the four that it needs itself: the
+//! [`Outline`] and the [`Placeholder`] of a piece, a [`SharedNote`] that pieces share, and the [`Checksum`] of the vital notes.
 
 mod escape_buffer;
 mod held;
 mod note;
 mod outline;
 mod permit;
+mod shelf;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -19,5 +20,6 @@ pub use held::Held;
 pub use note::{Checksum, Encoded, Note, NoteKinds, fingerprint};
 pub use outline::{OUTLINE_BYTES, Outline};
 pub use permit::{NoRoom, Permit};
+pub use shelf::{Name as SharedName, SharedNote, Shelf};
 pub use stored::{Origin, StoredPiece};
 pub use vault::{NoteSlot, Ticket, Vault};

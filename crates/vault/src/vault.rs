@@ -8,6 +8,7 @@ use embermesh_clock::Dater;
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 use crate::permit::STEP_BYTES;
+use crate::shelf::{Name, Shelf, Use};
 use crate::{
     Checksum, Encoded, EscapeBuffer, Held, NoRoom, Note, Origin, Outline, Permit, Placeholder, StoredPiece, fingerprint,
 };
@@ -46,6 +47,15 @@ impl NoteSlot {
     pub fn is_written(&self) -> bool {
         self.records[0].is_some()
     }
+
+    pub(crate) fn records(&self) -> impl Iterator<Item = RecordId> {
+        self.records.into_iter().flatten()
+    }
+
+    /// Returns false if both copies are damaged.
+    pub(crate) fn read(&self, store: &mut dyn Store, out: &mut Vec<u8>) -> bool {
+        self.records().any(|record| store.get(record, out).is_ok())
+    }
 }
 
 pub struct Vault {
@@ -54,6 +64,7 @@ pub struct Vault {
     pub dater: Dater,
     /// The records of the pieces that have an [`Outline`], each with where that is.
     outlines: BTreeMap<RecordId, RecordId>,
+    shelf: Shelf,
     begun: Ticket,
     begun_at: Instant,
     synced: Ticket,
@@ -75,6 +86,7 @@ impl Vault {
             escape_buffer: EscapeBuffer::default(),
             dater: Dater::default(),
             outlines: BTreeMap::new(),
+            shelf: Shelf::default(),
             begun: none,
             begun_at: Instant::ZERO,
             synced: none,
@@ -148,13 +160,23 @@ impl Vault {
     pub fn put_piece(&mut self, stored: &StoredPiece) -> Result<(RecordId, usize), Full> {
         self.buffer.clear();
         stored.encode(&mut self.buffer);
+        debug_assert!(StoredPiece::decode(&self.buffer).is_ok(), "{stored:?} could not be read again");
         self.untidy = true;
         if !self.escape_buffer.pieces_of(stored.flow).contains(stored.piece.seq) {
+            let most_bytes = (self.buffer.len() + size_of::<u32>()).max(least_bytes(stored));
+            let is_worth_sharing = stored.piece.coding.key.is_some() || stored.piece.coding.pattern.is_some();
+            let its_use =
+                is_worth_sharing.then(|| self.shelf.place(&stored.shared_part(), most_bytes, &mut *self.store));
+            if let Some(Use::Names(name)) = its_use {
+                self.buffer.clear();
+                stored.encode_naming(Some(name), &mut self.buffer);
+            }
             let date_s = Some(self.dater.date_s(stored.stamp)).filter(|&date_s| Some(date_s) != stored.own_date_s());
             self.buffer.extend(date_s.into_iter().flat_map(u32::to_be_bytes));
             let bytes = self.buffer.len();
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
+            its_use.into_iter().for_each(|its_use| self.shelf.add(record, its_use));
             self.outline(stored.flow, Held::new(stored, record, bytes));
             return Ok((record, bytes));
         }
@@ -192,17 +214,32 @@ impl Vault {
             Some(bytes) => self.buffer.clone_from(bytes),
             None => self.store.get(record, &mut self.buffer).ok()?,
         }
-        StoredPiece::decode(&self.buffer).ok()
+        let mut stored = StoredPiece::decode(&self.buffer).ok()?;
+        if let Some(name) = self.shelf.name_in(record) {
+            stored.set_shared_part(self.shelf.get(name, &mut *self.store)?).ok()?;
+        }
+        Some(stored)
+    }
+
+    /// The name and the length of the shared part that a piece's record leaves out.
+    pub fn shelved_part(&self, record: RecordId) -> Option<(Name, usize)> {
+        self.shelf.name_in(record).map(|name| (name, self.shelf.bytes_for(record)))
+    }
+
+    /// It must come before any piece is read or removed.
+    pub fn recover_shelf(&mut self, shelf: Shelf) {
+        self.shelf = shelf;
+        self.shelf.finish_recovery(&mut *self.store);
     }
 
     /// A note's record. `None` if both copies are damaged.
     pub fn read(&mut self, slot: &NoteSlot) -> Option<&[u8]> {
-        slot.records.iter().flatten().find(|&&record| self.store.get(record, &mut self.buffer).is_ok())?;
-        Some(&self.buffer)
+        slot.read(&mut *self.store, &mut self.buffer).then_some(&self.buffer)
     }
 
     pub fn remove(&mut self, record: RecordId) {
         self.escape_buffer.remove(record);
+        self.shelf.remove(record, &mut *self.store);
         self.outlines.remove(&record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
         self.untidy = true;
     }

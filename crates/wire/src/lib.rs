@@ -3,6 +3,7 @@
 //! Neighbours exchange [`Record`]s. Messages travel in them as [pieces](piece), and copies in [parcels](parcel).
 
 mod abridge;
+mod coding;
 pub mod control;
 mod custody;
 mod decrees;
@@ -12,6 +13,7 @@ mod kind;
 mod notice;
 pub mod parcel;
 mod patience;
+mod patterns;
 pub mod piece;
 mod record;
 mod run;
@@ -20,6 +22,7 @@ mod tally;
 mod tests;
 
 pub use abridge::RecentAlerts;
+pub use coding::{Coding, Pattern};
 pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, RunHeader, Terms};
 pub use decrees::{DecreeSums, PageName, PageOffer};
 pub use health::{Checkup, Figures, HEALTH_KIND, health_in};
@@ -27,6 +30,7 @@ pub use hello::{Card, Hello, Traits};
 pub use kind::RecordKind;
 pub use notice::{Notice, Pending, SharedNotice};
 pub use patience::Patience;
+pub use patterns::{PatternsHeard, PatternsSent};
 pub use record::{FIRST_OPTIONAL_TAG, MOST_RANGES, Record};
 pub use run::{RunReader, RunWriter};
 pub use tally::Tally;

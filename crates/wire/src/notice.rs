@@ -7,6 +7,9 @@ use embermesh_trust::{Certificate, Signature};
 
 use crate::Tally;
 
+const MOST_EXTRA_BYTES: usize = 255;
+const READS_CODINGS: u8 = 1;
+
 /// What has no outcome yet, as its destination finds it just now. It releases no keeper.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pending {
@@ -26,7 +29,8 @@ pub struct Notice {
     pub pending: Option<Box<Pending>>,
     /// Left out by posts, whose certificates every node has.
     pub certificate: Option<Box<Certificate>>,
-    /// Optional signed fields. The first is for [`Notice::given_up`], and the second is [`Tally::forgotten`].
+    /// Optional signed fields. The first is for [`Notice::given_up`], the second is [`Tally::forgotten`], and the third is for
+    /// [`Notice::reads_codings`].
     /// Relays pass on those of a later release.
     pub extra: Vec<u8>,
     pub signature: Signature,
@@ -36,6 +40,27 @@ impl Notice {
     pub fn most_ranges(&self) -> usize {
         let pending = self.pending.iter().flat_map(|pending| [&pending.stored, &pending.no_room]);
         pending.map(|set| set.iter().len()).fold(self.tally.most_ranges(), usize::max)
+    }
+
+    /// The optional fields. Only in a fleet that may have older releases need a node say that it `reads_codings`.
+    pub fn extra_for(flow: FlowId, tally: &Tally, given_up_below: Seq, reads_codings: bool) -> Vec<u8> {
+        let gives_up = flow.class == Class::Task && tally.in_doubt.first().is_some_and(|first| first < given_up_below);
+        let mut extra = match gives_up {
+            _ if reads_codings || !tally.forgotten.is_empty() => (given_up_below, tally.forgotten.clone()).to_bytes(),
+            true => given_up_below.to_bytes(),
+            false => Vec::new(),
+        };
+        extra.extend((reads_codings && extra.len() < MOST_EXTRA_BYTES).then_some(READS_CODINGS));
+        extra
+    }
+
+    /// Whether its signer says that it reads packed and encrypted pieces. `None` if it had no room to.
+    pub fn reads_codings(&self) -> Option<bool> {
+        let fields = Reader::new(&self.extra).get::<((Seq, Ranges), u8)>();
+        fields
+            .ok()
+            .map(|(_, bits)| bits & READS_CODINGS != 0)
+            .or((self.extra.len() < MOST_EXTRA_BYTES).then_some(false))
     }
 
     /// The tasks in doubt that their device has skipped for good, as its application knows. Nobody need keep them.
@@ -68,7 +93,7 @@ impl Wire for Notice {
         let certificate = (flags & 1 != 0).then(|| input.get()).transpose()?;
         let extra: Vec<u8> = (flags & 2 != 0).then(|| input.get()).transpose()?.unwrap_or_default();
         let pending = (flags & 4 != 0).then(|| input.get()).transpose()?;
-        if flags > 7 || extra.len() > usize::from(u8::MAX) {
+        if flags > 7 || extra.len() > MOST_EXTRA_BYTES {
             return Err(Malformed("a notice has fields that no release writes"));
         }
         (_, tally.forgotten) = Reader::new(&extra).get::<(Seq, Ranges)>().unwrap_or_default();

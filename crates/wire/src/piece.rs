@@ -8,6 +8,8 @@ use embermesh_bundle::{
 };
 use embermesh_trust::Certificate;
 
+use crate::Coding;
+
 pub const TAG_BYTES: usize = 12;
 pub const SIGNATURE_BYTES: usize = 64;
 /// The depth of a piece that is not one of the routing copies, and so can never be split.
@@ -34,6 +36,7 @@ pub struct Head {
     pub lifetime_ms: u32,
     /// The source knows the outcome of everything in the flow below this.
     pub floor: Seq,
+    /// See [`Coding::saved_bytes`] for a message that is packed.
     pub len: u64,
     /// The message's first piece, if it has several.
     pub first: Option<Seq>,
@@ -111,7 +114,7 @@ impl Extension {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SealKind {
-    /// A MAC under the key that the source shares with a post.
+    /// Made with the key that the source shares with a post: the end of the cipher's tag, or a MAC if the body is not encrypted.
     Tag,
     /// The certificate is left out where the destination is sure to have it.
     Signature(Option<Box<Certificate>>),
@@ -216,18 +219,23 @@ impl Head {
         first..first.saturating_add(pieces_in(self.len))
     }
 
+    /// The length of the message as it was submitted, given the plain body of any of its pieces.
+    pub fn plain_len(&self, body: &[u8]) -> u64 {
+        if self.first.is_some() { self.len } else { body.len() as u64 }
+    }
+
     pub fn seal_len(&self) -> usize {
         if self.seal == SealKind::Tag { TAG_BYTES } else { SIGNATURE_BYTES }
     }
 
-    /// The length of piece `seq`, its seal included.
-    pub fn sealed_len(&self, seq: Seq) -> Result<usize, Malformed> {
-        let message = self.message(seq);
-        if seq >= MAX_SEQ || !message.contains(&seq) || self.floor > message.start {
-            return Err(Malformed("a piece is outside its message"));
-        }
-        let left = self.len - (seq - message.start) * PIECE_BYTES as u64;
-        Ok(left.min(PIECE_BYTES as u64) as usize + self.seal_len())
+    /// The most that the body of piece `seq` and its pattern may take together, so that it has a long form.
+    pub fn room_in(&self, seq: Seq) -> usize {
+        if self.first.is_some() { self.place_of(seq) } else { PIECE_BYTES }
+    }
+
+    /// How many of the message's bytes belong to its piece `seq`.
+    pub(crate) fn place_of(&self, seq: Seq) -> usize {
+        (self.len - (seq - self.message(seq).start) * PIECE_BYTES as u64).min(PIECE_BYTES as u64) as usize
     }
 }
 
@@ -314,11 +322,13 @@ pub struct Piece<'a> {
     pub seq: Seq,
     pub head: Head,
     pub travel: Travel,
+    pub coding: Coding,
     /// The body, then the seal.
     pub sealed: &'a [u8],
 }
 
 impl<'a> Piece<'a> {
+    /// As it travels, which may be packed and encrypted.
     pub fn body(&self) -> &'a [u8] {
         &self.sealed[..self.sealed.len() - self.head.seal_len()]
     }

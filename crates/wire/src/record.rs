@@ -9,7 +9,9 @@ use crate::{Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Quer
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
 pub const MOST_RANGES: usize = 128;
+const RUN_TAG: u8 = 0;
 const GOSSIP_TAG: u8 = 2;
+const PARCEL_TAG: u8 = 12;
 pub const FIRST_OPTIONAL_TAG: u8 = 128;
 /// A record can grow by a few bytes as it is passed on.
 const LONGEST_RECORD_BYTES: usize = embermesh_link::MAX_RECORD_BYTES - 1024;
@@ -108,6 +110,10 @@ impl Record {
             _ => Self::unknown_tag(bytes),
         };
         unknown.is_some_and(|tag| tag >= FIRST_OPTIONAL_TAG)
+    }
+
+    pub(crate) fn may_have_runs(bytes: &[u8]) -> bool {
+        matches!(bytes, [RUN_TAG | PARCEL_TAG, ..])
     }
 
     /// Refuses what no honest node sends, and what would be costly to keep or too long to pass on.

@@ -1,37 +1,61 @@
-//! The pieces of a run, each written as its difference from the one before.
+//! The pieces of a run, each written as its difference from the one before. Their patterns come first.
 
-use embermesh_bundle::{MAX_SEQ, Malformed, Reader, Seq, Wire};
+use embermesh_bundle::{MAX_SEQ, Malformed, PIECE_BYTES, Reader, Seq, Wire};
 use embermesh_clock::Age;
 
 use crate::piece::{DateForm, Head, Piece, Travel};
+use crate::{Coding, Pattern};
 
 const SKIPS: u8 = 1;
 const NEW_HEAD: u8 = 2;
 const NEW_TRAVEL: u8 = 4;
 const NEW_AGE: u8 = 8;
-/// The head is the last one with another date. Only in [`DateForm::Short`].
+/// The head is the last one with another date. This flag and those above it are only in [`DateForm::Short`].
 const NEW_DATE: u8 = 16;
+/// The head is the last one with another length, and both are of lone pieces.
+const NEW_LEN: u8 = 32;
+/// The coding's flags follow, and then its pattern's place among those of the run.
+const NEW_CODING: u8 = 64;
+/// In place of a piece's flags: a pattern follows.
+pub(crate) const PATTERN: u8 = 128;
 
 /// What the next piece of a run shares with the last, unless its flags say otherwise.
 #[derive(Default)]
 struct Previous {
     next_seq: Seq,
     head: Option<Head>,
+    /// Its flags and its pattern.
+    coding: (u8, Option<usize>),
     travel: (Travel, u32),
     least_age: u64,
 }
 
-/// Packs pieces in rising order. In a backlog each costs its body, its seal and one to six bytes.
+/// Packs pieces in rising order. In a backlog each costs its body, its seal, its coding's own part and one to seven bytes.
 #[derive(Default)]
-pub struct RunWriter(Previous, DateForm);
+pub struct RunWriter {
+    last: Previous,
+    form: DateForm,
+    patterns: Vec<Pattern>,
+    /// Where in the output the first piece starts.
+    pieces_at: Option<usize>,
+}
 
 impl RunWriter {
     pub fn new(form: DateForm) -> Self {
-        Self(Previous::default(), form)
+        Self { form, ..Self::default() }
     }
 
-    pub fn push(&mut self, piece: Piece, age: Age, out: &mut Vec<u8>) {
-        let (Self(last, form), flags_at) = (self, out.len());
+    /// `out` is the same for every piece of the run.
+    pub fn push(&mut self, mut piece: Piece, age: Age, out: &mut Vec<u8>) {
+        let is_long = self.form != DateForm::Short && !piece.coding.is_plain();
+        self.pieces_at.get_or_insert(out.len());
+        let coding = if is_long {
+            piece.head = piece.long_head();
+            Default::default()
+        } else {
+            (piece.coding.flags(), piece.coding.pattern.as_ref().map(|pattern| self.place_of(pattern, out)))
+        };
+        let (Self { last, form, .. }, flags_at) = (self, out.len());
         out.push(0);
         if piece.seq != last.next_seq {
             out[flags_at] |= SKIPS;
@@ -41,12 +65,26 @@ impl RunWriter {
         let dates = last_date.zip(piece.head.accepted_s).filter(|_| *form == DateForm::Short);
         let step_s =
             dates.map_or(0, |(last_s, date_s)| i64::from(date_s) - i64::from(std::mem::replace(last_s, date_s)));
+        let lone =
+            last.head.as_mut().filter(|head| *form == DateForm::Short && head.first.or(piece.head.first).is_none());
+        let has_new_len = lone.is_some_and(|head| std::mem::replace(&mut head.len, piece.head.len) != piece.head.len);
         if last.head.as_ref() != Some(&piece.head) {
             out[flags_at] |= NEW_HEAD;
             piece.head.encode_with(*form, out);
-        } else if step_s != 0 {
-            out[flags_at] |= NEW_DATE;
-            step_s.encode(out);
+        } else {
+            if step_s != 0 {
+                out[flags_at] |= NEW_DATE;
+                step_s.encode(out);
+            }
+            if has_new_len {
+                out[flags_at] |= NEW_LEN;
+                piece.head.len.encode(out);
+            }
+        }
+        if coding != last.coding {
+            out[flags_at] |= NEW_CODING;
+            out.push(coding.0);
+            coding.1.iter().for_each(|place| place.encode(out));
         }
         let travel = (piece.travel, age.slack());
         if travel != last.travel {
@@ -57,22 +95,44 @@ impl RunWriter {
             out[flags_at] |= NEW_AGE;
             age.least.wrapping_sub(last.least_age).cast_signed().encode(out);
         }
-        out.extend_from_slice(piece.sealed);
-        *last = Previous { next_seq: piece.seq + 1, head: Some(piece.head), travel, least_age: age.least };
+        if is_long {
+            piece.coding.encode_long_prefix(out);
+            out.extend_from_slice(piece.sealed);
+        } else {
+            piece.encode_rest(out);
+        }
+        *last = Previous { next_seq: piece.seq + 1, head: Some(piece.head), coding, travel, least_age: age.least };
+    }
+
+    /// Adds the pattern to those that open the run, unless it is there.
+    fn place_of(&mut self, pattern: &Pattern, out: &mut Vec<u8>) -> usize {
+        self.patterns.iter().rposition(|known| known == pattern).unwrap_or_else(|| {
+            let (end, pieces_at) = (out.len(), self.pieces_at.unwrap_or(out.len()));
+            encode_pattern(pattern, out);
+            let len = out.len() - end;
+            out[pieces_at..].rotate_right(len);
+            self.pieces_at = Some(pieces_at + len);
+            self.patterns.push(pattern.clone());
+            self.patterns.len() - 1
+        })
     }
 }
 
 pub struct RunReader<'a> {
     input: Reader<'a>,
     last: Previous,
+    patterns: Vec<Pattern>,
 }
 
 impl<'a> RunReader<'a> {
     pub fn new(input: Reader<'a>) -> Self {
-        Self { input, last: Previous::default() }
+        Self { input, last: Previous::default(), patterns: Vec::new() }
     }
 
     pub fn next_piece(&mut self) -> Result<Option<(Piece<'a>, Age)>, Malformed> {
+        while let Some(pattern) = take_pattern(&mut self.input)? {
+            self.patterns.push(pattern.into());
+        }
         if self.input.is_empty() {
             return Ok(None);
         }
@@ -88,6 +148,15 @@ impl<'a> RunReader<'a> {
             let date_s = date_s.ok_or(Malformed("a run steps from no date"))?;
             *date_s = date_s.wrapping_add(input.get::<i64>()? as u32);
         }
+        if flags & NEW_LEN != 0 {
+            let len = input.get()?;
+            let lone = last.head.as_mut().filter(|head| head.first.is_none() && len <= PIECE_BYTES as u64);
+            lone.ok_or(Malformed("a run changes the length of what is no lone piece"))?.len = len;
+        }
+        if flags & NEW_CODING != 0 {
+            let flags = input.get()?;
+            last.coding = (flags, Coding::has_pattern(flags).then(|| input.get()).transpose()?);
+        }
         if flags & NEW_TRAVEL != 0 {
             last.travel = input.get()?;
         }
@@ -95,9 +164,23 @@ impl<'a> RunReader<'a> {
             last.least_age = last.least_age.wrapping_add_signed(input.get()?);
         }
         let head = last.head.clone().ok_or(Malformed("a run starts without a head"))?;
-        let sealed = input.take(head.sealed_len(seq)?)?;
+        let coding = Coding::new(last.coding.0, last.coding.1.and_then(|place| self.patterns.get(place).cloned()))?;
         last.next_seq = seq + 1;
         let (travel, slack) = last.travel;
-        Ok(Some((Piece { seq, head, travel, sealed }, Age::with_slack(last.least_age, slack))))
+        Ok(Some((Piece::decode_rest(seq, head, travel, coding, input)?, Age::with_slack(last.least_age, slack))))
+    }
+}
+
+pub(crate) fn encode_pattern(pattern: &[u8], out: &mut Vec<u8>) {
+    (PATTERN, pattern.len()).encode(out);
+    out.extend_from_slice(pattern);
+}
+
+/// `None` if the run does not go on with one.
+pub(crate) fn take_pattern<'a>(run: &mut Reader<'a>) -> Result<Option<&'a [u8]>, Malformed> {
+    match run.rest() {
+        [PATTERN, ..] => run.get().and_then(|(_, len): (u8, _)| run.take(len)).map(Some),
+        [PATTERN..=u8::MAX, ..] => Err(Malformed("a run names a pattern that it lacks")),
+        _ => Ok(None),
     }
 }

@@ -41,7 +41,7 @@ proptest! {
         for (gap, len, hops, least, slack, accepted_s) in drawn {
             seq += 1 + gap;
             let head = Head { extensions: Vec::new(), lifetime_ms: 1, floor: 0, len: len as u64, first: None, order: None, mark: None, retry: None, accepted_s, seal: SealKind::Tag };
-            let piece = Piece { seq, head, travel: Travel { hops, ..Travel::default() }, sealed: &bytes[..len + TAG_BYTES] };
+            let piece = Piece { seq, head, travel: Travel { hops, ..Travel::default() }, coding: Default::default(), sealed: &bytes[..len + TAG_BYTES] };
             pieces.push((piece, Age::with_slack(least >> 1, slack)));
         }
         let (mut writer, mut out) = (RunWriter::new(form), Vec::new());

@@ -124,7 +124,7 @@ async fn an_order_reaches_each_member_once_and_in_order_through_a_crash_and_a_ch
 #[tokio::test]
 async fn repeating_an_order_sends_only_to_the_members_that_a_full_store_refused() {
     let rig = Rig::new(&[[Post].as_slice(), &[Sensor; 40]].concat());
-    let (post, here) = (rig.start(1, "storage_bytes = 200000\n[post]").await, rig.path(1, ""));
+    let (post, here) = (rig.start(1, "storage_bytes = 200000\ntuning.packing = false\n[post]").await, rig.path(1, ""));
     run(&here, &format!("group set all {}", (2..42).map(|node| node.to_string()).collect::<Vec<_>>().join(" ")));
     let send = format!("group send all {} --key big --json", "x".repeat(8000));
     assert_eq!(shell::attempt(&here, &send).status.code(), Some(75));

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use embermesh_api::Submission;
-use embermesh_bundle::Class::Task;
+use embermesh_bundle::Class::{Alert, Task};
 use embermesh_bundle::Role::{Post, Sensor};
 
 use crate::namespace::{is_inside, sh};
@@ -241,7 +241,9 @@ async fn a_folder_that_is_adopted_before_its_card_is_mounted_stays_whole() {
         return;
     }
     let rig = Rig::new(&[Post, Sensor]);
-    rig.start(2, "").await.client.submit(reading(1, b"kept")).await.unwrap();
+    // An alert is not encrypted, so the script can find it.
+    let alert = Submission { envelope: envelope(1, Alert), body: b"kept".to_vec() };
+    rig.start(2, "").await.client.submit(alert).await.unwrap();
     let script = "sed -i 's,/var/lib/embermesh/data,/var/lib/card,' /etc/embermesh/node.toml
         echo 'LABEL=card /var/lib/card ext4 nofail 0 2' >/etc/fstab
         embermesh-adopt nodes/2 && exit 1

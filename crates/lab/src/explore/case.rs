@@ -44,6 +44,8 @@ pub struct Case {
     pub(super) demand: Demand,
     /// If there are any, they take the place of the workload's traffic.
     pub(super) orders: Vec<Order>,
+    /// Its messages are readings and not random bytes.
+    pub(super) is_packable: bool,
 }
 
 /// How soon messages must arrive.
@@ -118,6 +120,11 @@ pub enum Harm {
 }
 
 impl Case {
+    fn workload_with_bodies(&self) -> Workload {
+        let bodies = if self.is_packable { super::packing::bodies(&self.workload) } else { Default::default() };
+        Workload { bodies, ..self.workload.clone() }
+    }
+
     pub(super) fn empty(options: Options) -> Self {
         let (workload, mischief, one_way, twists, orders) = Default::default();
         Self {
@@ -130,6 +137,7 @@ impl Case {
             twists,
             demand: Demand::Eventually,
             orders,
+            is_packable: false,
         }
     }
 
@@ -172,7 +180,7 @@ impl Case {
     pub fn play(&self) -> Result<Trial, Stuck> {
         let (mut pieces_sent, mut namings) = (Vec::new(), None);
         let (mesh, mut findings) = if self.orders.is_empty() {
-            let mut mesh = Mesh::new(Arc::new(Script::new(self.workload.clone())), self.options)?;
+            let mut mesh = Mesh::new(Arc::new(Script::new(self.workload_with_bodies())), self.options)?;
             let mut operator = Operator::new(&self.workload);
             self.storm(&mut mesh, &mut operator)?;
             let findings;

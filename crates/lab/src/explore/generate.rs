@@ -14,7 +14,7 @@ use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
 use super::{
     FIRST_ALARM, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_JITTER, FIRST_MODEM, FIRST_OVERLOAD,
-    damage, jitter, overload,
+    FIRST_PACKED, damage, jitter, overload, packing,
 };
 use crate::Manners;
 use crate::check::sending_s;
@@ -40,6 +40,7 @@ impl Case {
             FIRST_OVERLOAD..FIRST_DAMAGE => overload::draw(seed, Options { tuning, ..Options::default() }),
             FIRST_DAMAGE..FIRST_JITTER => damage::draw(seed, tuning),
             FIRST_JITTER..FIRST_MODEM => jitter::draw(seed, tuning),
+            FIRST_PACKED.. => packing::draw(seed, tuning),
             _ => Self::small(seed, tuning),
         }
     }
@@ -103,6 +104,7 @@ impl Case {
             twists,
             demand: if timely { Demand::Promptly } else { Demand::Eventually },
             orders,
+            is_packable: false,
         }
     }
 }

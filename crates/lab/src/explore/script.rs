@@ -19,6 +19,7 @@ enum Line {
     Run { seed: u64, heal_s: f64, settled_s: f64, duration_s: f64, demand: Demand },
     Delays { commit_us: u64, call_us: u64 },
     Mischief { duplicate: f64, reorder: f64, most_lateness_ms: u64 },
+    Packable { admits_old_releases: bool },
     Radio(Radio),
     Node(Node),
     WithoutBattery(NodeId),
@@ -47,6 +48,9 @@ impl Case {
                     case.mischief =
                         Mischief { duplicate, reorder, most_lateness: Duration::from_millis(most_lateness_ms) };
                 }
+                Line::Packable { admits_old_releases } => {
+                    (case.is_packable, case.options.admits_old_releases) = (true, admits_old_releases);
+                }
                 Line::Radio(radio) => case.workload.radios.push(radio),
                 Line::Node(node) => case.workload.nodes.push(node),
                 Line::WithoutBattery(node) => case.workload.without_battery.push(node),
@@ -62,7 +66,8 @@ impl Case {
     }
 
     pub fn write_script(&self, out: &mut impl Write) -> io::Result<()> {
-        let Self { workload, options, heal_s, settled_s, mischief, one_way, twists, demand, orders } = self.clone();
+        let Self { workload, options, heal_s, settled_s, mischief, one_way, twists, demand, orders, is_packable } =
+            self.clone();
         let Workload { seed, duration_s, radios, nodes, contacts, traffic, faults, without_battery, .. } = workload;
         let [commit_us, call_us] = [options.commit_time, options.call_time].map(|span| span.as_micros() as u64);
         let Mischief { duplicate, reorder, most_lateness } = mischief;
@@ -71,6 +76,7 @@ impl Case {
             Line::Delays { commit_us, call_us },
             Line::Mischief { duplicate, reorder, most_lateness_ms: most_lateness.as_millis() as u64 },
         ];
+        lines.extend(is_packable.then_some(Line::Packable { admits_old_releases: options.admits_old_releases }));
         lines.extend(radios.into_iter().map(Line::Radio));
         lines.extend(nodes.into_iter().map(Line::Node));
         lines.extend(without_battery.into_iter().map(Line::WithoutBattery));

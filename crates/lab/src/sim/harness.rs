@@ -70,7 +70,15 @@ impl Harness {
     }
 
     /// The workload's contacts and faults are played, but not its traffic.
-    pub fn of(mut workload: Workload, options: Options) -> Self {
+    ///
+    /// Its nodes pack nothing, as if every body were random. So a test can fill a store or a link with any bytes.
+    pub fn of(workload: Workload, mut options: Options) -> Self {
+        options.tuning.packing = false;
+        Self::packing(workload, options)
+    }
+
+    /// The same, with nodes that pack as `options` say.
+    pub fn packing(mut workload: Workload, options: Options) -> Self {
         workload.traffic.iter_mut().for_each(|row| row.count = 0);
         let readers: BTreeMap<_, _> = workload.nodes.iter().map(|node| (node.id.0, Reader::default())).collect();
         let mut mesh = Mesh::enrol(Arc::new(Script::new(workload)), options).unwrap();

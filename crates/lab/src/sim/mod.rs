@@ -45,6 +45,8 @@ pub struct Options {
     pub memory_bytes: u64,
     /// The checker demands these reports, so only a scripted test can do without.
     pub expiry_reports: bool,
+    /// Whether the fleet is one that release 0.4.0 founded, in which nodes must learn that others are upgraded.
+    pub admits_old_releases: bool,
 }
 
 impl Default for Options {
@@ -56,6 +58,7 @@ impl Default for Options {
             counts_kinds: false,
             memory_bytes: u64::MAX,
             expiry_reports: true,
+            admits_old_releases: false,
         }
     }
 }

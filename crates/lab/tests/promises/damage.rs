@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use embermesh_api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_bundle::PIECE_BYTES;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::explore::{Case, FIRST_DAMAGE};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
 use embermesh_node::Tuning;
 use embermesh_store::{Disk, LogStore, Store};
+use embermesh_vault::StoredPiece;
 
 use crate::*;
 
@@ -170,9 +172,15 @@ fn a_damaged_task_with_no_second_copy_is_reported_and_can_be_cancelled() {
     }
 }
 
-/// Spoils the piece that holds `bytes`, which are on the disk once.
-pub fn spoil_bytes(mesh: &Harness, node: u32, bytes: &[u8]) {
-    let disk = mesh.disk(node);
+/// Spoils the place on the disk that holds a message's bytes from `offset` on. No other flow has so long a one there.
+pub fn spoil_bytes(mesh: &Harness, node: u32, id: MessageId, offset: usize) {
+    let (disk, seq, mut bytes) = (mesh.disk(node), id.seq + (offset / PIECE_BYTES) as u64, Vec::new());
+    LogStore::open(disk.snapshot(), u64::from(u32::MAX)).unwrap().scan(&mut |_, record| {
+        let stored = StoredPiece::is_one(record).then(|| StoredPiece::decode(record).unwrap());
+        if let Some(stored) = stored.filter(|one| one.piece.seq == seq && one.piece.head.len > offset as u64) {
+            bytes = stored.piece.body()[offset % PIECE_BYTES..][..16].to_vec();
+        }
+    });
     for file in disk.list().unwrap() {
         let mut all = vec![0; disk.length(file).unwrap() as usize];
         disk.read(file, 0, &mut all).unwrap();
@@ -198,7 +206,7 @@ fn a_file_arrives_if_each_piece_is_sound_on_its_source_or_its_mirror() {
         mesh.run_for(40.0);
         for (node, at) in [(2, at_source), (3, 7000)] {
             mesh.act(node, [Kill]);
-            spoil_bytes(&mesh, node, &body[at..][..16]);
+            spoil_bytes(&mesh, node, id, at);
             mesh.act(node, [Start]);
         }
         mesh.meet(1, 2, 120.0);
@@ -219,7 +227,7 @@ fn a_message_that_is_damaged_at_its_source_is_reported() {
             mesh.run_for(40.0);
         }
         mesh.act(2, [Kill]);
-        spoil_bytes(&mesh, 2, &body[at..][..16]);
+        spoil_bytes(&mesh, 2, id, at);
         mesh.act(2, [Start]);
         assert_eq!(mesh.status(2).damaged_records, 1);
         mesh.meet(1, 2, 300.0);

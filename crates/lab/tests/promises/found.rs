@@ -193,4 +193,6 @@ cases! {
     a_retry_on_a_clock_that_is_ahead_is_cleared_of_doubt: [71_419_912, 74_015_341],
     a_task_that_may_be_stale_is_not_counted_as_behind_a_gap: [450_000_055],
     a_task_is_cleared_of_doubt_over_a_slow_and_lossy_link: [71_697_686],
+    a_pattern_is_not_used_where_it_is_longer_than_a_last_piece: [6_000_001_363],
+    a_packed_piece_that_was_asked_for_is_not_refused_for_its_pattern: [6_000_101_067],
 }

@@ -216,7 +216,7 @@ fn a_damaged_task_in_the_inbox_with_a_later_starts_behind_it_holds_up_no_other_i
         let later = mesh.task(1, 2, DAY_S);
         mesh.run_for(10.0);
         mesh.cut(1, 2);
-        damage::spoil_bytes(&mesh, 2, &body[500..516]);
+        damage::spoil_bytes(&mesh, 2, damaged, 500);
         if restarts {
             mesh.act(2, [Kill, Start]);
         }

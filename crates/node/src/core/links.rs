@@ -15,8 +15,8 @@ impl Core {
                 self.relaying().meet(peer, neighbour);
             }
             Event::Cost { peer, cost } => self.relaying().handle_cost(peer, cost),
-            Event::Record { peer, bytes, .. } => {
-                if self.hear_record(peer, &bytes).is_err() {
+            Event::Record { peer, lane, bytes } => {
+                if self.hear_abridged(peer, lane, &bytes).is_err() {
                     self.common.counters.rejected += 1;
                 }
             }
@@ -30,7 +30,13 @@ impl Core {
         self.relay.follow_ties(has_changed, link, &mut self.common)
     }
 
-    fn hear_record(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
+    fn hear_abridged(&mut self, from: NodeId, lane: Lane, bytes: &[u8]) -> Result<(), Malformed> {
+        let neighbour = self.common.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
+        let restored = neighbour.patterns_heard[lane as usize].restore(self.common.role, bytes)?;
+        self.hear_record(from, lane, restored.as_deref().unwrap_or(bytes))
+    }
+
+    fn hear_record(&mut self, from: NodeId, lane: Lane, bytes: &[u8]) -> Result<(), Malformed> {
         let neighbour = self.common.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
         if Record::may_be_skipped(bytes) {
             return Ok(());
@@ -48,7 +54,7 @@ impl Core {
             Record::Needed(is_needed) => neighbour.needs_meeting = is_needed,
             Record::Abridged => {
                 let record = neighbour.alerts_heard.restore(input.rest())?;
-                return self.hear_record(from, &record);
+                return self.hear_abridged(from, lane, &record);
             }
             Record::Checkup(checkup) => return self.source().hear_checkup(*checkup),
             Record::Hello(hello) => self.hear_hello(from, hello, Traits::read(input.rest())),
@@ -64,6 +70,7 @@ impl Core {
 
     fn hear_hello(&mut self, from: NodeId, hello: Hello, traits: Traits) {
         let digest = hello.decrees;
+        self.common.hear_release(from, traits.is_after_0_4());
         if self.relaying().hear_hello(from, hello, traits) {
             self.registrar().compare_decrees(from, digest);
         }

@@ -111,6 +111,10 @@ impl Ends for Parts {
         self.source(common).resume_cancellation(id, spans, stamp);
     }
 
+    fn ask_for_release(&mut self, common: &mut Common, id: FlowId) {
+        self.source(common).ask_for_release(id);
+    }
+
     fn review_exposure(&mut self, common: &mut Common, id: FlowId) {
         self.source(common).review_exposure(id);
     }

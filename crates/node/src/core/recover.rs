@@ -9,7 +9,8 @@ use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Rea
 use embermesh_clock::{Clock, Dates, Past};
 use embermesh_store::{Failed, Full, RecordId, Store};
 use embermesh_vault::{
-    Checksum, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, Origin, Outline, StoredPiece, Vault, fingerprint,
+    Checksum, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, Origin, Outline, SharedNote, Shelf, StoredPiece, Vault,
+    fingerprint,
 };
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
@@ -98,13 +99,14 @@ struct DiskContents {
     outlined: Vec<(RecordId, RecordId)>,
     /// The pieces of which only an outline is left.
     damaged: Vec<(FlowId, Seq)>,
+    shelf: Shelf,
     dates: Dates,
     survey: Survey,
 }
 
 impl DiskContents {
     fn read(store: &mut dyn Store) -> Self {
-        let (mut contents, mut outlines) = (Self::default(), Vec::new());
+        let (mut contents, mut outlines, mut naming) = (Self::default(), Vec::new(), Vec::new());
         store.scan(&mut |record, bytes| {
             if !StoredPiece::is_one(bytes) {
                 if let [Outline::TAG, rest @ ..] = bytes
@@ -112,16 +114,26 @@ impl DiskContents {
                 {
                     return outlines.push((outline.flow, outline.stand_in(record)));
                 }
+                if let Ok(pattern) = SharedNote::from_record(bytes) {
+                    return contents.surplus.extend(contents.shelf.recover_note(record, &pattern));
+                }
                 return contents.surplus.extend(contents.notes.entry(bytes.to_vec()).or_default().adopt(record));
             }
             if let Some(stored) = contents.survey.note(bytes, StoredPiece::decode(bytes)) {
                 StoredPiece::date_s(bytes).into_iter().for_each(|unix_s| contents.dates.note(stored.stamp.at, unix_s));
                 match Held::new(&stored, record, bytes.len()) {
+                    held if contents.shelf.recover_piece(record, bytes) => naming.push(held),
                     held if held.origin == Origin::Quarantined => contents.quarantined.push((stored.flow, held)),
                     held => contents.pieces.entry(stored.flow).or_default().push(held),
                 }
             }
         });
+        for held in naming {
+            match contents.shelf.flow_of(held.record) {
+                Some(flow) => contents.pieces.entry(flow).or_default().push(held),
+                None => contents.surplus.push(held.record),
+            }
+        }
         contents.pieces.values_mut().for_each(|pieces| pieces.sort_unstable_by_key(|held| held.seq));
         for (id, stand_in) in outlines {
             let pieces = contents.pieces.entry(id).or_default();
@@ -168,7 +180,7 @@ fn random_of(seed: &[u8; 32]) -> u64 {
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let DiskContents { pieces, quarantined, notes, surplus, outlined, damaged, dates, mut survey } =
+        let DiskContents { pieces, quarantined, notes, surplus, outlined, damaged, shelf, dates, mut survey } =
             DiskContents::read(&mut *store);
         let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
@@ -205,6 +217,7 @@ impl Core {
         let (clock, totals) = Clock::start(past, Epoch::new(random_of(seed)), now);
         let expiry_reports = config.expiry_reports;
         let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
+        core.common.vault.recover_shelf(shelf);
         spent.into_iter().for_each(|(_, slot)| core.common.vault.erase(slot));
         surplus.into_iter().for_each(|record| core.common.vault.remove(record));
         outlined.into_iter().for_each(|(piece, outline)| core.common.vault.attach_outline(piece, outline));
@@ -350,7 +363,10 @@ impl Core {
             AnyNote::TurnedAway(TurnedAwayNote(sources)) => {
                 self.parts.decrees.quarantine.recover_turned_away(sources, slot, &mut self.common.vault)
             }
-            AnyNote::Outline(_) => unreachable!("outlines are set apart as the disk is read"),
+            AnyNote::Upgraded(note) => {
+                self.common.releases.recover(note, slot, &mut self.common.keyring, &mut self.common.vault)
+            }
+            AnyNote::Outline(_) | AnyNote::Shared(_) => unreachable!("these are set apart as the disk is read"),
         }
         Ok(())
     }

@@ -89,9 +89,8 @@ impl Quarantine {
 
     /// Takes a piece that is on the disk at a start.
     pub fn recover(&mut self, flow: FlowId, held: Held, vault: &mut Vault) {
-        let found = vault.get_piece(held.record).map(|stored| {
-            let message = Alleged::by(flow, &stored.piece);
-            (message, message.digest(held.seq, stored.piece.body()))
+        let found = vault.get_piece(held.record).and_then(|stored| {
+            Alleged::by(flow, &stored.piece).map(|(message, body)| (message, message.digest(held.seq, &body)))
         });
         match found.filter(|&(message, digest)| !self.holds(message, held.seq, digest)) {
             Some((message, digest)) => self.versions.insert(message, Rival { digest, held }),
@@ -141,8 +140,10 @@ impl Warden<'_> {
     /// Keeps a copy of the piece, or returns false if it is turned away. One that is `in_inbox` takes no new room and
     /// may have no other holder, so no share limits it.
     fn quarantine(&mut self, flow: FlowId, piece: Piece, stamp: Stamp, in_inbox: Option<Held>) -> bool {
-        let (message, seq, quarantine) = (Alleged::by(flow, &piece), piece.seq, &self.quarantine);
-        let (digest, versions) = (message.digest(seq, piece.body()), &quarantine.versions);
+        // What does not unpack is of no use to anybody.
+        let Some((message, body)) = Alleged::by(flow, &piece) else { return true };
+        let (seq, quarantine) = (piece.seq, &self.quarantine);
+        let (digest, versions) = (message.digest(seq, &body), &quarantine.versions);
         if quarantine.holds(message, seq, digest) {
             return true;
         }
@@ -188,12 +189,12 @@ impl Warden<'_> {
     pub(super) fn quarantine_stored(&mut self, flow: FlowId, pieces: &Ranges) -> Ranges {
         let mut taken_over = Ranges::default();
         for held in self.common.flows[&flow].among(pieces).copied().collect::<Vec<_>>() {
-            if let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) =
+            if let Some(StoredPiece { piece: Piece { seq, head, travel, coding, sealed }, .. }) =
                 self.common.vault.get_piece(held.record)
             {
                 let copy = sealed.to_vec();
-                let piece = Piece { seq, head, travel, sealed: &copy };
-                let message = Alleged::by(flow, &piece);
+                let piece = Piece { seq, head, travel, coding, sealed: &copy };
+                let Some((message, _)) = Alleged::by(flow, &piece) else { continue };
                 self.quarantine(flow, piece, held.stamp, Some(held));
                 let rivals = self.quarantine.versions.rivals(message, seq);
                 if rivals.iter().any(|kept| kept.held.record == held.record) {
@@ -267,8 +268,9 @@ impl Warden<'_> {
         let mut body = Vec::new();
         for seq in id.seq + offset / piece_bytes..id.seq + end.div_ceil(piece_bytes) {
             let held = self.piece_of_quarantined(message, rank, seq).ok_or(Refusal::UnknownMessage)?;
-            match self.common.vault.get_piece(held.record) {
-                Some(stored) if Alleged::by(id.flow, &stored.piece) == message => body.extend(stored.piece.body()),
+            let stored = self.common.vault.get_piece(held.record);
+            match stored.as_ref().and_then(|stored| Alleged::by(id.flow, &stored.piece)) {
+                Some((alleged, plain)) if alleged == message => body.extend_from_slice(&plain),
                 _ => {
                     // A damaged piece makes way for its keeper's copy.
                     self.quarantine.versions.remove(message, held, &mut self.common.vault);

@@ -45,13 +45,13 @@ impl Registrar<'_> {
     }
 
     fn store_resealed(&mut self, id: FlowId, held: Held) -> Result<(), Full> {
-        let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) =
+        let Some(StoredPiece { piece: Piece { seq, head, travel, coding, sealed }, .. }) =
             self.common.vault.get_piece(held.record)
         else {
             return Ok(());
         };
         let (sealed, mut buffer) = (sealed.to_vec(), Vec::new());
-        let piece = Piece { seq, head, travel, sealed: &sealed };
+        let piece = Piece { seq, head, travel, coding, sealed: &sealed };
         let used_here = self.decrees.generation.0..self.common.keyring.me().generation;
         let was_used_here =
             self.common.keyring.sources_generation(&id, &piece).is_some_and(|one| used_here.contains(&one));

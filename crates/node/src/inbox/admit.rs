@@ -2,6 +2,7 @@
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 use embermesh_clock::Age;
+use embermesh_keyring::plain_body;
 use embermesh_vault::NoRoom;
 use embermesh_wire::Reason;
 use embermesh_wire::piece::{Piece, SealKind};
@@ -43,6 +44,11 @@ impl Destination<'_> {
             }
             return Err(Reason::Invalid);
         }
+        if piece.head.is_understood() && plain_body(piece).is_none() {
+            // Its source has sealed something that does not unpack, which would hold up the inbox.
+            self.clerk.io.counters.rejected += 1;
+            return Err(Reason::Invalid);
+        }
         if !piece.head.is_understood() {
             // As with a full store, whoever holds it keeps it and offers it again, until this node is upgraded.
             self.clerk.io.counters.rejected += 1;
@@ -76,7 +82,7 @@ impl Destination<'_> {
         // No custody is signalled for a piece in the escape buffer, so the last relay must hold it too. It therefore
         // goes to the store if that has room after all.
         if self.clerk.io.vault.escape_buffer.pieces_of(id).contains(piece.seq)
-            && self.clerk.room().admit_whole(Arrival::Ordinary, piece.sealed.len() as u64).is_ok()
+            && self.clerk.room().admit_whole(Arrival::Ordinary, piece.weight()).is_ok()
         {
             self.clerk.io.vault.escape_buffer.leave_out(id, piece.seq);
         }

@@ -192,10 +192,10 @@ impl Destination<'_> {
     fn restamp(&mut self, id: FlowId, held: Held) {
         let has_room = self.clerk.io.vault.permit_to_note(held.bytes.into()).is_ok();
         let mut rewrite = || {
-            let StoredPiece { origin, piece: Piece { seq, head, travel, sealed }, .. } =
+            let StoredPiece { origin, piece: Piece { seq, head, travel, coding, sealed }, .. } =
                 self.clerk.io.vault.get_piece(held.record).filter(|_| has_room)?;
             let sealed = &sealed.to_vec();
-            let piece = Piece { seq, head, travel, sealed };
+            let piece = Piece { seq, head, travel, coding, sealed };
             let stored = StoredPiece { flow: id, stamp: held.stamp, origin, piece };
             let (record, bytes) = self.clerk.io.vault.put_piece(&stored).ok()?;
             self.clerk.io.vault.remove(held.record);

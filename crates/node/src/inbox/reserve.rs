@@ -42,7 +42,7 @@ impl Destination<'_> {
             return Ok(());
         }
         let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
-        let bytes_each = piece.head.len.div_ceil(pieces) + extra;
+        let bytes_each = (piece.head.len + piece.coding.pattern_bytes().len() as u64).div_ceil(pieces) + extra;
         let bytes = (pieces - pieces_here(self.clerk.io.flows, key, pieces)) * bytes_each
             + largest_awaited * (PIECE_BYTES as u64 + extra);
         // One issuer's tasks may stay for a month, and must not shut out another's. A few always fit, so that it is told.

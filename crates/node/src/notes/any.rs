@@ -1,7 +1,7 @@
 //! Every kind of note, as a start finds them on the disk.
 
 use embermesh_bundle::{Malformed, Reader, Wire, wire_struct};
-use embermesh_vault::{Checksum, Note, NoteKinds, Outline, Placeholder, note_kinds};
+use embermesh_vault::{Checksum, Note, NoteKinds, Outline, Placeholder, SharedNote, note_kinds};
 
 use super::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::common::CalendarNote;
@@ -13,6 +13,7 @@ use crate::inbox::InboxNote;
 use crate::log::LogNote;
 use crate::outbox::OutboxNote;
 use crate::relay::{CarriedNote, KeepingNote};
+use crate::releases::UpgradedNote;
 
 note_kinds! {
     pub enum AnyNote {
@@ -33,6 +34,8 @@ note_kinds! {
         RevocationPage(RevocationPageNote),
         Dropped(Dropped),
         TurnedAway(TurnedAwayNote),
+        Upgraded(UpgradedNote),
+        Shared(SharedNote),
         Checksum(Checksum),
         Outline(Outline),
         Placeholder(Placeholder),

@@ -9,7 +9,7 @@ use embermesh_api::{
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
-use embermesh_wire::piece::{Head, Piece, Travel};
+use embermesh_wire::piece::Head;
 
 use super::Source;
 use super::identity::{IdSource, Identity, Refused};
@@ -299,10 +299,8 @@ impl Source<'_> {
             return Ok(());
         }
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
-        let head = draft.head.clone();
-        self.io.keyring.seal(&id, seq, &head, body, &mut sealed);
-        let travel = Travel { hops: 0, depth: 0, mirrors: draft.mirrors };
-        let piece = Piece { seq, head, travel, sealed: &sealed };
+        let mut piece = self.outbox.packers.make_piece((id, seq), draft.head.clone(), body, &mut sealed, &mut self.io);
+        piece.travel.mirrors = draft.mirrors;
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
         let (record, bytes) = self.io.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;
         draft.next_seq += 1;

@@ -14,6 +14,19 @@ use embermesh_wire::control::Query;
 const RESULT_MIRRORS: u8 = 2;
 
 impl Source<'_> {
+    /// Any receipt says whether its signer reads coded pieces. An old release gives none for those, so it is sent a
+    /// question that it does read.
+    pub fn ask_for_release(&mut self, refused: FlowId) {
+        let is_asking = self
+            .io
+            .flows
+            .get(&FlowId { class: Class::Control, epoch: self.io.epoch, ..refused })
+            .is_some_and(|flow| !flow.held().is_empty());
+        if self.io.keyring.may_meet_old_releases() && self.io.keyring.may_code(&refused) && !is_asking {
+            _ = self.send_control(refused.destination, &Control::AskTime);
+        }
+    }
+
     /// Tells its issuer how a task has ended.
     pub fn send_result(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
         if result.text.len() > MAX_RESULT_BYTES {

@@ -19,6 +19,7 @@ mod numbering;
 mod numbers;
 mod outcomes;
 mod overdue;
+mod packers;
 pub mod part;
 mod ports;
 mod posts;
@@ -61,6 +62,7 @@ use lineage::Lineage;
 pub use lineage::first_names;
 use numbering::Numbering;
 use numbers::Numbers;
+use packers::Packers;
 use part::CONCLUDED;
 use posts::AlertLimit;
 pub use recover::OutboxNote;
@@ -95,6 +97,7 @@ pub struct Outbox {
     /// The control messages that were let into a full store.
     beyond_levels: Vec<MessageId>,
     exposures: Exposures,
+    packers: Packers,
     alert_limit: AlertLimit,
     pulse: Pulse,
     checkups: Checkups,
@@ -115,6 +118,7 @@ impl Outbox {
             inquiries: Inquiries::default(),
             underway: Underway::default(),
             floor_told: None,
+            packers: Packers::default(),
             lineage: Lineage::new(epoch),
             devices: Devices::default(),
             holdups: Holdups::default(),

@@ -45,6 +45,8 @@ pub trait Ends {
     fn resume_cancellation(&mut self, common: &mut Common, id: FlowId, spans: &[Span], stamp: Stamp);
     /// Lets this source look again at how much of a flow is on one disk.
     fn review_exposure(&mut self, common: &mut Common, id: FlowId);
+    /// The seals of this node's own flow have been refused, which may be because its destination has gone back a release.
+    fn ask_for_release(&mut self, common: &mut Common, id: FlowId);
     /// If a piece that has arrived belongs in the quarantine, returns whether its giver may let it go.
     fn quarantine_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Option<bool>;
     fn quarantine_awaits_a_sync(&self, vault: &Vault) -> bool;

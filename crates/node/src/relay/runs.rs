@@ -11,6 +11,7 @@ use embermesh_wire::{Purpose, RunWriter};
 
 use super::parcels::Courier;
 use super::shares::{divide, may_split};
+use super::weighing::reseals;
 use crate::io::LinkCall;
 use crate::neighbour::Neighbour;
 
@@ -20,8 +21,8 @@ const TURN_BYTES: u64 = 1000;
 const HELLOS_APART: Backoff = Backoff::from_secs(2, 128);
 /// A turn is short, so that flows share a link finely and a break loses little.
 const RUN_AIRTIME: Duration = Duration::from_millis(40);
-/// On a slow radio a header and an answer for every reading would take a fifth of the air.
-pub(super) const LEAST_RUN_BYTES: u64 = 1400;
+/// On a slow radio a header and an answer for every reading would take a fifth of the air. This holds four that do not pack.
+pub(super) const LEAST_RUN_BYTES: u64 = 1500;
 pub(super) const MOST_RUN_BYTES: u64 = 12 << 10;
 
 /// Each run brings back an answer and a notice. Across a long round trip nobody notices the wait behind a longer one.
@@ -39,6 +40,7 @@ impl Courier<'_> {
         date_form: DateForm,
         out: &mut Vec<u8>,
     ) -> Option<Ranges> {
+        let reseals = reseals(self.common, id);
         let outlives_shares = self.view().outlives_shares(id);
         let is_last_resort = purpose == Purpose::Copy
             && (id.destination == self.common.me
@@ -48,8 +50,6 @@ impl Courier<'_> {
         let unshared = flow.needing_no_share(id);
         let (mut writer, mut unreadable, mut withheld) =
             (RunWriter::new(date_form), Ranges::default(), Ranges::default());
-        let reseals =
-            flow.relay.reseals || (id.source == self.common.me && self.common.keyring.may_have_outdated_seals(&id));
         for seq in pieces.iter().flatten() {
             let held = *flow.get(seq)?;
             let mut age = self.common.clock.age(held.stamp);

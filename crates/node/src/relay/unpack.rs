@@ -122,6 +122,7 @@ impl Taker<'_> {
             let seq = piece.seq;
             age.most = age.most.saturating_add(transit_ms);
             piece.travel.mirrors = 0;
+            self.common.keyring.find_key(&id, &mut piece);
             if id.class.is_urgent() {
                 let left = Duration::from_millis(u64::from(piece.head.lifetime_ms).saturating_sub(age.least));
                 self.copies.handle_seen(&id, seq, self.common.clock.now() + left.min(chase_limit(id.class)));

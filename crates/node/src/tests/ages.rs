@@ -15,11 +15,12 @@ use crate::flow::Proof;
 
 const DAY_MS: u64 = 86_400_000;
 
-/// Takes everything, and passes the message with this `body` on to node `to` as if it had two seconds to live.
+/// Takes everything, and passes the message of `body`'s length on to node `to` as if it had two seconds to live.
 fn ages(body: &'static [u8], to: u32) -> impl Conduct {
     move |voice: &mut Voice, from: NodeId, record: &Record, pieces: &[Piece]| {
         voice.swallow(from, record, pieces);
-        if let (Record::Run(run), Some(piece)) = (record, pieces.iter().find(|piece| piece.body() == body)) {
+        if let (Record::Run(run), Some(piece)) = (record, pieces.iter().find(|piece| piece.body().len() == body.len()))
+        {
             voice.pass(NodeId(to), run.terms.flow, Purpose::Forward, piece.clone(), Age::default().plus(DAY_MS - 2000));
         }
     }
@@ -50,16 +51,16 @@ fn a_replay_that_is_made_to_look_new_is_not_delivered_again_after_a_lost_disk() 
     mesh.capture(&[1, 2], move |voice: &mut Voice, from: NodeId, record: &Record, pieces: &[Piece]| {
         voice.swallow(from, record, pieces);
         if let (Record::Run(run), [piece]) = (record, pieces) {
-            kept = Some((run.terms.flow, piece.seq, piece.head.clone(), piece.sealed.to_vec()));
+            kept = Some((run.terms.flow, piece.seq, piece.head.clone(), piece.coding.clone(), piece.sealed.to_vec()));
         }
-        if let Some((flow, seq, head, sealed)) =
+        if let Some((flow, seq, head, coding, sealed)) =
             kept.clone().filter(|_| from == NodeId(1) && !matches!(record, Record::Answer(_) | Record::Notice(_)))
         {
             voice.pass(
                 from,
                 flow,
                 Purpose::Forward,
-                Piece { seq, head, travel: Default::default(), sealed: &sealed },
+                Piece { seq, head, travel: Default::default(), coding, sealed: &sealed },
                 Age::default(),
             );
         }
@@ -86,9 +87,10 @@ fn carry(mesh: &mut Mesh, (from, to): (u32, u32), class: Class, age_ms: u64) {
     let held: Vec<_> = flows.flat_map(|(&id, flow)| flow.all().map(move |held| (id, held.record))).collect();
     assert!(!held.is_empty(), "node {from} holds no {class}, so this tests nothing");
     for (id, record) in held {
-        let Piece { seq, head, travel, sealed } = mesh.core(from).common_mut().vault.get_piece(record).unwrap().piece;
+        let Piece { seq, head, travel, coding, sealed } =
+            mesh.core(from).common_mut().vault.get_piece(record).unwrap().piece;
         let sealed = sealed.to_vec();
-        let piece = Piece { seq, head, travel, sealed: &sealed };
+        let piece = Piece { seq, head, travel, coding, sealed: &sealed };
         mesh.rogue().voice.pass(NodeId(to), id, Purpose::Forward, piece, Age::default().plus(age_ms));
     }
     mesh.run_for(5);
@@ -124,12 +126,12 @@ fn nor_does_its_source_clear_a_replay_because_the_question_is_made_to_look_old()
 fn a_replay_does_not_become_first_hand_by_going_through_its_source() {
     let (mut mesh, id) = after_a_loss(Reading);
     let record = mesh.core(1).common().flows[&id.flow].get(id.seq).unwrap().record;
-    let Piece { seq, head, travel, sealed } = mesh.core(1).common_mut().vault.get_piece(record).unwrap().piece;
+    let Piece { seq, head, travel, coding, sealed } = mesh.core(1).common_mut().vault.get_piece(record).unwrap().piece;
     let (sealed, pieces) = (sealed.to_vec(), (seq..seq + 1).into());
     // The source lets go of its own copy, as it would for a notice that it has since forgotten.
     let node = mesh.core(1).common_mut();
     node.flows.get_mut(&id.flow).unwrap().discard(&pieces, Proof::Floor(seq + 1), &mut node.vault);
-    let piece = Piece { seq, head, travel, sealed: &sealed };
+    let piece = Piece { seq, head, travel, coding, sealed: &sealed };
     mesh.rogue().voice.pass(NodeId(1), id.flow, Purpose::Forward, piece, Age::default());
     mesh.run_for(5);
     let record =

@@ -103,7 +103,7 @@ fn a_piece_too_long_to_pass_on_and_a_notice_too_large_to_keep_are_refused() {
         seal: SealKind::Tag,
     };
     let voice = &mut mesh.rogue().voice;
-    let piece = Piece { seq: 0, head, travel: Travel::default(), sealed: &[0; TAG_BYTES] };
+    let piece = Piece { seq: 0, head, travel: Travel::default(), coding: Default::default(), sealed: &[0; TAG_BYTES] };
     voice.pass(NodeId(2), flow, Purpose::Forward, piece, Age::default());
     let tally = Tally { delivered: (0..4000).step_by(2).collect(), ..Tally::default() };
     let notice = voice.keyring.sign_notice(FlowId { destination: NodeId(ROGUE), ..flow }, tally, 0);

@@ -155,7 +155,8 @@ fn relays(spoil: impl Fn(&Piece) -> Option<Age> + 'static) -> impl Conduct {
 
 #[test]
 fn one_that_discards_only_the_reading_that_matters() {
-    let mut mesh = line(&[1, 4], relays(|piece| (piece.body() != b"fire").then(Age::default)));
+    let mut mesh =
+        line(&[1, 4], relays(|piece| (piece.seq != 0 || piece.body().len() != b"fire".len()).then(Age::default)));
     mesh.send(4, 1, Reading, b"fire");
     for _ in 0..30 {
         mesh.send(4, 1, Reading, b"calm");

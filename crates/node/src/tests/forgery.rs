@@ -181,11 +181,12 @@ fn a_task_that_a_relay_sends_again_runs_once_even_across_a_restart() {
     let mut task = None;
     mesh.capture(&[1, 2], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
         if let (Record::Run(run), [piece]) = (record, pieces) {
-            task = Some((run.terms.flow, piece.seq, piece.head.clone(), piece.sealed.to_vec()));
+            task = Some((run.terms.flow, piece.seq, piece.head.clone(), piece.coding.clone(), piece.sealed.to_vec()));
         }
         voice.swallow(from, record, pieces);
-        if let (Record::Run(_) | Record::Hello(_), Some((flow, seq, head, sealed))) = (record, &task) {
-            let piece = Piece { seq: *seq, head: head.clone(), travel: Default::default(), sealed };
+        if let (Record::Run(_) | Record::Hello(_), Some((flow, seq, head, coding, sealed))) = (record, &task) {
+            let piece =
+                Piece { seq: *seq, head: head.clone(), travel: Default::default(), coding: coding.clone(), sealed };
             voice.pass(NodeId(2), *flow, Purpose::Forward, piece, Age::default());
         }
     });

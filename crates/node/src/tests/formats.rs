@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use embermesh_bundle::{Reader, Variant, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Reader, Variant, Wire};
 use embermesh_routing::Gossip;
 use embermesh_vault::{NoteKinds, StoredPiece};
 use embermesh_wire::control::Control;
@@ -90,9 +90,24 @@ fn stored_piece(bytes: &[u8]) -> Option<(Vec<u8>, String)> {
     Some((out, format!("{stored:?}")))
 }
 
+/// Those with a key and a pattern, in the record itself.
+fn coded_pieces() -> String {
+    let has_pattern = |bytes: &[u8]| StoredPiece::decode(bytes).is_ok_and(|one| one.piece.coding.pattern.is_some());
+    let flow = FlowId { destination: NodeId(1), source: NodeId(2), class: Class::Reading, epoch: Epoch::new(3) };
+    let mut start = (133u8, ((flow, Some([4; 16])), [5; 3]).to_bytes()).to_bytes();
+    // A stamp, an origin, a number, a travel and a head, all of zeros, and then every flag of a coding.
+    let zeros = (0..64).find(|&zeros| StoredPiece::decode(&[start.clone(), vec![0; zeros + 1 + 12]].concat()).is_ok());
+    start.extend(std::iter::repeat_n(0, zeros.unwrap()).chain([7]));
+    samples(&start, |bytes| stored_piece(bytes).filter(|_| has_pattern(bytes)))
+}
+
 #[test]
 fn the_layouts_on_disk_are_those_of_their_version() {
-    let pieces = [("piece".into(), samples(&[0], stored_piece)), ("head".into(), samples_of::<Head>(&[]))];
+    let pieces = [
+        ("piece".into(), samples(&[0], stored_piece)),
+        ("piece-coded".into(), coded_pieces()),
+        ("head".into(), samples_of::<Head>(&[])),
+    ];
     let notes = AnyNote::tags().into_iter().map(|tag| (format!("note-{tag}"), samples_of::<AnyNote>(&[tag])));
     let kinds = notes.chain(kinds_of::<Control>("control")).chain(pieces);
     assert_unchanged(&format!("store-{FORMAT_VERSION}"), kinds.collect());

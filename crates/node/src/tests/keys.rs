@@ -132,7 +132,7 @@ fn a_posts_revoked_key_cannot_forge_readings_for_its_successor() {
     // A pair key is the same at both ends, so whoever has the post's old secret can make this tag too.
     let mut sealed = Vec::new();
     Keyring::new(mesh.credentials(2)).seal(&flow, 7, &head, b"", &mut sealed);
-    let piece = Piece { seq: 7, head, travel: Travel::default(), sealed: &sealed };
+    let piece = Piece { seq: 7, head, travel: Travel::default(), coding: Default::default(), sealed: &sealed };
 
     rotate(&mut mesh, 1);
     let mut successor = Keyring::new(mesh.credentials(1));

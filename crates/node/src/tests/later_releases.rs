@@ -32,7 +32,7 @@ fn send(mesh: &mut Mesh, class: Class, extensions: Vec<Extension>, body: &[u8]) 
     let plain = Head::from_bytes(&((0u8, 3_600_000u32), (0u64, body.len())).to_bytes()).unwrap();
     let head = Head { extensions, ..plain };
     voice.keyring.seal(&flow, 0, &head, body, &mut sealed);
-    let piece = Piece { seq: 0, head, travel: Travel::default(), sealed: &sealed };
+    let piece = Piece { seq: 0, head, travel: Travel::default(), coding: Default::default(), sealed: &sealed };
     voice.pass(NodeId(2), flow, Purpose::Forward, piece, Age::default());
     MessageId { flow, seq: 0 }
 }

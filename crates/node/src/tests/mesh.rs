@@ -34,7 +34,7 @@ pub struct Datagram {
 
 pub struct Host {
     node: Node,
-    disk: SimDisk,
+    pub disk: SimDisk,
     /// The application's latest read of the inbox, and of the reports.
     reads: [Read; 2],
     reply: Option<Reply>,
@@ -57,6 +57,7 @@ pub struct Mesh {
     pub roster: Roster,
     /// Those that credentials carry.
     pub decrees: Vec<Decree>,
+    tuning: Tuning,
     caps: BTreeMap<u32, u64>,
     burnt: BTreeSet<u32>,
     old_disks: BTreeMap<u32, SimDisk>,
@@ -88,9 +89,13 @@ impl Mesh {
         Self::with_caps(roles, links, &[])
     }
 
-    /// The same, where some nodes have stores of these sizes.
+    /// The same, where some nodes have stores of these sizes. Nothing is packed, so any bytes can fill them.
     pub fn with_caps(roles: &[Role], links: &[(u32, u32)], caps: &[(u32, u64)]) -> Self {
-        let authority = Authority::from_seed([7; 32]);
+        Self::of(Authority::from_seed([7; 32]), roles, links, caps)
+    }
+
+    pub fn of(authority: Authority, roles: &[Role], links: &[(u32, u32)], caps: &[(u32, u64)]) -> Self {
+        let tuning = Tuning { packing: caps.is_empty(), ..Tuning::default() };
         let members = (1..).zip(roles.iter().copied()).chain([(ROGUE, Role::Sensor)]);
         let roster = members.map(|(node, role)| authority.certify(NodeId(node), role, role == Role::Post, 0)).collect();
         let (now, starts, hosts, rogue, in_flight, tape, decrees, burnt) = Default::default();
@@ -103,6 +108,7 @@ impl Mesh {
             authority,
             roster,
             decrees,
+            tuning,
             caps,
             burnt,
             old_disks: BTreeMap::new(),
@@ -142,7 +148,7 @@ impl Mesh {
         let config = Config {
             credentials: self.credentials(node),
             radios: vec![RADIO],
-            tuning: Tuning::default(),
+            tuning: self.tuning,
             memory_bytes: u64::MAX,
             expiry_reports: true,
             enrolled_ms: self.enrolled_ms,

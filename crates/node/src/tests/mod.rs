@@ -4,6 +4,7 @@ mod ages;
 mod bad_input;
 mod black_holes;
 mod chains;
+mod coding;
 mod decoding;
 mod decrees;
 mod forgery;

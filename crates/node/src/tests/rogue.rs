@@ -130,6 +130,7 @@ impl Voice {
             .map(|&(seq, body)| (seq, self.make_up(MessageId { flow, seq }, seq, body.len(), body)))
             .collect();
         let pieces = made.iter().map(|(seq, (head, sealed))| Piece {
+            coding: Default::default(),
             seq: *seq,
             head: head.clone(),
             travel: Travel::default(),
@@ -142,7 +143,7 @@ impl Voice {
     pub fn forge_file(&mut self, to: u32, id: MessageId, body: &[u8]) {
         for (seq, part) in (id.seq..).zip(body.chunks(embermesh_bundle::PIECE_BYTES)) {
             let (head, sealed) = self.make_up(id, seq, body.len(), part);
-            let piece = Piece { seq, head, travel: Travel::default(), sealed: &sealed };
+            let piece = Piece { seq, head, travel: Travel::default(), coding: Default::default(), sealed: &sealed };
             self.pass(NodeId(to), id.flow, Purpose::Forward, piece, Age::default());
         }
     }

@@ -71,10 +71,10 @@ fn a_restarted_source_learns_of_each_expiry_from_a_small_post() {
 fn behind_a_damaged_reading(storage_bytes: u64, pairs: usize) -> (Harness, Vec<[MessageId; 2]>) {
     let mut mesh = sensor_and_post_of(storage_bytes);
     let body = damage::numbered(2000);
-    mesh.send(2, 1, Class::Reading, &body, DAY_S).unwrap();
+    let damaged = mesh.send(2, 1, Class::Reading, &body, DAY_S).unwrap();
     let ids = by_turns(&mut mesh, [5.0, DAY_S], pairs);
     mesh.act(2, [Action::Kill]);
-    damage::spoil_bytes(&mesh, 2, &body[500..516]);
+    damage::spoil_bytes(&mesh, 2, damaged, 500);
     mesh.act(2, [Action::Start]);
     mesh.run_for(20.0);
     mesh.connect(1, 2);

@@ -3,10 +3,12 @@
 //! Pieces that differ only in their bytes are rivals, and lie in the order in which they came. A message's second
 //! version has the second rival wherever there is one, and shares the first's pieces elsewhere.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, NodeId, Seq, Wire, pieces_in};
+use embermesh_keyring::plain_body;
 use embermesh_store::RECORD_OVERHEAD;
 use embermesh_vault::Vault;
 use embermesh_wire::piece::Piece;
@@ -25,8 +27,10 @@ pub struct Alleged {
 }
 
 impl Alleged {
-    pub fn by(flow: FlowId, piece: &Piece) -> Self {
-        Self { id: MessageId { flow, seq: piece.head.message(piece.seq).start }, len: piece.head.len }
+    /// With the piece's plain body, since two tries of one message may be packed and encrypted differently.
+    pub fn by<'a>(flow: FlowId, piece: &'a Piece) -> Option<(Self, Cow<'a, [u8]>)> {
+        let (id, body) = (MessageId { flow, seq: piece.head.message(piece.seq).start }, plain_body(piece)?);
+        Some((Self { id, len: piece.head.plain_len(&body) }, body))
     }
 
     pub fn pieces(self) -> Range<Seq> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
 use embermesh_bundle::{FlowId, MessageId, PIECE_BYTES, Seq, pieces_in};
+use embermesh_keyring::plain_body;
 use embermesh_wire::health_in;
 
 use super::Desk;
@@ -44,13 +45,14 @@ impl Desk {
     pub fn read_pieces(&mut self, clerk: &mut Clerk, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
         let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0));
         for seq in pieces {
-            let Some(stored) = clerk.io.vault.get_piece(clerk.piece_here(id, seq)?.record) else {
+            let stored = clerk.io.vault.get_piece(clerk.piece_here(id, seq)?.record);
+            let Some((stored, plain)) = stored.as_ref().and_then(|one| Some((one, plain_body(&one.piece)?))) else {
                 clerk.io.lose_to_damage(id, &(seq..seq + 1).into());
                 return None;
             };
-            body.extend_from_slice(stored.piece.body());
+            body.extend_from_slice(&plain);
             let (head, hops) = (&stored.piece.head, about.1.min(stored.piece.travel.hops));
-            about = (head.len, hops, health_in(head), about.3.max(head.date_s()));
+            about = (head.plain_len(&plain), hops, health_in(head), about.3.max(head.date_s()));
         }
         Some((body, about))
     }

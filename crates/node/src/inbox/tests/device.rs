@@ -140,7 +140,7 @@ impl Device {
         let (lifetime_ms, len) = (LIFETIME_S * 1000, body.len() as u64);
         let head = Head { lifetime_ms, floor, len, first, order, mark, retry, accepted_s, seal, extensions };
         self.posts_keys.seal(&id, seq, &head, body, &mut sealed);
-        let piece = Piece { seq, head, travel: Travel::default(), sealed: &sealed };
+        let piece = Piece { seq, head, travel: Travel::default(), coding: Default::default(), sealed: &sealed };
         self.destination().check_arrival(id, &piece, age).unwrap();
         let stored = StoredPiece { flow: id, stamp: self.common.clock.stamp(age), origin: Origin::Received, piece };
         let (record, bytes) = self.common.vault.put_piece(&stored).unwrap();

@@ -83,7 +83,8 @@ impl Alone {
         let config = Config {
             credentials: authority.enrol(POST, Role::Post, true, 0, &roster),
             radios: Vec::new(),
-            tuning: Tuning::default(),
+            // Any bytes are to fill the store.
+            tuning: Tuning { packing: false, ..Tuning::default() },
             memory_bytes: u64::MAX,
             expiry_reports: true,
             enrolled_ms: 0,

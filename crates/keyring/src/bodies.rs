@@ -1,0 +1,184 @@
+//! From a body to the bytes of its piece, and back. Each flow has a key of its own, which only its two ends can derive.
+
+use std::borrow::Cow;
+
+use embermesh_bundle::{Class, FlowId, NodeId, Seq, Wire};
+use embermesh_pack::Packed;
+use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey};
+use embermesh_wire::Coding;
+use embermesh_wire::piece::{Extension, Head, Piece, SealKind};
+
+use crate::{BODY_DOMAIN, GENERATIONS_KIND, Keyring, PATTERN_DOMAIN};
+
+/// A piece's body before it is encrypted.
+#[derive(Clone, Copy)]
+pub enum Body<'a> {
+    Plain(&'a [u8]),
+    Packed { pattern: Option<&'a [u8]>, bytes: &'a [u8] },
+}
+
+impl<'a> Body<'a> {
+    pub fn of(plain: &'a [u8], packed: Option<&'a Packed>) -> Self {
+        packed.map_or(Self::Plain(plain), |one| Self::Packed { pattern: one.pattern.as_deref(), bytes: &one.bytes })
+    }
+}
+
+/// A piece's body and pattern, decrypted.
+struct Decrypted<'a> {
+    pattern: Option<Cow<'a, [u8]>>,
+    bytes: Cow<'a, [u8]>,
+}
+
+impl Keyring {
+    /// Whether the flow's pieces may be packed and encrypted. Crews read the alerts that they carry, and relays obey
+    /// some control messages.
+    pub fn may_code(&self, flow: &FlowId) -> bool {
+        matches!(flow.class, Class::Reading | Class::Bulk | Class::Task)
+            && (!self.may_meet_old_releases() || self.upgraded.contains(&flow.destination))
+    }
+
+    pub fn may_meet_old_releases(&self) -> bool {
+        self.credentials.admit_old_releases()
+    }
+
+    /// Notes whether `node` reads packed and encrypted pieces, and returns whether that is news.
+    pub fn note_release(&mut self, node: NodeId, is_upgraded: bool) -> bool {
+        self.may_meet_old_releases()
+            && if is_upgraded { self.upgraded.insert(node) } else { self.upgraded.remove(&node) }
+    }
+
+    /// Seals a body, encrypted if its flow may be and its destination's key is known. Its bytes go in `buffer`, which is empty.
+    pub fn make_piece<'a>(
+        &mut self,
+        flow: &FlowId,
+        seq: Seq,
+        head: Head,
+        body: Body,
+        buffer: &'a mut Vec<u8>,
+    ) -> Piece<'a> {
+        let key = self.may_code(flow).then(|| self.key_for(flow, &head.seal)).flatten();
+        let (is_packed, pattern, bytes) = match body {
+            Body::Plain(bytes) => (false, None, bytes),
+            Body::Packed { pattern, bytes } => (true, pattern, bytes),
+        };
+        let pattern = pattern.map(|pattern| {
+            // It comes out the same for every piece, which lets links and stores keep it once.
+            let mut pattern = pattern.to_vec();
+            let tag = key.map(|key| key.encrypt(0, &[PATTERN_DOMAIN], &mut pattern));
+            pattern.into_iter().chain(tag.into_iter().flatten()).collect()
+        });
+        let coding = Coding { is_encrypted: key.is_some(), is_packed, pattern, key, ..Coding::default() };
+        let mut piece = Piece::without_bytes(seq, head, coding, bytes.len());
+        buffer.extend_from_slice(bytes);
+        if let Some(key) = key {
+            let tag = key.encrypt(seq, &context_of(&piece), buffer);
+            let (start, end) = tag.split_at(piece.coding.tag_start_len(&piece.head));
+            piece.coding.tag_start[..start.len()].copy_from_slice(start);
+            buffer.extend_from_slice(end);
+        }
+        if key.is_none() || piece.head.seal != SealKind::Tag {
+            self.describe_with(flow, &piece, buffer);
+            self.seal_described(flow, &piece.head, buffer);
+        }
+        Piece { sealed: buffer, ..piece }
+    }
+
+    /// The same piece, sealed with the newest keys and in a form that its destination reads. Its bytes go in `buffer`,
+    /// which is empty. One that this node cannot decrypt stays as it is.
+    pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
+        self.find_key(flow, &mut piece);
+        let stays_packed = piece.coding.is_packed && self.may_code(flow);
+        let unpacked = || plain_body(&piece).map(|bytes| Decrypted { pattern: None, bytes });
+        let Some(Decrypted { pattern, bytes }) = (if stays_packed { decrypted(&piece) } else { unpacked() }) else {
+            return piece;
+        };
+        let mut head = piece.head.clone();
+        head.seal = match head.seal {
+            // Relays check a cancellation too.
+            SealKind::Signature(_) if flow.class == Class::Control => SealKind::Signature(self.introduction()),
+            _ => self.seal_kind(flow),
+        };
+        head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
+        if head.seal == SealKind::Tag {
+            self.derive_keys(flow.destination);
+            let newest = self.newest_key(flow.destination);
+            let value = (newest.own_generation, newest.peers_generation).to_bytes();
+            head.extensions.push(Extension { kind: GENERATIONS_KIND, value });
+        }
+        let body = if stays_packed {
+            Body::Packed { pattern: pattern.as_deref(), bytes: &bytes }
+        } else {
+            Body::Plain(&bytes)
+        };
+        Piece { travel: piece.travel, ..self.make_piece(flow, piece.seq, head, body, buffer) }
+    }
+
+    /// Gives an encrypted piece its key, if this node is one of its ends and some key of theirs fits. That may be a revoked one.
+    pub fn find_key(&mut self, flow: &FlowId, piece: &mut Piece) {
+        let lacks_key = piece.coding.is_encrypted && piece.coding.key.is_none();
+        let Some(peer) = self.other_end(flow).filter(|_| lacks_key) else { return };
+        self.derive_keys(peer);
+        let known = self.pair_keys.get(&peer).into_iter().flatten().map(|shared| shared.key.flow_key(flow));
+        let enclosed = match &piece.head.seal {
+            SealKind::Signature(Some(certificate)) if certificate.node == peer => Some(certificate),
+            _ => None,
+        };
+        let introduced =
+            enclosed.into_iter().flat_map(|one| self.credentials.pair_keys(one)).map(|key| key.flow_key(flow));
+        let key = known.chain(introduced).find(|key| decrypt_body(piece, key).is_some());
+        piece.coding.key = key;
+    }
+
+    /// A tag needs the keys that are in force. Under a signature, any of the destination's will do, and it has the
+    /// oldest even if newer ones were announced before it was given them.
+    fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
+        self.derive_keys(flow.destination);
+        let all = self.pair_keys.get(&flow.destination)?;
+        let oldest_in_force = all.iter().rev().find(|shared| {
+            shared.own_generation == self.me().generation && !self.is_revoked(flow.destination, shared.peers_generation)
+        });
+        Some(oldest_in_force.filter(|_| *seal != SealKind::Tag).or(all.first())?.key.flow_key(flow))
+    }
+}
+
+/// The bytes that the application sent in this piece. `None` if it lacks its key, or its source packed it wrongly.
+pub fn plain_body<'a>(piece: &'a Piece) -> Option<Cow<'a, [u8]>> {
+    let Decrypted { pattern, bytes } = decrypted(piece)?;
+    if !piece.coding.is_packed {
+        return Some(bytes);
+    }
+    let plain = embermesh_pack::unpack(pattern.as_deref(), &bytes, piece.seq).ok()?;
+    let fills_its_place = plain.len() == bytes.len() + usize::from(piece.coding.saved_bytes);
+    (piece.head.first.is_none() || fills_its_place).then_some(plain.into())
+}
+
+fn decrypted<'a>(piece: &'a Piece) -> Option<Decrypted<'a>> {
+    let pattern = piece.coding.pattern.as_deref();
+    if !piece.coding.is_encrypted {
+        return Some(Decrypted { pattern: pattern.map(Cow::from), bytes: piece.body().into() });
+    }
+    let key = piece.coding.key?;
+    let pattern = match pattern {
+        Some(pattern) => {
+            let (bytes, &tag) = pattern.split_last_chunk()?;
+            Some(key.decrypt(0, &[PATTERN_DOMAIN], bytes, tag)?.into())
+        }
+        None => None,
+    };
+    Some(Decrypted { pattern, bytes: decrypt_body(piece, &key)?.into() })
+}
+
+pub(crate) fn decrypt_body(piece: &Piece, key: &FlowKey) -> Option<Vec<u8>> {
+    let (mut tag, start_len) = (piece.coding.tag_start, piece.coding.tag_start_len(&piece.head));
+    tag[start_len..].copy_from_slice(&piece.seal()[..CIPHER_TAG_BYTES - start_len]);
+    key.decrypt(piece.seq, &context_of(piece), piece.body(), tag)
+}
+
+/// All else that the cipher's tag covers. The key stands for the flow, and the nonce for the piece's number.
+fn context_of(Piece { head, coding, .. }: &Piece) -> Vec<u8> {
+    let mut context = Vec::with_capacity(64 + coding.pattern_bytes().len());
+    (BODY_DOMAIN, (coding.flags(), coding.saved_bytes)).encode(&mut context);
+    head.encode(&mut context);
+    context.extend_from_slice(coding.pattern_bytes());
+    context
+}

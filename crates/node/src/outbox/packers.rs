@@ -1,0 +1,92 @@
+//! Packs what applications submit. Nothing here is stored, since each piece has all that unpacking it needs.
+
+use std::collections::VecDeque;
+
+use embermesh_api::status::Counters;
+use embermesh_bundle::{Class, FlowId, PIECE_BYTES, Role, Seq};
+use embermesh_keyring::Body;
+use embermesh_pack::{Packed, Packer, pack_alone};
+use embermesh_trust::CIPHER_TAG_BYTES;
+use embermesh_wire::Pattern;
+use embermesh_wire::piece::{Head, Piece};
+
+use crate::io::Io;
+
+const _: () = assert!(PIECE_BYTES == embermesh_pack::MAX_BODY_BYTES);
+
+/// No pattern would hold much of a longer message.
+const LONGEST_LEARNT_BYTES: u64 = 4 * PIECE_BYTES as u64;
+/// Most large files are compressed already, so after a piece that does not shrink, so many are not tried.
+const PIECES_PASSED_OVER: u8 = 7;
+
+#[derive(Default)]
+pub struct Packers {
+    /// The one that was used last comes first.
+    of_flows: VecDeque<Box<OfFlow>>,
+    to_pass_over: Option<(FlowId, u8)>,
+}
+
+struct OfFlow {
+    flow: FlowId,
+    packer: Packer,
+    last_pattern: Option<Pattern>,
+}
+
+impl Packers {
+    /// Packs, encrypts and seals one piece. Its bytes go in `buffer`, which is empty.
+    pub fn make_piece<'a>(
+        &mut self,
+        (flow, seq): (FlowId, Seq),
+        head: Head,
+        plain: &[u8],
+        buffer: &'a mut Vec<u8>,
+        io: &mut Io,
+    ) -> Piece<'a> {
+        let packed = match flow.class {
+            _ if !(io.tuning.packing && io.keyring.may_code(&flow)) => None,
+            Class::Bulk => self.pack_part(flow, plain, head.message(seq).start == seq),
+            _ if head.len > LONGEST_LEARNT_BYTES => self.pack_part(flow, plain, head.message(seq).start == seq),
+            _ => self.of_flow(flow, io.role).pack(plain, seq, head.room_in(seq), io.counters),
+        };
+        let piece = io.keyring.make_piece(&flow, seq, head, Body::of(plain, packed.as_ref()), buffer);
+        if !matches!(flow.class, Class::Alert | Class::Control) {
+            io.counters.bytes_before_packing += plain.len() as u64;
+            io.counters.bytes_after_packing += piece.body().len() as u64;
+            io.counters.pieces_not_encrypted += u64::from(!piece.coding.is_encrypted);
+        }
+        piece
+    }
+
+    fn pack_part(&mut self, flow: FlowId, plain: &[u8], is_first: bool) -> Option<Packed> {
+        if let Some((_, left @ 1..)) = self.to_pass_over.as_mut().filter(|(of, _)| *of == flow && !is_first) {
+            *left -= 1;
+            return None;
+        }
+        let packed = pack_alone(plain);
+        self.to_pass_over = packed.is_none().then_some((flow, PIECES_PASSED_OVER));
+        packed
+    }
+
+    fn of_flow(&mut self, flow: FlowId, role: Role) -> &mut OfFlow {
+        let all = &mut self.of_flows;
+        let known = all.iter().position(|one| one.flow == flow).and_then(|place| all.remove(place));
+        all.push_front(
+            known.unwrap_or_else(|| Box::new(OfFlow { flow, packer: Packer::default(), last_pattern: None })),
+        );
+        all.truncate(if role == Role::Sensor { 4 } else { 256 });
+        &mut all[0]
+    }
+}
+
+impl OfFlow {
+    fn pack(&mut self, plain: &[u8], seq: Seq, room: usize, counters: &mut Counters) -> Option<Packed> {
+        let packed = self.packer.pack(plain, seq)?;
+        if packed.pattern.as_ref().is_some_and(|pattern| pattern.len() + CIPHER_TAG_BYTES + packed.bytes.len() > room) {
+            return pack_alone(plain);
+        }
+        if let Some(new) = packed.pattern.as_ref().filter(|&pattern| self.last_pattern.as_ref() != Some(pattern)) {
+            counters.bytes_after_packing += self.last_pattern.insert(new.clone()).len() as u64;
+        }
+        Some(packed)
+    }
+}

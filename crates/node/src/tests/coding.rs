@@ -1,0 +1,286 @@
+//! A packed and encrypted message is as safe as a plain one, and only its two ends can read it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::Request;
+use embermesh_bundle::Class::{self, Alert, Bulk, Reading, Task};
+use embermesh_bundle::Role::{self, Post, Sensor, Truck};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Wire};
+use embermesh_clock::Age;
+use embermesh_keyring::{Body, Keyring, plain_body};
+use embermesh_store::{LogStore, Store};
+use embermesh_trust::{Authority, Ruling};
+use embermesh_vault::{Note, SharedNote};
+use embermesh_wire::piece::{Head, Piece};
+use embermesh_wire::{Answer, Purpose, Reason, Record};
+
+use super::mesh::{Mesh, ROGUE};
+use super::rogue::Voice;
+
+fn reading(number: usize) -> String {
+    let (degrees, wind) = (20.0 + (number * 7 % 23) as f64 / 10.0, number * 5 % 17);
+    format!(
+        r#"{{"station":"north ridge","seq":{number},"air_temp_c":{degrees:.1},"wind_speed_mps":{wind},"battery":"ok"}}"#
+    )
+}
+
+fn send_readings(mesh: &mut Mesh, from: u32, numbers: std::ops::Range<usize>) -> Vec<MessageId> {
+    numbers.map(|number| mesh.send(from, 1, Reading, reading(number).as_bytes())).collect()
+}
+
+fn assert_read(mesh: &Mesh, numbers: std::ops::Range<usize>) {
+    let (mut read, mut sent) = (mesh.bodies(1), numbers.map(reading).collect::<Vec<_>>());
+    read.retain(|&body| body != "(skipped)");
+    read.sort_unstable();
+    sent.sort_unstable();
+    assert_eq!(read, sent);
+}
+
+fn records(mesh: &Mesh, node: u32) -> Vec<Vec<u8>> {
+    let mut all = Vec::new();
+    LogStore::open(mesh.hosts[&node].disk.snapshot(), 4_000_000)
+        .unwrap()
+        .scan(&mut |_, record| all.push(record.to_vec()));
+    all
+}
+
+fn stores(mesh: &Mesh, node: u32, text: &str) -> bool {
+    records(mesh, node).concat().windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+fn shelved_notes(mesh: &Mesh, node: u32) -> usize {
+    records(mesh, node).iter().filter(|record| record[0] == SharedNote::TAG).count()
+}
+
+fn old_fleet(roles: &[Role], links: &[(u32, u32)]) -> Mesh {
+    Mesh::of(Authority::from_seed([7; 32]).admitting_old_releases(), roles, links, &[])
+}
+
+#[test]
+fn a_carriers_store_shows_alerts_and_no_reading_file_or_task() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor, Post, Sensor], &[(1, 2), (2, 3)]);
+    let sent = [
+        (3, 4, Reading, "41 C here"),
+        (3, 4, Bulk, "a photograph"),
+        (1, 5, Task, "turn north"),
+        (3, 4, Alert, "flames"),
+    ];
+    let ids = sent.map(|(from, to, class, text)| mesh.send(from, to, class, text.as_bytes()));
+    mesh.run_for(90);
+    for (id, (_, _, class, text)) in ids.into_iter().zip(sent) {
+        assert!(mesh.owes(2, id) && stores(&mesh, 2, text) == (class == Alert), "{class}");
+        let common = mesh.core(2).common_mut();
+        let mut piece = common.vault.get_piece(common.flows[&id.flow].get(id.seq).unwrap().record).unwrap().piece;
+        common.keyring.find_key(&id.flow, &mut piece);
+        assert_eq!(plain_body(&piece).is_some(), class == Alert);
+    }
+}
+
+#[test]
+fn the_last_readings_outlive_the_others_their_source_and_their_destinations_disk() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2)]);
+    send_readings(&mut mesh, 2, 0..40);
+    mesh.run_for(60);
+    mesh.cut(1, 2);
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.connect(2, 3);
+    mesh.run_for(600);
+    let ids = send_readings(&mut mesh, 2, 40..80);
+    mesh.run_for(60);
+    ids[..37].iter().for_each(|&id| _ = mesh.call(2, Request::Cancel(id)));
+    mesh.run_for(120);
+    assert!(!mesh.owes(3, ids[0]) && shelved_notes(&mesh, 3) > 0);
+    mesh.cut(2, 3);
+    mesh.start(3);
+    mesh.connect(1, 3);
+    mesh.run_for(300);
+    assert_read(&mesh, 77..80);
+    assert_eq!([1, 3].map(|node| shelved_notes(&mesh, node)), [0, 0]);
+}
+
+#[test]
+fn a_pattern_crosses_a_link_once_though_readings_go_one_by_one() {
+    let bytes_for = |body: fn(usize) -> String| {
+        let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+        for number in 0..200 {
+            mesh.send(3, 1, Reading, body(number).as_bytes());
+            mesh.run_for(1);
+        }
+        assert_eq!(mesh.bodies(1).len(), 200);
+        mesh.tape.iter().filter(|one| (one.from, one.to) == (2, 1)).map(|one| one.bytes.len()).sum::<usize>() / 200
+    };
+    let (full, empty) = (bytes_for(reading), bytes_for(|_| String::new()));
+    assert!(full < empty + 12, "{full} {empty}");
+}
+
+#[test]
+fn pieces_whose_shelved_pattern_is_lost_are_fetched_again() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+    send_readings(&mut mesh, 2, 0..40);
+    mesh.run_for(60);
+    let disk = mesh.hosts[&2].disk.snapshot();
+    let (mut store, mut notes) = (LogStore::open(disk.clone(), 4_000_000).unwrap(), Vec::new());
+    store.scan(&mut |id, record| notes.extend((record[0] == SharedNote::TAG).then_some(id)));
+    assert!(!notes.is_empty());
+    notes.into_iter().for_each(|id| store.remove(id));
+    let commit = store.begin_commit();
+    store.end_commit(commit.run()).unwrap();
+    drop(store);
+    mesh.start_on(2, disk);
+    mesh.connect(1, 2);
+    mesh.run_for(300);
+    assert_read(&mesh, 0..40);
+}
+
+/// The scripted node says no traits, as release 0.4.0 does not, and so is given the long form.
+#[test]
+fn an_old_relay_carries_packed_readings_and_files() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let file = (0..3000).map(reading).collect::<String>();
+    send_readings(&mut mesh, 2, 0..600);
+    mesh.capture(&[1, 2], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+        voice.swallow(from, record, pieces);
+        if let (Record::Run(run), NodeId(2)) = (record, from) {
+            pieces
+                .iter()
+                .for_each(|one| voice.pass(NodeId(1), run.terms.flow, Purpose::Forward, one.clone(), Age::default()));
+        }
+    });
+    mesh.run_for(120);
+    assert_read(&mesh, 0..600);
+    mesh.send(2, 1, Bulk, &file.as_bytes()[..60_000]);
+    mesh.run_for(120);
+    assert_eq!(mesh.bodies(1).last(), Some(&&file[..60_000]));
+    let counters = mesh.status(2).counters;
+    assert!(counters.bytes_after_packing < counters.bytes_before_packing / 5, "{counters:?}");
+}
+
+#[test]
+fn no_part_of_a_coded_piece_can_be_changed() {
+    let mesh = Mesh::new(&[Post, Sensor], &[]);
+    let [mut post, mut sensor] = [1, 2].map(|node| Keyring::new(mesh.credentials(node)));
+    let (flow, mut buffer) = (flow_of(2, Reading), Vec::new());
+    let piece = sensor.make_piece(
+        &flow,
+        3,
+        bare_head(),
+        Body::Packed { pattern: Some(b"pattern"), bytes: b"body" },
+        &mut buffer,
+    );
+    assert_eq!(piece.sealed.len() + piece.coding.tag_start_len(&piece.head), b"body".len() + 16);
+    assert!(post.is_genuine(&flow, &piece) && !post.is_genuine(&flow_of(2, Bulk), &piece));
+    let changes: [fn(&mut Piece); 6] = [
+        |piece| piece.seq += 1,
+        |piece| piece.head.lifetime_ms += 1,
+        |piece| piece.coding.tag_start[0] ^= 1,
+        |piece| piece.coding.pattern = Some([0; 23].into()),
+        |piece| piece.coding.is_packed = false,
+        |piece| piece.coding.is_encrypted = false,
+    ];
+    for change in changes {
+        let mut changed = piece.clone();
+        change(&mut changed);
+        assert!(!post.is_genuine(&flow, &changed), "{changed:?}");
+    }
+}
+
+fn flow_of(source: u32, class: Class) -> FlowId {
+    FlowId { destination: NodeId(1), source: NodeId(source), class, epoch: Epoch::new(1) }
+}
+
+fn bare_head() -> Head {
+    Head::from_bytes(&((0u8, 3_600_000u32), (0u64, 0u64)).to_bytes()).unwrap()
+}
+
+#[test]
+fn a_source_that_seals_what_does_not_unpack_is_refused() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.capture(&[1], |_: &mut Voice, _, _: &Record, _: &[Piece]| {});
+    mesh.run_for(30);
+    let (voice, flow, mut buffer) = (&mut mesh.rogue().voice, flow_of(ROGUE, Reading), Vec::new());
+    let piece =
+        voice.keyring.make_piece(&flow, 0, bare_head(), Body::Packed { pattern: None, bytes: &[255; 9] }, &mut buffer);
+    voice.pass(NodeId(1), flow, Purpose::Forward, piece, Age::default());
+    send_readings(&mut mesh, 2, 0..1);
+    mesh.run_for(30);
+    assert_read(&mesh, 0..1);
+    assert_eq!(mesh.status(1).counters.rejected, 1);
+}
+
+#[test]
+fn both_ends_keep_their_messages_when_they_move_to_a_new_fleet() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.set_application_stuck(1, true);
+    for numbers in [0..1, 1..20] {
+        send_readings(&mut mesh, 2, numbers);
+        mesh.run_for(30);
+    }
+    mesh.cut(1, 2);
+    send_readings(&mut mesh, 2, 20..40);
+    mesh.authority = Authority::from_seed([8; 32]);
+    mesh.roster = [(1, Post), (2, Sensor)]
+        .map(|(node, role)| mesh.authority.certify(NodeId(node), role, false, 0))
+        .into_iter()
+        .collect();
+    [1, 2].into_iter().for_each(|node| mesh.start(node));
+    mesh.run_for(30);
+    assert_read(&mesh, 0..20);
+    mesh.connect(1, 2);
+    mesh.run_for(200);
+    assert_read(&mesh, 0..40);
+}
+
+#[test]
+fn a_device_reads_its_tasks_though_its_next_keys_are_announced_early() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(2), Sensor, false, 1)));
+    let task = mesh.send(1, 2, Task, b"turn north");
+    mesh.run_for(30);
+    assert_eq!((mesh.bodies(2), mesh.outcomes(task)), (vec!["turn north"], vec![Delivered]));
+}
+
+#[test]
+fn in_an_old_fleet_a_source_encrypts_from_its_first_receipt_on_and_after_a_restart() {
+    let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+    for number in 0..5 {
+        send_readings(&mut mesh, 3, number..number + 1);
+        mesh.run_for(60);
+    }
+    mesh.send(1, 3, Task, b"turn north");
+    assert_eq!([3, 1].map(|node| mesh.status(node).counters.pieces_not_encrypted), [1, 0]);
+    mesh.start(3);
+    send_readings(&mut mesh, 3, 5..9);
+    assert_eq!(mesh.status(3).counters.pieces_not_encrypted, 0);
+    mesh.run_for(60);
+    assert_read(&mesh, 0..9);
+}
+
+#[test]
+fn a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain() {
+    let mut mesh = old_fleet(&[Post], &[]);
+    mesh.core(1).common_mut().hear_release(NodeId(ROGUE), true);
+    let task = "photograph the ridge; ".repeat(200);
+    mesh.send(1, ROGUE, Task, task.as_bytes());
+    let read = Rc::new(RefCell::new(BTreeMap::new()));
+    let plain = read.clone();
+    mesh.capture(&[1], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| match record {
+        Record::Run(run) if pieces.iter().any(|piece| !piece.coding.is_plain()) => {
+            let refused = Some((Reason::Invalid, pieces.iter().map(|piece| piece.seq).collect()));
+            voice.say(from, &Record::Answer(Answer { refused, ..Answer::new(run.terms) }));
+        }
+        _ => {
+            pieces
+                .iter()
+                .filter(|piece| piece.head.order.is_some())
+                .for_each(|piece| _ = plain.borrow_mut().insert(piece.seq, piece.body().to_vec()));
+            voice.swallow(from, record, pieces);
+        }
+    });
+    mesh.run_for(120);
+    assert!(mesh.status(1).counters.bytes_after_packing < 400);
+    assert!(read.take().into_values().flatten().eq(task.bytes()));
+}

@@ -1,0 +1,144 @@
+//! A pattern crosses a link once, however many runs have it.
+//!
+//! Every run opens with its patterns. As a record goes onto a lane, each that the lane has already carried is replaced
+//! by the number of the slot in which the receiver keeps it, and the receiver puts it back. A lane delivers in order, so
+//! the two agree for as long as their meeting lasts. Nothing else ever sees a run without its patterns.
+
+use embermesh_bundle::{FlowId, Malformed, Reader, Role, Wire};
+use embermesh_link::MAX_RECORD_BYTES;
+
+use crate::Record;
+use crate::parcel::Contents;
+use crate::run::{PATTERN, encode_pattern, take_pattern};
+
+/// A slot follows, and then the pattern that is to be kept there.
+const KEEP: u8 = PATTERN + 1;
+/// A slot follows.
+const KEPT: u8 = PATTERN + 2;
+/// A flow's fresh readings and its backlog take turns, and may have different patterns.
+const SLOTS_A_FLOW: usize = 2;
+
+/// How many patterns a node keeps for one lane of one neighbour. Those of a usual reading take 50 kB on a sensor.
+fn slots_of(role: Role) -> usize {
+    if role == Role::Sensor { 192 } else { 4096 }
+}
+
+/// What a neighbour has in its slots.
+#[derive(Debug, Default)]
+pub struct PatternsSent {
+    slots: Vec<Sent>,
+    uses: u32,
+}
+
+#[derive(Debug)]
+struct Sent {
+    hash: u64,
+    /// It only guides the choice of a slot, so two flows may share one.
+    flow: u32,
+    last_use: u32,
+}
+
+impl PatternsSent {
+    /// Rewrites the record that `out` has from `start`, if it has patterns. It must then be sent on this lane.
+    pub fn abridge(&mut self, receiver: Role, out: &mut Vec<u8>, start: usize) {
+        let abridged = rewrite_runs(&out[start..], |flow, run, out| {
+            while let Some(pattern) = take_pattern(run)? {
+                match self.slot_for(flow, pattern, slots_of(receiver)) {
+                    (slot, true) => (KEPT, slot).encode(out),
+                    (slot, false) => {
+                        (KEEP, slot).encode(out);
+                        encode_pattern(pattern, out);
+                    }
+                }
+            }
+            Ok(())
+        });
+        match abridged {
+            Ok(Some(record)) => _ = out.splice(start.., record),
+            Ok(None) => {}
+            // Another node's parcel goes on as it came, so the neighbour lacks what has just been noted.
+            Err(_) => self.slots.clear(),
+        }
+    }
+
+    /// Its slot, and whether the pattern is there already.
+    fn slot_for(&mut self, flow: FlowId, pattern: &[u8], most: usize) -> (usize, bool) {
+        self.uses = self.uses.wrapping_add(1);
+        let sent = Sent { hash: hash_of(pattern), flow: hash_of(&flow.to_bytes()) as u32, last_use: self.uses };
+        let its_flows: Vec<usize> = (0..self.slots.len()).filter(|&slot| self.slots[slot].flow == sent.flow).collect();
+        let known = its_flows.iter().copied().find(|&slot| self.slots[slot].hash == sent.hash);
+        let is_full = self.slots.len() == most;
+        let stalest = its_flows.iter().copied().min_by_key(|&slot| self.slots[slot].last_use);
+        let own = stalest.filter(|_| is_full || its_flows.len() >= SLOTS_A_FLOW);
+        // Flows come round in turn, so displacing the stalest of all would always displace the next.
+        let slot = known.or(own).unwrap_or(if is_full { sent.hash as usize % most } else { self.slots.len() });
+        match self.slots.get_mut(slot) {
+            Some(place) => *place = sent,
+            None => self.slots.push(sent),
+        }
+        (slot, known.is_some())
+    }
+}
+
+/// The slots that a node keeps for one lane of one neighbour.
+#[derive(Debug, Default)]
+pub struct PatternsHeard(Vec<Box<[u8]>>);
+
+impl PatternsHeard {
+    /// The record with its patterns in place, or `None` if it has none.
+    pub fn restore(&mut self, me: Role, record: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
+        let mut pattern_bytes = 0;
+        rewrite_runs(record, |_, run, out| {
+            while let [mark @ (KEEP | KEPT), ..] = *run.rest() {
+                let (_, slot): (u8, usize) = run.get()?;
+                if mark == KEEP && slot < slots_of(me) {
+                    self.0.resize(self.0.len().max(slot + 1), Box::default());
+                    self.0[slot] = take_pattern(run)?.ok_or(Malformed("a slot is given no pattern"))?.into();
+                }
+                let pattern = self.0.get(slot).ok_or(Malformed("a run names a pattern that was never sent"))?;
+                pattern_bytes += pattern.len();
+                if pattern_bytes > MAX_RECORD_BYTES {
+                    return Err(Malformed("a record is too large with its patterns"));
+                }
+                encode_pattern(pattern, out);
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Has `rewrite` replace the opening of each run in a record. `None` if no run opens with a pattern.
+fn rewrite_runs(
+    record: &[u8],
+    mut rewrite: impl FnMut(FlowId, &mut Reader, &mut Vec<u8>) -> Result<(), Malformed>,
+) -> Result<Option<Vec<u8>>, Malformed> {
+    let has_patterns = |run: &[u8]| run.first().is_some_and(|&mark| mark >= PATTERN);
+    let mut rewrite = |flow, run: &[u8], mut out: Vec<u8>| {
+        let mut run = Reader::new(run);
+        rewrite(flow, &mut run, &mut out)?;
+        out.extend_from_slice(run.rest());
+        Ok(out)
+    };
+    let mut input = Reader::new(record);
+    match Record::may_have_runs(record).then(|| input.get().ok()).flatten() {
+        Some(Record::Run(header)) if has_patterns(input.rest()) => {
+            let (before, run) = record.split_at(record.len() - input.rest().len());
+            rewrite(header.terms.flow, run, before.to_vec()).map(Some)
+        }
+        Some(Record::Parcel(mut parcel)) => match &mut parcel.contents {
+            Contents::Pieces { runs, .. } if runs.iter().any(|(_, run)| has_patterns(run)) => {
+                for (flow, run) in runs {
+                    *run = rewrite(*flow, run, Vec::new())?;
+                }
+                Ok(Some(Record::Parcel(parcel).to_bytes()))
+            }
+            _ => Ok(None),
+        },
+        _ => Ok(None),
+    }
+}
+
+fn hash_of(bytes: &[u8]) -> u64 {
+    let hash = blake3::hash(bytes);
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}

@@ -1,0 +1,124 @@
+"""Packing and encryption while a fleet is upgraded from release 0.4.0. A post, a truck and a sensor stand in a line."""
+
+import itertools
+import json
+import os
+import shutil
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from rig import BINARY, PATIENCE_S, eventually, free_port
+
+from embermesh import Node, Outgoing
+
+POST, TRUCK, SENSOR = 1, 2, 3
+
+
+@pytest.fixture(scope="module")
+def released():
+    build = [Path(__file__).parents[2] / ".ci/released", "38d7da7"]
+    return os.environ.get("RELEASED") or subprocess.check_output(build, text=True).strip()
+
+
+class Line:
+    def __init__(self, rig, released):
+        self.rig, self.clients, self.numbers = rig, {}, itertools.count()
+        self.owed, self.positions = {POST: {}, SENSOR: {}}, {}
+        (rig.folder / "list.csv").write_text("node,role\n1,post\n2,truck\n3,sensor\n")
+        for command in ["init", "fleet"], ["enrol", "fleet", "--list", "list.csv"]:
+            subprocess.run([released, *command], cwd=rig.folder, check=True, stdout=subprocess.DEVNULL)
+        radios = {node: f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}" for node in (POST, TRUCK, SENSOR)}
+        for node, address in radios.items():
+            peers = json.dumps([radios[peer] for peer in radios if abs(peer - node) == 1])
+            radio = f"[radios.field]\nrate_bps = 50000000\nmtu = 1400\nbind = '{address}'\npeers = {peers}\n"
+            (rig.home(node) / "node.toml").write_text(radio)
+            self.start(node, released)
+
+    def start(self, node, binary):
+        if node in self.rig.nodes:
+            self.rig.kill(node)
+        self.rig.nodes[node] = self.rig.spawn([binary, "node", "--settings", "node.toml"], cwd=self.rig.home(node))
+        self.clients[node] = Node(self.rig.home(node) / "api.sock", patience_s=PATIENCE_S)
+
+    def reading(self):
+        number = next(self.numbers)
+        return json.dumps({"station": "north ridge", "seq": number, "air_temp_c": 20 + number % 7 / 2}).encode()
+
+    def send(self):
+        file = b"".join(self.reading() for _ in range(500))
+        kinds = [("reading", self.reading()) for _ in range(30)] + [("bulk", file), ("task", self.reading() * 50)]
+        for kind, body in kinds:
+            source, to = (POST, SENSOR) if kind == "task" else (SENSOR, POST)
+            self.owed[to][self.clients[source].send(Outgoing(to, body, class_=kind))] = body
+
+    def has_delivered(self):
+        for node, owed in self.owed.items():
+            page = self.clients[node].read_inbox(self.positions.get(node))
+            self.positions[node] = page.next
+            assert all(owed.pop(message.id) == message.body for message in page.items)
+        return not any(self.owed.values()) and not any(self.owes(node) for node in self.clients)
+
+    def owes(self, node):
+        return sum(kind["messages"] for kind in self.clients[node].status()["owed"] if kind["class"] != "control")
+
+    def exchange(self):
+        self.send()
+        eventually(self.has_delivered)
+
+    def stores_plain_text(self, node):
+        return any(b"north ridge" in path.read_bytes() for path in (self.rig.home(node) / "data").iterdir())
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations([POST, TRUCK, SENSOR])), ids=str)
+def test_everything_arrives_at_each_step_of_an_upgrade(rig, released, order):
+    line = Line(rig, released)
+    for node in order:
+        line.send()
+        line.start(node, BINARY)
+        line.exchange()
+        line.exchange()
+    for node in POST, SENSOR:
+        counters = line.clients[node].status()["counters"]
+        assert counters["bytes_after_packing"] < counters["bytes_before_packing"]
+
+
+@pytest.mark.parametrize("upgrades", [False, True])
+def test_an_old_truck_cannot_read_the_only_copies_and_delivers_them(rig, released, upgrades):
+    line = Line(rig, released)
+    for node in POST, SENSOR:
+        line.start(node, BINARY)
+    line.exchange()
+    rig.kill(TRUCK)
+    shutil.rmtree(rig.home(TRUCK) / "data")
+    subprocess.run([released, "enrol", "fleet", "--replace", str(TRUCK)], cwd=rig.folder, check=True)
+    line.send()
+    rig.kill(POST)
+    line.start(TRUCK, released)
+    eventually(lambda: line.clients[SENSOR].status()["on_one_disk"] == 0 and line.owes(TRUCK) == 31)
+    rig.kill(SENSOR)
+    del line.owed[SENSOR], line.clients[SENSOR]
+    rig.kill(TRUCK)
+    assert not line.stores_plain_text(TRUCK)
+    line.start(TRUCK, BINARY if upgrades else released)
+    line.start(POST, BINARY)
+    eventually(lambda: line.has_delivered() or not line.owed[POST])
+
+
+def test_a_post_that_goes_back_to_the_old_release_gets_its_readings(rig, released):
+    line = Line(rig, released)
+    line.exchange()
+    rig.kill(POST)
+    shutil.copytree(rig.home(POST) / "data", rig.folder / "copy")
+    position = line.positions[POST]
+    for node in POST, TRUCK, SENSOR:
+        line.start(node, BINARY)
+    line.exchange()
+    rig.kill(POST)
+    shutil.rmtree(rig.home(POST) / "data")
+    shutil.rmtree(rig.home(POST) / "post", ignore_errors=True)
+    shutil.copytree(rig.folder / "copy", rig.home(POST) / "data")
+    line.positions[POST] = position
+    line.start(POST, released)
+    line.exchange()
