@@ -3,6 +3,7 @@
 //! No part is in it. The inbox and the outbox are lent only a narrower [`Io`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use embermesh_api::status::Counters;
 use embermesh_api::{Reply, RequestId};
@@ -24,6 +25,10 @@ use crate::releases::Releases;
 use crate::room::Room;
 use crate::talk::Talk;
 
+/// The waits for answers suit radios whose frames take up to this long.
+const QUICK_FRAME: Duration = Duration::from_millis(70);
+const MOST_STRETCH: u32 = 8;
+
 /// The clock's calendar.
 #[derive(Clone, Debug)]
 pub struct CalendarNote(pub Calendar);
@@ -40,6 +45,8 @@ pub struct Common {
     pub epoch: Epoch,
     pub tuning: Tuning,
     pub memory_bytes: u64,
+    /// About how long a full frame takes on the slowest of this node's modems.
+    pub modem_frame: Option<Duration>,
     pub clock: Clock,
     calendar_slot: NoteSlot,
     pub keyring: Keyring,
@@ -62,7 +69,9 @@ impl Common {
     /// `random` names this start.
     pub fn new(config: Config, vault: Vault, clock: Clock, random: u64) -> Self {
         let (me, role) = (config.credentials.certificate().node, config.credentials.certificate().role);
+        let modems = config.radios.iter().filter(|radio| radio.is_modem());
         Self {
+            modem_frame: modems.map(|one| Duration::from_secs_f64(8.0 * one.mtu as f64 / one.rate_bps as f64)).max(),
             me,
             role,
             epoch: Epoch::new(random),
@@ -130,6 +139,11 @@ impl Common {
 
     pub fn now(&self) -> Instant {
         self.clock.now()
+    }
+
+    /// How many times longer than usual to wait for an answer from afar.
+    pub fn stretch(&self) -> u32 {
+        self.modem_frame.map_or(1, |frame| (frame.div_duration_f32(QUICK_FRAME) as u32).clamp(1, MOST_STRETCH))
     }
 
     /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.

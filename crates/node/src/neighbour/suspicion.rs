@@ -38,17 +38,18 @@ impl Suspicion {
 
     /// A piece has been its move `since` then, and it `owes_word` unless it has asked for a pause. Returns when to look
     /// again, or `None` if it is now a suspect.
-    pub fn handle_stall(&mut self, since: Instant, owes_word: bool, now: Instant) -> Option<Instant> {
-        let mut due = since + NEGLECT;
+    pub fn handle_stall(&mut self, since: Instant, owes_word: bool, now: Instant, stretch: u32) -> Option<Instant> {
+        let [silence, neglect, least_wait] = [SILENCE, NEGLECT, LEAST_WAIT].map(|span| span * stretch);
+        let mut due = since + neglect;
         if owes_word {
             // If that time passed with nothing waiting on it, the count starts again.
-            self.unanswered_since.take_if(|silent| now - *silent > SILENCE + LEAST_WAIT);
-            due = due.min((*self.unanswered_since.get_or_insert(now) + SILENCE).max(since + LEAST_WAIT));
+            self.unanswered_since.take_if(|silent| now - *silent > silence + least_wait);
+            due = due.min((*self.unanswered_since.get_or_insert(now) + silence).max(since + least_wait));
         }
         self.is_suspect = due <= now;
-        if now >= since + NEGLECT {
+        if now >= since + neglect {
             // Its next notice would clear it before another route had been found.
-            self.on_probation_until = now + SILENCE;
+            self.on_probation_until = now + silence;
         }
         (!self.is_suspect).then_some(due)
     }

@@ -20,9 +20,9 @@ const STORED_BELIEVED_FOR: Duration = Duration::from_secs(600);
 
 impl Flow {
     /// The pieces that may be sent, less those that the destination has lately signed for.
-    pub(super) fn unattested(&self, now: Instant) -> Ranges {
+    pub(super) fn unattested(&self, now: Instant, stretch: u32) -> Ranges {
         let DatedRanges { pieces, at } = &self.relay.attested;
-        if now - *at < SILENCE + LONGEST_WAIT { self.sendable().without(pieces) } else { self.sendable() }
+        if now - *at < (SILENCE + LONGEST_WAIT) * stretch { self.sendable().without(pieces) } else { self.sendable() }
     }
 
     /// Takes in a verified notice of what is `pending`.

@@ -13,7 +13,7 @@ use super::queries::{OpenQuestion, Outgoing, PATIENCE, send_query};
 impl Planner<'_> {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
-        let now = self.common.now();
+        let (now, stretch) = (self.common.now(), self.common.stretch());
         let is_held = self.view().is_held_on_a_shared_channel(id);
         let flow =
             self.common.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.relay.cached.is_empty())?;
@@ -45,7 +45,8 @@ impl Planner<'_> {
         if hop.via == id.destination {
             flow.relay.still_wanted.add(&doubtful);
         } else if !doubtful.is_empty() && !is_held {
-            let first = OpenQuestion { pieces: Ranges::default(), until: now + PATIENCE, is_overtaken: false };
+            let first =
+                OpenQuestion { pieces: Ranges::default(), until: now + PATIENCE * stretch, is_overtaken: false };
             flow.relay.asked.get_or_insert(first).pieces.add(&doubtful);
             let mut out = Outgoing::new();
             send_query(Query::new(id, doubtful), hop.via, &mut out);

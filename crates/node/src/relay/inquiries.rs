@@ -16,9 +16,10 @@ impl Holder<'_> {
     /// Asks about what has brought no word, and returns when to look again.
     pub(super) fn inquire(&mut self, id: FlowId) -> Option<Instant> {
         let (now, via) = (self.common.now(), self.common.router.route(id.destination).map(|hop| hop.via));
+        let stretch = self.common.stretch();
         let (flow, mut out) = (self.common.flows.get_mut(&id)?, Outgoing::new());
         let lapse_at = flow.review_at_destination(now);
-        let unasked = flow.poll_queries(id, self.common.me, via, now, &mut out);
+        let unasked = flow.poll_queries(id, self.common.me, via, (now, stretch), &mut out);
         if via.is_none() && !flow.in_doubt().is_empty() {
             self.common.router.seek(id.destination, self.common.keyring.is_post(id.destination), Demand::Spare, now);
         }
@@ -48,8 +49,9 @@ impl Holder<'_> {
 
     pub(super) fn hear_go_ahead(&mut self, id: FlowId, pieces: &Ranges) {
         let (now, mut out) = (self.common.now(), Outgoing::new());
+        let stretch = self.common.stretch();
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
-        let wanted = flow.handle_go_ahead(id, pieces, now, &mut out);
+        let wanted = flow.handle_go_ahead(id, pieces, (now, stretch), &mut out);
         self.common.dirty.insert(id);
         self.resume_doubted(id, &wanted);
         self.common.tell_all(id, out);
@@ -85,7 +87,8 @@ impl Taker<'_> {
             let reply = if is_entrusted { Record::Returned { flow, pieces } } else { Record::GoAhead { flow, pieces } };
             return self.common.tell(from, lane_of(id.class), reply);
         }
-        self.common.flow_mut(id).note_query(from, round, &mut query, now);
+        let time = (now, self.common.stretch());
+        self.common.flow_mut(id).note_query(from, round, &mut query, time);
         if id.destination == self.common.me {
             return self.answer_as_destination(from, query);
         }
@@ -95,7 +98,7 @@ impl Taker<'_> {
             self.common.router.check_turn(from, id.destination);
             self.common.router.retry_lookup(id.destination);
         }
-        let relayed = self.common.flow_mut(id).relay_query(from, query, via.filter(|&via| via != from), now);
+        let relayed = self.common.flow_mut(id).relay_query(from, query, via.filter(|&via| via != from), time);
         if !relayed.looped.is_empty() {
             tracing::warn!(?id, "holders were waiting for one another");
             self.holder().take_up_again(id, &relayed.looped);
@@ -104,14 +107,14 @@ impl Taker<'_> {
     }
 
     fn answer_as_destination(&mut self, from: NodeId, mut query: Query) {
-        let (id, now) = (query.flow, self.common.now());
+        let (id, time) = (query.flow, (self.common.now(), self.common.stretch()));
         self.distrust_ages(id);
         let here = self.already_here(id);
         if let Some(pending) = self.pending(&query, &query.pieces.without(&here)) {
             query.pieces.subtract(&pending.stored.union(&pending.no_room));
             self.common.io().after_sync(Effect::Attest(id, pending));
         }
-        let (_, reply) = self.common.flow_mut(id).answer_query(from, &mut query, &here, true, now);
+        let (_, reply) = self.common.flow_mut(id).answer_query(from, &mut query, &here, true, time);
         self.common.tell_all(id, reply.map(|reply| (from, reply)));
     }
 }
