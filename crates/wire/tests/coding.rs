@@ -41,7 +41,12 @@ fn record_of(source: u32, is_parcel: bool, drawn: &[Drawn]) -> Vec<u8> {
         return Record::Parcel(Parcel::new(vec![NodeId(2), NodeId(1)], contents)).to_bytes();
     }
     let terms = Terms { flow, purpose: Purpose::Forward, round: 0 };
-    [Record::Run(RunHeader { terms, sole_copy: false, fresh: false, takers_ms: 0 }).to_bytes(), run].concat()
+    [
+        Record::Run(RunHeader { terms, sole_copy: false, fresh: false, patience: Default::default(), takers_ms: 0 })
+            .to_bytes(),
+        run,
+    ]
+    .concat()
 }
 
 #[test]
