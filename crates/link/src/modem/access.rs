@@ -12,6 +12,7 @@ use rand::Rng;
 use super::load::Load;
 use super::wire::BARE_BYTES;
 use crate::channel::Channel;
+use crate::ip::LONGEST_ROUND_TRIP;
 use crate::{Lane, MIN_MTU, RadioSpec, sustained_share};
 
 /// The widest that loss makes the back-off, in frames and in seconds. The second leaves a slow radio several tries
@@ -143,7 +144,7 @@ impl Access {
         let latest = self.free_at + self.round_trip() * 3;
         let guest_until = self.guest.as_mut().map(|(_, until)| until);
         for until in guest_until.into_iter().chain([&mut self.overdue_at]).filter(|until| now < **until) {
-            *until = latest.min(*until + airtime);
+            *until = latest.clamp(*until, *until + airtime);
         }
     }
 
@@ -177,7 +178,13 @@ impl Access {
     pub fn ask(&mut self, peer: NodeId, reply_bytes: usize, dice: &mut impl Rng) {
         let (window, load) = (self.window(self.free_at), self.pressure(self.free_at));
         (self.asked, self.scatter) = (Some((peer, self.free_at)), None);
-        self.overdue_at = self.free_at + self.lag() + self.airtime(reply_bytes.min(self.channel.frame_bytes));
+        // Until a round trip has been timed, a reply that has not come may only be far away.
+        let lag = if self.lags[0].is_some() {
+            self.lag()
+        } else {
+            self.lag().mul_f32(window * window).min(LONGEST_ROUND_TRIP)
+        };
+        self.overdue_at = self.free_at + lag + self.airtime(reply_bytes.min(self.channel.frame_bytes));
         self.back_off = GATHER + self.frames(window.max(LOADED_WINDOW * load) * dice.random::<f32>());
         self.window = (2.0 * window).min(self.widest());
     }
@@ -195,7 +202,7 @@ impl Access {
     /// A reply of `bytes` has come so long after the end of the frame that asked for it.
     pub fn time(&mut self, after: Duration, bytes: usize) {
         self.lags.rotate_right(1);
-        self.lags[0] = Some(after.saturating_sub(self.airtime(bytes)).min(crate::ip::LONGEST_ROUND_TRIP));
+        self.lags[0] = Some(after.saturating_sub(self.airtime(bytes)).min(LONGEST_ROUND_TRIP));
     }
 
     /// Holds the next back-off to so many frames.

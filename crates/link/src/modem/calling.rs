@@ -48,6 +48,11 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// The peer has answered, so the rest of the handshake is worth a few calls, whoever is wanted by now.
+    pub fn renew(&mut self) {
+        self.unasked = UNASKED_CALLS;
+    }
+
     pub fn farewell(now: Instant) -> Self {
         Self { at: now, unasked: 1, is_farewell: true, depth: 0 }
     }

@@ -104,14 +104,21 @@ impl Modem {
             Word::Proceed => {
                 let is_sound = self.meetings.contains_key(&id) && peer.live_session().is_some();
                 self.access.answered(self.now, id, bytes, peer.calls == 1);
-                self.attempts.get(&id).filter(|attempt| !is_sound && !attempt.is_farewell)?;
-                peer.offer.get_or_insert_with(|| Box::new(self.identity.offer(party)));
+                let attempt = self.attempts.get_mut(&id).filter(|attempt| !is_sound && !attempt.is_farewell)?;
+                if peer.offer.is_none() {
+                    peer.offer = Some(Box::new(self.identity.offer(party)));
+                    attempt.renew();
+                }
                 self.respond(id, Response::Offer);
+            }
+            // Of two offers that cross, the lower node's stands. It may have been lost, so it is soon made again.
+            Word::Offer(_) if peer.offer.is_some() && self.identity.party.node < id => {
+                let attempt = self.attempts.get_mut(&id)?;
+                attempt.at = attempt.at.min(self.now + 4 * self.access.round_trip());
             }
             Word::Offer(offer) => {
                 if peer.answer.as_ref().is_none_or(|(answer, _)| answer.offer != blake3::hash(offer)) {
                     let answer = self.identity.answer(party, offer).filter(|it| !self.identity.refuses(&it.session))?;
-                    // Of two offers that cross, neither stands, so the ends cannot come to hold different sessions.
                     (peer.answer, peer.offer) = (Some((Box::new(answer), self.now)), None);
                 }
                 self.respond(id, Response::Answer);

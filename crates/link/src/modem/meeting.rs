@@ -141,6 +141,9 @@ impl Meeting {
     }
 
     pub fn give_up_at(&self, access: &Access) -> Option<Instant> {
-        self.is_spent(access).then(|| self.unanswered.map_or(Instant::ZERO, |asks| asks.last_at + access.round_trip()))
+        self.is_spent(access).then(|| {
+            self.unanswered
+                .map_or(Instant::ZERO, |asks| (asks.last_at + access.round_trip()).max(asks.since + SILENT_FOR))
+        })
     }
 }

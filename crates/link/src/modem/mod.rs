@@ -70,7 +70,7 @@ pub struct Modem {
     access: Access,
     beacons: Beacons,
     pub bulletin: Bulletin,
-    /// Neighbours often have the same news at once, so each puts its next broadcast off by a random part of a spread.
+    /// From 0 to 1, and drawn anew after each datagram. It spreads what neighbours would otherwise send together.
     lot: f32,
     depth: Depth,
     peers: BTreeMap<NodeId, Box<Peer>>,

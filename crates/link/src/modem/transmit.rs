@@ -77,6 +77,7 @@ impl Modem {
                 }
             };
             if written.is_some() {
+                self.lot = self.dice.random();
                 return true;
             }
         }
@@ -84,6 +85,8 @@ impl Modem {
 
     /// Names each thing that there is to send, with the earliest that it may go.
     fn list_moves(&self, allowed: Allowed, mut list: impl FnMut(Instant, Move)) {
+        // Neighbours earn airtime at one rate, and would otherwise spend it in step.
+        let allowed = allowed.map(|at| if at == Instant::ZERO { at } else { at + self.access.frames(self.lot) });
         let free_at = self.access.free_at.max(allowed[Lane::Urgent as usize]);
         let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(free_at));
         if let Some((_, response)) = self.responses.front() {
@@ -138,7 +141,6 @@ impl Modem {
             return None;
         }
         self.take_roll();
-        self.lot = self.dice.random();
         let (crowd, banner) = (self.widest_crowd(), source.banner());
         let tail = self.bulletin.write_tail(self.now, (&self.access.channel, crowd), banner, source);
         let is_cut_off = self.is_cut_off() || self.meetings.is_empty();

@@ -19,6 +19,8 @@ const LONE_BURST: f32 = 24.0;
 const CREDIT: f32 = 0.5;
 /// A relay that can pass on nothing still takes a frame from a peer that has waited so many.
 const OVERDUE: f32 = 400.0;
+/// No backlog is invited while urgent bytes have had so many tries.
+const PRESSING_TRIES: u8 = 2;
 /// A backlog that is declined asks again after so many frames at least, in case it has been forgotten.
 const YIELD: f32 = 80.0;
 /// The same for a lane that has no backlog, if the peer is short of airtime.
@@ -96,7 +98,9 @@ impl Modem {
     }
 
     fn has_room_for(&self, id: NodeId) -> bool {
-        let mut others = self.meetings.iter().filter(|(other, _)| **other != id);
-        self.host.credit >= 1.0 || !others.any(|(_, meeting)| meeting.exchange.has_more(Lane::Normal))
+        let others = || self.meetings.iter().filter(|(other, _)| **other != id).map(|(_, meeting)| meeting);
+        // Urgent bytes that keep failing need the neighbourhood to fall quiet.
+        let is_pressed = others().any(|meeting| meeting.tries() >= PRESSING_TRIES && meeting.exchange.has_urgent());
+        !is_pressed && (self.host.credit >= 1.0 || !others().any(|meeting| meeting.exchange.has_more(Lane::Normal)))
     }
 }

@@ -144,3 +144,19 @@ fn a_meeting_that_is_closed_ends_at_both_ends() {
     mesh.run_until(60.2);
     assert!(mesh.nodes.iter().all(|node| node.downs.len() == 1));
 }
+
+/// A duty cycle or a long delay can keep two ends in step, so that each of their words crosses the other's.
+#[test]
+fn of_two_offers_that_cross_one_stands() {
+    for seed in 0..20 {
+        let mut mesh = Mesh::new(seed);
+        let far = Profile { delay: std::time::Duration::from_secs(1), ..MODEMS[3] };
+        let [a, b] = [Role::Truck; 2].map(|role| mesh.add(role, &[far]));
+        mesh.connect(a, b, 0.0..FOREVER, 0.0);
+        // A beacon, four greetings and a frame take a second each.
+        mesh.run_until(9.0);
+        assert!(mesh.nodes.iter().all(|node| node.met.len() == 1), "seed {seed}");
+        mesh.run_until(60.0);
+        assert!(mesh.nodes.iter().all(|node| node.ups.len() == 1), "seed {seed}");
+    }
+}
