@@ -40,14 +40,14 @@ designs are charged for each pattern once, with its tag.
 | struct-little-endian | 33.0 | 33.0 | 33.0 | 32.9 | 33.0 | **13.3** | 2.2 |
 | tasks | 52.2 | 48.5 | 26.1 | 9.5 | 15.7 | **9.1** | 1.3 |
 
-Fields win on every shape that has numbers, by 1.5 to 3.3 times over the trained dictionary. They are kept.
+Fields win on every shape of reading, in flows of 240 by 1.4 to 3.3 times over the trained dictionary. They are kept.
 
 ## Where it misses
 
 - **Prose** takes 160 bytes against 104. The trained dictionary knows the corpus, and a pattern of about 1 kB cannot.
 - **Files** are packed a piece at a time, so that two tries can mix and any part can be read. 100 kB of prose takes 52.5 kB, against 35.5 for Zstandard on the whole. Earlier plain pieces of the same message would be a safe dictionary; that is not built.
 - **Short flows.** Twelve readings average 48 bytes, since the first has no pattern and the second pays for one. A restart begins a new flow.
-- **Time.** Most shapes pack in 8 to 20 µs. Structs of floats, MessagePack and JSON with a UUID take 35 to 54, most of it in learning.
+- **Time.** Most shapes pack in 8 to 21 µs. Structs of floats, MessagePack and JSON with a UUID take 35 to 54.
 
 ## Choices within the design
 
@@ -57,6 +57,6 @@ Fields win on every shape that has numbers, by 1.5 to 3.3 times over the trained
 - **The source unpacks what it has packed,** for 2 µs, and sends the plain bytes if they differ. A mistake in the coder would otherwise be a wrong answer that no retry mends.
 - **No byte marks a plain body.** The coding is a flag of the run, which costs two bytes for all of its pieces.
 
-I had guessed that a first reading would do as the only pattern, at 22 bytes. A pattern from one body knows neither slopes nor spreads, and its readings take about 17 bytes where later ones take 12.
+`cargo bench -p embermesh-keyring` packs and encrypts a weather reading in 16.5 µs on a busy machine, and the post reads it in 9.8. The packer keeps 10 kB. Zstandard's context comes on top, and was not measured.
 
 Fuzzing ran 165,000 inputs in 400 s, and found nothing.

@@ -52,8 +52,23 @@ that does not know one leaves the long form as an odd extension. The cipher's ta
 - The last piece of a reading of 2,049 bytes was packed against a pattern that was longer than its place, and could not be read back. It was a loss, at seed 6000001363.
 - An offer gives the mean size of its pieces, which now vary fivefold. A nearly full taker asked for a piece and refused it, for ever (6000101067). It no longer counts the pattern, and the last piece may overrun the share for a destination's backlog.
 
+## Figures
+
+| workload, seed | drain, s | its floor, s | bytes on air for a message and hop |
+| --- | --- | --- | --- |
+| `heal-storm` with weather readings, 20001, `--no-packing` | 52.0 | 34.9 | 349 |
+| the same, packed: 20001; 20002; 20003 | 6.6; 4.9; 7.1 | 34.9; 29.2; 33.3 | 46; 44; 45 |
+| `frugal-storm`: 20001; 20002 | 2,001; 1,501 | 1,447; 908 | 93; 88 |
+
+No promise was broken. `frugal-storm` misses its target of half the floor. At 17 bytes a reading, bodies and patterns would be about a fifth of its bytes; the rest was not traced.
+
+**Open:** `a_post_that_comes_late_to_a_slow_crowd_seldom_misses_the_promise` fails, and is unchanged. Its bodies do not pack, and its post's radio is saturated. It allows 2 late seeds of 16, and had exactly 2. Encrypting only tasks makes that 3, only
+readings 4, and both 9. Runs of up to 4,000 bytes leave 7, and rarer notices 6. It needs about 2% of the post's air back.
+
 ## Tests that changed
 
+- The tasks with which `last_disk.rs` sets up spares of doubts are 19 bytes shorter, so that they take the room that they took before.
+- `test_quarantine.py`, `damage-holds-unhit-tasks-for-their-issuer.py` and `gateway-under-faults.py` send random bytes in place of repeated ones. The sensor of the console's test of a filling post does not pack.
 - `Harness::of`, the node's `Mesh::with_caps`, the outbox's unit tests and `repeating_an_order_sends_only_to_the_members_that_a_full_store_refused` turn packing off. They fill stores and links with one repeated byte, which now packs to nothing. They still encrypt.
 - `damage::spoil_bytes` finds its place by piece and offset, where it searched for plain text. `a_folder_that_is_adopted_before_its_card_is_mounted_stays_whole` greps for an alert in place of a reading.
 - The captured relays of `ages.rs` and `black_holes.rs` pick their victim by length and number, and replays keep the piece's coding.

@@ -114,7 +114,7 @@ def test_a_name_means_one_thing_or_is_refused(rig, page):
 
 
 def test_a_post_whose_application_has_stopped_says_that_it_is_filling(rig, page):
-    post, sensor = rig.enrol().start(1, "storage_bytes = 500000\n[post]"), rig.start(2)
+    post, sensor = rig.enrol().start(1, "storage_bytes = 500000\n[post]"), rig.start(2, "tuning.packing = false")
     sensor.send(Outgoing(1, "first"))
     eventually(lambda: post.read_inbox(None).items)
     take_everything(post.read_inbox)

@@ -1,6 +1,7 @@
 """What a revocation takes out of the inbox can still be had on purpose."""
 
 import io
+import random
 
 import pytest
 from rig import eventually
@@ -10,7 +11,7 @@ from embermesh import Outgoing, Refused
 
 def test_a_revoked_sensors_unread_messages_are_listed_read_and_dropped(rig):
     post, sensor = rig.enrol().start(1), rig.start(2)
-    photo = bytes(range(256)) * 400
+    photo = random.Random(1).randbytes(102_400)
     (rig.folder / "photo").write_bytes(photo)
     reading = sensor.send(Outgoing(1, "smoke=41"))
     rig.run("send", "--socket", rig.home(2) / "api.sock", "--to", "1", "--file", "photo")

@@ -32,7 +32,7 @@ def send():
         kind = dice.choices(["reading", "task", "alert", "bulk"], [200, 6, 1, 2])[0]
         name, is_brief = b"%08d" % len(sent), dice.random() < 0.3
         query = f"to=2&class={kind}&lifetime_s={dice.randint(2, 8) if is_brief else 3600}&receipt=true"
-        answer = api(source, f"/v1/files?{query}", name + bytes(500_000 if kind == "bulk" else 300))
+        answer = api(source, f"/v1/files?{query}", name + random.randbytes(500_000 if kind == "bulk" else 300))
         if "id" in answer:
             sent[name] = answer["id"]
             is_brief and brief.add(name)

@@ -20,9 +20,11 @@ def read(seconds, count):
 need(until(post.neighbours, 20), "they did not meet")
 read(2, 1)
 tasks = [
-    (post.send(2, f"task {n}".ljust(1000), "task", 40), time.sleep(0.05), n == 29 and (time.sleep(1), post.restart()))[
-        0
-    ]
+    (
+        post.send(2, (f"task {n} " + os.urandom(1000).hex())[:1900], "task", 40),
+        time.sleep(0.05),
+        n == 29 and (time.sleep(1), post.restart()),
+    )[0]
     for n in range(60)
 ]
 need(until(lambda: device.status()["inbox_unread"] == 60, 20), "the tasks did not arrive")

@@ -307,7 +307,7 @@ fn a_doubt_gets_one_mirror_which_is_released_when_it_is_settled() {
 /// Node 1 is left alone with 90 messages in doubt, which is more than its small neighbour 3 will mirror.
 fn with_spares_in_doubt(class: Class) -> (Harness, Vec<MessageId>) {
     let mut mesh = with_small_stores(&[Post, Post, Sensor], &[3]);
-    let body = if class == Class::Task { &READING[..220] } else { &READING };
+    let body = if class == Class::Task { &READING[..201] } else { &READING };
     let ids: Vec<_> = (0..90).map(|_| mesh.send(2, 1, class, body, DAY_S).unwrap()).collect();
     mesh.run_for(30.0);
     mesh.act(1, WIPE);
