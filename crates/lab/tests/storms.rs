@@ -31,6 +31,33 @@ fn every_message_has_arrived_by_the_end_of_copy_pressure() {
     assert!(accepted > 24_000 && delivered == accepted, "{delivered} delivered, {accepted} accepted");
 }
 
+/// A hundred lone sensors hear a mast, which is the post or a truck beside it. The post has tasks for 300 devices that are
+/// out of reach, and a truck comes by.
+#[test]
+fn tasks_that_have_no_route_do_not_delay_the_readings_under_a_mast() {
+    let (post, parked, passing, sensors) = (1, 2, 3, 4..104);
+    for mast in [post, parked] {
+        let mut workload =
+            Harness::workload(&[vec![Role::Post, Role::Truck, Role::Truck], vec![Role::Sensor; 400]].concat());
+        workload.radios[0] = Radio { shared: true, overhead_us: 1000.0, ..Radio::ideal("field", 250_000, 5.0, 1200) };
+        let mut mesh = Harness::of(workload, Options::default());
+        mesh.connect(post, parked);
+        sensors.clone().for_each(|sensor| mesh.connect(mast, sensor));
+        mesh.run_for(60.0);
+        (104..404).for_each(|device| _ = mesh.send(post, device, Class::Task, &[7; 100], 7200.0).unwrap());
+        mesh.connect(mast, passing);
+        mesh.run_for(90.0);
+        for sensor in sensors.clone().cycle().take(300) {
+            mesh.send(sensor, post, Class::Reading, &[7; 300], 3600.0).unwrap();
+            mesh.run_for(0.3);
+        }
+        mesh.run_for(10.0);
+        assert_eq!(mesh.delivered(post).len(), 300, "under node {mast}");
+        let stock: usize = sensors.clone().map(|sensor| mesh.holdings(sensor).len()).sum();
+        assert!(mast != post || stock < 600, "the post has stocked its sensors with {stock} flows");
+    }
+}
+
 #[test]
 fn readings_keep_to_the_clean_links_of_a_grid_whose_longer_ones_lose_most_frames() {
     const SIDE: u32 = 5;

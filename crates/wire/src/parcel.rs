@@ -55,6 +55,11 @@ impl Parcel {
         matches!(self.contents, Contents::Summary(_))
     }
 
+    /// Whether it only asks for something, which its addressee can then send in its own time.
+    pub fn is_request(&self) -> bool {
+        matches!(self.contents, Contents::Summary(_) | Contents::Want(_) | Contents::AskForBulletin(_))
+    }
+
     pub fn notice(&self) -> Option<&SharedNotice> {
         if let Contents::Notice { notice, .. } = &self.contents { Some(notice) } else { None }
     }

@@ -4,6 +4,7 @@ mod chains;
 mod crossings;
 mod ferries;
 mod flapping;
+mod passes;
 mod random;
 mod routes;
 

@@ -17,6 +17,8 @@ const BUSY_FROM: f32 = 0.25;
 const HELD_BACK_BELOW: f32 = 0.5;
 /// Longer than the lulls of a full channel.
 const FULL_FOR: Duration = Duration::from_secs(30);
+/// In µs for 1,000 bytes, which is about 80 kbit/s.
+const NARROW_ABOVE: u32 = 100_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SpareAir {
@@ -54,6 +56,11 @@ impl SpareAir {
     /// The most that the radio could carry in `span`, with no loss and nobody else on air. It is unknown until sampled.
     pub fn most_bytes_in(self, span: Duration) -> Option<u64> {
         Some(span.as_micros() as u64 * 1000 / u64::from(self.clean_cost?.max(1)))
+    }
+
+    /// Whether the radio is so slow that a carrier's pass has time for little more than one copy of what waits.
+    pub fn is_narrow(self) -> bool {
+        self.clean_cost.is_some_and(|cost| cost > NARROW_ABOVE)
     }
 
     pub fn was_full_lately(self) -> bool {

@@ -26,6 +26,8 @@ pub enum Tier {
     OnlyCopy,
     Backlog,
     Bulk,
+    /// On a narrow link, further copies of readings that have no route, and the lists and news that go with them.
+    Further,
 }
 
 /// A tier's terms on one lane.
@@ -41,7 +43,7 @@ const fn share(tier: Tier, weight: i64, grace_ms: u64) -> Share {
     Share { tier, weight, grace_ms }
 }
 
-const RANKS: usize = 5;
+const RANKS: usize = 6;
 /// By lane, in order of rank. Large tasks or fresh readings can fill a slow link for minutes, and this node may burn
 /// meanwhile, so only copies have a share of both lanes.
 const SHARES: [&[Share]; 2] = [
@@ -57,6 +59,7 @@ const SHARES: [&[Share]; 2] = [
         share(Tier::OnlyCopy, 128, 12_000),
         share(Tier::Backlog, 8, 0),
         share(Tier::Bulk, 1, 0),
+        share(Tier::Further, 0, 0),
     ],
 ];
 
@@ -143,7 +146,7 @@ impl Rota {
 #[derive(Debug, Default)]
 pub struct LinkTurns {
     /// For each tier after `Control`, which has no flows.
-    rotas: [Rota; 6],
+    rotas: [Rota; 7],
     /// Bytes, by lane and rank. One is negative after a turn that was longer than what the tier was owed.
     deficits: [[i32; RANKS]; 2],
     /// Bytes offered on each lane and not yet answered.

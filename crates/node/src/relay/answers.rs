@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, NodeId};
+use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_wire::{Answer, Purpose, Reason, Terms};
 
 use super::chain::Holder;
@@ -26,6 +26,7 @@ impl Holder<'_> {
         self.common.link_calls.push(LinkCall::Wake(from, lane));
         // A notice may have ended the flow, or a parting the exchange, while the answer was on its way.
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
+        let stale_below = answer.stale_below;
         let exchange = flow.relay.exchanges.iter_mut().find(|exchange| exchange.peer == from);
         let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, now));
         let Some(Answered { taken, refused }) = answered else { return };
@@ -44,6 +45,14 @@ impl Holder<'_> {
         if let Some((Reason::Needless, pieces)) = refused.as_ref().filter(|_| purpose == Purpose::Mirror) {
             // It may have a lost disk's receipt for them, and would say so for as long as the doubt lasts.
             flow.spend_mirror(&pieces.intersection(&flow.in_doubt()));
+        }
+        if (self.common.role, id.class) == (Role::Sensor, Class::Reading)
+            && neighbour.role.is_carrier()
+            && neighbour.spare_air.is_narrow()
+            && self.common.keyring.is_post(id.destination)
+            && purpose != Purpose::Mirror
+        {
+            flow.note_lifted(&taken.union(&(0..stale_below).into()), now);
         }
         if !taken.is_empty() {
             neighbour.last_progress = Some(now);

@@ -1,5 +1,7 @@
 //! What a flow has for one neighbour now: custody, a second disk or a copy.
 
+mod lifts;
+
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -37,6 +39,7 @@ pub struct Step {
     pub pieces: Ranges,
     /// Only pieces at least this old may go.
     pub min_age: Duration,
+    is_further: bool,
 }
 
 /// The facts about a flow that its steps with all neighbours share.
@@ -154,11 +157,15 @@ impl<'a> Outlook<'a> {
         let in_tier = |pieces: &Ranges| {
             if tier == Tier::Fresh { pieces.intersection(&self.flow.relay.fresh) } else { pieces.clone() }
         };
+        let step = |action, purpose, pieces, min_age| {
+            let is_further = self.is_further_copy(neighbour, purpose, &pieces);
+            Step { action, purpose, pieces, min_age, is_further }
+        };
         let exchange = self.flow.exchange(neighbour.node);
         for transfer in exchange.iter().flat_map(|exchange| &exchange.transfers) {
             let pieces = in_tier(&transfer.wanted);
             if !pieces.is_empty() {
-                return Some(Step { action: Action::Send, purpose: transfer.purpose, pieces, min_age: Duration::ZERO });
+                return Some(step(Action::Send, transfer.purpose, pieces, Duration::ZERO));
             }
         }
         let attempt = |purpose, pieces: &Ranges, min_age| {
@@ -174,7 +181,7 @@ impl<'a> Outlook<'a> {
             // A later task that went first could take the room that the earlier one needs.
             let must_offer = unasked.is_empty() || (self.id.class.is_urgent() && unasked.first() > pieces.first());
             let (action, pieces) = if must_offer { (Action::Offer, pieces) } else { (Action::Send, unasked) };
-            Some(Step { action, purpose, pieces, min_age })
+            Some(step(action, purpose, pieces, min_age))
         };
         let custody = || {
             let (purpose, mut pieces) = self.custody_for(neighbour, tier)?;
@@ -242,6 +249,7 @@ impl<'a> Outlook<'a> {
             Tier::Urgent if is_spare => Tier::Spare,
             // Until a file has its second disk, it takes turns with older readings.
             Tier::Bulk if is_only_copy => Tier::Backlog,
+            Tier::Backlog if step.is_further => Tier::Further,
             tier => tier,
         };
         std::iter::once(usual).chain(is_only_copy.then_some(Tier::OnlyCopy))
@@ -268,7 +276,8 @@ impl<'a> Outlook<'a> {
             Purpose::Mirror if lacks_them && neighbour.stays_put() => {
                 pieces.intersection(&flow.relay.sole_copy).union(&own_few().intersection(&flow.relay.fresh))
             }
-            Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.relay.sole_copy),
+            Purpose::Lift => self.lifted_unasked(neighbour, pieces),
+            Purpose::Mirror => pieces.intersection(&flow.relay.sole_copy),
             Purpose::Forward => {
                 // A custodian's few bytes are not worth a round trip at every hop, even if some are duplicates.
                 let few = if self.id.class.is_urgent() {
@@ -317,7 +326,8 @@ impl<'a> Outlook<'a> {
             return is_last_disk.then(|| (Purpose::Forward, self.active.intersection(&self.unmirrored)));
         }
         if self.uplink == Some(neighbour.node) {
-            return Some((Purpose::Lift, self.worth_carrying(neighbour.node, self.active.without(&self.grounded()))));
+            let pieces = self.worth_carrying(neighbour.node, self.active.without(&self.grounded()));
+            return Some((Purpose::Lift, self.next_to_lift(neighbour, pieces)));
         }
         let best = self.next_hop().filter(|_| self.hops.contains(&neighbour.node))?;
         if tier == Tier::Bulk && !self.is_route_proven() {

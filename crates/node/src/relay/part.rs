@@ -51,6 +51,8 @@ pub struct RelayPart {
     pub(super) evicted: Ranges,
     /// A hub left these on this sensor, for another to collect.
     pub(super) cached: Ranges,
+    /// Carriers have had these readings from this sensor over a narrow link, the last of them at that time.
+    pub(super) lifted: DatedRanges,
     /// Known to be still wanted since the present route appeared.
     pub(super) still_wanted: Ranges,
     /// A go-ahead for these has just passed, so nobody else is sending them.
@@ -140,6 +142,7 @@ impl RelayPart {
             &mut self.sole_copy,
             &mut self.fresh,
             &mut self.cached,
+            &mut self.lifted.pieces,
             &mut self.still_wanted,
             &mut self.at_destination,
             &mut self.spent.pieces,
@@ -168,6 +171,7 @@ impl RelayPart {
             ("sole_copy", &self.sole_copy),
             ("fresh", &self.fresh),
             ("cached", &self.cached),
+            ("lifted", &self.lifted.pieces),
             ("in_doubt", &self.in_doubt),
             ("at_destination", &self.at_destination),
             ("outdated", &self.outdated),

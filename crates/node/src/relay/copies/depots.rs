@@ -29,7 +29,10 @@ pub fn in_reach<'a>(view: &'a View, partners: &'a Partners) -> impl Iterator<Ite
     let is_way_in = |peer: &NodeId| {
         view.neighbours.get(peer).is_some_and(|one| one.role == Role::Sensor && one.cost <= DEAREST_LINK)
     };
-    let uses_depots = view.scheme.uses_depots() && view.scheme.is_roaming(view.now) && !view.scheme.is_gathered();
+    let uses_depots = view.role.is_carrier()
+        && view.scheme.uses_depots()
+        && view.scheme.is_roaming(view.now)
+        && !view.scheme.is_gathered();
     partners.iter().filter(move |sensor| uses_depots && is_way_in(&sensor.node())).filter_map(move |sensor| {
         let depot = sensor.island?;
         Some((depot, view.router.route(depot).map(|hop| hop.via).filter(is_way_in).unwrap_or(sensor.node())))

@@ -48,6 +48,8 @@ pub enum Order {
     Give(Vec<NodeId>, Vec<Lot>),
     /// As `Send`, with this node's card.
     Introduce(Vec<NodeId>, Summary),
+    /// So many bytes for this neighbour come out of the budget for talk.
+    Pay(NodeId, usize),
     /// Nobody needs these any more. Those that are owed or counted on still wait for their notice.
     Discard(Vec<Lot>),
 }
@@ -283,8 +285,20 @@ impl Copies {
 
     fn send_manifest(&mut self, view: &View, peer: NodeId, mut manifest: Manifest) -> Option<()> {
         let (partner, cargo) = (self.partners.get(peer)?, manifest.cargo);
+        if (cargo, partner.role) == (Cargo::Urgent, Role::Sensor) && !manifest.pieces.0.is_empty() {
+            // A hub may hear hundreds of depots, and their stock would go ahead of every reading on the channel.
+            let via = partner.first_link(view)?.node;
+            let ready_at = view.talk.ready_for(via);
+            if ready_at > view.now {
+                ready_at.bring_forward(&mut self.review_at[cargo as usize]);
+                return None;
+            }
+            let pieces: u64 = manifest.pieces.0.iter().map(|(_, pieces)| pieces.count()).sum();
+            self.orders.push_back(Order::Pay(via, pieces as usize * usize::from(manifest.bytes_each)));
+        }
         let swap = self.swaps[cargo as usize].open(partner.place(cargo), view.now);
-        swap.list(view.now, peer, &mut manifest).bring_forward(&mut self.review_at[cargo as usize]);
+        swap.list(view.now, peer, partner.round_trip(view), &mut manifest)
+            .bring_forward(&mut self.review_at[cargo as usize]);
         self.orders.push_back(Order::Send(partner.way(), Contents::Manifest(manifest)));
         Some(())
     }

@@ -21,7 +21,9 @@ const MOST_OTHER_PIECES: usize = 64;
 
 pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bulletins) -> Option<Manifest> {
     let link = partner.first_link(view)?;
-    let reach = Reach { hops: partner.hops(), cost: link.spare_air.price(link.cost)? };
+    // On a narrow link these take only the air that first copies leave, and are the only ones that cross the island.
+    let is_for_island = view.role == Role::Sensor && partner.hops() > 1 && link.spare_air.is_narrow();
+    let reach = Reach { hops: partner.hops(), cost: link.spare_air.price(if is_for_island { 0 } else { link.cost })? };
     let is_out_of_reach = |&post: &NodeId| {
         ![view.me, partner.node()].contains(&post) && view.keyring.is_post(post) && view.router.route(post).is_none()
     };
@@ -34,7 +36,9 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
                 continue;
             }
             // What else a sensor holds goes flow by flow, to its nearest carrier and to those that it hears.
-            if view.role == Role::Sensor && (id.source != view.me || reach.hops == 1) {
+            if is_for_island {
+                pieces = pieces.intersection(&flow.relay.lifted.pieces.union(&flow.only_cached()));
+            } else if view.role == Role::Sensor && (id.source != view.me || reach.hops == 1) {
                 pieces = pieces.intersection(&flow.only_cached());
             }
             pieces.remove(0..bulletins.mark(&id));

@@ -17,6 +17,9 @@ use crate::relay::view::View;
 const CARD_LASTS: Duration = Duration::from_secs(600);
 /// A sensor calls on no carrier whose route is dearer than this, about 12 hops at 1 Mbit/s, as no parcel goes further.
 const DEAREST_CALL: u32 = 120_000;
+/// At each hop, a parcel and its answer may wait for as long as the link needs for so many kB.
+const QUEUED_KB: u64 = 20;
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(60);
 const MOST_PARTNERS: usize = 256;
 
 pub struct Partner {
@@ -48,6 +51,12 @@ impl Partner {
     pub fn first_link<'a>(&self, view: &'a View) -> Option<&'a Neighbour> {
         let mended = || view.neighbours.get(&view.router.route(self.node())?.via);
         view.neighbours.get(&self.way[1]).or_else(mended).map(Box::as_ref)
+    }
+
+    /// How long an answer may take while the way is busy.
+    pub fn round_trip(&self, view: &View) -> Duration {
+        let cost = self.first_link(view).map_or(0, |link| u64::from(link.cost));
+        Duration::from_micros(cost * QUEUED_KB * self.hops() as u64).min(LONGEST_ROUND_TRIP)
     }
 
     pub fn may_be_reached(&self, view: &View) -> bool {

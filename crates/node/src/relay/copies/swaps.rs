@@ -33,6 +33,7 @@ pub struct Swap {
     awaited: Option<NodeId>,
     serial: u8,
     late_wants: u32,
+    round_trip: Duration,
     /// When to give up on that want list, or to try again after a refusal.
     idle_at: Instant,
     in_reach_at: Instant,
@@ -45,7 +46,8 @@ impl Swap {
     }
 
     /// Numbers a manifest that is about to go, and returns when to give up on its answer.
-    pub fn list(&mut self, now: Instant, peer: NodeId, manifest: &mut Manifest) -> Instant {
+    pub fn list(&mut self, now: Instant, peer: NodeId, round_trip: Duration, manifest: &mut Manifest) -> Instant {
+        self.round_trip = round_trip;
         manifest.pieces.0.iter().for_each(|(id, pieces)| self.note_offered(*id, pieces));
         self.listed.clone_from(&manifest.pieces.0);
         (self.awaited, self.serial, self.idle_at) = (Some(peer), self.serial.wrapping_add(1), now + self.patience());
@@ -119,7 +121,7 @@ impl Swap {
     }
 
     fn patience(&self) -> Duration {
-        ANSWER_WITHIN.wait(self.late_wants)
+        ANSWER_WITHIN.wait(self.late_wants).max(self.round_trip)
     }
 }
 
