@@ -23,12 +23,12 @@ const WIDEST_S: f32 = 5.0;
 const LOADED_WINDOW: f32 = 24.0;
 /// Those who have waited for the same reply are spread over so many frames, and so many more times the pressure.
 const SCATTER: f32 = 0.5;
-const LOADED_SCATTER: f32 = 16.0;
+const LOADED_SCATTER: f32 = 24.0;
 /// The urgent lane waits out only this part of that.
-const URGENT_PART: f32 = 0.4;
+const URGENT_PART: f32 = 0.25;
 /// A neighbour that is nearer to a post and is sending is left this many frames, times the pressure. It hears more than this
 /// node does, and would otherwise be given more than it could pass on.
-const RIGHT_OF_WAY: f32 = 20.0;
+const RIGHT_OF_WAY: f32 = 12.0;
 /// The pressure is the load times this, and times the load again up to this.
 const STEEPNESS: f32 = 3.6;
 const HEAVY: f32 = 0.36;

@@ -26,7 +26,7 @@ const MOST_DOUBLINGS: f32 = 6.0;
 /// After so many calls in vain, others are called too.
 const HOPEFUL_CALLS: u8 = 8;
 /// A neighbour that nobody has asked for is called about every so many frames, or so many of what a duty cycle allows.
-const LEISURE: f32 = 2000.0;
+const LEISURE: f32 = 4000.0;
 const LEISURE_OF_DUTY: f32 = 100.0;
 /// That takes a load below this, and it is called so many times before it has to be heard again.
 const CALM: f32 = 0.1;
@@ -34,7 +34,7 @@ const UNASKED_CALLS: u8 = 4;
 /// After a handshake at this load, a sensor calls no other for about so many frames, or so many if that would mend its route.
 const BUSY: f32 = 0.3;
 const REST: f32 = 800.0;
-const SHORT_REST: f32 = 160.0;
+const SHORT_REST: f32 = 240.0;
 
 /// The calls that are to go to one peer.
 pub struct Attempt {

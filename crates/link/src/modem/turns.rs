@@ -11,10 +11,10 @@ use super::access::Access;
 use super::wire::{BARE_BYTES, Cue};
 use crate::Lane;
 
-/// A backlog is invited this many times in a row, and then others have a chance.
-const BURST: f32 = 3.0;
-/// The same where there are no others, so that a newcomer can still be heard.
-const LONE_BURST: f32 = 24.0;
+/// A backlog is invited for about this long, though no fewer and no more times than these. Then others have a chance.
+const TURN_S: f32 = 1.3;
+const SHORTEST_TURN: f32 = 3.0;
+const LONGEST_TURN: f32 = 40.0;
 /// For each frame that it passes on, a relay with a backlog takes this part of one.
 const CREDIT: f32 = 0.5;
 /// A relay that can pass on nothing still takes a frame from a peer that has waited so many.
@@ -66,7 +66,7 @@ pub struct Host {
 
 impl Host {
     pub fn passed_on(&mut self) {
-        self.credit = (self.credit + CREDIT).min(BURST);
+        self.credit = (self.credit + CREDIT).min(SHORTEST_TURN);
     }
 
     pub fn invited(&mut self) {
@@ -88,7 +88,9 @@ impl Modem {
             Cue::More => !is_short && (waited > self.access.frames(OVERDUE) || self.has_room_for(id)),
             _ => false,
         };
-        let is_turn_over = f32::from(self.host.in_a_row) >= if self.crowd > 1 { BURST } else { LONE_BURST };
+        let turn = (TURN_S / self.access.round_trip().as_secs_f32()).clamp(SHORTEST_TURN, LONGEST_TURN);
+        // Even where there are no others, a newcomer needs a gap to be heard in.
+        let is_turn_over = f32::from(self.host.in_a_row) >= if self.crowd > 1 { turn } else { LONGEST_TURN };
         if is_turn_over {
             self.access.hush(self.now, BARE_BYTES, &mut self.dice);
         }
