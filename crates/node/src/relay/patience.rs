@@ -13,7 +13,7 @@ use super::plan::Planner;
 use crate::flow::Flow;
 
 /// The receipts of 100 flows, over three hops each, then take about 1% of a channel.
-const FRAMES_WAITED: u32 = 16_384;
+const FRAMES_WAITED: u32 = 20_000;
 /// A shorter wait saves little, and costs the custody signals that a prompt receipt makes needless.
 const WORTH_WAITING: Duration = Duration::from_secs(80);
 /// The wait takes at most one part in this many of a lifetime, so a receipt that is lost can be fetched again in time.
@@ -23,6 +23,8 @@ const LIFETIME_PARTS: u32 = 16;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NextReceipt {
     patience: Patience,
+    /// The least of the runs that no receipt has covered. A destination goes by this.
+    least: Patience,
     /// When the first piece came that no receipt has covered, or the last signed word if that was later.
     since: Option<Instant>,
 }
@@ -43,13 +45,14 @@ impl NextReceipt {
 
     /// When the destination sends it. Each flow has its own turn, or those that began together would stay in step.
     pub fn turn(self, id: FlowId) -> Option<Instant> {
-        let (since, period_ms) = (self.since?, self.patience.span().as_millis() as u64);
+        let (since, period_ms) = (self.since?, self.least.span().as_millis() as u64);
         let past_ms = (since.as_millis() + id.epoch.bits()).checked_rem(period_ms)?;
         Some(since + Duration::from_millis(period_ms - past_ms))
     }
 
     pub(super) fn handle_pieces(&mut self, patience: Patience, now: Instant) {
         self.patience = patience;
+        self.least = self.since.map_or(patience, |_| patience.min(self.least));
         self.since.get_or_insert(now);
     }
 
@@ -59,6 +62,11 @@ impl NextReceipt {
 }
 
 impl Flow {
+    /// It reads every piece.
+    pub(super) fn has_asked_for_a_receipt(&self) -> bool {
+        self.all().any(|held| held.origin == Origin::AcceptedWithReceipt)
+    }
+
     /// This destination has sent the receipt that was due.
     pub fn handle_announced(&mut self) {
         self.relay.receipt.handle_signed_word();
@@ -79,12 +87,15 @@ impl Planner<'_> {
     }
 
     fn sources_patience(&self, id: FlowId) -> Option<Patience> {
-        let (flow, hop) = (self.common.flows.get(&id)?, self.common.router.route(id.destination)?);
-        let by_air = self.common.talk.air_to(hop.via).filter(|air| air.is_modem && id.class == Class::Reading)?.frame
-            * FRAMES_WAITED;
+        let flow = self.common.flows.get(&id).filter(|_| id.class == Class::Reading)?;
+        let frame = match self.common.router.route(id.destination) {
+            Some(hop) => self.common.talk.air_to(hop.via).filter(|air| air.is_modem)?.frame,
+            // Relays will send what it hands them now when a route appears, and air is then at its scarcest.
+            None => self.common.modem_frame?,
+        };
+        let by_air = frame * FRAMES_WAITED;
         let by_lifetime = (flow.sweep_at? - self.common.now()) / LIFETIME_PARTS;
-        let is_asked_for = || flow.all().any(|held| held.origin == Origin::AcceptedWithReceipt);
-        (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !is_asked_for())
+        (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !flow.has_asked_for_a_receipt())
             .then(|| Patience::within(by_air.min(by_lifetime)))
     }
 
@@ -93,7 +104,7 @@ impl Planner<'_> {
         let flow = &self.common.flows[&id];
         let via = self.common.router.route(id.destination).map(|hop| hop.via);
         let givers = flow.relay.exchanges.iter().filter(|one| !one.precedes.is_empty()).map(|one| one.peer);
-        givers.chain(via).all(|peer| self.common.neighbours.get(&peer).is_some_and(|one| one.stays_put()))
-            && (flow.kept().is_empty() || self.ends.room(self.common).is_half_empty_with(0))
+        let lasts = |peer| self.common.neighbours.get(&peer).is_some_and(|one| one.stays_put() && !one.told_roaming);
+        givers.chain(via).all(lasts) && (flow.kept().is_empty() || self.ends.room(self.common).is_half_empty_with(0))
     }
 }

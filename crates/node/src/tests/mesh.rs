@@ -53,6 +53,7 @@ pub struct Mesh {
     /// The date of the credentials that a node is started with.
     pub enrolled_ms: i64,
     starts: u8,
+    radio: RadioSpec,
     pub authority: Authority,
     pub roster: Roster,
     /// Those that credentials carry.
@@ -105,6 +106,7 @@ impl Mesh {
             began_ms: 1_800_000_000_000,
             enrolled_ms: 0,
             starts,
+            radio: RADIO,
             authority,
             roster,
             decrees,
@@ -147,7 +149,7 @@ impl Mesh {
         self.starts += 1;
         let config = Config {
             credentials: self.credentials(node),
-            radios: vec![RADIO],
+            radios: vec![self.radio],
             tuning: self.tuning,
             memory_bytes: u64::MAX,
             expiry_reports: true,
@@ -177,7 +179,7 @@ impl Mesh {
 
     /// Puts a captured sensor next to `neighbours`.
     pub fn capture(&mut self, neighbours: &[u32], conduct: impl Conduct) {
-        self.rogue = Some(Rogue::new(self.credentials(ROGUE), self.clocks(), conduct));
+        self.rogue = Some(Rogue::new(self.credentials(ROGUE), self.radio, self.clocks(), conduct));
         neighbours.iter().for_each(|&neighbour| self.connect(ROGUE, neighbour));
     }
 
@@ -259,6 +261,10 @@ impl Mesh {
 
     pub fn try_send(&mut self, from: u32, to: u32, class: Class, body: &[u8]) -> Result<MessageId, Refusal> {
         let envelope = Envelope { to: NodeId(to), class, lifetime: DAY, key: None, booking: None, receipt: true };
+        self.submit(from, envelope, body)
+    }
+
+    pub fn submit(&mut self, from: u32, envelope: Envelope, body: &[u8]) -> Result<MessageId, Refusal> {
         match self.call(from, Request::Submit(vec![Submission { envelope, body: body.to_vec() }])) {
             Reply::Submitted(mut results) => results.remove(0).map(|accepted| accepted.id),
             other => panic!("{other:?}"),
@@ -301,6 +307,17 @@ impl Mesh {
 
     pub fn owes(&self, node: u32, id: MessageId) -> bool {
         self.hosts[&node].node.holdings().iter().any(|holding| holding.flow == id.flow && holding.owed.contains(id.seq))
+    }
+
+    /// Starts every node again with another kind of radio.
+    pub fn refit(&mut self, radio: RadioSpec) {
+        self.radio = radio;
+        self.hosts.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.start(node));
+    }
+
+    /// How many records of this name the node has sent since the last call for it.
+    pub fn count_sent(&mut self, node: u32, name: &str) -> usize {
+        self.hosts.get_mut(&node).unwrap().node.take_records_sent().filter(|(kind, _)| kind.name == name).count()
     }
 
     pub fn flows_in_memory(&self, node: u32) -> usize {

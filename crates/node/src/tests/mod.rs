@@ -12,6 +12,7 @@ mod formats;
 mod keys;
 mod later_releases;
 pub(crate) mod mesh;
+mod patience;
 mod ports;
 mod proofs;
 mod quarantine;

@@ -11,8 +11,6 @@ use embermesh_trust::Credentials;
 use embermesh_wire::piece::{Head, Order, Piece, Travel};
 use embermesh_wire::{Answer, Card, Hello, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
 
-use super::mesh::RADIO;
-
 /// What the rogue does on hearing a record. A run comes with its pieces.
 pub trait Conduct: FnMut(&mut Voice, NodeId, &Record, &[Piece]) + 'static {}
 impl<F: FnMut(&mut Voice, NodeId, &Record, &[Piece]) + 'static> Conduct for F {}
@@ -30,9 +28,9 @@ pub struct Voice {
 }
 
 impl Rogue {
-    pub fn new(credentials: Credentials, now: Now, conduct: impl Conduct) -> Self {
+    pub fn new(credentials: Credentials, radio: crate::RadioSpec, now: Now, conduct: impl Conduct) -> Self {
         let seed = blake3::hash(&now.mono.as_millis().to_bytes()).into();
-        let link = Link::new(credentials.clone(), &[RADIO], now.mono, seed);
+        let link = Link::new(credentials.clone(), &[radio], now.mono, seed);
         let voice = Voice { keyring: Keyring::new(credentials), now, queues: BTreeMap::new() };
         Self { link, voice, conduct: Box::new(conduct) }
     }
