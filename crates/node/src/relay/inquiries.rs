@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 use embermesh_routing::Demand;
 use embermesh_wire::{Pending, Query, Record, SharedNotice};
 
@@ -17,9 +17,12 @@ impl Holder<'_> {
     pub(super) fn inquire(&mut self, id: FlowId) -> Option<Instant> {
         let (now, via) = (self.common.now(), self.common.router.route(id.destination).map(|hop| hop.via));
         let stretch = self.common.stretch();
+        let may_spare_air = id.class == Class::Reading
+            && via.and_then(|via| self.common.neighbours.get(&via)).is_some_and(|one| one.spare_air.was_full_lately())
+            && (id.source != self.common.me || self.ends.room(self.common).is_half_empty_with(0));
         let (flow, mut out) = (self.common.flows.get_mut(&id)?, Outgoing::new());
         let lapse_at = flow.review_at_destination(now);
-        let unasked = flow.poll_queries(id, self.common.me, via, (now, stretch), &mut out);
+        let unasked = flow.poll_queries(id, self.common.me, via, (now, stretch), may_spare_air, &mut out);
         if via.is_none() && !flow.in_doubt().is_empty() {
             self.common.router.seek(id.destination, self.common.keyring.is_post(id.destination), Demand::Spare, now);
         }
