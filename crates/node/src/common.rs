@@ -23,6 +23,7 @@ use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
 use crate::releases::Releases;
 use crate::room::Room;
+use crate::survey::{Change, Survey, flows_a_slice};
 use crate::talk::Talk;
 
 /// The waits for answers suit radios whose frames take up to this long.
@@ -60,6 +61,7 @@ pub struct Common {
     pub counters: Counters,
     /// The flows that have changed since they were last planned.
     pub dirty: BTreeSet<FlowId>,
+    pub survey: Survey,
     pub effects: VecDeque<(Ticket, Effect)>,
     pub replies: VecDeque<(RequestId, Reply)>,
     pub link_calls: Vec<LinkCall>,
@@ -84,11 +86,12 @@ impl Common {
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, clock.now()),
             clock,
-            flows: BTreeMap::new(),
+            flows: Flows::new(me),
             neighbours: BTreeMap::new(),
             talk: Talk::default(),
             counters: Counters::default(),
             dirty: BTreeSet::new(),
+            survey: Survey::default(),
             effects: VecDeque::new(),
             replies: VecDeque::new(),
             link_calls: Vec::new(),
@@ -149,12 +152,27 @@ impl Common {
     /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.
     pub fn flow_mut(&mut self, id: FlowId) -> &mut Flow {
         self.dirty.insert(id);
-        self.flows.entry(id).or_default()
+        self.flows.open(id)
     }
 
     /// Its cost grows with the store, so it is only for a change that may concern any flow.
     pub fn replan_every_flow(&mut self) {
-        self.dirty.extend(self.flows.keys());
+        if !self.leaves_to_survey(Change::Any) {
+            self.dirty.extend(self.flows.keys());
+        }
+    }
+
+    /// Begins a survey if there are too many flows to plan at once, and returns whether it did.
+    pub fn leaves_to_survey(&mut self, change: Change) -> bool {
+        let is_large = self.flows.len() > self.flows_a_slice();
+        if is_large {
+            self.survey.begin(change, self.clock.now());
+        }
+        is_large
+    }
+
+    pub fn flows_a_slice(&self) -> usize {
+        flows_a_slice(self.neighbours.len())
     }
 
     pub fn replan_flows_to(&mut self, destination: NodeId) {

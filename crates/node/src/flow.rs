@@ -3,9 +3,10 @@
 //! [`Holdings`] has the pieces and the promises about them. What else the outbox, the inbox and the relay know of a
 //! flow is in a part of its own, which is declared in its owner's folder and which only that folder can change at will.
 
+mod census;
 mod holdings;
+mod table;
 
-use std::collections::BTreeMap;
 use std::ops::{Deref, RangeInclusive};
 use std::time::Duration;
 
@@ -19,8 +20,7 @@ use crate::relay::part::RelayPart;
 
 pub use embermesh_vault::Held;
 pub use holdings::{Holdings, Proof};
-
-pub type Flows = BTreeMap<FlowId, Box<Flow>>;
+pub use table::Flows;
 
 /// See [`Flow::port`].
 pub fn port_of(flows: &Flows, id: FlowId) -> Option<Port> {

@@ -170,7 +170,7 @@ impl Io<'_> {
     /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.
     pub fn flow_mut(&mut self, id: FlowId) -> &mut Flow {
         self.out.replan(id);
-        self.flows.entry(id).or_default()
+        self.flows.open(id)
     }
 
     /// Deletes pieces that are no use to anyone any more.

@@ -35,6 +35,7 @@ mod outbox;
 mod relay;
 mod releases;
 mod room;
+mod survey;
 mod talk;
 mod tap;
 #[cfg(test)]

@@ -363,9 +363,7 @@ impl<'a> Room<'a> {
 
     /// Whether a hub's urgent spares, and `bytes` more, are within their share.
     fn is_within_urgent_share(&self, bytes: u64) -> bool {
-        let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent() && id.destination != self.me);
-        let spare_bytes = urgent.map(|(_, flow)| flow.bytes_of(&flow.held().without(&flow.owed())));
-        self.role != Role::Sensor && spare_bytes.sum::<u64>() + bytes <= self.share(URGENT_SPARES_SHARE)
+        self.role != Role::Sensor && self.flows.census().urgent_spare_bytes + bytes <= self.share(URGENT_SPARES_SHARE)
     }
 
     fn bytes_in_doubt(&self) -> u64 {
@@ -466,9 +464,9 @@ impl Clearing<'_> {
         if used(self) <= self.room().share(SPARES_EVICTED_FROM) {
             return;
         }
-        let foreign = self.io.flows.iter().filter(|(id, _)| id.destination != self.io.me);
         let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
-        for (&id, flow) in foreign {
+        for &id in &self.io.flows.census().with_spares {
+            let flow = &self.io.flows[&id];
             let mut spare = flow.held().without(&flow.owed());
             let leaving = flow.relay.exchanges().iter().filter(|_| id.class.is_urgent()).map(|one| one.open(|_| true));
             let still_useful = spare.extract(&leaving.fold(flow.active(), |all, pieces| all.union(&pieces)));
@@ -482,7 +480,7 @@ impl Clearing<'_> {
                 break;
             }
             self.io.counters.spares_evicted += pieces.count();
-            let flow = self.io.flows.entry(id).or_default();
+            let flow = self.io.flows.open(id);
             flow.discard(&pieces, Proof::Spare, self.io.vault);
             if still_useful && id.class.is_urgent() {
                 flow.relay.handle_evicted(&pieces);

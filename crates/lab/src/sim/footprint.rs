@@ -1,4 +1,4 @@
-//! What the nodes of each role take of memory, disk and air, as a run goes on.
+//! What the nodes of each role take of memory, disk, air and processor, as a run goes on.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -7,7 +7,7 @@ use std::path::Path;
 
 use embermesh_bundle::Role;
 
-const COLUMNS: &str = "t_s,role,nodes,memory_mean,memory_max,disk_mean,disk_max,sent_mean,control_mean";
+const COLUMNS: &str = "t_s,role,nodes,memory_mean,memory_max,disk_mean,disk_max,sent_mean,control_mean,work_max";
 
 /// One running node's use, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +19,8 @@ pub(super) struct Use {
     pub sent: u64,
     /// The part of `sent` that is not the body of a piece.
     pub control: u64,
+    /// Not bytes, but the most visits to flows that one event has cost since it started.
+    pub most_work: u64,
 }
 
 /// `footprint.csv`, which can be read while a long run goes on.
@@ -40,7 +42,8 @@ impl Footprint {
             let spread = |bytes| format!("{},{}", mean(bytes), nodes.iter().map(bytes).max().unwrap_or(0));
             let (memory, disk) = (spread(|node| node.memory), spread(|node| node.disk));
             let (sent, control) = (mean(|node| node.sent), mean(|node| node.control));
-            writeln!(self.0, "{t_s:.0},{role},{count},{memory},{disk},{sent},{control}")?;
+            let work = nodes.iter().map(|node| node.most_work).max().unwrap_or(0);
+            writeln!(self.0, "{t_s:.0},{role},{count},{memory},{disk},{sent},{control},{work}")?;
         }
         Ok(())
     }

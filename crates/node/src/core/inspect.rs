@@ -41,7 +41,7 @@ impl Core {
             tasks_behind_a_gap += u64::from(task.is_in_time(Class::Task, &self.common.clock));
         }
         let mut seals_refused_by = BTreeSet::new();
-        for (&id, flow) in &self.common.flows {
+        for (&id, flow) in self.common.flows.iter() {
             let pieces = flow.owed();
             let age_of_first =
                 |pieces: &Ranges| flow.among(pieces).next().map(|held| self.common.clock.age(held.stamp).least);
@@ -64,8 +64,8 @@ impl Core {
                 continue;
             }
             let is_long_live = self.relay.reachable_since(id.destination).is_some_and(|since| now - since > PROMISED);
-            let has_waited = age_of_first(&flow.active()).is_some_and(|ms| Duration::from_millis(ms) > PROMISED);
-            over_capacity |= is_long_live && has_waited && id.class != Class::Bulk;
+            let has_waited = || age_of_first(&flow.active()).is_some_and(|ms| Duration::from_millis(ms) > PROMISED);
+            over_capacity |= is_long_live && has_waited() && id.class != Class::Bulk;
         }
         let neighbours = self.common.neighbours.values().map(|neighbour| NeighbourStatus {
             link: Default::default(),

@@ -313,7 +313,7 @@ impl Core {
             flow.discard(&unfinished, Proof::NeverAccepted, &mut self.common.vault);
             flow.keep_all();
         }
-        self.common.flows.insert(id, Box::new(flow));
+        *self.common.flows.open(id) = flow;
         self.common.dirty.insert(id);
     }
 

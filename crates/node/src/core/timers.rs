@@ -11,7 +11,8 @@ pub const CHORES_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 enum Timer {
-    /// The flows' own. [`Core::plan`] sets each to the soonest of all that its flow waits for.
+    /// The flows' own. [`Core::plan`] sets each to the soonest of all that its flow waits for. It also takes
+    /// the next slice of a [survey](crate::survey).
     Flows,
     /// Routes age, and lookups are repeated.
     Router,
@@ -46,7 +47,7 @@ impl Timer {
 
     fn due_at(self, core: &Core) -> Option<Instant> {
         match self {
-            Self::Flows => core.relay.next_alarm(),
+            Self::Flows => core.relay.next_alarm().into_iter().chain(core.common.survey.deadline()).min(),
             Self::Router => core.common.router.deadline(),
             Self::Relay => core.relay.deadline(),
             Self::Notices => core.relay.notices_due_at(),
@@ -60,7 +61,10 @@ impl Timer {
 
     fn fire(self, core: &mut Core, now: Instant) {
         match self {
-            Self::Flows => core.relay.handle_alarms(&mut core.common),
+            Self::Flows => {
+                core.relay.handle_alarms(&mut core.common);
+                core.relaying().planner().survey();
+            }
             Self::Router => {
                 let is_wanted =
                     |&node: &NodeId| core.parts.outbox.seeks(node, now) || core.relay.wants_route(&core.common, node);

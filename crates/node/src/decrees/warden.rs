@@ -63,7 +63,7 @@ impl<'a> Warden<'a> {
                 _ = self.source().cancel(MessageId { flow: id, seq: first.seq });
             }
         }
-        let flow = self.common.flows.entry(id).or_default();
+        let flow = self.common.flows.open(id);
         flow.discard_with(&pieces, Proof::Revoked, &mut self.common.vault, |held, vault| {
             if !taken_over.contains(held.seq) {
                 vault.remove(held.record);

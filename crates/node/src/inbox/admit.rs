@@ -30,7 +30,7 @@ impl Destination<'_> {
         if floor > ledger.tally.floor {
             ledger.tally.raise_floor(floor);
             let forgotten = Ranges::from(0..floor).without(&ledger.queued);
-            self.clerk.io.flows.entry(id).or_default().discard(&forgotten, Proof::Floor(floor), self.clerk.io.vault);
+            self.clerk.io.flows.open(id).discard(&forgotten, Proof::Floor(floor), self.clerk.io.vault);
             self.clerk.books.arrivals.reconsider(id);
         }
     }

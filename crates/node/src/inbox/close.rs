@@ -131,7 +131,7 @@ impl Destination<'_> {
             self.desk.withdraw_unowned(&mut self.clerk, id, &messages);
         }
         let expired = self.expire_entries(id, &messages);
-        self.clerk.io.flows.entry(id).or_default().destination.has_lapsed_entries = expired.is_err();
+        self.clerk.io.flows.open(id).destination.has_lapsed_entries = expired.is_err();
         if expired.is_err() {
             self.desk.serve_inbox(&mut self.clerk);
         }

@@ -117,7 +117,7 @@ impl Destination<'_> {
     pub(super) fn review_escape_buffer(&mut self, id: FlowId) {
         for (first, pieces) in self.clerk.io.vault.escape_buffer.messages_of(id).collect::<Vec<_>>() {
             let has_entry = self.clerk.ledger_mut(id).queued.contains(first.seq);
-            let flow = self.clerk.io.flows.entry(id).or_default();
+            let flow = self.clerk.io.flows.open(id);
             let is_begun = flow.held().contains(first.seq) || !flow.held().intersection(&pieces).is_empty();
             let is_attended = flow.relay.exchanges().iter().any(|exchange| !exchange.has.is_empty());
             if !(is_begun && (is_attended || has_entry)) {

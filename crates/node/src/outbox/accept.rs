@@ -57,6 +57,7 @@ pub(super) fn origin_of(envelope: &Envelope) -> Origin {
 
 impl Source<'_> {
     pub fn submit(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
+        self.outbox.listed_in_batch = Some(Default::default());
         let mut refused = Refused::default();
         let mut written: Vec<(FlowId, Ranges)> = Vec::new();
         let mut submit = |Submission { envelope, body }: &Submission| {
@@ -82,6 +83,7 @@ impl Source<'_> {
             Ok(accepted)
         };
         let results: Vec<_> = batch.iter().map(&mut submit).collect();
+        self.outbox.listed_in_batch = None;
         let failed = batch.iter().zip(&results).filter(|(_, result)| result.is_err());
         failed.for_each(|(submission, _)| self.note_refused(&submission.envelope));
         self.confirm(request, results, written)

@@ -86,11 +86,7 @@ impl Source<'_> {
             _ => Told::Nothing,
         };
         self.reporter().note_awaited(&permit, id, first, told, Duration::ZERO);
-        self.io.flows.entry(id).or_default().discard(
-            &first.onward().into(),
-            Proof::Concluded(CONCLUDED),
-            self.io.vault,
-        );
+        self.io.flows.open(id).discard(&first.onward().into(), Proof::Concluded(CONCLUDED), self.io.vault);
         self.inquire_about(MessageId { flow: id, seq: first.seq });
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! When each flow's awaited messages are next to be [asked about](super::questions).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, MessageId, Ranges};
@@ -9,13 +9,15 @@ use crate::flow::flows_to;
 
 /// The longest that a queue of answers on a slow path stands still.
 const ANSWERS_APART: Duration = Duration::from_secs(20);
+/// Each review may sign a question, and the radios wait meanwhile.
+const MOST_REVIEWED_AT_ONCE: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub struct Inquiry {
     pub question: Option<MessageId>,
     pub times_asked: u32,
     pub repeat_at: Instant,
-    pub due: Instant,
+    due: Instant,
     pub is_answered: bool,
     /// What is awaited has changed since the question was written.
     pub is_outdated: bool,
@@ -28,21 +30,51 @@ pub struct Inquiry {
 #[derive(Default)]
 pub struct Inquiries {
     pub flows: BTreeMap<FlowId, Inquiry>,
+    schedule: BTreeSet<(Instant, FlowId)>,
     /// When the first of them is due.
     pub due: Option<Instant>,
 }
 
 impl Inquiries {
     pub fn inquire_by(&mut self, id: FlowId, due: Instant) {
-        self.flows.entry(id).or_insert(Inquiry { due, ..Inquiry::default() });
+        if !self.flows.contains_key(&id) {
+            self.put(id, Inquiry::default(), due);
+        }
+        due.bring_forward(&mut self.due);
+    }
+
+    pub fn put(&mut self, id: FlowId, inquiry: Inquiry, due: Instant) {
+        self.remove(id);
+        self.flows.insert(id, Inquiry { due, ..inquiry });
+        self.schedule.insert((due, id));
+    }
+
+    pub fn remove(&mut self, id: FlowId) -> Option<Inquiry> {
+        self.flows.remove(&id).inspect(|old| _ = self.schedule.remove(&(old.due, id)))
+    }
+
+    /// The flows to review before the next poll. Call [`Self::handle_reviewed`] afterwards.
+    pub fn due_by(&self, now: Instant) -> BTreeSet<FlowId> {
+        self.schedule.iter().take_while(|(at, _)| *at <= now).take(MOST_REVIEWED_AT_ONCE).map(|&(_, id)| id).collect()
+    }
+
+    pub fn handle_reviewed(&mut self) {
+        self.due = self.schedule.first().map(|&(at, _)| at);
+    }
+
+    /// The cancellation of `id` is to go by `due`, with any others of its flow.
+    pub fn gather_cancelled(&mut self, id: MessageId, due: Instant) {
+        let mut inquiry = self.remove(id.flow).unwrap_or(Inquiry { due, ..Inquiry::default() });
+        inquiry.cancelled.insert_one(id.seq);
+        let soonest = inquiry.due.min(due);
+        self.put(id.flow, inquiry, soonest);
         due.bring_forward(&mut self.due);
     }
 
     /// Asks now, even if an earlier question is still on its way.
     pub fn inquire_afresh(&mut self, id: FlowId, now: Instant) {
-        if let Some(inquiry) = self.flows.get_mut(&id) {
-            let cancelled = std::mem::take(&mut inquiry.cancelled);
-            *inquiry = Inquiry { cancelled, due: now, ..Inquiry::default() };
+        if let Some(Inquiry { cancelled, .. }) = self.remove(id) {
+            self.put(id, Inquiry { cancelled, ..Inquiry::default() }, now);
         }
         self.inquire_by(id, now);
     }

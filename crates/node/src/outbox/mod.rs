@@ -31,6 +31,7 @@ mod reports;
 mod retries;
 mod safekeeping;
 mod source;
+mod spans;
 #[cfg(test)]
 mod tests;
 mod underway;
@@ -76,6 +77,8 @@ use unused::UnusedBookings;
 use upload::{Gathering, Upload};
 
 pub struct Outbox {
+    /// While a batch is being accepted, no time passes. So each flow's open tasks are kept, with the number that they precede.
+    listed_in_batch: Option<BTreeMap<FlowId, (u64, spans::OpenTasks)>>,
     numbers: Numbers,
     unused: UnusedBookings,
     keys: Keys,
@@ -123,6 +126,7 @@ impl Outbox {
             devices: Devices::default(),
             holdups: Holdups::default(),
             refused_until: BTreeMap::new(),
+            listed_in_batch: None,
             beyond_levels: Vec::new(),
             exposures: Exposures::default(),
             alert_limit: AlertLimit::default(),

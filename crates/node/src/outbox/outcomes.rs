@@ -94,6 +94,6 @@ impl Reporter<'_> {
                 pieces.remove(first.onward());
             }
         }
-        self.io.flows.entry(id).or_default().discard(&pieces, Proof::Concluded(CONCLUDED), self.io.vault);
+        self.io.flows.open(id).discard(&pieces, Proof::Concluded(CONCLUDED), self.io.vault);
     }
 }

@@ -146,7 +146,7 @@ impl Reporter<'_> {
         loop {
             let (done, finished) = self.for_each_batch(id, pieces, &mut step);
             if !done.is_empty() {
-                self.io.flows.entry(id).or_default().discard(&done, Proof::Concluded(CONCLUDED), self.io.vault);
+                self.io.flows.open(id).discard(&done, Proof::Concluded(CONCLUDED), self.io.vault);
                 self.io.out.replan(id);
             }
             if finished.is_ok() || done.is_empty() {

@@ -12,7 +12,7 @@ use embermesh_wire::piece::Extension;
 use super::accept::{Draft, check_lifetime, stored_bytes};
 use super::identity::IdSource;
 use super::source::Source;
-use crate::flow::{Flow, Flows};
+use crate::flow::{Flow, flows_to};
 
 /// A destination that is gone, or takes nothing, may have one part in so many of a port's share.
 const DESTINATIONS_PER_SHARE: u64 = 4;
@@ -49,7 +49,7 @@ impl Source<'_> {
     /// How many of this node's messages on the port each destination has yet to acknowledge.
     pub fn backlog_on_port(&self, port: Port) -> BTreeMap<NodeId, u64> {
         let mut backlog = BTreeMap::new();
-        for (id, flow) in sent_on(port, self.io.me, self.io.flows) {
+        for (id, flow) in sent_on(port, self.io.me, self.io.flows.range(..)) {
             *backlog.entry(id.destination).or_default() += flow.all().filter(|held| held.is_first).count() as u64;
         }
         backlog
@@ -57,11 +57,9 @@ impl Source<'_> {
 
     /// Whatever its class, it stops where the application's readings do, and leaves the room for tasks and alerts.
     fn admit_on_port(&mut self, port: Port, to: NodeId, len: u64) -> Result<(), Refusal> {
-        let (mut for_all, mut for_it, bytes) = (0, 0, stored_bytes(len, 0));
-        for (id, flow) in sent_on(port, self.io.me, self.io.flows) {
-            for_all += flow.bytes();
-            for_it += if id.destination == to { flow.bytes() } else { 0 };
-        }
+        let (for_all, bytes) = (self.io.flows.census().own_bytes_on(port), stored_bytes(len, 0));
+        let for_it: u64 =
+            sent_on(port, self.io.me, self.io.flows.range(flows_to(to))).map(|(_, flow)| flow.bytes()).sum();
         let room = self.room();
         if room.fills_port_share(for_all) || room.fills_port_share(DESTINATIONS_PER_SHARE * for_it) {
             return Err(Refusal::PortFull);
@@ -73,8 +71,12 @@ impl Source<'_> {
     }
 }
 
-fn sent_on(port: Port, me: NodeId, flows: &Flows) -> impl Iterator<Item = (&FlowId, &Flow)> {
-    flows.iter().filter(move |(id, flow)| id.source == me && flow.port() == Some(port)).map(|(id, flow)| (id, &**flow))
+fn sent_on<'a>(
+    port: Port,
+    me: NodeId,
+    flows: impl Iterator<Item = (&'a FlowId, &'a Flow)>,
+) -> impl Iterator<Item = (&'a FlowId, &'a Flow)> {
+    flows.filter(move |(id, flow)| id.source == me && flow.port() == Some(port))
 }
 
 /// To other nodes, the flows on a port look like those of another start. Only the pieces say which port they are on.

@@ -41,11 +41,7 @@ impl Source<'_> {
     pub(super) fn inquire_about(&mut self, id: MessageId) {
         if !self.room().has_few_controls_for(id.flow.destination) {
             let due = self.io.now() + CANCELLATIONS_GATHER_FOR;
-            self.outbox.inquiries.inquire_by(id.flow, due);
-            self.outbox.inquiries.flows.entry(id.flow).and_modify(|inquiry| {
-                inquiry.cancelled.insert_one(id.seq);
-                inquiry.due = inquiry.due.min(due);
-            });
+            self.outbox.inquiries.gather_cancelled(id, due);
             return;
         }
         self.outbox.inquiries.inquire_afresh(id.flow, self.io.now());
@@ -68,11 +64,10 @@ impl Source<'_> {
     /// Asks each destination about what is awaited from it, one question at a time while it has a route.
     pub(super) fn ask_for_outcomes(&mut self) {
         let now = self.io.now();
-        let due = self.outbox.inquiries.flows.iter().filter(|(_, inquiry)| inquiry.due <= now);
         let mut open: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+        for id in self.outbox.inquiries.due_by(now) {
             if self.outbox.fates.lowest_awaited(id).is_none() {
-                self.outbox.inquiries.flows.remove(&id);
+                self.outbox.inquiries.remove(id);
                 continue;
             }
             self.reporter().warn_of_cancelled(id);
@@ -85,7 +80,7 @@ impl Source<'_> {
             let open = open.entry(id.destination).or_insert_with(|| self.questions_open(id.destination));
             if is_time && *open >= MOST_QUESTIONS_OPEN {
                 let wait = self.next_review_in(id).min(if is_near { TURN_SOUGHT_EVERY } else { REVIEW_EVERY });
-                self.outbox.inquiries.flows.insert(id, Inquiry { due: now + wait, ..inquiry });
+                self.outbox.inquiries.put(id, inquiry, now + wait);
                 continue;
             }
             // A question with guessed ages would put in doubt what one with true ages settles.
@@ -100,9 +95,9 @@ impl Source<'_> {
                     (inquiry.is_answered, inquiry.is_outdated) = (false, false);
                 }
             }
-            self.outbox.inquiries.flows.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
+            self.outbox.inquiries.put(id, inquiry, now + self.next_review_in(id));
         }
-        self.outbox.inquiries.due = self.outbox.inquiries.flows.values().map(|inquiry| inquiry.due).min();
+        self.outbox.inquiries.handle_reviewed();
     }
 
     /// Sends the cancellations that have been gathered, as far as there is room. The usual questions reach the rest.

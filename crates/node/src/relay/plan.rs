@@ -60,6 +60,14 @@ impl Planner<'_> {
         self.set_alarm(id, wake_at);
     }
 
+    /// Leaves a flow to be planned after the next poll, behind those that are due already.
+    pub fn put_off(&mut self, id: FlowId) {
+        let now = self.common.now();
+        let Some(flow) = self.common.flows.get_mut(&id) else { return };
+        let alarm = flow.relay.alarm.map_or(now, |at| at.min(now));
+        move_alarm(self.alarms, id, flow, Some(alarm));
+    }
+
     /// Queues the mirrors of what waits here, at its destination. Returns when to look again.
     pub fn plan_mirrors(&mut self, id: FlowId) -> Option<Instant> {
         let is_mirroring = |flow: &Flow| {
@@ -103,12 +111,7 @@ impl Planner<'_> {
         let is_over = flow.held().is_empty() && flow.relay.exchanges.is_empty();
         let lingering = flow.relay.lingers_until.map(|until| until.max(now + LINGER / 30));
         let alarm = [wake_at, flow.sweep_at, lingering].into_iter().flatten().min().filter(|_| !is_over);
-        if alarm != flow.relay.alarm {
-            if let Some(old) = std::mem::replace(&mut flow.relay.alarm, alarm) {
-                self.alarms.remove(&(old, id));
-            }
-            self.alarms.extend(alarm.map(|at| (at, id)));
-        }
+        move_alarm(self.alarms, id, flow, alarm);
         if is_over {
             self.common.flows.remove(&id);
         }
@@ -139,6 +142,7 @@ impl Planner<'_> {
         let (now, flow) = (self.common.now(), self.common.flows.get(&id)?);
         let view = View::new(self.common, self.ways);
         let outlook = Outlook::new(&view, id, flow);
+        self.common.flows.count_work(self.common.neighbours.len());
         let mut turns: SmallVec<[(NodeId, Tier, Action, Purpose); 4]> = SmallVec::new();
         for neighbour in self.common.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
             for &tier in Tier::of(id.class) {
@@ -197,5 +201,14 @@ impl Planner<'_> {
             let freed: Ranges = flow.among(&waiting).filter(may_split).map(|held| held.seq).collect();
             flow.relay.spent = DatedRanges { pieces: flow.relay.spent.pieces.without(&freed), at: now };
         }
+    }
+}
+
+fn move_alarm(alarms: &mut BTreeSet<(Instant, FlowId)>, id: FlowId, flow: &mut Flow, alarm: Option<Instant>) {
+    if alarm != flow.relay.alarm {
+        if let Some(old) = std::mem::replace(&mut flow.relay.alarm, alarm) {
+            alarms.remove(&(old, id));
+        }
+        alarms.extend(alarm.map(|at| (at, id)));
     }
 }

@@ -23,6 +23,8 @@ const FLOWS_ASKED: usize = 16;
 const MOST_RELAYS: u8 = 8;
 const RELAYED_FOR: Duration = Duration::from_secs(7200);
 const MOST_RELAYED: usize = 256;
+/// Of a larger store, each meeting looks through the next part.
+const MOST_FLOWS_SEARCHED: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Tidings {
@@ -53,7 +55,14 @@ impl Tidings {
                 && (!is_for_post || view.scheme.is_better_placed(id.destination, partner, view.now))
         };
         self.relayed.retain(|&id, one| one.until > view.now && !one.pieces.without(&known(id)).is_empty());
-        let own = view.flows.iter().map(|(&id, flow)| (id, (unheard_of(view, id, flow), MOST_RELAYS)));
+        let (mut searched, mut own) = (view.flows.round_from(self.last_asked), Vec::new());
+        own.extend(
+            searched
+                .by_ref()
+                .take(MOST_FLOWS_SEARCHED)
+                .map(|(&id, flow)| (id, (unheard_of(view, id, flow), MOST_RELAYS))),
+        );
+        let stopped_at = searched.next().and(own.last()).map(|&(id, _)| id);
         let relayed = self.relayed.iter().map(|(&id, one)| (id, (one.pieces.clone(), one.relays_left)));
         let questions: BTreeMap<_, _> =
             relayed.chain(own).filter(|(id, (pieces, _))| !pieces.is_empty() && may_know(*id)).collect();
@@ -64,6 +73,9 @@ impl Tidings {
             lots.push((id, pieces.split_lowest(MOST_RANGES_LISTED)));
             relays_left.push(relays);
             self.last_asked = Some(id);
+        }
+        if lots.len() < FLOWS_ASKED {
+            self.last_asked = stopped_at.or(self.last_asked);
         }
         (!lots.is_empty()).then_some(Contents::AskForTidings { pieces: Listing(lots), relays_left })
     }
@@ -96,8 +108,10 @@ impl Relaying<'_> {
     /// A new neighbour may have the receipt of a disk that is now lost. What is in doubt is offered to nobody, and its
     /// queries go only to the destination.
     fn ask_about_doubts(&mut self, peer: NodeId) {
-        let own = self.common.flows.iter().filter(|(id, _)| id.source == self.common.me && id.destination != peer);
-        for (id, pieces) in own.map(|(&id, flow)| (id, flow.in_doubt())).collect::<Vec<_>>() {
+        let own = self.common.flows.census().own_in_doubt.clone();
+        let doubted =
+            own.into_iter().filter(|id| id.destination != peer).map(|id| (id, self.common.flows[&id].in_doubt()));
+        for (id, pieces) in doubted.collect::<Vec<_>>() {
             let mut out = Vec::new();
             // With no hops left it goes no further, and gets no answer but a notice.
             send_query(Query { hops: u8::MAX, ..Query::new(id, pieces) }, peer, &mut out);

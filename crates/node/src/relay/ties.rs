@@ -153,8 +153,9 @@ fn close_idle(link: &mut Link, common: &mut Common) {
     for peer in idle.map(|one| one.node).collect::<Vec<_>>() {
         let is_relied_on = common
             .flows
-            .values()
-            .filter_map(|flow| flow.exchange(peer))
+            .census()
+            .exchanging_with(peer)
+            .filter_map(|id| common.flows[&id].exchange(peer))
             .any(|one| one.watched || !(one.mirrors.is_empty() && one.succeeds.is_empty()));
         if is_relied_on || common.neighbours[&peer].needs_meeting {
             say_whether_needed(common, peer, is_relied_on);

@@ -2,7 +2,7 @@
 //! machine allows. The levels that share out the store therefore share out a budget of memory as well.
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{Class, PIECE_BYTES};
+use embermesh_bundle::PIECE_BYTES;
 use embermesh_store::Full;
 
 use super::Room;
@@ -25,7 +25,7 @@ impl Room<'_> {
             + self.outbox.reports().unread() * REPORT_BYTES
             + self.outbox.keys().count() * KEY_BYTES
             + self.flows.len() as u64 * FLOW_BYTES;
-        // Counting the open messages reads every flow, so it is put off until it can matter.
+        // Counting the open messages reads every flow that has changed, so it is put off until it can matter.
         used_bytes + records * OPEN_MESSAGE_BYTES <= most_bytes
             || used_bytes + self.open_messages() * OPEN_MESSAGE_BYTES <= most_bytes
     }
@@ -40,13 +40,7 @@ impl Room<'_> {
         if self.fits_in_memory(super::OWN, bytes) { full.into() } else { Refusal::MemoryFull }
     }
 
-    /// The pieces of a file have one outcome between them.
     fn open_messages(&self) -> u64 {
-        let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
-        let counts = own.map(|(id, flow)| match id.class {
-            Class::Bulk => flow.whole_messages(flow.held()).count(),
-            _ => flow.piece_count(),
-        });
-        (counts.sum::<usize>() + self.outbox.awaited_notes()) as u64
+        self.flows.census().own_messages + self.outbox.awaited_notes() as u64
     }
 }

@@ -56,7 +56,7 @@ impl Room<'_> {
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
     /// store, since no delivery could make more room for it.
     pub fn is_own_trickle(&self, id: FlowId) -> bool {
-        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes() == 0);
+        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.census().bytes == 0;
         is_alone || self.is_passing(id, |flow| self.own_bytes_waiting(flow))
     }
 
@@ -70,7 +70,7 @@ impl Room<'_> {
     pub fn left_by_own(&self, class: Class, bytes: u64) -> u64 {
         if !matches!(class, Class::Task | Class::Alert)
             || self.fits(OWN, bytes).is_ok()
-            || self.urgent_bytes() + bytes <= self.share(URGENT - OWN)
+            || self.flows.census().urgent_bytes + bytes <= self.share(URGENT - OWN)
         {
             return 0;
         }
@@ -96,10 +96,6 @@ impl Room<'_> {
         let own = controls.filter(|(id, _)| (id.source, id.class) == (self.me, Class::Control));
         own.map(|(_, flow)| flow.bytes()).sum::<u64>() < self.share(PASSING_SHARE).min(FEW_CONTROLS_BYTES)
             && self.fits(OWN, 0).is_ok()
-    }
-
-    fn urgent_bytes(&self) -> u64 {
-        self.flows.iter().filter(|(one, _)| one.class.is_urgent()).map(|(_, flow)| flow.bytes()).sum()
     }
 
     /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,

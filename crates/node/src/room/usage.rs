@@ -19,7 +19,7 @@ impl Room<'_> {
             quarantine,
             ..StoreUse::default()
         };
-        for (&id, flow) in self.flows {
+        for (&id, flow) in self.flows.iter() {
             let part = match id.class {
                 Class::Control => &mut used.control_messages,
                 _ if id.source == self.me => &mut used.own_messages,

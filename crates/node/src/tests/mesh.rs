@@ -42,6 +42,8 @@ pub struct Host {
     is_stuck: bool,
     /// The same for reports.
     leaves_reports: bool,
+    /// The most [work](Node::work) that one datagram has caused.
+    pub most_work: u64,
     pub inbox: Vec<Entry>,
     pub reports: Vec<Report>,
 }
@@ -160,7 +162,10 @@ impl Mesh {
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));
         opened.handle_request(self.clocks(), REPORTS, Request::ReadReports(reads[1]));
         let (reply, is_stuck) = Default::default();
-        self.hosts.insert(node, Host { node: opened, disk, reads, reply, is_stuck, leaves_reports, inbox, reports });
+        self.hosts.insert(
+            node,
+            Host { node: opened, disk, reads, reply, is_stuck, leaves_reports, most_work: 0, inbox, reports },
+        );
         self.drain(node);
     }
 
@@ -239,11 +244,15 @@ impl Mesh {
 
     pub fn inject(&mut self, Datagram { from, to, mut bytes }: Datagram) {
         let (now, address) = (self.clocks(), SocketAddr::from((Ipv4Addr::from(from), 1)));
+        let work_before = self.hosts.get(&to).map_or(0, |host| host.node.work());
         match self.hosts.get_mut(&to) {
             Some(host) => host.node.handle_datagram(now, 0, address, &mut bytes),
             None => self.rogue().link.handle_datagram(now.mono, 0, address, &mut bytes),
         }
         self.drain(to);
+        if let Some(host) = self.hosts.get_mut(&to) {
+            host.most_work = host.most_work.max(host.node.work() - work_before);
+        }
     }
 
     /// Disks take no time, so the reply comes at once.

@@ -20,3 +20,4 @@ mod revocation_list;
 mod revocations;
 mod rogue;
 mod upgrade;
+mod work;

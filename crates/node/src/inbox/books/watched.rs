@@ -6,7 +6,7 @@ use std::ops::Range;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use embermesh_vault::Vault;
 
-use crate::flow::{Flow, Held, Proof};
+use crate::flow::{Flow, Flows, Held, Proof};
 use crate::inbox::part::RECORDED;
 
 /// The pieces of acknowledged entries. They keep the records that they arrived in.
@@ -82,7 +82,7 @@ impl Doubts {
         }
     }
 
-    pub fn forget_settled(&mut self, flows: &BTreeMap<FlowId, Box<Flow>>) {
+    pub fn forget_settled(&mut self, flows: &Flows) {
         self.runs.retain(|(_, id, range)| {
             flows.get(id).is_some_and(|flow| !flow.destination.in_doubt.intersection(&range.clone().into()).is_empty())
         });

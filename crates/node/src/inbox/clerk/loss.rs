@@ -91,7 +91,7 @@ impl Clerk<'_> {
     pub fn drop_old_parts(&mut self) {
         let started_at = self.io.clock.start_stamp().at;
         for id in self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
-            let flow = self.io.flows.entry(id).or_default();
+            let flow = self.io.flows.open(id);
             let is_old = |held: &&Held| held.stamp.at < started_at;
             let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
             self.drop_for_resending(id, &parts);

@@ -86,7 +86,7 @@ impl<'a> Clerk<'a> {
         let Amended { closed, unsure, resolved } = ledger.amend(change, &awaited);
         ledger.save(id, touched, permit, vault);
         let tally = ledger.tally.clone();
-        let flow = self.io.flows.entry(id).or_default();
+        let flow = self.io.flows.open(id);
         flow.discard(&closed, Proof::Ledger(&tally), self.io.vault);
         // Kept, they would pass for doubts that can still be settled, and their `skipped` entries would not be served.
         flow.discard(&unsure, Proof::Recorded(RECORDED), self.io.vault);
@@ -109,7 +109,7 @@ impl<'a> Clerk<'a> {
     }
 
     pub fn drop_for_resending(&mut self, id: FlowId, pieces: &Ranges) {
-        let flow = self.io.flows.entry(id).or_default();
+        let flow = self.io.flows.open(id);
         flow.discard(pieces, Proof::Unusable, self.io.vault);
         flow.relay.void_go_ahead(pieces);
         self.io.out.replan(id);

@@ -91,7 +91,7 @@ impl Desk {
         let step_bytes = 2 * clerk.ledger_bytes(id, pieces.iter().len()) + clerk.books.log.marks_bytes();
         let permit = clerk.io.vault.permit_to_free(step_bytes)?;
         clerk.note_may_have_run(&permit, id, pieces);
-        clerk.io.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), clerk.io.vault);
+        clerk.io.flows.open(id).discard(pieces, Proof::Recorded(RECORDED), clerk.io.vault);
         clerk.amend(&permit, id, |tally| tally.in_doubt.add(pieces));
         // A disk from before this would take any later position for an acknowledgement of the first serving.
         clerk.books.log.revise(&permit, clerk.io.vault);

@@ -87,9 +87,12 @@ impl Blockers {
             self.shut_out.remove(&issuer);
         }
         if !is_waiting && !self.has_a_blocker(clerk, id) && !self.shut_out.contains_key(&issuer) {
-            let mut flows = clerk.io.flows.range(every_epoch_of(id));
             let is_free = self.waits.contains_key(&issuer)
-                && flows.all(|(&id, _)| !self.has_a_blocker(clerk, id) && clerk.waiting(id, 1).is_empty());
+                && clerk
+                    .io
+                    .flows
+                    .range(every_epoch_of(id))
+                    .all(|(&id, _)| !self.has_a_blocker(clerk, id) && clerk.waiting(id, 1).is_empty());
             if is_free && self.waits.remove(&issuer)?.told.is_some() {
                 // If this is lost, the receipts of the tasks that waited say as much.
                 _ = clerk.send_control(issuer, &Control::HeldUp(Holdup::default()));

@@ -16,6 +16,7 @@ use super::Ways;
 use crate::common::Common;
 use crate::neighbour::Neighbour;
 use crate::relay::view::View;
+use crate::survey::Change;
 
 /// The next message that comes makes the track anew.
 const FOLLOWED_FOR: Duration = Duration::from_secs(600);
@@ -88,7 +89,9 @@ impl Ways {
         let nearest: Vec<_> = routes.into_iter().take(2).map(|(hop, post)| (post, hop.via)).collect();
         if nearest != self.tracks.nearest_posts {
             self.tracks.nearest_posts = nearest;
-            common.dirty.extend(common.flows.keys().filter(|id| !common.keyring.is_post(id.destination)));
+            if !common.leaves_to_survey(Change::NearestPosts) {
+                common.dirty.extend(common.flows.keys().filter(|id| !common.keyring.is_post(id.destination)));
+            }
         }
     }
 

@@ -1,0 +1,88 @@
+//! What is known of all flows together, so that no question about them takes a scan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embermesh_bundle::{Class, FlowId, NodeId, Port};
+
+use super::{Flow, flows_to};
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    pub bytes: u64,
+    pub urgent_bytes: u64,
+    /// Of what is bound for other nodes.
+    pub urgent_spare_bytes: u64,
+    /// The pieces of a file count as one.
+    pub own_messages: u64,
+    /// The flows to other nodes that have pieces which are not owed.
+    pub with_spares: BTreeSet<FlowId>,
+    /// This node's own flows of which the destination has pieces in doubt.
+    pub own_in_doubt: BTreeSet<FlowId>,
+    own_bytes_by_port: BTreeMap<Port, u64>,
+    exchanges: BTreeSet<(NodeId, FlowId)>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Count {
+    In,
+    Out,
+}
+
+impl Count {
+    fn sum(self, total: &mut u64, part: u64) {
+        match self {
+            Self::In => *total += part,
+            Self::Out => *total -= part,
+        }
+    }
+
+    fn list<T: Ord>(self, set: &mut BTreeSet<T>, member: T) {
+        match self {
+            Self::In => set.insert(member),
+            Self::Out => set.remove(&member),
+        };
+    }
+}
+
+impl Census {
+    pub fn own_bytes_on(&self, port: Port) -> u64 {
+        self.own_bytes_by_port.get(&port).copied().unwrap_or(0)
+    }
+
+    /// The flows that have an exchange with `peer`.
+    pub fn exchanging_with(&self, peer: NodeId) -> impl Iterator<Item = FlowId> {
+        let onward = self.exchanges.range((peer, *flows_to(NodeId(0)).start())..);
+        onward.map_while(move |&(other, id)| (other == peer).then_some(id))
+    }
+
+    /// A flow must be counted out in the state in which it was counted in.
+    pub(super) fn count(&mut self, count: Count, id: FlowId, flow: &Flow, me: NodeId) {
+        count.sum(&mut self.bytes, flow.bytes());
+        if id.class.is_urgent() {
+            count.sum(&mut self.urgent_bytes, flow.bytes());
+        }
+        let spares = flow.held().without(&flow.owed());
+        if id.destination != me && !spares.is_empty() {
+            count.list(&mut self.with_spares, id);
+            if id.class.is_urgent() {
+                count.sum(&mut self.urgent_spare_bytes, flow.bytes_of(&spares));
+            }
+        }
+        flow.relay.exchanges().iter().for_each(|exchange| count.list(&mut self.exchanges, (exchange.peer, id)));
+        if id.source != me {
+            return;
+        }
+        let messages = match id.class {
+            Class::Bulk => flow.whole_messages(flow.held()).count(),
+            _ => flow.piece_count(),
+        };
+        count.sum(&mut self.own_messages, messages as u64);
+        if !flow.in_doubt().is_empty() {
+            count.list(&mut self.own_in_doubt, id);
+        }
+        if let Some(port) = flow.port() {
+            count.sum(self.own_bytes_by_port.entry(port).or_default(), flow.bytes());
+            self.own_bytes_by_port.retain(|_, bytes| *bytes > 0);
+        }
+    }
+}

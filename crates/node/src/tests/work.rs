@@ -1,0 +1,71 @@
+//! Work follows what has changed, and not what is stored. It is [counted](crate::Node::work), since virtual time shows none.
+
+use std::time::Duration;
+
+use embermesh_api::{Envelope, Reply, Request, Submission};
+use embermesh_bundle::{Class, NodeId, Role};
+
+use super::mesh::Mesh;
+
+const POST: u32 = 1;
+const FIRST_ABSENT: u32 = 100;
+
+/// A post, with sensors 2 to 4 that are not yet linked to it, and so many `devices` that never start.
+fn post_of(devices: u32, cap_bytes: u64) -> Mesh {
+    let roles = [Role::Post, Role::Sensor, Role::Sensor, Role::Sensor];
+    let mut mesh = Mesh::with_caps(&roles, &[], &[(POST, cap_bytes)]);
+    for node in FIRST_ABSENT..FIRST_ABSENT + devices {
+        mesh.roster.insert(mesh.authority.certify(NodeId(node), Role::Sensor, false, 0));
+    }
+    mesh.start(POST);
+    mesh
+}
+
+/// Submits one batch, and returns how many tasks were accepted and the work that it took.
+fn order(mesh: &mut Mesh, devices: impl Iterator<Item = u32>) -> (u32, u64) {
+    let (class, lifetime) = (Class::Task, Duration::from_secs(7200));
+    let envelope = |to| Envelope { to: NodeId(to), class, lifetime, key: None, booking: None, receipt: true };
+    let batch = devices.map(|to| Submission { envelope: envelope(to), body: b"sample".to_vec() }).collect();
+    let before = mesh.core(POST).common().flows.work();
+    let Reply::Submitted(results) = mesh.call(POST, Request::Submit(batch)) else { panic!("no results") };
+    (results.iter().flatten().count() as u32, mesh.core(POST).common().flows.work() - before)
+}
+
+#[test]
+fn an_order_that_fills_a_post_takes_a_few_visits_for_each_task() {
+    let mut mesh = post_of(3000, 1_000_000);
+    let (accepted, work) = order(&mut mesh, FIRST_ABSENT..FIRST_ABSENT + 3000);
+    assert!((1000..3000).contains(&accepted), "{accepted} were accepted");
+    assert!(work < 50 * 3000, "{work} visits");
+}
+
+#[test]
+fn a_batch_for_one_device_takes_a_few_visits_for_each_task() {
+    let (accepted, work) = order(&mut post_of(1, 20_000_000), std::iter::repeat_n(FIRST_ABSENT, 2000));
+    assert_eq!(accepted, 2000);
+    assert!(work < 50 * 2000, "{work} visits");
+}
+
+#[test]
+fn a_post_with_many_stranded_tasks_meets_sensors_without_planning_them_all_at_once() {
+    let mut mesh = post_of(12_000, 100_000_000);
+    assert_eq!(order(&mut mesh, FIRST_ABSENT..FIRST_ABSENT + 12_000).0, 12_000);
+    mesh.run_for(15);
+    (2..=4).for_each(|sensor| mesh.connect(POST, sensor));
+    mesh.send(4, POST, Class::Alert, b"fire");
+    mesh.run_for(10);
+    assert_eq!(mesh.bodies(POST), ["fire"]);
+    assert!(mesh.hosts[&POST].most_work < 12_000, "{} visits for one datagram", mesh.hosts[&POST].most_work);
+}
+
+#[test]
+fn a_survey_finds_every_flow_that_was_waiting_for_a_second_disk() {
+    let mut mesh = post_of(2500, 100_000_000);
+    order(&mut mesh, FIRST_ABSENT..FIRST_ABSENT + 2500);
+    mesh.run_for(15);
+    assert_eq!(mesh.status(POST).on_one_disk, 2500);
+    mesh.connect(POST, 2);
+    mesh.run_for(40);
+    assert_eq!(mesh.status(POST).on_one_disk, 0);
+    assert_eq!(mesh.core(POST).common().survey.deadline(), None);
+}
