@@ -1,5 +1,6 @@
 //! The HTTP interface. docs/api.md describes it, and [`openapi`] specifies it.
 
+mod batches;
 mod extract;
 mod failure;
 mod files;

@@ -54,10 +54,8 @@ pub async fn submit_batch(
     if before_s.is_some_and(|deadline| UNIX_EPOCH.elapsed().is_ok_and(|now| now > deadline.0)) {
         return Err(Failure::too_slow());
     }
-    match node.call(Request::Submit(batch)).await? {
-        Reply::Submitted(results) => Ok(Json(BatchResults { results: results.into_iter().map(Into::into).collect() })),
-        other => Err(other.into()),
-    }
+    let results = super::batches::submit(node, batch).await?;
+    Ok(Json(BatchResults { results: results.into_iter().map(Into::into).collect() }))
 }
 
 /// Submit an alert for all posts
