@@ -1,12 +1,14 @@
 //! End-to-end encryption and authentication of pieces and notices, and the decrees that change whom to trust.
 
+mod announced;
 mod bodies;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use embermesh_api::{Refusal, Revocation};
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
-use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Roster, Signature, Tag};
+use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Signature, Tag};
 use embermesh_wire::parcel::{Bulletin, Watermarks};
 use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
@@ -62,7 +64,7 @@ pub struct Keyring {
     credentials: Credentials,
     /// For each peer, a key for each of its generations with each of this node's, the newest pair first.
     pair_keys: BTreeMap<NodeId, Vec<SharedKey>>,
-    announced: Roster,
+    announced: announced::Announced,
     revoked: BTreeMap<NodeId, u16>,
     /// In a fleet that admits old releases, the nodes that are known to run none of them.
     upgraded: BTreeSet<NodeId>,
@@ -74,7 +76,7 @@ impl Keyring {
         Self {
             credentials,
             pair_keys: BTreeMap::new(),
-            announced: Roster::default(),
+            announced: Default::default(),
             revoked: BTreeMap::new(),
             upgraded: BTreeSet::new(),
             scratch: Vec::new(),
@@ -107,9 +109,13 @@ impl Keyring {
 
     /// The other posts that are not revoked, in order.
     pub fn other_posts(&self) -> Vec<NodeId> {
-        let announced = self.announced.iter().filter(|one| one.role == Role::Post).map(|one| one.node);
-        let mut posts: Vec<NodeId> = self.credentials.posts().chain(announced).collect();
-        posts.retain(|&post| post != self.me().node && self.is_post(post) && self.has_valid_keys(post));
+        self.posts().into_iter().filter(|&post| post != self.me().node && self.has_valid_keys(post)).collect()
+    }
+
+    /// Every node that [is a post](Self::is_post), in order.
+    pub fn posts(&self) -> Vec<NodeId> {
+        let mut posts: Vec<NodeId> = self.credentials.posts().chain(self.announced.posts.iter().copied()).collect();
+        posts.retain(|&post| self.is_post(post));
         posts.sort_unstable();
         posts.dedup();
         posts
@@ -286,9 +292,9 @@ impl Keyring {
         self.credentials.believes(page)
     }
 
-    pub fn announce(&mut self, certificate: Certificate) {
-        self.pair_keys.remove(&certificate.node);
-        self.announced.insert(certificate);
+    pub fn announce(&mut self, announcement: Arc<Decree>) {
+        self.pair_keys.remove(&announcement.ruling.node());
+        self.announced.insert(announcement);
     }
 
     pub fn announced_in_force(&self, node: NodeId) -> Option<&Certificate> {

@@ -10,6 +10,7 @@ mod storage;
 mod warden;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use embermesh_api::Refusal;
 use embermesh_bundle::{Malformed, NodeId, Wire};
@@ -42,7 +43,7 @@ const MOST_RECENT: usize = 4;
 /// The decrees that a node can pass on, and what they have made it set aside.
 #[derive(Default)]
 pub struct Decrees {
-    by_key: BTreeMap<u64, Decree>,
+    by_key: BTreeMap<u64, Arc<Decree>>,
     /// Of them all, as hellos give it.
     digest: u64,
     /// The keys of the revocations that were heard of last.
@@ -191,12 +192,13 @@ impl<'a> Registrar<'a> {
     }
 
     fn obey(&mut self, decree: Decree) -> u64 {
+        let decree = Arc::new(decree);
         match &decree.ruling {
             &Ruling::Revoke { node, up_to_generation } => {
                 self.revoke(node, up_to_generation);
                 self.decrees.storage.handle_revoked(node);
             }
-            Ruling::Announce(certificate) => self.common.keyring.announce(certificate.clone()),
+            Ruling::Announce(_) => self.common.keyring.announce(decree.clone()),
         }
         let key = key_of(&decree.ruling);
         self.decrees.digest ^= hash_of(&decree.ruling);

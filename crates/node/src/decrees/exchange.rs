@@ -55,7 +55,7 @@ impl Registrar<'_> {
             |&key: &u64| self.announcement_of(self.decrees.by_key[&key].ruling.node()).into_iter().chain([key]);
         for key in self.decrees.recent.iter().flat_map(with_new_keys).collect::<Vec<_>>() {
             self.common.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
-            self.common.tell(peer, Lane::Urgent, Record::Decree(Box::new(self.decrees.by_key[&key].clone())));
+            self.common.tell(peer, Lane::Urgent, Record::Decree(Box::new(Decree::clone(&self.decrees.by_key[&key]))));
         }
     }
 

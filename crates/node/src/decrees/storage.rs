@@ -140,7 +140,7 @@ impl Registrar<'_> {
         unsaved.remove(&key);
         published.insert(
             key,
-            self.common.vault.write_note(&permit, &PublishedNote(Box::new(self.decrees.by_key[&key].clone()))),
+            self.common.vault.write_note(&permit, &PublishedNote(Box::new(Decree::clone(&self.decrees.by_key[&key])))),
         );
         self.common.vault.sync();
         Ok(())
@@ -193,7 +193,8 @@ impl Registrar<'_> {
         if !self.is_needed(key) && !self.has_share_left() && !self.decrees.storage.carried.is_empty() {
             self.common.vault.erase(self.decrees.storage.carried.remove(0).1);
         }
-        let slot = self.common.vault.write_note(permit, &DecreeNote(Box::new(self.decrees.by_key[&key].clone())));
+        let slot =
+            self.common.vault.write_note(permit, &DecreeNote(Box::new(Decree::clone(&self.decrees.by_key[&key]))));
         self.common.vault.sync();
         self.keep_decree(key, slot);
     }
