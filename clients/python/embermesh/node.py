@@ -83,7 +83,7 @@ class Node:
         return _unless_refused(self._sender.send_batch([message])[0])
 
     def send_batch(self, messages: Sequence[Outgoing]) -> list[Accepted | Refused]:
-        """Sends many under one sync, and keeps their order. Returns an id or a refusal for each."""
+        """Sends many at once, and keeps their order. Returns an id or a refusal for each."""
         return self._sender.send_batch(messages)
 
     def book(self, message: Outgoing) -> Outgoing:

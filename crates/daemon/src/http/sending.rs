@@ -37,8 +37,9 @@ pub async fn submit(State(node): State<Handle>, Json(message): Json<Message>) ->
     accepted(node.call(Request::Submit(vec![submission])).await?)
 }
 
-/// Submit many messages under one sync
+/// Submit many messages at once
 ///
+/// They share one sync, except that tasks for hundreds of devices are synced 256 at a time.
 /// After a temporary refusal, the later messages for the same destination and class are refused too, so a retry
 /// keeps their order. If any message is malformed, none is submitted.
 #[utoipa::path(

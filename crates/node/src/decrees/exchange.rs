@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Malformed, NodeId, Role};
 use embermesh_link::Lane;
-use embermesh_trust::Ruling;
+use embermesh_trust::{Decree, Ruling};
 use embermesh_wire::{DecreeSums, Record};
 
 use super::queue::DecreeQueue;
@@ -109,7 +109,7 @@ impl Registrar<'_> {
         queue.keys.remove(0..next.map_or(ALL_KEYS.end, |(key, _)| key + 1));
         let (_, decree) = next?;
         (queue.pause_bytes, neighbour.used_at) = (BYTES_BETWEEN_DECREES, self.common.clock.now());
-        Some(Record::Decree(Box::new(decree.clone())))
+        Some(Record::Decree(Box::new(Decree::clone(decree))))
     }
 
     pub(super) fn queue_decree(&mut self, key: u64, except: NodeId) {

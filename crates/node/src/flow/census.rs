@@ -16,6 +16,8 @@ pub struct Census {
     pub own_messages: u64,
     /// The flows to other nodes that have pieces which are not owed.
     pub with_spares: BTreeSet<FlowId>,
+    /// The flows to other nodes that have pieces of readings or files.
+    pub not_urgent: BTreeSet<FlowId>,
     /// This node's own flows of which the destination has pieces in doubt.
     pub own_in_doubt: BTreeSet<FlowId>,
     own_bytes_by_port: BTreeMap<Port, u64>,
@@ -60,6 +62,8 @@ impl Census {
         count.sum(&mut self.bytes, flow.bytes());
         if id.class.is_urgent() {
             count.sum(&mut self.urgent_bytes, flow.bytes());
+        } else if id.destination != me && !flow.held().is_empty() {
+            count.list(&mut self.not_urgent, id);
         }
         let spares = flow.held().without(&flow.owed());
         if id.destination != me && !spares.is_empty() {

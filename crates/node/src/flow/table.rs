@@ -20,7 +20,7 @@ pub struct Flows {
 }
 
 #[derive(Default)]
-pub struct Row {
+struct Row {
     flow: Flow,
     is_counted: Cell<bool>,
 }
@@ -91,8 +91,8 @@ impl Flows {
         self.by_id.range(ids).inspect(|_| self.count_work(1)).map(|(id, row)| (id, &row.flow))
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&FlowId, &Row)> + Clone {
-        self.by_id.iter().inspect(|_| self.count_work(1)).map(|(id, row)| (id, &**row))
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&FlowId, &Flow)> + Clone {
+        self.range(..)
     }
 
     /// Every flow once, beginning after `last` and going round.
@@ -156,13 +156,5 @@ impl Index<&FlowId> for Flows {
 
     fn index(&self, id: &FlowId) -> &Flow {
         self.get(id).expect("the flow is here")
-    }
-}
-
-impl std::ops::Deref for Row {
-    type Target = Flow;
-
-    fn deref(&self) -> &Flow {
-        &self.flow
     }
 }

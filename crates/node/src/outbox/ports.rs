@@ -49,7 +49,7 @@ impl Source<'_> {
     /// How many of this node's messages on the port each destination has yet to acknowledge.
     pub fn backlog_on_port(&self, port: Port) -> BTreeMap<NodeId, u64> {
         let mut backlog = BTreeMap::new();
-        for (id, flow) in sent_on(port, self.io.me, self.io.flows.range(..)) {
+        for (id, flow) in sent_on(port, self.io.me, self.io.flows.iter()) {
             *backlog.entry(id.destination).or_default() += flow.all().filter(|held| held.is_first).count() as u64;
         }
         backlog

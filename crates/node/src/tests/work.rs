@@ -10,10 +10,10 @@ use super::mesh::Mesh;
 const POST: u32 = 1;
 const FIRST_ABSENT: u32 = 100;
 
-/// A post, with sensors 2 to 4 that are not yet linked to it, and so many `devices` that never start.
+/// A post, with sensors 2 to 4 and truck 5 that are not yet linked to it, and so many `devices` that never start.
 fn post_of(devices: u32, cap_bytes: u64) -> Mesh {
-    let roles = [Role::Post, Role::Sensor, Role::Sensor, Role::Sensor];
-    let mut mesh = Mesh::with_caps(&roles, &[], &[(POST, cap_bytes)]);
+    let roles = [Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck];
+    let mut mesh = Mesh::with_caps(&roles, &[], &[(POST, cap_bytes), (5, cap_bytes)]);
     for node in FIRST_ABSENT..FIRST_ABSENT + devices {
         mesh.roster.insert(mesh.authority.certify(NodeId(node), Role::Sensor, false, 0));
     }
@@ -33,7 +33,7 @@ fn order(mesh: &mut Mesh, devices: impl Iterator<Item = u32>) -> (u32, u64) {
 
 #[test]
 fn an_order_that_fills_a_post_takes_a_few_visits_for_each_task() {
-    let mut mesh = post_of(3000, 1_000_000);
+    let mut mesh = post_of(3000, 500_000);
     let (accepted, work) = order(&mut mesh, FIRST_ABSENT..FIRST_ABSENT + 3000);
     assert!((1000..3000).contains(&accepted), "{accepted} were accepted");
     assert!(work < 50 * 3000, "{work} visits");
@@ -50,8 +50,11 @@ fn a_batch_for_one_device_takes_a_few_visits_for_each_task() {
 fn a_post_with_many_stranded_tasks_meets_sensors_without_planning_them_all_at_once() {
     let mut mesh = post_of(12_000, 100_000_000);
     assert_eq!(order(&mut mesh, FIRST_ABSENT..FIRST_ABSENT + 12_000).0, 12_000);
+    // The first clock that a restarted node hears changes the age of everything that it holds.
+    mesh.connect(POST, 2);
     mesh.run_for(15);
-    (2..=4).for_each(|sensor| mesh.connect(POST, sensor));
+    mesh.hosts.get_mut(&POST).unwrap().most_work = 0;
+    (3..=4).for_each(|sensor| mesh.connect(POST, sensor));
     mesh.send(4, POST, Class::Alert, b"fire");
     mesh.run_for(10);
     assert_eq!(mesh.bodies(POST), ["fire"]);
@@ -68,4 +71,18 @@ fn a_survey_finds_every_flow_that_was_waiting_for_a_second_disk() {
     mesh.run_for(40);
     assert_eq!(mesh.status(POST).on_one_disk, 0);
     assert_eq!(mesh.core(POST).common().survey.deadline(), None);
+}
+
+#[test]
+fn a_carrier_gets_every_task_of_a_large_store_without_a_search_of_it_for_each_page() {
+    let mut mesh = post_of(8000, 100_000_000);
+    mesh.connect(POST, 5);
+    // The second order lies behind the point that the search has reached.
+    for first in [FIRST_ABSENT + 4000, FIRST_ABSENT] {
+        order(&mut mesh, first..first + 4000);
+        mesh.run_for(60);
+    }
+    assert_eq!(mesh.core(5).holdings().len(), 8000);
+    let work = mesh.core(POST).common().flows.work();
+    assert!(work < 8000, "{work} visits");
 }

@@ -45,7 +45,12 @@ pub fn suits(view: &View, held: &Held) -> bool {
 }
 
 pub fn old_stock(view: &View) -> Vec<Lot> {
-    let stock = view.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.relay.cached.is_empty());
+    let census = view.flows.census();
+    let stock = census
+        .with_spares
+        .iter()
+        .map(|id| (id, &view.flows[id]))
+        .filter(|(id, flow)| id.class.is_urgent() && !flow.relay.cached.is_empty());
     let old = stock.map(|(&id, flow)| {
         (id, flow.among(&flow.only_cached()).filter(|held| !suits(view, held)).map(|held| held.seq).collect::<Ranges>())
     });

@@ -11,6 +11,7 @@ mod depots;
 mod manifests;
 mod pages;
 mod partners;
+mod search;
 mod summaries;
 mod swaps;
 
@@ -120,6 +121,7 @@ impl Copies {
         let swaps = &self.swaps[Cargo::Urgent as usize];
         let lacks = |partner| !pages::lacked_by(view, partner, swaps, id, flow).is_empty();
         if self.partners.trading(view, Cargo::Urgent).any(lacks) {
+            self.swaps[Cargo::Urgent as usize].handle_change(id);
             self.review_within(view, Cargo::Urgent, BURST);
         }
         pages::ripe_at(view, flow)

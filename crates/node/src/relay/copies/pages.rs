@@ -28,7 +28,7 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
         ![view.me, partner.node()].contains(&post) && view.keyring.is_post(post) && view.router.route(post).is_none()
     };
     let mut page = Vec::new();
-    for post in destinations(view).filter(is_out_of_reach) {
+    for post in view.keyring.posts().into_iter().filter(is_out_of_reach) {
         let Some(selection) = view.scheme.readings_for(post, partner.encounter(), reach, view.now) else { continue };
         for (&id, flow) in view.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
             let mut pieces = unoffered(partner, swaps, id, flow);
@@ -74,16 +74,20 @@ pub fn of_others(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manife
         let due = flow.among(&pieces).filter(is_due).take(MOST_OTHER_PIECES).map(|held| held.seq).collect();
         Entry::of(view, id, flow, &due, Selection { min_age: Duration::ZERO, most_depth: u8::MAX })
     };
-    let mut flows = view.flows.iter().map(|(id, flow)| (id, &**flow));
-    manifest(Cargo::Readings, vec![flows.find_map(entry)?])
+    let first = match view.scheme.swaps_readings() {
+        true => view.flows.census().not_urgent.iter().map(|id| (id, &view.flows[id])).find_map(entry),
+        false => view.flows.iter().find_map(entry),
+    };
+    manifest(Cargo::Readings, vec![first?])
 }
 
 pub fn of_urgent(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manifest> {
     let selection = Selection { min_age: SEARCH_TAKES, most_depth: u8::MAX };
-    let stranded = view.flows.iter().filter(|(id, _)| is_stranded(view, id));
-    let page = stranded
-        .filter_map(|(&id, flow)| Entry::of(view, id, flow, &lacked_by(view, partner, swaps, id, flow), selection));
-    manifest(Cargo::Urgent, page.collect())
+    let entry = |id, flow: &Flow| {
+        is_stranded(view, &id)
+            .then(|| Entry::of(view, id, flow, &lacked_by(view, partner, swaps, id, flow), selection))?
+    };
+    manifest(Cargo::Urgent, swaps.search(partner.place(Cargo::Urgent), &view.flows, entry))
 }
 
 pub fn is_stranded(view: &View, id: &FlowId) -> bool {
@@ -154,10 +158,4 @@ fn manifest(cargo: Cargo, mut page: Vec<Entry>) -> Option<Manifest> {
     let bytes_each = bytes.checked_div(page.len())? as u16;
     let pieces = Listing(page.into_iter().map(|entry| (entry.id, entry.pieces)).collect());
     Some(Manifest { cargo, pieces, bytes_each, serial: 0 })
-}
-
-/// Every node that a flow here is bound for.
-fn destinations<'a>(view: &'a View) -> impl Iterator<Item = NodeId> + 'a {
-    let first_from = |node: NodeId| view.flows.range(*flows_to(node).start()..).next().map(|(id, _)| id.destination);
-    std::iter::successors(first_from(NodeId(0)), move |last| first_from(NodeId(last.0.checked_add(1)?)))
 }

@@ -3,13 +3,15 @@
 //! Each manifest follows the parcels that the last one called for, and nothing more is sent until it is answered. So the
 //! sensors between two hubs never queue more than a window.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
 use embermesh_wire::parcel::{Lot, Manifest, Want};
 
-use crate::flow::Flows;
+use super::search::Search;
+use crate::flow::{Flow, Flows};
 use crate::relay::view::View;
 
 /// How long a want list is first waited for. That doubles whenever one comes too late, as the way may be slow.
@@ -25,6 +27,8 @@ const MOST_PLACES: usize = 256;
 pub struct Swap {
     /// What it has, or is about to be given.
     offered: BTreeMap<FlowId, Ranges>,
+    /// It must be told whenever `offered` shrinks.
+    search: RefCell<Search>,
     /// The stages that a piece goes through until a want list shows that it has arrived.
     listed: Vec<Lot>,
     requested: VecDeque<Lot>,
@@ -68,6 +72,7 @@ impl Swap {
         let silent = self.awaited.take()?;
         for (id, pieces) in listed.into_iter().chain(requested).chain(sent) {
             self.offered.entry(id).or_default().subtract(&pieces);
+            self.search.get_mut().handle_change(id);
         }
         Some(silent)
     }
@@ -151,9 +156,22 @@ impl Swaps {
         self.0.get(&place)?.offered.get(id)
     }
 
+    /// Goes on with the place's [`Search`].
+    pub fn search<T>(&self, place: NodeId, flows: &Flows, entry: impl Fn(FlowId, &Flow) -> Option<T>) -> Vec<T> {
+        match self.0.get(&place) {
+            Some(swap) => swap.search.borrow_mut().find(flows, entry),
+            None => Search::default().find(flows, entry),
+        }
+    }
+
+    /// The flow may have something new to list.
+    pub fn handle_change(&mut self, id: FlowId) {
+        self.0.values_mut().for_each(|swap| swap.search.get_mut().handle_change(id));
+    }
+
     /// The place has said afresh what it has.
     pub fn forget_offers(&mut self, place: NodeId) {
-        self.0.entry(place).and_modify(|swap| swap.offered.clear());
+        self.0.entry(place).and_modify(|swap| (swap.offered, swap.search) = Default::default());
     }
 
     pub fn forget_old(&mut self, view: &View) {
@@ -162,6 +180,7 @@ impl Swaps {
                 *pieces = view.flows.get(id).map(|flow| flow.held().intersection(pieces)).unwrap_or_default();
                 !pieces.is_empty()
             });
+            swap.search.take();
             let is_of_use = !swap.offered.is_empty() && view.now - swap.opened_at < BELIEVED_FOR;
             view.now - swap.in_reach_at < REMEMBER_FOR && (is_of_use || swap.idle_at > view.now)
         });
