@@ -20,6 +20,8 @@ pub struct Census {
     pub not_urgent: BTreeSet<FlowId>,
     /// This node's own flows of which the destination has pieces in doubt.
     pub own_in_doubt: BTreeSet<FlowId>,
+    /// The flows that wait for word through a neighbour.
+    pub stalled: BTreeSet<FlowId>,
     own_bytes_by_port: BTreeMap<Port, u64>,
     exchanges: BTreeSet<(NodeId, FlowId)>,
 }
@@ -73,6 +75,9 @@ impl Census {
             }
         }
         flow.relay.exchanges().iter().for_each(|exchange| count.list(&mut self.exchanges, (exchange.peer, id)));
+        if flow.is_stalled() {
+            count.list(&mut self.stalled, id);
+        }
         if id.source != me {
             return;
         }
