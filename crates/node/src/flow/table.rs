@@ -13,6 +13,8 @@ use super::Flow;
 use super::census::{Census, Count};
 use crate::invariants::{Broken, require};
 
+const MOST_UNCOUNTED: usize = 1024;
+
 pub struct Flows {
     by_id: BTreeMap<FlowId, Box<Row>>,
     counting: RefCell<Counting>,
@@ -59,6 +61,13 @@ impl Flows {
             }
         }
         Ref::map(self.counting.borrow(), |counting| &counting.census)
+    }
+
+    /// Call it after each event, so that no reader of the census pays for a whole store's changes.
+    pub fn keep_census_near(&self) {
+        if self.counting.borrow().uncounted.len() > MOST_UNCOUNTED {
+            self.census();
+        }
     }
 
     /// The *visits* so far: each look at a flow, at a flow with one neighbour, or at a task's predecessor.
