@@ -148,9 +148,9 @@ impl Access {
         }
     }
 
-    /// A datagram for this node has come from `peer`. Returns whether that was invited.
-    pub fn addressed_by(&mut self, peer: NodeId) -> bool {
-        self.guest.take_if(|(guest, _)| *guest == peer).is_some()
+    /// A datagram for this node has come from `peer`.
+    pub fn addressed_by(&mut self, peer: NodeId) {
+        self.guest.take_if(|(guest, _)| *guest == peer);
     }
 
     /// Leaves room for a datagram that somebody is about to send in reply to one that was just heard.

@@ -86,7 +86,7 @@ impl Modem {
         self.access.sent(self.now, bytes);
         self.beacons.sent_frame(self.now, &self.access);
         if cue.invites() {
-            meeting.turns.waits_since = meeting.turns.waits_since.map(|_| self.now);
+            meeting.turns.invite(self.now, meeting.exchange.last_sent);
             self.access.invited(id);
             self.host.invited();
         }

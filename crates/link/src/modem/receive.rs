@@ -115,11 +115,7 @@ impl Modem {
         let body = Body::parse(body).ok()?;
         meeting.exchange.read(number, &body, deliver).ok()?;
         meeting.proven_at = now;
-        let was_polled = meeting
-            .unanswered
-            .is_some_and(|asks| asks.last_cue.invites() && meeting.exchange.last_acked >= asks.last_number);
-        let was_invited =
-            self.access.addressed_by(id) && meeting.exchange.last_acked == meeting.exchange.last_sent || was_polled;
+        self.access.addressed_by(id);
         if peer.live_session().is_none() {
             // The call that told of a restart was a replay.
             peer.incarnation = peer.session.as_ref()?.incarnation;
@@ -133,11 +129,7 @@ impl Modem {
             cue => cue,
         };
         let [has_urgent, has_normal] = body.parcel.map(|bytes| !bytes.is_empty());
-        if wish == Cue::More {
-            meeting.turns.waits_since.get_or_insert(now);
-        } else if wish != Cue::Knock && (was_invited || has_normal && cue.asks()) {
-            meeting.turns.waits_since = None;
-        }
+        meeting.turns.heard(now, meeting.exchange.last_acked, wish == Cue::More);
         if cue.asks() {
             let is_normal = (has_normal || wish == Cue::More) && !has_urgent && wish != Cue::Knock;
             let at = if wish == Cue::Ask && bytes > BARE_BYTES { now + GATHER } else { now };

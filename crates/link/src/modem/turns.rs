@@ -37,10 +37,22 @@ pub struct Turns {
     /// Until then the peer's neighbours leave room for a frame of this node's.
     pub invited_until: Instant,
     /// Since when the peer's backlog has gone uninvited.
-    pub waits_since: Option<Instant>,
+    waits_since: Option<Instant>,
+    /// The number of the last frame that invited it, until the peer has acknowledged that.
+    invitation: Option<u64>,
 }
 
 impl Turns {
+    pub fn invite(&mut self, now: Instant, number: u64) {
+        (self.waits_since, self.invitation) = (self.waits_since.map(|_| now), Some(number));
+    }
+
+    /// The peer waits to be polled until it is known to have heard an invitation. No other frame of its shows that it does not.
+    pub fn heard(&mut self, now: Instant, acked: u64, has_more: bool) {
+        let was_invited = self.invitation.take_if(|number| *number == acked).is_some();
+        self.waits_since = self.waits_since.filter(|_| !was_invited).or(has_more.then_some(now));
+    }
+
     pub fn invited(&mut self, now: Instant, access: &Access) {
         (self.invited_until, self.yields_until) = (now + access.round_trip() / 2, now);
     }

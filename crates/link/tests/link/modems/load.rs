@@ -176,3 +176,27 @@ fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
         within("busiest 10 s", mesh.usage().iter().map(|usage| usage.busy).max().unwrap().as_secs_f64(), ..9.0);
     }
 }
+
+/// Polls are lost, and other frames pass between a decline and its poll.
+#[test]
+fn a_backlog_that_was_declined_is_not_forgotten() {
+    let mut mesh = Mesh::new(1);
+    for node in 0..4_usize {
+        mesh.add(Role::Truck, &[SUB_GHZ]);
+        node.checked_sub(1).into_iter().for_each(|last| mesh.connect(last, node, 0.0..FOREVER, 0.1));
+    }
+    for relay in [1, 2] {
+        mesh.nodes[relay].relays.extend([(relay - 1, relay + 1), (relay + 1, relay - 1)]);
+    }
+    for round in 1..40 {
+        mesh.run_until(100.0 * f64::from(round));
+        mesh.tape = Some(Vec::new());
+        mesh.send(0, 1, Lane::Normal, 80, 40);
+        mesh.send(3, 2, Lane::Normal, 80, 40);
+        mesh.run_until(mesh.seconds() + 99.0);
+        let done_at = [0, 3].map(|end| mesh.nodes[end].received.last().unwrap().at).into_iter().fold(0.0, f64::max);
+        let frames: Vec<_> =
+            mesh.tape.iter().flatten().filter(|one| one.bytes[0] >= 0x40 && one.at < done_at).collect();
+        within("longest lull", frames.windows(2).map(|pair| pair[1].at - pair[0].at).fold(0.0, f64::max), ..2.5);
+    }
+}
