@@ -13,7 +13,9 @@ use embermesh_trust::{Authority, Credentials};
 use embermesh_vault::StoredPiece;
 use embermesh_wire::control::Control;
 use embermesh_wire::piece::{Head, Order, Piece, Span, Travel};
-use embermesh_wire::{Purpose, Record, RunHeader, RunReader, RunWriter, SharedNotice, Tally, Terms};
+use embermesh_wire::{
+    Purpose, Record, RunHeader, RunReader, RunWriter, SharedNotice, ShorthandHeard, ShorthandSent, Tally, Terms,
+};
 
 use crate::core::{Core, timers};
 use crate::notes::AnyNote;
@@ -48,6 +50,14 @@ pub fn decode(bytes: &[u8]) {
         stored.encode(&mut encoded);
         assert_eq!(StoredPiece::decode(&encoded).map(|again| again.piece), Ok(stored.piece));
     }
+    // However odd a record is, both ends of a lane must agree on what they keep of it.
+    let (mut sent, mut heard) = (ShorthandSent::default(), ShorthandHeard::default());
+    for _ in 0..3 {
+        let mut short = bytes.to_vec();
+        sent.shorten(Role::Sensor, &mut short, 0);
+        assert!(heard.restore(Role::Sensor, &short).is_ok() || short == bytes);
+    }
+    _ = heard.restore(Role::Sensor, &bytes[bytes.len() / 2..]);
     let mut run = RunReader::new(Reader::new(bytes));
     while let Ok(Some((piece, _))) = run.next_piece() {
         assert_eq!(piece.body().len() + piece.seal().len(), piece.sealed.len());

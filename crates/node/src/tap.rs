@@ -4,17 +4,20 @@ use embermesh_bundle::{NodeId, Reader};
 use embermesh_link::{Lane, Outbound};
 use embermesh_wire::RecordKind;
 
+use crate::core::Core;
+
 /// Passes records from `source` to the link, and lists the kind and length of each.
-pub struct Tap<'a, S> {
-    pub source: &'a mut S,
+pub struct Tap<'a> {
+    pub source: &'a mut Core,
     pub seen: &'a mut Vec<(RecordKind, usize)>,
 }
 
-impl<S: Outbound> Outbound for Tap<'_, S> {
+impl Outbound for Tap<'_> {
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
         let start = out.len();
-        self.source.pull(peer, lane, out);
+        self.source.pull_in_full(peer, lane, out);
         let record = Reader::new(&out[start..]).get().ok();
+        self.source.shorten(peer, lane, out, start);
         self.seen.extend(record.map(|record| (RecordKind::of(&record), out.len() - start)));
     }
 

@@ -17,6 +17,7 @@ mod patterns;
 pub mod piece;
 mod record;
 mod run;
+mod shorthand;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -33,4 +34,5 @@ pub use patience::Patience;
 pub use patterns::{PatternsHeard, PatternsSent};
 pub use record::{FIRST_OPTIONAL_TAG, MOST_RANGES, Record};
 pub use run::{RunReader, RunWriter};
+pub use shorthand::{ShorthandHeard, ShorthandSent};
 pub use tally::Tally;

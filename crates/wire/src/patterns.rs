@@ -107,6 +107,15 @@ impl PatternsHeard {
     }
 }
 
+/// Skips the slot numbers that open an abridged run, and returns their bytes.
+pub(crate) fn take_kept_patterns<'a>(run: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
+    let mut ahead = run.clone();
+    while let [KEPT, ..] = ahead.rest() {
+        ahead.get::<(u8, usize)>()?;
+    }
+    run.take(run.rest().len() - ahead.rest().len())
+}
+
 /// Has `rewrite` replace the opening of each run in a record. `None` if no run opens with a pattern.
 fn rewrite_runs(
     record: &[u8],

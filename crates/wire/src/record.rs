@@ -1,6 +1,6 @@
 //! The records that neighbours exchange over a link's lanes.
 
-use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Variant, wire_enum};
+use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Variant, wire_enum};
 use embermesh_routing::Gossip;
 use embermesh_trust::{Decree, Generations, RevocationPage};
 
@@ -9,8 +9,11 @@ use crate::{Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Quer
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
 pub const MOST_RANGES: usize = 128;
-const RUN_TAG: u8 = 0;
+pub(crate) const RUN_TAG: u8 = 0;
 const GOSSIP_TAG: u8 = 2;
+pub(crate) const ANSWER_TAG: u8 = 4;
+/// Of the frequent records that begin with their flow: runs, offers, answers, notices, queries and go-aheads.
+const FLOW_TAGS: [u8; 6] = [RUN_TAG, 3, ANSWER_TAG, 5, 9, 10];
 const PARCEL_TAG: u8 = 12;
 pub const FIRST_OPTIONAL_TAG: u8 = 128;
 /// A record can grow by a few bytes as it is passed on.
@@ -114,6 +117,12 @@ impl Record {
 
     pub(crate) fn may_have_runs(bytes: &[u8]) -> bool {
         matches!(bytes, [RUN_TAG | PARCEL_TAG, ..])
+    }
+
+    /// The flow with which a record begins, and what follows that.
+    pub(crate) fn split_at_flow(bytes: &[u8]) -> Option<(FlowId, &[u8])> {
+        let mut input = Reader::new(bytes.split_first().filter(|(tag, _)| FLOW_TAGS.contains(tag))?.1);
+        Some((input.get().ok()?, input.rest()))
     }
 
     /// Refuses what no honest node sends, and what would be costly to keep or too long to pass on.

@@ -30,6 +30,69 @@ struct Previous {
     least_age: u64,
 }
 
+impl Previous {
+    /// Reads how the next piece differs, and returns its number and head.
+    fn advance(&mut self, input: &mut Reader) -> Result<(Seq, Head), Malformed> {
+        let flags: u8 = input.get()?;
+        let skipped: u64 = if flags & SKIPS != 0 { input.get()? } else { 0 };
+        let seq = self.next_seq + skipped.min(MAX_SEQ);
+        if flags & NEW_HEAD != 0 {
+            self.head = Some(input.get()?);
+        }
+        if flags & NEW_DATE != 0 {
+            let date_s = self.head.as_mut().and_then(|head| head.accepted_s.as_mut());
+            let date_s = date_s.ok_or(Malformed("a run steps from no date"))?;
+            *date_s = date_s.wrapping_add(input.get::<i64>()? as u32);
+        }
+        if flags & NEW_LEN != 0 {
+            let len = input.get()?;
+            let lone = self.head.as_mut().filter(|head| head.first.is_none() && len <= PIECE_BYTES as u64);
+            lone.ok_or(Malformed("a run changes the length of what is no lone piece"))?.len = len;
+        }
+        if flags & NEW_CODING != 0 {
+            let flags = input.get()?;
+            self.coding = (flags, Coding::has_pattern(flags).then(|| input.get()).transpose()?);
+        }
+        if flags & NEW_TRAVEL != 0 {
+            self.travel = input.get()?;
+        }
+        if flags & NEW_AGE != 0 {
+            self.least_age = self.least_age.wrapping_add_signed(input.get()?);
+        }
+        Ok((seq, self.head.clone().ok_or(Malformed("a run starts without a head"))?))
+    }
+}
+
+/// All that a run says of its first piece, up to the bytes that are that piece's alone.
+#[derive(Clone, PartialEq)]
+pub(crate) struct FirstPiece {
+    pub seq: Seq,
+    pub head: Head,
+    coding: (u8, Option<usize>),
+    /// With the slack of its age.
+    pub travel: (Travel, u32),
+    pub least_age: u64,
+}
+
+impl Wire for FirstPiece {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (SKIPS | NEW_HEAD | NEW_CODING | NEW_TRAVEL | NEW_AGE, self.seq).encode(out);
+        self.head.encode_with(DateForm::Short, out);
+        out.push(self.coding.0);
+        self.coding.1.iter().for_each(|place| place.encode(out));
+        (self.travel, self.least_age.cast_signed()).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        if take_pattern(input)?.is_some() {
+            return Err(Malformed("a pattern stands in place of a piece"));
+        }
+        let mut read = Previous::default();
+        let (seq, head) = read.advance(input)?;
+        Ok(Self { seq, head, coding: read.coding, travel: read.travel, least_age: read.least_age })
+    }
+}
+
 /// Packs pieces in rising order. In a backlog each costs its body, its seal, its coding's own part and one to seven bytes.
 #[derive(Default)]
 pub struct RunWriter {
@@ -137,33 +200,7 @@ impl<'a> RunReader<'a> {
             return Ok(None);
         }
         let (input, last) = (&mut self.input, &mut self.last);
-        let flags: u8 = input.get()?;
-        let skipped: u64 = if flags & SKIPS != 0 { input.get()? } else { 0 };
-        let seq = last.next_seq + skipped.min(MAX_SEQ);
-        if flags & NEW_HEAD != 0 {
-            last.head = Some(input.get()?);
-        }
-        if flags & NEW_DATE != 0 {
-            let date_s = last.head.as_mut().and_then(|head| head.accepted_s.as_mut());
-            let date_s = date_s.ok_or(Malformed("a run steps from no date"))?;
-            *date_s = date_s.wrapping_add(input.get::<i64>()? as u32);
-        }
-        if flags & NEW_LEN != 0 {
-            let len = input.get()?;
-            let lone = last.head.as_mut().filter(|head| head.first.is_none() && len <= PIECE_BYTES as u64);
-            lone.ok_or(Malformed("a run changes the length of what is no lone piece"))?.len = len;
-        }
-        if flags & NEW_CODING != 0 {
-            let flags = input.get()?;
-            last.coding = (flags, Coding::has_pattern(flags).then(|| input.get()).transpose()?);
-        }
-        if flags & NEW_TRAVEL != 0 {
-            last.travel = input.get()?;
-        }
-        if flags & NEW_AGE != 0 {
-            last.least_age = last.least_age.wrapping_add_signed(input.get()?);
-        }
-        let head = last.head.clone().ok_or(Malformed("a run starts without a head"))?;
+        let (seq, head) = last.advance(input)?;
         let coding = Coding::new(last.coding.0, last.coding.1.and_then(|place| self.patterns.get(place).cloned()))?;
         last.next_seq = seq + 1;
         let (travel, slack) = last.travel;

@@ -16,7 +16,7 @@ impl Core {
             }
             Event::Cost { peer, cost } => self.relaying().handle_cost(peer, cost),
             Event::Record { peer, lane, bytes } => {
-                if self.hear_abridged(peer, lane, &bytes).is_err() {
+                if self.hear_shorthand(peer, lane, &bytes).is_err() {
                     self.common.counters.rejected += 1;
                 }
             }
@@ -28,6 +28,12 @@ impl Core {
     /// Asks for the meetings that have a use, and ends those that have none. Returns whether it called the link.
     pub fn follow_ties(&mut self, has_changed: bool, link: &mut Link) -> bool {
         self.relay.follow_ties(has_changed, link, &mut self.common)
+    }
+
+    fn hear_shorthand(&mut self, from: NodeId, lane: Lane, bytes: &[u8]) -> Result<(), Malformed> {
+        let neighbour = self.common.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
+        let restored = neighbour.shorthand_heard[lane as usize].restore(self.common.role, bytes)?;
+        self.hear_abridged(from, lane, restored.as_deref().unwrap_or(bytes))
     }
 
     fn hear_abridged(&mut self, from: NodeId, lane: Lane, bytes: &[u8]) -> Result<(), Malformed> {
@@ -76,10 +82,8 @@ impl Core {
         }
         self.relaying().follow_hello(from);
     }
-}
 
-impl Outbound for Core {
-    fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
+    pub fn pull_in_full(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
         let start = out.len();
         let is_decree_due = self.common.neighbours.get(&peer).is_some_and(|neighbour| neighbour.decrees.is_due());
         if lane == Lane::Normal
@@ -94,6 +98,23 @@ impl Outbound for Core {
         } else if let Some(neighbour) = self.common.neighbours.get_mut(&peer).filter(|_| lane == Lane::Normal) {
             neighbour.decrees.handle_other_record(out.len() - start);
         }
+    }
+
+    /// Rewrites the record that `out` has from `start` in shorthand, if the neighbour reads that.
+    pub fn shorten(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>, start: usize) {
+        if let Some(neighbour) = self.common.neighbours.get_mut(&peer)
+            && neighbour.last_hello.as_ref().is_some_and(|hello| hello.traits.is_after_0_4())
+        {
+            neighbour.shorthand_sent[lane as usize].shorten(neighbour.role, out, start);
+        }
+    }
+}
+
+impl Outbound for Core {
+    fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.pull_in_full(peer, lane, out);
+        self.shorten(peer, lane, out, start);
     }
 
     fn banner(&mut self) -> Vec<u8> {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, MessageId, NodeId, Now};
-use embermesh_link::{Event, Lane, Outbound};
+use embermesh_link::{Event, Lane};
 use embermesh_store::{Commit, LogStore, SimDisk};
 use embermesh_trust::{Authority, Credentials, Roster};
 
@@ -222,9 +222,10 @@ impl<'a> World<'a> {
             let mut round = Vec::new();
             for queue in self.queues.iter_mut().filter(|queue| queue.from == node && self.is_up[queue.link]) {
                 let mut record = Vec::new();
-                host.core.pull(id_of(queue.to), queue.lane, &mut record);
+                host.core.pull_in_full(id_of(queue.to), queue.lane, &mut record);
                 if !record.is_empty() {
                     round.push(record.clone());
+                    host.core.shorten(id_of(queue.to), queue.lane, &mut record, 0);
                     queue.records.push_back(record);
                 }
             }
