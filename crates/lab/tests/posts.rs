@@ -339,16 +339,19 @@ fn the_health_of_a_quiet_island_is_carried_by_way_of_a_drone_that_never_meets_a_
 
 #[test]
 fn a_node_that_sends_little_gives_its_health_all_the_same_and_a_new_gauge_within_five_minutes() {
-    let mut mesh = Harness::new(&[Post, Sensor]);
+    let mut mesh = counting(&[Post, Sensor]);
     mesh.connect(1, 2);
     let heard_within = |mesh: &mut Harness, minutes| {
+        let before = mesh.inbox(1).len();
         for _ in 0..minutes {
             submit(mesh, 2, &[reading(b"7", None)]).unwrap();
             mesh.run_for(60.0);
         }
-        !checkups(mesh, 1).is_empty()
+        let has_health = |entry: &Entry| matches!(entry, Entry::Message(one) if one.health.is_some());
+        !checkups(mesh, 1).is_empty() || mesh.inbox(1)[before..].iter().any(has_health)
     };
     assert!(heard_within(&mut mesh, 42) && heard_within(&mut mesh, 21));
+    assert_eq!(spent(&mut mesh, "Checkup"), 0, "its readings carry that for less");
     for name in ["battery", "wind", "heat"] {
         mesh.call(2, Request::SetGauges([(name.to_owned(), 71.0)].into()));
         assert!(heard_within(&mut mesh, 5), "{name}");

@@ -1,6 +1,7 @@
 //! A few bytes on a node's state, which ride to its post in the sealed head of a reading.
 //!
-//! Readings earn the bytes. A node that sends too few gives a rare [checkup](super::checkups) instead.
+//! Readings earn the bytes. A node that sends none gives a rare [checkup](super::checkups) instead. That costs six times as
+//! much, so a reading that can stand in for a checkup need not have earned it.
 
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ const FIRST_CHECKUP: Duration = Duration::from_secs(60);
 const CARRIERS_SPREAD: Duration = Duration::from_secs(120);
 const NEW_GAUGE_SPREAD: Duration = Duration::from_secs(240);
 
-/// Decides which readings carry this node's health. Over any start, it takes under 1% of their bytes.
+/// Decides which readings carry this node's health. Beyond those that stand in for checkups, it takes under 1% of their bytes.
 #[derive(Debug, Default)]
 pub struct Pulse {
     gauges: Gauges,
@@ -49,7 +50,11 @@ impl Pulse {
         // Readings need time to earn the first figures.
         self.has_read |= class == Class::Reading && self.checkups == 0;
         self.earned_bytes += if class == Class::Reading { len } else { 0 };
-        class == Class::Reading && now >= self.quiet_until && self.earned_bytes > self.needed_bytes
+        class == Class::Reading && now >= self.quiet_until && self.is_earned()
+    }
+
+    fn is_earned(&self) -> bool {
+        self.earned_bytes > self.needed_bytes || !self.has_read
     }
 
     /// Whether to make a checkup now. Each node has its own phase, so a fleet that starts together sends no burst.
@@ -73,7 +78,7 @@ impl Pulse {
         // Every piece of a message has its head.
         let bytes = HEAD_BYTES + pieces_in(len) * (1 + extension.to_bytes().len() as u64);
         self.needed_bytes = PRICE * bytes;
-        (self.earned_bytes > self.needed_bytes).then(|| {
+        self.is_earned().then(|| {
             (self.earned_bytes, self.needed_bytes, self.quiet_until) = (0, 0, now + EVERY);
             (self.has_read, self.new_gauge_at) = (true, None);
             extension
