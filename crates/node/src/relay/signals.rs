@@ -11,12 +11,14 @@ use crate::flow::Flows;
 
 /// How long a relay on a live path waits for a notice before it syncs and takes custody.
 const NOTICE_MAY_COME_WITHIN: Duration = Duration::from_secs(1);
+/// Signals that are in no hurry go at multiples of this, and so share a sync and a frame. No mirror is due that soon.
+const GATHERED_EVERY_MS: u64 = 8000;
 
 #[derive(Default)]
 pub struct Signals {
     /// By the commit that each waits for, and whom it is for.
     waiting: BTreeMap<(Ticket, NodeId, Terms), Ranges>,
-    /// Those that wait until then even once they are synced, since this node's own notice may make them needless.
+    /// Those that wait until then even once they are synced, for company or for a notice that makes them needless.
     delayed: BTreeMap<(Instant, Ticket, NodeId, Terms), Ranges>,
     /// When to sync for those that a notice has not made needless by then.
     sync_at: Option<Instant>,
@@ -31,6 +33,12 @@ impl Signals {
     /// The same, but not before a notice that may go from `at` has had time to go instead.
     pub fn handle_taken_here(&mut self, written: Ticket, peer: NodeId, terms: Terms, pieces: &Ranges, at: Instant) {
         self.delayed.entry((at + NOTICE_MAY_COME_WITHIN, written, peer, terms)).or_default().add(pieces);
+    }
+
+    /// The same, but with all others of the next few seconds. This demands the commit then.
+    pub fn gather(&mut self, written: Ticket, peer: NodeId, terms: Terms, pieces: &Ranges, now: Instant) {
+        let at = Instant::ZERO + Duration::from_millis((now.as_millis() + 1).next_multiple_of(GATHERED_EVERY_MS));
+        self.delayed.entry((at, written, peer, terms)).or_default().add(pieces);
     }
 
     pub fn sync_soon(&mut self, now: Instant) {
