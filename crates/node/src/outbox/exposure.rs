@@ -23,6 +23,8 @@ const LATE_AFTER: Duration = Duration::from_secs(20);
 const MEASURED_AFTER: Duration = Duration::from_secs(4);
 /// Or after this many round trips, since on a far link a few repeats hold it up though the air is idle.
 const MEASURED_AFTER_TRIPS: u32 = 10;
+/// The airtime of so much does not count toward a link's being far.
+const QUEUED_KB: u64 = 4;
 /// So much may wait however slow the air is, so that a sensor's usual readings ride out another's storm.
 const LEAST_WAITING_BYTES: u64 = 4 << 10;
 /// What waits is slight if it needs less than this of a node's share of its radio.
@@ -140,11 +142,15 @@ impl Exposures {
         };
         let is_air_full = takers(id, io).any(is_short_of_air);
         let repeats = takers(id, io).map(|one| one.round_trip).min().unwrap_or_default() * MEASURED_AFTER_TRIPS;
+        // On a slow radio, a round trip that only waited behind a few frames is long too.
+        let distance =
+            |one: &Neighbour| one.round_trip.saturating_sub(Duration::from_micros(QUEUED_KB * u64::from(one.cost)));
+        let is_near = takers(id, io).map(distance).min().unwrap_or_default() * MEASURED_AFTER_TRIPS <= MEASURED_AFTER;
         // With no route, each reading waits for its mirror on purpose.
         let pause = if io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
         let Some(exposure) = self.0.get_mut(&id) else { return false };
         // One of several on a full channel is itself seldom busy. So on a near link it is enough that they leave too slowly.
-        let is_slow = (repeats <= MEASURED_AFTER || exposure.is_metered(now)) && exposure.left >= 1.0;
+        let is_slow = (is_near || exposure.is_metered(now)) && exposure.left >= 1.0;
         if !(is_air_full || is_slow) {
             return false;
         }
