@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embermesh_bundle::{Class, FlowId, NodeId, Port};
+use embermesh_bundle::{Class, FlowId, NodeId, Port, Ranges};
 
 use super::{Flow, flows_to};
 
@@ -22,8 +22,30 @@ pub struct Census {
     pub own_in_doubt: BTreeSet<FlowId>,
     /// The flows that wait for word through a neighbour.
     pub stalled: BTreeSet<FlowId>,
+    /// The bytes of the pieces, and how many they are, by [`Traffic`].
+    stored: [(u64, u64); 4],
     own_bytes_by_port: BTreeMap<Port, u64>,
     exchanges: BTreeSet<(NodeId, FlowId)>,
+}
+
+/// What a flow is to this node.
+#[derive(Clone, Copy)]
+enum Traffic {
+    Control,
+    Own,
+    Arrived,
+    Carried,
+}
+
+impl Traffic {
+    fn of(id: FlowId, me: NodeId) -> Self {
+        match id.class {
+            Class::Control => Self::Control,
+            _ if id.source == me => Self::Own,
+            _ if id.destination == me => Self::Arrived,
+            _ => Self::Carried,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +75,22 @@ impl Census {
         self.own_bytes_by_port.get(&port).copied().unwrap_or(0)
     }
 
+    /// The room that control messages, this node's own, those that have arrived and those that it carries take, if
+    /// each piece has `overhead`. `in_memory` names the pieces that are not in the store.
+    pub fn room_taken<'a>(
+        &self,
+        me: NodeId,
+        overhead: u64,
+        in_memory: impl Iterator<Item = (FlowId, &'a Flow, Ranges)>,
+    ) -> [u64; 4] {
+        let mut room = self.stored.map(|(bytes, pieces)| bytes + pieces * overhead);
+        for (id, flow, pieces) in in_memory {
+            let room_of = |set: &Ranges| flow.bytes_of(set) + set.count() * overhead;
+            room[Traffic::of(id, me) as usize] -= room_of(flow.held()) - room_of(&flow.held().without(&pieces));
+        }
+        room
+    }
+
     /// The flows that have an exchange with `peer`.
     pub fn exchanging_with(&self, peer: NodeId) -> impl Iterator<Item = FlowId> {
         let onward = self.exchanges.range((peer, *flows_to(NodeId(0)).start())..);
@@ -62,6 +100,9 @@ impl Census {
     /// A flow must be counted out in the state in which it was counted in.
     pub(super) fn count(&mut self, count: Count, id: FlowId, flow: &Flow, me: NodeId) {
         count.sum(&mut self.bytes, flow.bytes());
+        let (bytes, pieces) = &mut self.stored[Traffic::of(id, me) as usize];
+        count.sum(bytes, flow.bytes());
+        count.sum(pieces, flow.piece_count() as u64);
         if id.class.is_urgent() {
             count.sum(&mut self.urgent_bytes, flow.bytes());
         } else if id.destination != me && !flow.held().is_empty() {

@@ -1,7 +1,8 @@
 //! What fills the store, for an operator.
 
+use std::collections::BTreeSet;
+
 use embermesh_api::status::StoreUse;
-use embermesh_bundle::Class;
 use embermesh_store::RECORD_OVERHEAD;
 
 use super::Room;
@@ -11,7 +12,16 @@ const AWAITED_NOTE_BYTES: u64 = 80;
 
 impl Room<'_> {
     pub fn store_use(&self, quarantine: u64) -> StoreUse {
+        let buffer = &self.vault.escape_buffer;
+        let escaping: BTreeSet<_> = buffer.flows().collect();
+        let in_memory = escaping.into_iter().filter_map(|id| Some((id, self.flows.get(&id)?, buffer.pieces_of(id))));
+        let [control_messages, own_messages, inbox, carried] =
+            self.flows.census().room_taken(self.me, RECORD_OVERHEAD, in_memory);
         let mut used = StoreUse {
+            control_messages,
+            own_messages,
+            inbox,
+            carried,
             awaited_outcomes: self.outbox.awaited_notes() as u64 * AWAITED_NOTE_BYTES,
             unread_reports: self.outbox.reports().unread_bytes(),
             keys: self.outbox.keys().stored_bytes(),
@@ -19,16 +29,6 @@ impl Room<'_> {
             quarantine,
             ..StoreUse::default()
         };
-        for (&id, flow) in self.flows.iter() {
-            let part = match id.class {
-                Class::Control => &mut used.control_messages,
-                _ if id.source == self.me => &mut used.own_messages,
-                _ if id.destination == self.me => &mut used.inbox,
-                _ => &mut used.carried,
-            };
-            let stored = flow.held().without(&self.vault.escape_buffer.pieces_of(id));
-            *part += flow.bytes_of(&stored) + stored.count() * RECORD_OVERHEAD;
-        }
         used.other = self.vault.store().used_bytes().saturating_sub(used.parts().iter().map(|(_, bytes)| bytes).sum());
         used
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Envelope, Reply, Request, Submission};
-use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_api::{Envelope, PortRequest, PortSubmission, Reply, Request, Submission};
+use embermesh_bundle::{Class, NodeId, Port, Role};
 
 use super::mesh::Mesh;
 
@@ -85,4 +85,44 @@ fn a_carrier_gets_every_task_of_a_large_store_without_a_search_of_it_for_each_pa
     assert_eq!(mesh.core(5).holdings().len(), 8000);
     let work = mesh.core(POST).common().flows.work();
     assert!(work < 200 * 8000, "{work} visits");
+}
+
+#[test]
+fn a_task_lists_the_same_predecessors_in_a_batch_as_alone() {
+    let lists = |batch_len| {
+        let mut mesh = post_of(2, 20_000_000);
+        let task = |index: u32| {
+            // Lifetimes that fall for long enough leave too many spans, unless their ends are mixed.
+            let lifetime = Duration::from_secs(if index < 100 { 600 + index * 37 % 11 } else { 9000 - index }.into());
+            let to = NodeId(FIRST_ABSENT + u32::from(index.is_multiple_of(5)));
+            let envelope = Envelope { to, class: Class::Task, lifetime, key: None, booking: None, receipt: true };
+            Submission { envelope, body: vec![7; if index % 40 == 3 { 5000 } else { 9 }] }
+        };
+        for batch in (0..600).map(task).collect::<Vec<_>>().chunks(batch_len) {
+            mesh.call(POST, Request::Submit(batch.to_vec()));
+        }
+        let common = mesh.core(POST).common_mut();
+        let firsts = common.flows.values().flat_map(|flow| flow.all()).filter(|held| held.is_first);
+        firsts
+            .map(|held| common.vault.get_piece(held.record).unwrap().piece.head.order.unwrap().after)
+            .collect::<Vec<_>>()
+    };
+    let alone = lists(1);
+    assert_eq!(alone.len(), 600);
+    assert_eq!(lists(250), alone);
+}
+
+#[test]
+fn sending_on_a_port_reads_no_other_flows() {
+    let mut mesh = post_of(500, 20_000_000);
+    for to in (FIRST_ABSENT..FIRST_ABSENT + 500).map(NodeId) {
+        let lifetime = Duration::from_secs(7200);
+        let message = PortSubmission { to, class: Class::Bulk, lifetime, is_mirrored: true, body: vec![7] };
+        assert!(matches!(
+            mesh.call(POST, Request::Port(Port::new(200).unwrap(), PortRequest::Send(message))),
+            Reply::Done
+        ));
+    }
+    let work = mesh.core(POST).common().flows.work();
+    assert!(work < 100 * 500, "{work} visits");
 }
