@@ -23,7 +23,7 @@ use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
 use crate::releases::Releases;
 use crate::room::Room;
-use crate::survey::{Change, Survey, flows_a_slice};
+use crate::survey::{Change, Surveyor, flows_a_slice};
 use crate::talk::Talk;
 
 /// The waits for answers suit radios whose frames take up to this long.
@@ -61,7 +61,7 @@ pub struct Common {
     pub counters: Counters,
     /// The flows that have changed since they were last planned.
     pub dirty: BTreeSet<FlowId>,
-    pub survey: Survey,
+    pub survey: Surveyor,
     pub effects: VecDeque<(Ticket, Effect)>,
     pub replies: VecDeque<(RequestId, Reply)>,
     pub link_calls: Vec<LinkCall>,
@@ -91,7 +91,7 @@ impl Common {
             talk: Talk::default(),
             counters: Counters::default(),
             dirty: BTreeSet::new(),
-            survey: Survey::default(),
+            survey: Surveyor::default(),
             effects: VecDeque::new(),
             replies: VecDeque::new(),
             link_calls: Vec::new(),

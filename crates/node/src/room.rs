@@ -304,7 +304,7 @@ impl<'a> Room<'a> {
             flow.bytes() >= self.share(ONE_FLOW_SHARE) && matches!(purpose, Purpose::Forward | Purpose::Mirror)
         };
         let counted = |flow: &Flow| if is_at_its_share(flow) { flow.bytes_of(&flow.owed()) } else { flow.bytes() };
-        let flow_bytes = self.flows.get(&id).map_or(0, |flow| counted(flow));
+        let flow_bytes = self.flows.get(&id).map_or(0, counted);
         let ends_here = id.destination == self.me;
         // One task can be more than the share of a small store, and half of it is no second copy.
         let is_within_share = || {

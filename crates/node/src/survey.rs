@@ -32,14 +32,14 @@ pub enum Change {
 type Progress = (u64, Option<FlowId>);
 
 #[derive(Default)]
-pub struct Survey {
+pub struct Surveyor {
     progress: Progress,
     /// Each with the point at which every flow will have been seen since.
     changes: BTreeMap<Change, Progress>,
     next_slice_at: Instant,
 }
 
-impl Survey {
+impl Surveyor {
     pub fn begin(&mut self, change: Change, now: Instant) {
         self.changes.insert(change, (self.progress.0 + 1, self.progress.1));
         self.next_slice_at = self.next_slice_at.max(now);

@@ -228,7 +228,7 @@ impl Source<'_> {
     pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, reports, signature }: Lodged) -> bool {
         let is_genuine = self.io.keyring.has_signed(&digest(epoch, &reports), &signature);
         let stored = |flow: &Flow| Some(flow.bytes_of(&flow.get(message.seq)?.onward().into()));
-        let bytes = self.io.flows.get(&message.flow).and_then(|flow| stored(flow)).unwrap_or(0);
+        let bytes = self.io.flows.get(&message.flow).and_then(stored).unwrap_or(0);
         let reports = if is_genuine { in_log_order(&reports) } else { Vec::new() };
         let Some((last, report)) = reports.last() else { return true };
         let (log, keeping) = (&self.outbox.reports.log, &mut self.outbox.reports.safekeeping);

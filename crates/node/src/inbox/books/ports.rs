@@ -32,7 +32,7 @@ impl Ports {
         let sharers = self.flows.iter().filter(|&(_, &other)| share_of(other) == share_of(port));
         let mut flows = sharers.filter_map(|(id, _)| room.flows.get(id));
         // Parts of messages whose senders are gone must not stop a service that has nothing else to take.
-        room.fills_port_share(flows.clone().map(|flow| bytes_when_whole(flow)).sum())
+        room.fills_port_share(flows.clone().map(bytes_when_whole).sum())
             && (share_of(port).is_none() || flows.any(|flow| flow.whole_messages(flow.held()).next().is_some()))
     }
 
