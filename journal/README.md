@@ -86,6 +86,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Keeping a shared half-duplex radio just under 90%](link-credit.md)
 - [Crowds that appear at once](link-crowds.md)
 - [Beacons, sessions and meetings](link-meetings.md)
+- [A way of sending for radios whose frames collide](link-modems.md)
 - [Pricing a link by what it delivers](link-prices.md)
 - [Relays on flapping links](link-relays.md)
 - [Airtime that a radio cannot hear](link-unheard.md)
