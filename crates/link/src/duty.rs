@@ -16,6 +16,9 @@ const EARNED: f64 = 0.88;
 const SAVED: f64 = 0.08;
 /// The part that a node is given once, at its first start. What is left over covers datagrams that wait in the radio.
 const GIFT: f64 = 0.035;
+/// A first meeting and a message take this many full frames, with the one that must stay in hand. A radio for which
+/// that is more than [`GIFT`] is given more, and earns that much less in each hour.
+const FIRST_FRAMES: f64 = 4.0;
 /// Until half of the savings are set aside for the urgent lane, this part of the earnings goes to that.
 const SET_ASIDE: f64 = 1.0 / 8.0;
 const FEARED_OVERHEAD: Duration = Duration::from_millis(5);
@@ -23,19 +26,23 @@ const FEARED_OVERHEAD: Duration = Duration::from_millis(5);
 pub struct Duty {
     /// In seconds of airtime, as are the rest. It is `None` for a radio with no limit.
     hourly: Option<f64>,
+    /// The part of `hourly` that a first start is given.
+    gift: f64,
     credit: f64,
     reserve: f64,
     counted_at: Instant,
 }
 
 impl Duty {
-    pub fn new(duty_cycle: f64, now: Instant) -> Self {
-        Self { hourly: (duty_cycle < 1.0).then_some(duty_cycle * HOUR_S), credit: 0.0, reserve: 0.0, counted_at: now }
+    pub fn new(spec: RadioSpec, now: Instant) -> Self {
+        let (hourly, frame) = (spec.duty_cycle * HOUR_S, Duration::from_nanos(Channel::new(spec).frame));
+        let gift = (FIRST_FRAMES * frame.as_secs_f64() / hourly).clamp(GIFT, SAVED);
+        Self { hourly: (spec.duty_cycle < 1.0).then_some(hourly), gift, credit: 0.0, reserve: 0.0, counted_at: now }
     }
 
     pub fn take_gift(&mut self) {
         let hourly = self.hourly.unwrap_or(0.0);
-        self.earn(hourly, hourly * GIFT);
+        self.earn(hourly, hourly * self.gift);
     }
 
     /// By lane, when the radio will have earned a `burst`: the most that it sends before it asks again.
@@ -47,7 +54,7 @@ impl Duty {
             match burst + kept - self.credit {
                 _ if burst > hourly * SAVED => Instant::from_micros(u64::MAX),
                 ..=0.0 => Instant::ZERO,
-                lacking => self.counted_at + Duration::from_micros((1e6 * lacking / rate(hourly)).ceil() as u64),
+                lacking => self.counted_at + Duration::from_micros((1e6 * lacking / self.rate(hourly)).ceil() as u64),
             }
         })
     }
@@ -68,11 +75,15 @@ impl Duty {
     /// The share of the time for which the radio could send more, and keep it up. It falls as the savings do.
     pub fn free(&self, now: Instant) -> f32 {
         let Some((hourly, left)) = self.hourly.zip(self.left(now)) else { return 1.0 };
-        (rate(hourly) * ((left.as_secs_f64() - self.reserve) / (hourly * SAVED / 2.0)).clamp(0.0, 1.0)) as f32
+        (self.rate(hourly) * ((left.as_secs_f64() - self.reserve) / (hourly * SAVED / 2.0)).clamp(0.0, 1.0)) as f32
+    }
+
+    fn rate(&self, hourly: f64) -> f64 {
+        hourly * (EARNED - (self.gift - GIFT)) / HOUR_S
     }
 
     fn earned_by(&self, hourly: f64, now: Instant) -> f64 {
-        (now.max(self.counted_at) - self.counted_at).as_secs_f64() * rate(hourly)
+        (now.max(self.counted_at) - self.counted_at).as_secs_f64() * self.rate(hourly)
     }
 
     fn earn(&mut self, hourly: f64, airtime: f64) {
@@ -82,6 +93,7 @@ impl Duty {
 }
 
 /// The share of the time for which a radio with this duty cycle can send for ever.
+/// For the slowest radios it is up to a twentieth too high, since they pay for a larger gift.
 pub fn sustained_share(duty_cycle: f64) -> f64 {
     if duty_cycle < 1.0 { duty_cycle * EARNED } else { 1.0 }
 }
@@ -103,8 +115,4 @@ pub fn ip_airtime(channel: &Channel, is_measured: bool, bytes: usize) -> Duratio
 /// An IP radio is timed with two frames that go together, behind a mark.
 pub fn ip_burst(channel: &Channel, is_measured: bool) -> Duration {
     3 * ip_airtime(channel, is_measured, channel.frame_bytes)
-}
-
-fn rate(hourly: f64) -> f64 {
-    hourly * EARNED / HOUR_S
 }

@@ -40,7 +40,7 @@ pub struct Link {
     /// By the caller's number.
     places: Vec<Place>,
     duties: Vec<Duty>,
-    metered: Vec<bool>,
+    specs: Vec<RadioSpec>,
     events: VecDeque<Event>,
 }
 
@@ -58,8 +58,8 @@ impl Link {
             ip,
             ip_radios: ips.into_iter().map(|(radio, _)| radio).collect(),
             places,
-            metered: radios.iter().map(|spec| spec.is_metered).collect(),
-            duties: radios.iter().map(|spec| Duty::new(spec.duty_cycle, now)).collect(),
+            specs: radios.to_vec(),
+            duties: radios.iter().map(|spec| Duty::new(*spec, now)).collect(),
             events: VecDeque::new(),
         };
         (0..radios.len()).for_each(|radio| link.ration(radio));
@@ -101,9 +101,10 @@ impl Link {
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         let transmit = self.compose(now, source, out)?;
+        let bytes = out.len() + self.specs[transmit.radio].padding.of(out.len());
         let airtime = match self.places[transmit.radio] {
-            Place::Ip(place) => ip_airtime(self.ip.channel(place), self.ip.is_measured(place), out.len()),
-            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel().airtime(out.len())),
+            Place::Ip(place) => ip_airtime(self.ip.channel(place), self.ip.is_measured(place), bytes),
+            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel().airtime(bytes)),
         };
         self.duties[transmit.radio].spend(now, airtime);
         self.ration(transmit.radio);
@@ -277,7 +278,7 @@ impl Link {
 
     /// Whether the meeting with `peer` sends on a metered radio. A change comes with an [`Event::Cost`].
     pub fn is_metered(&self, peer: NodeId) -> bool {
-        self.link_report(peer).is_some_and(|link| self.metered[link.radio])
+        self.link_report(peer).is_some_and(|link| self.specs[link.radio].is_metered)
     }
 
     /// What a radio with a duty cycle could send at once.

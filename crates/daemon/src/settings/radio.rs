@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embermesh_link::{MIN_MTU, RadioKind, RadioSpec};
+use embermesh_link::{MIN_MTU, Padding, RadioKind, RadioSpec};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Address, KissLine};
@@ -81,7 +81,13 @@ impl Radio {
             Some(overhead_us) => RadioSpec::modem(self.rate_bps, self.mtu, Duration::from_micros(overhead_us)),
             None => RadioSpec::ip(self.rate_bps, self.mtu),
         };
-        RadioSpec { duty_cycle: self.duty_cycle.unwrap_or(1.0), is_metered: self.metered == Some(true), ..spec }
+        let padding = if self.kiss.is_some() { Padding::KISS } else { Padding::NONE };
+        RadioSpec {
+            duty_cycle: self.duty_cycle.unwrap_or(1.0),
+            is_metered: self.metered == Some(true),
+            padding,
+            ..spec
+        }
     }
 
     pub(crate) fn baud(&self) -> u32 {

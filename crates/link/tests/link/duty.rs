@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::Role;
-use embermesh_link::{Lane, RadioSpec};
+use embermesh_link::{Lane, Padding, RadioSpec};
 use embermesh_radio::Profile;
 
 use crate::mesh::{FOREVER, Mesh, SLOW, profile, within};
@@ -49,6 +49,23 @@ fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
         let carried_s = mesh.nodes[0].bytes_from(1, 2000.0..5600.0) as f64 * 8.0 / profile.rate_bps as f64;
         within("the share of it that was records", carried_s / 3600.0 / duty_cycle, 0.3..);
     }
+}
+
+#[test]
+fn what_a_driver_adds_to_short_frames_is_paid_for() {
+    let sent_s = |padding| {
+        let mut mesh = pair(LORA, 0.01);
+        mesh.nodes[0].specs[0].padding = padding;
+        mesh.nodes[1].specs[0].duty_cycle = 1.0;
+        (0..2).for_each(|node| mesh.restart(node));
+        mesh.flood(1, 0, Lane::Urgent);
+        mesh.run_until(3600.0);
+        let usage = mesh.usage();
+        let of = |radio| usage.iter().filter(|one| one.radio == radio).map(|one| one.sending.as_secs_f64()).sum();
+        usage.iter().map(|one| of(one.radio)).fold(f64::MAX, f64::min)
+    };
+    // The post spends all that it earns on acknowledgements, and this air does not carry their padding.
+    within("the post's airtime with padding, as a share", sent_s(Padding::KISS) / sent_s(Padding::NONE), 0.9..=0.96);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use embermesh_link::Padding;
 use slip_codec::{SlipDecoder, SlipEncoder};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
@@ -10,17 +11,12 @@ const FRAME_END: u8 = 0xc0;
 const DATA: u8 = 0;
 /// Holds the longest datagram, with every byte escaped.
 const LONGEST_FRAME: u64 = 4096;
-/// A packet-radio TNC drops anything shorter than an AX.25 header.
-const SHORTEST_DATAGRAM: usize = 15;
-/// Padding is `n` bytes of the value `n`. A datagram ends in a random tag, which looks like that once in 16 million.
-const LEAST_PADDING: usize = 3;
 
+/// Padding is `n` bytes of the value `n`. A datagram ends in a random tag, which looks like that once in 16 million.
 pub fn encode(datagram: &[u8]) -> Vec<u8> {
     let mut contents = [&[DATA], datagram].concat();
-    if datagram.len() < SHORTEST_DATAGRAM {
-        let padding = (SHORTEST_DATAGRAM - datagram.len()).max(LEAST_PADDING);
-        contents.extend(std::iter::repeat_n(padding as u8, padding));
-    }
+    let padding = Padding::KISS.of(datagram.len());
+    contents.extend(std::iter::repeat_n(padding as u8, padding));
     let mut frame = Vec::new();
     SlipEncoder::new(true).encode(&contents, &mut frame).expect("a vector takes any bytes");
     frame
@@ -44,8 +40,8 @@ pub async fn read_datagram(line: &mut (impl AsyncBufRead + Unpin)) -> io::Result
 fn without_padding(padded: &[u8]) -> &[u8] {
     let padding = padded.last().map_or(0, |&last| usize::from(last));
     let (datagram, rest) = padded.split_at(padded.len().saturating_sub(padding));
-    let is_padded = datagram.len() < SHORTEST_DATAGRAM
-        && rest.len() >= padding.max(LEAST_PADDING)
+    let is_padded = datagram.len() < Padding::KISS.up_to
+        && rest.len() >= padding.max(Padding::KISS.least)
         && rest.iter().all(|&byte| usize::from(byte) == padding);
     if is_padded { datagram } else { padded }
 }
@@ -67,7 +63,7 @@ mod tests {
         for (len, noise) in (1..=1472).zip(noises.into_iter().cycle()) {
             let datagram: Vec<u8> = [0xc0, 0xdb, 3].into_iter().cycle().take(len).collect();
             let frame = encode(&datagram);
-            assert!(frame.len() >= SHORTEST_DATAGRAM + 3);
+            assert!(frame.len() >= 15 + 3);
             assert_eq!(read_datagram(&mut &[noise, &frame].concat()[..]).await.unwrap(), datagram);
         }
     }
