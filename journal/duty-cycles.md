@@ -38,3 +38,19 @@ With a restart every 0.5, 7 or 90 s, the worst hour at 10% was 9.6%. None of 1,5
 
 A radio waits until it has a full frame in hand, or three on IP, where frames are timed in pairs. On LoRa that is 4.5 s after a restart at 10%, and 45 s at 1%.
 An IP radio that copies its beacons to a list of peers could overdraw by any amount, so the settings refuse that together with a duty cycle.
+
+## A first start that could not afford a meeting
+
+Seed 5,000,020,525 lost a task at 3 kbit/s and 1%. The empty bucket of a restart was blamed, wrongly: both nodes were at their first start. A full frame takes 0.72 s there, so the gift of 1.26 s was under two frames.
+The handshake took 0.8 s, and the next frame, of 0.2 s, then waited 22 s for a full frame to be in hand.
+
+| option | outcome |
+| --- | --- |
+| Keep the savings on disk, or keep the reserve for copies | Neither touches this case, which has no restart and uses the urgent lane. A restored disk would also spend its savings twice. |
+| An overdraft of one frame | A crash loop multiplies it. |
+| **A gift of at least four frames, paid for by lower earnings** | The case with one task went from failing at 20 timings of 20 to none. Earnings fall from 88% to 83.5% at 3 kbit/s and 1%, and to 87% at 5.5 kbit/s. Nothing changes at 10%. |
+| Ask only for the airtime of the next frame | Not built, since the modem must then know a frame's length before it composes it. It is the next step. |
+
+The whole seed still fails. It has a second task of 300 bytes, whose last frame waits while about 0.4 s is in hand. A fifth frame in the gift would only fit it to this seed.
+
+KISS pads a datagram under 15 bytes by 3, which went unpaid. Every bare acknowledgement is one, so a modem with little overhead could exceed its limit. The account now counts it.

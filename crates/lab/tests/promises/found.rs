@@ -39,6 +39,7 @@ macro_rules! cases {
 
 cases! {
     Timings::Many,
+    a_first_start_on_the_slowest_radio_can_afford_a_meeting_and_a_task: [5_000_020_525],
     two_clocks_that_step_back_alike_revive_nothing_on_an_old_disk: [72_334_625],
     a_start_whose_first_commit_fails_gives_no_booking: [170_000_024],
     a_backlog_beyond_a_flows_share_of_the_only_neighbour_is_mirrored: [868_012_965],
