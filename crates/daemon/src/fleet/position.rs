@@ -63,9 +63,9 @@ impl Position {
         // Minutes go by many names, and have none under a heading that was merged across three columns.
         let is_minutes = |field: &Field| {
             let is_named_so = field.words.iter().all(|it| axis_of(it).is_some() || is_in("m min mins minutes", it));
-            let has_its_place = field.axis().is_some() && field.has("m min mins minutes")
+            let has_its_place = field.axis.is_some() && field.has("m min mins minutes")
                 || after(north).is_some_and(|next| std::ptr::eq(next, field));
-            is_named_so && has_its_place && field.axis() != Some(Axis::Longitude) && field.has_digits()
+            is_named_so && has_its_place && field.axis != Some(Axis::Longitude) && field.has_digits()
         };
         if latitude.fract() == 0.0 && longitude.fract() == 0.0 && fields.iter().any(is_minutes) {
             return Err(format!("`{}` seems to have only the degrees; put each angle whole in one column", north.name));
@@ -127,9 +127,9 @@ fn in_one_field(fields: &[Field]) -> Result<Option<Position>, String> {
 /// Names a value that seems meant as a position, and would be passed over.
 fn unclear(fields: &[Field]) -> Option<String> {
     let given = || fields.iter().filter(|field| field.has_value());
-    let has_latitude = given().any(|field| field.axis() == Some(Axis::Latitude));
+    let has_latitude = given().any(|field| field.axis == Some(Axis::Latitude));
     let has_y = given().any(|field| field.is_plain() && field.has("y"));
-    let is_unclear = |field: &&Field| match field.axis() {
+    let is_unclear = |field: &&Field| match field.axis {
         // A `long name` is no longitude.
         Some(axis) => {
             !field.is_angle(axis)
@@ -151,11 +151,18 @@ struct Field<'a> {
     name: &'a str,
     words: Vec<String>,
     value: &'a str,
+    /// `None` if the name has neither axis, or both.
+    axis: Option<Axis>,
+    /// By axis, the sign of the hemisphere that the value names.
+    sides: [Option<f64>; 2],
 }
 
 impl<'a> Field<'a> {
     fn new(name: &'a str, value: &'a str) -> Self {
-        Self { name: name.trim(), words: words_of(name), value: value.trim() }
+        let (words, value) = (words_of(name), value.trim());
+        let mut axes = words.iter().filter_map(|word| axis_of(word));
+        let axis = axes.next().filter(|&first| axes.all(|other| other == first));
+        Self { name: name.trim(), words, value, axis, sides: AXES.map(|axis| side_named(value, axis)) }
     }
 
     fn has(&self, list: &str) -> bool {
@@ -182,26 +189,17 @@ impl<'a> Field<'a> {
         self.is_lettered() || Axis::Longitude.degrees(self.value).is_ok_and(|degrees| degrees < 0.0)
     }
 
-    /// `None` if the name has neither axis, or both.
-    fn axis(&self) -> Option<Axis> {
-        let mut axes = self.words.iter().filter_map(|word| axis_of(word));
-        axes.next().filter(|&first| axes.all(|other| other == first))
-    }
-
     fn is_angle(&self, axis: Axis) -> bool {
         // `Lon S` is the seconds.
         let other = if axis == Axis::Latitude { Axis::Longitude } else { Axis::Latitude };
-        self.axis() == Some(axis)
+        self.axis == Some(axis)
             && self.is_plain()
             && !sides_of(other).iter().any(|side| self.has(side))
             && !self.is_side(axis)
     }
 
     fn is_pair(&self) -> bool {
-        self.has_value()
-            && self.is_plain()
-            && self.axis().is_none()
-            && self.words.iter().any(|it| axis_of(it).is_some())
+        self.has_value() && self.is_plain() && self.axis.is_none() && self.words.iter().any(|it| axis_of(it).is_some())
     }
 
     /// Some programs put the longitude first under such a name, and a `location` is as often an address.
@@ -214,17 +212,19 @@ impl<'a> Field<'a> {
 
     /// Whether it says in which hemisphere the angle of this axis lies.
     fn is_side(&self, axis: Axis) -> bool {
-        let Some(named) = self.axis() else {
+        let Some(named) = self.axis else {
             let is_given = self.side(axis).is_some();
-            let is_unknown = self.has_value() && AXES.into_iter().all(|axis| self.side(axis).is_none());
-            let is_about_nothing_else = (self.words.iter()).all(|it| {
-                is_plain_word(it) || [HEMISPHERE_WORDS, SIDE_WORDS, "or o"].iter().any(|list| is_in(list, it))
-            });
+            let is_unknown = || self.has_value() && AXES.into_iter().all(|axis| self.side(axis).is_none());
+            let is_about_nothing_else = || {
+                (self.words.iter()).all(|it| {
+                    is_plain_word(it) || [HEMISPHERE_WORDS, SIDE_WORDS, "or o"].iter().any(|list| is_in(list, it))
+                })
+            };
             // `S/N` is more often a serial number, and `ns` a namespace.
             return match self.words.join(" ").as_str() {
                 "s n" | "ns" => is_given,
-                _ if self.offers_sides(axis) => is_about_nothing_else && !self.has_digits(),
-                _ => self.has(HEMISPHERE_WORDS) && (is_given || is_unknown),
+                _ if self.offers_sides(axis) => is_about_nothing_else() && !self.has_digits(),
+                _ => self.has(HEMISPHERE_WORDS) && (is_given || is_unknown()),
             };
         };
         let is_named_so = self.has(HEMISPHERE_WORDS) || self.has(SIDE_WORDS) && !self.has_digits();
@@ -245,12 +245,8 @@ impl<'a> Field<'a> {
         axis == Axis::Longitude && self.value.eq_ignore_ascii_case("o")
     }
 
-    /// The sign of the hemisphere that the value names, alone or as in `NW`.
     fn side(&self, axis: Axis) -> Option<f64> {
-        let letters = self.value.replace([' ', '/'], "");
-        let of_both = is_in("ne nw se sw", &letters).then(|| &letters[axis as usize..][..1]);
-        let mut signs = sides_of(axis).into_iter().zip([1.0, -1.0]);
-        signs.find_map(|(names, sign)| is_in(names, of_both.unwrap_or(self.value)).then_some(sign))
+        self.sides[axis as usize]
     }
 
     /// Puts the angle in the hemisphere that its own name or `side` gives.
@@ -296,12 +292,20 @@ fn sides_of(axis: Axis) -> [&'static str; 2] {
     }
 }
 
+/// The sign of the hemisphere that a value names, alone or as in `NW`.
+fn side_named(value: &str, axis: Axis) -> Option<f64> {
+    let letters = value.replace([' ', '/'], "");
+    let of_both = is_in("ne nw se sw", &letters).then(|| &letters[axis as usize..][..1]);
+    let mut signs = sides_of(axis).into_iter().zip([1.0, -1.0]);
+    signs.find_map(|(names, sign)| is_in(names, of_both.unwrap_or(value)).then_some(sign))
+}
+
 fn is_plain_word(word: &str) -> bool {
     is_in(PLAIN_WORDS, word) || AXES.into_iter().flat_map(sides_of).any(|side| is_in(side, word))
 }
 
 fn is_in(list: &str, word: &str) -> bool {
-    list.split(' ').any(|listed| listed.eq_ignore_ascii_case(word))
+    list.as_bytes().split(|&byte| byte == b' ').any(|listed| listed.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// Splits `GPSLatitude (WGS84)` into `gps`, `latitude`, `wgs` and `84`.
