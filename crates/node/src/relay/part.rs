@@ -207,6 +207,10 @@ impl RelayPart {
 }
 
 impl Flow {
+    pub fn is_stalled(&self) -> bool {
+        self.relay.stall.is_some()
+    }
+
     pub fn note_own_piece(&mut self, seq: Seq, piece: OwnPiece) {
         self.note_share(seq, 0, piece.may_split);
         let optional = [

@@ -73,7 +73,7 @@ impl Planner<'_> {
         let is_mirroring = |flow: &Flow| {
             !flow.relay.repairable.is_empty() || flow.relay.exchanges.iter().any(|one| !one.transfers.is_empty())
         };
-        self.common.flows.get(&id).is_some_and(|flow| is_mirroring(flow)).then(|| self.plan_turns(id)).flatten()
+        self.common.flows.get(&id).is_some_and(is_mirroring).then(|| self.plan_turns(id)).flatten()
     }
 
     /// Forgets the exchanges that are over, and has the link watch each neighbour that the flow relies on.
