@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, StopApplication};
-use embermesh_workload::Radio;
+use embermesh_workload::{Contact, Radio};
 
 use crate::*;
 
@@ -11,11 +11,13 @@ const SOURCE: u32 = 2;
 const HOP: u32 = 3;
 const BYSTANDER: u32 = 4;
 
+fn modem() -> Radio {
+    Radio { shared: true, collisions: true, overhead_us: 2000.0, ..Radio::ideal("field", 50_000, 1.0, 240) }
+}
+
 /// A chain on each kind of radio, with the source between its next hop and a bystander. No receipt ever comes.
 fn chains() -> [Harness; 2] {
-    let modem =
-        Radio { shared: true, collisions: true, overhead_us: 2000.0, ..Radio::ideal("field", 50_000, 1.0, 240) };
-    [Radio::ideal("field", 1_000_000, 5.0, 1200), modem].map(|radio| {
+    [Radio::ideal("field", 1_000_000, 5.0, 1200), modem()].map(|radio| {
         let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor, Post]);
         workload.radios = vec![radio];
         workload.nodes[HOP as usize - 1].storage_bytes = 128_000;
@@ -105,4 +107,24 @@ fn a_next_hop_whose_way_is_full_takes_the_place_of_a_lost_source() {
     mesh.act(SOURCE, [Kill]);
     mesh.run_for(120.0);
     assert!(owes(&mesh, BYSTANDER, id));
+}
+
+#[test]
+fn a_relay_on_a_trunk_syncs_and_signals_many_patient_readings_at_once() {
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor]);
+    workload.radios = vec![Radio::ideal("trunk", 20_000_000, 2.0, 1400), modem()];
+    workload.nodes.iter_mut().for_each(|node| node.radios = vec![0, 1]);
+    let (a, b) = (NodeId(SOURCE), NodeId(HOP));
+    workload.contacts = vec![Contact { start_s: 0.0, end_s: HOUR_S, a, b, radio: 1, loss: 0.0 }];
+    let (mut mesh, relay) = (Harness::of(workload, Options::default()), 4);
+    [HOP, POST].into_iter().for_each(|node| mesh.connect(relay, node));
+    mesh.run_for(60.0);
+    let before = mesh.disk(relay).stats().syncs;
+    for _ in 0..40 {
+        accepted(mesh.call(SOURCE, submit(Envelope { receipt: false, ..envelope(POST, Class::Reading, None) })));
+        mesh.run_for(2.0);
+    }
+    assert_eq!(mesh.delivered(POST).len(), 40);
+    let syncs = mesh.disk(relay).stats().syncs - before;
+    assert!((9..15).contains(&syncs), "{syncs}");
 }
