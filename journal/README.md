@@ -9,6 +9,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Ids before messages](bookings.md)
 - [A chain in which nobody acts](chains-and-probes.md)
 - [Custody at every hop, or only where the path breaks](custody-where.md)
+- [What a lone reading costs on each hop](cost-of-a-hop.md)
 - [A doubt is not final](doubt-is-not-final.md)
 - [A file should not start again when its route changes](files-that-restart.md)
 - [What a finished start costs](finished-starts.md)

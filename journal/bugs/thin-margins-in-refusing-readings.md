@@ -11,4 +11,7 @@ Encryption added 4 bytes to each piece. That moved the timings of three tests on
 
 Neither of the last two fixes passes that timing alone. I first blamed the larger stored record for the first row; it only made runs of three readings where there had been four.
 
+Shorthand later moved the same test onto a third cause, with 104 readings on one disk at timing 3. A source that was starved from its first second had never refused, and found its radio idle.
+The rule for that case held only on links with a round trip under 400 ms, which a few queued frames exceed at 50 kbit/s. The airtime of 4 kB no longer counts toward that, and the 12 timings pass.
+
 A radio that is set far too fast is now believed until its sixth pair, so a source may accept more in its first seconds. The tests of such radios pass.
