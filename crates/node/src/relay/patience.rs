@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant};
+use embermesh_bundle::{Class, FlowId, Instant, Seq};
 use embermesh_vault::Origin;
 use embermesh_wire::Patience;
 
@@ -18,6 +18,8 @@ const FRAMES_WAITED: u32 = 20_000;
 const WORTH_WAITING: Duration = Duration::from_secs(80);
 /// The wait takes at most one part in this many of a lifetime, so a receipt that is lost can be fetched again in time.
 const LIFETIME_PARTS: u32 = 16;
+/// A flow that brings nothing for this long may have stopped, and then waiting gathers nothing more.
+const IDLE_AFTER: Duration = Duration::from_secs(130);
 
 /// When a holder expects the next receipt of a flow, or its destination owes one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,6 +29,9 @@ pub struct NextReceipt {
     least: Patience,
     /// When the first piece came that no receipt has covered, or the last signed word if that was later.
     since: Option<Instant>,
+    /// When the latest piece came, and its number.
+    active_at: Instant,
+    latest: Option<Seq>,
 }
 
 impl NextReceipt {
@@ -36,7 +41,7 @@ impl NextReceipt {
 
     /// Until when silence says nothing of the path.
     pub fn held_back_until(self, now: Instant) -> Option<Instant> {
-        self.since.map(|since| since + self.patience.span()).filter(|&until| now < until)
+        Some((self.since? + self.patience.span()).min(self.active_at + IDLE_AFTER)).filter(|&until| now < until)
     }
 
     pub fn is_held_back(self, now: Instant) -> bool {
@@ -47,10 +52,15 @@ impl NextReceipt {
     pub fn turn(self, id: FlowId) -> Option<Instant> {
         let (since, period_ms) = (self.since?, self.least.span().as_millis() as u64);
         let past_ms = (since.as_millis() + id.epoch.bits()).checked_rem(period_ms)?;
-        Some(since + Duration::from_millis(period_ms - past_ms))
+        Some((since + Duration::from_millis(period_ms - past_ms)).min(self.active_at + IDLE_AFTER))
     }
 
     pub(super) fn handle_pieces(&mut self, patience: Patience, now: Instant) {
+        self.active_at = now;
+        self.set_patience(patience, now);
+    }
+
+    fn set_patience(&mut self, patience: Patience, now: Instant) {
         self.patience = patience;
         self.least = self.since.map_or(patience, |_| patience.min(self.least));
         self.since.get_or_insert(now);
@@ -81,8 +91,12 @@ impl Planner<'_> {
             false => self.common.flows.get(&id)?.relay.receipt.patience,
         };
         let patience = if wished > Patience::NONE && self.can_wait(id) { wished } else { Patience::NONE };
-        let (now, receipt) = (self.common.now(), &mut self.common.flows.get_mut(&id)?.relay.receipt);
-        receipt.handle_pieces(patience, now);
+        let (now, flow) = (self.common.now(), self.common.flows.get_mut(&id)?);
+        let (latest, receipt) = (flow.held().last(), &mut flow.relay.receipt);
+        if latest > receipt.latest {
+            (receipt.latest, receipt.active_at) = (latest, now);
+        }
+        receipt.set_patience(patience, now);
         receipt.held_back_until(now)
     }
 

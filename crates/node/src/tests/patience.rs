@@ -39,7 +39,7 @@ fn an_hour_of_readings_draws_a_few_receipts_and_no_query_or_suspicion() {
             assert!(mesh.suspects(3).is_empty());
             send_unasked(&mut mesh, DAY_S, 30)
         });
-        mesh.run_for(660);
+        mesh.run_for(150);
         assert!(mesh.hosts[&1].inbox.len() == 120 && ids.iter().all(|&id| !mesh.owes(3, id)));
         let (notices, queries) = (mesh.count_sent(1, "Notice"), mesh.count_sent(3, "Query"));
         assert!(notices <= 8 && queries == 0, "{notices} notices and {queries} queries at {rate_bps} bit/s");
