@@ -131,22 +131,21 @@ pub struct RunHeader {
     /// No other node can be sending these, so the taker may pass them on without asking first.
     pub sole_copy: bool,
     pub fresh: bool,
-    /// It shares a byte with `fresh`, so releases up to 0.4.0 can be sent only [`Patience::NONE`].
+    /// Only a [`Record::PatientRun`](crate::Record::PatientRun) carries it, and releases up to 0.4.0 read none.
     pub patience: Patience,
     /// The taker's monotonic clock read at least this when the ages were written, which bounds their transit.
     pub takers_ms: u64,
 }
 
+/// The released layout has no `patience`.
 impl Wire for RunHeader {
     fn encode(&self, out: &mut Vec<u8>) {
-        let haste = u8::from(self.fresh) | self.patience.bits() << 1;
-        ((self.terms, self.sole_copy), (haste, self.takers_ms)).encode(out);
+        ((self.terms, self.sole_copy), (self.fresh, self.takers_ms)).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let ((terms, sole_copy), (haste, takers_ms)): (_, (u8, _)) = input.get()?;
-        let patience = Patience::from_bits(haste >> 1).ok_or(Malformed("a run's patience is out of range"))?;
-        Ok(Self { terms, sole_copy, fresh: haste & 1 == 1, patience, takers_ms })
+        let ((terms, sole_copy), (fresh, takers_ms)) = input.get()?;
+        Ok(Self { terms, sole_copy, fresh, patience: Patience::NONE, takers_ms })
     }
 }
 

@@ -15,7 +15,9 @@ pub struct RecordKind {
 impl RecordKind {
     pub fn of(record: &Record) -> Self {
         let (detail, class) = match record {
-            Record::Run(run) => (Some(run.terms.purpose.variant()), Some(run.terms.flow.class)),
+            Record::Run(run) | Record::PatientRun { header: run, .. } => {
+                (Some(run.terms.purpose.variant()), Some(run.terms.flow.class))
+            }
             Record::Abridged => (None, Some(Class::Alert)),
             Record::Offer(offer) => (None, Some(offer.terms.flow.class)),
             Record::Answer(answer) => (None, Some(answer.terms.flow.class)),
@@ -24,6 +26,6 @@ impl RecordKind {
             Record::Parcel(parcel) => parcel.kind(),
             _ => (None, None),
         };
-        Self { name: record.variant(), detail, class }
+        Self { name: record.run_header().map_or(record.variant(), |_| "Run"), detail, class }
     }
 }

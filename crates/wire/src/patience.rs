@@ -1,13 +1,16 @@
 //! How long a receipt may be held back.
 
+use std::fmt;
 use std::time::Duration;
+
+use embermesh_bundle::{Malformed, Reader, Wire};
 
 const SHORTEST: Duration = Duration::from_secs(10);
 
 /// How long the holders of a flow's readings will wait for their receipt, so that one can cover many.
 ///
 /// It is not sealed. A relay that raises it gains little, since each holder asks once its own has run out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Patience(u8);
 
 impl Patience {
@@ -23,12 +26,20 @@ impl Patience {
     pub fn span(self) -> Duration {
         SHORTEST * (1 << self.0 >> 1)
     }
+}
 
-    pub fn bits(self) -> u8 {
-        self.0
+impl fmt::Debug for Patience {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if *self == Self::NONE { f.write_str("none") } else { self.span().fmt(f) }
+    }
+}
+
+impl Wire for Patience {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.0);
     }
 
-    pub fn from_bits(bits: u8) -> Option<Self> {
-        Some(Self(bits)).filter(|&one| one <= Self::LONGEST)
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        Some(Self(input.get()?)).filter(|&one| one <= Self::LONGEST).ok_or(Malformed("a run's patience is too long"))
     }
 }

@@ -130,7 +130,7 @@ fn rewrite_runs(
     };
     let mut input = Reader::new(record);
     match Record::may_have_runs(record).then(|| input.get().ok()).flatten() {
-        Some(Record::Run(header)) if has_patterns(input.rest()) => {
+        Some(Record::Run(header) | Record::PatientRun { header, .. }) if has_patterns(input.rest()) => {
             let (before, run) = record.split_at(record.len() - input.rest().len());
             rewrite(header.terms.flow, run, before.to_vec()).map(Some)
         }

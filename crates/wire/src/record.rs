@@ -5,15 +5,18 @@ use embermesh_routing::Gossip;
 use embermesh_trust::{Decree, Generations, RevocationPage};
 
 use crate::parcel::Parcel;
-use crate::{Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Query, Queue, RunHeader, SharedNotice};
+use crate::{
+    Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Patience, Query, Queue, RunHeader, SharedNotice,
+};
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
 pub const MOST_RANGES: usize = 128;
 pub(crate) const RUN_TAG: u8 = 0;
+pub(crate) const PATIENT_RUN_TAG: u8 = 160;
 const GOSSIP_TAG: u8 = 2;
 pub(crate) const ANSWER_TAG: u8 = 4;
 /// Of the frequent records that begin with their flow: runs, offers, answers, notices, queries and go-aheads.
-const FLOW_TAGS: [u8; 6] = [RUN_TAG, 3, ANSWER_TAG, 5, 9, 10];
+const FLOW_TAGS: [u8; 7] = [RUN_TAG, PATIENT_RUN_TAG, 3, ANSWER_TAG, 5, 9, 10];
 const PARCEL_TAG: u8 = 12;
 pub const FIRST_OPTIONAL_TAG: u8 = 128;
 /// A record can grow by a few bytes as it is passed on.
@@ -23,6 +26,11 @@ const LONGEST_RECORD_BYTES: usize = embermesh_link::MAX_RECORD_BYTES - 1024;
 pub enum Record {
     /// The pieces follow, as [`RunWriter`](crate::RunWriter) packs them.
     Run(RunHeader),
+    /// The same, for readings whose receipt may wait. [`Record::run_header`] reads either.
+    PatientRun {
+        header: RunHeader,
+        patience: Patience,
+    },
     /// The sender's [`Traits`](crate::Traits) follow.
     Hello(Hello),
     Gossip(Gossip),
@@ -102,9 +110,27 @@ wire_enum!(Record {
     151 => PagesWanted(names),
     152 => Page { page, revoked },
     153 => TurnedAway { flow, pieces },
+    160 => PatientRun { header, patience },
 });
 
+impl From<RunHeader> for Record {
+    fn from(header: RunHeader) -> Self {
+        match header.patience {
+            Patience::NONE => Self::Run(header),
+            patience => Self::PatientRun { header: RunHeader { patience: Patience::NONE, ..header }, patience },
+        }
+    }
+}
+
 impl Record {
+    pub fn run_header(&self) -> Option<RunHeader> {
+        match *self {
+            Self::Run(header) => Some(header),
+            Self::PatientRun { header, patience } => Some(RunHeader { patience, ..header }),
+            _ => None,
+        }
+    }
+
     /// Whether it is a record, or gossip, of a kind that this release does not know and need not. Other unknown kinds
     /// are refused, so a later release sends them only where the handshake has shown that they are understood.
     pub fn may_be_skipped(bytes: &[u8]) -> bool {
@@ -116,7 +142,7 @@ impl Record {
     }
 
     pub(crate) fn may_have_runs(bytes: &[u8]) -> bool {
-        matches!(bytes, [RUN_TAG | PARCEL_TAG, ..])
+        matches!(bytes, [RUN_TAG | PATIENT_RUN_TAG | PARCEL_TAG, ..])
     }
 
     /// The flow with which a record begins, and what follows that.

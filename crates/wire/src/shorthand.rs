@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, Malformed, Reader, Role, Seq, Wire};
 
-use crate::record::{ANSWER_TAG, RUN_TAG};
+use crate::record::{ANSWER_TAG, PATIENT_RUN_TAG, RUN_TAG};
 use crate::{Answer, Purpose, Record, Terms};
 use runs::LastRun;
 
@@ -25,6 +25,8 @@ const NEW_SLOT: u8 = 48;
 /// Added to six flags: a slot follows, and then a run as [`LastRun`] shortens it.
 const RUN: u8 = 64;
 const END_OF_TAGS: u8 = 128;
+/// What is added in place of the tag of a patient run, which is too large.
+const PATIENT_RUN_KIND: u8 = 15;
 
 /// How many slots a node keeps for one lane of one neighbour. Each takes under 200 bytes.
 fn slots_of(role: Role) -> usize {
@@ -46,7 +48,7 @@ impl Slot {
 
     /// Both ends call this with each record that names the slot, in full.
     fn remember(&mut self, record: &[u8]) {
-        if record.first() == Some(&RUN_TAG) {
+        if matches!(record.first(), Some(&RUN_TAG | &PATIENT_RUN_TAG)) {
             self.run = LastRun::of(record, self.run.as_deref()).map(Box::new);
         } else if let Some((terms, taken)) = signal_in(record) {
             self.signal = Some((terms.purpose, terms.round, taken.end));
@@ -99,13 +101,14 @@ impl ShorthandSent {
         let known = self.places.get(&flow).copied();
         let Some(place) = known.or_else(|| self.make_slot(flow, slots_of(receiver))) else { return };
         let (slot, last_use) = &mut self.slots[usize::from(place)];
+        let kind = if record[0] == PATIENT_RUN_TAG { PATIENT_RUN_KIND } else { record[0] };
         let mut short = (0u8, place).to_bytes();
         let (tag, unchanged_bytes) = if known.is_none() {
-            (NEW_SLOT + record[0], record.len() - 1)
+            (NEW_SLOT + kind, record.len() - 1)
         } else if let Some((flags, rest)) = slot.run.as_ref().and_then(|last| last.shorten(record, &mut short)) {
             (RUN + flags, rest.len())
         } else {
-            slot.shorten_signal(record, &mut short).map_or((IN_SLOT + record[0], after_flow.len()), |tag| (tag, 0))
+            slot.shorten_signal(record, &mut short).map_or((IN_SLOT + kind, after_flow.len()), |tag| (tag, 0))
         };
         (short[0], *last_use) = (tag, self.records);
         slot.remember(record);
@@ -153,7 +156,11 @@ impl ShorthandHeard {
         let record = match tag {
             SIGNAL => slot.restore_signal(input.rest())?,
             RUN.. => slot.run.as_ref().ok_or(Malformed("a short run follows no other"))?.restore(tag - RUN, input)?,
-            _ => [&(tag % (NEW_SLOT - IN_SLOT), slot.flow).to_bytes(), input.rest()].concat(),
+            _ => {
+                let kind = tag % (NEW_SLOT - IN_SLOT);
+                [&(if kind == PATIENT_RUN_KIND { PATIENT_RUN_TAG } else { kind }, slot.flow).to_bytes(), input.rest()]
+                    .concat()
+            }
         };
         Record::split_at_flow(&record).ok_or(Malformed("a record of this kind has no shorthand"))?;
         slot.remember(&record);

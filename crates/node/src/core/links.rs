@@ -49,6 +49,7 @@ impl Core {
         }
         let mut input = Reader::new(bytes);
         let record: Record = input.get()?;
+        let record = record.run_header().map_or(record, Record::Run);
         tracing::trace!(%from, ?record);
         record.check_size(bytes.len())?;
         if matches!(record, Record::Run(_) | Record::Answer(_) | Record::Notice(_) | Record::Decree(_))

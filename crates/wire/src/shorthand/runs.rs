@@ -4,7 +4,6 @@
 use embermesh_bundle::{Malformed, Reader, Wire};
 
 use crate::patterns::take_kept_patterns;
-use crate::record::RUN_TAG;
 use crate::run::FirstPiece;
 use crate::{Record, RunHeader};
 
@@ -47,13 +46,13 @@ struct Opening<'a> {
 impl<'a> Opening<'a> {
     /// With the rest of the record.
     fn read(record: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let mut input = Reader::new(record.strip_prefix(&[RUN_TAG])?);
-        let (header, patterns) = (input.get().ok()?, take_kept_patterns(&mut input).ok()?);
+        let mut input = Reader::new(record);
+        let (header, patterns) = (input.get::<Record>().ok()?.run_header()?, take_kept_patterns(&mut input).ok()?);
         Some((Self { header, patterns, first: input.get().ok()? }, input.rest()))
     }
 
     fn to_bytes(&self) -> Vec<u8> {
-        let mut out = Record::Run(self.header).to_bytes();
+        let mut out = Record::from(self.header).to_bytes();
         out.extend_from_slice(self.patterns);
         self.first.encode(&mut out);
         out
