@@ -11,6 +11,7 @@ use embermesh_wire::Patience;
 
 use super::plan::Planner;
 use crate::flow::Flow;
+use crate::neighbour::Neighbour;
 
 /// The receipts of 100 flows, over three hops each, then take about 1% of a channel.
 const FRAMES_WAITED: u32 = 20_000;
@@ -118,7 +119,14 @@ impl Planner<'_> {
         let flow = &self.common.flows[&id];
         let via = self.common.router.route(id.destination).map(|hop| hop.via);
         let givers = flow.relay.exchanges.iter().filter(|one| !one.precedes.is_empty()).map(|one| one.peer);
-        let lasts = |peer| self.common.neighbours.get(&peer).is_some_and(|one| one.stays_put() && !one.told_roaming);
+        // A parked carrier can take itself to be roaming when others come and go.
+        let has_lasted = |one: &Neighbour| self.common.now() - one.met_at > IDLE_AFTER;
+        let lasts = |peer| {
+            self.common
+                .neighbours
+                .get(&peer)
+                .is_some_and(|one| has_lasted(one) || (one.stays_put() && !one.told_roaming))
+        };
         givers.chain(via).all(lasts) && (flow.kept().is_empty() || self.ends.room(self.common).is_half_empty_with(0))
     }
 }
