@@ -28,7 +28,6 @@ impl Core {
         let notice_at = match self.destination().poll_notice(id, pause) {
             Some(Announcement::Now { settled, doubted, next_page_at }) => {
                 self.relaying().herald().announce(id, &settled, &doubted);
-                self.common.flows.get_mut(&id).into_iter().for_each(|flow| flow.handle_announced());
                 next_page_at
             }
             Some(Announcement::Later(at)) => Some(at),

@@ -9,18 +9,10 @@ use embermesh_bundle::{Class, FlowId, Instant, Seq};
 use embermesh_vault::Origin;
 use embermesh_wire::Patience;
 
-use super::plan::Planner;
-use crate::flow::Flow;
-use crate::neighbour::Neighbour;
+use crate::flow::Holdings;
 
-/// The receipts of 100 flows, over three hops each, then take about 1% of a channel.
-const FRAMES_WAITED: u32 = 20_000;
-/// A shorter wait saves little, and costs the custody signals that a prompt receipt makes needless.
-const WORTH_WAITING: Duration = Duration::from_secs(80);
-/// The wait takes at most one part in this many of a lifetime, so a receipt that is lost can be fetched again in time.
-const LIFETIME_PARTS: u32 = 16;
 /// A flow that brings nothing for this long may have stopped, and then waiting gathers nothing more.
-const IDLE_AFTER: Duration = Duration::from_secs(130);
+pub(super) const IDLE_AFTER: Duration = Duration::from_secs(130);
 
 /// When a holder expects the next receipt of a flow, or its destination owes one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +53,14 @@ impl NextReceipt {
         self.set_patience(patience, now);
     }
 
+    /// A holder has this `patience` now, and `latest` is its highest piece.
+    pub(super) fn handle_review(&mut self, patience: Patience, latest: Option<Seq>, now: Instant) {
+        if latest > self.latest {
+            (self.latest, self.active_at) = (latest, now);
+        }
+        self.set_patience(patience, now);
+    }
+
     fn set_patience(&mut self, patience: Patience, now: Instant) {
         self.patience = patience;
         self.least = self.since.map_or(patience, |_| patience.min(self.least));
@@ -72,61 +72,7 @@ impl NextReceipt {
     }
 }
 
-impl Flow {
-    /// It reads every piece.
-    pub(super) fn has_asked_for_a_receipt(&self) -> bool {
-        self.all().any(|held| held.origin == Origin::AcceptedWithReceipt)
-    }
-
-    /// This destination has sent the receipt that was due.
-    pub fn handle_announced(&mut self) {
-        self.relay.receipt.handle_signed_word();
-    }
-}
-
-impl Planner<'_> {
-    /// A source chooses its flow's patience, and any other holder can only end it. Returns when it runs out.
-    pub(super) fn review_patience(&mut self, id: FlowId) -> Option<Instant> {
-        let wished = match id.source == self.common.me {
-            true => self.sources_patience(id).unwrap_or_default(),
-            false => self.common.flows.get(&id)?.relay.receipt.patience,
-        };
-        let patience = if wished > Patience::NONE && self.can_wait(id) { wished } else { Patience::NONE };
-        let (now, flow) = (self.common.now(), self.common.flows.get_mut(&id)?);
-        let (latest, receipt) = (flow.held().last(), &mut flow.relay.receipt);
-        if latest > receipt.latest {
-            (receipt.latest, receipt.active_at) = (latest, now);
-        }
-        receipt.set_patience(patience, now);
-        receipt.held_back_until(now)
-    }
-
-    fn sources_patience(&self, id: FlowId) -> Option<Patience> {
-        let flow = self.common.flows.get(&id).filter(|_| id.class == Class::Reading)?;
-        let frame = match self.common.router.route(id.destination) {
-            Some(hop) => self.common.talk.air_to(hop.via).filter(|air| air.is_modem)?.frame,
-            // Relays will send what it hands them now when a route appears, and air is then at its scarcest.
-            None => self.common.modem_frame?,
-        };
-        let by_air = frame * FRAMES_WAITED;
-        let by_lifetime = (flow.sweep_at? - self.common.now()) / LIFETIME_PARTS;
-        (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !flow.has_asked_for_a_receipt())
-            .then(|| Patience::within(by_air.min(by_lifetime)))
-    }
-
-    /// Whether there is room to go on keeping the flow, and its way back is likely to last.
-    fn can_wait(&self, id: FlowId) -> bool {
-        let flow = &self.common.flows[&id];
-        let via = self.common.router.route(id.destination).map(|hop| hop.via);
-        let givers = flow.relay.exchanges.iter().filter(|one| !one.precedes.is_empty()).map(|one| one.peer);
-        // A parked carrier can take itself to be roaming when others come and go.
-        let has_lasted = |one: &Neighbour| self.common.now() - one.met_at > IDLE_AFTER;
-        let lasts = |peer| {
-            self.common
-                .neighbours
-                .get(&peer)
-                .is_some_and(|one| has_lasted(one) || (one.stays_put() && !one.told_roaming))
-        };
-        givers.chain(via).all(lasts) && (flow.kept().is_empty() || self.ends.room(self.common).is_half_empty_with(0))
-    }
+/// Whether the application wants the receipt of any of these pieces. It reads them all.
+pub(super) fn is_receipt_asked_for(holdings: &Holdings) -> bool {
+    holdings.all().any(|held| held.origin == Origin::AcceptedWithReceipt)
 }

@@ -1,0 +1,62 @@
+//! How long a holder can [wait for a receipt](super::patience).
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant};
+use embermesh_wire::Patience;
+
+use super::patience::{IDLE_AFTER, is_receipt_asked_for};
+use super::plan::Planner;
+use crate::neighbour::Neighbour;
+
+/// The receipts of 100 flows, over three hops each, then take about 1% of a channel.
+const FRAMES_WAITED: u32 = 20_000;
+/// A shorter wait saves little, and costs the custody signals that a prompt receipt makes needless.
+const WORTH_WAITING: Duration = Duration::from_secs(80);
+/// The wait takes at most one part in this many of a lifetime, so a receipt that is lost can be fetched again in time.
+const LIFETIME_PARTS: u32 = 16;
+
+impl Planner<'_> {
+    /// A source chooses its flow's patience, and any other holder can only end it. Returns when it runs out.
+    pub(super) fn review_patience(&mut self, id: FlowId) -> Option<Instant> {
+        let wished = match id.source == self.common.me {
+            true => self.sources_patience(id).unwrap_or_default(),
+            false => self.common.flows.get(&id)?.relay.receipt.patience(),
+        };
+        let patience = if wished > Patience::NONE && self.can_wait(id) { wished } else { Patience::NONE };
+        let (now, flow) = (self.common.now(), self.common.flows.get_mut(&id)?);
+        let (latest, receipt) = (flow.held().last(), &mut flow.relay.receipt);
+        receipt.handle_review(patience, latest, now);
+        receipt.held_back_until(now)
+    }
+
+    fn sources_patience(&self, id: FlowId) -> Option<Patience> {
+        let flow = self.common.flows.get(&id).filter(|_| id.class == Class::Reading)?;
+        let frame = match self.common.router.route(id.destination) {
+            Some(hop) => self.common.talk.air_to(hop.via).filter(|air| air.is_modem)?.frame,
+            // Relays will send what it hands them now when a route appears, and air is then at its scarcest.
+            None => self.common.modem_frame?,
+        };
+        let by_air = frame * FRAMES_WAITED;
+        let by_lifetime = (flow.sweep_at? - self.common.now()) / LIFETIME_PARTS;
+        (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !is_receipt_asked_for(flow))
+            .then(|| Patience::within(by_air.min(by_lifetime)))
+    }
+
+    /// Whether there is room to go on keeping the flow, and its way back is likely to last.
+    fn can_wait(&self, id: FlowId) -> bool {
+        let flow = &self.common.flows[&id];
+        let via = self.common.router.route(id.destination).map(|hop| hop.via);
+        let givers = flow.relay.exchanges.iter().filter(|one| !one.precedes.is_empty()).map(|one| one.peer);
+        // A parked carrier can take itself to be roaming when others come and go.
+        let has_lasted = |one: &Neighbour| self.common.now() - one.met_at > IDLE_AFTER;
+        let has_told_roaming = |one: &Neighbour| self.common.role.is_carrier() && one.told_roaming;
+        let lasts = |peer| {
+            self.common
+                .neighbours
+                .get(&peer)
+                .is_some_and(|one| has_lasted(one) || (one.stays_put() && !has_told_roaming(one)))
+        };
+        givers.chain(via).all(lasts) && (flow.kept().is_empty() || self.ends.room(self.common).is_half_empty_with(0))
+    }
+}
