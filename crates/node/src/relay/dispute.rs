@@ -13,8 +13,7 @@ use embermesh_wire::{MOST_RANGES, Purpose, Record};
 
 use super::chain::Holder;
 use super::seals::{is_outdated, revoked_among};
-use crate::expiring::DatedRanges;
-use crate::flow::{Flow, Proof};
+use crate::flow::Proof;
 use crate::neighbour::lane_of;
 
 /// A real piece is refused for as long as its destination has not heard of its source's keys.
@@ -23,14 +22,6 @@ const RESEND_AFTER: Duration = Duration::from_secs(30);
 const RESTS_FOR: Duration = Duration::from_secs(60);
 /// A revoked node's pieces are most likely refused for good, but it may have new keys that this node has not heard of.
 const RESTS_IF_REVOKED: Duration = Duration::from_secs(1800);
-
-impl Flow {
-    fn rest(&mut self, pieces: &Ranges, now: Instant) {
-        if !pieces.is_empty() {
-            self.relay.disowned = DatedRanges { pieces: self.relay.disowned.pieces.union(pieces), at: now };
-        }
-    }
-}
 
 impl Holder<'_> {
     /// `accuser` says that the seals of `pieces`, which it had from this node, are false. If they `are_turned_away`

@@ -289,6 +289,20 @@ impl Flow {
         }
     }
 
+    pub(super) fn rest(&mut self, pieces: &Ranges, now: Instant) {
+        if !pieces.is_empty() {
+            self.relay.disowned = DatedRanges { pieces: self.relay.disowned.pieces.union(pieces), at: now };
+        }
+    }
+
+    pub(super) fn note_lifted(&mut self, pieces: &Ranges, now: Instant) {
+        let pieces = pieces.intersection(self.held());
+        if !pieces.is_empty() {
+            self.relay.lifted.pieces.add(&pieces);
+            self.relay.lifted.at = now;
+        }
+    }
+
     pub fn sendable(&self) -> Ranges {
         let mut sendable = self.mirrorable();
         for doubted in [&self.relay.in_doubt, self.destination.in_doubt()] {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, Seq};
+use embermesh_bundle::{FlowId, Instant, Seq};
 use embermesh_vault::Origin;
 use embermesh_wire::Patience;
 

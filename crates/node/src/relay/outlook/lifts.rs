@@ -5,25 +5,14 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, Ranges};
+use embermesh_bundle::{Class, Ranges};
 use embermesh_wire::Purpose;
 
 use super::Outlook;
-use crate::flow::Flow;
 use crate::neighbour::Neighbour;
 
 /// The carrier may have crashed, and no other may come within a parcel's reach. So in the end the readings move again.
 const RESTS_FOR: Duration = Duration::from_secs(1200);
-
-impl Flow {
-    pub(in crate::relay) fn note_lifted(&mut self, pieces: &Ranges, now: Instant) {
-        let pieces = pieces.intersection(self.held());
-        if !pieces.is_empty() {
-            self.relay.lifted.pieces.add(&pieces);
-            self.relay.lifted.at = now;
-        }
-    }
-}
 
 impl Outlook<'_> {
     /// The part of `pieces` that is to go to the `uplink` now.
