@@ -19,6 +19,18 @@ The valley had its duty cycle of 10%. Tuning used seeds 1 to 16. *Late* means th
 
 Most targets are missed. The link's own share of an exchange is 26 bytes. In the valley a third of the frames are also repeated, and the first 150 s hold about 45 of the 57 readings that decide the p99.
 
+Under the real node at cae16fea, with real bodies and before routing's cuts, the figures were these:
+
+| | readings' p99, s | tasks' p99, s | late | bytes |
+| --- | --- | --- | --- | --- |
+| `lora-valley`, 20,001 to 20,003 | 833 to 1,029 | 11 to 39 | 662 to 824 | 120 to 136 |
+| `quiet-night`, 20,001 | 1.2 | 4.2 | 0 | 88 |
+| `order`, 20,001 | 6.8 | 11.6 | 0 | 137 |
+
+The valley delivers everything, but its cold start lasts 20 minutes. After the first half hour its p99 is 10.5 s (seed 20,002). In the first 900 s the post sends 222 signed receipts
+and 35 hellos, which take about half of its duty cycle. Letting invitations borrow from the reserve, so that readings go before those, left as many late, and was dropped.
+On real processes at 6843e27a, the first ten minutes delivered 203 of 432 readings, and the simulator 201.
+
 ## The design
 
 **Two engines, or one meeting with two ways to send.** One meeting could move between radios without ending, but credit, the governor and liveness all reach into its lanes.
