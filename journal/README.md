@@ -59,6 +59,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Routing across gaps](routing-across-gaps.md)
 - [Readings run downhill](routing-downhill.md)
 - [Nothing waits for ever](stranding.md)
+- [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
+- [One holder sends: a trial that did not pay](one-holder-sends.md)
 - [Tasks wait on islands](task-depots.md)
 - [What a copy is worth](what-a-copy-is-worth.md)
 - [When a path appears](when-a-path-appears.md)
