@@ -96,15 +96,21 @@ fn a_modems_signal_comes_with_its_reply() {
 
 #[test]
 fn a_next_hop_whose_way_is_full_takes_the_place_of_a_lost_source() {
-    let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor, Sensor], &[POST]);
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor, Sensor]);
+    (workload.radios, workload.nodes[0].storage_bytes) = (vec![modem()], 128_000);
+    let mut mesh = Harness::of(workload, Options::default());
     [(POST, HOP), (HOP, SOURCE), (HOP, BYSTANDER), (POST, 5)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
     mesh.act(POST, [StopApplication]);
-    mesh.readings(5, POST, 600);
-    mesh.run_for(60.0);
-    let id = mesh.readings(SOURCE, POST, 300)[299];
+    for source in [5; 600].into_iter().chain([SOURCE; 300]) {
+        mesh.reading(source, POST, DAY_S);
+        mesh.run_for(2.0);
+    }
+    let id = mesh.reading(SOURCE, POST, DAY_S);
     mesh.run_for(25.0);
     assert!(owes(&mesh, HOP, id) && !mesh.holds(POST, id));
     mesh.act(SOURCE, [Kill]);
+    // A modem takes minutes to miss a neighbour for which it has nothing.
+    assert!(mesh.run_until(HOUR_S, |mesh| mesh.status(HOP).neighbours.iter().all(|one| one.node.0 != SOURCE)));
     mesh.run_for(120.0);
     assert!(owes(&mesh, BYSTANDER, id));
 }
