@@ -16,6 +16,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A retry whose key was lost with the disk](lost-keys.md)
 - [What a source says from an old disk](old-disk-reports.md)
 - [One fate for each message](one-fate.md)
+- [Receipts that are held back, and the rolls that lost](receipts-held-back.md)
 - [One query, and one signed answer](one-query.md)
 - [One owner, and watchers](owners-and-watchers.md)
 - [Pieces, and custody as a chain](pieces-and-chains.md)
