@@ -3,21 +3,25 @@
 //! *Talk* is whatever can be put off without breaking a promise: lesser news of routes, lookups, repeated hellos and
 //! questions, summaries and spare copies. All of it spends from one allowance of airtime, which is earned in proportion
 //! to the air that is free. So load, loss and lateness can only lower what a node says.
+//!
+//! Talk that a task may be waiting for is *pressing*. It uses up what the rest has saved, and waits only for its own kind.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_link::Air;
+use embermesh_routing::Pace;
 
 /// If all on a channel talk as much as they may, they take this share of the air that is free.
 const CROWDS_SHARE: f64 = 0.5;
 /// Bounds on one node's share of the time. Some talk is what frees a full channel, so it never stops altogether.
 const LEAST_SHARE: f64 = 0.002;
 const MOST_SHARE: f64 = 0.1;
-/// What can be saved up: this much airtime, or so many full frames if they take longer.
-const SAVED: Duration = Duration::from_secs(1);
-const SAVED_FRAMES: u32 = 4;
+/// No more is saved up than an idle radio earns in this time, or a crowd's savings would fill its channel for minutes.
+const SAVED_FOR_S: f64 = 10.0;
+/// A usual record of news, with its acknowledgement.
+const NEWS_BYTES: usize = 100;
 
 #[derive(Debug, Default)]
 pub struct Talk {
@@ -29,37 +33,64 @@ pub struct Talk {
 #[derive(Debug)]
 struct Allowance {
     air: Air,
-    /// Seconds of airtime earned in a second.
+    met: usize,
+    usual: Purse,
+    pressing: Purse,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Purse {
+    /// Seconds of airtime earned in a second, and the most that can be saved.
     share: f64,
+    most: f64,
     /// Seconds of airtime, as of `counted_at`. The last record may overdraw it.
     credit: f64,
     counted_at: Instant,
 }
 
 impl Allowance {
-    fn most(air: Air) -> f64 {
-        SAVED.max(air.frame * SAVED_FRAMES).as_secs_f64()
+    /// Seconds of airtime for a record, and for the frame around it.
+    fn price(&self, bytes: usize) -> f64 {
+        let Air { frame, frame_bytes, bare_frame, .. } = self.air;
+        bare_frame.as_secs_f64() + frame.as_secs_f64() * bytes as f64 / frame_bytes as f64
     }
+}
 
+impl Purse {
     fn earn(&mut self, now: Instant) {
         let earned = (now - self.counted_at).as_secs_f64() * self.share;
-        (self.credit, self.counted_at) = ((self.credit + earned).min(Self::most(self.air)), now);
+        (self.credit, self.counted_at) = ((self.credit + earned).min(self.most), now);
+    }
+
+    fn ready_at(self) -> Instant {
+        // Rounding up, and forgiving a debt of under a microsecond, keep a caller from waking just too soon for ever.
+        match self.credit < -1e-6 {
+            true => self.counted_at + Duration::from_millis((-self.credit / self.share * 1000.0).ceil() as u64),
+            false => Instant::ZERO,
+        }
     }
 }
 
 impl Talk {
-    /// Takes a radio's present state. Radios are first sampled in their order. `contenders` may count some that are not met.
-    pub fn sample(&mut self, air: Air, contenders: u32, now: Instant) {
+    /// Takes a radio's present state. Radios are first sampled in their order. `heard` may count some that are not met.
+    pub fn sample(&mut self, air: Air, role: Role, heard: u32, now: Instant) {
         let met = self.radios.values().filter(|&&radio| radio == air.radio).count();
-        let crowd = f64::from(contenders).max(met as f64) + 1.0;
-        let share = (f64::from(air.free) * CROWDS_SHARE / crowd).clamp(LEAST_SHARE, MOST_SHARE);
-        match self.allowances.get_mut(air.radio) {
-            Some(allowance) => {
-                allowance.earn(now);
-                (allowance.air, allowance.share) = (air, share);
-            }
-            None => self.allowances.push(Allowance { air, share, credit: Allowance::most(air), counted_at: now }),
+        let idle_share = CROWDS_SHARE / (f64::from(heard).max(met as f64) + 1.0);
+        let purse = |idle_share: f64, free: f32| {
+            let [share, idle_share] =
+                [idle_share * f64::from(free), idle_share].map(|share| share.clamp(LEAST_SHARE, MOST_SHARE));
+            let most = idle_share * SAVED_FOR_S;
+            Purse { share, most, credit: most, counted_at: now }
+        };
+        // Hubs are few, and most lookups end among them.
+        let pressing = purse(if role == Role::Sensor { idle_share } else { MOST_SHARE }, 1.0);
+        let mut sampled = Allowance { air, met, usual: purse(idle_share, air.free), pressing };
+        let Some(last) = self.allowances.get_mut(air.radio) else { return self.allowances.push(sampled) };
+        for (last, sampled) in [(&mut last.usual, &mut sampled.usual), (&mut last.pressing, &mut sampled.pressing)] {
+            last.earn(now);
+            sampled.credit = sampled.credit.min(last.credit);
         }
+        *last = sampled;
     }
 
     /// A meeting has begun on `radio` or moved there, or has ended.
@@ -82,12 +113,7 @@ impl Talk {
 
     /// When `radio` may next talk, which may be past. That moves as the free air does, so ask again then.
     pub fn ready_at(&self, radio: usize) -> Instant {
-        let Allowance { share, credit, counted_at, .. } = self.allowances[radio];
-        // Rounding up, and forgiving a debt of under a microsecond, keep a caller from waking just too soon for ever.
-        match credit < -1e-6 {
-            true => counted_at + Duration::from_millis((-credit / share * 1000.0).ceil() as u64),
-            false => Instant::ZERO,
-        }
+        self.allowances[radio].usual.ready_at()
     }
 
     pub fn ready_for(&self, peer: NodeId) -> Instant {
@@ -97,9 +123,35 @@ impl Talk {
     /// Pays for a record of `bytes`, and for the frame around it.
     pub fn spend(&mut self, radio: usize, bytes: usize, now: Instant) {
         let allowance = &mut self.allowances[radio];
-        let Air { frame, frame_bytes, bare_frame, .. } = allowance.air;
-        allowance.earn(now);
-        allowance.credit -= bare_frame.as_secs_f64() + frame.as_secs_f64() * bytes as f64 / frame_bytes as f64;
+        allowance.usual.earn(now);
+        allowance.usual.credit -= allowance.price(bytes);
+    }
+
+    /// Pays for a record that does not wait for the usual allowance. It takes what that has saved, and leaves no debt there.
+    pub fn spend_savings(&mut self, peer: NodeId, bytes: usize, now: Instant) {
+        let Some(allowance) = self.radio_to(peer).map(|radio| &mut self.allowances[radio]) else { return };
+        allowance.usual.earn(now);
+        allowance.usual.credit -= allowance.price(bytes).min(allowance.usual.credit.max(0.0));
+    }
+
+    pub fn spend_pressing(&mut self, peer: NodeId, bytes: usize, now: Instant) {
+        self.spend_savings(peer, bytes, now);
+        let Some(allowance) = self.radio_to(peer).map(|radio| &mut self.allowances[radio]) else { return };
+        allowance.pressing.earn(now);
+        allowance.pressing.credit -= allowance.price(bytes);
+    }
+
+    /// News goes to a neighbour no more often than the allowance could pay for a record to each.
+    pub fn pace(&self, peer: NodeId, now: Instant) -> Pace {
+        let Some(allowance) = self.radio_to(peer).map(|radio| &self.allowances[radio]) else { return Pace::default() };
+        let round = |purse: Purse| {
+            Duration::from_secs_f64(allowance.price(NEWS_BYTES) * allowance.met.max(1) as f64 / purse.share)
+        };
+        Pace {
+            lesser: round(allowance.usual) + (allowance.usual.ready_at() - now),
+            pressing: round(allowance.pressing),
+            lookups_at: allowance.pressing.ready_at(),
+        }
     }
 
     pub fn spend_on(&mut self, peer: NodeId, bytes: usize, now: Instant) {
@@ -120,7 +172,7 @@ mod tests {
     fn records_sent(free: f32, contenders: u32) -> u32 {
         let (mut talk, mut now, mut sent) = (Talk::default(), Instant::ZERO, 0);
         while now < Instant::ZERO + Duration::from_secs(1000) {
-            talk.sample(air(0, free), contenders, now);
+            talk.sample(air(0, free), Role::Sensor, contenders, now);
             assert!(talk.ready_at(0) <= now, "it was woken too soon");
             talk.spend(0, 30, now);
             (now, sent) = (now.max(talk.ready_at(0)), sent + 1);
@@ -131,13 +183,24 @@ mod tests {
     #[test]
     fn less_free_air_or_a_larger_crowd_means_less_talk_but_never_none() {
         let sent = [(1.0, 0), (0.1, 0), (0.1, 9), (0.0, 200)].map(|(free, crowd)| records_sent(free, crowd) / 100);
-        assert_eq!(sent, [101, 51, 6, 3]);
+        assert_eq!(sent, [101, 51, 5, 2]);
+    }
+
+    #[test]
+    fn a_lookup_waits_only_for_other_lookups() {
+        let (mut talk, peer, now) = (Talk::default(), NodeId(7), Instant::ZERO);
+        talk.sample(air(0, 1.0), Role::Sensor, 0, now);
+        talk.place(peer, Some(0));
+        talk.spend_on(peer, 10_000, now);
+        assert_eq!(talk.pace(peer, now).lookups_at, now);
+        talk.spend_pressing(peer, 10_000, now);
+        assert!(talk.pace(peer, now).lookups_at > now);
     }
 
     #[test]
     fn talk_on_one_radio_costs_another_nothing() {
         let (mut talk, peer) = (Talk::default(), NodeId(7));
-        (0..2).for_each(|radio| talk.sample(air(radio, 1.0), 0, Instant::ZERO));
+        (0..2).for_each(|radio| talk.sample(air(radio, 1.0), Role::Sensor, 0, Instant::ZERO));
         talk.place(peer, Some(1));
         talk.spend_on(peer, 10_000, Instant::ZERO);
         assert!(talk.ready_at(0) == Instant::ZERO && talk.ready_for(peer) > Instant::ZERO);

@@ -5,13 +5,19 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
+use crate::Hop;
 use crate::gossip::{Distance, Serial};
 
 /// A request that is repeated waits twice as long each time, since lateness must not add to what a node sends.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
-const LONGEST_RETRY: Duration = Duration::from_secs(16);
+/// As a multiple of the first.
+const LONGEST_RETRY: u32 = 8;
 /// A lost route that a refresh may restore is not retracted for this long, which spares all that lie behind it.
 const MENDED_WITHIN: Duration = Duration::from_millis(300);
+/// On a slow route, those two last as long as these many bytes would take along it, up to a limit.
+const RETRY_BYTES: u64 = 2000;
+const MENDING_BYTES: u64 = 500;
+const MOST_STRETCH: u32 = 16;
 
 /// By then every neighbour has heard an advert, or its meeting has ended.
 const SURELY_HEARD_AFTER: Duration = Duration::from_secs(60);
@@ -27,6 +33,11 @@ pub(crate) struct Candidate {
 impl Candidate {
     pub fn distance(&self) -> Distance {
         Distance { cost: self.advertised.cost.saturating_add(self.link_cost), ..self.advertised }
+    }
+
+    fn time_for(&self, bytes: u64, least: Duration) -> Duration {
+        // A link's cost may include a penalty, which takes no time.
+        Hop { via: self.via, cost: self.advertised.cost }.airtime(bytes).clamp(least, least * MOST_STRETCH)
     }
 }
 
@@ -89,7 +100,9 @@ impl Gradient {
 
     /// Picks the cheapest feasible candidate, but stays with the present one unless it is clearly worse.
     pub fn select(&mut self, now: Instant) {
-        let lost = self.selected.map(|selected| (selected.distance().cost, now + MENDED_WITHIN));
+        let lost = self
+            .selected
+            .map(|selected| (selected.distance().cost, now + selected.time_for(MENDING_BYTES, MENDED_WITHIN)));
         let present = self.selected.map(|selected| selected.via);
         let handicapped = |one: &&Candidate| {
             let cost = u64::from(one.distance().cost);
@@ -160,7 +173,9 @@ impl Gradient {
         let covered = self.last_refresh.is_some_and(|last| !serial.is_after(last.serial) && is_alive(&last));
         if !covered {
             let repeated = self.last_refresh.filter(|last| (last.serial, last.via) == (serial, via));
-            let patience = repeated.map_or(FIRST_RETRY, |last| LONGEST_RETRY.min(2 * last.patience));
+            let way = self.candidates.iter().find(|one| one.via == via);
+            let first = way.map_or(FIRST_RETRY, |way| way.time_for(RETRY_BYTES, FIRST_RETRY));
+            let patience = repeated.map_or(first, |last| (first * LONGEST_RETRY).min(2 * last.patience));
             self.last_refresh = Some(Request { serial, via, at: now, patience });
         }
         !covered

@@ -3,7 +3,6 @@
 //! While a path exists, [`Router`] finds it and one copy follows it. Across gaps, a [`Scheme`] decides which
 //! neighbours are worth a copy.
 
-mod budget;
 pub mod company;
 mod discoveries;
 mod gossip;
@@ -18,5 +17,6 @@ mod trails;
 
 pub use discoveries::Demand;
 pub use gossip::{Gossip, Lookup, Way};
+pub use pause::Pace;
 pub use policy::{CopyRule, Encounter, LATE, Policy, Profile, Reach, Scheme, Selection, Visit};
 pub use router::{Hop, Router};

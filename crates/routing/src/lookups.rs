@@ -171,6 +171,10 @@ impl Lookups {
         self.unsent.entry(peer).or_default().insert(key, hubs_only);
     }
 
+    pub fn has_unsent(&self, peer: NodeId) -> bool {
+        self.unsent.contains_key(&peer)
+    }
+
     /// The next record for `peer`, of those lookups that are still worth asking.
     pub fn poll_record(&mut self, peer: NodeId, me: NodeId, now: Instant) -> Option<Lookup> {
         let mut unsent = self.unsent.remove(&peer)?;

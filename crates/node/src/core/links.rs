@@ -2,6 +2,7 @@
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound};
+use embermesh_routing::Gossip;
 use embermesh_wire::{Hello, Record, Traits};
 
 use super::Core;
@@ -75,6 +76,15 @@ impl Core {
         Ok(())
     }
 
+    fn pay_for_routing(&mut self, peer: NodeId, record: &[u8]) {
+        let now = self.common.now();
+        match Reader::new(record).get() {
+            Ok(Record::Gossip(Gossip::Lookup(_))) => self.common.talk.spend_pressing(peer, record.len(), now),
+            Ok(Record::Gossip(_) | Record::Hello(_)) => self.common.talk.spend_savings(peer, record.len(), now),
+            _ => {}
+        }
+    }
+
     fn hear_hello(&mut self, from: NodeId, hello: Hello, traits: Traits) {
         let digest = hello.decrees;
         self.common.hear_release(from, traits.is_after_0_4());
@@ -93,7 +103,11 @@ impl Core {
         {
             return decree.encode(out);
         }
+        self.common.router.set_pace(peer, self.common.talk.pace(peer, self.common.clock.now()));
         self.relay.giver(&mut self.common, self.parts.decrees.digest()).serve_tiers(peer, lane, out);
+        if lane == Lane::Urgent {
+            self.pay_for_routing(peer, &out[start..]);
+        }
         if lane == Lane::Normal && out.len() == start {
             self.registrar().next_decree_for(peer).into_iter().for_each(|decree| decree.encode(out));
         } else if let Some(neighbour) = self.common.neighbours.get_mut(&peer).filter(|_| lane == Lane::Normal) {

@@ -75,8 +75,6 @@ impl Ties {
         common.neighbours.values_mut().for_each(|neighbour| neighbour.contenders = contenders);
         let mut candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(link, common, heard)).collect();
         self.company.drop_stale_offers(now, &common.router, &mut candidates);
-        let round = candidates.iter().map(|one| one.round).max().filter(|_| link.hears_a_crowd());
-        common.router.set_crowd_round(round.unwrap_or_default());
         let holds_for = |destination| {
             destination != common.me
                 && common.flows.range(flows_to(destination)).any(|(_, flow)| !flow.active().is_empty())

@@ -17,16 +17,6 @@ const REFRESH_HOPS: u8 = u8::MAX;
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 
 impl Router {
-    /// How long the radio would be busy if each node of its crowd began one meeting. It is zero where there is no crowd.
-    pub fn set_crowd_round(&mut self, round: Duration) {
-        self.crowd_round = round;
-    }
-
-    /// While the node is short of air, it gathers news of sensors that it can still reach for much longer.
-    pub fn set_congested(&mut self, is_congested: bool) {
-        self.pause.is_congested = is_congested;
-    }
-
     pub(super) fn hear_adverts(&mut self, from: NodeId, link_cost: u32, adverts: Vec<Advert>, now: Instant) {
         for Advert { destination, role, distance } in adverts.into_iter().filter(|one| one.destination != self.me) {
             if let Some(gradient) = self.gradients.entry(destination, role, now) {
@@ -62,16 +52,45 @@ impl Router {
         } else {
             return;
         }
-        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+        let is_sensor = self.is_sensor(destination);
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        if is_sensor {
+            neighbour.gathering.insert(destination);
+            neighbour.gather(self.now, neighbour.pace.pressing).bring_forward(&mut self.tell_at);
+        } else {
             neighbour.stale.insert(destination);
             self.talkative.insert(from);
         }
     }
 
     fn request_serial(&mut self, peer: NodeId, destination: NodeId, serial: Serial) {
-        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+        let is_sensor = self.is_sensor(destination);
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        if is_sensor {
+            neighbour.lesser_refreshes.insert(destination, serial);
+            neighbour.gather(self.now, neighbour.pace.pressing).bring_forward(&mut self.tell_at);
+        } else {
             neighbour.refreshes.insert(destination, serial);
             self.talkative.insert(peer);
+        }
+    }
+
+    fn is_sensor(&self, destination: NodeId) -> bool {
+        self.gradients.get(destination).map_or(self.role, |gradient| gradient.role) == Role::Sensor
+    }
+
+    /// Wakes the neighbours whose news or lookups have waited long enough.
+    fn end_waits(&mut self, now: Instant) {
+        if self.tell_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        for (&peer, neighbour) in &mut self.neighbours {
+            for at in [neighbour.gathers_until, neighbour.lookups_at].into_iter().flatten() {
+                if at > now { at.bring_forward(&mut self.tell_at) } else { _ = self.talkative.insert(peer) }
+            }
+            if neighbour.gathers_until.is_some_and(|at| at <= now) {
+                neighbour.release_gathered(now);
+            }
         }
     }
 
@@ -82,12 +101,7 @@ impl Router {
             self.reviews.pop_first();
             self.unsettled.insert(destination);
         }
-        if self.pause.end(now) {
-            for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, one)| !one.gathering.is_empty()) {
-                neighbour.stale.append(&mut neighbour.gathering);
-                self.talkative.insert(peer);
-            }
-        }
+        self.end_waits(now);
         if self.unsettled.is_empty() {
             return;
         }
@@ -121,6 +135,7 @@ impl Router {
             self.done_without.retain(|&sensor| self.gradients.get(sensor).is_some());
         }
         self.review_lookups(now);
+        self.end_waits(now);
     }
 
     fn knows_many_sensors(&self) -> bool {
@@ -164,7 +179,7 @@ impl Router {
         if kind == Kind::Carrier {
             self.nearest_carrier = nearest.first().copied();
         }
-        let (is_full, in_crowd) = (self.gradients.is_full(kind), !self.crowd_round.is_zero());
+        let is_full = self.gradients.is_full(kind);
         for (destination, gradient) in self.gradients.of_mut(kind) {
             let exported = nearest.contains(&destination);
             if exported != gradient.exported || (exported && unsettled.contains(&destination)) {
@@ -174,19 +189,17 @@ impl Router {
                     if !is_news(told, peer, destination, gradient) {
                         continue;
                     }
-                    // Each such frame takes all that has gathered with it, and so sets off more from the next node.
-                    let is_minor = self.pause.is_congested
-                        && kind == Kind::Sensor
-                        && (told.is_some() || is_full || in_crowd)
-                        && gradient.selected.is_some()
-                        && gradient.refresh_owed.is_empty();
-                    if is_minor || can_wait(told, peer, destination, gradient, is_full || in_crowd) {
-                        neighbour.gathering.insert(destination);
-                        self.pause.begin(self.now, self.crowd_round);
-                    } else {
+                    let (soonest, rest) = if can_wait(told, peer, destination, gradient, is_full) {
+                        (self.pause.begin(self.now), neighbour.pace.lesser)
+                    } else if kind == Kind::Post || (kind == Kind::Carrier && neighbour.is_narrow()) {
                         neighbour.stale.insert(destination);
                         self.talkative.insert(peer);
-                    }
+                        continue;
+                    } else {
+                        (self.now, neighbour.pace.pressing)
+                    };
+                    neighbour.gathering.insert(destination);
+                    neighbour.gather(soonest, rest).bring_forward(&mut self.tell_at);
                 }
             }
             if let Some(selected) = gradient.selected.filter(|_| exported) {
@@ -198,8 +211,9 @@ impl Router {
     /// The gossip that keeps the gradients, which should go ahead of all else.
     pub fn next_advice(&mut self, peer: NodeId) -> Option<Gossip> {
         let neighbour = self.neighbours.get_mut(&peer)?;
-        if !neighbour.stale.is_empty() {
-            neighbour.stale.append(&mut neighbour.gathering);
+        // Where a frame costs more than its bytes, what has gathered rides with what cannot wait.
+        if !neighbour.stale.is_empty() && !neighbour.is_narrow() {
+            neighbour.release_gathered(self.now);
         }
         let (mut adverts, retractions) = (Vec::new(), &mut neighbour.retractions);
         // Retractions that are waiting go first, or one could cancel a later advert.

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
 
-use super::Router;
 use super::outlets::Outlets;
+use super::{Neighbour, Router};
 use crate::company::scatter;
 use crate::discoveries::{Demand, Occasion};
-use crate::gossip::{Lookup, Name, Nodes};
+use crate::gossip::{Gossip, Lookup, Name, Nodes};
 use crate::lookups::{Heard, Key, LIFE, Peers, Pending};
 use crate::table::Kind;
 
@@ -18,8 +18,6 @@ use crate::table::Kind;
 const BATCH: Duration = Duration::from_millis(80);
 /// How long the hubs have to answer before the sensors are asked too: for an urgent message, and for any other.
 const HUBS_FIRST_MS: [u16; 2] = [250, 2000];
-/// If each node of a crowd passes on one batch, that takes about an eighth as long as if each began a meeting.
-const BATCHES_A_ROUND: u32 = 8;
 /// How often at most a node looks for better routes than those that it has.
 const DOUBTS_APART: Duration = Duration::from_secs(30);
 
@@ -58,6 +56,7 @@ impl Router {
         // A sensor with no hub in reach has a route to all of a small island, so there is nobody to ask.
         let is_marooned = self.role == Role::Sensor
             && self.hubs().next().is_none()
+            && !self.neighbours.values().any(Neighbour::is_narrow)
             && (1..Kind::Sensor.places()).contains(&self.island().count());
         for (occasion, destination) in self.discoveries.take_due(now, still_wanted) {
             let way = match (occasion, self.route(destination)) {
@@ -125,9 +124,6 @@ impl Router {
 
     /// Answers the lookups that a gradient has come for, and passes on the rest.
     pub(super) fn spread_lookups(&mut self, now: Instant) {
-        if let Some(paid_at) = self.budget.overdrawn_until(now) {
-            return paid_at.bring_forward(&mut self.spread_at);
-        }
         let outlets = Outlets::new(self.role, &self.neighbours, &self.gradients, self.me);
         let (mut found, mut asks) = (Vec::new(), Vec::new());
         for (key, pending) in self.lookups.standing(now) {
@@ -141,16 +137,24 @@ impl Router {
                 pending.widens_at.bring_forward(&mut self.spread_at);
             }
         }
-        if self.role == Role::Sensor && !asks.is_empty() {
-            // The whole crowd is passing them on, over one channel. Hubs are few, and most lookups end among them.
-            self.budget.charge(self.crowd_round / BATCHES_A_ROUND, now);
-        }
         for (peer, key, hubs_only) in asks {
             self.lookups.ask(peer, key, hubs_only);
             self.talkative.insert(peer);
             self.spread_last = now;
         }
         found.into_iter().for_each(|destination| self.answer_lookups(destination, now));
+    }
+
+    pub(super) fn next_lookup(&mut self, peer: NodeId, now: Instant) -> Option<Gossip> {
+        let neighbour = self.neighbours.get_mut(&peer).filter(|_| self.lookups.has_unsent(peer))?;
+        // One that has waited has its turn whatever the others have spent since, or the last of many would never have one.
+        let ready_at = *neighbour.lookups_at.get_or_insert(neighbour.pace.lookups_at);
+        if ready_at > now {
+            ready_at.bring_forward(&mut self.tell_at);
+            return None;
+        }
+        neighbour.lookups_at = None;
+        self.lookups.poll_record(peer, self.me, now).map(Gossip::Lookup)
     }
 
     /// Tells those who wait for a route to `destination` that this node has one.

@@ -8,21 +8,22 @@ mod trailing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
-use crate::budget::Budget;
 use crate::company::link_cost;
 use crate::discoveries::Discoveries;
 use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
 use crate::lookups::Lookups;
-use crate::pause::Pause;
+use crate::pause::{Pace, Pause};
 use crate::table::{Kind, Table};
 use crate::trails::Trails;
 
-/// What a record costs beyond its own bytes, as most go alone in a frame.
-const FRAME_BYTES: u64 = 40;
+/// A link on which 1,000 bytes take more µs than this is *narrow*: one table of sensors costs as much as several readings.
+const NARROW_FROM_US: u32 = 500_000;
+/// However short the air is, lesser news crosses any other link this often.
+const LONGEST_REST: Duration = Duration::from_secs(20);
 
 /// A way toward a destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,15 +49,46 @@ struct Neighbour {
     told: BTreeMap<NodeId, Distance>,
     /// Destinations whose advert may be out of date. What to say is decided only when there is air to say it.
     stale: BTreeSet<NodeId>,
-    /// Those that become stale when the pause ends, or sooner if something else must be said.
+    /// Those that become stale at `gathers_until`, or sooner if something else must be said.
     gathering: BTreeSet<NodeId>,
+    gathers_until: Option<Instant>,
+    /// When what had gathered last went.
+    gathered_at: Instant,
+    pace: Pace,
+    /// When its lookups, which wait for the budget, are next tried.
+    lookups_at: Option<Instant>,
     /// Routes that it has been told of, and that have gone.
     retractions: Vec<NodeId>,
     /// For each destination, the serial to ask it for.
     refreshes: BTreeMap<NodeId, Serial>,
+    /// The same, for those that wait with what is gathering.
+    lesser_refreshes: BTreeMap<NodeId, Serial>,
     /// The destinations whose trails it has yet to hear of.
     trails_found: BTreeSet<NodeId>,
     trails_lost: BTreeSet<NodeId>,
+}
+
+impl Neighbour {
+    /// News of other sensors crosses such a link so slowly that neither end can count on having it.
+    fn is_narrow(&self) -> bool {
+        self.airtime_us > NARROW_FROM_US
+    }
+
+    /// Has what is gathering go once it is `soonest`, and `rest` has passed since the last. Returns when that is.
+    fn gather(&mut self, soonest: Instant, rest: Duration) -> Instant {
+        let rest = if self.is_narrow() { self.pace.lesser } else { rest.min(LONGEST_REST) };
+        let at = soonest.max(self.gathered_at + rest);
+        at.bring_forward(&mut self.gathers_until);
+        at
+    }
+
+    fn release_gathered(&mut self, now: Instant) {
+        if self.gathers_until.take().is_some() {
+            self.stale.append(&mut self.gathering);
+            self.refreshes.append(&mut self.lesser_refreshes);
+            self.gathered_at = now;
+        }
+    }
 }
 
 /// One node's view of the paths that exist now.
@@ -78,7 +110,6 @@ pub struct Router {
     last_name: Name,
     next_doubt_at: Instant,
     lookups: Lookups,
-    budget: Budget,
     /// When lookups are next passed on, and when they last were.
     spread_at: Option<Instant>,
     spread_last: Instant,
@@ -93,7 +124,8 @@ pub struct Router {
     done_without: BTreeSet<NodeId>,
     tidied_at: Instant,
     pause: Pause,
-    crowd_round: Duration,
+    /// No later than the soonest that a neighbour has news or lookups waiting for.
+    tell_at: Option<Instant>,
 }
 
 impl Router {
@@ -111,7 +143,6 @@ impl Router {
             last_name: Name(u32::from(seed) << 16 ^ me.0.wrapping_mul(0x9e37_79b9)),
             next_doubt_at: Instant::ZERO,
             lookups: Lookups::default(),
-            budget: Budget::default(),
             spread_last: Instant::ZERO,
             spread_at: None,
             now: Instant::ZERO,
@@ -122,7 +153,7 @@ impl Router {
             done_without: BTreeSet::new(),
             tidied_at: Instant::ZERO,
             pause: Pause::default(),
-            crowd_round: Duration::ZERO,
+            tell_at: None,
         }
     }
 
@@ -186,26 +217,40 @@ impl Router {
             }
             return;
         }
-        let exported = self.gradients.all().filter(|(_, gradient)| gradient.exported).map(|(node, _)| node);
-        let stale = exported.chain([self.me]).collect();
-        self.neighbours.insert(
-            peer,
-            Neighbour {
-                role,
-                cost,
-                airtime_us,
-                met_at: self.now,
-                told: BTreeMap::new(),
-                stale,
-                gathering: BTreeSet::new(),
-                retractions: Vec::new(),
-                refreshes: BTreeMap::new(),
-                trails_found: BTreeSet::new(),
-                trails_lost: BTreeSet::new(),
-            },
-        );
+        let mut neighbour = Neighbour {
+            role,
+            cost,
+            airtime_us,
+            met_at: self.now,
+            told: BTreeMap::new(),
+            stale: BTreeSet::from([self.me]),
+            gathering: BTreeSet::new(),
+            gathers_until: None,
+            gathered_at: self.now,
+            pace: Pace::default(),
+            lookups_at: None,
+            lesser_refreshes: BTreeMap::new(),
+            retractions: Vec::new(),
+            refreshes: BTreeMap::new(),
+            trails_found: BTreeSet::new(),
+            trails_lost: BTreeSet::new(),
+        };
+        for (destination, gradient) in self.gradients.all().filter(|(_, gradient)| gradient.exported) {
+            let waits = neighbour.is_narrow() && gradient.role == Role::Sensor;
+            if waits { &mut neighbour.gathering } else { &mut neighbour.stale }.insert(destination);
+        }
+        self.neighbours.insert(peer, neighbour);
         self.review_lookups(self.now);
         self.talkative.insert(peer);
+    }
+
+    /// Call it before asking for the neighbour's gossip.
+    pub fn set_pace(&mut self, peer: NodeId, pace: Pace) {
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        neighbour.pace = pace;
+        if neighbour.gathers_until.is_none() && !neighbour.gathering.is_empty() {
+            neighbour.gather(self.now, pace.lesser).bring_forward(&mut self.tell_at);
+        }
     }
 
     /// Forgets the trails through `peer`, since nothing but a cheaper one would ever replace them.
@@ -269,7 +314,7 @@ impl Router {
             self.reviews.first().map(|&(at, _)| at),
             self.discoveries.due(),
             self.spread_at,
-            self.pause.deadline(),
+            self.tell_at,
             self.lookups.deadline(),
         ]
         .into_iter()
@@ -298,14 +343,7 @@ impl Router {
 
     /// Any gossip at all. Lookups and trails come in bursts, so they should wait for urgent messages.
     pub fn next_gossip(&mut self, peer: NodeId, now: Instant) -> Option<Gossip> {
-        self.next_advice(peer).or_else(|| self.next_trails(peer)).or_else(|| {
-            let lookup = Gossip::Lookup(self.lookups.poll_record(peer, self.me, now)?);
-            let airtime_us = (lookup.to_bytes().len() as u64 + FRAME_BYTES)
-                * u64::from(self.neighbours.get(&peer)?.airtime_us)
-                / 1000;
-            self.budget.charge(Duration::from_micros(airtime_us), now);
-            Some(lookup)
-        })
+        self.next_advice(peer).or_else(|| self.next_trails(peer)).or_else(|| self.next_lookup(peer, now))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which neighbours a lookup must go to.
 //!
 //! A hub knows the small islands that it touches, so it asks only in those that lead to another hub or are too large
-//! to be known whole. With no tree to follow, it deals with each of them through one sensor.
+//! or too narrow to be known whole. With no tree to follow, it deals with each of them through one sensor.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +29,8 @@ impl<'a> Outlets<'a> {
             (nearest.map(|selected| selected.via).into_iter().collect(), neighbours.keys().copied().collect())
         } else {
             let hubs = neighbours.iter().filter(|(_, one)| one.role != Role::Sensor).map(|(&peer, _)| peer);
-            let mut all: Vec<NodeId> = hubs.clone().chain(doors(gradients)).collect();
+            let narrow = neighbours.iter().filter(|(_, one)| one.is_narrow()).map(|(&peer, _)| peer);
+            let mut all: Vec<NodeId> = hubs.clone().chain(narrow).chain(doors(gradients)).collect();
             all.sort_unstable();
             all.dedup();
             (hubs.collect(), all)
