@@ -24,6 +24,8 @@ pub const STALL: Duration = Duration::from_secs(1);
 
 pub enum LinkCall {
     Wake(NodeId, Lane),
+    /// What the lane has rides with any other frame until then.
+    WakeBy(NodeId, Lane, Instant),
     Watch(NodeId, bool),
     Abandon(NodeId),
     Ban(NodeId, u16),

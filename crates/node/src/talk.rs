@@ -22,6 +22,8 @@ const MOST_SHARE: f64 = 0.1;
 const SAVED_FOR_S: f64 = 10.0;
 /// A usual record of news, with its acknowledgement.
 const NEWS_BYTES: usize = 100;
+/// A modem on which that takes longer, as one under about 10 kbit/s does, is *narrow*.
+const NARROW_FROM_S: f64 = 0.1;
 
 #[derive(Debug, Default)]
 pub struct Talk {
@@ -151,6 +153,7 @@ impl Talk {
             lesser: round(allowance.usual) + (allowance.usual.ready_at() - now),
             pressing: round(allowance.pressing),
             lookups_at: allowance.pressing.ready_at(),
+            is_narrow: allowance.air.is_modem && allowance.price(NEWS_BYTES) > NARROW_FROM_S,
         }
     }
 

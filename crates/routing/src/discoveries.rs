@@ -22,6 +22,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// Why a node wants a route, which decides how soon it asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Demand {
+    /// For a spare copy whose issuer is in reach, and would find the same routes.
+    Backup,
     /// For a spare copy, whose custodian is looking too.
     Spare,
     /// For something that this node answers for.
@@ -66,7 +68,7 @@ impl Discoveries {
     }
 
     pub fn begin(&mut self, destination: NodeId, demand: Demand, now: Instant) {
-        let is_enough = |discovery: &Discovery| demand == Demand::Spare || discovery.owed_since.is_some();
+        let is_enough = |discovery: &Discovery| demand < Demand::Owed || discovery.owed_since.is_some();
         if self.by_destination.get(&destination).is_some_and(is_enough) {
             return;
         }
@@ -79,8 +81,9 @@ impl Discoveries {
                 }
                 Discovery { owed_since: Some(now), occasion: Occasion::Repair, due: self.repair_at }
             }
-            Demand::Spare => {
-                Discovery { owed_since: None, occasion: Occasion::Beat, due: self.beat_after(now, FIRST_BEAT_MS) }
+            Demand::Spare | Demand::Backup => {
+                let due = self.beat_after(now, if demand == Demand::Spare { FIRST_BEAT_MS } else { BEAT_MS });
+                Discovery { owed_since: None, occasion: Occasion::Beat, due }
             }
         };
         let soonest = discovery.due.max(self.last_sent + BATCH);

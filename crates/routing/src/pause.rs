@@ -21,6 +21,8 @@ pub struct Pace {
     pub pressing: Duration,
     /// No lookup goes before then.
     pub lookups_at: Instant,
+    /// There is never air for news of other sensors.
+    pub is_narrow: bool,
 }
 
 #[derive(Debug, Default)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_routing::{Demand, Gossip, Lookup, Router};
+use embermesh_routing::{Demand, Gossip, Lookup, Pace, Router};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -431,4 +431,80 @@ fn every_absent_device_is_looked_up_however_many_there_are() {
         }
         assert_eq!(unasked.len(), 0, "of {absent}");
     }
+}
+
+/// A post, then sensors in a line. The links from `first_narrow` on are narrow.
+fn line_into_narrows(sensors: u32, first_narrow: u32) -> Mesh {
+    let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Sensor; sensors as usize]].concat());
+    (0..sensors).for_each(|node| mesh.toggle(node, node + 1, 8000));
+    for (from, to) in (first_narrow..sensors).flat_map(|node| [(node, node + 1), (node + 1, node)]) {
+        mesh.routers[from as usize].set_pace(NodeId(to), Pace { is_narrow: true, ..Pace::default() });
+    }
+    mesh.run_for(60);
+    mesh
+}
+
+#[test]
+fn a_narrow_link_carries_the_way_to_the_post_and_no_news_of_other_sensors() {
+    let mesh = line_into_narrows(20, 0);
+    assert!(mesh.leads(20, POST));
+    assert!(mesh.heard <= 3 * 20, "{} records", mesh.heard);
+}
+
+#[test]
+fn a_device_beyond_a_narrow_link_is_found_however_far_off_that_link_is() {
+    for first_narrow in 0..4 {
+        let mut mesh = line_into_narrows(6, first_narrow);
+        assert!(!mesh.leads(POST, 6) && mesh.routers.iter().all(|router| !router.knows_whole_island()));
+        mesh.look_up(POST, 6, true);
+        mesh.run_for(3);
+        assert!(mesh.leads(POST, 6), "from link {first_narrow}");
+    }
+}
+
+#[test]
+fn a_sensor_that_comes_and_goes_costs_no_more_than_the_budget_allows_but_a_post_is_told_of_at_once() {
+    let mut mesh = Mesh::new(vec![Role::Post, Role::Sensor, Role::Sensor]);
+    let (listener, rest) = (NodeId(9), Duration::from_secs(10));
+    mesh.routers[1].meet(listener, Role::Sensor, 8000);
+    mesh.routers[1].set_pace(listener, Pace { lesser: rest, pressing: rest, ..Pace::default() });
+    let mut told_after_toggling = |node| {
+        mesh.toggle(1, node, 8000);
+        mesh.run_for(1);
+        std::iter::from_fn(|| mesh.routers[1].next_advice(listener)).count()
+    };
+    let records: usize = (0..63).map(|_| told_after_toggling(2)).sum();
+    assert!(records <= 7, "{records} records");
+    assert!(told_after_toggling(POST) > 0);
+}
+
+#[test]
+fn a_lookup_waits_for_the_budget_and_then_has_its_turn_whatever_was_spent_since() {
+    let mut mesh = line_into_narrows(6, 0);
+    let pace = |lookups_at| Pace { is_narrow: true, lookups_at, ..Pace::default() };
+    mesh.routers[0].set_pace(NodeId(1), pace(mesh.now + Duration::from_secs(5)));
+    mesh.look_up(POST, 6, true);
+    mesh.run_for(4);
+    assert!(!mesh.leads(POST, 6));
+    mesh.routers[0].set_pace(NodeId(1), pace(mesh.now + Duration::from_secs(60)));
+    mesh.run_for(3);
+    assert!(mesh.leads(POST, 6));
+}
+
+#[test]
+fn a_copy_whose_issuer_was_heard_to_look_waits_for_the_whole_minute() {
+    let records_by_half_a_minute = |has_looked: bool| {
+        let mut mesh = line_into_narrows(6, 0);
+        mesh.run_for(50);
+        if has_looked {
+            mesh.routers[0].seek(NodeId(99), false, Demand::Spare, mesh.now);
+        }
+        mesh.run_for(15);
+        mesh.heard = 0;
+        mesh.routers[3].seek(NodeId(99), false, Demand::Backup, mesh.now);
+        mesh.run_for(25);
+        mesh.heard
+    };
+    assert_eq!(records_by_half_a_minute(true), 0);
+    assert!(records_by_half_a_minute(false) > 0);
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_routing::Demand;
 use embermesh_wire::Purpose;
 use smallvec::SmallVec;
 
@@ -172,6 +173,8 @@ impl Planner<'_> {
             }
         }
         if let Some(demand) = demand.filter(|_| id.destination != self.common.me) {
+            let is_backup = demand == Demand::Spare && self.ways.reachable_since(id.source).is_some();
+            let demand = if is_backup { Demand::Backup } else { demand };
             self.common.router.seek(id.destination, self.common.keyring.is_post(id.destination), demand, now);
         }
         wake_at

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, Class, FlowId, NodeId, Ranges};
-use embermesh_link::Lane;
 use embermesh_routing::LATE;
 use embermesh_vault::Origin;
 use embermesh_wire::piece::{DateForm, NO_SHARE, Travel};
@@ -12,13 +11,14 @@ use embermesh_wire::{Purpose, RunWriter};
 use super::parcels::Courier;
 use super::shares::{divide, may_split};
 use super::weighing::reseals;
-use crate::io::LinkCall;
 use crate::neighbour::Neighbour;
 
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
 /// About one batch of a slow radio's frames.
 const TURN_BYTES: u64 = 1000;
 const HELLOS_APART: Backoff = Backoff::from_secs(2, 128);
+/// A correction only narrows the bounds on ages, so it gets one turn in this many of those that the budget has for news.
+const NEWS_A_CORRECTION: u32 = 8;
 /// A turn is short, so that flows share a link finely and a break loses little.
 const RUN_AIRTIME: Duration = Duration::from_millis(40);
 /// On a slow radio a header and an answer for every reading would take a fifth of the air. This holds four that do not pack.
@@ -98,11 +98,15 @@ impl Courier<'_> {
             let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair + queued;
             if !is_off && now - neighbour.greeted_at > HELLOS_APART.longest {
                 neighbour.corrections = 0;
-            } else if is_off && now - neighbour.greeted_at > HELLOS_APART.wait(neighbour.corrections) {
+            } else if is_off
+                && now - neighbour.greeted_at
+                    > HELLOS_APART
+                        .wait(neighbour.corrections)
+                        .max(self.common.talk.pace(from, now).lesser * NEWS_A_CORRECTION)
+            {
                 // If runs stay late, the air is short, and more hellos would only make it shorter.
                 neighbour.corrections = neighbour.corrections.saturating_add(3);
-                neighbour.hello_due = true;
-                self.common.link_calls.push(LinkCall::Wake(from, Lane::Urgent));
+                self.common.link_calls.push(neighbour.greet_again(&self.common.talk, now));
             }
         }
         transit_ms

@@ -18,8 +18,10 @@ const FORGET_AFTER: Duration = Duration::from_secs(120);
 
 impl Router {
     pub(super) fn hear_adverts(&mut self, from: NodeId, link_cost: u32, adverts: Vec<Advert>, now: Instant) {
-        for Advert { destination, role, distance } in adverts.into_iter().filter(|one| one.destination != self.me) {
-            if let Some(gradient) = self.gradients.entry(destination, role, now) {
+        for Advert { destination, role, distance } in adverts {
+            if !self.speaks_for(destination)
+                && let Some(gradient) = self.gradients.entry(destination, role, now)
+            {
                 gradient.forget(from);
                 gradient.candidates.push(Candidate { via: from, advertised: distance, link_cost });
                 self.unsettled.insert(destination);
@@ -36,7 +38,7 @@ impl Router {
     }
 
     pub(super) fn hear_refresh(&mut self, from: NodeId, destination: NodeId, serial: Serial) {
-        if destination == self.me {
+        if self.speaks_for(destination) {
             if serial.is_after(self.serial) {
                 self.serial = serial;
             }
@@ -184,17 +186,25 @@ impl Router {
             let exported = nearest.contains(&destination);
             if exported != gradient.exported || (exported && unsettled.contains(&destination)) {
                 gradient.exported = exported;
+                let is_one_of_many = is_full && self.nearest_carrier != Some(destination);
                 for (&peer, neighbour) in &mut self.neighbours {
                     let told = neighbour.told.get(&destination);
-                    if !is_news(told, peer, destination, gradient) {
+                    if !neighbour.hears_of(gradient) || !is_news(told, peer, destination, gradient) {
                         continue;
                     }
-                    let (soonest, rest) = if can_wait(told, peer, destination, gradient, is_full) {
+                    let (soonest, rest) = if can_wait(told, peer, destination, gradient, is_one_of_many) {
                         (self.pause.begin(self.now), neighbour.pace.lesser)
-                    } else if kind == Kind::Post || (kind == Kind::Carrier && neighbour.is_narrow()) {
+                    } else if kind == Kind::Post {
                         neighbour.stale.insert(destination);
                         self.talkative.insert(peer);
                         continue;
+                    } else if kind == Kind::Sensor
+                        && told.is_some()
+                        && gradient.selected.is_some()
+                        && gradient.refresh_owed.is_empty()
+                    {
+                        // The neighbour has become the next hop, so it has a route of its own.
+                        (self.now, neighbour.pace.lesser)
                     } else {
                         (self.now, neighbour.pace.pressing)
                     };
@@ -211,10 +221,10 @@ impl Router {
     /// The gossip that keeps the gradients, which should go ahead of all else.
     pub fn next_advice(&mut self, peer: NodeId) -> Option<Gossip> {
         let neighbour = self.neighbours.get_mut(&peer)?;
-        // Where a frame costs more than its bytes, what has gathered rides with what cannot wait.
-        if !neighbour.stale.is_empty() && !neighbour.is_narrow() {
+        if !neighbour.stale.is_empty() {
             neighbour.release_gathered(self.now);
         }
+        let is_narrow = neighbour.is_narrow();
         let (mut adverts, retractions) = (Vec::new(), &mut neighbour.retractions);
         // Retractions that are waiting go first, or one could cancel a later advert.
         let most = if retractions.is_empty() { MAX_ENTRIES } else { 0 };
@@ -223,9 +233,10 @@ impl Router {
         {
             let told = neighbour.told.get(&destination);
             let advert = match self.gradients.get_mut(destination) {
-                _ if destination == self.me => {
+                _ if destination == self.me || (Some(destination) == self.stand_in && !is_narrow) => {
                     Some(Advert { destination, role: self.role, distance: Distance { serial: self.serial, cost: 0 } })
                 }
+                Some(gradient) if is_narrow && gradient.role == Role::Sensor => None,
                 Some(gradient) if !is_news(told, peer, destination, gradient) => continue,
                 Some(gradient) => {
                     let distance = distance_for(peer, destination, gradient);

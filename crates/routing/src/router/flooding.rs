@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
 
+use super::Router;
 use super::outlets::Outlets;
-use super::{Neighbour, Router};
 use crate::company::scatter;
 use crate::discoveries::{Demand, Occasion};
 use crate::gossip::{Gossip, Lookup, Name, Nodes};
@@ -26,6 +26,8 @@ impl Router {
     pub fn seek(&mut self, destination: NodeId, is_post: bool, demand: Demand, now: Instant) {
         // Every reachable post advertises itself, unless nearer ones crowd it out.
         if !is_post || self.is_vast() {
+            // The issuer may have lost its disk or handed the task on, so it counts only if it has been heard to look.
+            let demand = if self.lookups.is_wanted(destination) { demand } else { demand.max(Demand::Spare) };
             self.discoveries.begin(destination, demand, now);
         }
     }
@@ -56,8 +58,8 @@ impl Router {
         // A sensor with no hub in reach has a route to all of a small island, so there is nobody to ask.
         let is_marooned = self.role == Role::Sensor
             && self.hubs().next().is_none()
-            && !self.neighbours.values().any(Neighbour::is_narrow)
-            && (1..Kind::Sensor.places()).contains(&self.island().count());
+            && self.island().next().is_some()
+            && self.knows_whole_island();
         for (occasion, destination) in self.discoveries.take_due(now, still_wanted) {
             let way = match (occasion, self.route(destination)) {
                 (Occasion::Beat, None) if is_marooned => continue,

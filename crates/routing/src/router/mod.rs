@@ -2,6 +2,7 @@
 
 mod advertising;
 mod flooding;
+mod narrows;
 mod outlets;
 mod trailing;
 
@@ -20,9 +21,7 @@ use crate::pause::{Pace, Pause};
 use crate::table::{Kind, Table};
 use crate::trails::Trails;
 
-/// A link on which 1,000 bytes take more µs than this is *narrow*: one table of sensors costs as much as several readings.
-const NARROW_FROM_US: u32 = 500_000;
-/// However short the air is, lesser news crosses any other link this often.
+/// However short the air is, lesser news crosses a link this often.
 const LONGEST_REST: Duration = Duration::from_secs(20);
 
 /// A way toward a destination.
@@ -43,8 +42,6 @@ impl Hop {
 struct Neighbour {
     role: Role,
     cost: u32,
-    /// For 1,000 bytes, as it was when they met. A later price may be a penalty.
-    airtime_us: u32,
     met_at: Instant,
     told: BTreeMap<NodeId, Distance>,
     /// Destinations whose advert may be out of date. What to say is decided only when there is air to say it.
@@ -69,15 +66,9 @@ struct Neighbour {
 }
 
 impl Neighbour {
-    /// News of other sensors crosses such a link so slowly that neither end can count on having it.
-    fn is_narrow(&self) -> bool {
-        self.airtime_us > NARROW_FROM_US
-    }
-
     /// Has what is gathering go once it is `soonest`, and `rest` has passed since the last. Returns when that is.
     fn gather(&mut self, soonest: Instant, rest: Duration) -> Instant {
-        let rest = if self.is_narrow() { self.pace.lesser } else { rest.min(LONGEST_REST) };
-        let at = soonest.max(self.gathered_at + rest);
+        let at = soonest.max(self.gathered_at + rest.min(LONGEST_REST));
         at.bring_forward(&mut self.gathers_until);
         at
     }
@@ -99,6 +90,7 @@ pub struct Router {
     me: NodeId,
     role: Role,
     serial: Serial,
+    stand_in: Option<NodeId>,
     neighbours: BTreeMap<NodeId, Neighbour>,
     gradients: Table,
     nearest_carrier: Option<NodeId>,
@@ -134,6 +126,7 @@ impl Router {
             me,
             role,
             serial: Serial::default(),
+            stand_in: None,
             neighbours: BTreeMap::new(),
             gradients: Table::default(),
             nearest_carrier: None,
@@ -190,7 +183,7 @@ impl Router {
 
     /// Whether there are so few sensors in reach that this node has a route to each.
     pub fn knows_whole_island(&self) -> bool {
-        self.island().nth(Kind::Sensor.places() - 1).is_none()
+        self.island().nth(Kind::Sensor.places() - 1).is_none() && !self.has_narrows_in_reach()
     }
 
     pub fn reachable_posts(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -217,13 +210,13 @@ impl Router {
             }
             return;
         }
-        let mut neighbour = Neighbour {
+        let exported = self.gradients.all().filter(|(_, gradient)| gradient.exported).map(|(node, _)| node);
+        let neighbour = Neighbour {
             role,
             cost,
-            airtime_us,
             met_at: self.now,
             told: BTreeMap::new(),
-            stale: BTreeSet::from([self.me]),
+            stale: exported.chain([self.me]).chain(self.stand_in).collect(),
             gathering: BTreeSet::new(),
             gathers_until: None,
             gathered_at: self.now,
@@ -235,10 +228,6 @@ impl Router {
             trails_found: BTreeSet::new(),
             trails_lost: BTreeSet::new(),
         };
-        for (destination, gradient) in self.gradients.all().filter(|(_, gradient)| gradient.exported) {
-            let waits = neighbour.is_narrow() && gradient.role == Role::Sensor;
-            if waits { &mut neighbour.gathering } else { &mut neighbour.stale }.insert(destination);
-        }
         self.neighbours.insert(peer, neighbour);
         self.review_lookups(self.now);
         self.talkative.insert(peer);
@@ -247,9 +236,12 @@ impl Router {
     /// Call it before asking for the neighbour's gossip.
     pub fn set_pace(&mut self, peer: NodeId, pace: Pace) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        neighbour.pace = pace;
-        if neighbour.gathers_until.is_none() && !neighbour.gathering.is_empty() {
-            neighbour.gather(self.now, pace.lesser).bring_forward(&mut self.tell_at);
+        if std::mem::replace(&mut neighbour.pace, pace).is_narrow != pace.is_narrow {
+            // The meeting has begun, or has moved to another radio.
+            neighbour.stale.extend(self.gradients.of(Kind::Sensor).map(|(node, _)| node).chain(self.stand_in));
+            if pace.is_narrow {
+                self.note_narrow_link();
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::Neighbour;
+use super::narrows::is_stand_in;
 use crate::lookups::{Key, Peers, Pending};
 use crate::table::{Kind, Table};
 
@@ -93,11 +94,13 @@ impl<'a> Outlets<'a> {
     }
 }
 
-/// The neighbours that lead to a hub, or that know more sensors than they have room to advertise.
+/// The neighbours that lead to a hub or a narrow link, or that know more sensors than they have room to advertise.
 fn doors(gradients: &Table) -> Vec<NodeId> {
     let ways_to = |kind| gradients.of(kind).flat_map(|(_, gradient)| &gradient.candidates).map(|one| one.via);
     let mut ways: Vec<NodeId> = ways_to(Kind::Sensor).collect();
     ways.sort_unstable();
     let crowded = ways.chunk_by(NodeId::eq).filter(|same| same.len() > Kind::Sensor.places());
-    ways_to(Kind::Post).chain(ways_to(Kind::Carrier)).chain(crowded.map(|same| same[0])).collect()
+    let stand_ins = gradients.of(Kind::Sensor).filter(|&(node, _)| is_stand_in(node));
+    let to_narrows = stand_ins.flat_map(|(_, gradient)| &gradient.candidates).map(|one| one.via);
+    ways_to(Kind::Post).chain(ways_to(Kind::Carrier)).chain(to_narrows).chain(crowded.map(|same| same[0])).collect()
 }
