@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Seq, Wire};
 use embermesh_pack::Packed;
-use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey};
+use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey, Signature};
 use embermesh_wire::Coding;
 use embermesh_wire::piece::{Extension, Head, Piece, SealKind};
 
@@ -111,6 +111,14 @@ impl Keyring {
             Body::Plain(&bytes)
         };
         Piece { travel: piece.travel, ..self.make_piece(flow, piece.seq, head, body, buffer) }
+    }
+
+    /// The most that [`Self::reseal`] adds to one of the flow's pieces, unless it unpacks it.
+    pub fn most_resealing_bytes(&self, flow: &FlowId) -> usize {
+        // A body and a pattern may each gain a cipher's tag. A tagged body's needs less, which leaves room for the generations.
+        let tags = 2 * CIPHER_TAG_BYTES;
+        let is_tagged = flow.class != Class::Control && self.seal_kind(flow) == SealKind::Tag;
+        if is_tagged { tags } else { tags + size_of::<Signature>() + self.me().to_bytes().len() }
     }
 
     /// Gives an encrypted piece its key, if this node is one of its ends and some key of theirs fits. That may be a revoked one.

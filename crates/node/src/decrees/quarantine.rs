@@ -157,9 +157,10 @@ impl Warden<'_> {
                 return false;
             }
         }
-        // A message that cannot fit whole is not begun.
+        // A message that cannot fit whole is not begun. A last or a packed piece says nothing of the others' sizes.
         let pieces = if has_begun { 1 } else { message.pieces().count() as u64 };
-        let more = Footprint { bytes: pieces * (piece.sealed.len() as u64 + HEAD_BYTES), pieces };
+        let body_bytes = if pieces == 1 { piece.body().len() as u64 } else { message.len };
+        let more = Footprint { bytes: body_bytes + pieces * (piece.seal().len() as u64 + HEAD_BYTES), pieces };
         let (all, mut its_own) = (versions.footprint(), versions.footprint_of(flow.source));
         // What comes again must leave half of its source's room to the rest of the backlog.
         if !has_begun && quarantine.dropped.may_have_forgotten(message.id) {

@@ -12,14 +12,23 @@ pub(super) struct Scale<'a> {
     is_long_form: bool,
     /// Their source is about to seal them again for a destination that reads only plain pieces.
     may_be_unpacked: bool,
+    /// What a new seal can add to each piece. The link leaves out a run that outgrows a record.
+    resealing_bytes: usize,
     last_pattern: Option<SharedName>,
 }
 
 impl<'a> Scale<'a> {
     pub fn new(common: &'a Common, id: FlowId, form: DateForm) -> Self {
-        let may_be_unpacked =
-            reseals(common, id) && common.keyring.may_meet_old_releases() && !common.keyring.may_code(&id);
-        Self { vault: &common.vault, is_long_form: form != DateForm::Short, may_be_unpacked, last_pattern: None }
+        let reseals = reseals(common, id);
+        let resealing_bytes = if reseals { common.keyring.most_resealing_bytes(&id) } else { 0 };
+        let may_be_unpacked = reseals && common.keyring.may_meet_old_releases() && !common.keyring.may_code(&id);
+        Self {
+            vault: &common.vault,
+            is_long_form: form != DateForm::Short,
+            may_be_unpacked,
+            resealing_bytes,
+            last_pattern: None,
+        }
     }
 
     pub fn weigh(&mut self, held: &Held) -> u64 {
@@ -32,7 +41,7 @@ impl<'a> Scale<'a> {
             false if is_repeated => 0,
             _ => pattern_bytes.unwrap_or(0),
         };
-        u64::from(held.bytes) + more as u64
+        u64::from(held.bytes) + (more + self.resealing_bytes) as u64
     }
 
     /// Weighs a piece that opens another run.

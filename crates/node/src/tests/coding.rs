@@ -8,7 +8,7 @@ use embermesh_api::Outcome::Delivered;
 use embermesh_api::Request;
 use embermesh_bundle::Class::{self, Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{self, Post, Sensor, Truck};
-use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Wire};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, PIECE_BYTES, Wire};
 use embermesh_clock::Age;
 use embermesh_keyring::{Body, Keyring, plain_body};
 use embermesh_store::{LogStore, Store};
@@ -17,6 +17,7 @@ use embermesh_vault::{Note, SharedNote};
 use embermesh_wire::piece::{Head, Piece};
 use embermesh_wire::{Answer, Purpose, Reason, Record};
 
+use super::keys::{revocation, rotate};
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::Voice;
 
@@ -283,4 +284,38 @@ fn a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain
     mesh.run_for(120);
     assert!(mesh.status(1).counters.bytes_after_packing < 400);
     assert!(read.take().into_values().flatten().eq(task.bytes()));
+}
+
+#[test]
+fn a_backlog_of_small_tasks_arrives_though_new_keys_add_a_certificate_to_each() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let tasks: Vec<_> = (0..400).map(reading).collect();
+    tasks.iter().for_each(|task| _ = mesh.send(1, 2, Task, task.as_bytes()));
+    let new = rotate(&mut mesh, 1);
+    mesh.publish(1, Ruling::Announce(new));
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    assert_eq!(mesh.bodies(2), tasks);
+}
+
+#[test]
+fn a_file_that_only_begins_small_does_not_take_its_sources_room_in_the_quarantine() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[]);
+    let mut file = vec![0; 400_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut file[PIECE_BYTES..]);
+    for (mirror, class, body) in [(2, Bulk, &file[..]), (3, Reading, &file[PIECE_BYTES..][..2 * PIECE_BYTES])] {
+        mesh.burn(4);
+        mesh.start(4);
+        mesh.connect(mirror, 4);
+        mesh.send(4, 1, class, body);
+        mesh.run_for(120);
+        mesh.cut(mirror, 4);
+    }
+    mesh.publish(1, revocation(4));
+    for mirror in [2, 3] {
+        mesh.connect(1, mirror);
+        mesh.run_for(120);
+    }
+    let status = mesh.status(1);
+    assert!(status.quarantined == 1 && status.store_use.quarantine < 5000, "{:?}", status.store_use);
 }
