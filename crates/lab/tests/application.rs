@@ -43,7 +43,7 @@ fn position(index: usize) -> Position {
 
 /// Bookings are answered at once, by a real node.
 fn requests(application: &mut Application, t_s: f64) -> Vec<(RequestId, Request)> {
-    thread_local!(static NODE: RefCell<Harness> = RefCell::new(Harness::new(&[Role::Post, Role::Sensor])));
+    thread_local!(static NODE: RefCell<Harness> = RefCell::new(Harness::unpacked(&[Role::Post, Role::Sensor])));
     let mut requests = Vec::new();
     while let Some((call, request)) = application.poll_request(at(t_s)) {
         if let Request::Book(_) = request {

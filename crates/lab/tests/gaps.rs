@@ -154,7 +154,8 @@ fn only_the_first_copies_of_a_reading_go_to_any_place_and_only_over_a_fast_radio
 fn a_carrier_across_the_island_is_given_a_copy_only_if_it_roams() {
     let (nearest, other, source) = (2, 3, 4);
     for (comes_after_s, is_given) in [(0.0, false), (40.0, true)] {
-        let mut mesh = Harness::new(&[[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; 3]].concat());
+        let mut mesh =
+            Harness::unpacked(&[[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; 3]].concat());
         [(nearest, source), (source, 5), (5, 6)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
         let id = reading(&mut mesh, source);
         mesh.run_for(comes_after_s);
@@ -167,7 +168,8 @@ fn a_carrier_across_the_island_is_given_a_copy_only_if_it_roams() {
 #[test]
 fn a_task_crosses_twenty_sensors_to_another_carrier() {
     let (device, chain) = (4, 5..25);
-    let mut mesh = Harness::new(&[[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; 21]].concat());
+    let mut mesh =
+        Harness::unpacked(&[[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; 21]].concat());
     chain.clone().skip(1).for_each(|sensor| mesh.connect(sensor - 1, sensor));
     mesh.run_for(20.0);
     let id = mesh.send(POST, device, Class::Task, b"go", DAY_S).unwrap();
@@ -316,7 +318,7 @@ fn a_task_that_finds_no_device_for_hours_is_left_to_the_hubs() {
 #[test]
 fn a_depot_keeps_no_more_for_the_fleet_being_larger() {
     let (carrier, depot, devices) = (2, 3, 4..404);
-    let mut mesh = Harness::new(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 401]].concat());
+    let mut mesh = Harness::unpacked(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 401]].concat());
     for device in devices.clone() {
         mesh.send(POST, device, Class::Task, b"raise the rate", DAY_S).unwrap();
     }
@@ -343,7 +345,7 @@ fn a_task_goes_to_a_depot_once_and_does_not_come_back() {
 #[test]
 fn a_reading_that_has_used_all_its_copies_still_leaves_its_island() {
     let (sensor, drones) = (2, 3..23);
-    let mut mesh = Harness::new(&[[Role::Post, Role::Sensor].as_slice(), &[Role::Drone; 20]].concat());
+    let mut mesh = Harness::unpacked(&[[Role::Post, Role::Sensor].as_slice(), &[Role::Drone; 20]].concat());
     let id = reading(&mut mesh, sensor);
     drones.clone().for_each(|drone| meet(&mut mesh, sensor, drone, 4.0));
     meet(&mut mesh, drones.end - 1, POST, 4.0);

@@ -17,7 +17,7 @@ fn delay_s(mesh: &mut Harness, id: MessageId, most_s: f64) -> Option<f64> {
 #[test]
 fn a_relay_answers_for_a_file_again_when_the_better_carrier_that_took_it_has_gone() {
     let (post, sensor, truck, drone) = (1, 2, 3, 4);
-    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Truck, Role::Drone]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor, Role::Truck, Role::Drone]);
     mesh.connect(post, drone);
     mesh.run_for(120.0);
     mesh.cut(post, drone);
@@ -51,7 +51,7 @@ fn drain_beside_files_s(mesh: &mut Harness, links: &[(u32, u32)]) -> f64 {
 /// The readings alone fill the post's radio for 6 s, and an even share would give them a third of it.
 #[test]
 fn files_from_other_neighbours_yield_a_posts_radio_to_a_backlog() {
-    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
     let drain_s = drain_beside_files_s(&mut mesh, &[(1, 2), (1, 3), (1, 4)]);
     assert!(drain_s < 11.0, "{drain_s} s");
 }
@@ -59,7 +59,7 @@ fn files_from_other_neighbours_yield_a_posts_radio_to_a_backlog() {
 /// The readings alone fill the relay's radio for 12 s.
 #[test]
 fn files_from_other_neighbours_yield_a_relays_radio_to_a_backlog() {
-    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
     let drain_s = drain_beside_files_s(&mut mesh, &[(1, 5), (5, 2), (5, 3), (5, 4)]);
     assert!(drain_s < 20.0, "{drain_s} s");
 }
@@ -89,7 +89,7 @@ fn a_reading_passes_a_relay_that_is_full_of_a_file() {
 #[test]
 fn a_file_goes_on_from_where_it_was_when_its_route_changes() {
     let (post, drone, first, second) = (1, 2, 3, 4);
-    let mut mesh = Harness::new(&[Role::Post, Role::Drone, Role::Sensor, Role::Sensor]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Drone, Role::Sensor, Role::Sensor]);
     [(post, first), (post, second), (drone, first)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
     mesh.run_for(20.0);
     let file = mesh.send(drone, post, Class::Bulk, &vec![7; 200 * 2048], DAY_S).unwrap();
@@ -109,7 +109,7 @@ fn a_file_goes_on_from_where_it_was_when_its_route_changes() {
 #[test]
 fn a_carrier_drains_its_backlog_while_flying_along_a_chain_of_sensors() {
     let (post, drone, last_sensor) = (1, 2, 12);
-    let mut mesh = Harness::new(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 10]].concat());
+    let mut mesh = Harness::unpacked(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 10]].concat());
     mesh.connect(post, 3);
     (3..last_sensor).for_each(|sensor| mesh.connect(sensor, sensor + 1));
     (0..3000).for_each(|_| _ = mesh.send(drone, post, Class::Reading, &[7; 300], DAY_S).unwrap());
@@ -128,7 +128,7 @@ fn a_carrier_drains_its_backlog_while_flying_along_a_chain_of_sensors() {
 #[test]
 fn one_reading_leaves_a_trail_that_a_task_follows_at_once() {
     let (post, farthest) = (1, 41);
-    let mut mesh = Harness::new(&[[Role::Post].as_slice(), &[Role::Sensor; 40]].concat());
+    let mut mesh = Harness::unpacked(&[[Role::Post].as_slice(), &[Role::Sensor; 40]].concat());
     (post..farthest).for_each(|node| mesh.connect(node, node + 1));
     mesh.run_for(30.0);
     let reading = mesh.send(farthest, post, Class::Reading, &[7; 300], DAY_S).unwrap();

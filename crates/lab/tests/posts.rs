@@ -57,7 +57,7 @@ fn chosen(mesh: &mut Harness, node: u32) -> u32 {
 
 #[test]
 fn an_alert_reaches_the_post_in_reach_at_once_and_the_other_when_it_can() {
-    let mut mesh = Harness::new(&[Post, Post, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Post, Sensor]);
     mesh.connect(2, 3);
     let messages = alert(&mut mesh, 3, b"fire");
     let ids = submit(&mut mesh, 3, &messages).unwrap();
@@ -102,7 +102,7 @@ fn an_alert_crosses_a_link_once_however_many_posts_lie_beyond() {
 
 #[test]
 fn an_alert_for_forty_posts_counts_as_one_toward_the_limit() {
-    let mut mesh = Harness::new(&[vec![Sensor; 3], vec![Post; 40]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Sensor; 3], vec![Post; 40]].concat());
     let messages = alert(&mut mesh, 1, b"fire");
     (0..30).for_each(|_| assert_eq!(submit(&mut mesh, 1, &messages).unwrap().len(), 40));
     let to_sensors = (0..40).map(|turn| mesh.send(1, 2 + turn % 2, Class::Alert, b"", 60.0)).filter(Result::is_ok);
@@ -112,7 +112,7 @@ fn an_alert_for_forty_posts_counts_as_one_toward_the_limit() {
 
 #[test]
 fn readings_move_to_another_post_when_the_nearest_is_evacuated_and_retries_do_not() {
-    let mut mesh = Harness::new(&[Post, Post, Sensor, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Sensor, Sensor]);
     [(2, 3), (3, 4), (4, 5), (5, 1)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
     mesh.run_for(60.0);
     assert_eq!((chosen(&mut mesh, 3), chosen(&mut mesh, 5)), (2, 1));
@@ -131,7 +131,7 @@ fn readings_move_to_another_post_when_the_nearest_is_evacuated_and_retries_do_no
 
 #[test]
 fn a_sensor_with_no_path_chooses_the_post_that_its_carrier_serves() {
-    let mut mesh = Harness::new(&[Post, Post, Drone, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Post, Drone, Sensor]);
     for (a, b) in [(2, 3), (3, 4)].repeat(2) {
         mesh.connect(a, b);
         mesh.run_for(30.0);
@@ -147,7 +147,7 @@ fn a_sensor_with_no_path_chooses_the_post_that_its_carrier_serves() {
 
 #[test]
 fn a_lone_post_is_chosen_at_once_and_has_none_to_choose() {
-    let mut mesh = Harness::new(&[Post, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor]);
     assert_eq!(posts(&mut mesh, 2), Posts { all: vec![NodeId(1)], best: Some(NodeId(1)) });
     assert_eq!(submit(&mut mesh, 1, &[reading(b"", None)]), Err(Refusal::NoPost));
 }
@@ -157,7 +157,7 @@ fn a_lone_post_is_chosen_at_once_and_has_none_to_choose() {
 fn through_a_storm_each_post_has_each_alert_once_and_one_post_has_each_reading() {
     for seed in 0..100 {
         let (mut dice, mut calls) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
-        let mut mesh = Harness::new(&[Post, Post, Post, Drone, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Post, Post, Drone, Sensor, Sensor]);
         for turn in 0..40u8 {
             let (a, b, source) = (dice.random_range(1..=3), dice.random_range(4..=6), dice.random_range(4..=6));
             match dice.random_range(0..8) {
@@ -275,7 +275,7 @@ fn the_first_seeds_with_readings_for_the_best_post_find_nothing() {
 #[test]
 fn health_crosses_a_relay_every_few_minutes_and_takes_under_a_hundredth_of_the_readings_bytes() {
     for (bytes, every_s, least) in [(20, 5.0, 2), (300, 30.0, 6), (300, 1.0, 11), (10_000, 30.0, 11)] {
-        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
         [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
         mesh.call(3, Request::SetGauges([("battery".to_owned(), 71.0)].into()));
         let count = (3600.0 / every_s) as usize;
@@ -323,7 +323,7 @@ fn nodes_that_send_no_readings_give_their_health_for_under_a_hundredth_of_the_ot
 
 #[test]
 fn the_health_of_a_quiet_island_is_carried_by_way_of_a_drone_that_never_meets_a_post() {
-    let mut mesh = Harness::new(&[Post, Drone, Drone, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Drone, Drone, Sensor, Sensor]);
     mesh.connect(4, 5);
     mesh.run_for(1300.0);
     for (a, b) in [(1, 2), (3, 4), (2, 3), (1, 2)] {

@@ -131,7 +131,7 @@ fn a_disk_that_ignores_syncs_is_seen_without_any_power_loss() {
 #[test]
 fn an_accepted_reading_survives_a_power_loss_only_because_it_was_synced() {
     for syncs in [true, false] {
-        let mut mesh = Harness::new(&[Role::Post, Role::Sensor]);
+        let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor]);
         mesh.disk(2).ignore_syncs(!syncs);
         let ids: Vec<_> = (0..20).map(|_| mesh.send(2, 1, Class::Reading, &[7; 300], 600.0).unwrap()).collect();
         mesh.act(2, [Kill, LoseUnsynced, Start]);

@@ -48,6 +48,11 @@ struct Feed {
 impl Harness {
     /// Nodes numbered from 1, in no contact. Posts are issuers.
     pub fn new(roles: &[Role]) -> Self {
+        Self::packing(Self::workload(roles), Options::default())
+    }
+
+    /// The same with nodes that pack nothing, for a test that depends on the sizes of its bodies.
+    pub fn unpacked(roles: &[Role]) -> Self {
         Self::of(Self::workload(roles), Options::default())
     }
 

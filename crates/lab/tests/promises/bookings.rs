@@ -10,7 +10,7 @@ use crate::*;
 
 /// Node 1 has synced a message for node 2, and died before it could reply. Node 3 has a copy.
 fn with_a_reply_lost(class: Class, bytes: usize) -> (Harness, Submission) {
-    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let mut mesh = Harness::unpacked(&[Post, Post, Drone]);
     let message = booked(&mut mesh, class, bytes, DAY_S);
     try_once(&mut mesh, &message);
     mesh.act(1, POWER_CUT);
@@ -157,7 +157,7 @@ fn a_retry_of_a_task_that_was_cancelled_after_a_lost_disk_is_reported() {
 #[test]
 fn a_first_try_that_has_come_back_is_a_repeat_and_gets_its_reports() {
     for (class, bytes) in [(Class::Reading, 300), (Class::Bulk, 100_000)] {
-        let mut mesh = Harness::new(&[Post, Post, Drone]);
+        let mut mesh = Harness::unpacked(&[Post, Post, Drone]);
         let message = booked(&mut mesh, class, bytes, 300.0);
         let id = try_once(&mut mesh, &message);
         mesh.connect(1, 3);
@@ -307,7 +307,7 @@ fn a_message_that_expired_unsent_stays_expired_if_it_is_retried_before_that_is_r
 #[test]
 fn a_booking_fits_no_other_message_before_or_after_a_lost_disk() {
     for (class, bytes) in [(Class::Reading, 10_000), (Class::Bulk, 100_000)] {
-        let mut mesh = Harness::new(&[Post, Post, Drone]);
+        let mut mesh = Harness::unpacked(&[Post, Post, Drone]);
         let message = booked(&mut mesh, class, bytes, DAY_S);
         let mut others = [(); 4].map(|()| message.clone());
         others[0].body[bytes - 1] ^= 1;
@@ -426,7 +426,7 @@ fn an_application_that_abandons_every_other_booking_cannot_fill_a_small_destinat
 
 #[test]
 fn a_second_upload_under_a_booking_takes_over_from_one_that_hangs() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let message = booked(&mut mesh, Class::Bulk, 100_000, DAY_S);
     let begin = Request::BeginUpload { envelope: message.envelope.clone(), len: 100_000 };
     let Reply::Uploading(upload) = mesh.call(1, begin) else { panic!() };
@@ -558,7 +558,7 @@ fn a_first_try_does_not_run_after_the_retry_of_a_later_task_of_its_start() {
 /// The device has the first try, which waits for a task that is on no disk.
 #[test]
 fn a_retried_task_and_a_new_one_run_once_a_predecessor_that_is_lost_for_good_is_cancelled() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let before = mesh.disk(1).data_bytes();
     let lost = mesh.send(1, 2, Class::Task, &[0; 2000], DAY_S).unwrap();
     mesh.disk(1).scramble_at(before + 1000, 16);

@@ -34,7 +34,7 @@ fn a_cancelled_task_does_not_run_though_its_issuer_loses_its_disk() {
 #[test]
 fn a_mirror_delivers_nothing_that_a_source_cancelled_before_it_burnt() {
     for (source, destination, class) in [(1, 2, Class::Task), (2, 1, Class::Reading), (2, 1, Class::Bulk)] {
-        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
         mesh.connect(source, 3);
         // More than one question can name.
         let sent: Vec<_> = (0..70)
@@ -54,7 +54,7 @@ fn a_mirror_delivers_nothing_that_a_source_cancelled_before_it_burnt() {
 #[test]
 fn an_issuer_can_cancel_a_task_that_it_lost_with_its_disk() {
     for bytes in [20, 9000] {
-        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
         let ran = mesh.task(1, 2, DAY_S);
         mesh.meet(1, 2, 10.0);
         let lost = mesh.send(1, 2, Class::Task, &vec![7; bytes], DAY_S).unwrap();

@@ -296,7 +296,7 @@ fn time_off_is_proven_through_neighbours_that_were_off_too() {
 
 #[test]
 fn new_neighbours_do_not_crowd_out_the_one_that_can_prove_time_off() {
-    let mut mesh = Harness::new(&[[Role::Post].as_slice(), &[Role::Sensor; 10]].concat());
+    let mut mesh = Harness::unpacked(&[[Role::Post].as_slice(), &[Role::Sensor; 10]].concat());
     let id = mesh.task(1, 2, 600.0);
     mesh.meet(1, 3, 60.0);
     mesh.act(1, [Kill]);

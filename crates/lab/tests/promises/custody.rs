@@ -174,7 +174,7 @@ fn a_message_waits_through_a_restart_for_an_application_that_is_not_attached() {
 
 #[test]
 fn a_copy_that_comes_just_before_its_end_is_recognised_after_a_flood_and_a_restart() {
-    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Drone]);
     let id = mesh.reading(2, 1, 600.0);
     mesh.meet(2, 3, 30.0);
     assert!(mesh.holds(3, id));

@@ -31,7 +31,7 @@ fn spoil(mesh: &Harness, node: u32, place: u64, length: usize) {
 #[test]
 fn damage_anywhere_on_a_source_is_reported_and_mended_from_its_mirror() {
     for (place, restarts) in (0..PLACES).flat_map(|place| [(place, false), (place, true)]) {
-        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
         mesh.connect(2, 3);
         let ids = mesh.readings(2, 1, 30);
         mesh.run_for(60.0);
@@ -48,7 +48,7 @@ fn damage_anywhere_on_a_source_is_reported_and_mended_from_its_mirror() {
 #[test]
 fn a_damaged_entry_of_the_inbox_is_fetched_again() {
     for class in [Class::Reading, Class::Task] {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         mesh.connect(1, 2);
         mesh.run_for(20.0);
         mesh.act(2, [StopApplication]);
@@ -63,7 +63,7 @@ fn a_damaged_entry_of_the_inbox_is_fetched_again() {
 }
 
 fn with_a_damaged_destination(place: u64, length: usize) -> Harness {
-    damage_the_destination(Harness::new(&[Post, Sensor, Drone, Sensor]), place, length)
+    damage_the_destination(Harness::unpacked(&[Post, Sensor, Drone, Sensor]), place, length)
 }
 
 /// Post 1 has had some messages, been damaged, and been offered them again. It has delivered each once.
@@ -129,7 +129,7 @@ fn damage_that_takes_both_copies_of_a_ledger_never_delivers_a_message_twice() {
 
 /// Post 1 has restarted, and found its last task damaged. Node 3 has a copy if it `is_mirrored`.
 fn with_a_damaged_task(bytes: usize, place: u64, is_mirrored: bool) -> (Harness, MessageId) {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
     mesh.run_for(1.0);
     let before = mesh.disk(1).data_bytes();
     let task = mesh.send(1, 2, Class::Task, &vec![1; bytes], HOUR_S).unwrap();
@@ -200,7 +200,7 @@ pub fn numbered(len: u32) -> Vec<u8> {
 #[test]
 fn a_file_arrives_if_each_piece_is_sound_on_its_source_or_its_mirror() {
     for at_source in [100, 20_000] {
-        let (mut mesh, body) = (Harness::new(&[Post, Sensor, Sensor]), numbered(20_480));
+        let (mut mesh, body) = (Harness::unpacked(&[Post, Sensor, Sensor]), numbered(20_480));
         mesh.connect(2, 3);
         let id = mesh.send(2, 1, Class::Bulk, &body, DAY_S).unwrap();
         mesh.run_for(40.0);
@@ -218,7 +218,7 @@ fn a_file_arrives_if_each_piece_is_sound_on_its_source_or_its_mirror() {
 fn a_message_that_is_damaged_at_its_source_is_reported() {
     let places = [(Class::Reading, 300, 100), (Class::Bulk, 20_480, 100), (Class::Bulk, 20_480, 20_000)];
     for ((class, len, at), is_mirrored) in places.into_iter().flat_map(|place| [(place, false), (place, true)]) {
-        let (mut mesh, body) = (Harness::new(&[Post, Sensor, Sensor]), numbered(len));
+        let (mut mesh, body) = (Harness::unpacked(&[Post, Sensor, Sensor]), numbered(len));
         let envelope =
             Envelope { lifetime: Duration::from_secs(200), receipt: is_mirrored, ..envelope(1, class, None) };
         let id = accepted(mesh.call(2, Request::Submit(vec![Submission { envelope, body: body.clone() }])));
@@ -238,7 +238,7 @@ fn a_message_that_is_damaged_at_its_source_is_reported() {
 #[test]
 fn a_few_bad_bytes_anywhere_take_back_no_report_and_skip_no_task() {
     for (node, place) in (0..4 * PLACES).flat_map(|place| [(1, place), (2, place)]) {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         mesh.connect(1, 2);
         let mut tasks: Vec<_> = (0..3).map(|_| (mesh.task(1, 2, 60.0), mesh.run_for(20.0)).0).collect();
         mesh.cut(1, 2);
@@ -275,7 +275,7 @@ fn a_bad_sector_anywhere_on_a_lone_source_leaves_no_small_reading_unreported() {
 
 fn spoil_each_sector_of_a_lone_source(sizes: &[(Class, usize)]) {
     for (place, length) in (0..PLACES).flat_map(|place| [(place, 512), (place, PAGE_BYTES)]) {
-        let mut mesh = Harness::new(&[Post, Post]);
+        let mut mesh = Harness::unpacked(&[Post, Post]);
         if length == PAGE_BYTES {
             move_to_a_card(&mut mesh, 2);
         }

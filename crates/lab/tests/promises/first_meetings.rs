@@ -67,7 +67,7 @@ fn a_long_gap_is_taken_back_with_the_clock_that_showed_it() {
     for (ahead_s, restarts) in
         [DAY_S, 7000.0 * DAY_S].into_iter().flat_map(|s| (0..4).map(move |n| (s, [n / 2, n % 2])))
     {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         let id = mesh.task(1, 2, HOUR_S);
         mesh.act(1, [Kill, SetClock { offset_s: ahead_s }, Start]);
         for (count, offset_s) in restarts.into_iter().zip([ahead_s, 0.0]) {

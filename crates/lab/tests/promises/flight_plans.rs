@@ -18,7 +18,7 @@ fn publish(mesh: &mut Harness, by: u32, post: u32, from_s: &[u32]) -> Reply {
 
 /// Neither drone has ever met the far post.
 fn briefed(from_s: &[u32]) -> Harness {
-    let mut mesh = Harness::new(&[Role::Post, Role::Post, Role::Drone, Role::Drone]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Post, Role::Drone, Role::Drone]);
     assert!(matches!(publish(&mut mesh, OFFICE, FAR_POST, from_s), Reply::Done));
     mesh.meet(OFFICE, PLANNED, 20.0);
     mesh

@@ -57,7 +57,7 @@ fn a_source_cut_off_long_past_full_refuses_and_later_delivers_all_that_it_accept
 
 #[test]
 fn a_node_that_fills_its_disk_refuses_forwards_and_recovers() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.disk(2).set_size_limit(Some(1_000_000));
     let (ids, refusal) = mesh.fill(2, 1);
     assert_eq!(refusal, Refusal::DiskFull);
@@ -162,7 +162,7 @@ fn an_application_can_always_read_a_store_that_unread_reports_have_filled() {
 
 #[test]
 fn a_node_whose_disk_another_program_has_filled_records_releases_and_recovers() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let mut ids = mesh.readings(2, 1, 2000);
     mesh.disk(2).set_size_limit(Some(0));
     let (more, refusal) = mesh.fill(2, 1);

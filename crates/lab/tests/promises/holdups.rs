@@ -30,7 +30,7 @@ fn lacks(mesh: &mut Harness, task: MessageId) {
 
 /// Device 2 has lost its disk between two tasks, and has just listed the first.
 fn behind_a_doubt(lifetime_s: f64) -> (Harness, [MessageId; 2]) {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let old = mesh.task(1, 2, lifetime_s);
     mesh.act(2, WIPE);
     mesh.run_for(20.0);
@@ -120,7 +120,7 @@ fn a_task_that_may_be_stale_is_named_though_it_blocks_from_inside_the_inbox() {
 
 #[test]
 fn every_blocker_is_named_and_no_task_that_only_waits() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let old = [(); 3].map(|()| mesh.send(1, 2, Class::Task, &[0; 5000], DAY_S).unwrap());
     mesh.act(2, WIPE);
     mesh.run_for(20.0);
@@ -134,7 +134,7 @@ fn every_blocker_is_named_and_no_task_that_only_waits() {
 #[test]
 fn a_doubt_that_its_issuer_has_forgotten_holds_up_new_tasks_and_is_named() {
     for (is_lacked, wait_s) in [(false, 15.0), (true, 15.0), (false, HOUR_S), (true, HOUR_S)] {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         mesh.act(1, [StopApplication]);
         let old = mesh.send(1, 2, Class::Task, &[0; 5000], DAY_S).unwrap();
         mesh.act(2, WIPE);
@@ -290,7 +290,7 @@ fn an_old_disk_does_not_run_a_task_again_that_the_application_once_lacked() {
 
 #[test]
 fn a_task_that_came_back_to_its_issuer_waits_for_one_that_nobody_has_until_that_is_cancelled() {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
     let before = mesh.disk(1).data_bytes();
     let lost = mesh.send(1, 2, Class::Task, &[0; 2000], DAY_S).unwrap();
     mesh.disk(1).scramble_at(before + 1000, 16);
@@ -422,7 +422,7 @@ fn a_receipt_that_a_carrier_brings_from_a_lost_disk_ends_the_doubt_and_frees_the
 /// Device 2 has had only the second of two tasks, which has ended there. Their issuer has lost both, and sent a third.
 /// Returns the first, which sensor 3 has, and the third.
 fn behind_a_task_that_was_only_listed(lifetime_s: f64, device_restarts: bool) -> (Harness, [MessageId; 2]) {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
     let before = mesh.disk(1).data_bytes();
     let first = mesh.send(1, 2, Class::Task, &[0; 2000], lifetime_s).unwrap();
     mesh.meet(1, 3, 40.0);
@@ -463,7 +463,7 @@ fn a_new_task_waits_for_one_that_its_device_has_only_seen_listed() {
 #[test]
 fn a_retry_waits_for_a_task_that_was_listed_by_one_from_its_own_start_or_a_later_one() {
     for restarts_after_booking in [false, true] {
-        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
         let before = mesh.disk(1).data_bytes();
         let first = mesh.send(1, 2, Class::Task, &[0; 2000], DAY_S).unwrap();
         mesh.meet(1, 3, 40.0);

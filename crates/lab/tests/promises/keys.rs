@@ -13,7 +13,7 @@ fn keyed(key: &str, class: Class, bytes: usize) -> Submission {
 #[test]
 fn a_key_is_refused_for_any_other_body_destination_or_class() {
     for (class, bytes) in [(Class::Task, 300), (Class::Reading, 10_000), (Class::Bulk, 100_000)] {
-        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
         let message = keyed("k", class, bytes);
         let id = answer(&mut mesh, &message).unwrap().id;
         let mut others = [(); 4].map(|()| message.clone());

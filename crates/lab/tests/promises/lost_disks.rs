@@ -69,7 +69,7 @@ fn a_replaced_post_gets_what_waited_for_it_and_its_application_settles_the_doubt
 #[test]
 fn what_was_in_doubt_is_sent_again_when_its_destination_loses_a_second_disk() {
     for (class, role) in [(Class::Reading, Post), (Class::Task, Drone), (Class::Task, Sensor)] {
-        let mut mesh = Harness::new(&[Post, Drone, Sensor, role]);
+        let mut mesh = Harness::unpacked(&[Post, Drone, Sensor, role]);
         let id = mesh.send(1, 4, class, &[7; 9000], DAY_S).unwrap();
         mesh.act(4, WIPE);
         (1..4).for_each(|node| mesh.connect(node, node + 1));
@@ -122,7 +122,7 @@ fn a_mirror_hears_how_a_doubt_was_settled() {
 
 #[test]
 fn a_destination_drops_the_start_of_a_file_that_its_lost_disk_had_delivered() {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
     let id = mesh.send(2, 1, Class::Bulk, &[7; 1_000_000], DAY_S).unwrap();
     mesh.meet(2, 3, 60.0);
     mesh.meet(1, 2, 60.0);
@@ -138,7 +138,7 @@ fn a_destination_drops_the_start_of_a_file_that_its_lost_disk_had_delivered() {
 #[test]
 fn an_old_disk_keeps_no_part_of_a_file_that_was_finished_since_and_gets_one_that_was_not() {
     for was_finished in [true, false] {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         let id = mesh.send(2, 1, Class::Bulk, &[7; 1_000_000], DAY_S).unwrap();
         mesh.connect(1, 2);
         assert!(mesh.run_until(60.0, |mesh| mesh.holds(1, id)));

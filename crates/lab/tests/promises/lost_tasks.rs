@@ -194,7 +194,7 @@ fn tasks_that_were_in_doubt_run_in_the_order_issued() {
 
 /// Device 2 has lost its disk between two tasks, and has been sent both.
 fn with_the_first_in_doubt(lifetime_s: f64, issuer_restarts: bool) -> (Harness, [MessageId; 2]) {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let old = mesh.task(1, 2, lifetime_s);
     mesh.act(2, WIPE);
     mesh.act(1, POWER_CUT.into_iter().filter(|_| issuer_restarts));
@@ -281,7 +281,7 @@ fn a_replaced_device_does_not_wait_for_a_task_whose_receipt_has_since_come() {
 
 #[test]
 fn a_replaced_device_passes_a_missing_task_within_thirty_seconds_of_its_end_though_its_issuer_never_asks() {
-    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Drone]);
     let before = mesh.disk(1).data_bytes();
     let missing = mesh.send(1, 2, Class::Task, &[0; 2000], 50.0).unwrap();
     mesh.disk(1).scramble_at(before + 1000, 16);

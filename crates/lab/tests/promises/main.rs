@@ -134,6 +134,11 @@ fn pair() -> Harness {
     Harness::new(&[Role::Post, Role::Sensor])
 }
 
+/// The same, for a test that depends on the sizes of its bodies.
+fn unpacked_pair() -> Harness {
+    Harness::unpacked(&[Role::Post, Role::Sensor])
+}
+
 /// The `small` nodes have the least store that is supported.
 fn with_small_stores(roles: &[Role], small: &[u32]) -> Harness {
     let mut workload = Harness::workload(roles);

@@ -97,7 +97,7 @@ fn what_a_start_had_served_before_it_saw_its_disk_to_be_old_is_never_called_expi
 
 #[test]
 fn a_node_with_nothing_to_store_writes_the_time_down_ever_more_seldom() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let syncs = [(); 2].map(|()| {
         let before = mesh.disk(2).stats().syncs;
         mesh.run_for(DAY_S);

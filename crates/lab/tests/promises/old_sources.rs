@@ -102,7 +102,7 @@ fn nor_does_a_backup_of_the_segments_alone() {
 }
 
 fn unpack_a_backup_with(backlog: usize, has_the_note: bool) {
-    let mut mesh = Harness::new(&[Post, Sensor, Post]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Post]);
     mesh.readings(2, 3, backlog);
     let send = |mesh: &mut Harness, lifetime_s| {
         let envelope = Envelope { lifetime: Duration::from_secs(lifetime_s), ..envelope(1, Class::Reading, None) };

@@ -67,7 +67,7 @@ fn a_reading_that_ran_out_after_it_was_served_is_not_given_again_after_a_later_c
 /// The simulator checks after each step that only pieces which are kept are marked as overdue.
 #[test]
 fn part_of_a_file_that_has_come_back_to_its_source_can_go_stale() {
-    let mut mesh = Harness::new(&[Role::Sensor, Role::Post, Role::Sensor]);
+    let mut mesh = Harness::unpacked(&[Role::Sensor, Role::Post, Role::Sensor]);
     let envelope = Envelope { lifetime: Duration::from_secs(600), ..envelope(2, Class::Bulk, None) };
     let id = answer(&mut mesh, &Submission { envelope, body: vec![7; 1_000_000] }).unwrap().id;
     let pieces_on = |mesh: &Harness, node| mesh.holdings(node).iter().map(|one| one.held.count()).sum::<u64>();

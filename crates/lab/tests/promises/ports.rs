@@ -64,7 +64,7 @@ fn with_stores(nodes: &[(Role, u64)]) -> Harness {
 
 /// Post 1, and sensors 2 and 3 in a line from it.
 fn line() -> Harness {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
     mesh.connect(1, 2);
     mesh.connect(2, 3);
     mesh.run_for(60.0);
@@ -108,7 +108,7 @@ fn each_class_and_size_goes_between_any_two_nodes_and_only_to_its_own_port() {
 
 #[test]
 fn a_service_needs_no_application_and_cannot_acknowledge_for_it_or_for_another_service() {
-    let mut mesh = Harness::new(&[Post, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor]);
     mesh.act(1, [Action::StopApplication]);
     mesh.connect(1, 2);
     let reading = mesh.reading(2, 1, DAY_S);
@@ -198,7 +198,7 @@ fn a_destination_that_loses_its_disk_is_given_the_message_again_and_doubts_nothi
 #[test]
 fn only_a_mirrored_message_takes_a_second_disk_and_it_outlives_its_sources() {
     for class in [Alert, Bulk] {
-        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
         mesh.connect(2, 3);
         mesh.run_for(60.0);
         mesh.send_on(3, PORT, PortSubmission { is_mirrored: false, ..message(1, class, 6, 900) }).unwrap();
@@ -217,7 +217,7 @@ fn only_a_mirrored_message_takes_a_second_disk_and_it_outlives_its_sources() {
 
 #[test]
 fn a_carrier_takes_a_message_across_a_gap_and_its_receipt_back() {
-    let mut mesh = Harness::new(&[Post, Drone, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Drone, Sensor]);
     mesh.send_on(3, PORT, message(1, Bulk, 7, 900)).unwrap();
     mesh.meet(2, 3, 120.0);
     mesh.connect(1, 2);
@@ -384,7 +384,7 @@ fn what_can_never_be_sent_is_refused_with_its_cause() {
 fn storm(seed: u64) {
     const NODES: u32 = 5;
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Drone, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor, Drone, Sensor]);
     let next = |node| node % NODES + 1;
     (1..=NODES).for_each(|node| mesh.connect_with_loss(node, next(node), 0.1));
     let (mut sent, mut received, mut readings) = (BTreeSet::new(), Vec::new(), Vec::new());

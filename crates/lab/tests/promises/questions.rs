@@ -52,7 +52,7 @@ fn a_cancellation_that_shares_its_question_with_a_task_in_hand_is_obeyed() {
 #[test]
 fn a_task_that_is_cancelled_in_hand_can_be_acknowledged_but_is_not_served_again() {
     for (restarts, asks_again) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         mesh.connect(1, 2);
         mesh.run_for(10.0);
         mesh.act(2, [StopApplication]);

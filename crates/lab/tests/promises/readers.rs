@@ -91,7 +91,7 @@ fn a_stand_in_gives_way_to_an_application_but_not_to_a_look_or_while_it_follows(
 
 #[test]
 fn a_watcher_sees_what_the_owner_acknowledged_before_a_power_cut() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.connect(1, 2);
     let from = watch(&mut mesh, None).next;
     let Reply::ReportsView(reports) = mesh.call(1, Request::WatchReports(look(None))) else { panic!() };

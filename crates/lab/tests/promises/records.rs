@@ -97,7 +97,7 @@ fn a_record_lets_a_replaced_node_say_truly_how_lifetimes_ended() {
 
 #[test]
 fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_run_a_task() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let [one, other] = [(); 2].map(|()| booked(&mut mesh, Class::Task, 300, DAY_S));
     mesh.act(1, POWER_CUT);
     let (new, retried) = (mesh.task(1, 2, DAY_S), try_once(&mut mesh, &one));
@@ -160,7 +160,7 @@ fn a_task_that_ran_is_not_served_as_skipped_from_a_backup_that_has_outlived_it()
 #[test]
 fn what_a_record_is_unsure_of_is_delivered_again_or_ends_in_doubt() {
     for (is_task, is_in_time) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Drone]);
         let [unsure, other] =
             [(); 2].map(|()| if is_task { mesh.task(1, 2, 600.0) } else { mesh.reading(1, 2, 600.0) });
         mesh.meet(1, 3, 30.0);
@@ -178,7 +178,7 @@ fn what_a_record_is_unsure_of_is_delivered_again_or_ends_in_doubt() {
 
 #[test]
 fn a_record_does_not_take_a_later_starts_unread_task_for_the_last_that_ran() {
-    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Drone]);
     mesh.act(2, [Action::StopApplication]);
     let read = |mesh: &mut Harness, from, max_entries| {
         let read = embermesh_api::Read { from, max_entries, wait: Duration::from_secs(1) };

@@ -52,7 +52,7 @@ fn what_expires_in_flight_is_not_delivered() {
 
 #[test]
 fn a_file_counts_as_one_expired_message_wherever_it_expires() {
-    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Drone]);
     let abroad = mesh.send(2, 1, Class::Bulk, &[7; 20_000], 60.0).unwrap();
     mesh.meet(2, 3, 30.0);
     mesh.run_for(60.0);
@@ -204,7 +204,7 @@ fn a_result_reaches_the_issuer_once_through_power_cuts() {
 
 #[test]
 fn an_alert_overtakes_a_backlog_and_a_stream_of_them_is_limited() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.readings(2, 1, 1000);
     let alerts: Vec<_> = (0..40).map(|_| mesh.send(2, 1, Class::Alert, b"fire", DAY_S)).collect();
     assert_eq!(alerts.last(), Some(&Err(Refusal::RateLimited)));

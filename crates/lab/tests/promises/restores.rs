@@ -19,7 +19,7 @@ struct Device {
 
 impl Device {
     fn new(record: Option<Record>) -> Self {
-        Self::among(pair(), record)
+        Self::among(unpacked_pair(), record)
     }
 
     fn among(mut mesh: Harness, record: Option<Record>) -> Self {
@@ -259,7 +259,7 @@ fn watch_both_entries(device: &mut Device) {
 
 #[test]
 fn nor_if_another_program_has_watched_it_since() {
-    let mut device = Device::among(Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]), None);
+    let mut device = Device::among(Harness::unpacked(&[Role::Post, Role::Sensor, Role::Sensor]), None);
     let [head, task] = device.send(Class::Task, [DAY_S; 2]);
     assert_eq!(device.read(10).items.len(), 2);
     device.mesh.act(2, [Snapshot(0)]);

@@ -12,7 +12,7 @@ fn read(mesh: &mut Harness, from: Option<Position>, max_entries: usize) -> Page<
 
 /// Two tasks that live 30 s, in the inbox of a device whose application the test plays.
 fn two_tasks() -> (Harness, [MessageId; 2]) {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.connect(1, 2);
     mesh.run_for(10.0);
     mesh.act(2, [Action::StopApplication]);
@@ -187,7 +187,7 @@ fn a_task_that_was_served_is_not_reported_expired_after_a_month_apart() {
 
 #[test]
 fn a_replaced_device_that_is_read_once_in_each_start_passes_a_missing_task_from_after_its_loss() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.act(2, WIPE);
     mesh.run_for(20.0);
     mesh.act(2, [Action::StopApplication]);

@@ -123,7 +123,7 @@ fn a_copy_that_wrong_clocks_have_aged_does_not_hold_up_its_message() {
 #[test]
 fn the_lifetime_of_an_upload_begins_when_it_is_accepted() {
     for restart in [&[][..], &POWER_CUT] {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         mesh.meet(1, 2, 10.0);
         let envelope = Envelope { lifetime: Duration::from_secs(60), ..envelope(2, Class::Bulk, None) };
         let mut reply = mesh.call(1, Request::BeginUpload { envelope, len: 12_000 });
@@ -151,7 +151,7 @@ fn tasks_of_mixed_lifetimes_are_accepted_and_run_in_order() {
 
 #[test]
 fn entries_that_are_never_shown_do_not_fill_a_small_page() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let had = [(); 3].map(|()| mesh.task(1, 2, HOUR_S));
     mesh.connect(1, 2);
     assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == had));
@@ -206,7 +206,7 @@ fn a_node_whose_calendar_is_missing_delivers_only_what_is_alive() {
 #[test]
 fn a_damaged_task_in_the_inbox_with_a_later_starts_behind_it_holds_up_no_other_issuer() {
     for restarts in [false, true] {
-        let (mut mesh, body) = (Harness::new(&[Post, Sensor, Post]), damage::numbered(1000));
+        let (mut mesh, body) = (Harness::unpacked(&[Post, Sensor, Post]), damage::numbered(1000));
         [1, 3].into_iter().for_each(|post| mesh.connect(post, 2));
         mesh.run_for(10.0);
         mesh.act(2, [StopApplication]);
@@ -233,7 +233,7 @@ fn a_damaged_task_in_the_inbox_with_a_later_starts_behind_it_holds_up_no_other_i
 #[test]
 fn no_task_passes_those_that_damage_has_taken_from_the_inbox() {
     for (place, has_record) in (0..40).flat_map(|place| [(place, true), (place, false)]) {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         mesh.connect(1, 2);
         let mut tasks: Vec<_> = (0..5).map(|_| mesh.task(1, 2, DAY_S)).collect();
         mesh.run_for(10.0);

@@ -8,7 +8,7 @@ use crate::*;
 
 /// Truck 3 has the start of a file from sensor 2 to post 1, whose disk has been copied.
 fn with_part_on_a_truck() -> (Harness, MessageId) {
-    let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Truck]);
     mesh.run_for(5.0);
     mesh.act(1, [Snapshot(0)]);
     let id = mesh.send(2, 1, Class::Bulk, &[7; 1_000_000], DAY_S).unwrap();
@@ -62,7 +62,7 @@ fn part_of_a_file_that_the_application_lacks_waits_for_the_rest() {
 
 #[test]
 fn part_of_a_file_from_after_the_loss_is_not_in_doubt() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.act(1, WIPE);
     mesh.run_for(60.0);
     let id = mesh.send(2, 1, Class::Bulk, &[7; 1_000_000], DAY_S).unwrap();

@@ -11,7 +11,7 @@ use crate::*;
 
 /// Post 1 has issued four tasks to sensor 2, and all have arrived but the second, which lives for 300 s.
 fn with_the_second_stranded() -> (Harness, [MessageId; 4]) {
-    let mut mesh = Harness::new(&[Post, Sensor, Post]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Post]);
     let first = mesh.task(1, 2, DAY_S);
     // Its only copy is spoilt on the issuer's disk, which strands it whatever the routing does.
     let before = mesh.disk(1).data_bytes();
@@ -88,7 +88,7 @@ fn large_tasks_reach_a_device_that_can_hold_only_one() {
 
 #[test]
 fn a_task_whose_upload_was_abandoned_holds_up_nothing() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let begin = || Request::BeginUpload { envelope: envelope(2, Class::Task, None), len: 5000 };
     let Reply::Uploading(abandoned) = mesh.call(1, begin()) else { panic!() };
     mesh.call(1, Request::ContinueUpload { upload: abandoned, bytes: vec![0; 4500] });

@@ -25,7 +25,7 @@ fn what_was_sent_into_a_dead_link_is_not_handed_on() {
 
 #[test]
 fn both_holders_of_a_mirrored_message_know_of_the_other() {
-    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor, Role::Sensor]);
     mesh.connect(2, 3);
     let id = mesh.reading(2, 1, HOUR_S);
     mesh.run_for(40.0);
@@ -37,7 +37,7 @@ fn both_holders_of_a_mirrored_message_know_of_the_other() {
 
 #[test]
 fn an_issuer_does_not_ask_for_a_task_to_be_settled_that_has_been() {
-    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor, Role::Sensor]);
     let [_, second] = [(); 2].map(|()| mesh.task(1, 2, DAY_S));
     mesh.meet(1, 3, 40.0);
     mesh.act(2, WIPE);

@@ -8,7 +8,7 @@ use embermesh_node::Tuning;
 use crate::*;
 
 fn outstanding_on_a_chain(sensors: u32, rounds: u32, messages: &[(u32, u32, Class)]) -> Vec<String> {
-    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; sensors as usize]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; sensors as usize]].concat());
     let links = line(POST..=sensors + 1);
     contact(&mut mesh, &links, 20.0, 10.0);
     let ids: Vec<_> = messages.iter().map(|&(from, to, class)| send(&mut mesh, from, to, class)).collect();
@@ -30,7 +30,7 @@ fn messages_reach_a_device_over_a_chain_that_is_never_whole() {
 
 #[test]
 fn messages_lie_still_on_a_cut_chain_whose_sensors_have_restarted() {
-    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor, Role::Sensor]);
     connect(&mut mesh, &line(POST..=3));
     mesh.run_for(20.0);
     mesh.cut(POST, 2);
@@ -57,7 +57,7 @@ fn news_that_was_held_up_does_not_make_two_sensors_pass_messages_to_and_fro() {
 
 #[test]
 fn messages_reach_the_post_over_a_chain_that_has_a_truck_parked_beside_it() {
-    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
+    let mut mesh = Harness::unpacked(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
     let links = line(POST..=4);
     mesh.connect(4, 5);
     contact(&mut mesh, &links, 20.0, 10.0);
@@ -70,7 +70,7 @@ fn messages_reach_the_post_over_a_chain_that_has_a_truck_parked_beside_it() {
 
 #[test]
 fn a_large_file_for_a_device_that_is_briefly_away_floods_no_island() {
-    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 4]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; 4]].concat());
     connect(&mut mesh, &line(POST..=4));
     mesh.run_for(20.0);
     let file = mesh.send(POST, 5, Class::Bulk, &vec![7; 300_000], DAY_S).unwrap();
@@ -81,7 +81,7 @@ fn a_large_file_for_a_device_that_is_briefly_away_floods_no_island() {
 
 #[test]
 fn a_task_crosses_a_large_island_between_links_that_are_never_both_up() {
-    let (device, mut mesh) = (43, Harness::new(&[vec![Role::Post], vec![Role::Sensor; 42]].concat()));
+    let (device, mut mesh) = (43, Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; 42]].concat()));
     connect(&mut mesh, &line(2..=41));
     mesh.run_for(20.0);
     let task = send(&mut mesh, POST, device, Class::Task);

@@ -26,7 +26,7 @@ const BEYOND_THE_ISLAND: u32 = 43;
 
 /// At each end of 39 sensors are two links that are never both up. A truck may be parked by the middle one.
 fn across_a_large_island(has_truck: bool, talks: bool, messages: &[(u32, u32, Class)]) -> Vec<String> {
-    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 42], vec![Role::Truck]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; 42], vec![Role::Truck]].concat());
     connect(&mut mesh, &line(3..=41));
     if has_truck {
         mesh.connect(20, 44);
@@ -57,7 +57,7 @@ fn messages_cross_a_large_island_to_a_device_that_sends_nothing() {
 /// The sender is on a second large island. The post, sensor 2 and their links to the first come and go as above.
 fn from_another_large_island(post_is_on_it: bool, talks: bool) -> Vec<String> {
     const SENDER: u32 = 84;
-    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 83]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; 83]].concat());
     connect(&mut mesh, &line(3..=41));
     connect(&mut mesh, &line(45..=SENDER));
     let mut turns = [vec![(POST, 2), (41, 42)], vec![(2, 3), (42, BEYOND_THE_ISLAND), (44, 45)]];
@@ -88,7 +88,7 @@ fn a_sender_that_no_track_reaches_goes_by_way_of_a_post_that_it_only_has_news_of
 fn a_post_that_a_device_does_not_report_to_reaches_it_by_way_of_one_that_it_does() {
     const OTHER_POST: u32 = 84;
     for is_always_joined in [true, false] {
-        let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 82], vec![Role::Post]].concat());
+        let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; 82], vec![Role::Post]].concat());
         connect(&mut mesh, &line(3..=41));
         connect(&mut mesh, &line(45..=OTHER_POST));
         let mut turns = [vec![(POST, 2), (41, 42)], vec![(2, 3), (42, BEYOND_THE_ISLAND), (44, 45)]];
@@ -105,7 +105,7 @@ fn a_post_that_a_device_does_not_report_to_reaches_it_by_way_of_one_that_it_does
 fn what_is_for_a_burnt_device_takes_one_path_among_many_posts() {
     const SIDE: u32 = 10;
     let sensor = |row: u32, column: u32| 5 + SIDE * row + column;
-    let mut mesh = Harness::new(&[vec![Role::Post; 4], vec![Role::Sensor; 101]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Role::Post; 4], vec![Role::Sensor; 101]].concat());
     for at in 0..SIDE {
         connect(&mut mesh, &line((0..SIDE).map(|column| sensor(at, column))));
         connect(&mut mesh, &line((0..SIDE).map(|row| sensor(row, at))));
@@ -123,7 +123,7 @@ const BEYOND_THE_CARRIERS: u32 = 8;
 
 /// Drones 2 and 3 call at the two ends of one island, and each also meets a drone that goes nowhere else.
 fn between_carriers(talks: bool, messages: &[(u32, u32, Class)]) -> Vec<String> {
-    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Drone; 4], vec![Role::Sensor; 3]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Drone; 4], vec![Role::Sensor; 3]].concat());
     mesh.connect(6, 7);
     let turns = [vec![(2, POST), (3, 7)], vec![(2, 4), (3, 5)], vec![(2, 6), (3, BEYOND_THE_CARRIERS)]];
     left_after(mesh, &turns, talks.then_some(BEYOND_THE_CARRIERS), messages)
@@ -149,7 +149,7 @@ fn messages_pass_between_such_carriers_to_a_device_that_sends_nothing() {
 fn what_went_to_a_post_for_want_of_a_track_is_delivered_once_and_cleared_away() {
     const DEVICE: u32 = 43;
     for (turns_up_at, sender_burns) in [(20, false), (41, false), (2, false), (20, true), (41, true)] {
-        let mut mesh = Harness::new(&[vec![Role::Post; 2], vec![Role::Sensor; 41]].concat());
+        let mut mesh = Harness::unpacked(&[vec![Role::Post; 2], vec![Role::Sensor; 41]].concat());
         connect(&mut mesh, &line([POST].into_iter().chain(3..=42).chain([2])));
         mesh.run_for(20.0);
         let mut ids = vec![send(&mut mesh, 20, DEVICE, Class::Reading), send(&mut mesh, 20, DEVICE, Class::Bulk)];

@@ -7,7 +7,7 @@ use crate::*;
 const DRONE: u32 = 2;
 
 fn fleet(second_carrier: Role) -> Harness {
-    Harness::new(&[[Role::Post, Role::Drone, second_carrier].as_slice(), &[Role::Sensor; 4]].concat())
+    Harness::unpacked(&[[Role::Post, Role::Drone, second_carrier].as_slice(), &[Role::Sensor; 4]].concat())
 }
 
 /// The stops are too short for the drone to become a mirror, which would be another way.
@@ -62,7 +62,7 @@ fn a_file_leaves_again_if_its_first_carrier_never_comes_back() {
 
 /// Node 2 is the drone, and sensors are numbered from 3.
 fn with_sensors(count: usize) -> Harness {
-    Harness::new(&[vec![Role::Post, Role::Drone], vec![Role::Sensor; count]].concat())
+    Harness::unpacked(&[vec![Role::Post, Role::Drone], vec![Role::Sensor; count]].concat())
 }
 
 #[test]

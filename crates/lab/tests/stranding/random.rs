@@ -141,7 +141,7 @@ fn play(shape: Shape, seed: u64) -> Vec<String> {
     let dice = ChaCha8Rng::seed_from_u64(seed);
     let mut world = World { dice, roles: vec![Role::Post], lasting: Vec::new(), turns: Vec::new() };
     let far = shape(&mut world);
-    let mut mesh = Harness::new(&world.roles);
+    let mut mesh = Harness::unpacked(&world.roles);
     connect(&mut mesh, &world.lasting);
     let at_first = if world.dice.random() { world.turns.concat() } else { Vec::new() };
     contact(&mut mesh, &at_first, 20.0, 40.0);

@@ -8,7 +8,7 @@ use embermesh_node::Tuning;
 use crate::*;
 
 fn post_and_sensors(sensors: usize) -> Harness {
-    Harness::new(&[vec![Role::Post], vec![Role::Sensor; sensors]].concat())
+    Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; sensors]].concat())
 }
 
 fn arrives_within(mesh: &mut Harness, seconds: f64, id: MessageId) -> bool {
@@ -18,7 +18,7 @@ fn arrives_within(mesh: &mut Harness, seconds: f64, id: MessageId) -> bool {
 
 #[test]
 fn the_first_of_seventeen_posts_in_a_line_finds_the_last() {
-    let mut mesh = Harness::new(&[vec![Role::Post; 17], vec![Role::Sensor]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Role::Post; 17], vec![Role::Sensor]].concat());
     connect(&mut mesh, &line([POST, 18].into_iter().chain(2..=17)));
     mesh.run_for(60.0);
     let id = send(&mut mesh, POST, 17, Class::Reading);
@@ -58,7 +58,7 @@ fn a_route_is_mended_more_than_two_hundred_hops_from_the_post() {
 fn the_receipt_of_a_file_comes_though_the_file_was_also_lifted_away_from_the_post() {
     let (relay, source, truck) = (2, 3, 5);
     for is_ring in [false, true] {
-        let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 3], vec![Role::Truck]].concat());
+        let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; 3], vec![Role::Truck]].concat());
         connect(&mut mesh, &line((POST..=truck).chain(is_ring.then_some(source))));
         mesh.act(POST, [StopApplication]);
         mesh.run_for(20.0);

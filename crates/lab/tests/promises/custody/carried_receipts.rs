@@ -19,7 +19,7 @@ fn with_receipt(mesh: &mut Harness, from: u32, to: u32, class: Class) -> Message
 /// Truck 2 takes a message between post 1 and sensor 3, and `leg` happens on its way back.
 fn round_trip(leg: impl Fn(&mut Harness)) {
     for (from, to, class) in [(3, 1, Class::Reading), (3, 1, Class::Bulk), (1, 3, Class::Task)] {
-        let mut mesh = Harness::new(&[Post, Truck, Sensor]);
+        let mut mesh = Harness::unpacked(&[Post, Truck, Sensor]);
         mesh.run_for(1.0);
         let id = with_receipt(&mut mesh, from, to, class);
         for node in [from, to] {
@@ -64,7 +64,7 @@ fn a_receipt_outlasts_a_long_leg() {
 
 #[test]
 fn receipts_cross_two_carriers_that_are_switched_off_after_every_meeting() {
-    let mut mesh = Harness::new(&[Post, Truck, Truck, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Truck, Truck, Sensor]);
     let ids = [with_receipt(&mut mesh, 4, 1, Class::Reading), with_receipt(&mut mesh, 1, 4, Class::Task)];
     for (a, b) in [(3, 4), (2, 3), (1, 2), (2, 3)].repeat(4) {
         mesh.meet(a, b, 30.0);

@@ -84,7 +84,7 @@ fn an_overloaded_channel_leaves_no_backlog_on_one_disk() {
 
 #[test]
 fn a_source_with_nobody_to_copy_to_goes_on_accepting() {
-    let mut alone = pair();
+    let mut alone = unpacked_pair();
     assert!(offer(&mut alone, &[2], 20.0, 120.0).len() > 20 * 118);
 
     let mut beside_a_full_one = with_small_stores(&[Post, Sensor, Sensor], &[3]);
@@ -121,7 +121,7 @@ fn readings_from_just_after_a_cut_count_as_part_of_the_backlog() {
 
 #[test]
 fn readings_whose_mirror_has_gone_are_no_sign_of_full_air() {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor]);
+    let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor, Sensor]);
     mesh.connect(4, 3);
     mesh.run_for(10.0);
     mesh.readings(4, 1, 20);

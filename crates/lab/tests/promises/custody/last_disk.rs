@@ -10,7 +10,7 @@ const STORED_READING_BYTES: u64 = 400;
 
 /// Node 1 has `sensors` neighbours, and its application has stopped.
 fn unattended(role: Role, sensors: u32) -> Harness {
-    let mut mesh = Harness::new(&[vec![role], vec![Sensor; sensors as usize], vec![Post]].concat());
+    let mut mesh = Harness::unpacked(&[vec![role], vec![Sensor; sensors as usize], vec![Post]].concat());
     (2..sensors + 2).for_each(|node| mesh.connect(1, node));
     mesh.run_for(20.0);
     mesh.act(1, [StopApplication]);
@@ -63,7 +63,7 @@ fn a_destination_replaces_a_mirror_that_is_lost_and_releases_the_last() {
 
 #[test]
 fn a_destination_that_roams_leaves_only_a_few_mirrors() {
-    let mut mesh = Harness::new(&[vec![Drone, Post], vec![Sensor; 10]].concat());
+    let mut mesh = Harness::unpacked(&[vec![Drone, Post], vec![Sensor; 10]].concat());
     mesh.act(1, [StopApplication]);
     let id = mesh.task(2, 1, DAY_S);
     (2..=12).for_each(|node| mesh.meet(1, node, 200.0));
@@ -243,7 +243,7 @@ fn unread_reports_outlive_their_keeper_and_later_their_own_disk() {
 #[test]
 fn an_unread_message_is_mirrored_on_a_carrier_that_has_lately_met_somebody() {
     for (class, bytes) in [(Class::Alert, 80), (Class::Reading, 300)] {
-        let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Truck]);
         mesh.run_for(30.0);
         mesh.act(1, [StopApplication]);
         (2..=3).for_each(|node| mesh.connect(1, node));

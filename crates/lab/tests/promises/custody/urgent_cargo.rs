@@ -15,7 +15,7 @@ fn call_at(mesh: &mut Harness, stops: &[u32]) {
 
 /// Post 1, drone 2, sensor 3, and eight trucks.
 fn with_trucks() -> Harness {
-    Harness::new(&[vec![Post, Drone, Sensor], vec![Truck; 8]].concat())
+    Harness::unpacked(&[vec![Post, Drone, Sensor], vec![Truck; 8]].concat())
 }
 
 /// The trucks call at `node`, and are never seen again.

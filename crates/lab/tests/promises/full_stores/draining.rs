@@ -30,7 +30,7 @@ fn lower_cap(mesh: &mut Harness, node: u32, cap_bytes: u64) {
 
 #[test]
 fn a_post_over_a_lowered_cap_delivers_all_that_it_holds_and_shrinks() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.act(1, [StopApplication]);
     let ids = mesh.readings(2, 1, 1000);
     mesh.connect(1, 2);
@@ -44,7 +44,7 @@ fn a_post_over_a_lowered_cap_delivers_all_that_it_holds_and_shrinks() {
 
 #[test]
 fn a_source_over_a_lowered_cap_takes_its_receipts_and_shrinks() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let ids = mesh.readings(2, 1, 2000);
     lower_cap(&mut mesh, 2, 128_000);
     assert_eq!(mesh.send(2, 1, Class::Reading, &READING, DAY_S), Err(Refusal::StoreFull));
@@ -56,7 +56,7 @@ fn a_source_over_a_lowered_cap_takes_its_receipts_and_shrinks() {
 
 #[test]
 fn a_source_over_a_lowered_cap_still_asks_how_its_messages_ended() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let stranded = mesh.readings(2, 3, 1000);
     let id = mesh.reading(2, 1, 60.0);
     lower_cap(&mut mesh, 2, 128_000);
@@ -128,7 +128,7 @@ fn a_node_starts_when_a_backup_from_before_a_lowered_cap_is_unpacked_over_its_st
 }
 
 fn unpack_a_backup_of(readings: usize) {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.readings(2, 1, readings);
     mesh.run_for(1.0);
     let backup = mesh.disk(2).snapshot();
@@ -245,7 +245,7 @@ fn the_status_says_what_fills_a_store() {
 #[test]
 fn a_relay_on_a_full_disk_or_over_its_cap_still_forwards_and_delivers() {
     for is_disk_full in [true, false] {
-        let mut mesh = Harness::new(&[Post, Truck, Sensor, Post]);
+        let mut mesh = Harness::unpacked(&[Post, Truck, Sensor, Post]);
         mesh.readings(2, 4, 1000);
         match is_disk_full {
             true => mesh.disk(2).set_size_limit(Some(0)),
@@ -291,7 +291,7 @@ fn what_expires_on_a_full_disk_is_noted_as_ranges_at_once() {
 
 #[test]
 fn a_device_on_a_full_disk_takes_a_backlog_of_tasks_without_pausing() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.connect(1, 2);
     let mut tasks = vec![mesh.task(1, 2, DAY_S)];
     mesh.run_for(20.0);
@@ -315,7 +315,7 @@ fn a_file_that_can_never_fit_the_memory_is_refused_for_good() {
 #[test]
 #[should_panic(expected = "DiskFull")]
 fn a_disk_that_is_far_smaller_than_the_cap_takes_a_reading() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     mesh.disk(2).set_size_limit(Some(60_000));
     mesh.reading(2, 1, DAY_S);
 }

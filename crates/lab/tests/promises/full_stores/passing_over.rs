@@ -53,7 +53,7 @@ fn a_file_that_waits_behind_an_oversize_one_goes_once_there_is_room() {
 
 #[test]
 fn an_upload_that_spans_a_restart_is_told_to_try_again() {
-    let mut mesh = pair();
+    let mut mesh = unpacked_pair();
     let begin = Request::BeginUpload { envelope: envelope(1, Class::Bulk, None), len: 100_000 };
     let Reply::Uploading(upload) = mesh.call(2, begin) else { panic!("it was refused") };
     mesh.act(2, POWER_CUT);

@@ -15,7 +15,7 @@ struct Owner {
 
 impl Owner {
     fn new() -> Self {
-        let mut mesh = pair();
+        let mut mesh = unpacked_pair();
         mesh.act(2, [StopApplication]);
         mesh.connect(1, 2);
         let read = Read { from: None, max_entries: 0, wait: Duration::ZERO };
