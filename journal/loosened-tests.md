@@ -202,3 +202,21 @@ A third reader checked these:
 | `an_export_is_aged_only_by_a_clock…` | As strict, in the same seven cases. |
 | The quarantine's tests | Stricter: three expected failures pass. The refusal of a bare id moved from the command line's test to Python's. |
 | The alerts' tests | As strict, and a wrong number must now be refused. The console's test no longer shows that a replaced post counts again, which a unit test does. |
+
+## Packing and encryption
+
+| test or tuning | verdict |
+| --- | --- |
+| No packing in `Harness::new` and `Harness::of` | Looser, and now partly mended. `new` packs again, and tests that fill, spoil or time their bodies use `unpacked`. Custom workloads, and the lab's tests outside `promises`, still do not pack. With packing on everywhere, 43 of 675 promise tests failed. Two are expected failures that passed, and the rest failed on sizes that they set up. |
+| `Mesh::with_caps`, the outbox's unit tests, `repeating_an_order…`, the console's filling post | As strict: they fill the same stores. None has pieces of mixed sizes, which hid a bug in the quarantine. |
+| `test_quarantine.py`, `gateway-under-faults.py` | As strict, with the same lengths. `test_packed_bodies.py` now has packed bodies in the quarantine. |
+| `damage-holds-unhit…` | As strict: 1,900 hex digits pack to about the old 1,000 bytes, and it still demands heavy damage. |
+| `a_folder_that_is_adopted…` | As strict: the alert lies in the same store. |
+| `with_spares_in_doubt` | As strict: 90 must be held and fewer mirrored, as before. A small store really does hold fewer tasks now. |
+| `spoil_bytes` | As strict: it spoils the same piece at the same offset. |
+| The rogues of `ages.rs`, `black_holes.rs` and `forgery.rs` | As strict. Replays keep their coding, so they stay genuine. |
+| The three margins in refusing readings | Each has a cause, and no test changed. Two were measured on 60 and 300 timings. The pair for a starved source was shown only on its test's timings, but it can only refuse more. Trusting the set rate for six pairs can accept more. |
+| `LEAST_RUN_BYTES` | Tuned to readings of 300 bytes, as the old value was. It affects only speed. |
+| The last piece that may overrun a share | Sound: a full share takes nothing, and the store's own limits still apply. |
+| Note 134, a shelved pattern | Sound: the store keeps its two copies apart, and a clash of names is caught by comparing the parts. |
+| Note 135, an upgraded node | Sound: losing it only makes a source send plain pieces until its next receipt. |

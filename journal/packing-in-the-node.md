@@ -52,6 +52,13 @@ that does not know one leaves the long form as an odd extension. The cipher's ta
 - The last piece of a reading of 2,049 bytes was packed against a pattern that was longer than its place, and could not be read back. It was a loss, at seed 6000001363.
 - An offer gives the mean size of its pieces, which now vary fivefold. A nearly full taker asked for a piece and refused it, for ever (6000101067). It no longer counts the pattern, and the last piece may overrun the share for a destination's backlog.
 
+## Two more places that took a stored size for another
+
+- **A source seals its pieces again as it sends them,** and a run was weighed without that. After new keys, each of a post's tasks gains a certificate. With 400 small tasks waiting, a run outgrew its record, which the link leaves out. The scale now adds the most that a new seal can.
+- **The quarantine judged a file by its first piece.** A file of 400 kB that began with zeros was let in, filled its source's share and could never be completed. A short last piece did the same. The file now counts at its plain length.
+
+What is kept for watchers is still judged by a message's first piece. Such a file can displace more than it should, and watchers are told what they missed.
+
 ## Figures
 
 | workload, seed | drain, s | its floor, s | bytes on air for a message and hop |
