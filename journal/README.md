@@ -55,6 +55,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Why the whole fleet's heal collapsed on real processes](fleet-heal-collapse.md)
 - [Flight plans](flight-plans.md)
 - [Lookups that end by name, and follow a tree](lookups-by-name.md)
+- [One budget for talk, and why routes are not broadcast](budget-for-talk.md)
 - [News that waits, and lookups that merge](news-that-waits.md)
 - [Finding a device without flooding the fleet](roll-calls.md)
 - [Routing across gaps](routing-across-gaps.md)
