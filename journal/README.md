@@ -9,14 +9,12 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Ids before messages](bookings.md)
 - [A chain in which nobody acts](chains-and-probes.md)
 - [Custody at every hop, or only where the path breaks](custody-where.md)
-- [What a lone reading costs on each hop](cost-of-a-hop.md)
 - [A doubt is not final](doubt-is-not-final.md)
 - [A file should not start again when its route changes](files-that-restart.md)
 - [What a finished start costs](finished-starts.md)
 - [A retry whose key was lost with the disk](lost-keys.md)
 - [What a source says from an old disk](old-disk-reports.md)
 - [One fate for each message](one-fate.md)
-- [Receipts that are held back, and the rolls that lost](receipts-held-back.md)
 - [One query, and one signed answer](one-query.md)
 - [One owner, and watchers](owners-and-watchers.md)
 - [Pieces, and custody as a chain](pieces-and-chains.md)
@@ -24,6 +22,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A destination still asks about marginal doubts](questions-about-marginal-doubts.md)
 - [Second copies were rationed by guesses](rationed-second-copies.md)
 - [Receipts, expiry and task order](receipts-and-order.md)
+- [Receipts that are held back, and the rolls that lost](receipts-held-back.md)
+- [Who owns a flow, and the relay's roles](relay-borders.md)
 - [Second copies behind fresh readings](second-copies-behind-fresh-readings.md)
 - [Second copies behind large tasks](second-copies-behind-tasks.md)
 - [What was served, across a restore](served-across-a-restore.md)
@@ -34,19 +34,21 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## The node's parts and their speed
 
-- [Permits, kinds of note, and the inbox's layers](permits-and-the-inboxs-layers.md)
-- [Crates below the node](lower-crates.md)
-- [A port has flows of its own, and carries no readings](ports.md)
 - [The process around the node](daemon-event-loop.md)
 - [The client interface and enrolment](daemon-interface.md)
 - [What a node uses over a day, and in a fleet ten times the size](fleet-footprint.md)
 - [Backlogs that freeze or outgrow a node](huge-backlogs.md)
+- [Crates below the node](lower-crates.md)
 - [Cutting the node into parts](node-parts.md)
-- [Who owns a flow, and the relay's roles](relay-borders.md)
 - [Winning back one node's speed](one-node-speed.md)
+- [Packing a body: a dictionary, or the changes in its numbers](packing-bodies.md)
+- [Packing and encryption in the node](packing-in-the-node.md)
+- [A port has flows of its own, and carries no readings](ports.md)
+- [Work follows what has changed](work-follows-change.md)
 
 ## Routing and copies
 
+- [One budget for talk, and why routes are not broadcast](budget-for-talk.md)
 - [Copies of tasks held up the tasks](copies-behind-tasks.md)
 - [Why copy pressure drained slowly](copy-pressure-drain.md)
 - [Why copy pressure takes more air than in 0.3.0](copy-pressure-spread.md)
@@ -55,14 +57,12 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Why the whole fleet's heal collapsed on real processes](fleet-heal-collapse.md)
 - [Flight plans](flight-plans.md)
 - [Lookups that end by name, and follow a tree](lookups-by-name.md)
-- [One budget for talk, and why routes are not broadcast](budget-for-talk.md)
 - [News that waits, and lookups that merge](news-that-waits.md)
+- [One holder sends: a trial that did not pay](one-holder-sends.md)
 - [Finding a device without flooding the fleet](roll-calls.md)
 - [Routing across gaps](routing-across-gaps.md)
 - [Readings run downhill](routing-downhill.md)
 - [Nothing waits for ever](stranding.md)
-- [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
-- [One holder sends: a trial that did not pay](one-holder-sends.md)
 - [Tasks wait on islands](task-depots.md)
 - [What a copy is worth](what-a-copy-is-worth.md)
 - [When a path appears](when-a-path-appears.md)
@@ -72,6 +72,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A disk that forgets](disk-that-forgets.md)
 - [A bare mount point is not a lost disk](edges-disks.md)
 - [A large message and a small destination](full-destinations.md)
+- [Permits, kinds of note, and the inbox's layers](permits-and-the-inboxs-layers.md)
 - [The reserve of a small store](reserve-of-a-small-store.md)
 - [Which rules for room earn their place](room-rules.md)
 - [Stalls in full stores](stalls-in-full-stores.md)
@@ -91,7 +92,6 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Keeping a shared half-duplex radio just under 90%](link-credit.md)
 - [Crowds that appear at once](link-crowds.md)
 - [Beacons, sessions and meetings](link-meetings.md)
-- [A way of sending for radios whose frames collide](link-modems.md)
 - [Pricing a link by what it delivers](link-prices.md)
 - [Relays on flapping links](link-relays.md)
 - [Airtime that a radio cannot hear](link-unheard.md)
@@ -134,10 +134,18 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Reading what people and other tools write](scenario-input.md)
 - [A replay that stays small](scenario-report.md)
 
+## Narrow radios
+
+- [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
+- [Keeping a duty cycle with no disk](duty-cycles.md)
+- [A way of sending for radios whose frames collide](link-modems.md)
+- [Metered radios](metered-radios.md)
+
 ## Testing and measuring
 
 - [Auditing the promises from outside](audit.md)
 - [The baseline, and what was gained on it](baseline.md)
+- [What a lone reading costs on each hop](cost-of-a-hop.md)
 - [What closing the known losses cost](cost-of-closing-the-losses.md)
 - [Can the checks see?](fault-planted-bugs.md)
 - [What the fault search, and reading, found in the node](fault-search.md)

@@ -82,7 +82,7 @@ pub struct Tcp {
     pub tls: Option<Tls>,
     /// Allows an address beyond loopback with no `tls`, which saves a certificate; no gain in speed was measured. It is
     /// off because whoever reads the token can task the fleet. Turn it on only inside an encrypted tunnel. See
-    /// journal/bug-secrets-open-by-default.md.
+    /// journal/bugs/secrets-open-by-default.md.
     #[serde(default)]
     pub plaintext: bool,
 }
