@@ -25,7 +25,7 @@ With the heal put off to 100 s, the unchanged code drained in 79 s. So much of t
 **Fix.**
 
 - A node beside a hub that hears more than 24 behaves as one of a crowd. Two sensors that start beside a hub wait 3 s to hear whether it does.
-- Such a hub [polls](../../crates/link/src/radio/polling.rs) its senders, whose polled frames skip the governor. A 0.3.0 sender is never polled.
+- Such a hub [polls](../../crates/link/src/ip/radio/polling.rs) its senders, whose polled frames skip the governor. A 0.3.0 sender is never polled.
 - The hub's throng counts as contending, so mirrors are paced, and go to the next hop.
 - A carrier that still meets a dozen of the sensors that it began among has not moved.
 - While its channel is congested, a node gathers news of other sensors for 20 s.

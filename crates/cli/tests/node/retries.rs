@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
 
 use crate::rig::{Rig, eventually};
@@ -23,7 +24,9 @@ async fn a_retry_under_a_booking_arrives_once_after_a_lost_disk_and_a_key_makes_
         ids.push(run(&home, "send --to 2 --key t-1 --class task land"));
         eventually(async || {
             received.extend(run(&device_home, "recv --save .").lines().map(|line| format!("{line}\n")));
-            post.status().await.unwrap().owed.iter().all(|backlog| backlog.messages == 0)
+            // Reports that lie unread for a second are lodged with the device, and those control messages stay owed.
+            let owed = post.status().await.unwrap().owed;
+            owed.iter().all(|backlog| backlog.messages == 0 || backlog.class == Class::Control)
         })
         .await;
         ids
