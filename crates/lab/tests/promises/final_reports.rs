@@ -277,3 +277,22 @@ fn a_task_that_was_reported_expired_is_traced_so_while_its_device_has_yet_to_hea
     let Reply::Trace(trace) = mesh.call(1, Request::Trace(first)) else { panic!() };
     assert_eq!((mesh.outcomes(first), trace.state), (vec![Expired], embermesh_api::status::State::Expired));
 }
+
+#[test]
+fn a_task_that_ran_and_that_both_ends_have_forgotten_is_not_traced_as_expired_once_cancelled() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Truck], &[2]);
+    let id = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [id]);
+    crowd_out_the_ledgers(&mut mesh);
+    sleep_for_days(&mut mesh, 32.0);
+    mesh.act(2, POWER_CUT);
+    mesh.act(1, [Kill, Action::Erase]);
+    mesh.run_for(31.0 * DAY_S);
+    mesh.act(1, [Start]);
+    mesh.meet(1, 2, 60.0);
+    assert!(matches!(mesh.call(1, Request::Cancel(id)), Reply::Done));
+    mesh.meet(1, 2, 300.0);
+    let Reply::Trace(trace) = mesh.call(1, Request::Trace(id)) else { panic!() };
+    assert_eq!((mesh.outcomes(id), trace.state), (vec![Delivered], embermesh_api::status::State::InDoubt));
+}

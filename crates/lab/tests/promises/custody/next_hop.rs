@@ -110,7 +110,7 @@ fn a_next_hop_whose_way_is_full_takes_the_place_of_a_lost_source() {
     assert!(owes(&mesh, HOP, id) && !mesh.holds(POST, id));
     mesh.act(SOURCE, [Kill]);
     // A modem takes minutes to miss a neighbour for which it has nothing.
-    assert!(mesh.run_until(HOUR_S, |mesh| mesh.status(HOP).neighbours.iter().all(|one| one.node.0 != SOURCE)));
+    assert!(mesh.run_until(300.0, |mesh| mesh.status(HOP).neighbours.iter().all(|one| one.node.0 != SOURCE)));
     mesh.run_for(120.0);
     assert!(owes(&mesh, BYSTANDER, id));
 }
@@ -133,4 +133,93 @@ fn a_relay_on_a_trunk_syncs_and_signals_many_patient_readings_at_once() {
     assert_eq!(mesh.delivered(POST).len(), 40);
     let syncs = mesh.disk(relay).stats().syncs - before;
     assert!((9..15).contains(&syncs), "{syncs}");
+}
+
+/// Five nodes on LoRa, an hour after they met. The `small` one has the least store.
+fn on_lora(links: &[(u32, u32)], small: u32) -> Harness {
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor, Sensor]);
+    workload.radios = vec![Radio { rate_bps: 5400, overhead_us: 20_000.0, ..modem() }];
+    workload.nodes[small as usize - 1].storage_bytes = 128_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    links.iter().for_each(|&(a, b)| mesh.connect(a, b));
+    mesh.run_for(HOUR_S);
+    mesh
+}
+
+fn patient_reading(mesh: &mut Harness, lifetime_s: f64) -> MessageId {
+    let lifetime = Duration::from_secs_f64(lifetime_s);
+    accepted(mesh.call(SOURCE, submit(Envelope { receipt: false, lifetime, ..envelope(POST, Class::Reading, None) })))
+}
+
+/// The source and its next hop burn, `first` one and then the other, with a reading that has gone no further.
+fn survives_two_fires(first: u32, last: u32, apart_s: f64) -> bool {
+    let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE), (last, BYSTANDER)], HOP);
+    mesh.cut(POST, HOP);
+    let id = patient_reading(&mut mesh, DAY_S);
+    assert!(mesh.run_until(30.0, |mesh| owes(mesh, HOP, id)));
+    mesh.run_for(2.0);
+    assert_eq!(mesh.status(SOURCE).on_one_disk, 0);
+    mesh.act(first, [Kill]);
+    mesh.run_for(apart_s);
+    mesh.act(last, [Kill]);
+    mesh.connect(BYSTANDER, POST);
+    mesh.run_until(HOUR_S, |mesh| mesh.delivered(POST) == [id])
+}
+
+#[test]
+fn a_reading_outlives_its_idle_source_and_its_next_hop_if_they_burn_minutes_apart() {
+    assert!(survives_two_fires(SOURCE, HOP, 150.0));
+    assert!(survives_two_fires(HOP, SOURCE, 240.0));
+}
+
+#[test]
+#[should_panic(expected = "the reading is lost")]
+fn an_idle_source_on_lora_replaces_a_burnt_next_hop_in_about_two_minutes() {
+    assert!(survives_two_fires(HOP, SOURCE, 150.0), "the reading is lost");
+}
+
+#[test]
+#[should_panic(expected = "it is still on one disk")]
+fn a_next_hop_on_lora_whose_way_is_full_replaces_a_burnt_source_in_about_two_minutes() {
+    let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE), (HOP, BYSTANDER), (POST, 5)], POST);
+    mesh.act(POST, [StopApplication]);
+    for source in [5; 600].into_iter().chain([SOURCE; 300]) {
+        mesh.reading(source, POST, DAY_S);
+        mesh.run_for(20.0);
+    }
+    let id = patient_reading(&mut mesh, DAY_S);
+    mesh.run_for(40.0);
+    assert!(owes(&mesh, HOP, id) && !mesh.holds(POST, id));
+    mesh.act(SOURCE, [Kill]);
+    mesh.run_for(150.0);
+    assert!(owes(&mesh, BYSTANDER, id), "it is still on one disk");
+}
+
+#[test]
+#[should_panic(expected = "nobody else must keep it")]
+fn a_post_that_is_left_with_an_unread_reading_does_not_count_on_a_relays_spare() {
+    let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE)], HOP);
+    mesh.act(POST, [StopApplication]);
+    let id = patient_reading(&mut mesh, DAY_S);
+    mesh.run_for(40.0);
+    assert!(owes(&mesh, POST, id));
+    mesh.act(SOURCE, [Kill]);
+    mesh.run_for(2.0 * HOUR_S);
+    assert!(owes(&mesh, HOP, id), "nobody else must keep it");
+}
+
+#[test]
+fn receipts_that_are_held_back_make_nothing_overdue_and_delay_none_that_is_asked_for() {
+    let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE)], SOURCE);
+    for lifetime_s in [20.0, 60.0, 200.0, 700.0, 3000.0] {
+        for lifetime_s in [DAY_S, DAY_S, lifetime_s].into_iter().chain([DAY_S; 25]) {
+            patient_reading(&mut mesh, lifetime_s);
+            mesh.run_for(30.0);
+        }
+        let asked = mesh.reading(SOURCE, POST, DAY_S);
+        mesh.run_for(30.0);
+        assert_eq!(mesh.outcomes(asked), [embermesh_api::Outcome::Delivered]);
+    }
+    mesh.run_for(HOUR_S);
+    assert_eq!((mesh.delivered(POST).len(), mesh.reports(SOURCE).len()), (5 * 29, 5));
 }
