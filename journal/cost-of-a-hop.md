@@ -34,6 +34,18 @@ Of its 131 bytes on seed 1, 46 are the body and its tags, 8 the head and signal,
 **The second disk.** Both trials dropped the mirror as soon as a piece had been sent. Here only a custody signal counts, and only while there is a route and the meeting lasts.
 A mirror used to replace a lost source, so a custodian now adopts an orphan when its next hop refuses it, as well as when it has no route.
 
+**After a fire,** the next second disk waits until the link misses the burnt node. These are the seconds until a third node has the reading, on three or four timings each.
+
+| who burns | IP radio | modem, 50 kbit/s | 5.4 kbit/s | 3 kbit/s |
+| --- | --- | --- | --- | --- |
+| an idle source's next hop, which has just lost the post | 10 | 100 | 182 | 220 |
+| the same, when the post is full | 80 | 40 | 290 to 352 | 484 to 612 |
+| the source, when its next hop has no route | 64 to 88 | 64 to 88 | 64 to 88 | |
+| the source, when the post is full | 86 | 204 to 242 | 2,050 | 3,600 |
+
+A post whose application has stopped takes a relay's spare for its second disk, and is not told when that is evicted. On an IP radio the source's mirror covers this.
+`next_hop.rs` has three tests for these cases that are expected to fail.
+
 The rule was first made for every class and radio. On IP radios that took the slow crowd of `crowds.rs` from at most 2 late seeds of 16 to 4. I did not find out whether that was chance.
 Mirrors take 2% of the air at most there, so the rule is only for readings that cross a modem. A relay on a modem now syncs once for each run that it takes, which wears its flash more.
 

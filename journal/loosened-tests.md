@@ -220,3 +220,16 @@ A third reader checked these:
 | The last piece that may overrun a share | Sound: a full share takes nothing, and the store's own limits still apply. |
 | Note 134, a shelved pattern | Sound: the store keeps its two copies apart, and a clash of names is caught by comparing the parts. |
 | Note 135, an upgraded node | Sound: losing it only makes a source send plain pieces until its next receipt. |
+
+## Cheaper hops and modem seeds
+
+| test | verdict |
+| --- | --- |
+| `a_node_that_sends_little…` | As strict: the same deadlines. Health may now come in a reading, and no air may go to checkups. |
+| The exhaustive checker | As strict: it calls the two halves of `pull`, and peers get the shorthand. |
+| The `next_hop` tests that run only on modems | Sound: the rule is only for modems. The one for a lost next hop sends a second reading, which hid how long an idle source takes. That now has its own tests. |
+| `a_next_hop_whose_way_is_full…` | Looser: it came to allow an hour to miss the source. It now allows 300 s, and a test on LoRa that allows 150 s in all is expected to fail. |
+| `second-copy-late-under-a-duty-cycle` | Stricter: the old case, byte for byte, must now pass. The open one adds a task and slower calls. |
+| Seeds 5000020525, 5000101592, 5000102142, 5000000311, 5000000488 and 850200044 | Sound: each still fails, and only in the ways that its line names. |
+| Seed 5000000456 | It passes now, and no fix for it is known. Its line stays, but no longer shows its bug. |
+| The airtime snapshots | As strict, since only figures changed. Three rises went unremarked: mirrors of readings on islands by 16%, the crowd's receipts for readings by 21%, and its link by 5%, which has since fallen by 10%. |
