@@ -44,7 +44,8 @@ A mirror used to replace a lost source, so a custodian now adopts an orphan when
 | the source, when the post is full | 86 | 204 to 242 | 2,050 | 3,600 |
 
 A post whose application has stopped takes a relay's spare for its second disk, and is not told when that is evicted. On an IP radio the source's mirror covers this.
-`next_hop.rs` has three tests for these cases that are expected to fail.
+`next_hop.rs` has three tests for these cases that are expected to fail. With `counts_custody_of` made false, that post loses nothing, and the first row is 14 to 24 s on modems,
+since the request for a mirror finds the hop dead. The rows with a full post are no better, so they come from the link.
 
 The rule was first made for every class and radio. On IP radios that took the slow crowd of `crowds.rs` from at most 2 late seeds of 16 to 4. I did not find out whether that was chance.
 Mirrors take 2% of the air at most there, so the rule is only for readings that cross a modem. A relay on a modem now syncs once for each run that it takes, which wears its flash more.

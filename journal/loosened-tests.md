@@ -232,4 +232,5 @@ A third reader checked these:
 | `second-copy-late-under-a-duty-cycle` | Stricter: the old case, byte for byte, must now pass. The open one adds a task and slower calls. |
 | Seeds 5000020525, 5000101592, 5000102142, 5000000311, 5000000488 and 850200044 | Sound: each still fails, and only in the ways that its line names. |
 | Seed 5000000456 | It passes now, and no fix for it is known. Its line stays, but no longer shows its bug. |
+| `a_retry_under_a_booking_arrives_once…` | As strict: it still waits for all of the application's messages, and counts each arrival. Only control messages may stay owed. |
 | The airtime snapshots | As strict, since only figures changed. Three rises went unremarked: mirrors of readings on islands by 16%, the crowd's receipts for readings by 21%, and its link by 5%, which has since fallen by 10%. |
