@@ -164,6 +164,11 @@ impl Access {
         (self.hushed_until, self.scatter) = (self.hushed_until.max(over_at), Some(left.unwrap_or_else(&mut draw)));
     }
 
+    /// Its next datagram need not wait for quiet.
+    pub fn take_floor(&mut self) {
+        self.scatter = None;
+    }
+
     pub fn give_way(&mut self, now: Instant, dice: &mut impl Rng) {
         let way = self.frames(RIGHT_OF_WAY * self.pressure(now) * dice.random_range(0.5..1.5));
         self.scatter = self.scatter.max(Some(way));

@@ -25,6 +25,8 @@ const CALLS_A_DOUBLING: f32 = 2.0;
 const MOST_DOUBLINGS: f32 = 6.0;
 /// After so many calls in vain, others are called too.
 const HOPEFUL_CALLS: u8 = 8;
+/// The same if the other is a post, and no crowd explains the silence.
+const HOPEFUL_CALLS_OF_A_POST: u8 = 4;
 /// A neighbour that nobody has asked for is called about every so many frames, or so many of what a duty cycle allows.
 const LEISURE: f32 = 4000.0;
 const LEISURE_OF_DUTY: f32 = 100.0;
@@ -134,10 +136,12 @@ impl Modem {
     /// Whether the peer would shorten the way to a post, beyond what those that are met or being called will.
     fn is_shortcut(&self, id: NodeId) -> bool {
         let (peer, depth) = (&self.peers[&id], self.peers[&id].depth);
+        let hopeful_calls =
+            if peer.role == Role::Post && self.is_among_few(peer) { HOPEFUL_CALLS_OF_A_POST } else { HOPEFUL_CALLS };
         let is_no_worse = |other: &NodeId| {
             let rival = &self.peers[other];
             *other != id
-                && rival.calls < HOPEFUL_CALLS
+                && rival.calls < hopeful_calls
                 && (rival.depth, peer.calls.min(1)) <= (depth, rival.calls.min(1))
         };
         let has_rival =
@@ -175,6 +179,11 @@ impl Modem {
             return None;
         }
         (attempt.unasked, peer.calls) = (attempt.unasked.saturating_sub(1), peer.calls.saturating_add(1));
+        if [HOPEFUL_CALLS_OF_A_POST, HOPEFUL_CALLS].contains(&peer.calls) && self.is_cut_off() {
+            // Another post's next beacon may be minutes away.
+            let posts = self.peers.iter().filter(|(_, peer)| peer.role == Role::Post).map(|(id, _)| *id);
+            posts.collect::<Vec<_>>().into_iter().for_each(|post| self.consider_calling(post));
+        }
         self.write_greeting(id, out)
     }
 

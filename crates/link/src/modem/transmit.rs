@@ -122,7 +122,9 @@ impl Modem {
             }
         }
         for (&peer, attempt) in &self.attempts {
-            let call = Move::Ask { is_failing: false, lane: Lane::Urgent, turn: turn(peer), peer, is_call: true };
+            // The next call is often due by the end of the back-off, and would keep the normal lane waiting for ever.
+            let is_failing = peer == self.last_asked && self.peers[&peer].calls > 1;
+            let call = Move::Ask { is_failing, lane: Lane::Urgent, turn: turn(peer), peer, is_call: true };
             list(gate.max(attempt.at), call);
         }
         list(gate.max(self.beacons.due()), Move::Beacon);

@@ -101,14 +101,25 @@ impl Modem {
             _ => false,
         };
         let turn = (TURN_S / self.access.round_trip().as_secs_f32()).clamp(SHORTEST_TURN, LONGEST_TURN);
+        // An urgent backlog does not wait to be polled, so it would never leave this radio the quiet to speak in.
+        // No call can follow a reply that knocks in its turn.
+        let needs_floor =
+            cue == Cue::Knock && self.has_call_due() && !self.meetings[&id].exchange.has_more(Lane::Urgent);
         // Even where there are no others, a newcomer needs a gap to be heard in.
-        let is_turn_over = f32::from(self.host.in_a_row) >= if self.crowd > 1 { turn } else { LONGEST_TURN };
-        if is_turn_over {
+        let is_turn_over =
+            f32::from(self.host.in_a_row) >= if self.crowd > 1 || needs_floor { turn } else { LONGEST_TURN };
+        if is_turn_over && needs_floor {
+            self.access.take_floor();
+        } else if is_turn_over {
             self.access.hush(self.now, BARE_BYTES, &mut self.dice);
         }
         let invites = is_welcome && !is_turn_over;
         self.host.in_a_row = if invites { self.host.in_a_row.saturating_add(1) } else { 0 };
         invites
+    }
+
+    fn has_call_due(&self) -> bool {
+        self.beacons.due() <= self.now || self.attempts.values().any(|attempt| attempt.at <= self.now)
     }
 
     fn has_room_for(&self, id: NodeId) -> bool {

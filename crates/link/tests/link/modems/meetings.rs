@@ -160,3 +160,37 @@ fn of_two_offers_that_cross_one_stands() {
         assert!(mesh.nodes.iter().all(|node| node.ups.len() == 1), "seed {seed}");
     }
 }
+
+/// The newcomer cannot hear the sender, whose frames drown its beacons. So the receiver has to speak first.
+#[test]
+fn a_post_can_call_a_node_that_is_receiving_an_urgent_backlog() {
+    for seed in 0..20 {
+        let mut mesh = Mesh::new(seed);
+        let [post, relay, sender] = [Role::Post, Role::Sensor, Role::Truck].map(|role| mesh.add(role, &[LORA]));
+        mesh.connect(relay, sender, 0.0..FOREVER, 0.0);
+        mesh.connect(relay, post, 100.0..FOREVER, 0.0);
+        mesh.run_until(60.0);
+        mesh.flood(sender, relay, Lane::Urgent);
+        // The post has something to send, and asks for a meeting as soon as it knows of the relay.
+        for second in 100..=145 {
+            mesh.run_until(second.into());
+            mesh.nodes[post].link.want(id(relay), true);
+            mesh.serve(post);
+        }
+        assert!(mesh.nodes[relay].met.contains(&post), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
+    let seconds_to_meet = |seed| {
+        let mut mesh = Mesh::new(seed);
+        let [deaf, post, sensor] = [Role::Post, Role::Post, Role::Sensor].map(|role| mesh.add(role, &[LORA]));
+        mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(deaf, sensor, 0, 0.0..FOREVER, 0.0) });
+        mesh.connect(post, sensor, 1.0..FOREVER, 0.0);
+        mesh.run_until(300.0);
+        mesh.nodes[sensor].ups[0].0
+    };
+    let mean = (0..40).map(seconds_to_meet).sum::<f64>() / 40.0;
+    within("mean seconds to meet", mean, ..25.0);
+}
