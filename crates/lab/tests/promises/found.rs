@@ -39,6 +39,8 @@ macro_rules! cases {
 
 cases! {
     Timings::Many,
+    a_relay_that_is_receiving_tasks_is_found_by_a_source_that_needs_a_mirror: [5_000_001_186],
+    calls_to_a_lossy_post_do_not_keep_readings_from_a_second_disk: [5_000_020_230],
     a_first_start_on_the_slowest_radio_can_afford_a_meeting_and_a_task: [5_000_020_525],
     two_clocks_that_step_back_alike_revive_nothing_on_an_old_disk: [72_334_625],
     a_start_whose_first_commit_fails_gives_no_booking: [170_000_024],
