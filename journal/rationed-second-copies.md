@@ -37,6 +37,9 @@ They stop at 42% of a store, and at 32% of a carrier's, which must go on ferryin
 What is in doubt at first got no spares, because the notice of a doubt cleared them away. A holder now parks the spares that the destination gave it, as a keeper parks its copies, and takes no custody of them.
 Of 90 doubts beside a store of 128 kB, 73 had a second disk, and now all do (`spares_of_doubts_…`, which failed before). A neighbour of 0.4.0 still drops them.
 
+That fix bred two loops, since two more rules still cleared such spares away. The destination's own notice of the doubt made it forget that it had given them, so it offered them every 1.5 s (seed 850000394, at 20 timings of 20).
+And a bulletin made the holder discard them, so they were sent again every two minutes (case 22767, at 19 timings of 80). Both rules now spare what is in doubt, and neither case fails at those timings.
+
 That exposed a loop in case 855003731. A neighbour whose bulletin, from a lost disk, called the pieces delivered turned the offer down, and got it again 250 times a second.
 A bulletin no longer overrules the destination, and the destination no longer offers below what a neighbour calls stale.
 

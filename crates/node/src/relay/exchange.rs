@@ -169,19 +169,19 @@ impl Exchange {
         self.forget_but_mirroring(pieces, &Ranges::default());
     }
 
-    /// Forgets `pieces`, except that it mirrors those that are `doubted`, or has been asked to.
+    /// Forgets `pieces`, except that it has spares or mirrors of those that are `doubted`, or has been asked for mirrors.
     pub fn forget_but_mirroring(&mut self, pieces: &Ranges, doubted: &Ranges) {
         let over = pieces.without(doubted);
         self.withdraw_by(|purpose| if purpose == Purpose::Mirror { &over } else { pieces });
-        self.mirrors.subtract(&over);
+        for set in [&mut self.mirrors, &mut self.spares, &mut self.spares_checked.pieces] {
+            set.subtract(&over);
+        }
         self.refusals.aside.remove(pieces);
         if pieces.contains(self.stale_below.wrapping_sub(1)) {
             self.stale_below = 0;
         }
         let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.precedes];
-        sets.into_iter()
-            .chain([&mut self.spares, &mut self.spares_checked.pieces])
-            .for_each(|set| set.subtract(pieces));
+        sets.into_iter().for_each(|set| set.subtract(pieces));
         [&mut self.expected, &mut self.awaits_notice, &mut self.awaits_go_ahead]
             .into_iter()
             .for_each(|set| set.subtract(pieces));
@@ -190,6 +190,7 @@ impl Exchange {
     pub fn is_idle(&self, now: Instant) -> bool {
         self.has.is_empty()
             && self.mirrors.is_empty()
+            && self.spares_checked.pieces.is_empty()
             && self.stale_below == 0
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
             && self.refusals.are_over(now)
