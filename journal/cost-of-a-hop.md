@@ -34,7 +34,7 @@ Of its 131 bytes on seed 1, 46 are the body and its tags, 8 the head and signal,
 **The second disk.** Both trials dropped the mirror as soon as a piece had been sent. Here only a custody signal counts, and only while there is a route and the meeting lasts.
 A mirror used to replace a lost source, so a custodian now adopts an orphan when its next hop refuses it, as well as when it has no route.
 
-**After a fire,** the next second disk waits until the link misses the burnt node. These are the seconds until a third node has the reading, on three or four timings each.
+**After a fire,** the next second disk at first waited until the link missed the burnt node. These were the seconds until a third node has the reading, on three or four timings each.
 
 | who burns | IP radio | modem, 50 kbit/s | 5.4 kbit/s | 3 kbit/s |
 | --- | --- | --- | --- | --- |
@@ -43,9 +43,24 @@ A mirror used to replace a lost source, so a custodian now adopts an orphan when
 | the source, when its next hop has no route | 64 to 88 | 64 to 88 | 64 to 88 | |
 | the source, when the post is full | 86 | 204 to 242 | 2,050 | 3,600 |
 
-A post whose application has stopped takes a relay's spare for its second disk, and is not told when that is evicted. On an IP radio the source's mirror covers this.
-`next_hop.rs` has three tests for these cases that are expected to fail. With `counts_custody_of` made false, that post loses nothing, and the first row is 14 to 24 s on modems,
+A post whose application had stopped took a relay's spare for its second disk, and was not told when that was evicted. On an IP radio the source's mirror covers this.
+With `counts_custody_of` made false, that post loses nothing, and the first row is 14 to 24 s on modems,
 since the request for a mirror finds the hop dead. The rows with a full post are no better, so they come from the link.
+
+Two limits mend the first row and the post. The 70 s wait for an absent partner was a wrong guess, since it never applied to a custodian.
+
+- Custody counts for 100 s after the hop's last progress. The request for a mirror then finds it dead, and the first row becomes 104, 112 and 114 s. The other rows were not measured again.
+- A post counts a relay's spare only for a reading's first minute, if that came over a modem or its receipt is held back. Behind a trunk, nothing else tells it of the modem.
+  So a reading that was sent with `receipt` keeps an expected failure in `next_hop.rs`, and so does the last row.
+
+| `lora-valley` with real bodies | late readings, before and after | bytes a message and hop |
+| --- | --- | --- |
+| seeds 20,001 to 20,008 together, of 46,080 | 1,021; 1,205 | 110; 112 |
+| the worst of those, 20,002 | 109; 257 | 108; 113 |
+| seed 1 | 106; 105 | 107; 109 |
+| seed 1, with the post's application stopped for 20 minutes | 107; 263 | 109; 116 |
+| seed 1, with a reading every 120 s | none | 144; 163 |
+| seed 1, with a reading every 300 s | none | 286; 316 |
 
 The rule was first made for every class and radio. On IP radios that took the slow crowd of `crowds.rs` from at most 2 late seeds of 16 to 4. I did not find out whether that was chance.
 Mirrors take 2% of the air at most there, so the rule is only for readings that cross a modem. A relay on a modem now syncs once for each run that it takes, which wears its flash more.

@@ -20,6 +20,7 @@ use super::outlook::Outlook;
 use crate::expiring::DatedRanges;
 use crate::flow::{Flow, Held, flows_to};
 use crate::neighbour::Neighbour;
+use crate::talk::Talk;
 
 /// Most are delivered sooner. With the wait for the chores, the second disk comes within two minutes.
 const ADOPTED_AFTER: Duration = Duration::from_secs(60);
@@ -80,10 +81,25 @@ impl Flow {
         }
     }
 
+    /// Whether what `peer` relayed to this destination came over a modem, so that its source may have made no mirror.
+    /// The relay's own copy is a spare, which it may evict without a word.
+    pub(super) fn may_lack_mirror(&self, id: FlowId, peer: NodeId, talk: &Talk) -> bool {
+        let is_patient = !self.relay.receipt.patience().span().is_zero();
+        id.class == Class::Reading
+            && peer != id.source
+            && (is_patient || talk.air_to(peer).is_some_and(|air| air.is_modem))
+    }
+
     /// Finds the whole messages that their destination has had alone at two chores running.
-    fn review_alone(&mut self, clock: &Clock) {
-        let unshared =
-            self.relay.exchanges.iter().fold(self.mirrorable(), |left, one| left.without(&one.second_copies()));
+    fn review_alone(&mut self, id: FlowId, clock: &Clock, talk: &Talk) {
+        let is_young = |held: &&Held| clock.least_age(held.stamp) < ADOPTED_AFTER;
+        let shared_with = |one: &Exchange| match self.may_lack_mirror(id, one.peer, talk) {
+            true => {
+                one.mirrors.union(&self.among(&one.second_copies()).filter(is_young).map(|held| held.seq).collect())
+            }
+            false => one.second_copies(),
+        };
+        let unshared = self.relay.exchanges.iter().fold(self.mirrorable(), |left, one| left.without(&shared_with(one)));
         let alone = match unshared.is_empty() {
             true => unshared,
             false => self.whole_messages(self.held()).map(Held::onward).collect::<Ranges>().intersection(&unshared),
@@ -138,7 +154,7 @@ impl Holder<'_> {
             }
         }
         for (&id, flow) in self.common.flows.range_mut(flows_to(self.common.me)) {
-            flow.review_alone(&self.common.clock);
+            flow.review_alone(id, &self.common.clock, &self.common.talk);
             self.common.dirty.extend((!flow.relay.repairable.is_empty()).then_some(id));
         }
     }

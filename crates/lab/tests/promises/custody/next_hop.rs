@@ -173,7 +173,6 @@ fn a_reading_outlives_its_idle_source_and_its_next_hop_if_they_burn_minutes_apar
 }
 
 #[test]
-#[should_panic(expected = "the reading is lost")]
 fn an_idle_source_on_lora_replaces_a_burnt_next_hop_in_about_two_minutes() {
     assert!(survives_two_fires(HOP, SOURCE, 150.0), "the reading is lost");
 }
@@ -196,7 +195,6 @@ fn a_next_hop_on_lora_whose_way_is_full_replaces_a_burnt_source_in_about_two_min
 }
 
 #[test]
-#[should_panic(expected = "nobody else must keep it")]
 fn a_post_that_is_left_with_an_unread_reading_does_not_count_on_a_relays_spare() {
     let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE)], HOP);
     mesh.act(POST, [StopApplication]);
@@ -206,6 +204,36 @@ fn a_post_that_is_left_with_an_unread_reading_does_not_count_on_a_relays_spare()
     mesh.act(SOURCE, [Kill]);
     mesh.run_for(2.0 * HOUR_S);
     assert!(owes(&mesh, HOP, id), "nobody else must keep it");
+}
+
+/// The source burns behind a modem, and the post's application has stopped behind a trunk.
+fn unread_reading_is_kept_beyond_a_trunk(receipt: bool) -> bool {
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
+    workload.radios = vec![Radio::ideal("trunk", 20_000_000, 2.0, 1400), modem()];
+    workload.nodes.iter_mut().for_each(|node| node.radios = vec![0, 1]);
+    let (a, b) = (NodeId(SOURCE), NodeId(HOP));
+    workload.contacts = vec![Contact { start_s: 0.0, end_s: HOUR_S, a, b, radio: 1, loss: 0.0 }];
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.connect(HOP, POST);
+    mesh.run_for(60.0);
+    mesh.act(POST, [StopApplication]);
+    let id = accepted(mesh.call(SOURCE, submit(Envelope { receipt, ..envelope(POST, Class::Reading, None) })));
+    mesh.run_for(20.0);
+    assert!(owes(&mesh, POST, id));
+    mesh.act(SOURCE, [Kill]);
+    mesh.run_for(120.0);
+    owes(&mesh, HOP, id)
+}
+
+#[test]
+fn a_post_on_a_trunk_finds_a_keeper_for_an_unread_reading_from_a_modem() {
+    assert!(unread_reading_is_kept_beyond_a_trunk(false));
+}
+
+#[test]
+#[should_panic(expected = "nobody else must keep it")]
+fn a_post_on_a_trunk_finds_a_keeper_for_one_whose_receipt_was_asked_for() {
+    assert!(unread_reading_is_kept_beyond_a_trunk(true), "nobody else must keep it");
 }
 
 #[test]
