@@ -64,6 +64,27 @@ Each row leaves one part out, at 8f15f1e6. The valley is the mean of five unused
 Giving way and holding replies look useless there, so I removed both. At a load just under the peak, the valley then carried 0.74 in place of 0.96, and they went back.
 Listening at first gains nothing that these runs can show. Frames in place of beacons save 2 bytes a hop on `quiet-night`. Without the depth, `order`'s slowest first reading takes 80 s in place of 11.
 
+## A cold start under a duty cycle
+
+On `lora-valley`, single old readings waited ten minutes after the start. We blamed the post's early receipts, hellos and adverts. At ec1674c1 they are few: in the first 600 s of seeds 1 and 2 it
+sends 28 to 36 receipts, 13 hellos and 8 adverts, in 600 datagrams. Most of those are replies, and it uses about 7% of the time even once it has settled.
+
+The long waits on seed 2 were behind a relay with five children. It spent its first gift, and then ran at 7.7% of the time though it earned 8.8%, because an eighth went to the urgent lane's reserve for 20 minutes.
+Fresh readings took nearly all of the rest. So a modem now sets aside a 32nd, once it has four frames in reserve. Over the first 3,000 s of seeds 20001 to 20160:
+
+| | an eighth | a 32nd |
+| --- | --- | --- |
+| readings that take over 31 s: mean, and worst run | 127, 423 | 100, 257 |
+| runs in which a reading waits over 300 s | 47 | 16 |
+| longest wait of a reading, in s | 1,186 | 726 |
+| tasks that take over 31 s, in all runs | 26 | 28 |
+
+The price is that the reserve takes 80 minutes to fill at 10%, so an early burst of urgent messages finds less of it. Setting nothing aside gained little more on seeds 1 to 5.
+No other value tried for the scatter, the back-off, the length of a turn, the yields or the rests was clearly better there, and a narrower scatter doubled the late readings.
+
+Every run still has over 55 late readings, mostly from the first four minutes. The channel is full then: there are 24 first handshakes, and a flow's first readings take about a frame each, against 50 bytes later.
+A sensor also stays with a relay that is short of airtime, though it has met an idle one.
+
 ## What failed, and wrong guesses
 
 - **The trial's back-off alone collapsed** on three seeds of four. All who had waited for one reply started within 0.3 frames, and a post invited two senders at once.

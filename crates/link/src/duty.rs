@@ -21,6 +21,9 @@ const GIFT: f64 = 0.035;
 const FIRST_FRAMES: f64 = 4.0;
 /// Until half of the savings are set aside for the urgent lane, this part of the earnings goes to that.
 const SET_ASIDE: f64 = 1.0 / 8.0;
+/// The same on a modem, once it has [`FIRST_FRAMES`] set aside. Its first readings are long and late, and a busy relay has
+/// little more than an eighth of its earnings to catch up with.
+const LATER_SET_ASIDE: f64 = 1.0 / 32.0;
 const FEARED_OVERHEAD: Duration = Duration::from_millis(5);
 
 pub struct Duty {
@@ -30,6 +33,8 @@ pub struct Duty {
     gift: f64,
     credit: f64,
     reserve: f64,
+    /// The reserve grows at its full pace until it holds this much.
+    first_reserve: f64,
     counted_at: Instant,
 }
 
@@ -37,7 +42,9 @@ impl Duty {
     pub fn new(spec: RadioSpec, now: Instant) -> Self {
         let (hourly, frame) = (spec.duty_cycle * HOUR_S, Duration::from_nanos(Channel::new(spec).frame));
         let gift = (FIRST_FRAMES * frame.as_secs_f64() / hourly).clamp(GIFT, SAVED);
-        Self { hourly: (spec.duty_cycle < 1.0).then_some(hourly), gift, credit: 0.0, reserve: 0.0, counted_at: now }
+        let first_reserve = if spec.is_modem() { FIRST_FRAMES * frame.as_secs_f64() } else { f64::INFINITY };
+        let hourly = (spec.duty_cycle < 1.0).then_some(hourly);
+        Self { hourly, gift, credit: 0.0, reserve: 0.0, first_reserve, counted_at: now }
     }
 
     pub fn take_gift(&mut self) {
@@ -88,7 +95,8 @@ impl Duty {
 
     fn earn(&mut self, hourly: f64, airtime: f64) {
         self.credit = (self.credit + airtime).min(hourly * SAVED);
-        self.reserve = (self.reserve + airtime * SET_ASIDE).min(hourly * SAVED / 2.0);
+        let at_full_pace = (self.reserve + airtime * SET_ASIDE).min(self.first_reserve);
+        self.reserve = at_full_pace.max(self.reserve + airtime * LATER_SET_ASIDE).min(hourly * SAVED / 2.0);
     }
 }
 

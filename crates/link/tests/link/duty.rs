@@ -96,3 +96,21 @@ fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
         assert_eq!(mesh.nodes[0].waits(Lane::Urgent).len(), count);
     }
 }
+
+#[test]
+fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_still_passes_urgent_records() {
+    let mut mesh = pair(LORA, 0.1);
+    mesh.flood(1, 0, Lane::Normal);
+    mesh.run_until(900.0);
+    let usage = mesh.usage();
+    let of = |radio| {
+        let after_gift = usage.iter().filter(|one| one.radio == radio && one.start_s >= 300);
+        after_gift.map(|one| one.sending.as_secs_f64()).sum()
+    };
+    // It earns 8.8% of the time.
+    within("the share of the time", usage.iter().map(|one| of(one.radio)).fold(0.0, f64::max) / 600.0, 0.083..=0.088);
+    mesh.send(1, 0, Lane::Urgent, 200, 8);
+    // Earning their airtime would take half a minute.
+    mesh.run_until(910.0);
+    assert_eq!(mesh.nodes[0].waits(Lane::Urgent).len(), 8);
+}
