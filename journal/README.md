@@ -136,6 +136,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## Narrow radios
 
+- [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
