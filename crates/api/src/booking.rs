@@ -8,9 +8,11 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use embermesh_bundle::{BadName, Class, Epoch, MAX_SEQ, MessageId, NodeId, Seq, Wire, pieces_in};
+use embermesh_bundle::{BadName, Class, Epoch, MAX_SEQ, MessageId, Seq, Wire, pieces_in};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+
+use crate::Address;
 
 /// How many of its earlier starts an issuer names, in a booking or in a task.
 pub const STARTS_NAMED: usize = 8;
@@ -36,7 +38,7 @@ impl From<Sha256> for Fingerprint {
 /// What a node must know of a message to book its id.
 #[derive(Clone, Debug)]
 pub struct Intent {
-    pub to: NodeId,
+    pub to: Address,
     pub class: Class,
     pub len: u64,
     pub body: Fingerprint,

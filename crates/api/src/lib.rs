@@ -1,5 +1,6 @@
 //! What an application asks of its node, and what it gets back.
 
+mod address;
 mod booking;
 mod health;
 mod ports;
@@ -21,6 +22,7 @@ use embermesh_store::Full;
 use embermesh_trust::{Decree, RevocationPage};
 use serde::{Deserialize, Serialize};
 
+pub use address::Address;
 pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
 pub use health::{Gauges, Health, are_sound};
 pub use ports::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortRequest, PortSubmission};
@@ -35,8 +37,6 @@ pub const MAX_RESULT_BYTES: usize = 512;
 pub const MAX_READER_NAME_BYTES: usize = 200;
 pub const MAX_PLAN_VISITS: usize = 128;
 pub const MAX_PLAN_SPAN: Duration = Duration::from_secs(48 * 3600);
-/// As a message's `to`, leaves the choice of a post to the node. The id names the post. No node has this number.
-pub const BEST_POST: NodeId = NodeId(0);
 
 /// Chosen by the caller, to match a reply with its request. Every request gets exactly one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -182,7 +182,7 @@ pub enum Reply {
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
-    pub to: NodeId,
+    pub to: Address,
     pub class: Class,
     pub lifetime: Duration,
     /// A retry under the same key yields the same message, for an hour and on the same disk.
@@ -307,7 +307,8 @@ impl Alert {
     pub fn message_to(&self, to: NodeId) -> Submission {
         let key = self.key.as_ref().map(|key| format!("{key}/{to}"));
         let booking = self.bookings.iter().copied().find(|booking| booking.id().flow.destination == to);
-        let envelope = Envelope { to, class: Class::Alert, lifetime: self.lifetime, key, booking, receipt: true };
+        let envelope =
+            Envelope { to: to.into(), class: Class::Alert, lifetime: self.lifetime, key, booking, receipt: true };
         Submission { envelope, body: self.body.clone() }
     }
 }

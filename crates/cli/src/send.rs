@@ -10,7 +10,9 @@ use std::process::ExitCode;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use embermesh_api::{Accepted, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission, Warning};
+use embermesh_api::{
+    Accepted, Address, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission, Warning,
+};
 use embermesh_bundle::{Class, NodeId, PIECE_BYTES};
 use embermesh_client::{Client, Error, intent_of_file, json};
 
@@ -51,7 +53,7 @@ pub struct Args {
 
 #[derive(Clone, Copy)]
 enum Recipient {
-    One(NodeId),
+    One(Address),
     AllPosts,
 }
 

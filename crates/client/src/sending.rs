@@ -116,7 +116,7 @@ impl Client {
         for (result, intent) in self.book(intents.clone()).await?.into_iter().zip(intents) {
             match result {
                 Ok(booking) => alert.bookings.push(booking),
-                Err(refusal) => _ = refusals.insert(intent.to, refusal),
+                Err(refusal) => refusals.extend(intent.to.destination().map(|post| (post, refusal))),
             }
         }
         Ok(refusals)

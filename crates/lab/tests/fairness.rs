@@ -32,7 +32,7 @@ fn star() -> Harness {
 /// readings at once only while it is alone.
 fn flood(mesh: &mut Harness, to: u32, class: Class) {
     let envelope = Envelope {
-        to: NodeId(to),
+        to: NodeId(to).into(),
         class,
         lifetime: Duration::from_secs_f64(DAY_S),
         key: None,

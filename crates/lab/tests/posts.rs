@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_api::{Alert, BEST_POST, Entry, Envelope, Outcome, Posts, Refusal, Reply, Request, Submission};
+use embermesh_api::{Address, Alert, Entry, Envelope, Outcome, Posts, Refusal, Reply, Request, Submission};
 use embermesh_bundle::Role::{self, Drone, Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_lab::explore::{FIRST_ALARM, FIRST_BEST_POST, search};
@@ -32,7 +32,8 @@ fn alert(mesh: &mut Harness, node: u32, body: &[u8]) -> Vec<Submission> {
 
 fn reading(body: &[u8], key: Option<&str>) -> Submission {
     let key = key.map(str::to_owned);
-    let envelope = Envelope { to: BEST_POST, class: Class::Reading, lifetime: DAY, key, booking: None, receipt: false };
+    let envelope =
+        Envelope { to: Address::BestPost, class: Class::Reading, lifetime: DAY, key, booking: None, receipt: false };
     Submission { envelope, body: body.to_vec() }
 }
 

@@ -219,7 +219,7 @@ impl Mesh {
     fn submit(&mut self, node: usize, dice: &mut Dice) {
         let (to, class) = (NodeId(dice.below(5) as u32), Class::ALL[dice.below(4)]);
         let envelope = Envelope {
-            to,
+            to: to.into(),
             class,
             lifetime: Duration::from_secs(1 << dice.below(12)),
             key: None,

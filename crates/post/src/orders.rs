@@ -140,7 +140,7 @@ impl Post {
             _ => return Err(Failure::bad_request("an order needs either `group` or `members`")),
         };
         let message = Message {
-            to: To(self.me),
+            to: To(self.me.into()),
             class: Class::Task,
             lifetime_s,
             key: None,
@@ -287,7 +287,10 @@ fn tasks_for(
     let digest = digest(pattern);
     let task_for = |&to: &NodeId| {
         let (key, booking) = (Some(task_key(key, &digest, to)), bookings.get(&to).copied());
-        Submission { envelope: Envelope { to, key, booking, ..pattern.envelope }, body: pattern.body.clone() }
+        Submission {
+            envelope: Envelope { to: to.into(), key, booking, ..pattern.envelope },
+            body: pattern.body.clone(),
+        }
     };
     members.iter().map(task_for).collect()
 }

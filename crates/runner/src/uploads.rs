@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use embermesh_api::{Accepted, Envelope, Refusal, Reply};
-use embermesh_bundle::{Epoch, FlowId, MessageId};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId};
 use embermesh_client::{Client, Error};
 use futures_util::stream;
 use parking_lot::Mutex;
@@ -33,8 +33,8 @@ impl Uploads {
     /// Replies `Uploading` only once the node asks for the body, so that a refused try is not taken for a begun one.
     pub async fn begin(&self, envelope: Envelope, len: u64) -> Result<Reply, Error> {
         // The real id comes with the last reply. Until then any name will do, and there is one upload for each flow.
-        let flow =
-            FlowId { destination: envelope.to, source: envelope.to, class: envelope.class, epoch: Epoch::new(0) };
+        let (destination, source) = envelope.to.destination().map_or((NodeId(0), NodeId(1)), |to| (to, to));
+        let flow = FlowId { destination, source, class: envelope.class, epoch: Epoch::new(0) };
         let name = MessageId { flow, seq: 0 };
 
         let (pipe, body) = tokio::io::duplex(PIPE_BYTES);

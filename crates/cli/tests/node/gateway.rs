@@ -342,7 +342,7 @@ async fn an_export_by_way_of_a_second_gateway_is_delivered_only_once_its_peer_ha
     let _far = start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]"));
     let _near = start_gateway(&rig, 2, BY_WAY_OF_NODE_1.into());
     let send = async |Submission { envelope, body }| {
-        let envelope = Envelope { to: NodeId(2), ..envelope };
+        let envelope = Envelope { to: NodeId(2).into(), ..envelope };
         issuer.client.submit(Submission { envelope, body }).await.unwrap().id
     };
     let (alert, task) = (send(lasting(Class::Alert, b"fire")).await, send(brief_task(b"drop")).await);

@@ -112,7 +112,14 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
 }
 
 pub fn envelope(to: u32, class: Class) -> Envelope {
-    Envelope { to: NodeId(to), class, lifetime: Duration::from_secs(3600), key: None, booking: None, receipt: false }
+    Envelope {
+        to: NodeId(to).into(),
+        class,
+        lifetime: Duration::from_secs(3600),
+        key: None,
+        booking: None,
+        receipt: false,
+    }
 }
 
 pub fn reading(to: u32, body: &[u8]) -> Submission {

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use base64_simd::STANDARD;
-use embermesh_api::BEST_POST;
+use embermesh_api::Address;
 use embermesh_bundle::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
@@ -65,7 +65,7 @@ impl TryFrom<f64> for Seconds {
 
 /// A node's number, or `"best_post"`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct To(pub NodeId);
+pub struct To(pub Address);
 
 const BEST_POST_NAME: &str = "best_post";
 
@@ -74,8 +74,8 @@ impl FromStr for To {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text.parse() {
-            Ok(number @ 1..) => Ok(Self(NodeId(number))),
-            _ if text == BEST_POST_NAME => Ok(Self(BEST_POST)),
+            Ok(number @ 1..) => Ok(Self(NodeId(number).into())),
+            _ if text == BEST_POST_NAME => Ok(Self(Address::BestPost)),
             _ => Err("`to` must be a node number, and those start at 1, or `best_post`"),
         }
     }
@@ -83,7 +83,10 @@ impl FromStr for To {
 
 impl Serialize for To {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.0 == BEST_POST { serializer.serialize_str(BEST_POST_NAME) } else { self.0.serialize(serializer) }
+        match self.0 {
+            Address::Node(node) => node.serialize(serializer),
+            Address::BestPost => serializer.serialize_str(BEST_POST_NAME),
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_api::{Accepted, Refusal, Reply, Request, Submission};
-use embermesh_bundle::{Class, NodeId};
+use embermesh_api::{Accepted, Address, Refusal, Reply, Request, Submission};
+use embermesh_bundle::Class;
 
 use super::Failure;
 use crate::Handle;
@@ -27,7 +27,7 @@ pub async fn submit(node: Handle, batch: Vec<Submission>) -> Result<Vec<Result<A
 }
 
 /// A refusal holds up the later messages of its destination and class, so those always stay in one part.
-fn part_lengths(addresses: impl Iterator<Item = (NodeId, Class)> + Clone) -> Vec<usize> {
+fn part_lengths(addresses: impl Iterator<Item = (Address, Class)> + Clone) -> Vec<usize> {
     if addresses.clone().filter(|&(_, class)| class == Class::Task).count() <= TASKS_A_PART {
         return vec![addresses.count()];
     }
@@ -47,11 +47,14 @@ fn part_lengths(addresses: impl Iterator<Item = (NodeId, Class)> + Clone) -> Vec
 
 #[cfg(test)]
 mod tests {
+    use embermesh_bundle::NodeId;
+
     use super::*;
 
     #[test]
     fn only_tasks_for_different_devices_are_parted() {
-        let lengths = |nodes: Vec<u32>, class| part_lengths(nodes.into_iter().map(move |node| (NodeId(node), class)));
+        let lengths =
+            |nodes: Vec<u32>, class| part_lengths(nodes.into_iter().map(move |node| (NodeId(node).into(), class)));
         assert_eq!(lengths((0..600).collect(), Class::Task), [256, 256, 88]);
         assert_eq!(lengths((0..300).chain([7]).chain(300..400).collect(), Class::Task), [301, 100]);
         assert_eq!(lengths(vec![7; 600], Class::Task), [600]);

@@ -264,7 +264,7 @@ impl Agent {
             if is_urgent { self.class_to_cross_as(parcel.ticket, &bundle, is_export && !is_task) } else { class };
         let booked = self.spool.booked(parcel.ticket).cloned();
         let envelope = Envelope {
-            to,
+            to: to.into(),
             class,
             lifetime: left,
             key: Some(format!("bundle-{:032x}", parcel.digest.bits())),

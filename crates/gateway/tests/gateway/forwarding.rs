@@ -30,7 +30,10 @@ fn a_bundle_becomes_a_message_of_its_services_class_with_the_lifetime_that_is_le
     rig.receive(0, &reading).unwrap();
     rig.wait(60 * SECOND);
     let [(_, sent)] = &rig.sent_to_mesh()[..] else { panic!("one message") };
-    assert_eq!((sent.envelope.to, sent.envelope.class, &sent.body[..]), (NodeId(41), Class::Reading, &b"wind"[..]));
+    assert_eq!(
+        (sent.envelope.to, sent.envelope.class, &sent.body[..]),
+        (NodeId(41).into(), Class::Reading, &b"wind"[..])
+    );
     assert_eq!(sent.envelope.lifetime, HOUR - 660 * SECOND);
 }
 
@@ -69,7 +72,7 @@ fn a_bundle_crosses_the_mesh_whole_and_older_by_its_time_there() {
     original.set(Type::Unrecognised(200), &[1, 2, 3]);
     near.receive(0, &original).unwrap();
     let [(_, sent)] = &near.sent_to_mesh()[..] else { panic!("one message") };
-    assert_eq!(sent.envelope.to, NodeId(20));
+    assert_eq!(sent.envelope.to, NodeId(20).into());
 
     let mut far = Rig::with(
         load(&settings_text("", "", "").replace("ipn:300", "ipn:400").replace("ipn:200", "ipn:300"), &[]).unwrap(),
@@ -178,7 +181,11 @@ fn a_full_node_delays_one_lane_and_keeps_its_order() {
     let refuse = |(ticket, it): (_, embermesh_api::Submission)| {
         (
             ticket,
-            Err(if it.envelope.to == NodeId(41) { Refusal::StoreFull } else { Refusal::TooLarge { limit_bytes: 0 } }),
+            Err(if it.envelope.to == NodeId(41).into() {
+                Refusal::StoreFull
+            } else {
+                Refusal::TooLarge { limit_bytes: 0 }
+            }),
         )
     };
     let batch = rig.agent.next_for_mesh();

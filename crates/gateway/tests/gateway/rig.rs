@@ -262,7 +262,12 @@ impl Rig {
         while let batch @ [_, ..] = &self.agent.next_for_mesh()[..] {
             for (ticket, submission) in batch {
                 self.submitted += 1;
-                let id = message_id(NODE.0, submission.envelope.to.0, submission.envelope.class, self.submitted);
+                let id = message_id(
+                    NODE.0,
+                    submission.envelope.to.destination().unwrap().0,
+                    submission.envelope.class,
+                    self.submitted,
+                );
                 self.agent.submitted([(*ticket, Ok(id))]);
                 sent.push((id, submission.clone()));
             }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embermesh_api::{
-    Accepted, BEST_POST, Booking, Envelope, Intent, MAX_INLINE_BYTES, Refusal, Reply, Request, RequestId, Submission,
+    Accepted, Address, Booking, Envelope, Intent, MAX_INLINE_BYTES, Refusal, Reply, Request, RequestId, Submission,
 };
 use embermesh_bundle::{Class, Instant, MessageId, NodeId};
+use embermesh_workload::Traffic;
 
 use sha2::{Digest, Sha256};
 
@@ -258,7 +259,7 @@ impl Lane {
             let first = &mut self.waiting[0];
             match result {
                 Ok(Accepted { id, .. }) => {
-                    if call.lane.0 == BEST_POST {
+                    if call.lane.0 == Traffic::BEST_POST {
                         log.note(now, EventKind::Chosen, id.flow.destination, first.msg);
                     }
                     log.note_accepted(now, node, first.msg, id, first.unanswered_try.unwrap_or(call.sent_at))
@@ -310,7 +311,7 @@ impl Waiting {
     fn envelope(&self, script: &Script) -> Envelope {
         let message = script.message(self.msg);
         Envelope {
-            to: message.to,
+            to: if message.to == Traffic::BEST_POST { Address::BestPost } else { message.to.into() },
             class: message.kind,
             lifetime: Duration::from_secs_f64(message.lifetime_s),
             key: self.has_key.then(|| self.msg.to_string()),

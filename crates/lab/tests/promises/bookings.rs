@@ -312,7 +312,7 @@ fn a_booking_fits_no_other_message_before_or_after_a_lost_disk() {
         let mut others = [(); 4].map(|()| message.clone());
         others[0].body[bytes - 1] ^= 1;
         others[1].body.push(7);
-        others[2].envelope.to = NodeId(3);
+        others[2].envelope.to = NodeId(3).into();
         others[3].envelope.class = Class::Task;
         for fault in [vec![], POWER_CUT.to_vec(), WIPE.to_vec()] {
             mesh.act(1, fault);

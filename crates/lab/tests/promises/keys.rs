@@ -19,7 +19,7 @@ fn a_key_is_refused_for_any_other_body_destination_or_class() {
         let mut others = [(); 4].map(|()| message.clone());
         others[0].body[bytes - 1] ^= 1;
         others[1].body.push(7);
-        others[2].envelope.to = NodeId(3);
+        others[2].envelope.to = NodeId(3).into();
         others[3].envelope.class = Class::Alert;
         for _ in 0..2 {
             others.iter().for_each(|other| assert_eq!(answer(&mut mesh, other), Err(Refusal::KeyInUse { id })));

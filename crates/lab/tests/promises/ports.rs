@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_api::Outcome::Delivered;
-use embermesh_api::{BEST_POST, MAX_PORT_MESSAGE_BYTES, PortRequest, PortSubmission, Refusal, Reply, Request};
+use embermesh_api::{MAX_PORT_MESSAGE_BYTES, PortRequest, PortSubmission, Refusal, Reply, Request};
 use embermesh_bundle::Class::{Alert, Bulk};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{Class, NodeId, Port, Role};
@@ -368,7 +368,7 @@ fn what_can_never_be_sent_is_refused_with_its_cause() {
         (message(3, Class::Task, 0, 4), Refusal::NotForPorts),
         (message(3, Class::Reading, 0, 4), Refusal::NotForPorts),
         (message(3, Class::Control, 0, 4), Refusal::NotForPorts),
-        (message(BEST_POST.0, Bulk, 0, 4), Refusal::NotForPorts),
+        (message(0, Bulk, 0, 4), Refusal::NotForPorts),
         (message(1, Bulk, 0, 4), Refusal::ToSelf),
         (message(3, Alert, 0, 2049), Refusal::TooLarge { limit_bytes: 2048 }),
         (message(3, Bulk, 0, 65_537), Refusal::TooLarge { limit_bytes: 65_536 }),

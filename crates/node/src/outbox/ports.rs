@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_api::{BEST_POST, MAX_PORT_MESSAGE_BYTES, PortSubmission, Refusal};
+use embermesh_api::{MAX_PORT_MESSAGE_BYTES, PortSubmission, Refusal};
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Port, Wire};
 use embermesh_wire::piece::Extension;
 
@@ -25,7 +25,7 @@ impl Source<'_> {
 
     pub fn draft_on_port(&mut self, port: Port, message: &PortSubmission) -> Result<Draft, Refusal> {
         let (&PortSubmission { to, class, lifetime, is_mirrored, .. }, len) = (message, message.body.len() as u64);
-        if !Port::carries(class) || to == BEST_POST {
+        if !Port::carries(class) || to == NodeId(0) {
             return Err(Refusal::NotForPorts);
         }
         self.check_address(to, class, len.min(MAX_PORT_MESSAGE_BYTES))?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_api::{BEST_POST, Posts, Refusal};
+use embermesh_api::{Address, Posts, Refusal};
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 
 use crate::flow::every_epoch_of;
@@ -54,15 +54,15 @@ pub fn posts(io: &Io) -> Result<Posts, Refusal> {
 }
 
 /// The destination of a new message that is addressed `to`.
-pub(super) fn resolve(to: NodeId, class: Class, io: &Io) -> Result<NodeId, Refusal> {
+pub(super) fn resolve(to: Address, class: Class, io: &Io) -> Result<NodeId, Refusal> {
     match (to, class) {
-        (BEST_POST, Class::Task) => Err(Refusal::NoDevice),
-        (BEST_POST, _) => posts(io)?.best.ok_or(Refusal::FindingPost),
-        _ => Ok(to),
+        (Address::BestPost, Class::Task) => Err(Refusal::NoDevice),
+        (Address::BestPost, _) => posts(io)?.best.ok_or(Refusal::FindingPost),
+        (Address::Node(node), _) => Ok(node),
     }
 }
 
 /// Whether an earlier try of a message that is addressed `to` can have been given this `destination`.
-pub(super) fn may_mean(to: NodeId, destination: NodeId, io: &Io) -> bool {
-    to == destination || (to == BEST_POST && io.keyring.is_post(destination))
+pub(super) fn may_mean(to: Address, destination: NodeId, io: &Io) -> bool {
+    to == destination.into() || (to == Address::BestPost && io.keyring.is_post(destination))
 }

@@ -45,7 +45,8 @@ impl Source<'_> {
     pub fn begin_upload(&mut self, request: RequestId, envelope: Envelope, len: u64) -> Option<Reply> {
         // Two tries of one message may overlap, so an upload is not named by its message.
         self.outbox.uploads_begun += 1;
-        let flow = FlowId { destination: envelope.to, source: self.io.me, class: envelope.class, epoch: self.io.epoch };
+        let destination = envelope.to.destination().unwrap_or(self.io.me);
+        let flow = FlowId { destination, source: self.io.me, class: envelope.class, epoch: self.io.epoch };
         let name = MessageId { flow, seq: MAX_SEQ + self.outbox.uploads_begun };
         if envelope.class == Class::Task && len <= MAX_INLINE_BYTES {
             return self.gather(request, name, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);

@@ -162,7 +162,8 @@ async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order, n
     }
     desk.with(|picture, _| picture.groups.members.insert(key.clone(), order.members.iter().copied().collect()));
     let lifetime = Duration::from_secs_f64(order.lifetime_s);
-    let envelope = Envelope { to: NodeId(0), class: Class::Task, lifetime, key: None, booking: None, receipt: true };
+    let envelope =
+        Envelope { to: NodeId(0).into(), class: Class::Task, lifetime, key: None, booking: None, receipt: true };
     let pattern = Submission { envelope, body: vec![number as u8; order.bytes] };
     let bookings = match &notebook {
         Some(notebook) => book(&desk, notebook, number, &order.members, &pattern).await,
@@ -188,7 +189,7 @@ async fn book(
     pattern: &Submission,
 ) -> Option<Vec<Booking>> {
     let unbooked = members.iter().filter(|&&to| !notebook.borrow().contains_key(&(number, to)));
-    let intents = unbooked.map(|&to| Intent { to, ..pattern.intent() }).collect();
+    let intents = unbooked.map(|&to| Intent { to: to.into(), ..pattern.intent() }).collect();
     let Ok(Reply::Booked(results)) = desk.call(Request::Book(intents)).await else { return None };
     let mut notebook = notebook.borrow_mut();
     notebook.extend(results.into_iter().flatten().map(|booking| ((number, booking.id().flow.destination), booking)));

@@ -106,8 +106,14 @@ impl Alone {
 
     /// Submits a message of one piece to [`TRUCK`]. The same `key` makes it a repeat.
     pub fn submit(&mut self, class: Class, key: &str) -> Result<Accepted, Refusal> {
-        let envelope =
-            Envelope { to: TRUCK, class, lifetime: LIFETIME, key: Some(key.into()), booking: None, receipt: false };
+        let envelope = Envelope {
+            to: TRUCK.into(),
+            class,
+            lifetime: LIFETIME,
+            key: Some(key.into()),
+            booking: None,
+            receipt: false,
+        };
         let at_once = self.source().submit(CALL, vec![Submission { envelope, body: vec![7; 1000] }]);
         let Some(Reply::Submitted(mut results)) = at_once.or_else(|| self.sync()) else { panic!("no reply") };
         results.remove(0)
