@@ -11,6 +11,7 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_trust::Credentials;
 
 use crate::broadcast::Bulletin;
+use crate::cast::Casts;
 use crate::duty::{Duty, ip_airtime, ip_burst};
 use crate::ip::IpLink;
 use crate::modem::Modem;
@@ -41,6 +42,7 @@ pub struct Link {
     places: Vec<Place>,
     duties: Vec<Duty>,
     specs: Vec<RadioSpec>,
+    casts: Casts,
     events: VecDeque<Event>,
 }
 
@@ -52,6 +54,7 @@ impl Link {
         let mut places = vec![Place::Ip(0); radios.len()];
         ips.iter().enumerate().for_each(|(place, (radio, _))| places[*radio] = Place::Ip(place));
         modems.iter().enumerate().for_each(|(place, (radio, _))| places[*radio] = Place::Modem(place));
+        let casts = Casts::new(&credentials.fleet_key(), radios.len());
         let ip = IpLink::new(credentials, &ips, now, seed);
         let mut link = Self {
             modems: modems.into_iter().map(|(radio, spec)| Modem::new(&ip.identity, radio, spec, now, seed)).collect(),
@@ -59,6 +62,7 @@ impl Link {
             ip_radios: ips.into_iter().map(|(radio, _)| radio).collect(),
             places,
             specs: radios.to_vec(),
+            casts,
             duties: radios.iter().map(|spec| Duty::new(*spec, now)).collect(),
             events: VecDeque::new(),
         };
@@ -80,6 +84,7 @@ impl Link {
             Some(&Place::Modem(place)) => self.modems[place].handle_datagram(now, from, datagram),
             None => {}
         }
+        self.casts.hear(datagram);
         self.gather_events();
     }
 
@@ -100,7 +105,7 @@ impl Link {
 
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
-        let transmit = self.compose(now, source, out)?;
+        let transmit = self.compose(now, source, out).or_else(|| self.compose_cast(now, source, out))?;
         let bytes = out.len() + self.specs[transmit.radio].padding.of(out.len());
         let airtime = match self.places[transmit.radio] {
             Place::Ip(place) => ip_airtime(self.ip.channel(place), self.ip.is_measured(place), bytes),
@@ -123,10 +128,31 @@ impl Link {
         Some(Transmit { radio: self.ip_radios[radio], to })
     }
 
+    fn compose_cast(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
+        let radio = (0..self.places.len()).find(|&radio| {
+            self.cast_at(radio).is_some_and(|at| at <= now) && self.casts.write(radio, &self.specs[radio], source, out)
+        })?;
+        match self.places[radio] {
+            Place::Ip(place) => self.ip.sent_cast(place, out.len()),
+            Place::Modem(place) => self.modems[place].sent_cast(out.len()),
+        }
+        Some(Transmit { radio, to: None })
+    }
+
+    /// When the radio may cast, if it may have something to.
+    fn cast_at(&self, radio: usize) -> Option<Instant> {
+        let gate = || match self.places[radio] {
+            Place::Ip(place) => self.ip.cast_gate(place),
+            Place::Modem(place) => self.modems[place].cast_gate(),
+        };
+        self.casts.is_awake[radio].then(|| gate().max(self.allowed(radio)[Lane::Normal as usize]))
+    }
+
     /// When to call [`Self::handle_timeout`] and poll again. `None` only without radios.
     pub fn poll_deadline(&self) -> Option<Instant> {
         let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(self.allowed(modem.radio)));
-        modems.chain(self.ip.poll_deadline()).min()
+        let casts = (0..self.places.len()).filter_map(|radio| self.cast_at(radio));
+        modems.chain(self.ip.poll_deadline()).chain(casts).min()
     }
 
     pub fn has_events(&self) -> bool {
@@ -140,6 +166,16 @@ impl Link {
     /// Drain it after [`Self::handle_datagram`].
     pub fn poll_broadcast(&mut self) -> Option<Broadcast> {
         (0..self.places.len()).find_map(|radio| self.bulletin(radio).heard.pop_front())
+    }
+
+    /// Drain it after [`Self::handle_datagram`].
+    pub fn poll_cast(&mut self) -> Option<Vec<u8>> {
+        self.casts.heard.pop_front()
+    }
+
+    /// Says that [`Outbound::pull_cast`] may have something.
+    pub fn wake_casts(&mut self, radio: usize) {
+        self.casts.is_awake[radio] = true;
     }
 
     /// Says that [`Outbound::pull`] may have a record. Outside a meeting it does nothing.

@@ -27,6 +27,14 @@ impl IpLink {
         Some(transmit)
     }
 
+    pub fn cast_gate(&self, radio: usize) -> Instant {
+        self.radios[radio].airtime.normal_gate()
+    }
+
+    pub fn sent_cast(&mut self, radio: usize, bytes: usize) {
+        self.radios[radio].sent(self.now, bytes);
+    }
+
     pub fn handle_copies(&mut self, radio: usize, datagram_bytes: usize, copies: Copies) {
         let radio = &mut self.radios[radio];
         let more = u64::from(copies.datagrams.saturating_sub(1));

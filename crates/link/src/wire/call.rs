@@ -137,17 +137,26 @@ impl Level {
 /// A cipher with a nonce and a full tag would more than double a beacon. A forged call can only cause a greeting.
 pub struct CallSeal {
     first: u8,
+    longest_bytes: usize,
     fleet_key: [u8; 32],
     tag_key: [u8; 32],
     mask_key: [u8; 32],
 }
 
 impl CallSeal {
+    /// What it adds to a body.
+    pub const OVERHEAD: usize = 1 + SEAL_BYTES;
+
     pub fn new(fleet_key: &[u8; 32], version: u8) -> Self {
-        let first = version << 2;
+        Self::of_kind(fleet_key, version << 2, MIN_MTU)
+    }
+
+    /// For datagrams that begin with `first`, and whose bodies are shorter than `longest_bytes`.
+    pub fn of_kind(fleet_key: &[u8; 32], first: u8, longest_bytes: usize) -> Self {
         let derive = |context| blake3::derive_key(context, &[&fleet_key[..], &[first]].concat());
         Self {
             first,
+            longest_bytes,
             fleet_key: *fleet_key,
             tag_key: derive("embermesh link call tag"),
             mask_key: derive("embermesh link call mask"),
@@ -171,7 +180,8 @@ impl CallSeal {
 
     /// Returns the body of a call that was sealed with this key and version.
     pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
-        let (body, tag) = datagram.get_mut(1..)?.split_last_chunk_mut().filter(|(body, _)| body.len() < MIN_MTU)?;
+        let (body, tag) =
+            datagram.get_mut(1..)?.split_last_chunk_mut().filter(|(body, _)| body.len() < self.longest_bytes)?;
         self.mask(tag, body);
         bool::from(self.tag(body).ct_eq(tag)).then_some(body)
     }
