@@ -2,6 +2,7 @@
 
 mod address;
 mod booking;
+mod group;
 mod health;
 mod ports;
 pub mod position;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use address::Address;
 pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
+pub use group::{Group, MAX_FILE_NAME_BYTES, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, is_file_name};
 pub use health::{Gauges, Health, are_sound};
 pub use ports::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortRequest, PortSubmission};
 pub use position::{Position, Vantage};
@@ -49,6 +51,11 @@ pub enum Request {
     /// Replies `Submitted` once the accepted ones are synced. After a refusal, the later messages of the batch
     /// that share its destination and class are refused too, so that a retry keeps their order.
     Submit(Vec<Submission>),
+    /// Obtains an id for each member, for a body of this length and fingerprint. Replies `Booked` with all, or `Refused`.
+    BookGroup { group: Group, len: u64, body: Fingerprint },
+    /// Replies `Submitted`, in order of member, once the messages to all are synced. After `Refused`, this try has sent nothing.
+    /// Only in a retry, whose first try may have been accepted for all, can a result be a refusal; then try again.
+    SubmitGroup { group: Group, body: Vec<u8> },
     /// Starts a message that is too large to hold in memory. Replies `Uploading`, or `Submitted` at once.
     BeginUpload { envelope: Envelope, len: u64 },
     /// Replies `Uploading` until the last byte is in or the upload fails, and then `Submitted`.
@@ -366,6 +373,12 @@ pub enum Refusal {
     NotAPlanner,
     #[error("the plan cannot be used: {fault}")]
     BadPlan { fault: String },
+    #[error("the group cannot be sent to: {fault}")]
+    BadGroup { fault: String },
+    #[error("nothing was sent to the group, because of node {node}: {refusal}")]
+    MemberRefused { node: NodeId, refusal: Box<Self> },
+    #[error("only a file has a name, which is one line of 1 to 100 bytes, with no slash and no dot in front")]
+    BadName,
     #[error("applications cannot send control messages")]
     ReservedClass,
     #[error("a node cannot send a message to itself")]
@@ -405,6 +418,9 @@ pub enum Refusal {
 impl Refusal {
     /// Whether the same request can succeed later.
     pub fn is_temporary(&self) -> bool {
+        if let Self::MemberRefused { refusal, .. } = self {
+            return refusal.is_temporary();
+        }
         matches!(
             self,
             Self::StoreFull
@@ -549,6 +565,8 @@ pub struct Delivery {
     pub source_date_s: Option<u32>,
     /// Its source's, on a few of the readings that come to a post.
     pub health: Option<Box<Health>>,
+    /// What its source calls a file. See [`is_file_name`].
+    pub name: Option<String>,
 }
 
 impl Delivery {

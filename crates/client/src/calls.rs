@@ -184,6 +184,12 @@ impl Client {
                 other => other.map(|accepted| Reply::Submitted(vec![Ok(accepted)])),
             },
             Request::Submit(batch) => self.submit_batch(batch).await.map(Reply::Submitted),
+            Request::BookGroup { group, len, body } => {
+                Ok(Reply::Booked(self.book_group(group, len, body).await?.into_iter().map(Ok).collect()))
+            }
+            Request::SubmitGroup { group, body } => {
+                Ok(Reply::Submitted(self.submit_group(group, body).await?.into_values().map(Ok).collect()))
+            }
             Request::ReadInbox(read) => self.inbox(read).await.map(Reply::Inbox),
             Request::ReadBody { id, offset, max_bytes } => {
                 let mut bytes = Vec::new();

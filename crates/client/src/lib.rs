@@ -27,6 +27,7 @@
 mod calls;
 mod error;
 mod files;
+mod groups;
 pub mod json;
 mod lookout;
 pub mod net;

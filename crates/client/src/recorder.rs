@@ -212,6 +212,7 @@ impl Recorder {
                     lifetime,
                     later_start,
                     source_date_s,
+                    name: None,
                     body: None,
                     health: None,
                 })

@@ -158,15 +158,15 @@ impl Client {
 
 /// The failed tries of one submission.
 #[derive(Default)]
-struct Tries {
+pub(crate) struct Tries {
     first_failure: Option<Instant>,
     /// The failure of a try that may have been accepted.
-    silence: Option<Error>,
+    pub silence: Option<Error>,
 }
 
 impl Tries {
     /// Returns when it is time for another try, or gives the failure to report.
-    async fn pause_after(&mut self, error: Error) -> Result<(), Error> {
+    pub async fn pause_after(&mut self, error: Error) -> Result<(), Error> {
         let is_open = error.is_unanswered() || (self.silence.is_some() && error.is_temporary());
         if !is_open || self.first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
             return Err(self.silence.take().unwrap_or(error));

@@ -24,6 +24,8 @@ pub struct Script {
     rows_of_node: Vec<Vec<usize>>,
     /// For each node, the messages that it sends with a given body, in the order of those bodies.
     given_of_node: Vec<Vec<Msg>>,
+    /// For each group, the message of its first row, and all its messages in order of member.
+    groups: FxHashMap<u32, (Msg, Vec<Msg>)>,
 }
 
 impl Script {
@@ -41,7 +43,13 @@ impl Script {
             given_of_node[node_indices[&workload.traffic[row_of_message[msg] as usize].from]].push(msg as Msg);
         }
         given_of_node.iter_mut().for_each(|given| given.sort_by_key(|&msg| workload.bodies.get(msg as usize)));
-        Self { workload, node_indices, first_of_row, row_of_message, rows_of_node, given_of_node }
+        let mut groups = FxHashMap::default();
+        for (row, &msg) in workload.traffic.iter().zip(&first_of_row).filter(|(row, _)| row.count > 0) {
+            row.group.into_iter().for_each(|group| groups.entry(group).or_insert((msg, Vec::new())).1.push(msg));
+        }
+        let member_of = |&msg: &Msg| workload.traffic[row_of_message[msg as usize] as usize].to;
+        groups.values_mut().for_each(|(_, messages)| messages.sort_by_key(member_of));
+        Self { workload, node_indices, first_of_row, row_of_message, rows_of_node, given_of_node, groups }
     }
 
     /// Where one of the workload's nodes stands in its list.
@@ -67,6 +75,19 @@ impl Script {
         let row = self.row_of_message[msg as usize] as usize;
         let message = self.workload.traffic[row].message(u64::from(msg - self.first_of_row[row]));
         self.workload.with_given_length(msg as usize, message)
+    }
+
+    /// The messages of the group that `msg` belongs to, in order of member. There are none if it belongs to no group.
+    pub fn group_of(&self, msg: Msg) -> &[Msg] {
+        self.group(msg).map_or(&[], |(_, messages)| messages)
+    }
+
+    pub fn first_of_group(&self, msg: Msg) -> Option<Msg> {
+        self.group(msg).map(|&(first, _)| first)
+    }
+
+    fn group(&self, msg: Msg) -> Option<&(Msg, Vec<Msg>)> {
+        self.groups.get(&self.workload.traffic[*self.row_of_message.get(msg as usize)? as usize].group?)
     }
 
     /// The same messages under the same numbers, with the post that its source chose for each that was for the best.
@@ -97,10 +118,13 @@ impl Script {
         Cow::Owned(Self::new(Workload { traffic, ..self.workload.clone() }))
     }
 
-    /// The messages of an alert for all posts have one body, which bears the number of the first.
+    /// The messages of a group, or of an alert for all posts, have one body, which bears the number of the first.
     pub(crate) fn payload(&self, msg: Msg) -> Payload<'_> {
         if let Some(body) = self.workload.bodies.get(msg as usize) {
             return Payload::Given(body);
+        }
+        if let Some(first) = self.first_of_group(msg) {
+            return Payload::of(self.workload.seed, first);
         }
         let (rows, row) = (&self.workload.traffic, self.row_of_message[msg as usize] as usize);
         let earlier = rows[..=row].windows(2).rev().take_while(|pair| pair[0].is_same_alert(&pair[1])).count();
@@ -120,6 +144,10 @@ impl Script {
 
     /// The message to `node` whose body bears the number `label`.
     pub(crate) fn labelled(&self, label: Msg, node: NodeId) -> Option<Msg> {
+        let group = self.group_of(label);
+        if let Ok(place) = group.binary_search_by_key(&node, |&msg| self.message(msg).to) {
+            return Some(group[place]);
+        }
         let rows = &self.workload.traffic[*self.row_of_message.get(label as usize)? as usize..];
         let later = rows.chunk_by(Traffic::is_same_alert).next()?.iter().position(|row| row.to == node);
         Some(label + later.unwrap_or(0) as Msg * rows[0].count as Msg)

@@ -18,8 +18,17 @@ const SENSOR: NodeId = NodeId(2);
 fn script(first_s: f64, bytes: u64, count: u64) -> Arc<Script> {
     let mut workload = Harness::workload(&[Role::Post, Role::Sensor]);
     let kind = Class::Reading;
-    workload.traffic =
-        vec![Traffic { at_s: first_s, from: SENSOR, to: POST, kind, bytes, lifetime_s: 60.0, count, every_s: 1.0 }];
+    workload.traffic = vec![Traffic {
+        at_s: first_s,
+        from: SENSOR,
+        to: POST,
+        kind,
+        bytes,
+        lifetime_s: 60.0,
+        count,
+        every_s: 1.0,
+        group: None,
+    }];
     Arc::new(Script::new(workload))
 }
 
@@ -87,6 +96,7 @@ fn message(seq: u64, len: usize, body: Option<Vec<u8>>) -> Entry {
         lifetime: std::time::Duration::from_secs(600),
         later_start: None,
         source_date_s: None,
+        name: None,
         health: None,
         age: Default::default(),
     })

@@ -14,7 +14,17 @@ fn given_bodies_are_each_delivered_once_though_some_are_equal_and_some_large() {
     let (from, to) = (NodeId(2), NodeId(1));
     let large = b"smoke ".repeat(60_000);
     let bodies = [&b"41 C"[..], b"", b"42 C", b"41 C", b"x", &large, &large];
-    let row = |kind, count| Traffic { at_s: 1.0, from, to, kind, bytes: 50, lifetime_s: 600.0, count, every_s: 1.0 };
+    let row = |kind, count| Traffic {
+        at_s: 1.0,
+        from,
+        to,
+        kind,
+        bytes: 50,
+        lifetime_s: 600.0,
+        count,
+        every_s: 1.0,
+        group: None,
+    };
     let script = Arc::new(Script::new(Workload {
         duration_s: 120.0,
         contacts: vec![Contact { start_s: 0.0, end_s: 120.0, a: from, b: to, radio: 0, loss: 0.0 }],

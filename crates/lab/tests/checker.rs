@@ -38,6 +38,7 @@ fn faultless() -> Run {
         lifetime_s,
         count: 1,
         every_s: 0.0,
+        group: None,
     };
     workload.traffic = vec![
         row(10.0, SENSOR, POST, Class::Reading, 3600.0),
@@ -539,4 +540,13 @@ fn a_duty_cycle_holds_for_every_hour_and_a_record_that_does_not_say_breaks_it() 
     assert_eq!(sending(&[(100, 2.0), (3700, 2.0)]), NOTHING);
     assert_eq!(sending(&[(100, 2.0), (3690, 2.0)]), ["over its duty cycle"]);
     assert_eq!(sending(&[(100, f64::INFINITY)]), ["over its duty cycle"]);
+}
+
+#[test]
+fn a_group_must_be_accepted_whole() {
+    let run = faultless().with(|run| {
+        run.workload.traffic[NEXT_TASK as usize].group = Some(0);
+        run.workload.traffic.push(Traffic { to: RELAY, ..run.workload.traffic[NEXT_TASK as usize] });
+    });
+    assert!(run.broken().contains(&"group accepted in part"));
 }

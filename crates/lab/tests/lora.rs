@@ -39,6 +39,7 @@ fn valley(seed: u64, readings_s: f64) -> Workload {
         lifetime_s: 86_400.0,
         count: (readings_s / 30.0) as u64,
         every_s: 30.0,
+        group: None,
     });
     let tasks = sensors().filter(|&to| to != RELAY).step_by(2).map(|to| Traffic {
         at_s: f64::from(to.0) / 26.0 * readings_s,
@@ -49,6 +50,7 @@ fn valley(seed: u64, readings_s: f64) -> Workload {
         lifetime_s: 86_400.0,
         count: 1,
         every_s: 0.0,
+        group: None,
     });
     let lora = Radio {
         shared: true,

@@ -25,6 +25,7 @@ fn line(seed: u64) -> Workload {
         lifetime_s: 3600.0,
         count,
         every_s: 2.0,
+        group: None,
     };
     Workload {
         seed,
@@ -146,4 +147,19 @@ fn an_accepted_reading_survives_a_power_loss_only_because_it_was_synced() {
 fn the_first_seeds_of_the_fault_search_find_nothing() {
     let found = search(0..400, Tuning::default(), |_| {});
     assert_eq!((found.tried, found.failed()), (400, 0), "{:#?}", found.failures);
+}
+
+#[test]
+fn groups_are_played_in_their_places_among_other_messages() {
+    let mut workload = line(1);
+    let (task, file) = (Traffic { at_s: 3.0, bytes: 50, count: 1, ..workload.traffic[1] }, workload.traffic[2]);
+    let (backlog, file) = (Traffic { at_s: -1.0, ..task }, Traffic { from: POST, ..file });
+    for (group, row) in [(0, task), (1, task), (2, backlog), (3, file)] {
+        workload.traffic.insert(0, Traffic { to: SENSOR, group: Some(group), ..row });
+        workload.traffic.push(Traffic { to: TRUCK, group: Some(group), ..row });
+    }
+    let sent = workload.message_count() as usize;
+    let (record, summary) = play(workload, |_| {});
+    assert!(summary.kept(), "{:?}", Vec::from_iter(summary.failings()));
+    assert_eq!(record.events.iter().filter(|event| event.kind == embermesh_lab::EventKind::Delivered).count(), sent);
 }

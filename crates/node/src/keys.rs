@@ -21,7 +21,7 @@ const GATHERED: usize = 20;
 /// Keys that share a note are kept as long as the last of them.
 const GATHERED_WITHIN_MS: u64 = 20_000;
 /// The most that one key takes in a note.
-const MOST_KEY_BYTES: usize = 50;
+pub const MOST_KEY_BYTES: usize = 50;
 /// What a key takes of the store, in both copies of a gathered note.
 const STORED_KEY_BYTES: u64 = 48;
 /// The percent of the store that keys may take. They free nothing for an hour, and the node must go on relaying.

@@ -16,6 +16,8 @@ const NODES: Sheet = Sheet { file: "nodes.csv", columns: &["node", "role", "radi
 const CONTACTS: Sheet = Sheet { file: "contacts.csv", columns: &["start_s", "end_s", "a", "b", "radio", "loss"] };
 const TRAFFIC: Sheet =
     Sheet { file: "traffic.csv", columns: &["at_s", "from", "to", "kind", "bytes", "lifetime_s", "count", "every_s"] };
+const TRAFFIC_WITH_GROUPS: Sheet =
+    Sheet { columns: &["at_s", "from", "to", "kind", "bytes", "lifetime_s", "count", "every_s", "group"], ..TRAFFIC };
 const PLANS: Sheet = Sheet { file: "plans.csv", columns: &["at_s", "by", "carrier", "post", "from_s", "until_s"] };
 const TARGETS: Sheet = Sheet { file: "targets.csv", columns: &["kind", "percent", "within_s", "from", "to", "name"] };
 const FAULTS: Sheet = Sheet { file: "faults.csv", columns: &["at_s", "node", "fault", "for_s", "value"] };

@@ -188,7 +188,7 @@ fn traffic(nodes: &[Node], duration_s: f64, options: &Options) -> Result<Vec<Tra
             let [from, to] =
                 nodes.choose_multiple_array(&mut random).ok_or("has only one node")?.map(|node: Node| node.id);
             let at_s = to_millisecond(random.random_range(0.0..duration_s / 2.0));
-            rows.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count: 1, every_s: 0.0 });
+            rows.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count: 1, every_s: 0.0, group: None });
         }
     }
     rows.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));

@@ -8,6 +8,7 @@ mod error;
 mod folder;
 mod geometry;
 mod gpx;
+mod groups;
 pub mod import;
 mod limits;
 mod model;

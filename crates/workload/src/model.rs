@@ -91,6 +91,9 @@ pub struct Traffic {
     pub lifetime_s: f64,
     pub count: u64,
     pub every_s: f64,
+    /// Rows that share this number are one message for many. They have a `count` of 1, and differ only in `to`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<u32>,
 }
 
 /// One message of a [`Traffic`] row.

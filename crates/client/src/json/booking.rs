@@ -49,23 +49,28 @@ impl TryFrom<Intent> for api::Intent {
 
     fn try_from(Intent { to, class, key, text, base64, bytes, sha256, .. }: Intent) -> Result<Self, String> {
         check_key(key.as_deref())?;
-        let (len, body) = match (text, base64, bytes, sha256) {
-            (Some(text), None, None, None) => (text.len() as u64, Fingerprint::of(text.as_bytes())),
-            (None, Some(Base64(body)), None, None) => (body.len() as u64, Fingerprint::of(&body)),
-            (None, None, Some(len), Some(hex)) => {
-                let is_hex = [16, 64].contains(&hex.len()) && hex.bytes().all(|digit| digit.is_ascii_hexdigit());
-                let start = is_hex.then(|| u64::from_str_radix(&hex[..16], 16).ok()).flatten();
-                (
-                    len,
-                    Fingerprint(
-                        start.ok_or("`sha256` must have 64 hexadecimal digits, or the first 16")?.to_be_bytes(),
-                    ),
-                )
-            }
-            _ => return Err("a booking needs one of: `text`, `base64`, or `bytes` with `sha256`".into()),
-        };
+        let (len, body) = summary_of(text, base64, bytes, sha256)?;
         Ok(Self { to: to.0, class, len, body, key })
     }
+}
+
+/// The length and fingerprint of a body that is given in one of three ways.
+pub(super) fn summary_of(
+    text: Option<String>,
+    base64: Option<Base64>,
+    bytes: Option<u64>,
+    sha256: Option<String>,
+) -> Result<(u64, Fingerprint), String> {
+    Ok(match (text, base64, bytes, sha256) {
+        (Some(text), None, None, None) => (text.len() as u64, Fingerprint::of(text.as_bytes())),
+        (None, Some(Base64(body)), None, None) => (body.len() as u64, Fingerprint::of(&body)),
+        (None, None, Some(len), Some(hex)) => {
+            let is_hex = [16, 64].contains(&hex.len()) && hex.bytes().all(|digit| digit.is_ascii_hexdigit());
+            let start = is_hex.then(|| u64::from_str_radix(&hex[..16], 16).ok()).flatten();
+            (len, Fingerprint(start.ok_or("`sha256` must have 64 hexadecimal digits, or the first 16")?.to_be_bytes()))
+        }
+        _ => return Err("a booking needs one of: `text`, `base64`, or `bytes` with `sha256`".into()),
+    })
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 pub const MAX_JSON_BYTES: usize = 4 << 20;
+/// For a call that has the file for a group in base64, with a booking for each member.
+pub const MAX_JSON_WITH_FILE_BYTES: usize = embermesh_api::MAX_GROUP_BYTES as usize / 3 * 4 + MAX_JSON_BYTES;
 /// Requests above this size take turns, [`MAX_LARGE_REQUESTS`] at a time. Smaller ones never wait behind them.
 pub const SMALL_JSON_BYTES: usize = 128 << 10;
 pub const MAX_LARGE_REQUESTS: usize = 4;

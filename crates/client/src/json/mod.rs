@@ -3,6 +3,7 @@
 mod alerts;
 mod booking;
 mod fields;
+mod groups;
 pub mod limits;
 mod plans;
 mod problem;
@@ -15,6 +16,7 @@ mod watching;
 pub use alerts::{Alert, AlertResults};
 pub use booking::*;
 pub use fields::{Base64, Seconds, To};
+pub use groups::{GroupAccepted, GroupBookings, GroupMessage};
 pub use plans::{Plan, Visit};
 pub use problem::Problem;
 pub use quarantine::*;

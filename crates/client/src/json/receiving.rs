@@ -106,6 +106,9 @@ pub struct Item {
     /// Its source's, on a few of the readings that come to a post.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub health: Option<Box<Health>>,
+    /// What its source calls a file. It is one line, with no slash and no dot in front.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
 }
 
 /// A `skipped` message is not to be started, and will not be handed over from now on.
@@ -133,6 +136,7 @@ impl From<api::Entry> for Item {
                 later_start: None,
                 source_date_s: None,
                 health: None,
+                name: None,
             }
         };
         match entry {
@@ -147,8 +151,10 @@ impl From<api::Entry> for Item {
                 later_start,
                 source_date_s,
                 health,
+                name,
             }) => Self {
                 health,
+                name,
                 later_start,
                 source_date_s,
                 bytes: Some(len),
@@ -176,6 +182,7 @@ impl From<Item> for api::Entry {
                 later_start: json.later_start,
                 source_date_s: json.source_date_s,
                 health: json.health,
+                name: json.name,
             }),
         }
     }

@@ -6,11 +6,13 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
-use embermesh_client::json::limits::{IDLE_CONNECTION, MAX_JSON_BYTES, MAX_LARGE_REQUESTS, SMALL_JSON_BYTES};
+use embermesh_client::json::limits::{
+    IDLE_CONNECTION, MAX_JSON_BYTES, MAX_JSON_WITH_FILE_BYTES, MAX_LARGE_REQUESTS, SMALL_JSON_BYTES,
+};
 use futures_util::TryStreamExt;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use super::Failure;
@@ -19,6 +21,9 @@ const DISCARD_FOR: Duration = Duration::from_secs(2);
 
 static LARGE_REQUESTS: Semaphore = Semaphore::const_new(MAX_LARGE_REQUESTS);
 
+/// A small request needs none.
+type Turn = Option<SemaphorePermit<'static>>;
+
 /// A JSON body. Its content type is not checked, so `curl -d` works as it is.
 pub struct Json<T>(pub T);
 
@@ -26,24 +31,39 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
-        let (parts, mut body) = request.into_parts();
-        if body.size_hint().lower() > MAX_JSON_BYTES as u64 {
-            discard_unless_withheld(&parts.headers, body).await;
-            return Err(too_large());
-        }
-        let small = body.size_hint().upper().is_some_and(|len| len <= SMALL_JSON_BYTES as u64);
-        let _turn = if small { None } else { LARGE_REQUESTS.acquire().await.ok() };
-        let bytes = timeout(IDLE_CONNECTION, read(&mut body)).await.map_err(|_| Failure::too_slow())??;
-        serde_json::from_slice(&bytes).map(Self).map_err(in_plain_words)
+        Ok(Self(parse(request, MAX_JSON_BYTES).await?.0))
     }
 }
 
-async fn read(body: &mut Body) -> Result<Vec<u8>, Failure> {
+/// The same, with room for a group's file. Keep its turn for as long as the file, so that few are in memory at once.
+pub struct JsonWithFile<T>(pub T, pub Turn);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonWithFile<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
+        parse(request, MAX_JSON_WITH_FILE_BYTES).await.map(|(value, turn)| Self(value, turn))
+    }
+}
+
+async fn parse<T: DeserializeOwned>(request: Request, most_bytes: usize) -> Result<(T, Turn), Failure> {
+    let (parts, mut body) = request.into_parts();
+    if body.size_hint().lower() > most_bytes as u64 {
+        discard_unless_withheld(&parts.headers, body).await;
+        return Err(too_large(most_bytes));
+    }
+    let small = body.size_hint().upper().is_some_and(|len| len <= SMALL_JSON_BYTES as u64);
+    let turn = if small { None } else { LARGE_REQUESTS.acquire().await.ok() };
+    let bytes = timeout(IDLE_CONNECTION, read(&mut body, most_bytes)).await.map_err(|_| Failure::too_slow())??;
+    Ok((serde_json::from_slice(&bytes).map_err(in_plain_words)?, turn))
+}
+
+async fn read(body: &mut Body, most_bytes: usize) -> Result<Vec<u8>, Failure> {
     let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
     let mut chunks = BodyExt::into_data_stream(body);
     while let Some(chunk) = chunks.try_next().await.map_err(Failure::bad_request)? {
-        if bytes.len() + chunk.len() > MAX_JSON_BYTES {
-            return Err(too_large());
+        if bytes.len() + chunk.len() > most_bytes {
+            return Err(too_large(most_bytes));
         }
         bytes.extend_from_slice(&chunk);
     }
@@ -68,8 +88,8 @@ fn in_plain_words(error: impl ToString) -> Failure {
     Failure::bad_request(PHRASES.iter().fold(error.to_string(), |text, (jargon, plain)| text.replace(jargon, plain)))
 }
 
-fn too_large() -> Failure {
-    Failure::too_large(format!("a request may have {MAX_JSON_BYTES} bytes of JSON; split it, or use /v1/files"))
+fn too_large(most_bytes: usize) -> Failure {
+    Failure::too_large(format!("a request may have {most_bytes} bytes of JSON; split it, or use /v1/files"))
 }
 
 /// Many clients read no reply until they have sent their whole body, and would see only a broken pipe.

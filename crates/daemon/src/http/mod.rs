@@ -4,6 +4,7 @@ mod batches;
 mod extract;
 mod failure;
 mod files;
+mod groups;
 mod metrics;
 mod quarantine;
 mod receiving;
@@ -15,7 +16,7 @@ mod token;
 
 use axum::Router;
 use axum::routing::{delete, get, post, put};
-pub use extract::{Json, Path, Query};
+pub use extract::{Json, JsonWithFile, Path, Query};
 pub use failure::Failure;
 pub use metrics::OPEN_METRICS;
 pub(crate) use server::Server;
@@ -31,6 +32,8 @@ fn routes(node: Handle) -> Router {
         .route("/v1/messages", post(sending::submit))
         .route("/v1/batches", post(sending::submit_batch))
         .route("/v1/alerts", post(sending::alert_all_posts))
+        .route("/v1/groups/bookings", post(groups::book_group))
+        .route("/v1/groups/messages", post(groups::submit_group))
         .route("/v1/posts", get(state::posts))
         .route("/v1/files", post(files::upload))
         .route("/v1/inbox", get(receiving::inbox))
@@ -67,6 +70,8 @@ fn routes(node: Handle) -> Router {
         sending::submit,
         sending::submit_batch,
         sending::alert_all_posts,
+        groups::book_group,
+        groups::submit_group,
         state::posts,
         files::upload,
         receiving::inbox,

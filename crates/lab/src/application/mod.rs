@@ -4,6 +4,7 @@
 //! remembers only its two positions, and never filters duplicates.
 
 mod echoes;
+mod groups;
 mod meddling;
 mod planner;
 mod reader;

@@ -14,6 +14,7 @@ use embermesh_workload::Traffic;
 use sha2::{Digest, Sha256};
 
 use super::echoes::Echoes;
+use super::groups::{GroupSending, NextStep};
 use super::{CHUNK_BYTES, Failure};
 use crate::{EventKind, Log, Msg, Script, after};
 
@@ -27,16 +28,26 @@ pub struct Sender {
     zero: Option<Instant>,
     /// The next message of each row of traffic, by the microsecond at which it is due.
     upcoming: BinaryHeap<Reverse<(i64, Msg)>>,
-    /// Each lane has messages waiting, and is in exactly one of `ready`, `resting` and `calls`.
+    /// Each lane has messages waiting, and is in exactly one of `ready`, `resting` and `calls`, unless its first is of a group.
     lanes: BTreeMap<LaneKey, Lane>,
-    ready: VecDeque<LaneKey>,
-    resting: VecDeque<(Instant, LaneKey)>,
+    /// By their first messages. A group takes its turn once it is at the front of every member's lane.
+    groups: BTreeMap<Msg, GroupSending>,
+    ready: VecDeque<Caller>,
+    resting: VecDeque<(Instant, Caller)>,
     calls: Vec<Call>,
+    /// Each with the time at which it was made.
+    group_calls: BTreeMap<RequestId, (Msg, Instant)>,
     pub uses_keys: bool,
     echoes: Echoes,
 }
 
 type LaneKey = (NodeId, Class);
+
+#[derive(Clone, Copy)]
+enum Caller {
+    Lane(LaneKey),
+    Group(Msg),
+}
 
 #[derive(Default)]
 struct Lane {
@@ -67,8 +78,21 @@ struct Call {
 impl Sender {
     pub fn new(script: Arc<Script>, node: NodeId) -> Self {
         let upcoming = script.first_messages(node).map(|msg| due(&script, msg)).collect();
-        let (lanes, ready, resting, calls, echoes) = Default::default();
-        Self { script, node, zero: None, upcoming, lanes, ready, resting, calls, uses_keys: false, echoes }
+        let (lanes, groups, ready, resting, calls, group_calls, echoes) = Default::default();
+        Self {
+            script,
+            node,
+            zero: None,
+            upcoming,
+            lanes,
+            groups,
+            ready,
+            resting,
+            calls,
+            group_calls,
+            uses_keys: false,
+            echoes,
+        }
     }
 
     pub fn start_clock(&mut self, zero: Instant) {
@@ -77,7 +101,10 @@ impl Sender {
 
     pub fn backlog_is_loaded(&self) -> bool {
         let all_due = self.upcoming.peek().is_none_or(|Reverse((micros, _))| *micros >= 0);
-        all_due && self.lanes.values().all(|lane| lane.refused)
+        let is_in_group = |lane: &Lane| self.script.first_of_group(lane.waiting[0].msg).is_some();
+        all_due
+            && self.lanes.values().all(|lane| lane.refused || is_in_group(lane))
+            && self.groups.values().all(|group| group.refusal_noted || group.members_behind > 0)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -97,7 +124,13 @@ impl Sender {
         while let Some((_, key)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
             self.ready.push_back(key);
         }
-        let key = self.ready.pop_front_if(|_| self.calls.len() < MOST_CALLS)?;
+        let key = match self.ready.pop_front_if(|_| self.calls.len() + self.group_calls.len() < MOST_CALLS)? {
+            Caller::Lane(key) => key,
+            Caller::Group(first) => {
+                self.group_calls.insert(id, (first, now));
+                return Some(self.groups.get_mut(&first)?.request(&self.script));
+            }
+        };
         let request = self.lanes.get_mut(&key)?.request(&self.script);
         let messages = match &request {
             Request::Book(_) => 0,
@@ -111,6 +144,12 @@ impl Sender {
     pub fn handle_reply(&mut self, now: Instant, id: RequestId, reply: Reply, log: &mut Log) {
         if self.echoes.awaits(id) {
             return self.echoes.handle_reply(Some(reply));
+        }
+        if let Some((first, sent_at)) = self.group_calls.remove(&id)
+            && let Some(group) = self.groups.get_mut(&first)
+        {
+            let next = group.handle_reply(&self.script, sent_at, now, reply, log);
+            return self.requeue_group(now, first, next);
         }
         if let Reply::Submitted(results) = &reply {
             self.plan_echo(now, id, results);
@@ -135,6 +174,10 @@ impl Sender {
     pub fn handle_failure(&mut self, now: Instant, id: RequestId, failure: Failure) {
         if self.echoes.awaits(id) {
             self.echoes.handle_reply(None);
+        } else if let Some((first, sent_at)) = self.group_calls.remove(&id) {
+            let unanswered = self.groups.get_mut(&first).filter(|_| failure == Failure::Unanswered);
+            let next = unanswered.map_or(NextStep::Rest, |group| group.handle_silence(sent_at));
+            self.requeue_group(now, first, next);
         } else if let Some((call, lane)) = self.end_call(id) {
             let rest = lane.fail(&call, failure);
             self.requeue(now, call.lane, rest);
@@ -157,11 +200,20 @@ impl Sender {
     fn enqueue_next(&mut self) {
         let Some(Reverse((_, msg))) = self.upcoming.pop() else { return };
         self.upcoming.extend(self.script.next_in_row(msg).map(|next| due(&self.script, next)));
+        match self.script.first_of_group(msg) {
+            None => self.enqueue(msg),
+            // All its messages join their lanes together, so that two groups never wait for each other.
+            Some(first) if first == msg => {
+                self.groups.insert(first, GroupSending::new(&self.script, first));
+                Arc::clone(&self.script).group_of(first).iter().for_each(|&msg| self.enqueue(msg));
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn enqueue(&mut self, msg: Msg) {
         let message = self.script.message(msg);
         let lane = self.lanes.entry((message.to, message.kind)).or_default();
-        if lane.waiting.is_empty() {
-            self.ready.push_back((message.to, message.kind));
-        }
         lane.waiting.push_back(Waiting {
             msg,
             booking: None,
@@ -169,6 +221,9 @@ impl Sender {
             unanswered_try: None,
             refusal_noted: false,
         });
+        if lane.waiting.len() == 1 {
+            self.advance((message.to, message.kind));
+        }
     }
 
     fn end_call(&mut self, id: RequestId) -> Option<(Call, &mut Lane)> {
@@ -178,12 +233,38 @@ impl Sender {
     }
 
     fn requeue(&mut self, now: Instant, key: LaneKey, rest: bool) {
-        if self.lanes[&key].waiting.is_empty() {
-            self.lanes.remove(&key);
-        } else if rest {
-            self.resting.push_back((now + RETRY_AFTER, key));
+        if rest {
+            self.resting.push_back((now + RETRY_AFTER, Caller::Lane(key)));
         } else {
-            self.ready.push_back(key);
+            self.advance(key);
+        }
+    }
+
+    /// Gives the turn to what is now first in a lane.
+    fn advance(&mut self, key: LaneKey) {
+        let Some(front) = self.lanes[&key].waiting.front() else {
+            self.lanes.remove(&key);
+            return;
+        };
+        let Some(first) = self.script.first_of_group(front.msg) else { return self.ready.push_back(Caller::Lane(key)) };
+        if let Some(group) = self.groups.get_mut(&first) {
+            group.members_behind -= 1;
+            self.ready.extend((group.members_behind == 0).then_some(Caller::Group(first)));
+        }
+    }
+
+    fn requeue_group(&mut self, now: Instant, first: Msg, next: NextStep) {
+        match next {
+            NextStep::Call => self.ready.push_back(Caller::Group(first)),
+            NextStep::Rest => self.resting.push_back((now + RETRY_AFTER, Caller::Group(first))),
+            NextStep::Done => {
+                self.groups.remove(&first);
+                for &msg in Arc::clone(&self.script).group_of(first) {
+                    let message = self.script.message(msg);
+                    self.lanes.entry((message.to, message.kind)).or_default().waiting.pop_front();
+                    self.advance((message.to, message.kind));
+                }
+            }
         }
     }
 }

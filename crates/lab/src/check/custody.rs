@@ -22,6 +22,13 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
             findings.add(Promise::Kept, "lost", || story.describe());
         }
     }
+    for first in case.stories().filter(|story| case.script.first_of_group(story.msg) == Some(story.msg)) {
+        let members = || case.script.group_of(first.msg).iter().map(|&msg| case.story(msg));
+        let earliest_s = members().map(|story| story.life.accepted_s).fold(f64::INFINITY, f64::min);
+        for story in members().filter(|story| story.life.accepted_s > earliest_s) {
+            findings.add(Promise::Kept, "group accepted in part", || story.describe());
+        }
+    }
     for &(at_s, msg) in &case.inside.without_custodian {
         let story = case.story(msg);
         // While it runs, the simulator cannot always tell which message was delivered. The record can.

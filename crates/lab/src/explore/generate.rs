@@ -196,6 +196,7 @@ impl Draw {
                 lifetime_s,
                 count: starts,
                 every_s,
+                group: None,
             });
         }
     }
@@ -252,7 +253,17 @@ impl Draw {
                 let at_s = if self.chance(0.1) { -100.0 } else { self.moment() };
                 let every_s = milliseconds((self.heal_s - at_s.max(0.0)) / count as f64 * self.pick(&[0.0, 0.1, 1.0]));
                 let lifetime_s = self.pick(&[5.0, 20.0, 60.0, HOUR_S, 30.0 * DAY_S]);
-                self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s });
+                self.workload.traffic.push(Traffic {
+                    at_s,
+                    from,
+                    to,
+                    kind,
+                    bytes,
+                    lifetime_s,
+                    count,
+                    every_s,
+                    group: None,
+                });
             }
         }
     }
@@ -266,7 +277,7 @@ impl Draw {
             let (from, at_s, kind) = (self.pair()[0], self.moment(), Class::Alert);
             let (bytes, count) = (self.pick(&[40, 300, 2048]), self.pick(&[1, 1, 3]));
             let lifetime_s = self.pick(&[5.0, 60.0, HOUR_S, 30.0 * DAY_S]);
-            let row = |&to| Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s: 0.0 };
+            let row = |&to| Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s: 0.0, group: None };
             self.workload.traffic.extend(posts.iter().filter(|&&post| post != from).map(row));
         }
     }
@@ -278,7 +289,17 @@ impl Draw {
             let every_s = milliseconds((self.heal_s - at_s) / count as f64 * self.pick(&[0.0, 1.0, 1.0]));
             let lifetime_s = self.pick(&[5.0, 60.0, HOUR_S, 30.0 * DAY_S]);
             if self.workload.posts() != [from] {
-                self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s });
+                self.workload.traffic.push(Traffic {
+                    at_s,
+                    from,
+                    to,
+                    kind,
+                    bytes,
+                    lifetime_s,
+                    count,
+                    every_s,
+                    group: None,
+                });
             }
         }
     }
@@ -294,7 +315,17 @@ impl Draw {
             let lifetime_s = self.pick(&[5.0, 20.0, 60.0, DAY_S, 30.0 * DAY_S]);
             let cancel_s = self.chance(0.2).then(|| self.heal_s.min(at_s + self.pick(&[0.01, 1.0, 10.0])));
             let (from, to, kind, count) = (nodes[0], members[0], Class::Task, size as u64);
-            self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s: 0.0 });
+            self.workload.traffic.push(Traffic {
+                at_s,
+                from,
+                to,
+                kind,
+                bytes,
+                lifetime_s,
+                count,
+                every_s: 0.0,
+                group: None,
+            });
             orders.push(Order { at_s, members, bytes: bytes as usize, lifetime_s, cancel_s });
         }
         orders.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));

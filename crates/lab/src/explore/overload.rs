@@ -108,6 +108,7 @@ impl Draw {
                 lifetime_s,
                 count: 1,
                 every_s: 0.0,
+                group: None,
             });
         }
     }

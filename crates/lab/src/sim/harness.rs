@@ -62,7 +62,17 @@ impl Harness {
         let nodes: Vec<Node> = roles.iter().zip(1..).map(node).collect();
         let no_tasks = |post: &Node| {
             let (from, to) = (post.id, post.id);
-            Traffic { at_s: 0.0, from, to, kind: Class::Task, bytes: 0, lifetime_s: 1.0, count: 0, every_s: 0.0 }
+            Traffic {
+                at_s: 0.0,
+                from,
+                to,
+                kind: Class::Task,
+                bytes: 0,
+                lifetime_s: 1.0,
+                count: 0,
+                every_s: 0.0,
+                group: None,
+            }
         };
         Workload {
             seed: 1,

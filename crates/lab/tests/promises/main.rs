@@ -10,6 +10,7 @@ mod first_meetings;
 mod flight_plans;
 mod found;
 mod full_stores;
+mod groups;
 mod holdups;
 mod keys;
 mod lost_disks;

@@ -6,6 +6,7 @@ use embermesh_wire::control::Control;
 
 use super::Core;
 use crate::flight_plan;
+use crate::outbox::groups;
 
 impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
@@ -13,6 +14,8 @@ impl Core {
         let answer = match request {
             Request::Book(intents) => Ok(self.source().book(id, &intents)),
             Request::Submit(batch) => Ok(self.source().submit(id, batch)),
+            Request::BookGroup { group, len, body } => groups::book(&mut self.source(), id, &group, len, body),
+            Request::SubmitGroup { group, body } => groups::submit(&mut self.source(), id, &group, &body),
             Request::BeginUpload { envelope, len } => Ok(self.source().begin_upload(id, envelope, len)),
             Request::ContinueUpload { upload, bytes } => Ok(self.source().continue_upload(id, upload, &bytes)),
             Request::AbortUpload(upload) => {

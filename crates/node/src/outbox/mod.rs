@@ -10,6 +10,7 @@ mod exposure;
 mod fate;
 mod fates;
 mod floors;
+pub mod groups;
 mod health;
 mod holdups;
 mod identity;

@@ -318,6 +318,7 @@ mod tests {
             lifetime,
             later_start: None,
             source_date_s: None,
+            name: None,
             health: None,
         };
         Item::of_entry(Entry::Message(message), None, Moment(0))

@@ -98,9 +98,10 @@ impl Item {
 
     pub fn without_body(&self) -> Self {
         let content = match &self.content {
-            Content::Message(message, accepted) => {
-                Content::Message(Delivery { body: None, health: None, ..*message }, *accepted)
-            }
+            Content::Message(message, accepted) => Content::Message(
+                Delivery { body: None, health: None, name: message.name.clone(), ..*message },
+                *accepted,
+            ),
             other => other.clone(),
         };
         Self { content, next: None, ..*self }

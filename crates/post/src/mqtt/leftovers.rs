@@ -270,8 +270,18 @@ fn item_of(number: u64, id: MessageId, about: About, payload: Vec<u8>) -> (Item,
     let (content, timer) = match about {
         About::Message { len, is_inline, hops, accepted, age, lifetime, timer } => {
             let body = is_inline.then_some(payload);
-            let message =
-                Delivery { id, len, body, hops, age, lifetime, later_start: None, source_date_s: None, health: None };
+            let message = Delivery {
+                id,
+                len,
+                body,
+                hops,
+                age,
+                lifetime,
+                later_start: None,
+                source_date_s: None,
+                name: None,
+                health: None,
+            };
             (Content::Message(message, accepted), timer)
         }
         About::Skipped => (Content::Skipped, None),

@@ -6,6 +6,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
+use crate::groups::{Grouping, odd_body};
 use crate::model::{radio_index, within};
 use crate::source::Source;
 use crate::{
@@ -57,13 +58,13 @@ impl Workload {
         }
         let roster = Roster { radios: &settings.radios, nodes: nodes.iter().map(|node| (node.id, node)).collect() };
         let contacts = open(CONTACTS)?.rows(|row| roster.contact(row))?;
-        let mut messages = limits::MESSAGES;
+        let (mut messages, mut grouping) = (limits::MESSAGES, Grouping::default());
         let traffic = open(TRAFFIC)?.rows(|row| {
             let traffic = roster.traffic(row)?;
             messages.spend(traffic.count as usize).map_err(|cause| row.error(cause))?;
-            Ok(traffic)
+            grouping.place(traffic, row.optional("group")).map_err(|cause| row.error(cause))
         })?;
-        let bodies = read_bodies(&folder.join(BODIES), traffic.iter().map(|row| row.count).sum())?;
+        let bodies = read_bodies(&folder.join(BODIES), &traffic)?;
         let faults = open(FAULTS)?.rows(|row| roster.fault(row))?;
         let has_plans = folder.join(PLANS.file).exists();
         let plans = if has_plans { open(PLANS)?.rows(|row| roster.planned_visit(row))? } else { Vec::new() };
@@ -132,10 +133,14 @@ fn read_nodes(table: &Table, known_radios: &[Radio]) -> Result<Vec<Node>, Error>
     })
 }
 
-fn read_bodies(path: &Path, messages: u64) -> Result<Bodies, Error> {
+fn read_bodies(path: &Path, traffic: &[Traffic]) -> Result<Bodies, Error> {
+    let messages: u64 = traffic.iter().map(|row| row.count).sum();
     let bodies = if path.exists() { Bodies::read(&Source::read(path)?)? } else { Bodies::default() };
     if let Some((extra, _)) = bodies.iter().find(|&(number, _)| number as u64 >= messages) {
         return Err(Error::at_line(path, extra + 1, format!("{} has only {messages} messages", TRAFFIC.file)));
+    }
+    if let Some(odd) = odd_body(traffic, &bodies) {
+        return Err(Error::at_line(path, odd + 1, "the messages of a group must all have the same body"));
     }
     Ok(bodies)
 }
@@ -188,6 +193,7 @@ impl Roster<'_> {
             lifetime_s: row.number("lifetime_s")?,
             count,
             every_s: number_if_needed(row, "every_s", count > 1)?,
+            group: None,
         };
         traffic.check().map_err(|cause| row.error(cause))?;
         Ok(traffic)

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use embermesh_bundle::NodeId;
 
-use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
+use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC, TRAFFIC_WITH_GROUPS};
 use crate::{Contact, Error, Fault, Node, PlannedVisit, Radio, Target, Traffic, Workload};
 
 type Out = BufWriter<File>;
@@ -21,10 +21,15 @@ impl Workload {
         write_sheet(folder, CONTACTS, &self.contacts, |out, Contact { start_s, end_s, a, b, radio, loss }| {
             writeln!(out, "{start_s},{end_s},{a},{b},{},{loss}", self.radios[*radio].name)
         })?;
-        write_sheet(folder, TRAFFIC, &self.traffic, |out, row| {
-            let Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s } = row;
+        let has_groups = self.traffic.iter().any(|row| row.group.is_some());
+        write_sheet(folder, if has_groups { TRAFFIC_WITH_GROUPS } else { TRAFFIC }, &self.traffic, |out, row| {
+            let Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s, group } = row;
             let to: &dyn std::fmt::Display = if *to == Traffic::BEST_POST { &Traffic::BEST_POST_NAME } else { to };
-            writeln!(out, "{at_s},{from},{to},{kind},{bytes},{lifetime_s},{count},{every_s}")
+            write!(out, "{at_s},{from},{to},{kind},{bytes},{lifetime_s},{count},{every_s}")?;
+            match group.filter(|_| *count > 0) {
+                Some(group) => writeln!(out, ",g{group}"),
+                None => writeln!(out, "{}", if has_groups { "," } else { "" }),
+            }
         })?;
         write_sheet(folder, FAULTS, &self.faults, |out, Fault { at_s, node, kind, for_s, value }| {
             writeln!(out, "{at_s},{node},{kind},{for_s},{value}")

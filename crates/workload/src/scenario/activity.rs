@@ -9,6 +9,7 @@ use super::samples::Samples;
 use super::spec::{FaultSpec, TrafficSpec};
 use super::values::Selector;
 use super::{Scenario, Stream};
+use crate::groups::Grouping;
 use crate::limits::{self, Allowance};
 use crate::span::to_millisecond;
 use crate::{Bodies, Error, Fault, FaultKind, Traffic};
@@ -30,6 +31,10 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<(Vec<Traffic>, Bodi
         if spec.bytes.is_some() == spec.samples.is_some() {
             return Err(at_entry("give either `bytes` or `samples`".to_owned()));
         }
+        if spec.group && (spec.at_s.is_none() || spec.count.is_some() || spec.samples.is_some()) {
+            return Err(at_entry("traffic with `group` takes `at_s` and `bytes`, and no `count`".to_owned()));
+        }
+        let bytes_of_group = spec.bytes.filter(|_| spec.group).map(|bytes| bytes.draw(&mut random));
         let mut samples = spec.samples.as_ref().map(|file| Samples::read(scenario, file, &mut bodies)).transpose()?;
         let senders = fleet.select(&spec.from)?;
         let posts = unnamed_posts(spec, fleet, &senders).map_err(at_entry)?;
@@ -44,27 +49,35 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<(Vec<Traffic>, Bodi
             let deal = samples.as_mut().map(|samples| samples.deal(from, count, &mut random));
             let bytes = match &deal {
                 Some(deal) => bodies.sample(deal.sample(0)).len() as u64,
-                None => spec.bytes.unwrap_or_default().draw(&mut random).round() as u64,
+                None => {
+                    bytes_of_group.unwrap_or_else(|| spec.bytes.unwrap_or_default().draw(&mut random)).round() as u64
+                }
             };
             let (kind, lifetime_s) = (spec.kind.0, spec.lifetime_s.0);
             let receivers = posts.as_deref().unwrap_or(std::slice::from_ref(&to));
             rows_allowed.spend(receivers.len() - 1).map_err(at_entry)?;
             for &to in receivers.iter().filter(|&&to| to != from) {
-                let row = Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s };
+                let row = Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s, group: None };
                 row.check().and_then(|()| messages_allowed.spend(count as usize)).map_err(at_entry)?;
-                rows.push((row, deal.clone()));
+                rows.push((row, deal.clone(), spec.group.then_some(index)));
             }
         }
     }
-    rows.sort_by(|(a, _), (b, _)| a.at_s.total_cmp(&b.at_s));
+    rows.sort_by(|(a, ..), (b, ..)| a.at_s.total_cmp(&b.at_s));
     let mut first = 0;
-    for (row, deal) in &rows {
+    for (row, deal, _) in &rows {
         if let Some(deal) = deal {
             (0..row.count).for_each(|index| bodies.assign((first + index) as usize, deal.sample(index)));
         }
         first += row.count;
     }
-    Ok((rows.into_iter().map(|(row, _)| row).collect(), bodies))
+    let mut grouping = Grouping::default();
+    let place = |(row, _, entry): (Traffic, _, Option<usize>)| {
+        let name = entry.map(|index| format!("{} of node {}", index + 1, row.from));
+        let at_entry = |cause| scenario.error(&scenario.spec.traffic[entry.unwrap_or_default()], cause);
+        grouping.place(row, name.as_deref()).map_err(at_entry)
+    };
+    Ok((rows.into_iter().map(place).collect::<Result<_, _>>()?, bodies))
 }
 
 /// To whom each message goes, if this traffic is for all posts or for the best.

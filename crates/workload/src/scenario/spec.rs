@@ -193,6 +193,9 @@ pub struct TrafficSpec {
     pub until_s: Option<Time>,
     pub at_s: Option<Time>,
     pub count: Option<usize>,
+    /// Each sender's messages are one for a group.
+    #[serde(default)]
+    pub group: bool,
 }
 
 #[derive(Deserialize)]

@@ -1,5 +1,6 @@
 mod bodies;
 mod folders;
+mod groups;
 mod imports;
 mod mangled;
 mod numbers;

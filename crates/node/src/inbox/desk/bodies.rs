@@ -6,15 +6,15 @@ use std::time::Duration;
 use embermesh_api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
 use embermesh_bundle::{FlowId, MessageId, PIECE_BYTES, Seq, pieces_in};
 use embermesh_keyring::plain_body;
-use embermesh_wire::health_in;
+use embermesh_wire::{health_in, name_in};
 
 use super::Desk;
 use crate::inbox::clerk::Clerk;
 
 pub const MOST_PAGE_BYTES: u64 = 2 << 20;
 
-/// A message's length, its hops, any health that it carries, and its sealed date or zero.
-pub type About = (u64, u8, Option<Box<Health>>, u32);
+/// A message's length, its hops, any health that it carries, its sealed date or zero, and any name.
+pub type About = (u64, u8, Option<Box<Health>>, u32, Option<String>);
 
 impl Desk {
     pub fn read_body(
@@ -43,7 +43,7 @@ impl Desk {
 
     /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
     pub fn read_pieces(&mut self, clerk: &mut Clerk, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
-        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0));
+        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0, None));
         for seq in pieces {
             let stored = clerk.io.vault.get_piece(clerk.piece_here(id, seq)?.record);
             let Some((stored, plain)) = stored.as_ref().and_then(|one| Some((one, plain_body(&one.piece)?))) else {
@@ -52,7 +52,13 @@ impl Desk {
             };
             body.extend_from_slice(&plain);
             let (head, hops) = (&stored.piece.head, about.1.min(stored.piece.travel.hops));
-            about = (head.plain_len(&plain), hops, health_in(head), about.3.max(head.date_s()));
+            about = (
+                head.plain_len(&plain),
+                hops,
+                health_in(head),
+                about.3.max(head.date_s()),
+                about.4.or_else(|| name_in(head)),
+            );
         }
         Some((body, about))
     }
@@ -61,7 +67,7 @@ impl Desk {
         let first = clerk.piece_here(id.flow, id.seq)?;
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
-        let (body, (len, hops, health, date_s)) = self.read_pieces(clerk, id.flow, pieces)?;
+        let (body, (len, hops, health, date_s, name)) = self.read_pieces(clerk, id.flow, pieces)?;
         let (later_start, age) = (clerk.books.issuers.later_place(id.flow, &first), clerk.io.clock.age(first.stamp));
         Some(Delivery {
             id,
@@ -73,6 +79,7 @@ impl Desk {
             later_start,
             source_date_s: (date_s > 0).then_some(date_s),
             health,
+            name,
         })
     }
 }

@@ -1,0 +1,164 @@
+//! Accepting one body for many nodes: for all of them in one commit, or for none.
+
+use embermesh_api::{
+    BEST_POST, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId,
+    is_file_name,
+};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES};
+use embermesh_wire::name_extension;
+
+use super::accept::{check_lifetime, stored_bytes};
+use super::identity::Identity;
+use super::{Draft, Source};
+use crate::keys::{MOST_KEY_BYTES, digest};
+
+/// One member's message, before it is accepted.
+enum Share {
+    Repeat(MessageId),
+    Written(Box<Draft>),
+}
+
+/// Gives the message to each member an id, for a body of `len` bytes.
+pub fn book(
+    source: &mut Source,
+    request: RequestId,
+    group: &Group,
+    len: u64,
+    body: Fingerprint,
+) -> Result<Option<Reply>, Refusal> {
+    check(source, group, len)?;
+    let (len, body) = (carried_len(group, len), group.fingerprint(body));
+    let intents: Vec<_> = group.envelopes().iter().map(|envelope| envelope.intent(len, body)).collect();
+    // A group that is refused should leave no unused ids behind.
+    let mut new = Vec::new();
+    for intent in &intents {
+        let known = source.id_under(intent.key.as_deref().map(digest), intent.to, group.class, Some(body))?;
+        new.extend(known.is_none().then_some(intent.to));
+    }
+    admit(source, group.class, &new, len)?;
+    let results = source.book_each(&intents);
+    if let Some(refusal) = results.iter().zip(&group.members).find_map(|(it, &to)| Some(blame(to, it.clone().err()?))) {
+        results.iter().flatten().for_each(|one| source.outbox.numbers.of(one.id.flow).note_refused(one.pieces()));
+        return Err(refusal);
+    }
+    Ok(source.reply_booked(request, results))
+}
+
+pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8]) -> Result<Option<Reply>, Refusal> {
+    check(source, group, body.len() as u64)?;
+    let (envelopes, fingerprint) = (group.envelopes(), group.fingerprint(Fingerprint::of(body)));
+    let mut shares = Vec::new();
+    if let Err(refusal) = write_shares(source, group, &envelopes, (body, fingerprint), &mut shares) {
+        for share in &shares {
+            if let Share::Written(draft) = share {
+                source.abandon(draft);
+            }
+        }
+        envelopes.iter().for_each(|envelope| source.note_refused(envelope));
+        source.io.counters.submissions_refused += 1;
+        return Err(refusal);
+    }
+    // From here on only a retry can fail, and its first try may have been accepted for all.
+    let mut written = Vec::new();
+    let accept = |(share, envelope): (&Share, &Envelope)| match share {
+        &Share::Repeat(id) => source.repeat(id, envelope),
+        Share::Written(draft) => source
+            .accept(draft, envelope.key.as_deref().map(digest), Some(fingerprint))
+            .inspect(|_| written.push((draft.id.flow, draft.pieces().into()))),
+    };
+    let results = shares.iter().zip(&envelopes).map(accept).collect();
+    Ok(source.confirm(request, results, written))
+}
+
+/// The length of what each member's flow carries, for a body of `len` bytes.
+fn carried_len(_: &Group, len: u64) -> u64 {
+    len
+}
+
+/// Whatever is in `shares` when this fails must be abandoned.
+fn write_shares(
+    source: &mut Source,
+    group: &Group,
+    envelopes: &[Envelope],
+    (body, fingerprint): (&[u8], Fingerprint),
+    shares: &mut Vec<Share>,
+) -> Result<(), Refusal> {
+    let len = carried_len(group, body.len() as u64);
+    let identify = |one: &Envelope| source.identify(one, one.key.as_deref().map(digest), len, Some(fingerprint));
+    let identities = envelopes.iter().map(identify).collect::<Result<Vec<_>, _>>()?;
+    let new = envelopes.iter().zip(&identities).filter(|(_, identity)| matches!(identity, Identity::New(_)));
+    admit(source, group.class, &Vec::from_iter(new.map(|(envelope, _)| envelope.to)), len)?;
+    for (envelope, identity) in envelopes.iter().zip(identities) {
+        shares.push(match identity {
+            Identity::Repeat(id) => Share::Repeat(id),
+            Identity::New(place) => {
+                let mut draft = source.check_envelope(envelope, len, place).map_err(|it| blame(envelope.to, it))?;
+                write_named(source, &mut draft, group.name.as_deref(), body)?;
+                Share::Written(Box::new(draft))
+            }
+        });
+    }
+    if group.key.is_some() {
+        // Each draft has found room for its own key, but none of them is written yet.
+        let drafts = shares.iter().filter(|share| matches!(share, Share::Written(_)));
+        _ = source.io.vault.permit_to_note(drafts.count() * MOST_KEY_BYTES)?;
+    }
+    Ok(())
+}
+
+fn write_named(source: &mut Source, draft: &mut Draft, name: Option<&str>, body: &[u8]) -> Result<(), Refusal> {
+    let (first, rest) = body.split_at(body.len().min(PIECE_BYTES));
+    let unnamed = draft.head.extensions.len();
+    draft.head.extensions.extend(name.map(name_extension));
+    source.write_piece(draft, first)?;
+    draft.head.extensions.truncate(unnamed);
+    rest.chunks(PIECE_BYTES).try_for_each(|chunk| source.write_piece(draft, chunk))
+}
+
+/// What is wrong with the call itself.
+fn check(source: &Source, group: &Group, len: u64) -> Result<(), Refusal> {
+    let bad = |fault: &str| Err(Refusal::BadGroup { fault: fault.to_owned() });
+    let mut booked: Vec<_> = group.bookings.iter().map(|booking| booking.id.flow.destination).collect();
+    booked.sort_unstable();
+    if !(1..=MAX_GROUP_MEMBERS).contains(&group.members.len()) {
+        bad(&format!("it must have from 1 to {MAX_GROUP_MEMBERS} members"))
+    } else if group.members.contains(&BEST_POST) {
+        bad("its members must be node numbers, and those start at 1")
+    } else if group.class == Class::Alert {
+        bad("an alert goes to one node or to all posts")
+    } else if group.members.contains(&source.io.me) {
+        Err(Refusal::ToSelf)
+    } else if group.name.as_deref().is_some_and(|name| group.class != Class::Bulk || !is_file_name(name)) {
+        Err(Refusal::BadName)
+    } else if !booked.is_empty() && !booked.iter().eq(&group.members) {
+        Err(Refusal::WrongBooking)
+    } else if len > MAX_GROUP_BYTES {
+        Err(Refusal::TooLarge { limit_bytes: MAX_GROUP_BYTES })
+    } else {
+        check_lifetime(group.lifetime)
+    }
+}
+
+/// Finds room for the messages to all of `members`, before any is written.
+fn admit(source: &mut Source, class: Class, members: &[NodeId], len: u64) -> Result<(), Refusal> {
+    let Some(&destination) = members.first() else { return Ok(()) };
+    members.iter().try_for_each(|&to| source.check_address(to, class, len).map_err(|refusal| blame(to, refusal)))?;
+    let count = members.len() as u64;
+    let limit_bytes = source.room().largest_message() / count;
+    if len > limit_bytes {
+        return Err(Refusal::TooLarge { limit_bytes });
+    }
+    let (flow, bytes) =
+        (FlowId { destination, source: source.io.me, class, epoch: source.io.epoch }, count * stored_bytes(len, 0));
+    source.admit_own(flow, bytes).map_err(|full| source.room().refusal_for(full, bytes))
+}
+
+/// Names the member, if the refusal concerns it alone.
+fn blame(node: NodeId, refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal::UnknownNode | Refusal::RevokedNode | Refusal::TooManyUnsettled | Refusal::TooManyUnused => {
+            Refusal::MemberRefused { node, refusal: Box::new(refusal) }
+        }
+        _ => refusal,
+    }
+}
