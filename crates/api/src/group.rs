@@ -34,8 +34,8 @@ impl Group {
     /// One for each member, in order. Each asks for a receipt.
     pub fn envelopes(&self) -> Vec<Envelope> {
         let bookings: BTreeMap<_, _> = self.bookings.iter().map(|&one| (one.id().flow.destination, one)).collect();
-        let envelope_to = |&to| Envelope {
-            to,
+        let envelope_to = |&to: &NodeId| Envelope {
+            to: to.into(),
             class: self.class,
             lifetime: self.lifetime,
             key: self.key.as_ref().map(|key| format!("{key}/{to}")),

@@ -1,8 +1,7 @@
 //! Accepting one body for many nodes: for all of them in one commit, or for none.
 
 use embermesh_api::{
-    BEST_POST, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId,
-    is_file_name,
+    Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId, is_file_name,
 };
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES};
 use embermesh_wire::name_extension;
@@ -13,7 +12,7 @@ use super::{Draft, Source};
 use crate::keys::{MOST_KEY_BYTES, digest};
 
 /// One member's message, before it is accepted.
-enum Share {
+enum Portion {
     Repeat(MessageId),
     Written(Box<Draft>),
 }
@@ -33,7 +32,7 @@ pub fn book(
     let mut new = Vec::new();
     for intent in &intents {
         let known = source.id_under(intent.key.as_deref().map(digest), intent.to, group.class, Some(body))?;
-        new.extend(known.is_none().then_some(intent.to));
+        new.extend(intent.to.destination().filter(|_| known.is_none()));
     }
     admit(source, group.class, &new, len)?;
     let results = source.book_each(&intents);
@@ -47,10 +46,10 @@ pub fn book(
 pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8]) -> Result<Option<Reply>, Refusal> {
     check(source, group, body.len() as u64)?;
     let (envelopes, fingerprint) = (group.envelopes(), group.fingerprint(Fingerprint::of(body)));
-    let mut shares = Vec::new();
-    if let Err(refusal) = write_shares(source, group, &envelopes, (body, fingerprint), &mut shares) {
-        for share in &shares {
-            if let Share::Written(draft) = share {
+    let mut portions = Vec::new();
+    if let Err(refusal) = write_portions(source, group, &envelopes, (body, fingerprint), &mut portions) {
+        for portion in &portions {
+            if let Portion::Written(draft) = portion {
                 source.abandon(draft);
             }
         }
@@ -60,13 +59,13 @@ pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8
     }
     // From here on only a retry can fail, and its first try may have been accepted for all.
     let mut written = Vec::new();
-    let accept = |(share, envelope): (&Share, &Envelope)| match share {
-        &Share::Repeat(id) => source.repeat(id, envelope),
-        Share::Written(draft) => source
+    let accept = |(portion, envelope): (&Portion, &Envelope)| match portion {
+        &Portion::Repeat(id) => source.repeat(id, envelope),
+        Portion::Written(draft) => source
             .accept(draft, envelope.key.as_deref().map(digest), Some(fingerprint))
             .inspect(|_| written.push((draft.id.flow, draft.pieces().into()))),
     };
-    let results = shares.iter().zip(&envelopes).map(accept).collect();
+    let results = portions.iter().zip(&envelopes).map(accept).collect();
     Ok(source.confirm(request, results, written))
 }
 
@@ -75,32 +74,32 @@ fn carried_len(_: &Group, len: u64) -> u64 {
     len
 }
 
-/// Whatever is in `shares` when this fails must be abandoned.
-fn write_shares(
+/// Whatever is in `portions` when this fails must be abandoned.
+fn write_portions(
     source: &mut Source,
     group: &Group,
     envelopes: &[Envelope],
     (body, fingerprint): (&[u8], Fingerprint),
-    shares: &mut Vec<Share>,
+    portions: &mut Vec<Portion>,
 ) -> Result<(), Refusal> {
     let len = carried_len(group, body.len() as u64);
     let identify = |one: &Envelope| source.identify(one, one.key.as_deref().map(digest), len, Some(fingerprint));
     let identities = envelopes.iter().map(identify).collect::<Result<Vec<_>, _>>()?;
-    let new = envelopes.iter().zip(&identities).filter(|(_, identity)| matches!(identity, Identity::New(_)));
-    admit(source, group.class, &Vec::from_iter(new.map(|(envelope, _)| envelope.to)), len)?;
-    for (envelope, identity) in envelopes.iter().zip(identities) {
-        shares.push(match identity {
-            Identity::Repeat(id) => Share::Repeat(id),
+    let new = group.members.iter().zip(&identities).filter(|(_, identity)| matches!(identity, Identity::New(_)));
+    admit(source, group.class, &Vec::from_iter(new.map(|(&to, _)| to)), len)?;
+    for ((envelope, identity), &to) in envelopes.iter().zip(identities).zip(&group.members) {
+        portions.push(match identity {
+            Identity::Repeat(id) => Portion::Repeat(id),
             Identity::New(place) => {
-                let mut draft = source.check_envelope(envelope, len, place).map_err(|it| blame(envelope.to, it))?;
+                let mut draft = source.check_envelope(envelope, len, place).map_err(|it| blame(to, it))?;
                 write_named(source, &mut draft, group.name.as_deref(), body)?;
-                Share::Written(Box::new(draft))
+                Portion::Written(Box::new(draft))
             }
         });
     }
     if group.key.is_some() {
         // Each draft has found room for its own key, but none of them is written yet.
-        let drafts = shares.iter().filter(|share| matches!(share, Share::Written(_)));
+        let drafts = portions.iter().filter(|portion| matches!(portion, Portion::Written(_)));
         _ = source.io.vault.permit_to_note(drafts.count() * MOST_KEY_BYTES)?;
     }
     Ok(())
@@ -122,7 +121,7 @@ fn check(source: &Source, group: &Group, len: u64) -> Result<(), Refusal> {
     booked.sort_unstable();
     if !(1..=MAX_GROUP_MEMBERS).contains(&group.members.len()) {
         bad(&format!("it must have from 1 to {MAX_GROUP_MEMBERS} members"))
-    } else if group.members.contains(&BEST_POST) {
+    } else if group.members.contains(&NodeId(0)) {
         bad("its members must be node numbers, and those start at 1")
     } else if group.class == Class::Alert {
         bad("an alert goes to one node or to all posts")
