@@ -119,8 +119,7 @@ impl Link {
     fn compose(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         for place in 0..self.modems.len() {
             let radio = self.modems[place].radio;
-            let allowed = self.allowed(radio);
-            if self.modems[place].poll_transmit(now, allowed, source, out) {
+            if self.modems[place].poll_transmit(now, &self.duties[radio], source, out) {
                 return Some(Transmit { radio, to: None });
             }
         }
@@ -150,7 +149,7 @@ impl Link {
 
     /// When to call [`Self::handle_timeout`] and poll again. `None` only without radios.
     pub fn poll_deadline(&self) -> Option<Instant> {
-        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(self.allowed(modem.radio)));
+        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(&self.duties[modem.radio]));
         let casts = (0..self.places.len()).filter_map(|radio| self.cast_at(radio));
         modems.chain(self.ip.poll_deadline()).chain(casts).min()
     }
@@ -322,7 +321,7 @@ impl Link {
         self.duties[radio].left(now)
     }
 
-    /// By lane, the earliest that its duty cycle lets a radio send.
+    /// By lane, the earliest that its duty cycle lets a radio send all that it may at once.
     fn allowed(&self, radio: usize) -> [Instant; 2] {
         self.duties[radio].allowed(match self.places[radio] {
             Place::Ip(place) => ip_burst(self.ip.channel(place), self.ip.is_measured(place)),

@@ -19,6 +19,8 @@ use crate::{Lane, MIN_MTU, RadioSpec, sustained_share};
 /// within the 30 s.
 const WIDEST_FRAMES: f32 = 32.0;
 const WIDEST_S: f32 = 5.0;
+/// Only so many frames of it hold for other peers, since the one that does not answer may be beyond a poor link.
+const SHARED_WINDOW: f32 = 2.0;
 /// The back-off is no narrower than this many frames, times the pressure.
 const LOADED_WINDOW: f32 = 24.0;
 /// Those who have waited for the same reply are spread over so many frames, and so many more times the pressure.
@@ -55,6 +57,8 @@ pub struct Access {
     overdue_at: Instant,
     /// How long to rest once the reply is overdue.
     back_off: Duration,
+    /// When each peer that has yet to answer may be tried again.
+    rests: Vec<(NodeId, Instant)>,
     /// The next back-off is drawn from so many frames.
     window: f32,
     /// The share of its recent tries that failed, among those that were answered in the end.
@@ -84,6 +88,7 @@ impl Access {
             asked: None,
             overdue_at: now,
             back_off: Duration::ZERO,
+            rests: Vec::new(),
             window: 1.0,
             strain: FIRST_STRAIN,
             hushed_until: now,
@@ -123,6 +128,10 @@ impl Access {
     pub fn gate(&self, lane: Lane) -> Instant {
         let scatter = self.scatter.unwrap_or_default().mul_f32(if lane == Lane::Urgent { URGENT_PART } else { 1.0 });
         self.reply_gate(true).max(self.hushed_until + scatter).max(self.overdue_at + self.back_off)
+    }
+
+    pub fn rested_at(&self, peer: NodeId) -> Instant {
+        self.rests.iter().find(|(other, _)| *other == peer).map_or(Instant::ZERO, |(_, until)| *until)
     }
 
     /// When it may reply. One that may invite a frame waits for the last that was invited.
@@ -183,19 +192,26 @@ impl Access {
     pub fn ask(&mut self, peer: NodeId, reply_bytes: usize, dice: &mut impl Rng) {
         let (window, load) = (self.window(self.free_at), self.pressure(self.free_at));
         (self.asked, self.scatter) = (Some((peer, self.free_at)), None);
-        // Until a round trip has been timed, a reply that has not come may only be far away.
-        let lag = if self.lags[0].is_some() {
-            self.lag()
-        } else {
-            self.lag().mul_f32(window * window).min(LONGEST_ROUND_TRIP)
-        };
-        self.overdue_at = self.free_at + lag + self.airtime(reply_bytes.min(self.channel.frame_bytes));
-        self.back_off = GATHER + self.frames(window.max(LOADED_WINDOW * load) * dice.random::<f32>());
+        let lot: f32 = dice.random();
+        let [shared, own] = [window.min(SHARED_WINDOW), window].map(|window| {
+            // Until a round trip has been timed, a reply that has not come may only be far away.
+            let lag = if self.lags[0].is_some() {
+                self.lag()
+            } else {
+                self.lag().mul_f32(window * window).min(LONGEST_ROUND_TRIP)
+            };
+            let overdue_at = self.free_at + lag + self.airtime(reply_bytes.min(self.channel.frame_bytes));
+            (overdue_at, GATHER + self.frames(window.max(LOADED_WINDOW * load) * lot))
+        });
+        (self.overdue_at, self.back_off) = shared;
+        self.rests.retain(|(other, until)| *other != peer && self.free_at < *until);
+        self.rests.push((peer, own.0 + own.1));
         self.window = (2.0 * window).min(self.widest());
     }
 
     /// A reply of `bytes` has come. It is timed if it is known to answer the last try.
     pub fn answered(&mut self, now: Instant, peer: NodeId, bytes: usize, is_timed: bool) {
+        self.rests.retain(|(other, _)| *other != peer);
         let Some((_, asked_at)) = self.asked.take_if(|(asked, _)| *asked == peer) else { return };
         if is_timed {
             self.time(now - asked_at, bytes);
@@ -234,7 +250,8 @@ impl Access {
     }
 
     fn window(&self, now: Instant) -> f32 {
-        let halvings = (now - (self.overdue_at + self.back_off)).div_duration_f32(self.frames(HALF_LIFE));
+        let idle_from = self.rests.iter().map(|(_, until)| *until).fold(self.overdue_at + self.back_off, Instant::max);
+        let halvings = (now - idle_from).div_duration_f32(self.frames(HALF_LIFE));
         (self.window / halvings.min(16.0).exp2()).max(1.0)
     }
 }

@@ -17,11 +17,12 @@ const SUSPECT_WINDOW: f32 = 4.0;
 const REPLY_MARGIN: usize = 48;
 
 impl Modem {
-    /// A radio that `is_short` of airtime has only what is kept for the urgent lane.
+    /// A radio that `is_short` of airtime has only what is kept for the urgent lane. `room` bounds the parcel.
     pub(super) fn write_frame(
         &mut self,
         id: NodeId,
         is_short: bool,
+        room: usize,
         source: &mut impl Outbound,
         out: &mut Vec<u8>,
     ) -> Option<()> {
@@ -41,10 +42,9 @@ impl Modem {
         // A rider has almost surely arrived, unless the peer is asking again.
         let has_long_rider = !is_reply && exchange.is_covered() && exchange.parcel_bytes() > RIDER_BYTES;
         let has_failed = tries > 0 || is_reply && exchange.is_covered();
-        let room = self.access.channel.frame_bytes - BARE_BYTES;
-        let normal_room = if may_send_normal { room } else { RIDER_BYTES * usize::from(is_reply) };
+        let normal_room = if may_send_normal { room } else { RIDER_BYTES.min(room) * usize::from(is_reply) };
         exchange.load([room, normal_room], is_reply, |lane, record| source.pull(id, lane, record));
-        let is_held_back = !may_send_normal && !exchange.has_urgent();
+        let is_held_back = !may_send_normal && !exchange.has_urgent() || exchange.parcel_bytes() > room;
         let asks = must_ask || exchange.awaits_ack() && !is_held_back;
         if !asks && !is_reply {
             return None;
@@ -61,7 +61,7 @@ impl Modem {
             _ if awaits_invitation || exchange.has_more(Lane::Normal) && may_send_normal => Cue::More,
             _ => Cue::Ask,
         };
-        let is_bare = awaits_invitation || is_held_back && exchange.parcel_bytes() > RIDER_BYTES;
+        let is_bare = awaits_invitation || is_held_back && exchange.parcel_bytes() > RIDER_BYTES.min(room);
         out.clear();
         out.extend(
             Header { cue, number: low_bits(exchange.last_sent + 1), from: self.handle, to: peer.handle }.to_bytes(),

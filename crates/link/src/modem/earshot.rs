@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
+use rand::Rng;
 use smallvec::SmallVec;
 
 use super::access::Access;
@@ -201,6 +202,16 @@ impl Modem {
         }
         let present = self.peers.values().filter(|peer| peer.is_present);
         self.largest_crowd = present.map(|peer| peer.crowd).max().unwrap_or(0);
+    }
+
+    /// Whom a beacon names as parted. A peer that missed the end of a meeting would otherwise take each beacon for a sign
+    /// that it goes on. Each is named half as often as the one that was heard after it.
+    pub(super) fn untold_parting(&mut self) -> Option<Handle> {
+        let untold = self.peers.iter().filter(|(id, peer)| peer.closes_left > 0 && !self.elsewhere.contains(id));
+        let mut untold: Vec<_> = untold.map(|(_, peer)| (peer.heard_at, peer.handle)).collect();
+        untold.sort_unstable();
+        let latest = untold.len().checked_sub(1)?;
+        Some(untold[latest.saturating_sub(self.dice.random::<u32>().leading_zeros() as usize)].1)
     }
 
     pub(super) fn plan_probe(&mut self, id: NodeId) {

@@ -12,6 +12,8 @@ use super::wire::{Body, NUMBERS, at_least, low_bits};
 use crate::Lane;
 use crate::lane::{ReceiveLane, append_record, order, streak_after};
 
+const SHORT_RECORD_BYTES: usize = 60;
+
 #[derive(Default)]
 struct Outgoing {
     /// When the caller's next record must go, if it may have one.
@@ -62,6 +64,12 @@ impl Exchange {
 
     pub fn has_urgent(&self) -> bool {
         !self.sending[Lane::Urgent as usize].bytes.is_empty()
+    }
+
+    /// The room that the next frame needs for the urgent lane's sake. A record that has yet to be pulled is taken to be short.
+    pub fn urgent_bytes(&self) -> usize {
+        let [urgent, normal] = &self.sending;
+        urgent.bytes.len() + urgent.due.map_or(0, |_| SHORT_RECORD_BYTES) + Body::SPLIT_BYTES + normal.sent
     }
 
     pub fn parcel_bytes(&self) -> usize {

@@ -37,6 +37,8 @@ pub struct Meeting {
     /// When a frame or call last came that is known to be the peer's.
     pub proven_at: Instant,
     pub is_watched: bool,
+    /// The peer's beacon has suggested that the meeting is over. Handles are shared, so only a probe can tell.
+    pub is_doubted: bool,
 }
 
 /// A reply that the peer waits for.
@@ -76,6 +78,7 @@ impl Meeting {
             probe_at: now,
             proven_at: now,
             is_watched: false,
+            is_doubted: false,
         }
     }
 
@@ -91,7 +94,7 @@ impl Meeting {
 
     /// Whether it needs a reply, though no data does. The peer learns of a meeting from its first frame.
     pub fn is_probing(&self) -> bool {
-        self.exchange.last_sent == 0 || self.unanswered.is_some() && !self.exchange.awaits_ack()
+        self.exchange.last_sent == 0 || self.is_doubted || self.unanswered.is_some() && !self.exchange.awaits_ack()
     }
 
     pub fn tries(&self) -> u8 {

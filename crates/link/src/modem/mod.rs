@@ -143,6 +143,8 @@ impl Modem {
             tracing::debug!(peer = %id, tries = self.meetings[&id].tries(), "giving up");
             self.end_meeting(id);
             self.lose(id);
+            // If the link was only cut, a settled node's next beacon would be too long in coming.
+            self.beacons.hurry(self.now, &self.access, self.widest_crowd(), &mut self.dice);
         }
     }
 
@@ -173,6 +175,8 @@ impl Modem {
             self.elsewhere.insert(peer);
             self.end_meeting(peer);
             self.drop_attempt(peer);
+            // A frame that is on its way would begin a second meeting.
+            self.peers.entry(peer).and_modify(|peer| peer.answer = None);
         } else if self.elsewhere.remove(&peer) {
             self.consider_calling(peer);
         }

@@ -28,7 +28,12 @@ impl Modem {
             && self.admit(from, &call)
         {
             match call.purpose {
-                Purpose::Beacon { interval, tail } => self.hear_beacon(&call, interval, tail),
+                Purpose::Beacon { interval, parted, tail } => {
+                    if let Some(meeting) = self.meetings.get_mut(&call.node) {
+                        meeting.is_doubted |= parted == Some(self.handle);
+                    }
+                    self.hear_beacon(&call, interval, tail);
+                }
                 Purpose::Greeting { to, word } if to == self.identity.party.node => {
                     self.hear_greeting(call.node, word, bytes);
                 }
@@ -114,7 +119,7 @@ impl Modem {
         let deliver = |lane, bytes| self.events.push_back(Event::Record { peer: id, lane, bytes });
         let body = Body::parse(body).ok()?;
         meeting.exchange.read(number, &body, deliver).ok()?;
-        meeting.proven_at = now;
+        (meeting.proven_at, meeting.is_doubted) = (now, false);
         self.access.addressed_by(id);
         if peer.live_session().is_none() {
             // The call that told of a restart was a replay.

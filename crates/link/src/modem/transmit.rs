@@ -9,7 +9,8 @@ use super::Modem;
 use super::beacons::first_pause;
 use super::greet::Response;
 use super::meeting::Owed;
-use super::wire::{Call, Cue, Purpose};
+use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, Purpose};
+use crate::duty::Duty;
 use crate::ip::FEW;
 use crate::wire::Level;
 use crate::{Lane, MIN_MTU, Outbound};
@@ -17,9 +18,6 @@ use crate::{Lane, MIN_MTU, Outbound};
 /// Replies to the normal lane may spend what a duty cycle earns in this time out of the urgent lane's reserve, which is
 /// about a third of it. They tell the senders to hold back, and silence would only make them repeat.
 const REPLIES_BORROW: Duration = Duration::from_secs(60);
-
-/// By lane, the earliest that the duty cycle allows a full frame. What belongs to no lane counts as urgent.
-pub type Allowed = [Instant; 2];
 
 /// What a modem can send. Of those that are due, the first goes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,25 +37,19 @@ enum Move {
 }
 
 impl Modem {
-    pub fn poll_deadline(&self, allowed: Allowed) -> Option<Instant> {
+    pub fn poll_deadline(&self, duty: &Duty) -> Option<Instant> {
         let mut deadline = self.meetings.values().filter_map(|meeting| meeting.give_up_at(&self.access)).min();
-        self.list_moves(allowed, |at, _| at.bring_forward(&mut deadline));
+        self.list_moves(duty, |at, _| at.bring_forward(&mut deadline));
         deadline
     }
 
     /// Replaces `out` with the next datagram, and returns whether one may be sent now.
-    pub fn poll_transmit(
-        &mut self,
-        now: Instant,
-        allowed: Allowed,
-        source: &mut impl Outbound,
-        out: &mut Vec<u8>,
-    ) -> bool {
+    pub fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut impl Outbound, out: &mut Vec<u8>) -> bool {
         self.now = self.now.max(now);
         self.set_distance(source.distance());
         loop {
             let mut next: Option<Move> = None;
-            self.list_moves(allowed, |at, one| {
+            self.list_moves(duty, |at, one| {
                 if at <= self.now && next.is_none_or(|next| one < next) {
                     next = Some(one);
                 }
@@ -73,7 +65,9 @@ impl Modem {
                     self.write_call(peer, out)
                 }
                 Some(Move::Reply(peer) | Move::Invited(peer) | Move::Ask { peer, .. }) => {
-                    self.write_frame(peer, self.now < allowed[Lane::Normal as usize], source, out)
+                    let is_short = self.now
+                        < duty.allowed(self.access.airtime(self.access.channel.frame_bytes))[Lane::Normal as usize];
+                    self.write_frame(peer, is_short, self.affordable_room(duty), source, out)
                 }
             };
             if written.is_some() {
@@ -83,14 +77,31 @@ impl Modem {
         }
     }
 
-    /// Names each thing that there is to send, with the earliest that it may go.
-    fn list_moves(&self, allowed: Allowed, mut list: impl FnMut(Instant, Move)) {
+    /// How many bytes of the lanes the duty cycle lets a frame hold now.
+    fn affordable_room(&self, duty: &Duty) -> usize {
+        let channel = &self.access.channel;
+        let bytes = duty.left(self.now).map_or(usize::MAX, |left| channel.bytes_within(left.as_nanos() as u64));
+        bytes.min(channel.frame_bytes).saturating_sub(BARE_BYTES)
+    }
+
+    /// By lane, when the duty cycle allows a datagram of this length. What belongs to no lane counts as urgent.
+    fn paid_at(&self, duty: &Duty, bytes: usize) -> [Instant; 2] {
+        let bytes = bytes.clamp(CALL_BYTES, self.access.channel.frame_bytes);
         // Neighbours earn airtime at one rate, and would otherwise spend it in step.
-        let allowed = allowed.map(|at| if at == Instant::ZERO { at } else { at + self.access.frames(self.lot) });
-        let free_at = self.access.free_at.max(allowed[Lane::Urgent as usize]);
+        let spread = |at| if at == Instant::ZERO { at } else { at + self.access.frames(self.lot) };
+        duty.allowed(self.access.airtime(bytes)).map(spread)
+    }
+
+    /// Names each thing that there is to send, with the earliest that it may go.
+    fn list_moves(&self, duty: &Duty, mut list: impl FnMut(Instant, Move)) {
+        // Replies and urgent frames wait only for their own airtime. The normal lane saves up for a full frame, so as to
+        // gather more in it, and so does a call, which a handshake may follow.
+        let allowed = self.paid_at(duty, usize::MAX);
+        let [free_at, call_at] = [self.paid_at(duty, BARE_BYTES), allowed]
+            .map(|paid_at| self.access.free_at.max(paid_at[Lane::Urgent as usize]));
         let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(free_at));
         if let Some((_, response)) = self.responses.front() {
-            list(free_at.max(self.access.reply_gate(matches!(response, Response::Proceed))), Move::Response);
+            list(call_at.max(self.access.reply_gate(matches!(response, Response::Proceed))), Move::Response);
         }
         let meetings = || self.meetings.iter().filter(|(_, meeting)| !meeting.is_spent(&self.access));
         for (&peer, Owed { cue, lane, at }) in meetings().filter_map(|(peer, meeting)| Some((peer, meeting.owed?))) {
@@ -99,12 +110,15 @@ impl Modem {
             let paid_at = Instant::ZERO + (allowed[lane as usize] - Instant::ZERO).saturating_sub(REPLIES_BORROW);
             list(free_at.max(at).max(paid_at), Move::Reply(peer));
         }
-        let gate = gates[Lane::Normal as usize];
+        let gate = gates[Lane::Normal as usize].max(call_at);
         let turn = |peer: NodeId| peer.0.wrapping_sub(self.last_asked.0).wrapping_sub(1);
         for (&peer, meeting) in meetings() {
+            let (rested_at, mut allowed) = (self.access.rested_at(peer), allowed);
+            allowed[Lane::Urgent as usize] =
+                self.paid_at(duty, BARE_BYTES + meeting.exchange.urgent_bytes())[Lane::Urgent as usize];
             if self.owes_poll(peer) {
                 let poll = Move::Ask { is_failing: false, lane: Lane::Normal, turn: turn(peer), peer, is_call: false };
-                list(gate.max(allowed[Lane::Normal as usize]), poll);
+                list(gate.max(rested_at).max(allowed[Lane::Normal as usize]), poll);
             }
             for lane in Lane::ALL {
                 let Some(at) = meeting.ask_at(lane).map(|at| at.max(allowed[lane as usize]).max(free_at)) else {
@@ -115,7 +129,7 @@ impl Modem {
                 } else {
                     let is_failing = meeting.tries() > 1 && peer == self.last_asked;
                     list(
-                        gates[lane as usize].max(at),
+                        gates[lane as usize].max(at).max(rested_at),
                         Move::Ask { is_failing, lane, turn: turn(peer), peer, is_call: false },
                     );
                 }
@@ -125,7 +139,7 @@ impl Modem {
             // The next call is often due by the end of the back-off, and would keep the normal lane waiting for ever.
             let is_failing = peer == self.last_asked && self.peers[&peer].calls > 1;
             let call = Move::Ask { is_failing, lane: Lane::Urgent, turn: turn(peer), peer, is_call: true };
-            list(gate.max(attempt.at), call);
+            list(gate.max(attempt.at).max(self.access.rested_at(peer)), call);
         }
         list(gate.max(self.beacons.due()), Move::Beacon);
         if let Some(due) = self.bulletin.due() {
@@ -147,7 +161,8 @@ impl Modem {
         let tail = self.bulletin.write_tail(self.now, (&self.access.channel, crowd), banner, source);
         let is_cut_off = self.is_cut_off() || self.meetings.is_empty();
         let pause = self.beacons.sent(self.now, &self.access, crowd, is_cut_off, &mut self.dice);
-        self.say(Purpose::Beacon { interval: Level::tenths(pause), tail: &tail }, out);
+        let parted = self.untold_parting();
+        self.say(Purpose::Beacon { interval: Level::tenths(pause), parted, tail: &tail }, out);
         Some(())
     }
 

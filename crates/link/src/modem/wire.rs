@@ -147,6 +147,8 @@ pub enum Purpose<'a> {
     /// It gives the tenths of a second until the next, and ends with a banner and broadcast records.
     Beacon {
         interval: Level,
+        /// A peer whose meeting has ended at this end, and which may not know.
+        parted: Option<Handle>,
         tail: &'a [u8],
     },
     Greeting {
@@ -178,7 +180,8 @@ impl<'a> Call<'a> {
         let (node, incarnation, counter, crowd) = (input.get()?, input.get()?, input.get()?, input.get()?);
         let (depth, packed): (Depth, u8) = input.get()?;
         let purpose = match packed >> 2 {
-            0 => Purpose::Beacon { interval: input.get()?, tail: input.rest() },
+            0 => Purpose::Beacon { interval: input.get()?, parted: None, tail: input.rest() },
+            7 => Purpose::Beacon { interval: input.get()?, parted: Some(input.get()?), tail: input.rest() },
             code => {
                 let to = input.get()?;
                 let word = match code {
@@ -199,7 +202,8 @@ impl<'a> Call<'a> {
 
     pub fn to_bytes(self) -> Vec<u8> {
         let (code, head, tail): (u8, _, &[u8]) = match self.purpose {
-            Purpose::Beacon { interval, tail } => (0, interval.to_bytes(), tail),
+            Purpose::Beacon { interval, parted: None, tail } => (0, interval.to_bytes(), tail),
+            Purpose::Beacon { interval, parted: Some(parted), tail } => (7, (interval, parted).to_bytes(), tail),
             Purpose::Greeting { to, ref word } => match *word {
                 Word::Hello(ref offer) => (1, to.to_bytes(), offer.as_slice().as_flattened()),
                 Word::Offer(offer) => (2, to.to_bytes(), offer),

@@ -114,3 +114,18 @@ fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_stil
     mesh.run_until(910.0);
     assert_eq!(mesh.nodes[0].waits(Lane::Urgent).len(), 8);
 }
+
+#[test]
+fn a_short_urgent_record_waits_only_for_its_own_airtime() {
+    let mut mesh = pair(LORA, 0.01);
+    mesh.run_until(20.0);
+    // These spend all that it has, and the last arrives with nothing left in hand.
+    mesh.send(1, 0, Lane::Urgent, 226, 5);
+    while mesh.nodes[0].received.len() < 5 {
+        mesh.run_until(mesh.seconds() + 1.0);
+    }
+    mesh.send(1, 0, Lane::Urgent, 40, 1);
+    // Earning a full frame would take 45 s.
+    mesh.run_until(mesh.seconds() + 20.0);
+    assert_eq!(mesh.nodes[0].received.len(), 6);
+}
