@@ -16,8 +16,10 @@ const EARNED: f64 = 0.88;
 const SAVED: f64 = 0.08;
 /// The part that a node is given once, at its first start. What is left over covers datagrams that wait in the radio.
 const GIFT: f64 = 0.035;
-/// A first meeting and a message take this many full frames, with the one that must stay in hand. A radio for which
-/// that is more than [`GIFT`] is given more, and earns that much less in each hour.
+/// A first meeting and the copies of a few messages take this much airtime. A radio for which that is more than [`GIFT`]
+/// is given more, up to all that it can save, and earns that much less in each hour.
+const LEAST_GIFT_S: f64 = 3.0;
+/// A meeting and an urgent message take this many full frames, with the one that must stay in hand.
 const FIRST_FRAMES: f64 = 4.0;
 /// Until half of the savings are set aside for the urgent lane, this part of the earnings goes to that.
 const SET_ASIDE: f64 = 1.0 / 8.0;
@@ -41,7 +43,7 @@ pub struct Duty {
 impl Duty {
     pub fn new(spec: RadioSpec, now: Instant) -> Self {
         let (hourly, frame) = (spec.duty_cycle * HOUR_S, Duration::from_nanos(Channel::new(spec).frame));
-        let gift = (FIRST_FRAMES * frame.as_secs_f64() / hourly).clamp(GIFT, SAVED);
+        let gift = (LEAST_GIFT_S / hourly).clamp(GIFT, SAVED);
         let first_reserve = if spec.is_modem() { FIRST_FRAMES * frame.as_secs_f64() } else { f64::INFINITY };
         let hourly = (spec.duty_cycle < 1.0).then_some(hourly);
         Self { hourly, gift, credit: 0.0, reserve: 0.0, first_reserve, counted_at: now }
@@ -101,7 +103,7 @@ impl Duty {
 }
 
 /// The share of the time for which a radio with this duty cycle can send for ever.
-/// For the slowest radios it is up to a twentieth too high, since they pay for a larger gift.
+/// For the lowest duty cycles it is up to a twentieth too high, since they pay for a larger gift.
 pub fn sustained_share(duty_cycle: f64) -> f64 {
     if duty_cycle < 1.0 { duty_cycle * EARNED } else { 1.0 }
 }

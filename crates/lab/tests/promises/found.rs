@@ -46,6 +46,7 @@ cases! {
     a_handshake_on_a_modem_lapses_when_the_two_meet_on_an_ip_radio: [5_000_020_270],
     late_replies_do_not_use_up_a_small_duty_cycle: [5_000_020_454],
     a_first_start_on_the_slowest_radio_can_afford_a_meeting_and_a_task: [5_000_020_525],
+    a_first_start_at_one_percent_can_afford_the_copies_of_a_few_messages: [5_000_101_592, 5_000_300_194],
     two_clocks_that_step_back_alike_revive_nothing_on_an_old_disk: [72_334_625],
     a_start_whose_first_commit_fails_gives_no_booking: [170_000_024],
     a_backlog_beyond_a_flows_share_of_the_only_neighbour_is_mirrored: [868_012_965],
@@ -201,6 +202,8 @@ cases! {
     a_retry_on_a_clock_that_is_ahead_is_cleared_of_doubt: [71_419_912, 74_015_341],
     a_task_that_may_be_stale_is_not_counted_as_behind_a_gap: [450_000_055],
     a_task_is_cleared_of_doubt_over_a_slow_and_lossy_link: [71_697_686],
+    a_first_start_at_one_percent_can_afford_a_long_task: [5_000_401_160],
+    summaries_leave_a_relay_airtime_for_its_reading: [5_000_400_683],
     a_pattern_is_not_used_where_it_is_longer_than_a_last_piece: [6_000_001_363],
     a_packed_piece_that_was_asked_for_is_not_refused_for_its_pattern: [6_000_101_067],
 }

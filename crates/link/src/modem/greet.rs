@@ -24,6 +24,7 @@ const MOST_RESPONSES: usize = 3;
 
 #[derive(Clone, Copy)]
 pub enum Response {
+    Hello,
     Offer,
     Proceed,
     Answer,
@@ -63,6 +64,7 @@ impl Modem {
     pub(super) fn write_response(&mut self, id: NodeId, response: Response, out: &mut Vec<u8>) -> Option<()> {
         let (peer, handshake) = (self.peers.get(&id)?, &mut Vec::new());
         let word = match response {
+            Response::Hello => Word::Hello(Some(name(blake3::hash(&peer.offer.as_ref()?.datagram)))),
             Response::Offer => {
                 handshake.clone_from(&peer.offer.as_ref()?.datagram);
                 Word::Offer(handshake)
@@ -77,7 +79,7 @@ impl Modem {
         self.say(Purpose::Greeting { to: id, word }, out);
         match response {
             Response::Answer | Response::Proceed => self.access.invited(id),
-            Response::Offer => self.await_greeting(id),
+            Response::Hello | Response::Offer => self.await_greeting(id),
             Response::Close => {}
         }
         Some(())
@@ -94,7 +96,10 @@ impl Modem {
         let peer = self.peers.get_mut(&id).filter(|_| !self.elsewhere.contains(&id))?;
         let party = Party { node: id, incarnation: peer.incarnation };
         self.access.addressed_by(id);
+        // Of two offers that cross, the lower node's stands. It may have been lost, so it is named again.
+        let own_stands = peer.offer.is_some() && self.identity.party.node < id;
         match word {
+            Word::Hello(_) | Word::Offer(_) if own_stands => self.respond(id, Response::Hello),
             Word::Hello(offer) => {
                 let is_answered = peer.answer.as_ref().is_some_and(|(answer, _)| offer == Some(name(answer.offer)));
                 self.respond(id, if is_answered { Response::Answer } else { Response::Proceed });
@@ -110,11 +115,6 @@ impl Modem {
                     attempt.renew();
                 }
                 self.respond(id, Response::Offer);
-            }
-            // Of two offers that cross, the lower node's stands. It may have been lost, so it is soon made again.
-            Word::Offer(_) if peer.offer.is_some() && self.identity.party.node < id => {
-                let attempt = self.attempts.get_mut(&id)?;
-                attempt.at = attempt.at.min(self.now + 4 * self.access.round_trip());
             }
             Word::Offer(offer) => {
                 if peer.answer.as_ref().is_none_or(|(answer, _)| answer.offer != blake3::hash(offer)) {

@@ -15,6 +15,9 @@ use crate::neighbour::Neighbour;
 use crate::relay::view::View;
 
 const RENEW_AFTER: Duration = Duration::from_secs(100);
+/// Nor is one renewed before a modem's free air would carry so many frames, since a relay passes on those of every hub.
+const RENEW_AFTER_FRAMES: u32 = 10;
+const LEAST_FREE: f32 = 0.005;
 /// Long enough for the next summary to come first.
 pub const STANDS_FOR: Duration = Duration::from_secs(135);
 /// A summary is sent again sooner if the way has changed, since parcels follow the way that it took.
@@ -44,7 +47,7 @@ pub struct Summaries {
     seen: BTreeMap<Key, Instant>,
     /// The notices that are still chasing copies of urgent pieces, and until when.
     chasing: BTreeMap<FlowId, (SharedNotice, Instant)>,
-    /// When each hub or depot was last sent a summary, and through which neighbour.
+    /// When each hub or depot was last sent a summary, and through which neighbour. Where air is short, the time is later.
     sent: BTreeMap<NodeId, (Instant, NodeId)>,
     next_hub_at: Instant,
     look_at: Option<Instant>,
@@ -139,7 +142,10 @@ impl Summaries {
     }
 
     fn introduce(&mut self, view: &View, way: Vec<NodeId>, orders: &mut VecDeque<Order>) {
-        self.sent.insert(way[way.len() - 1], (view.now, way[1]));
+        let modem = view.talk.air_to(way[1]).filter(|air| air.is_modem);
+        let pause = modem.map(|air| (air.frame * RENEW_AFTER_FRAMES).div_f32(air.free.max(LEAST_FREE)));
+        let counts_from = view.now + pause.unwrap_or_default().saturating_sub(RENEW_AFTER);
+        self.sent.insert(way[way.len() - 1], (counts_from, way[1]));
         orders.push_back(Order::Introduce(way, summarise(view, self.seen.keys().copied())));
     }
 
