@@ -193,3 +193,16 @@ fn the_reports_of_hundreds_of_starts_come_as_promptly_as_those_of_one() {
     assert!(are_reported_within(90.0, &[]).0);
     assert!(are_reported_within(90.0, &POWER_CUT).0, "each start has its own question");
 }
+
+#[test]
+fn doubts_from_hundreds_of_starts_leave_room_for_the_readings_of_later_ones() {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor]);
+    workload.nodes[0].storage_bytes = 400_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    boot_for_each(&mut mesh, 400);
+    mesh.act(1, WIPE);
+    mesh.connect(1, 2);
+    mesh.run_for(300.0);
+    let later = boot_for_each(&mut mesh, 100);
+    assert!(mesh.received(1) == sorted(later), "{} came", mesh.delivered(1).len());
+}
