@@ -366,6 +366,11 @@ impl<'a> Room<'a> {
         self.role != Role::Sensor && self.flows.census().urgent_spare_bytes + bytes <= self.share(URGENT_SPARES_SHARE)
     }
 
+    pub fn spare_bytes(&self) -> u64 {
+        let of_flow = |flow: &Flow| flow.bytes_of(&flow.held().without(&flow.owed()));
+        self.flows.census().with_spares.iter().map(|id| of_flow(&self.flows[id])).sum()
+    }
+
     fn bytes_in_doubt(&self) -> u64 {
         self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(flow.destination.in_doubt())).sum()
     }

@@ -46,8 +46,9 @@ impl Ends for Parts {
         common.room(self.inbox.room(), &self.outbox)
     }
 
-    fn evict_spares(&mut self, common: &mut Common) {
-        self.clearing(common).evict_spares(0);
+    fn evict_spares_for(&mut self, common: &mut Common, refused: FlowId) {
+        let needed = self.inbox.bytes_shut_out_by_spares(refused, self.room(common));
+        self.clearing(common).evict_spares(needed.unwrap_or(0));
     }
 
     fn published(&self, id: FlowId) -> Option<Ranges> {

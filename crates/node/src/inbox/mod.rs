@@ -140,6 +140,10 @@ impl Inbox {
         self.books.arrivals.turned_away(id, room)
     }
 
+    pub fn bytes_shut_out_by_spares(&self, id: FlowId, room: Room) -> Option<u64> {
+        self.books.arrivals.bytes_shut_out_by_spares(id, room)
+    }
+
     pub fn last_turned_away_in_doubt(&self, id: FlowId, room: Room) -> Option<Seq> {
         self.books.arrivals.last_turned_away_in_doubt(id, room)
     }

@@ -15,8 +15,8 @@ use crate::room::Room;
 /// The inbox, the outbox and the quarantine, where the flows of this node begin and end.
 pub trait Ends {
     fn room<'a>(&'a self, common: &'a Common) -> Room<'a>;
-    /// Deletes what nobody was promised, if the store is getting full.
-    fn evict_spares(&mut self, common: &mut Common);
+    /// Deletes what nobody was promised, if the store is getting full or a message of the `refused` flow would then fit.
+    fn evict_spares_for(&mut self, common: &mut Common, refused: FlowId);
     /// The pieces that this destination may sign for, if it has a ledger of the flow.
     fn published(&self, id: FlowId) -> Option<Ranges>;
     /// The same for every ledger, each with how long it has been idle.

@@ -126,3 +126,21 @@ fn tasks_that_have_lost_their_route_in_a_relays_memory_hold_up_nothing_else() {
     mesh.run_for(90.0);
     assert!(stuck.iter().all(|&task| mesh.delivered(task.flow.destination.0) == [task]));
 }
+
+#[test]
+fn a_carriers_spares_make_way_for_a_file_that_fits_without_them() {
+    let mut mesh = with_caps(&[Sensor, Truck, Truck, Sensor, Post, Truck], &[4_000_000, 500_000]);
+    [3, 6].into_iter().for_each(|mirror| mesh.connect(5, mirror));
+    (0..60).for_each(|_| _ = mesh.send(5, 4, Class::Task, &[5; 2000], DAY_S).unwrap());
+    mesh.run_for(30.0);
+    mesh.meet(5, 2, 120.0);
+    let carried = mesh.status(2).store_use.carried;
+    assert!(carried > 100_000 && mesh.holdings(2).iter().all(|held| held.owed.is_empty()), "{:?}", mesh.holdings(2));
+    upload(&mut mesh, 2, Class::Bulk, 500_000);
+    mesh.connect(1, 2);
+    mesh.run_for(60.0);
+    assert!(mesh.status(2).store_use.carried >= carried, "they made way for a file that can never fit");
+    let file = upload(&mut mesh, 2, Class::Bulk, 280_000);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.received(2), [file]);
+}

@@ -76,6 +76,14 @@ impl Arrivals {
         self.turned_away.get(&id).into_iter().flatten().filter_map(refused)
     }
 
+    /// The size of the smallest refused message that would fit if the spares went.
+    pub fn bytes_shut_out_by_spares(&self, id: FlowId, room: Room) -> Option<u64> {
+        let needs = self.turned_away.get(&id)?.iter().map(|one| one.need);
+        let refused = needs.filter(|need| need.arrival != Arrival::InDoubt && need.place(room).is_err());
+        let Need { arrival, bytes, .. } = refused.min_by_key(|need| need.bytes)?;
+        room.admit_whole(arrival, bytes.saturating_sub(room.spare_bytes())).is_ok().then_some(bytes)
+    }
+
     /// The last piece that was refused as in doubt. The pieces before it are older, and so are in doubt too.
     pub fn last_turned_away_in_doubt(&self, id: FlowId, room: Room) -> Option<Seq> {
         let is_refused = |one: &&TurnedAway| one.need.arrival == Arrival::InDoubt && one.need.place(room).is_err();
