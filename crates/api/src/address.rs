@@ -7,6 +7,8 @@ pub enum Address {
     Node(NodeId),
     /// The node chooses one post for good, and the message's id names it.
     BestPost,
+    /// It goes to whichever post can be reached. Its id has [`NodeId::ANY_POST`] for its destination.
+    AnyPost,
 }
 
 impl Address {
@@ -15,12 +17,13 @@ impl Address {
         match self {
             Self::Node(node) => Some(node),
             Self::BestPost => None,
+            Self::AnyPost => Some(NodeId::ANY_POST),
         }
     }
 }
 
 impl From<NodeId> for Address {
     fn from(destination: NodeId) -> Self {
-        Self::Node(destination)
+        if destination == NodeId::ANY_POST { Self::AnyPost } else { Self::Node(destination) }
     }
 }

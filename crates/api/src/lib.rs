@@ -389,6 +389,8 @@ pub enum Refusal {
     NoDevice,
     #[error("this node knows of no post to send to")]
     NoPost,
+    #[error("this node has no key for any_post; upgrade the posts, and then run `embermesh rotate FLEET any_post`")]
+    NoJointKey,
     #[error("this node has only just started, and is still looking for a post")]
     FindingPost,
     #[error("this node does not hold that message")]

@@ -22,6 +22,11 @@ pub struct BadName {
 pub struct NodeId(pub u32);
 wire_struct!(NodeId { 0 });
 
+impl NodeId {
+    /// The destination of a message that any post may deliver. No node has this number.
+    pub const ANY_POST: Self = Self(0);
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(f)
@@ -178,6 +183,17 @@ pub struct FlowId {
     pub epoch: Epoch,
 }
 wire_struct!(FlowId { destination, source, class, epoch });
+
+impl FlowId {
+    pub fn is_for_any_post(self) -> bool {
+        self.destination == NodeId::ANY_POST
+    }
+
+    /// Whether a node of this number and role delivers the flow's messages.
+    pub fn ends_at(self, node: NodeId, role: Role) -> bool {
+        self.destination == node || (self.is_for_any_post() && role == Role::Post)
+    }
+}
 
 /// A message is one or more consecutive pieces of a flow, and is named by the first.
 ///

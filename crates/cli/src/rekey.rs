@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use embermesh_bundle::NodeId;
-use embermesh_daemon::fleet::{Fleet, NewKeys};
+use embermesh_bundle::{NodeId, Role};
+use embermesh_daemon::fleet::{Fleet, NewJointKey, NewKeys};
 
 use crate::enrol::ask_for_backup;
 
@@ -13,21 +13,35 @@ use crate::enrol::ask_for_backup;
 pub struct Args {
     /// The folder made by `embermesh init`
     fleet: PathBuf,
-    /// The node's number
-    node: u32,
+    /// The node's number, or any_post for the key that all posts hold
+    #[arg(value_parser = key_holder)]
+    node: NodeId,
+}
+
+fn key_holder(text: &str) -> Result<NodeId, &'static str> {
+    match text.parse() {
+        Ok(number @ 1..) => Ok(NodeId(number)),
+        _ if text.replace('-', "_") == "any_post" => Ok(NodeId::ANY_POST),
+        _ => Err("give a node's number, which is 1 or more, or any_post"),
+    }
 }
 
 #[derive(clap::Args)]
 pub struct RevokeArgs {
-    #[command(flatten)]
-    member: Args,
+    /// The folder made by `embermesh init`
+    fleet: PathBuf,
+    /// The node's number
+    node: u32,
     /// Revoke at least up to this generation of keys, if the fleet's folder is from an old backup
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
     generation: u16,
 }
 
 pub fn rotate(args: Args) -> Result<ExitCode> {
-    let (mut fleet, node) = (Fleet::open(&args.fleet)?, NodeId(args.node));
+    let (mut fleet, node) = (Fleet::open(&args.fleet)?, args.node);
+    if node == NodeId::ANY_POST {
+        return rotate_joint_key(fleet);
+    }
     let NewKeys { announcement, revocation } = fleet.rotate_keys(node)?;
     println!("node {node} has new keys");
     println!("  1. Copy {} to it, and restart it.", fleet.folder_of(node).join("credentials").display());
@@ -37,13 +51,27 @@ pub fn rotate(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn revoke(RevokeArgs { member, generation }: RevokeArgs) -> Result<ExitCode> {
-    let (mut fleet, node) = (Fleet::open(&member.fleet)?, NodeId(member.node));
+fn rotate_joint_key(mut fleet: Fleet) -> Result<ExitCode> {
+    let NewJointKey { posts, announcement, revocation, record } = fleet.rotate_joint_key()?;
+    println!("the posts have a new key for any_post");
+    println!("  1. Copy each post its new credentials, and restart it. They need release 0.5.0 or later.");
+    posts.into_iter().for_each(|post| println!("       {}", fleet.folder_of(post).join("credentials").display()));
+    println!("  2. Once every post has them, at any node: embermesh publish {}", announcement.display());
+    revocation.iter().for_each(|path| println!("  3. To end the old key: embermesh publish {}", path.display()));
+    println!("Back up {}: only it says which key is the newest.", record.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn revoke(RevokeArgs { fleet, node, generation }: RevokeArgs) -> Result<ExitCode> {
+    let (folder, mut fleet, node) = (fleet.display(), Fleet::open(&fleet)?, NodeId(node));
     let NewKeys { announcement, revocation } = fleet.revoke(node, generation)?;
     println!("to end node {node}'s keys up to generation {}, run this at a post:", fleet.member(node)?.generation);
     println!("  embermesh publish {}", revocation.display());
     println!("Its readings, alerts and files that are still on their way then go to `embermesh quarantine`.");
     println!("A successor (`enrol --replace {node}`) also needs {} published.", announcement.display());
+    if fleet.member(node)?.role == Role::Post {
+        println!("A post also has the key for any_post. To change that: embermesh rotate {folder} any_post");
+    }
     ask_for_backup(&fleet);
     Ok(ExitCode::SUCCESS)
 }

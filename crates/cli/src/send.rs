@@ -20,7 +20,7 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A node's number, best_post to let the node choose a post, or all_posts for an alert
+    /// A node's number, any_post for whichever post can be reached, best_post to fix one now, or all_posts for an alert
     #[arg(long, short, value_name = "NODE")]
     to: Recipient,
     /// task, alert, reading or bulk [default: reading, bulk with --file, alert to all_posts]
@@ -64,7 +64,7 @@ impl FromStr for Recipient {
         match text.to_lowercase().replace('-', "_").as_str() {
             "all_posts" => Ok(Self::AllPosts),
             other => (other.parse().map(|json::To(node)| Self::One(node)))
-                .map_err(|_| "give a node's number, which is 1 or more, or best_post, or all_posts"),
+                .map_err(|_| "give a node's number, which is 1 or more, or any_post, best_post, or all_posts"),
         }
     }
 }

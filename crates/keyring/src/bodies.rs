@@ -8,6 +8,7 @@ use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey, Signature};
 use embermesh_wire::Coding;
 use embermesh_wire::piece::{Extension, Head, Piece, SealKind};
 
+use crate::ends::Pairing;
 use crate::{BODY_DOMAIN, GENERATIONS_KIND, Keyring, PATTERN_DOMAIN};
 
 /// A piece's body before it is encrypted.
@@ -34,7 +35,7 @@ impl Keyring {
     /// some control messages.
     pub fn may_code(&self, flow: &FlowId) -> bool {
         matches!(flow.class, Class::Reading | Class::Bulk | Class::Task)
-            && (!self.may_meet_old_releases() || self.upgraded.contains(&flow.destination))
+            && (!self.may_meet_old_releases() || flow.is_for_any_post() || self.upgraded.contains(&flow.destination))
     }
 
     pub fn may_meet_old_releases(&self) -> bool {
@@ -44,6 +45,7 @@ impl Keyring {
     /// Notes whether `node` reads packed and encrypted pieces, and returns whether that is news.
     pub fn note_release(&mut self, node: NodeId, is_upgraded: bool) -> bool {
         self.may_meet_old_releases()
+            && node != NodeId::ANY_POST
             && if is_upgraded { self.upgraded.insert(node) } else { self.upgraded.remove(&node) }
     }
 
@@ -100,7 +102,7 @@ impl Keyring {
         };
         head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
         if head.seal == SealKind::Tag {
-            self.derive_keys(flow.destination);
+            self.derive_keys(Pairing::with(flow.destination));
             let newest = self.newest_key(flow.destination);
             let value = (newest.own_generation, newest.peers_generation).to_bytes();
             head.extensions.push(Extension { kind: GENERATIONS_KIND, value });
@@ -124,11 +126,11 @@ impl Keyring {
     /// Gives an encrypted piece its key, if this node is one of its ends and some key of theirs fits. That may be a revoked one.
     pub fn find_key(&mut self, flow: &FlowId, piece: &mut Piece) {
         let lacks_key = piece.coding.is_encrypted && piece.coding.key.is_none();
-        let Some(peer) = self.other_end(flow).filter(|_| lacks_key) else { return };
-        self.derive_keys(peer);
-        let known = self.pair_keys.get(&peer).into_iter().flatten().map(|shared| shared.key.flow_key(flow));
+        let Some(pairing) = self.pairing(flow).filter(|_| lacks_key) else { return };
+        self.derive_keys(pairing);
+        let known = self.pair_keys.get(&pairing).into_iter().flatten().map(|shared| shared.key.flow_key(flow));
         let enclosed = match &piece.head.seal {
-            SealKind::Signature(Some(certificate)) if certificate.node == peer => Some(certificate),
+            SealKind::Signature(Some(certificate)) if certificate.node == pairing.peer => Some(certificate),
             _ => None,
         };
         let introduced =
@@ -140,8 +142,8 @@ impl Keyring {
     /// A tag needs the keys that are in force. Under a signature, any of the destination's will do, and it has the
     /// oldest even if newer ones were announced before it was given them.
     fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
-        self.derive_keys(flow.destination);
-        let all = self.pair_keys.get(&flow.destination)?;
+        self.derive_keys(Pairing::with(flow.destination));
+        let all = self.pair_keys.get(&Pairing::with(flow.destination))?;
         let oldest_in_force = all.iter().rev().find(|shared| {
             shared.own_generation == self.me().generation && !self.is_revoked(flow.destination, shared.peers_generation)
         });

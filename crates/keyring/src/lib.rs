@@ -2,6 +2,7 @@
 
 mod announced;
 mod bodies;
+mod ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
 use self::bodies::decrypt_body;
 pub use self::bodies::{Body, plain_body};
+use self::ends::{Pairing, misuses_joint_key};
 
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;
@@ -63,7 +65,7 @@ struct SharedKey {
 pub struct Keyring {
     credentials: Credentials,
     /// For each peer, a key for each of its generations with each of this node's, the newest pair first.
-    pair_keys: BTreeMap<NodeId, Vec<SharedKey>>,
+    pair_keys: BTreeMap<Pairing, Vec<SharedKey>>,
     announced: announced::Announced,
     revoked: BTreeMap<NodeId, u16>,
     /// In a fleet that admits old releases, the nodes that are known to run none of them.
@@ -95,8 +97,10 @@ impl Keyring {
         self.credentials.certificate()
     }
 
+    /// [`NodeId::ANY_POST`] counts as one, though it is not among [`Self::posts`].
     pub fn is_post(&self, node: NodeId) -> bool {
         match self.announced.get(node) {
+            _ if node == NodeId::ANY_POST => true,
             Some(certificate) => certificate.role == Role::Post,
             None => self.credentials.is_post(node),
         }
@@ -175,11 +179,12 @@ impl Keyring {
         self.describe(flow, piece);
         let is_task = flow.class == Class::Task;
         match &piece.head.seal {
+            _ if misuses_joint_key(flow, &piece.head) => false,
             // Either end's secret can make a tag.
             SealKind::Tag => {
                 !is_task
                     && self.generations_of_tag(flow, piece).is_some_and(|(own, peers)| {
-                        !self.is_revoked(self.me().node, own) && !self.is_revoked(flow.source, peers)
+                        !self.is_revoked(flow.destination, own) && !self.is_revoked(flow.source, peers)
                     })
             }
             SealKind::Signature(enclosed) => {
@@ -199,7 +204,7 @@ impl Keyring {
         self.describe(flow, piece);
         let SealKind::Signature(enclosed) = &piece.head.seal else {
             return self.generations_of_tag(flow, piece).is_some_and(|(own, peers)| {
-                self.is_revoked(self.me().node, own) || self.is_revoked(flow.source, peers)
+                self.is_revoked(flow.destination, own) || self.is_revoked(flow.source, peers)
             });
         };
         let Ok(signature) = Signature::from_bytes(piece.seal()) else { return false };
@@ -293,7 +298,9 @@ impl Keyring {
     }
 
     pub fn announce(&mut self, announcement: Arc<Decree>) {
-        self.pair_keys.remove(&announcement.ruling.node());
+        for is_joint in [false, true] {
+            self.pair_keys.remove(&Pairing { peer: announcement.ruling.node(), is_joint });
+        }
         self.announced.insert(announcement);
     }
 
@@ -302,7 +309,11 @@ impl Keyring {
     }
 
     pub fn announced_nodes(&self) -> Vec<(NodeId, Role, u16)> {
-        self.announced.iter().map(|one| (one.node, one.role, one.generation)).collect()
+        self.announced
+            .iter()
+            .filter(|one| one.node != NodeId::ANY_POST)
+            .map(|one| (one.node, one.role, one.generation))
+            .collect()
     }
 
     pub fn revoke(&mut self, node: NodeId, up_to_generation: u16) {
@@ -320,7 +331,7 @@ impl Keyring {
             up_to_generation,
             has_successor: self.has_valid_keys(node),
         };
-        self.revoked.iter().map(of).collect()
+        self.revoked.iter().filter(|(node, _)| **node != NodeId::ANY_POST).map(of).collect()
     }
 
     /// This node's certificate, unless every node was given it at enrolment.
@@ -331,12 +342,14 @@ impl Keyring {
 
     fn sign_tally(&self, flow: FlowId, tally: Tally, pending: Option<Box<Pending>>, given_up_below: Seq) -> Notice {
         let extra = Notice::extra_for(flow, &tally, given_up_below, self.may_meet_old_releases());
-        let signature = self.credentials.sign(&notice_digest(&flow, &tally, pending.as_deref(), &extra));
-        Notice { flow, tally, pending, certificate: self.introduction(), extra, signature }
+        let (notary, certificate) = self.notary(flow);
+        let signature = notary.sign(&notice_digest(&flow, &tally, pending.as_deref(), &extra));
+        Notice { flow, tally, pending, certificate, extra, signature }
     }
 
     fn certificates(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {
-        self.announced.generations(node).chain(self.credentials.roster().generations(node))
+        let joint = self.credentials.joint_certificate().filter(|one| one.node == node);
+        self.announced.generations(node).chain(self.credentials.roster().generations(node)).chain(joint)
     }
 
     fn has_valid_keys(&self, node: NodeId) -> bool {
@@ -384,42 +397,34 @@ impl Keyring {
 
     /// This node's generation and the other end's that give the tag of `piece`, which has just been described.
     fn generations_of_tag(&mut self, flow: &FlowId, piece: &Piece) -> Option<(u16, u16)> {
-        let peer = self.other_end(flow)?;
-        self.derive_keys(peer);
+        let pairing = self.pairing(flow)?;
+        self.derive_keys(pairing);
         let tag = Tag::from_bytes(piece.seal()).ok()?;
-        let shared = self.pair_keys.get(&peer)?.iter().find(|shared| match piece.coding.is_encrypted {
+        let shared = self.pair_keys.get(&pairing)?.iter().find(|shared| match piece.coding.is_encrypted {
             true => decrypt_body(piece, &shared.key.flow_key(flow)).is_some(),
             false => tag == shared.key.tag(&self.scratch),
         })?;
         Some((shared.own_generation, shared.peers_generation))
     }
 
-    /// `None` at a relay.
-    fn other_end(&self, flow: &FlowId) -> Option<NodeId> {
-        let me = self.me().node;
-        (flow.source == me).then_some(flow.destination).or((flow.destination == me).then_some(flow.source))
-    }
-
     /// Only a post is sent tags, and a post's certificate is what makes it one. So its keys can always be derived first.
     fn newest_key(&self, post: NodeId) -> &SharedKey {
-        &self.pair_keys[&post][0]
+        &self.pair_keys[&Pairing::with(post)][0]
     }
 
-    fn derive_keys(&mut self, peer: NodeId) {
-        if self.pair_keys.contains_key(&peer) {
-            return;
-        }
-        let by_generation: BTreeMap<_, _> = self.certificates(peer).map(|one| (one.generation, one)).collect();
+    fn derive_keys(&mut self, pairing: Pairing) {
+        let Some(own_half) = self.own_half(pairing).filter(|_| !self.pair_keys.contains_key(&pairing)) else { return };
+        let by_generation: BTreeMap<_, _> = self.certificates(pairing.peer).map(|one| (one.generation, one)).collect();
         let mut keys = Vec::new();
         for (&theirs, certificate) in by_generation.iter().rev() {
-            for (key, own) in self.credentials.pair_keys(certificate).zip((0..=self.me().generation).rev()) {
+            for (key, own) in own_half.pair_keys(certificate).zip((0..=own_half.certificate().generation).rev()) {
                 keys.push(SharedKey { key, own_generation: own, peers_generation: theirs });
             }
         }
         // Anyone can name a stranger as a source, so strangers take no memory.
         if !keys.is_empty() {
             keys.shrink_to_fit();
-            self.pair_keys.insert(peer, keys);
+            self.pair_keys.insert(pairing, keys);
         }
     }
 
@@ -438,7 +443,7 @@ impl Keyring {
 
     fn seal_described(&mut self, flow: &FlowId, head: &Head, out: &mut Vec<u8>) {
         if head.seal == SealKind::Tag {
-            self.derive_keys(flow.destination);
+            self.derive_keys(Pairing::with(flow.destination));
             self.newest_key(flow.destination).key.tag(&self.scratch).encode(out);
         } else {
             self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);

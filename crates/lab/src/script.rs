@@ -26,6 +26,9 @@ pub struct Script {
     given_of_node: Vec<Vec<Msg>>,
     /// For each group, the message of its first row, and all its messages in order of member.
     groups: FxHashMap<u32, (Msg, Vec<Msg>)>,
+    posts: Vec<NodeId>,
+    /// By message. It is empty if none is.
+    for_any_post: Vec<bool>,
 }
 
 impl Script {
@@ -49,7 +52,19 @@ impl Script {
         }
         let member_of = |&msg: &Msg| workload.traffic[row_of_message[msg as usize] as usize].to;
         groups.values_mut().for_each(|(_, messages)| messages.sort_by_key(member_of));
-        Self { workload, node_indices, first_of_row, row_of_message, rows_of_node, given_of_node, groups }
+        let messages = row_of_message.iter().take_while(|_| workload.is_for_any_post);
+        let for_any_post = messages.map(|&row| workload.traffic[row as usize].to == Traffic::BEST_POST).collect();
+        Self {
+            posts: workload.posts(),
+            for_any_post,
+            workload,
+            node_indices,
+            first_of_row,
+            row_of_message,
+            rows_of_node,
+            given_of_node,
+            groups,
+        }
     }
 
     /// Where one of the workload's nodes stands in its list.
@@ -90,7 +105,22 @@ impl Script {
         self.groups.get(&self.workload.traffic[*self.row_of_message.get(msg as usize)? as usize].group?)
     }
 
+    pub fn posts(&self) -> &[NodeId] {
+        &self.posts
+    }
+
+    pub fn is_for_any_post(&self, msg: Msg) -> bool {
+        self.for_any_post.get(msg as usize) == Some(&true)
+    }
+
+    /// The nodes that may deliver a message.
+    pub fn destinations_of(&self, msg: Msg) -> &[NodeId] {
+        let to = &self.workload.traffic[self.row_of_message[msg as usize] as usize].to;
+        if self.is_for_any_post(msg) { &self.posts } else { std::slice::from_ref(to) }
+    }
+
     /// The same messages under the same numbers, with the post that its source chose for each that was for the best.
+    /// One for any post is given the first that delivered it, and keeps its [destinations](Self::destinations_of).
     pub fn as_played(&self, record: &Record) -> Cow<'_, Self> {
         if self.workload.traffic.iter().all(|row| row.to != Traffic::BEST_POST) {
             return Cow::Borrowed(self);
@@ -98,7 +128,9 @@ impl Script {
         // A message can be delivered though its source's application never heard that it was accepted.
         let nodes_of = |kind| record.events.iter().filter(move |event| event.kind == kind);
         let choices = nodes_of(EventKind::Delivered).chain(nodes_of(EventKind::Chosen));
-        let chosen: FxHashMap<_, _> = choices.map(|event| (event.msg, event.node)).collect();
+        let choices = choices.map(|event| (event.msg, event.node));
+        let chosen: FxHashMap<_, _> =
+            if self.workload.is_for_any_post { choices.rev().collect() } else { choices.collect() };
         let (posts, mut traffic) = (self.workload.posts(), Vec::new());
         for (&row, &first) in self.workload.traffic.iter().zip(&self.first_of_row) {
             if row.to != Traffic::BEST_POST {
@@ -115,7 +147,8 @@ impl Script {
                 }
             }
         }
-        Cow::Owned(Self::new(Workload { traffic, ..self.workload.clone() }))
+        let played = Self::new(Workload { traffic, ..self.workload.clone() });
+        Cow::Owned(Self { for_any_post: self.for_any_post.clone(), ..played })
     }
 
     /// The messages of a group, or of an alert for all posts, have one body, which bears the number of the first.

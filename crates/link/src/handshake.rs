@@ -76,7 +76,9 @@ pub struct Answer {
 impl Identity {
     pub fn new(credentials: Credentials, mut secrets: ChaCha20Rng) -> Self {
         let party = Party { node: credentials.certificate().node, incarnation: secrets.random() };
-        Self { credentials, party, repertoire: Repertoire::OWN, secrets, banned: BTreeMap::new() }
+        // A revoked post still has the posts' joint key, and must not come back under that.
+        let banned = BTreeMap::from([(NodeId::ANY_POST, u16::MAX)]);
+        Self { credentials, party, repertoire: Repertoire::OWN, secrets, banned }
     }
 
     /// The same start of the same node, for another radio.

@@ -86,7 +86,7 @@ impl Common {
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, clock.now()),
             clock,
-            flows: Flows::new(me),
+            flows: Flows::new(me, role),
             neighbours: BTreeMap::new(),
             talk: Talk::default(),
             counters: Counters::default(),

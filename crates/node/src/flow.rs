@@ -10,7 +10,7 @@ mod table;
 use std::ops::{Deref, RangeInclusive};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Port, Ranges};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Port, Ranges, Role};
 use embermesh_vault::{Ticket, Vault};
 
 use crate::inbox::part::DestinationPart;
@@ -93,8 +93,9 @@ impl Flow {
     }
 
     /// Checks which combinations of a piece's sets are legal, beyond those that [`Holdings`] states.
-    pub fn check(&self, id: FlowId, me: NodeId) -> Result<(), Broken> {
-        self.holdings.check(id.destination == me)?;
+    pub fn check(&self, id: FlowId, me: NodeId, role: Role) -> Result<(), Broken> {
+        let ends_here = id.ends_at(me, role);
+        self.holdings.check(ends_here)?;
         let (held, kept) = (("held", self.held()), ("kept", self.kept()));
         require_within(("too_old", &self.too_old), held)?;
         require_within(("in_doubt", &self.in_doubt()), held)?;
@@ -105,9 +106,9 @@ impl Flow {
             let of_a_source = [self.embargoed(), &self.source.pieces()];
             require(of_a_source.iter().all(|set| set.is_empty()), "only a source embargoes or warns")?;
         }
-        let misplaced = if id.destination == me { self.relay.in_doubt() } else { self.destination.in_doubt() };
+        let misplaced = if ends_here { self.relay.in_doubt() } else { self.destination.in_doubt() };
         require(misplaced.is_empty(), "a destination doubts by its ledger, and any other node by a notice")?;
-        self.relay.check(id, me, &self.holdings)
+        self.relay.check(id, me, ends_here, &self.holdings)
     }
 
     /// The pieces that their destination has in doubt, by whichever part this node knows that.

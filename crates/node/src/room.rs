@@ -114,6 +114,10 @@ impl<'a> Room<'a> {
         Self { me, role, memory_bytes, clock, vault, router: io.mesh.router(), flows, inbox, outbox }
     }
 
+    fn ends_here(&self, id: FlowId) -> bool {
+        id.ends_at(self.me, self.role)
+    }
+
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
     pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Placement, Full> {
         if self.is_beyond_port_share(id, first) {
@@ -137,7 +141,8 @@ impl<'a> Room<'a> {
         let pieces = WINDOW_PIECES.saturating_sub(self.vault.escape_buffer.pieces_of(id).count());
         let is_open = purpose == Purpose::Forward
             && matches!(id.class, Class::Reading | Class::Task)
-            && ![id.source, id.destination].contains(&self.me)
+            && id.source != self.me
+            && !self.ends_here(id)
             && self.can_move_on(id, first)
             && !self.flows.get(&id).is_some_and(|flow| flow.held().contains(first))
             && self.vault.permit_to_note(ENTRY_NOTE_BYTES).is_ok()
@@ -149,7 +154,7 @@ impl<'a> Room<'a> {
     /// front of a flow still moves.
     fn may_pass_through(&self, id: FlowId, first: u64, bytes: u64) -> bool {
         let (flow, escape_buffer, piece_bytes) = (self.flows.get(&id), &self.vault.escape_buffer, PIECE_BYTES as u64);
-        let can_move_on = if id.destination == self.me {
+        let can_move_on = if self.ends_here(id) {
             // Only a store that refuses even urgent pieces uses the buffer here. Until then the inbox places each
             // message whole.
             let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.inbox.is_arriving(id, first);
@@ -168,8 +173,7 @@ impl<'a> Room<'a> {
         // Pieces behind the front may use the buffer too. With the store this full it takes only the lowest missing
         // piece, so a gap of 30 pieces would otherwise take 30 round trips.
         let may_follow = || {
-            (id.destination != self.me && self.is_near_the_front(id, first))
-                || self.fits(FINISHING, 2 * piece_bytes).is_err()
+            (!self.ends_here(id) && self.is_near_the_front(id, first)) || self.fits(FINISHING, 2 * piece_bytes).is_err()
         };
         can_move_on
             && id.source != self.me
@@ -181,7 +185,7 @@ impl<'a> Room<'a> {
 
     /// The flows that have lost their route, if `refused` has not and they may be taking its room in the escape buffer.
     pub fn stranded_in_the_way_of(&self, refused: FlowId) -> BTreeSet<FlowId> {
-        let can_move = |id: &FlowId| id.destination == self.me || self.router.route(id.destination).is_some();
+        let can_move = |id: &FlowId| self.ends_here(*id) || self.router.route(id.destination).is_some();
         let buffer = &self.vault.escape_buffer;
         if !can_move(&refused) || buffer.has_room_for_followers(WINDOW_PIECES * PIECE_BYTES as u64) {
             return BTreeSet::new();
@@ -196,14 +200,14 @@ impl<'a> Room<'a> {
 
     /// A control message for this node may be the answer that empties it.
     fn has_room_for_placeholder(&self, id: FlowId) -> bool {
-        match (id.class, id.destination == self.me) {
+        match (id.class, self.ends_here(id)) {
             (Class::Control, true) => self.vault.permit_to_settle(ENTRY_NOTE_BYTES).is_ok(),
             _ => self.vault.permit_to_note(ENTRY_NOTE_BYTES).is_ok(),
         }
     }
 
     fn admit_to_store(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
-        let ends_here = id.destination == self.me;
+        let ends_here = self.ends_here(id);
         if ends_here && self.vault.escape_buffer.pieces_of(id).contains(first) {
             return if self.vault.permit_to_note(0).is_ok() || self.has_room_for_placeholder(id) {
                 Ok(())
@@ -305,7 +309,7 @@ impl<'a> Room<'a> {
         };
         let counted = |flow: &Flow| if is_at_its_share(flow) { flow.bytes_of(&flow.owed()) } else { flow.bytes() };
         let flow_bytes = self.flows.get(&id).map_or(0, counted);
-        let ends_here = id.destination == self.me;
+        let ends_here = self.ends_here(id);
         // One task can be more than the share of a small store, and half of it is no second copy.
         let is_within_share = || {
             flow_bytes < self.share(ONE_FLOW_SHARE)
@@ -327,7 +331,7 @@ impl<'a> Room<'a> {
     /// Whether what fills the store may be waiting for exactly piece `first`: later tasks, or another full node's
     /// messages.
     fn may_unblock(&self, id: FlowId, first: u64, is_on_its_way: bool) -> bool {
-        let ends_here = id.destination == self.me;
+        let ends_here = self.ends_here(id);
         let Some(flow) = self.flows.get(&id) else { return ends_here };
         if ends_here {
             return is_mid_message(flow, first)
@@ -344,9 +348,10 @@ impl<'a> Room<'a> {
 
     /// Whether `bytes` are readings for this node that its waiting reader would take at once, with the few that are here.
     fn is_soon_read(&self, id: FlowId, bytes: u64) -> bool {
-        let readings = self.flows.range(flows_to(self.me)).filter(|(one, _)| one.class == Class::Reading);
+        let readings = self.flows.ending_here().filter(|(one, _)| one.class == Class::Reading);
         let unread = readings.map(|(_, flow)| flow.bytes_of(&flow.held().without(flow.destination.in_doubt())));
-        (id.destination, id.class) == (self.me, Class::Reading)
+        self.ends_here(id)
+            && id.class == Class::Reading
             && self.is_taken_out_at_once(id)
             && unread.sum::<u64>() + bytes <= self.graded_bytes() / 100 * PASSING_SHARE
     }
@@ -372,7 +377,7 @@ impl<'a> Room<'a> {
     }
 
     fn bytes_in_doubt(&self) -> u64 {
-        self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(flow.destination.in_doubt())).sum()
+        self.flows.ending_here().map(|(_, flow)| flow.bytes_of(flow.destination.in_doubt())).sum()
     }
 
     /// What waits here, and later pieces do not overtake.

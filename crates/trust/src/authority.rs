@@ -1,8 +1,11 @@
 //! The root of trust. It stays off the mesh: no node ever holds it.
 
+use std::sync::OnceLock;
+
 use embermesh_bundle::{NodeId, Role, Wire};
 
 use crate::credentials::Issued;
+use crate::joint::Joint;
 use crate::keys::{KeyPair, Secret, Signature, derive};
 use crate::{Certificate, Credentials, Decree, RevocationPage, Revocations, Roster, Ruling};
 
@@ -11,6 +14,7 @@ use crate::{Certificate, Credentials, Decree, RevocationPage, Revocations, Roste
 pub struct Authority {
     pub(crate) seed: Secret,
     keys: KeyPair,
+    first_joint_certificate: OnceLock<Certificate>,
     pub(crate) admits_old_releases: bool,
 }
 
@@ -23,6 +27,7 @@ impl Authority {
         Self {
             seed: Secret(seed),
             keys: KeyPair::new(&Secret(derive("embermesh 1 authority key", &seed))),
+            first_joint_certificate: OnceLock::new(),
             admits_old_releases: false,
         }
     }
@@ -31,6 +36,10 @@ impl Authority {
     #[must_use]
     pub fn admitting_old_releases(self) -> Self {
         Self { admits_old_releases: true, ..self }
+    }
+
+    pub fn admits_old_releases(&self) -> bool {
+        self.admits_old_releases
     }
 
     pub fn certify(&self, node: NodeId, role: Role, issuer: bool, generation: u16) -> Certificate {
@@ -53,7 +62,23 @@ impl Authority {
             fleet_key: Secret(derive("embermesh 1 fleet key", &self.seed.0)),
             roster: if role == Role::Post || issuer { roster.clone() } else { roster.only_posts() },
         };
-        Credentials::new(issued, Vec::new(), self.admits_old_releases)
+        let credentials = Credentials::new(issued, None, Vec::new(), self.admits_old_releases);
+        // Older releases could not read the file of credentials that have it.
+        if self.admits_old_releases { credentials } else { self.give_joint_key(&credentials, 0) }
+    }
+
+    /// Its role is not that of a post, or release 0.4.0 would count it among the posts.
+    pub fn certify_joint_key(&self, generation: u16) -> Certificate {
+        let certify = || self.certify(NodeId::ANY_POST, Role::Truck, false, generation);
+        if generation == 0 { self.first_joint_certificate.get_or_init(certify).clone() } else { certify() }
+    }
+
+    /// The same credentials, with this generation of the posts' joint key. Only a post gets its secrets.
+    pub fn give_joint_key(&self, credentials: &Credentials, generation: u16) -> Credentials {
+        let generations = (0..=generation).rev().filter(|_| credentials.certificate().role == Role::Post);
+        let secrets = generations.map(|one| self.node_secret(NodeId::ANY_POST, one)).collect();
+        let joint = Some(Joint { certificate: self.certify_joint_key(generation), secrets });
+        Credentials::new(credentials.issued().clone(), joint, credentials.decrees().to_vec(), self.admits_old_releases)
     }
 
     pub fn decree(&self, ruling: Ruling) -> Decree {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 
+use crate::joint::Joint;
 use crate::keys::{KeyPair, PairKey, PublicKey, Secret, Signature};
 use crate::{Certificate, Decree, RevocationPage, Roster};
 
@@ -34,7 +35,21 @@ impl Wire for Filed {
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let issued = input.get()?;
         let decrees = iter::from_fn(|| (!input.is_empty()).then(|| input.get())).collect::<Result<_, _>>()?;
-        Ok(Self(Credentials::new(issued, decrees, true)))
+        Ok(Self(Credentials::new(issued, None, decrees, true)))
+    }
+}
+
+/// The same for credentials that have the joint key.
+pub(crate) struct FiledWithJoint(pub Credentials);
+
+impl Wire for FiledWithJoint {
+    fn encode(&self, out: &mut Vec<u8>) {
+        ((self.0.admit_old_releases(), self.0.0.joint.clone()), Filed(self.0.clone())).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((admit_old_releases, joint), Filed(rest)) = input.get()?;
+        Ok(Self(Credentials::new(rest.issued().clone(), joint, rest.decrees().to_vec(), admit_old_releases)))
     }
 }
 
@@ -44,6 +59,8 @@ pub struct Credentials(Arc<Shared>);
 
 struct Shared {
     issued: Issued,
+    joint: Option<Joint>,
+    as_any_post: Option<Credentials>,
     decrees: Vec<Decree>,
     admit_old_releases: bool,
     /// Expanded on first use, so that enrolling a whole fleet is only hashing.
@@ -51,13 +68,29 @@ struct Shared {
 }
 
 impl Credentials {
-    pub(crate) fn new(issued: Issued, decrees: Vec<Decree>, admit_old_releases: bool) -> Self {
-        Self(Arc::new(Shared { issued, decrees, admit_old_releases, keys: OnceLock::new() }))
+    pub(crate) fn new(issued: Issued, joint: Option<Joint>, decrees: Vec<Decree>, admit_old_releases: bool) -> Self {
+        let as_any_post = joint.clone().and_then(|Joint { certificate, secrets }| {
+            let (secret, earlier) = secrets.split_first()?;
+            let (secret, earlier_secrets, roster) = (secret.clone(), earlier.to_vec(), issued.roster.only_posts());
+            let issued = Issued { certificate, secret, earlier_secrets, roster, ..issued.clone() };
+            Some(Self::new(issued, None, Vec::new(), admit_old_releases))
+        });
+        Self(Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceLock::new() }))
     }
 
     /// The same, for a node that is to obey `decrees` from its first start.
     pub fn with_decrees(&self, decrees: Vec<Decree>) -> Self {
-        Self::new(self.issued().clone(), decrees, self.admit_old_releases())
+        Self::new(self.issued().clone(), self.0.joint.clone(), decrees, self.admit_old_releases())
+    }
+
+    /// The certificate of the posts' joint key, if the fleet had one when this node was enrolled.
+    pub fn joint_certificate(&self) -> Option<&Certificate> {
+        self.0.joint.as_ref().map(|joint| &joint.certificate)
+    }
+
+    /// The credentials with which a post acts as [`NodeId::ANY_POST`].
+    pub fn as_any_post(&self) -> Option<&Self> {
+        self.0.as_any_post.as_ref()
     }
 
     /// Whether some member may run release 0.4.0 or an earlier one. Those refuse the files of a fleet that was founded later.

@@ -9,9 +9,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use embermesh_bundle::Wire;
+use embermesh_bundle::{Malformed, Wire};
 
-use crate::credentials::Filed;
+use crate::credentials::{Filed, FiledWithJoint};
 use crate::keys::{Secret, derive};
 use crate::{Authority, Credentials, DecreeFile, Draft};
 
@@ -71,8 +71,9 @@ struct Kind {
 
 /// Format 2 is for a fleet that admits no release before 0.5.0.
 const AUTHORITY: Kind = Kind { name: "authority", version: 1, newest_version: 2, mode: 0o600, replaceable: false };
-/// Format 2 has decrees. Format 3 is the same, for a fleet that admits no release before 0.5.0.
-const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 3, mode: 0o600, replaceable: true };
+/// Format 2 has decrees. Format 3 is the same, for a fleet that admits no release before 0.5.0. Format 4 has the
+/// posts' joint key.
+const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 4, mode: 0o600, replaceable: true };
 /// Format 3 has the list of revoked keys. There is no format 2, which release 0.4.0 would have called damaged.
 const DECREE: Kind = Kind { name: "decree", version: 1, newest_version: 3, mode: 0o644, replaceable: true };
 
@@ -90,6 +91,9 @@ impl Authority {
 
 impl Credentials {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        if self.joint_certificate().is_some() {
+            return Kind { version: 4, ..CREDENTIALS }.save(path, &FiledWithJoint(self.clone()));
+        }
         let version = match self.decrees() {
             _ if !self.admit_old_releases() => 3,
             [] => 1,
@@ -99,8 +103,13 @@ impl Credentials {
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let (version, Filed(filed)) = CREDENTIALS.load(path)?;
-        Ok(Self::new(filed.issued().clone(), filed.decrees().to_vec(), version < 3))
+        CREDENTIALS.load_with(path, |version, content| {
+            if version == 4 {
+                return Ok(FiledWithJoint::from_bytes(content)?.0);
+            }
+            let Filed(filed) = Filed::from_bytes(content)?;
+            Ok(Self::new(filed.issued().clone(), None, filed.decrees().to_vec(), version < 3))
+        })
     }
 }
 
@@ -124,7 +133,14 @@ impl Kind {
 
     /// Returns the file's format too.
     fn load<T: Wire>(self, path: &Path) -> Result<(u32, T), FileError> {
-        let read = || self.parse(&fs::read_to_string(path)?);
+        self.load_with(path, |version, content| Ok((version, T::from_bytes(content)?)))
+    }
+
+    fn load_with<T>(self, path: &Path, decode: impl Fn(u32, &[u8]) -> Result<T, Malformed>) -> Result<T, FileError> {
+        let read = || {
+            let (version, content) = self.parse(&fs::read_to_string(path)?)?;
+            decode(version, &content).map_err(|_| FileProblem::Damaged)
+        };
         read().map_err(|problem| FileError { path: path.to_owned(), problem })
     }
 
@@ -135,7 +151,7 @@ impl Kind {
         format!("embermesh {} {}\n{body}", self.name, self.version)
     }
 
-    fn parse<T: Wire>(self, text: &str) -> Result<(u32, T), FileProblem> {
+    fn parse(self, text: &str) -> Result<(u32, Vec<u8>), FileProblem> {
         let mut words = text.trim_start_matches('\u{feff}').split_whitespace();
         if (words.next(), words.next()) != (Some("embermesh"), Some(self.name)) {
             return Err(FileProblem::WrongKind(self.name));
@@ -146,7 +162,7 @@ impl Kind {
         }
         let bytes = BASE64_STANDARD.decode(words.collect::<String>()).map_err(|_| FileProblem::Damaged)?;
         let intact = bytes.split_last_chunk().filter(|(content, sum)| checksum(content) == **sum);
-        intact.and_then(|(content, _)| Some((version, T::from_bytes(content).ok()?))).ok_or(FileProblem::Damaged)
+        intact.map(|(content, _)| (version, content.to_vec())).ok_or(FileProblem::Damaged)
     }
 }
 

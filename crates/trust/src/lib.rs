@@ -10,6 +10,7 @@ mod credentials;
 mod decree;
 mod draft;
 mod file;
+mod joint;
 mod keys;
 mod revocations;
 mod roster;

@@ -56,6 +56,8 @@ pub enum Control {
     AskTime,
     /// The least that the monotonic clocks of its sender's runs show.
     Time(Vec<(RunName, u64)>),
+    /// From one post to another: I have only these pieces of some messages for any post. Send their `Outcomes` if you know them.
+    Leftovers { flow: FlowId, pieces: Ranges },
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -71,6 +73,7 @@ wire_enum!(Control {
     80 => HeldUp(holdup),
     81 => AskTime,
     82 => Time(runs),
+    225 => Leftovers { flow, pieces },
 });
 
 impl Control {

@@ -18,6 +18,7 @@ mod scene;
 mod source;
 mod span;
 mod table;
+mod unnamed;
 
 use std::path::Path;
 

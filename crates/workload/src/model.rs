@@ -22,6 +22,8 @@ pub struct Workload {
     /// In no particular order. Rows for one pair and radio may touch or overlap.
     pub contacts: Vec<Contact>,
     pub traffic: Vec<Traffic>,
+    /// The rows for [`Traffic::BEST_POST`] are for any post. Otherwise they are for the best.
+    pub is_for_any_post: bool,
     pub bodies: Bodies,
     pub faults: Vec<Fault>,
     /// The nodes whose wall clocks have no battery. Only tests and the fault search name any, so no file format has it.
@@ -263,14 +265,18 @@ impl Contact {
 }
 
 impl Traffic {
-    /// The source chooses a post for each message. No node has this number.
+    /// Any post or the best, as [`Workload::is_for_any_post`] says. No node has this number.
     pub const BEST_POST: NodeId = NodeId(0);
     /// What files call it.
     pub(crate) const BEST_POST_NAME: &str = "best_post";
+    pub(crate) const ANY_POST_NAME: &str = "any_post";
 
     /// Whether `next` is this row's alerts again, for a further post. Such rows stand together, in order of post.
     pub fn is_same_alert(&self, next: &Self) -> bool {
-        self.kind == Class::Alert && self.to < next.to && *next == Self { to: next.to, ..*self }
+        self.kind == Class::Alert
+            && self.to != Self::BEST_POST
+            && self.to < next.to
+            && *next == Self { to: next.to, ..*self }
     }
 
     /// The row's message of this index, from 0.
@@ -283,8 +289,8 @@ impl Traffic {
         if !matches!(self.kind, Class::Task | Class::Alert | Class::Reading | Class::Bulk) {
             return Err(format!("`kind` is {}; a workload sends task, alert, reading or bulk", self.kind));
         }
-        if self.to == Self::BEST_POST && !matches!(self.kind, Class::Reading | Class::Bulk) {
-            return Err(format!("only a reading or bulk can go to best_post, and `kind` is {}", self.kind));
+        if self.to == Self::BEST_POST && self.kind == Class::Task {
+            return Err("a task must name its device".to_owned());
         }
         within("at_s", self.at_s, -limits::SECONDS, limits::SECONDS)?;
         within("bytes", self.bytes as f64, 0.0, limits::MESSAGE_BYTES as f64)?;

@@ -22,6 +22,7 @@ use self::fleet::Fleet;
 use self::spec::Spec;
 use crate::model::radio_index;
 use crate::source::Source;
+use crate::unnamed::Unnamed;
 use crate::{Error, Radio, Scene, Workload, limits};
 
 const DEMO: &str = include_str!("../../../scenarios/demo.toml");
@@ -127,7 +128,8 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let mut fleet = Fleet::place(&scenario)?;
     mobility::set_in_motion(&scenario, &mut fleet)?;
     let (contacts, jammers) = links::contacts(&scenario, &fleet)?;
-    let (traffic, bodies) = activity::traffic(&scenario, &fleet)?;
+    let mut unnamed = Unnamed::default();
+    let (traffic, bodies) = activity::traffic(&scenario, &fleet, &mut unnamed)?;
     let faults = activity::faults(&scenario, &fleet)?;
     let plans = plans::plans(&scenario, &fleet, &contacts)?;
     let targets = targets::targets(&scenario, &fleet, &traffic)?;
@@ -137,6 +139,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
     let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers, areas });
     let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
-    let rest = Workload { bodies, plans, targets, scene, ..Workload::default() };
+    let rest =
+        Workload { is_for_any_post: unnamed.is_for_any_post(), bodies, plans, targets, scene, ..Workload::default() };
     Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, ..rest })
 }

@@ -63,10 +63,11 @@ impl TryFrom<f64> for Seconds {
     }
 }
 
-/// A node's number, or `"best_post"`.
+/// A node's number, `"any_post"` or `"best_post"`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct To(pub Address);
 
+const ANY_POST_NAME: &str = "any_post";
 const BEST_POST_NAME: &str = "best_post";
 
 impl FromStr for To {
@@ -75,8 +76,9 @@ impl FromStr for To {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text.parse() {
             Ok(number @ 1..) => Ok(Self(NodeId(number).into())),
+            _ if text == ANY_POST_NAME => Ok(Self(Address::AnyPost)),
             _ if text == BEST_POST_NAME => Ok(Self(Address::BestPost)),
-            _ => Err("`to` must be a node number, and those start at 1, or `best_post`"),
+            _ => Err("`to` must be a node number, and those start at 1, or `any_post` or `best_post`"),
         }
     }
 }
@@ -85,6 +87,7 @@ impl Serialize for To {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0 {
             Address::Node(node) => node.serialize(serializer),
+            Address::AnyPost => serializer.serialize_str(ANY_POST_NAME),
             Address::BestPost => serializer.serialize_str(BEST_POST_NAME),
         }
     }
@@ -102,7 +105,7 @@ impl de::Visitor<'_> for ToVisitor {
     type Value = To;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a node number or `best_post`")
+        f.write_str("a node number, `any_post` or `best_post`")
     }
 
     fn visit_u64<E: de::Error>(self, number: u64) -> Result<To, E> {
@@ -117,8 +120,8 @@ impl de::Visitor<'_> for ToVisitor {
 impl PartialSchema for To {
     fn schema() -> RefOr<Schema> {
         let number = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1)).maximum(Some(u32::MAX));
-        let best = ObjectBuilder::new().schema_type(Type::String).enum_values(Some([BEST_POST_NAME]));
-        OneOfBuilder::new().item(number).item(best).into()
+        let name = ObjectBuilder::new().schema_type(Type::String).enum_values(Some([ANY_POST_NAME, BEST_POST_NAME]));
+        OneOfBuilder::new().item(number).item(name).into()
     }
 }
 

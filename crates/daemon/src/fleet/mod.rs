@@ -3,10 +3,12 @@
 //! ```text
 //! authority      the secret from which every key derives
 //! members.csv    who is enrolled, with which keys
+//! any_post       the generation of the posts' joint key, once that has been rotated
 //! decrees/       changes to the fleet, signed, for `embermesh publish`
 //! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, for a post, members.csv
 //! ```
 
+mod joint;
 mod member;
 mod position;
 
@@ -18,6 +20,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::{Authority, Certificate, Decree, DecreeFile, Draft, Revocations, Roster, Ruling, ensure_private};
+pub use joint::NewJointKey;
 pub use member::{Member, read_list, read_members};
 pub use position::Position;
 use rayon::ThreadPoolBuilder;
@@ -36,6 +39,7 @@ pub struct Fleet {
     folder: PathBuf,
     authority: Authority,
     members: BTreeMap<NodeId, Member>,
+    joint: Option<Member>,
     settings_for_new_nodes: String,
     _lock: File,
 }
@@ -83,7 +87,8 @@ impl Fleet {
         lock.lock()?;
         let members = read_members(&folder.join(MEMBERS))?.into_iter().map(|member| (member.node, member)).collect();
         let settings_for_new_nodes = include_str!("node.toml").to_owned();
-        Ok(Self { folder: folder.to_owned(), authority, members, settings_for_new_nodes, _lock: lock })
+        let joint = joint::read(folder, &authority)?;
+        Ok(Self { folder: folder.to_owned(), authority, members, joint, settings_for_new_nodes, _lock: lock })
     }
 
     pub fn authority(&self) -> &Authority {
@@ -166,7 +171,12 @@ impl Fleet {
 
     /// Writes the decrees that end a member's keys and announce its next. The list of revoked keys has it as it is `afterwards`.
     fn write_key_decrees(&self, member: &Member, afterwards: &Member) -> Result<NewKeys> {
-        let members = || self.members.values().map(|one| if one.node == member.node { afterwards } else { one });
+        let members = || {
+            self.joint
+                .iter()
+                .chain(self.members.values())
+                .map(|one| if one.node == member.node { afterwards } else { one })
+        };
         let rotated =
             |it: &Member| Some((it.node, it.generation.checked_sub(1).filter(|&old| Some(old) > it.revoked)?));
         let all = Revocations {
@@ -260,7 +270,10 @@ impl Fleet {
     fn write_identity(&self, member: &Member, Register { roster, revocations, list }: &Register) -> Result<()> {
         let (folder, names) = (self.folder_of(member.node), Settings::default());
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
-        let credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
+        let mut credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
+        if let Some(joint) = &self.joint {
+            credentials = self.authority.give_joint_key(&credentials, joint.generation);
+        }
         credentials.with_decrees(revocations.clone()).save(&folder.join(names.credentials))?;
         if member.role == Role::Post {
             replace_file(&folder.join(names.members), list)?;

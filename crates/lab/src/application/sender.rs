@@ -340,7 +340,7 @@ impl Lane {
             let first = &mut self.waiting[0];
             match result {
                 Ok(Accepted { id, .. }) => {
-                    if call.lane.0 == Traffic::BEST_POST {
+                    if call.lane.0 != id.flow.destination {
                         log.note(now, EventKind::Chosen, id.flow.destination, first.msg);
                     }
                     log.note_accepted(now, node, first.msg, id, first.unanswered_try.unwrap_or(call.sent_at))
@@ -392,7 +392,10 @@ impl Waiting {
     fn envelope(&self, script: &Script) -> Envelope {
         let message = script.message(self.msg);
         Envelope {
-            to: if message.to == Traffic::BEST_POST { Address::BestPost } else { message.to.into() },
+            to: match message.to {
+                Traffic::BEST_POST if !script.workload.is_for_any_post => Address::BestPost,
+                to => to.into(),
+            },
             class: message.kind,
             lifetime: Duration::from_secs_f64(message.lifetime_s),
             key: self.has_key.then(|| self.msg.to_string()),

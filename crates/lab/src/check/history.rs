@@ -75,6 +75,15 @@ impl Case<'_> {
         Story { msg, sent: self.script.message(msg), life: &self.lives[msg as usize] }
     }
 
+    /// The story as each node that may deliver the message has it.
+    pub(super) fn at_each_destination<'a>(&'a self, story: &Story<'a>) -> impl Iterator<Item = Story<'a>> + use<'a> {
+        let story = *story;
+        self.script
+            .destinations_of(story.msg)
+            .iter()
+            .map(move |&to| Story { sent: Message { to, ..story.sent }, ..story })
+    }
+
     pub(super) fn stories(&self) -> impl Iterator<Item = Story<'_>> {
         (0..self.lives.len() as Msg).map(|msg| self.story(msg))
     }

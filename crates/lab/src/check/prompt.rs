@@ -84,11 +84,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     }
     duties.retain(|duty| duty.done_s.min(duty.until_s) > duty.begins.start + WITHIN_S);
 
-    let route = |duty: &Duty| {
-        let story = case.story(duty.msg);
-        (duty.from, story.sent.to, slowest_fit_bps(case, &story).unwrap_or(0))
+    // A path to any one of a message's destinations is enough.
+    let routes_of = |duty: &Duty| {
+        let (from, bps) = (duty.from, slowest_fit_bps(case, &case.story(duty.msg)).unwrap_or(0));
+        let is_there = move |&&to: &&NodeId| from.is_some() || case.troubles.burnt_s(to).is_infinite();
+        let (all, is_for_any_post) = (case.script.destinations_of(duty.msg), case.script.is_for_any_post(duty.msg));
+        all.iter().filter(move |to| !is_for_any_post || is_there(to)).map(move |&to| (from, to, bps))
     };
-    let routes: FxHashSet<Route> = duties.iter().map(route).collect();
+    let routes: FxHashSet<Route> = duties.iter().flat_map(routes_of).collect();
     let rates: FxHashSet<u64> = routes.iter().map(|route| route.2).collect();
     let paths_at =
         |bps| lasting_paths(case.script, &case.troubles, routes.iter().copied().filter(|route| route.2 == bps), bps);
@@ -99,7 +102,11 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
         let allowed_s = |begin_s| {
             if duty.is_large { load.put_off(begin_s..begin_s + WITHIN_S) } else { begin_s + WITHIN_S }
         };
-        let Some(limit_s) = duty.limit_s(&paths[&route(duty)], allowed_s) else { continue };
+        let limit_on = |route| match case.script.is_for_any_post(duty.msg) {
+            true => duty.limit_s(&while_posts_are_read(case, &paths[&route]), allowed_s),
+            false => duty.limit_s(&paths[&route], allowed_s),
+        };
+        let Some(limit_s) = routes_of(duty).filter_map(limit_on).reduce(f64::min) else { continue };
         if !duty.is_large && duty.done_s == case.lives[duty.msg as usize].delivered_s && limit_s < duty.until_s {
             limits.push((duty.msg, limit_s));
         }
@@ -113,6 +120,18 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     limits
 }
 
+/// A message for any post waits at the nearest that runs, though its application may be down. One that stops is given up on
+/// within the time that a new path has.
+fn while_posts_are_read(case: &Case, paths: &[Span]) -> Vec<Span> {
+    let pauses = || {
+        case.script.posts().iter().flat_map(|&post| {
+            let stops = case.troubles.outages(post).map(|outage| outage.start..outage.start);
+            case.troubles.unread(post).chain(stops)
+        })
+    };
+    paths.iter().flat_map(|path| without(path.clone(), pauses())).collect()
+}
+
 impl Duty {
     fn limit_s(&self, paths: &[Span], allowed_s: impl Fn(f64) -> f64) -> Option<f64> {
         let begin_s = |path: &Span| self.begins.start.max(path.start + PATH_AGE_S);
@@ -123,7 +142,8 @@ impl Duty {
 
 /// A destination must hold a message whole, beside its notes and what else arrives.
 fn has_a_place(case: &Case, story: &Story) -> bool {
-    3 * story.sent.bytes <= case.script.workload.nodes[case.script.index_of(story.sent.to)].storage_bytes
+    let store_bytes = |&node| case.script.workload.nodes[case.script.index_of(node)].storage_bytes;
+    case.script.destinations_of(story.msg).iter().all(|node| 3 * story.sent.bytes <= store_bytes(node))
 }
 
 fn takes_seconds(story: &Story, radio: &Radio) -> bool {
@@ -167,6 +187,12 @@ fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Du
     if !story.delivered() && life.expired_s.is_infinite() && !(life.in_doubt && lost_its_page(case, story)) {
         let over_s = case.troubles.put_off(life.offered_s, story.latest_end_s() + WITHIN_S);
         owe("no final expiry report on a connected path", over_s, f64::INFINITY);
+        if let Some(duty) = duties.last_mut().filter(|_| case.script.is_for_any_post(story.msg)) {
+            // That takes the word of every post.
+            let ends = || case.script.posts().iter().copied().chain([story.sent.from]);
+            let back_s = ends().flat_map(|node| case.troubles.interruptions(node)).map(|span| span.end + PATH_AGE_S);
+            (duty.from, duty.begins.start) = (None, back_s.fold(over_s, f64::max));
+        }
     } else if story.delivered() && story.sent.kind == Class::Task {
         let what = if life.receipt_s.is_finite() {
             "receipt late on a connected path"
@@ -190,7 +216,7 @@ fn orphan_duty(case: &Case, story: &Story) -> Option<Duty> {
     (survived && case.troubles.source_lost_s(story).is_finite()).then(|| Duty {
         from: None,
         begins: last_loss_s + TAKEOVER_S..f64::INFINITY,
-        ..delivery_duty(story, case.troubles.doubted_from_s(story))
+        ..delivery_duty(story, doubted_from_s(case, story))
     })
 }
 
@@ -238,7 +264,14 @@ fn own_trouble_s(case: &Case, story: &Story) -> f64 {
     let is_still_there =
         story.sent.kind != Class::Task && story.life.accepted_s.is_finite() && case.troubles.source_keeps(story);
     let source_lost_s = if is_still_there { f64::INFINITY } else { case.troubles.source_lost_s(story) };
-    source_lost_s.min(case.troubles.doubted_from_s(story))
+    source_lost_s.min(doubted_from_s(case, story))
+}
+
+/// A post that has burnt holds up nothing that is for any post.
+fn doubted_from_s(case: &Case, story: &Story) -> f64 {
+    let counts = |at_s, node| !case.script.is_for_any_post(story.msg) || at_s < case.troubles.burnt_s(node);
+    let losses = case.at_each_destination(story).map(|one| (case.troubles.doubted_from_s(&one), one.sent.to));
+    losses.filter(|&(at_s, node)| counts(at_s, node)).map(|(at_s, _)| at_s).fold(f64::INFINITY, f64::min)
 }
 
 /// What the earlier tasks of its issuer may rightly do to one.

@@ -60,9 +60,19 @@ impl Troubles {
         self.of(node).filter(|trouble| trouble.stops_node()).map(|trouble| trouble.span.clone())
     }
 
+    /// When the node was destroyed; infinite if it never was.
+    pub fn burnt_s(&self, node: NodeId) -> f64 {
+        self.of(node).find(|one| one.kind == FaultKind::Destroy).map_or(f64::INFINITY, |one| one.span.start)
+    }
+
     /// When its application could not use it.
     pub fn interruptions(&self, node: NodeId) -> impl Iterator<Item = Span> {
         self.of(node).filter(|trouble| trouble.kind != FaultKind::Clock).map(|trouble| trouble.span.clone())
+    }
+
+    /// When only its application was down.
+    pub fn unread(&self, node: NodeId) -> impl Iterator<Item = Span> {
+        self.of(node).filter(|trouble| trouble.kind == FaultKind::AppDown).map(|trouble| trouble.span.clone())
     }
 
     /// When it or its application stopped, and could have lost a reply.
@@ -162,6 +172,12 @@ impl Troubles {
     /// Whether every loss of the node's disk is surely over by `at_s`.
     pub fn has_recovered(&self, node: NodeId, at_s: f64) -> bool {
         self.of(node).filter(|trouble| trouble.loses_disk()).all(|loss| self.back_s(node, loss) < at_s)
+    }
+
+    /// Whether one of `nodes` is left, and all that are left have recovered by `at_s`.
+    pub fn have_recovered(&self, nodes: &[NodeId], at_s: f64) -> bool {
+        let mut left = nodes.iter().filter(|&&node| self.burnt_s(node).is_infinite()).peekable();
+        left.peek().is_some() && left.all(|&node| self.has_recovered(node, at_s))
     }
 
     /// Whether any node restarted between this one's latest loss of a disk and `at_s`.

@@ -262,6 +262,14 @@ impl Case {
         keeps_its_disk(&self.workload, node)
     }
 
+    /// Whether a lost disk may leave messages for this destination undelivered. A post that has burnt leaves the others.
+    fn may_hold_up(&self, destination: NodeId) -> bool {
+        if !(destination == NodeId::ANY_POST && self.workload.is_for_any_post) {
+            return !self.kept_its_disk(destination);
+        }
+        !Troubles::new(&self.workload.faults).have_recovered(&self.workload.posts(), f64::NEG_INFINITY)
+    }
+
     /// Also returns the pieces that each node sent in the last minute.
     fn settle(&self, mesh: &mut Mesh, operator: &mut Operator) -> Result<(Findings, Vec<u64>), Stuck> {
         let (quiet_s, mut findings) = (self.workload.duration_s - QUIET_S, Findings::default());
@@ -288,7 +296,7 @@ impl Case {
     fn check_silence(&self, pieces_sent: &[u64], script: &Script, record: &Record, findings: &mut Findings) {
         let since_s = self.workload.duration_s - QUIET_S - PROMPT_S;
         let accepted = record.events.iter().filter(|event| event.kind == EventKind::Accepted && event.t_s >= since_s);
-        let is_stuck = |node| self.workload.traffic.iter().any(|row| row.from == node && !self.kept_its_disk(row.to));
+        let is_stuck = |node| self.workload.traffic.iter().any(|row| row.from == node && self.may_hold_up(row.to));
         let accepted = accepted.filter(|event| is_stuck(event.node));
         let bytes = accepted.filter_map(|event| Some(script.message(event.msg?).bytes));
         let new_pieces: u64 = bytes.map(|bytes| bytes.div_ceil(PIECE_BYTES as u64)).sum();
@@ -307,12 +315,14 @@ impl Case {
         let may_stay = |holder: NodeId, Holding { flow, held, .. }: &Holding| {
             let is_newer = |(_, msg)| {
                 let at_s = script.message(msg).at_s;
-                troubles.has_recovered(flow.source, at_s) && troubles.has_recovered(flow.destination, at_s)
+                let destinations = if flow.is_for_any_post() { script.posts() } else { &[flow.destination][..] };
+                troubles.has_recovered(flow.source, at_s) && troubles.have_recovered(destinations, at_s)
             };
             let has_pieces =
                 |row: &Traffic| (row.from, row.kind) == (flow.source, flow.class) && row.bytes > PIECE_BYTES as u64;
-            let may_lack_the_rest = holder == flow.destination || self.workload.traffic.iter().any(has_pieces);
-            ((may_lack_the_rest && !self.kept_its_disk(flow.source)) || !self.kept_its_disk(flow.destination))
+            let may_lack_the_rest = flow.ends_at(holder, self.workload.nodes[script.index_of(holder)].role)
+                || self.workload.traffic.iter().any(has_pieces);
+            ((may_lack_the_rest && !self.kept_its_disk(flow.source)) || self.may_hold_up(flow.destination))
                 && !held.iter().flat_map(|range| mesh.log().ids_in(*flow, range)).any(is_newer)
         };
         for node in self.workload.nodes.iter().map(|node| node.id) {
@@ -347,12 +357,23 @@ impl Case {
         let when = |msg, kind: EventKind| first_s.get(&(Some(msg), kind as usize)).copied();
         let happened = |msg, kind| when(msg, kind).is_some();
         for (sent, msg) in script.workload.messages().zip(0..) {
-            let is_spared = [sent.from, sent.to].into_iter().all(|node| troubles.has_recovered(node, sent.at_s));
-            if !(is_spared && happened(msg, EventKind::Accepted)) {
+            let destinations = script.destinations_of(msg);
+            let accepted_s =
+                when(msg, EventKind::Accepted).filter(|_| troubles.have_recovered(destinations, sent.at_s));
+            let Some(accepted_s) = accepted_s else { continue };
+            let example = || format!("message {msg}: {:?}", script.message(msg));
+            if script.is_for_any_post(msg) && !happened(msg, EventKind::Delivered) {
+                let is_alive = sent.at_s + sent.lifetime_s > self.settled_s && !happened(msg, EventKind::Cancelled);
+                if is_alive && inside.without_custodian.iter().all(|&(_, lost)| lost != msg) {
+                    findings.add(Promise::Settles, "reached no post", example);
+                }
+            }
+            // A post that has burnt may have taken the only word of a message whose lifetime is over.
+            let may_stay_overdue = destinations.iter().any(|&post| troubles.burnt_s(post).is_finite())
+                && (happened(msg, EventKind::ReportOverdue) || happened(msg, EventKind::Cancelled));
+            if may_stay_overdue || !troubles.has_recovered(sent.from, sent.at_s) {
                 continue;
             }
-            let example = || format!("message {msg}: {:?}", script.message(msg));
-            let accepted_s = when(msg, EventKind::Accepted).unwrap_or_default();
             let due_s = accepted_s.max(self.heal_s + RECOVERY_S) + PROMPT_S;
             let is_late = when(msg, EventKind::Delivered).is_none_or(|delivered_s| delivered_s > due_s);
             if self.demand == Demand::Recovery && is_late && accepted_s + sent.lifetime_s > due_s {
@@ -414,7 +435,8 @@ impl fmt::Display for Case {
         lines.extend(self.one_way.iter().map(|one| contact("is heard by", one)));
         lines.extend(workload.traffic.iter().filter(|row| row.count > 0).map(|row| {
             let what = format!("{} x {} of {} B, every {} s", row.count, row.kind, row.bytes, row.every_s);
-            let to = if row.to == Traffic::BEST_POST { "the best post".to_owned() } else { row.to.to_string() };
+            let unnamed = if workload.is_for_any_post { "any post" } else { "the best post" };
+            let to = if row.to == Traffic::BEST_POST { unnamed.to_owned() } else { row.to.to_string() };
             (row.at_s, format!("{} sends {to} {what}, lifetime {} s", row.from, row.lifetime_s))
         }));
         lines.extend(workload.faults.iter().map(|fault| {

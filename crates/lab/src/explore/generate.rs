@@ -1,5 +1,7 @@
 //! Draws a case from a seed. Each case switches only some kinds of trouble on, so that the rest cannot mask them.
 
+mod any_post;
+
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId, Role};
@@ -13,8 +15,8 @@ use rand_chacha::ChaCha8Rng;
 use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
 use super::{
-    FIRST_ALARM, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_JITTER, FIRST_MODEM, FIRST_OVERLOAD,
-    FIRST_PACKED, damage, jitter, overload, packing,
+    FIRST_ALARM, FIRST_ANY_POST, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_JITTER, FIRST_MODEM,
+    FIRST_OVERLOAD, FIRST_PACKED, damage, jitter, overload, packing,
 };
 use crate::Manners;
 use crate::check::sending_s;
@@ -33,6 +35,7 @@ const STARTS: [(u64, u32); 3] = [(0, 969), (50, 30), (2000, 1)];
 const BOOT_EVERY_S: f64 = 1.2;
 /// The longest that a modem takes to send a row of traffic.
 const ROW_S: f64 = 120.0;
+const AFTER_ANY_POST: u64 = FIRST_ANY_POST + 1_000_000_000;
 
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
@@ -40,6 +43,7 @@ impl Case {
             FIRST_OVERLOAD..FIRST_DAMAGE => overload::draw(seed, Options { tuning, ..Options::default() }),
             FIRST_DAMAGE..FIRST_JITTER => damage::draw(seed, tuning),
             FIRST_JITTER..FIRST_MODEM => jitter::draw(seed, tuning),
+            FIRST_ANY_POST..AFTER_ANY_POST => Self::small(seed, tuning),
             FIRST_PACKED.. => packing::draw(seed, tuning),
             _ => Self::small(seed, tuning),
         }
@@ -57,7 +61,11 @@ impl Case {
         if orders.is_empty() {
             draw.traffic(false);
         }
-        if seed >= FIRST_MODEM {
+        let is_for_any_post = (FIRST_ANY_POST..AFTER_ANY_POST).contains(&seed);
+        if is_for_any_post {
+            draw.messages_for_any_post();
+        }
+        if seed >= FIRST_MODEM && (!is_for_any_post || seed.is_multiple_of(8)) {
             draw.modems();
         }
         if (FIRST_FULL..FIRST_ALARM).contains(&seed) {
@@ -70,6 +78,9 @@ impl Case {
             draw.readings_for_the_best_post();
         }
         draw.faults();
+        if is_for_any_post {
+            draw.burn_ends();
+        }
         draw.boots(starts, orders.is_empty());
         draw.workload.contacts = draw.contacts(2 * draw.workload.nodes.len());
         let one_way = if draw.chance(0.3) { draw.contacts(3) } else { Vec::new() };

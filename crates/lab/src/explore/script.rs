@@ -20,6 +20,7 @@ enum Line {
     Delays { commit_us: u64, call_us: u64 },
     Mischief { duplicate: f64, reorder: f64, most_lateness_ms: u64 },
     Packable { admits_old_releases: bool },
+    AnyPost,
     Radio(Radio),
     Node(Node),
     WithoutBattery(NodeId),
@@ -51,6 +52,7 @@ impl Case {
                 Line::Packable { admits_old_releases } => {
                     (case.is_packable, case.options.admits_old_releases) = (true, admits_old_releases);
                 }
+                Line::AnyPost => case.workload.is_for_any_post = true,
                 Line::Radio(radio) => case.workload.radios.push(radio),
                 Line::Node(node) => case.workload.nodes.push(node),
                 Line::WithoutBattery(node) => case.workload.without_battery.push(node),
@@ -77,6 +79,7 @@ impl Case {
             Line::Mischief { duplicate, reorder, most_lateness_ms: most_lateness.as_millis() as u64 },
         ];
         lines.extend(is_packable.then_some(Line::Packable { admits_old_releases: options.admits_old_releases }));
+        lines.extend(workload.is_for_any_post.then_some(Line::AnyPost));
         lines.extend(radios.into_iter().map(Line::Radio));
         lines.extend(nodes.into_iter().map(Line::Node));
         lines.extend(without_battery.into_iter().map(Line::WithoutBattery));

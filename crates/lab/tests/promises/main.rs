@@ -1,5 +1,6 @@
 //! The node's promises, each shown on a few simulated nodes. `docs/guarantees.md` states them.
 
+mod any_post;
 mod bookings;
 mod cancels;
 mod clocks;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::{Outcome, Refusal, Report, TaskResult};
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Role};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Role};
 use embermesh_clock::Stamp;
 use embermesh_wire::control::Control;
 use embermesh_wire::{MOST_RANGES, SharedNotice};
@@ -50,7 +50,7 @@ impl Core {
     }
 
     /// Takes in the answer to a question. Returns whether there was room to report it.
-    pub fn hear_outcomes(&mut self, notice: SharedNotice) -> bool {
+    pub fn hear_outcomes(&mut self, from: NodeId, notice: SharedNotice) -> bool {
         let id = notice.0.flow;
         // Other hubs may have copies of a cancelled task, and no holder is left to pass them its notice.
         let left = |one: &Awaited| {
@@ -59,7 +59,7 @@ impl Core {
         let cancelled =
             self.parts.outbox.awaited_in(id).filter(|one| notice.0.tally.is_closed(one.id.seq)).filter_map(left);
         let chase_for = cancelled.max().filter(|_| id.class == Class::Task && self.common.role != Role::Sensor);
-        let is_reported = self.source().reporter().conclude(id, &notice.0.tally).is_ok();
+        let is_reported = self.source().conclude_from_answer(id, from, &notice.0.tally).is_ok();
         if is_reported {
             let settles_any = notice.0.tally.most_ranges() > 0;
             self.source().unname(id, &notice.0.tally.arrived());
@@ -73,7 +73,9 @@ impl Core {
     /// Acts on a control message. Returns false if it must be tried again later.
     pub fn obey_control(&mut self, message: MessageId, body: &[u8], sent: Stamp) -> bool {
         let sender = message.flow.source;
-        let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
+        let between = |flow: &FlowId, source, destination| {
+            flow.source == source && self.common.keyring.ends_at(*flow, destination)
+        };
         match Control::read(body) {
             Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
                 if between(&flow, sender, self.common.me) =>
@@ -84,7 +86,7 @@ impl Core {
                 self.destination().hear_floor(flow, floor, &known.0.unwrap_or_default()).is_ok()
             }
             Ok(Control::Vouch { query, can_wait }) if between(&query.flow, self.common.me, sender) => {
-                self.source().vouch(query, can_wait.0 == Some(true), sent)
+                self.source().vouch(sender, query, can_wait.0 == Some(true), sent)
             }
             Ok(Control::HeldUp(holdup)) => {
                 self.source().hear_holdup(message, holdup);
@@ -112,6 +114,25 @@ impl Core {
                 self.destination().hear_former_self(&notice);
                 true
             }
+            Ok(Control::Leftovers { flow, pieces })
+                if flow.is_for_any_post() && self.common.keyring.is_post(sender) =>
+            {
+                let notice = self.destination().own_notice(flow);
+                if let Some(notice) = notice.filter(|it| !it.0.tally.closed().intersection(&pieces).is_empty()) {
+                    // If this finds no room, that post asks again.
+                    _ = self.source().send_control(sender, &Control::Outcomes(notice));
+                }
+                true
+            }
+            Ok(Control::Outcomes(notice))
+                if notice.0.flow.is_for_any_post()
+                    && self.common.role == Role::Post
+                    && notice.0.most_ranges() <= MOST_RANGES =>
+            {
+                let me = self.common.me;
+                self.relaying().herald().hear_notice(me, notice, None);
+                true
+            }
             Ok(Control::Vouched { query, voucher, hindsight }) if between(&query.flow, sender, self.common.me) => {
                 self.destination().hear_voucher(message.flow.epoch, query, voucher, hindsight.0.unwrap_or_default());
                 true
@@ -121,7 +142,7 @@ impl Core {
             Ok(Control::Outcomes(notice))
                 if between(&notice.0.flow, self.common.me, sender) && notice.0.most_ranges() <= MOST_RANGES =>
             {
-                self.hear_outcomes(notice)
+                self.hear_outcomes(sender, notice)
             }
             Ok(Control::Finished { task, result }) if between(&task.flow, self.common.me, sender) => {
                 self.source().reporter().report(vec![Report { id: task, outcome: Outcome::Finished(result) }]).is_ok()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_api::status::{Backlog, FaultStatus, Holding, NeighbourStatus, State, Status, Trace};
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
 
 use super::Core;
 use crate::flow::{Flow, Held};
@@ -48,7 +48,7 @@ impl Core {
             owed[id.class as usize].messages += messages_in(flow, &pieces);
             owed[id.class as usize].bytes += flow.bytes_of(&pieces);
             oldest_ms = oldest_ms.max(age_of_first(&pieces));
-            if id.destination == self.common.me {
+            if self.common.keyring.is_for_me(id) {
                 let cleared = self.parts.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt()));
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
                 // One that may be stale is withheld for its own age, and not for another task.
@@ -91,7 +91,7 @@ impl Core {
             owed,
             oldest_owed_s: oldest_ms.map(|ms| ms as f64 / 1000.0),
             on_one_disk,
-            in_doubt: self.parts.inbox.in_doubt(self.common.me, &self.common.flows).count() as u64,
+            in_doubt: self.parts.inbox.in_doubt(&self.common.flows).count() as u64,
             quarantined: self.parts.decrees.quarantine.messages(),
             quarantine_turned_away: self.parts.decrees.quarantine.turned_away(),
             tasks_behind_a_gap,
@@ -178,15 +178,20 @@ impl Core {
     }
 
     fn state_of_held(&self, id: MessageId, flow: &Flow, fate: &Fate) -> (State, Option<String>) {
-        let (seq, destination) = (id.seq, id.flow.destination);
+        let (seq, ends_here) = (id.seq, self.common.keyring.is_for_me(id.flow));
+        let destination = match id.flow.destination {
+            _ if ends_here => format!("node {}", self.common.me),
+            NodeId::ANY_POST => "a post".to_owned(),
+            node => format!("node {node}"),
+        };
         if flow.in_doubt().contains(seq) {
             let reason = match self.parts.inbox.ledgers().get(&id.flow) {
                 // Only the destination knows whether its application has settled it.
-                _ if destination != self.common.me => format!("node {destination}, where `trace` says why"),
+                _ if !ends_here => format!("{destination}, where `trace` says why"),
                 Some(ledger) if ledger.lacked.contains(seq) => {
                     format!("its turn and the word of node {}, or else a cancellation", id.flow.source)
                 }
-                _ => format!("the application on node {destination} to settle it"),
+                _ => format!("the application on {destination} to settle it"),
             };
             return (State::InDoubt, Some(reason));
         }
@@ -195,11 +200,10 @@ impl Core {
                 true => "a clock that agrees on how long this node was off",
                 false => "proof that its lifetime is over",
             };
-            let state =
-                fate.state().unwrap_or(if destination == self.common.me { State::Arrived } else { State::Accepted });
+            let state = fate.state().unwrap_or(if ends_here { State::Arrived } else { State::Accepted });
             return (state, Some(format!("{reason}; it is withheld, since it may be stale")));
         }
-        if destination == self.common.me {
+        if ends_here {
             let is_whole = flow.get(seq).is_some_and(|held| flow.held().covers(held.onward()));
             let stalled = self.parts.inbox.stalled(&self.common.flows, &self.common.clock);
             let is_stalled = stalled.values().flatten().any(|(flow, task)| (*flow, task.seq) == (id.flow, seq));
@@ -215,10 +219,10 @@ impl Core {
         }
         let pieces = flow.get(seq).map_or(seq..seq + 1, Held::onward);
         let successor = flow.relay.exchanges().iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
-        let reason = match (successor, self.common.router.route(destination)) {
+        let reason = match (successor, self.common.router.route(id.flow.destination)) {
             (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
-            (None, None) => format!("a path to node {destination}, or a carrier"),
+            (None, None) => format!("a path to {destination}, or a carrier"),
         };
         // Only a neighbour's word counts: a piece that was sent may have gone into a dead link.
         let promised = flow.relay.exchanges().iter().flat_map(|one| [&one.succeeds, &one.answers_for, &one.mirrors]);

@@ -12,7 +12,7 @@ impl Core {
         if self.common.flows.get(&id).is_some_and(|flow| flow.sweep_at.is_some_and(|at| at <= now)) {
             self.sweep(id);
         }
-        let wake_at = if id.destination == self.common.me {
+        let wake_at = if self.common.keyring.is_for_me(id) {
             self.plan_arrivals(id)
         } else {
             self.relaying().planner().plan_departures(id)

@@ -298,7 +298,7 @@ impl Core {
             let age = Duration::from_millis(self.common.clock.age(held.stamp).most);
             held.depth = held.depth.max(self.common.tuning.policy.depth_limit(id.class, age).unwrap_or(0));
         }
-        if id.destination == self.common.me {
+        if self.common.keyring.is_for_me(id) {
             // Releases up to 0.3.0 stored no right to make mirrors there.
             pieces.iter_mut().for_each(|held| held.mirrors = mirrors_for(id.class));
         }

@@ -53,9 +53,9 @@ impl Core {
             Request::FinishServed { task, result } => {
                 self.finish_task(task, result, true).map(|()| self.common.io().reply_when_synced(id, Reply::Done))
             }
-            Request::ListInDoubt { max_entries } => at_once(Reply::InDoubt(
-                self.parts.inbox.in_doubt(self.common.me, &self.common.flows).take(max_entries).collect(),
-            )),
+            Request::ListInDoubt { max_entries } => {
+                at_once(Reply::InDoubt(self.parts.inbox.in_doubt(&self.common.flows).take(max_entries).collect()))
+            }
             Request::AcknowledgeAhead(reader, messages) => {
                 let acknowledged = self.destination().acknowledge_ahead(&reader, &messages, Some(false));
                 acknowledged.map(|()| self.common.io().reply_when_synced(id, Reply::Done))

@@ -73,7 +73,7 @@ impl Core {
             if id.class == Class::Task && unproven_ms > WORTH_PROVING_MS {
                 self.ask_witnesses();
             }
-        } else if id.destination == self.common.me {
+        } else if self.common.keyring.is_for_me(id) {
             finished &= self.destination().expire_arrivals(id, &over).is_ok();
         } else {
             self.common.io().release_expired(id, &over);

@@ -130,7 +130,7 @@ impl Warden<'_> {
     }
 
     fn is_for_quarantine(&mut self, flow: FlowId, piece: &Piece) -> bool {
-        flow.destination == self.common.me
+        self.common.keyring.is_for_me(flow)
             && may_be_quarantined(flow.class, piece.head.port())
             && piece.head.len <= largest_of(flow.class)
             && piece.head.is_understood()

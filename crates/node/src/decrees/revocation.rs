@@ -53,7 +53,7 @@ impl Registrar<'_> {
     }
 
     fn review_seals(&mut self, id: FlowId) {
-        if id.destination == self.common.me || !may_be_quarantined(id.class, port_of(&self.common.flows, id)) {
+        if self.common.keyring.is_for_me(id) || !may_be_quarantined(id.class, port_of(&self.common.flows, id)) {
             let dropped = self.warden().drop_revoked_pieces(id, &(0..Seq::MAX).into());
             self.relay.forget_seen(id, &dropped);
         }

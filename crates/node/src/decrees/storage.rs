@@ -175,7 +175,7 @@ impl Registrar<'_> {
     /// about its own keys, so that a post that has lost its disk learns them from it.
     fn is_needed(&self, key: u64) -> bool {
         let ruling = &self.decrees.by_key[&key].ruling;
-        ruling.node() == self.common.me
+        [self.common.me, NodeId::ANY_POST].contains(&ruling.node())
             || matches!(ruling, Ruling::Announce(certificate)
                 if [self.common.role, certificate.role].contains(&Role::Post) && !self.common.keyring.was_enrolled_with(certificate))
     }

@@ -47,7 +47,7 @@ impl<'a> Warden<'a> {
             return Ranges::default();
         }
         let mut pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
-        if id.destination == self.common.me && self.destination().await_again(id, &pieces).is_err() {
+        if self.common.keyring.is_for_me(id) && self.destination().await_again(id, &pieces).is_err() {
             pieces.subtract(self.common.flows[&id].destination.in_doubt());
         }
         if pieces.is_empty() {
@@ -55,7 +55,7 @@ impl<'a> Warden<'a> {
         }
         tracing::warn!(?id, count = pieces.count(), "dropping pieces that were sealed with a revoked key");
         let is_for_quarantine =
-            id.destination == self.common.me && may_be_quarantined(id.class, port_of(&self.common.flows, id));
+            self.common.keyring.is_for_me(id) && may_be_quarantined(id.class, port_of(&self.common.flows, id));
         let taken_over = if is_for_quarantine { self.quarantine_stored(id, &pieces) } else { Ranges::default() };
         if id.source == self.common.me && id.class == Class::Task {
             // This node's own tasks may already name these as their predecessors.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embermesh_bundle::{Class, FlowId, NodeId, Port, Ranges};
+use embermesh_bundle::{Class, FlowId, NodeId, Port, Ranges, Role};
 
 use super::{Flow, flows_to};
 
@@ -38,11 +38,11 @@ enum Traffic {
 }
 
 impl Traffic {
-    fn of(id: FlowId, me: NodeId) -> Self {
+    fn of(id: FlowId, (me, role): (NodeId, Role)) -> Self {
         match id.class {
             Class::Control => Self::Control,
             _ if id.source == me => Self::Own,
-            _ if id.destination == me => Self::Arrived,
+            _ if id.ends_at(me, role) => Self::Arrived,
             _ => Self::Carried,
         }
     }
@@ -79,7 +79,7 @@ impl Census {
     /// each piece has `overhead`. `in_memory` names the pieces that are not in the store.
     pub fn room_taken<'a>(
         &self,
-        me: NodeId,
+        me: (NodeId, Role),
         overhead: u64,
         in_memory: impl Iterator<Item = (FlowId, &'a Flow, Ranges)>,
     ) -> [u64; 4] {
@@ -98,18 +98,19 @@ impl Census {
     }
 
     /// A flow must be counted out in the state in which it was counted in.
-    pub(super) fn count(&mut self, count: Count, id: FlowId, flow: &Flow, me: NodeId) {
+    pub(super) fn count(&mut self, count: Count, id: FlowId, flow: &Flow, me: (NodeId, Role)) {
+        let (ends_here, is_own) = (id.ends_at(me.0, me.1), id.source == me.0);
         count.sum(&mut self.bytes, flow.bytes());
         let (bytes, pieces) = &mut self.stored[Traffic::of(id, me) as usize];
         count.sum(bytes, flow.bytes());
         count.sum(pieces, flow.piece_count() as u64);
         if id.class.is_urgent() {
             count.sum(&mut self.urgent_bytes, flow.bytes());
-        } else if id.destination != me && !flow.held().is_empty() {
+        } else if !ends_here && !flow.held().is_empty() {
             count.list(&mut self.not_urgent, id);
         }
         let spares = flow.held().without(&flow.owed());
-        if id.destination != me && !spares.is_empty() {
+        if !ends_here && !spares.is_empty() {
             count.list(&mut self.with_spares, id);
             if id.class.is_urgent() {
                 count.sum(&mut self.urgent_spare_bytes, flow.bytes_of(&spares));
@@ -119,7 +120,7 @@ impl Census {
         if flow.is_stalled() {
             count.list(&mut self.stalled, id);
         }
-        if id.source != me {
+        if !is_own {
             return;
         }
         let messages = match id.class {

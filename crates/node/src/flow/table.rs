@@ -7,10 +7,10 @@ use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, RangeBounds};
 
-use embermesh_bundle::{FlowId, NodeId};
+use embermesh_bundle::{FlowId, NodeId, Role};
 
-use super::Flow;
 use super::census::{Census, Count};
+use super::{Flow, flows_to};
 use crate::invariants::{Broken, require};
 
 const MOST_UNCOUNTED: usize = 1024;
@@ -28,7 +28,7 @@ struct Row {
 }
 
 struct Counting {
-    me: NodeId,
+    me: (NodeId, Role),
     census: Census,
     uncounted: BTreeSet<FlowId>,
 }
@@ -44,8 +44,8 @@ impl Counting {
 }
 
 impl Flows {
-    pub fn new(me: NodeId) -> Self {
-        let counting = Counting { me, census: Census::default(), uncounted: BTreeSet::new() };
+    pub fn new(me: NodeId, role: Role) -> Self {
+        let counting = Counting { me: (me, role), census: Census::default(), uncounted: BTreeSet::new() };
         Self { by_id: BTreeMap::new(), counting: RefCell::new(counting), work: Cell::new(0) }
     }
 
@@ -98,6 +98,16 @@ impl Flows {
 
     pub fn range(&self, ids: impl RangeBounds<FlowId>) -> impl DoubleEndedIterator<Item = (&FlowId, &Flow)> + Clone {
         self.by_id.range(ids).inspect(|_| self.count_work(1)).map(|(id, row)| (id, &row.flow))
+    }
+
+    /// The destinations whose flows end at this node.
+    pub fn own_addresses(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        let (me, role) = self.counting.borrow().me;
+        std::iter::once(me).chain((role == Role::Post).then_some(NodeId::ANY_POST))
+    }
+
+    pub fn ending_here(&self) -> impl Iterator<Item = (&FlowId, &Flow)> + Clone {
+        self.own_addresses().flat_map(|address| self.range(flows_to(address)))
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&FlowId, &Flow)> + Clone {

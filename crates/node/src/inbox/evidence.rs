@@ -11,7 +11,7 @@ use embermesh_wire::{MOST_RANGES, SharedNotice};
 
 use super::border::Destination;
 use super::clerk::doubt::parts_in;
-use crate::flow::{Held, Proof, every_epoch_of, flows_to};
+use crate::flow::{Held, Proof, every_epoch_of};
 
 impl Destination<'_> {
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.
@@ -21,7 +21,7 @@ impl Destination<'_> {
             // A copy of the disk from before this would not wait for the record, so the next position must show it to be old.
             self.clerk.books.log.revise(&permit, self.clerk.io.vault);
         }
-        let ids: Vec<FlowId> = self.clerk.io.flows.range(flows_to(self.clerk.io.me)).map(|(&id, _)| id).collect();
+        let ids: Vec<FlowId> = self.clerk.io.flows.ending_here().map(|(&id, _)| id).collect();
         for &id in &ids {
             self.clerk.books.arrivals.reconsider(id);
         }
@@ -36,11 +36,12 @@ impl Destination<'_> {
         }
     }
 
-    /// Nobody will send the rest of a message that a lost disk has signed for, so its beginning is dropped.
+    /// Nobody will send the rest of a message that a lost disk or another post has signed for, so its part is dropped.
     pub fn hear_former_self(&mut self, notice: &SharedNotice) {
         let id = notice.0.flow;
         self.recall_receipts(notice);
-        let Some(flow) = self.clerk.io.flows.get(&id).filter(|_| self.clerk.books.lost_at().is_some()) else { return };
+        let may_be_anothers = id.is_for_any_post() || self.clerk.books.lost_at().is_some();
+        let Some(flow) = self.clerk.io.flows.get(&id).filter(|_| may_be_anothers) else { return };
         let parts = parts_in(flow).intersection(&notice.0.tally.closed());
         if !parts.is_empty()
             && let Some(verified) = self.clerk.io.keyring.verify_notice(notice)
@@ -82,7 +83,7 @@ impl Destination<'_> {
     pub fn settle_doubt(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
         for (ids, was_delivered) in [(had, true), (lacks, false)] {
             let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
-            for id in ids.iter().filter(|id| id.flow.destination == self.clerk.io.me) {
+            for id in ids.iter().filter(|id| self.clerk.io.keyring.is_for_me(id.flow)) {
                 let flow = self.clerk.io.flows.get(&id.flow);
                 let first = flow.and_then(|flow| {
                     flow.get(id.seq).filter(|held| held.is_first && flow.destination.in_doubt.covers(held.onward()))

@@ -22,6 +22,7 @@ mod close;
 mod deferred;
 mod desk;
 mod evidence;
+mod leftovers;
 pub mod part;
 mod ports;
 mod recollection;
@@ -42,7 +43,7 @@ use embermesh_clock::{Clock, Stamp};
 use embermesh_store::Full;
 use embermesh_vault::{Permit, Vault};
 
-use crate::flow::{Flows, flows_to};
+use crate::flow::Flows;
 use crate::handles::{InboxHandle, InboxRoom};
 use crate::log::Log;
 use crate::room::Room;
@@ -90,8 +91,8 @@ impl Inbox {
         &mut self.books
     }
 
-    pub fn in_doubt<'a>(&'a self, me: NodeId, flows: &'a Flows) -> impl Iterator<Item = MessageId> {
-        let whole = flows.range(flows_to(me)).flat_map(move |(&id, flow)| {
+    pub fn in_doubt<'a>(&'a self, flows: &'a Flows) -> impl Iterator<Item = MessageId> {
+        let whole = flows.ending_here().flat_map(move |(&id, flow)| {
             let is_lacked = move |seq| self.books.ledgers.get(&id).is_some_and(|ledger| ledger.lacked.contains(seq));
             let open = flow.whole_messages(&flow.destination.in_doubt).filter(move |held| !is_lacked(held.seq));
             open.map(move |held| MessageId { flow: id, seq: held.seq })

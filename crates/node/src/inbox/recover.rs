@@ -16,7 +16,7 @@ use super::border::Destination;
 use super::clerk::lacks::LackedNote;
 use super::desk::named::NamedNote;
 use super::turns::listed::ListedNote;
-use crate::flow::{Held, Proof, flows_to};
+use crate::flow::{Held, Proof};
 use crate::log::LogNote;
 
 note_kinds! {
@@ -88,7 +88,7 @@ impl Destination<'_> {
 
     pub fn finish_recovery(&mut self) {
         self.clerk.books.log.finish_recovery(self.clerk.io.vault);
-        for id in self.clerk.io.flows.range(flows_to(self.clerk.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+        for id in self.clerk.io.flows.ending_here().map(|(&id, _)| id).collect::<Vec<_>>() {
             self.clerk.ledger_mut(id);
         }
         self.recover_readers();
@@ -147,7 +147,7 @@ impl Destination<'_> {
             let closed = self.clerk.ledger_mut(id).tally.closed().intersection(&pieces.into());
             self.desk.retain_for_watchers(&mut self.clerk, id, &closed);
         }
-        for (id, flow) in self.clerk.io.flows.range(flows_to(self.clerk.io.me)) {
+        for (id, flow) in self.clerk.io.flows.ending_here() {
             let doubted =
                 self.clerk.books.ledgers.get(id).map(|ledger| ledger.tally.in_doubt.intersection(flow.held()));
             self.clerk.books.doubts.add(*id, &doubted.unwrap_or_default());

@@ -10,7 +10,8 @@ use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use super::books::ledgers::Ledgers;
 use super::clerk::Clerk;
 use super::clerk::doubt::parts_in;
-use crate::flow::{Flows, Held, flows_to};
+use super::leftovers::Leftovers;
+use crate::flow::{Flows, Held};
 
 /// On a live path the next piece comes well within this.
 const STRANDED_AFTER_MS: u64 = 20_000;
@@ -26,6 +27,7 @@ struct Stranded {
 #[derive(Default)]
 pub struct Strays {
     messages: BTreeMap<MessageId, Stranded>,
+    leftovers: Leftovers,
 }
 
 impl Strays {
@@ -45,12 +47,13 @@ impl Strays {
     }
 
     pub fn review_stranded(&mut self, clerk: &mut Clerk) {
+        self.leftovers.review(clerk);
         if clerk.books.lost_at().is_none() {
             return;
         }
         let (mut known, mut found) = (std::mem::take(&mut self.messages), BTreeMap::new());
-        for id in clerk.io.flows.range(flows_to(clerk.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
-            for (pieces, latest) in self.unfinished_messages(clerk, id) {
+        for id in clerk.io.flows.ending_here().map(|(&id, _)| id).collect::<Vec<_>>() {
+            for (pieces, latest) in unfinished_messages(clerk, id) {
                 let message = MessageId { flow: id, seq: pieces.start };
                 let is_stranded = latest.stamp.at + STRANDED_AFTER_MS <= clerk.io.clock.steady_ms()
                     && clerk.is_doubtful(id, &Held { seq: pieces.start, ..latest });
@@ -81,18 +84,18 @@ impl Strays {
         }
         Ok(())
     }
+}
 
-    /// The numbers of each message that is not whole, and the last of its pieces to have come.
-    fn unfinished_messages(&mut self, clerk: &mut Clerk, id: FlowId) -> Vec<(Range<Seq>, Held)> {
-        let flow = &clerk.io.flows[&id];
-        let mut latest_by_end: BTreeMap<Seq, Held> = BTreeMap::new();
-        for held in flow.among(&parts_in(flow)) {
-            let latest = latest_by_end.entry(held.onward().end).or_insert(*held);
-            if held.stamp.at > latest.stamp.at {
-                *latest = *held;
-            }
+/// The numbers of each message that is not whole, and the last of its pieces to have come.
+pub(super) fn unfinished_messages(clerk: &mut Clerk, id: FlowId) -> Vec<(Range<Seq>, Held)> {
+    let flow = &clerk.io.flows[&id];
+    let mut latest_by_end: BTreeMap<Seq, Held> = BTreeMap::new();
+    for held in flow.among(&parts_in(flow)) {
+        let latest = latest_by_end.entry(held.onward().end).or_insert(*held);
+        if held.stamp.at > latest.stamp.at {
+            *latest = *held;
         }
-        let numbered = |held: Held| Some((clerk.io.vault.get_piece(held.record)?.piece.head.message(held.seq), held));
-        latest_by_end.into_values().filter_map(numbered).collect()
     }
+    let numbered = |held: Held| Some((clerk.io.vault.get_piece(held.record)?.piece.head.message(held.seq), held));
+    latest_by_end.into_values().filter_map(numbered).collect()
 }

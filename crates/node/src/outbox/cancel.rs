@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::{MAX_LIFETIME, Refusal, Warning};
-use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId};
+use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId, Ranges};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_vault::{NoRoom, Origin};
 use embermesh_wire::Tally;
@@ -64,9 +64,14 @@ impl Source<'_> {
         }
         let is_alive = |clock: &Clock, stamp, lifetime_ms: u32| clock.age(stamp).least < lifetime_ms.into();
         let held = self.io.flows.get(&id).into_iter().flat_map(|flow| flow.among(&ended));
-        let early = held.filter(|held| held.is_first && is_alive(self.io.clock, held.stamp, held.lifetime_ms));
+        // One post's `expired` says nothing of the others, so they must all be asked.
+        let needs_answer = |held: &Held| id.is_for_any_post() || is_alive(self.io.clock, held.stamp, held.lifetime_ms);
+        let early = held.filter(|held| held.is_first && needs_answer(held));
         early.copied().collect::<Vec<_>>().iter().try_for_each(|held| self.give_up(id, held))?;
         let mut tally = tally.clone();
+        if id.is_for_any_post() {
+            tally.expired = Ranges::default();
+        }
         // A task may have been cancelled on a disk that its device then lost, and have run on the next.
         let may_be_early =
             |one: &&Awaited| id.class == Class::Task || is_alive(self.io.clock, one.stamp, one.lifetime_ms);

@@ -22,7 +22,8 @@ impl Source<'_> {
             .flows
             .get(&FlowId { class: Class::Control, epoch: self.io.epoch, ..refused })
             .is_some_and(|flow| !flow.held().is_empty());
-        if self.io.keyring.may_meet_old_releases() && self.io.keyring.may_code(&refused) && !is_asking {
+        let may_be_old = self.io.keyring.may_meet_old_releases() && !refused.is_for_any_post();
+        if may_be_old && self.io.keyring.may_code(&refused) && !is_asking {
             _ = self.send_control(refused.destination, &Control::AskTime);
         }
     }
@@ -44,7 +45,7 @@ impl Source<'_> {
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
             Control::Returned(_) => (MAX_LIFETIME, 0),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
-            Control::Lodge(_) | Control::AskTime | Control::Time(_) => (BRIEF_LIFETIME, 0),
+            Control::Lodge(_) | Control::AskTime | Control::Time(_) | Control::Leftovers { .. } => (BRIEF_LIFETIME, 0),
             _ => (QUESTION_LIFETIME, 0),
         };
         let body = control.to_bytes();
@@ -61,11 +62,10 @@ impl Source<'_> {
     }
 
     /// Answers a device's question about its tasks. Returns false if it has to wait.
-    pub fn vouch(&mut self, query: Query, can_wait: bool, asked: Stamp) -> bool {
+    pub fn vouch(&mut self, device: NodeId, query: Query, can_wait: bool, asked: Stamp) -> bool {
         if !self.outbox.can_vouch_yet(&query, &self.io) {
             return false;
         }
-        let device = query.flow.destination;
         let answer = self.outbox.vouch(query, can_wait, asked, &mut self.io);
         answer.is_none_or(|answer| self.send_control(device, &answer).is_ok())
     }
@@ -73,10 +73,10 @@ impl Source<'_> {
     /// Tells a destination the [outcomes that it may forget](super::floors), if its `tally` shows that to be worthwhile.
     pub fn tell_floor(&mut self, id: FlowId, tally: &Tally) {
         let Some((floor, known)) = self.outbox.floor_to_tell(id, tally, &self.io) else { return };
-        if self
-            .send_control(id.destination, &Control::Floor { flow: id, floor, known: Trailing(known.clone()) })
-            .is_ok()
-        {
+        let to =
+            if id.is_for_any_post() { self.posts().ok().and_then(|posts| posts.best) } else { Some(id.destination) };
+        let Some(to) = to else { return };
+        if self.send_control(to, &Control::Floor { flow: id, floor, known: Trailing(known.clone()) }).is_ok() {
             self.outbox.floor_told = Some((id, known.unwrap_or_default().union(&(0..floor).into())));
             if self.outbox.fates.lowest_awaited(id).is_some() {
                 // Its last question may have found no room in the ledger.

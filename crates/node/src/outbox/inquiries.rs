@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, MessageId, Ranges};
 
+use super::canvass::Canvass;
 use crate::flow::flows_to;
 
 /// The longest that a queue of answers on a slow path stands still.
@@ -30,6 +31,8 @@ pub struct Inquiry {
 #[derive(Default)]
 pub struct Inquiries {
     pub flows: BTreeMap<FlowId, Inquiry>,
+    /// For those of the flows that are for any post.
+    pub canvasses: BTreeMap<FlowId, Canvass>,
     schedule: BTreeSet<(Instant, FlowId)>,
     /// When the first of them is due.
     pub due: Option<Instant>,

@@ -3,6 +3,7 @@
 mod accept;
 mod admission;
 mod cancel;
+mod canvass;
 mod checkups;
 mod controls;
 mod devices;

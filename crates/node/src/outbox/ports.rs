@@ -25,7 +25,7 @@ impl Source<'_> {
 
     pub fn draft_on_port(&mut self, port: Port, message: &PortSubmission) -> Result<Draft, Refusal> {
         let (&PortSubmission { to, class, lifetime, is_mirrored, .. }, len) = (message, message.body.len() as u64);
-        if !Port::carries(class) || to == NodeId(0) {
+        if !Port::carries(class) || to == NodeId::ANY_POST {
             return Err(Refusal::NotForPorts);
         }
         self.check_address(to, class, len.min(MAX_PORT_MESSAGE_BYTES))?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_api::{Address, Posts, Refusal};
-use embermesh_bundle::{Class, FlowId, Instant, NodeId};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 
 use crate::flow::every_epoch_of;
 use crate::io::Io;
@@ -56,8 +56,13 @@ pub fn posts(io: &Io) -> Result<Posts, Refusal> {
 /// The destination of a new message that is addressed `to`.
 pub(super) fn resolve(to: Address, class: Class, io: &Io) -> Result<NodeId, Refusal> {
     match (to, class) {
-        (Address::BestPost, Class::Task) => Err(Refusal::NoDevice),
+        (Address::Node(NodeId::ANY_POST), _) => resolve(Address::AnyPost, class, io),
+        (Address::BestPost | Address::AnyPost, Class::Task) => Err(Refusal::NoDevice),
         (Address::BestPost, _) => posts(io)?.best.ok_or(Refusal::FindingPost),
+        (Address::AnyPost, _) if io.role == Role::Post => Err(Refusal::ToSelf),
+        (Address::AnyPost, _) if !io.keyring.knows(NodeId::ANY_POST) => Err(Refusal::NoJointKey),
+        (Address::AnyPost, _) if io.keyring.other_posts().is_empty() => Err(Refusal::NoPost),
+        (Address::AnyPost, _) => Ok(NodeId::ANY_POST),
         (Address::Node(node), _) => Ok(node),
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, FlowId, MAX_SEQ, MessageId, NodeId, Ranges, Wire};
-use embermesh_wire::control::{BRIEF_LIFETIME, Control};
+use embermesh_vault::NoRoom;
+use embermesh_wire::Tally;
+use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
 use embermesh_wire::piece::Span;
 
 use super::Source;
@@ -22,6 +24,7 @@ const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
 const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Each start has its own question, and each answer is signed. Thousands at once would time out in the queue and repeat.
 const MOST_QUESTIONS_OPEN: usize = 32;
+const MOST_OPEN_TO_EACH_POST: usize = 4;
 const SPANS_PER_QUESTION: usize = 60;
 /// Spans stay this narrow, so that a destination can tell which side of a lost disk they fall on.
 const SPAN_WIDTH_S: u32 = 3;
@@ -39,7 +42,7 @@ impl Source<'_> {
     ///
     /// One for each would soon take more room than what they cancel, so then they are gathered for a moment.
     pub(super) fn inquire_about(&mut self, id: MessageId) {
-        if !self.room().has_few_controls_for(id.flow.destination) {
+        if id.flow.is_for_any_post() || !self.room().has_few_controls_for(id.flow.destination) {
             let due = self.io.now() + CANCELLATIONS_GATHER_FOR;
             self.outbox.inquiries.gather_cancelled(id, due);
             return;
@@ -68,11 +71,17 @@ impl Source<'_> {
         for id in self.outbox.inquiries.due_by(now) {
             if self.outbox.fates.lowest_awaited(id).is_none() {
                 self.outbox.inquiries.remove(id);
+                self.outbox.inquiries.canvasses.remove(&id);
                 continue;
             }
             self.reporter().warn_of_cancelled(id);
             self.tell_cancelled(id);
             let mut inquiry = self.outbox.inquiries.flows[&id].clone();
+            if id.is_for_any_post() {
+                self.canvass(id);
+                self.outbox.inquiries.put(id, inquiry, now + self.next_review_in(id));
+                continue;
+            }
             let is_near = self.io.mesh.router().route(id.destination).is_some();
             let is_on_its_way = inquiry.question.is_some_and(|one| self.io.is_holding(one));
             let is_partial = inquiry.is_outdated || inquiry.has_more;
@@ -86,7 +95,7 @@ impl Source<'_> {
             // A question with guessed ages would put in doubt what one with true ages settles.
             if is_time && !self.io.clock.is_guessing_alone() {
                 let most = if is_near { 1 } else { MOST_QUESTIONS_OPEN - *open };
-                let asked = self.ask_about(id, is_near, most);
+                let asked = self.ask_about(id, id.destination, &Ranges::default(), is_near, most);
                 *open += asked.count;
                 if asked.latest.is_some() {
                     inquiry.repeat_at = now + ASK_AGAIN_AFTER.wait(inquiry.times_asked);
@@ -98,6 +107,54 @@ impl Source<'_> {
             self.outbox.inquiries.put(id, inquiry, now + self.next_review_in(id));
         }
         self.outbox.inquiries.handle_reviewed();
+    }
+
+    /// Asks each post about what it has yet to answer for, and stops waiting for those that have been silent for a week.
+    fn canvass(&mut self, id: FlowId) {
+        let (now, mut canvass) = (self.io.now(), self.outbox.inquiries.canvasses.remove(&id).unwrap_or_default());
+        for post in self.io.keyring.other_posts() {
+            let (respondent, is_near) = (canvass.of(post), self.io.mesh.router().route(post).is_some());
+            if respondent.repeat_at > now || self.io.clock.is_guessing_alone() {
+                continue;
+            }
+            // A post that has burnt takes no question, and those that wait for it must leave room for the others'.
+            if self.questions_about(id, post).0.is_none()
+                && self.questions_open(post) < MOST_OPEN_TO_EACH_POST
+                && self.ask_about(id, post, &respondent.answered, is_near, 1).count > 0
+            {
+                respondent.repeat_at = now + ASK_AGAIN_AFTER.wait(respondent.times_asked);
+                respondent.times_asked += 1;
+            }
+        }
+        let is_old = |one: &Awaited| {
+            self.io.clock.least_age(one.stamp) >= Duration::from_millis(one.lifetime_ms.into()) + QUESTION_LIFETIME
+        };
+        let begun = canvass.begun();
+        let lone = self.outbox.fates.awaited_in(id).filter(|one| begun.contains(one.id.seq)).cloned();
+        let old = self.outbox.fates.unfold(id, &begun).take_while(is_old).chain(lone.filter(is_old));
+        let given_up = Tally { in_doubt: old.map(|one| one.pieces()).collect(), ..Tally::default() };
+        if !given_up.in_doubt.is_empty() && self.reporter().conclude(id, &given_up).is_ok() {
+            canvass.forget(&given_up.in_doubt);
+        }
+        self.outbox.inquiries.canvasses.insert(id, canvass);
+    }
+
+    /// Reports what the answer of one of a flow's destinations settles.
+    pub fn conclude_from_answer(&mut self, id: FlowId, from: NodeId, tally: &Tally) -> Result<(), NoRoom> {
+        if !id.is_for_any_post() {
+            return self.reporter().conclude(id, tally);
+        }
+        self.conclude_from_notice(id, tally)?;
+        if self.outbox.fates.lowest_awaited(id).is_none() {
+            return Ok(());
+        }
+        let canvass = self.outbox.inquiries.canvasses.entry(id).or_default();
+        canvass.hear(from, tally);
+        canvass.forget(&tally.delivered.union(&tally.known_to_source()));
+        let verdict = canvass.verdict(&self.io.keyring.posts(), &self.io.keyring.other_posts());
+        self.reporter().conclude(id, &verdict)?;
+        self.outbox.inquiries.canvasses.entry(id).and_modify(|canvass| canvass.forget(&verdict.arrived()));
+        Ok(())
     }
 
     /// Sends the cancellations that have been gathered, as far as there is room. The usual questions reach the rest.
@@ -112,8 +169,12 @@ impl Source<'_> {
             let spans = self.spans_of(cancelled.filter(|one| left.contains(one.id.seq)).cloned());
             let Some(end) = spans.last().map(|last| last.pieces().end) else { return };
             let close = Control::Close { flow: id, spans };
-            let room = self.admit_lasting_control(id.destination, close.to_bytes().len() as u64);
-            if room.and_then(|()| self.send_control(id.destination, &close)).is_err() {
+            let mut is_sent = false;
+            for to in self.io.keyring.destinations_of(id) {
+                let room = self.admit_lasting_control(to, close.to_bytes().len() as u64);
+                is_sent |= room.and_then(|()| self.send_control(to, &close)).is_ok();
+            }
+            if !is_sent {
                 self.outbox.inquiries.flows.entry(id).and_modify(|inquiry| inquiry.cancelled = left);
                 return;
             }
@@ -121,11 +182,12 @@ impl Source<'_> {
         }
     }
 
-    /// Writes up to `most` questions about what those that are still here leave out.
+    /// Writes up to `most` questions about what is not `answered`, and what those that are still here leave out.
     ///
     /// A carrier takes all that are ready, so with no route another is added once it is full or the last is old.
-    fn ask_about(&mut self, id: FlowId, is_near: bool, most: usize) -> QuestionsSent {
-        let (latest, mut covered) = if is_near { Default::default() } else { self.questions_about(id) };
+    fn ask_about(&mut self, id: FlowId, to: NodeId, answered: &Ranges, is_near: bool, most: usize) -> QuestionsSent {
+        let (latest, mut covered) = if is_near { Default::default() } else { self.questions_about(id, to) };
+        covered.add(answered);
         let mut asked = QuestionsSent { count: 0, latest: latest.map(|(_, question)| question), has_more: false };
         let mut takes_any = latest.is_none_or(|(age, _)| age >= BRIEF_LIFETIME);
         loop {
@@ -136,7 +198,7 @@ impl Source<'_> {
                 return asked;
             }
             spans.iter().for_each(|span| covered.insert(span.pieces()));
-            let Ok(question) = self.send_control(id.destination, &Control::Close { flow: id, spans }) else {
+            let Ok(question) = self.send_control(to, &Control::Close { flow: id, spans }) else {
                 return asked;
             };
             (asked.latest, asked.count) = (Some(question), asked.count + 1);
@@ -147,13 +209,13 @@ impl Source<'_> {
     pub(super) fn has_question_waiting(&mut self, id: MessageId) -> bool {
         let pieces = self.outbox.fates.awaiting(id).map(|one| one.pieces());
         self.io.mesh.router().route(id.flow.destination).is_none()
-            && pieces.is_some_and(|pieces| self.questions_about(id.flow).1.covers(pieces))
+            && pieces.is_some_and(|pieces| self.questions_about(id.flow, id.flow.destination).1.covers(pieces))
     }
 
     /// Of the questions about a flow that have yet to arrive, from any start: the latest, and all that they ask about.
-    fn questions_about(&mut self, id: FlowId) -> (Option<(Duration, MessageId)>, Ranges) {
+    fn questions_about(&mut self, id: FlowId, to: NodeId) -> (Option<(Duration, MessageId)>, Ranges) {
         let (mut questions, mut covered) = (Vec::new(), Ranges::default());
-        for (&question, gist) in self.outbox.underway.to(id.destination, &mut self.io) {
+        for (&question, gist) in self.outbox.underway.to(to, &mut self.io) {
             if let Some((_, pieces)) = gist.asks_about.as_ref().filter(|(flow, _)| *flow == id) {
                 questions.push((self.io.clock.least_age(gist.sent), question));
                 covered.add(pieces);

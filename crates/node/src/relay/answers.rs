@@ -33,11 +33,11 @@ impl Holder<'_> {
         self.common.dirty.insert(id);
         if refused.as_ref().is_some_and(|(reason, _)| reason.is_full()) {
             self.common.counters.custody_refused_by_neighbours += 1;
-            if purpose == Purpose::Copy && id.destination == self.common.me {
+            if purpose == Purpose::Copy && self.common.keyring.is_for_me(id) {
                 neighbour.full_of_spares_until = now + FULL_FOR;
             } else if purpose == Purpose::Copy && id.class == Class::Reading {
                 neighbour.full_until = now + FULL_FOR;
-            } else if purpose == Purpose::Mirror && id.destination == self.common.me {
+            } else if purpose == Purpose::Mirror && self.common.keyring.is_for_me(id) {
                 // Thousands of flows can wait here for weeks, and they all have one share there.
                 neighbour.full_of_mine_until[usize::from(id.class.is_urgent())] = now + FULL_OF_MINE_FOR;
             }
@@ -56,7 +56,7 @@ impl Holder<'_> {
         }
         if !taken.is_empty() {
             neighbour.last_progress = Some(now);
-            flow.relay.seals_refused_at.take_if(|_| from == id.destination);
+            flow.relay.seals_refused_at.take_if(|_| self.common.keyring.ends_at(id, from));
             // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
             flow.relay.sole_copy.subtract(&taken);
             if purpose.moves_custody() {
@@ -65,12 +65,12 @@ impl Holder<'_> {
                 flow.holdings.set_mirrors(&taken.without(flow.kept()), |_| 0);
             } else if purpose == Purpose::Mirror {
                 self.gain_mirror(id, from, &taken);
-            } else if id.destination == self.common.me {
+            } else if self.common.keyring.is_for_me(id) {
                 self.gain_spares(id, from, &taken);
             }
         }
         // A destination has checked the seals itself.
-        if let Some((Reason::Invalid, pieces)) = refused.filter(|_| id.destination != self.common.me) {
+        if let Some((Reason::Invalid, pieces)) = refused.filter(|_| !self.common.keyring.is_for_me(id)) {
             self.dispute(id, from, &pieces, false);
         }
     }

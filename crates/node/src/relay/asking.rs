@@ -42,7 +42,7 @@ impl Planner<'_> {
         let young = flow.among(&owed).rev().take_while(|held| self.common.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
         flow.relay.still_wanted.add(&doubtful.extract(&young.union(&flow.relay.fresh)));
-        if hop.via == id.destination {
+        if self.common.keyring.ends_at(id, hop.via) {
             flow.relay.still_wanted.add(&doubtful);
         } else if !doubtful.is_empty() && !is_held {
             let first =

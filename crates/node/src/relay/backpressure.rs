@@ -224,7 +224,8 @@ impl View<'_> {
 
     fn onward(&self, destination: NodeId) -> Option<&Neighbour> {
         let via = self.router.route(destination).map(|hop| hop.via).or(self.ways.uplink());
-        self.neighbours.get(&via.filter(|_| destination != self.me)?).map(Box::as_ref)
+        let ends_here = self.flows.own_addresses().any(|own| own == destination);
+        self.neighbours.get(&via.filter(|_| !ends_here)?).map(Box::as_ref)
     }
 
     /// How full the queue toward a destination is. With no way onward there is no queue, only storage.

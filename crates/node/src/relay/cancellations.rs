@@ -26,7 +26,7 @@ struct Parsed {
 impl Cancellations {
     pub(super) fn heed(&mut self, common: &mut Common, ends: &mut dyn Ends, id: FlowId) {
         if id.class != Class::Control {
-            let cancelled = self.of(id);
+            let cancelled = self.of(id, common);
             if common.flows.get(&id).is_some_and(|flow| !flow.held().intersection(&cancelled).is_empty()) {
                 drop_cancelled(common, id, &cancelled);
             }
@@ -60,8 +60,10 @@ impl Cancellations {
         unread
     }
 
-    fn of(&self, id: FlowId) -> Ranges {
-        let all = self.0.range(every_epoch_of(FlowId { class: Class::Control, ..id }));
+    fn of(&self, id: FlowId, common: &Common) -> Ranges {
+        let told = if self.0.is_empty() { Vec::new() } else { common.keyring.destinations_of(id) };
+        let controls = told.into_iter().map(|destination| FlowId { destination, class: Class::Control, ..id });
+        let all = controls.flat_map(|control| self.0.range(every_epoch_of(control)));
         let of_flow = all.flat_map(|(_, read)| read.cancelled.values()).filter(|(flow, _)| *flow == id);
         of_flow.flat_map(|(_, pieces)| pieces.iter()).collect()
     }
@@ -83,7 +85,8 @@ fn read_cancellation(common: &mut Common, id: FlowId, held: &Held) -> Option<(Fl
     let Ok(Control::Close { flow, mut spans }) = Control::read(piece.body()) else { return None };
     spans.retain(|span| span.ends_in_s > 0);
     let is_sound = !spans.is_empty()
-        && (flow.source, flow.destination) == (id.source, id.destination)
+        && flow.source == id.source
+        && common.keyring.ends_at(flow, id.destination)
         && flow.class != Class::Control
         && piece.head.seal != SealKind::Tag;
     let is_signed = is_sound

@@ -59,7 +59,7 @@ impl Holder<'_> {
             }
         }
         if !are_turned_away {
-            let condemned = if accuser == id.destination { pieces } else { &replaceable };
+            let condemned = if self.common.keyring.ends_at(id, accuser) { pieces } else { &replaceable };
             flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.common.vault);
         }
         let resting = if is_revoked { pieces } else { &replaceable }.intersection(flow.held());
@@ -129,7 +129,7 @@ impl Holder<'_> {
     }
 
     pub(super) fn hear_turned_away(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
-        if let Some(flow) = self.common.flows.get(&id).filter(|_| from == id.destination) {
+        if let Some(flow) = self.common.flows.get(&id).filter(|_| self.common.keyring.ends_at(id, from)) {
             self.dispute(id, from, &pieces.intersection(flow.held()), true);
         }
     }

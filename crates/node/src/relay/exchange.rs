@@ -27,6 +27,8 @@ pub struct Answered {
 #[derive(Debug)]
 pub struct Exchange {
     pub peer: NodeId,
+    /// The flow is for any post, and the neighbour is a post. It is noted whenever the flow is planned.
+    pub(super) is_with_any_post: bool,
     pub round: u32,
     pub transfers: SmallVec<[Transfer; 1]>,
     /// It holds these or has held them, so it needs no copy and does need their notice.
@@ -59,6 +61,7 @@ impl Exchange {
     pub(super) fn new(peer: NodeId, round: u32) -> Self {
         Self {
             peer,
+            is_with_any_post: false,
             round,
             transfers: SmallVec::new(),
             has: Ranges::default(),
@@ -129,7 +132,7 @@ impl Exchange {
             let blocked = self.refusals.blocked(now);
             // Only tasks have an order to keep. A relay that is merely full would refuse any other piece as well.
             if may_overtake && id.class != Class::Task && answer.wanted.is_empty() {
-                let at_the_end = if self.peer == id.destination { pieces } else { &pieces.intersection(&blocked) };
+                let at_the_end = if self.is_with_destination(id) { pieces } else { &pieces.intersection(&blocked) };
                 self.refusals.aside.add(at_the_end, holdings, now);
             }
             let is_blocked = may_overtake && pieces.without(&blocked).without(&self.refusals.aside.pieces()).is_empty();

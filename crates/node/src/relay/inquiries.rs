@@ -41,7 +41,7 @@ impl Holder<'_> {
     pub(super) fn hear_pending(&mut self, from: NodeId, notice: &SharedNotice, pending: &Pending) {
         let (id, now, mut out) = (notice.0.flow, self.common.now(), Outgoing::new());
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
-        if id.destination != self.common.me {
+        if !self.common.keyring.is_for_me(id) {
             flow.handle_pending(from, notice, pending, now);
             self.common.dirty.insert(id);
         }
@@ -92,7 +92,7 @@ impl Taker<'_> {
         }
         let time = (now, self.common.stretch());
         self.common.flow_mut(id).note_query(from, round, &mut query, time);
-        if id.destination == self.common.me {
+        if self.common.keyring.is_for_me(id) {
             return self.answer_as_destination(from, query);
         }
         let via = self.common.router.route(id.destination).map(|hop| hop.via);

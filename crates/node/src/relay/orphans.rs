@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_clock::Clock;
 use embermesh_wire::{Purpose, Terms};
 
@@ -71,9 +71,9 @@ impl Outlook<'_> {
 
 impl Flow {
     /// How many mirrors the taker of a piece may make.
-    pub(super) fn mirrors_to_give(&self, id: FlowId, held: &Held, purpose: Purpose, me: NodeId) -> u8 {
+    pub(super) fn mirrors_to_give(&self, id: FlowId, held: &Held, purpose: Purpose, (me, role): (NodeId, Role)) -> u8 {
         match purpose {
-            _ if id.destination == me => 0,
+            _ if id.ends_at(me, role) => 0,
             Purpose::Mirror => held.mirrors.saturating_sub(1),
             _ if !purpose.moves_custody() || id.class == Class::Control || held.mirrors == 0 => 0,
             _ if self.kept().contains(held.seq) => u8::from(id.source == me && held.mirrors == mirrors_for(id.class)),
@@ -115,7 +115,8 @@ impl Flow {
 impl Holder<'_> {
     /// How many more bytes to hold for `from`, if it asks that as their destination.
     pub(super) fn room_for_unanswered(&self, from: NodeId, Terms { flow: id, purpose, .. }: Terms) -> Option<u64> {
-        if purpose.moves_custody() || from != id.destination || id.source == self.common.me {
+        let is_an_end = id.source == self.common.me || self.common.keyring.is_for_me(id);
+        if purpose.moves_custody() || !self.common.keyring.ends_at(id, from) || is_an_end {
             return None;
         }
         if purpose != Purpose::Mirror {
@@ -129,7 +130,7 @@ impl Holder<'_> {
             let last = alike.flat_map(|(_, flow)| flow.among(flow.kept())).filter(|held| held.mirrors == 0);
             (CARRIERS_SHARE, last.map(|held| u64::from(held.bytes)).sum())
         } else {
-            let alike = self.common.flows.range(flows_to(from)).filter(|(other, _)| is_alike(other));
+            let alike = self.common.flows.range(flows_to(id.destination)).filter(|(other, _)| is_alike(other));
             (UNANSWERED_SHARE, alike.map(|(_, flow)| flow.bytes_of(flow.kept())).sum())
         };
         Some((self.common.vault.store().capacity_bytes() / 100 * share).saturating_sub(kept_bytes))
@@ -143,7 +144,7 @@ impl Holder<'_> {
         };
         let is_stuck = |id: &FlowId, flow: &Flow| {
             let refuses = |peer| flow.exchange(peer).is_some_and(|exchange| exchange.refusals.any());
-            id.destination != self.common.me
+            !self.common.keyring.is_for_me(*id)
                 && self.common.router.route(id.destination).is_none_or(|hop| refuses(hop.via))
         };
         let stuck = self.common.flows.iter().filter(|(id, flow)| is_stuck(id, flow));
@@ -153,9 +154,11 @@ impl Holder<'_> {
                 self.common.dirty.insert(id);
             }
         }
-        for (&id, flow) in self.common.flows.range_mut(flows_to(self.common.me)) {
-            flow.review_alone(id, &self.common.clock, &self.common.talk);
-            self.common.dirty.extend((!flow.relay.repairable.is_empty()).then_some(id));
+        for address in self.common.flows.own_addresses() {
+            for (&id, flow) in self.common.flows.range_mut(flows_to(address)) {
+                flow.review_alone(id, &self.common.clock, &self.common.talk);
+                self.common.dirty.extend((!flow.relay.repairable.is_empty()).then_some(id));
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ use embermesh_routing::{Demand, LATE};
 use embermesh_wire::{Purpose, Queue};
 use smallvec::SmallVec;
 
+use super::any_post;
 use super::mirror::MIRROR_AFTER_MS;
 use super::plan::SHARES_REVIEWED_EVERY;
 use super::view::{ROUTES_SETTLE, View};
@@ -49,6 +50,8 @@ pub struct Outlook<'a> {
     pub flow: &'a Flow,
     active: Ranges,
     hops: SmallVec<[NodeId; 4]>,
+    /// Its destination, or the likeliest of them.
+    pub(super) first_choice: NodeId,
     to_post: bool,
     /// Its destination is in earshot and is being called, so no other way is sought or taken just yet.
     awaits_meeting: bool,
@@ -64,15 +67,19 @@ pub struct Outlook<'a> {
 
 impl<'a> Outlook<'a> {
     pub fn new(view: &'a View<'a>, id: FlowId, flow: &'a Flow) -> Self {
-        let hops = view.router.downhill(id.destination);
+        let mut hops = view.router.downhill(id.destination);
         let lifts = hops.is_empty() && view.role == Role::Sensor && view.scheme.drains_islands();
         let (active, wake_at) = (flow.active(), Cell::new(None));
+        if any_post::has_one_way(id, flow, &active) {
+            hops.truncate(1);
+        }
         let mut outlook = Self {
             view,
             id,
             flow,
             active,
             hops,
+            first_choice: any_post::first_choice(view, id),
             to_post: view.keyring.is_post(id.destination),
             awaits_meeting: false,
             uplink: None,
@@ -81,8 +88,8 @@ impl<'a> Outlook<'a> {
             spare: None,
             wake_at,
         };
-        let is_unmet = |_: &&Instant| !view.neighbours.contains_key(&id.destination);
-        let called = view.ways.called.get(&id.destination).filter(is_unmet);
+        let is_unmet = |_: &&Instant| !view.neighbours.contains_key(&outlook.first_choice);
+        let called = view.ways.called.get(&outlook.first_choice).filter(is_unmet);
         outlook.awaits_meeting = called.is_some_and(|&until| !outlook.has_come(until));
         if outlook.awaits_meeting {
             outlook.hops.clear();
@@ -216,7 +223,7 @@ impl<'a> Outlook<'a> {
             }
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
-        if self.id.destination == self.view.me {
+        if self.view.keyring.is_for_me(self.id) {
             let spare = self.spare.as_ref().filter(|(peer, _)| *peer == neighbour.node);
             let spare = || attempt(Purpose::Copy, &spare?.1, Duration::ZERO);
             return (tier != Tier::Fresh).then(|| mirror().or_else(spare))?;
@@ -271,7 +278,7 @@ impl<'a> Outlook<'a> {
         match purpose {
             _ if exchange.is_some_and(|exchange| exchange.refusals.any_for(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
-            Purpose::Mirror if self.id.destination == self.view.me => Ranges::default(),
+            Purpose::Mirror if self.view.keyring.is_for_me(self.id) => Ranges::default(),
             // One that roams may have them from a swap, and any may have older ones from an earlier meeting.
             Purpose::Mirror if lacks_them && neighbour.stays_put() => {
                 pieces.intersection(&flow.relay.sole_copy).union(&own_few().intersection(&flow.relay.fresh))
@@ -348,7 +355,7 @@ impl<'a> Outlook<'a> {
     /// hold protects can be on one disk too. So the file first waits as it would for a mirror, and goes only if that saves it soon.
     fn passes_hold_of(&self, neighbour: &Neighbour) -> bool {
         let most_bytes = neighbour.spare_air.most_bytes_in(COPIED_WITHIN).unwrap_or(0);
-        (self.id.source, self.id.destination) == (self.view.me, neighbour.node)
+        (self.id.source, self.first_choice) == (self.view.me, neighbour.node)
             && self.flow.bytes_of(&self.unmirrored) <= most_bytes
             && self.has_come(neighbour.met_at + Duration::from_millis(MIRROR_AFTER_MS))
     }
@@ -368,7 +375,7 @@ impl<'a> Outlook<'a> {
 
     /// A file is stranded on sensors if its route ends halfway, and a carrier that roams may soon have a shorter one.
     fn is_route_proven(&self) -> bool {
-        let (view, post) = (self.view, self.id.destination);
+        let (view, post) = (self.view, self.first_choice);
         let route = view.router.route(post).filter(|hop| hop.via != post && view.role.is_carrier());
         let (Some(hop), Some(since)) = (route, view.ways.reachable_since(post)) else { return true };
         let proof = hop.airtime(self.flow.bytes_of(&self.active)).saturating_sub(SHORT_HAUL).min(LONGEST_PROOF);

@@ -30,7 +30,7 @@ impl Flow {
     /// A relay has room for few, and the newest are the least likely to be in doubt. If they are, so are all.
     pub(super) fn overtaking(&self, id: FlowId, exchange: &Exchange, pieces: &Ranges, aside: &Ranges) -> Ranges {
         let others = pieces.without(aside);
-        if exchange.peer == id.destination {
+        if exchange.is_with_destination(id) {
             return others;
         }
         let open = exchange.open(|purpose| purpose.moves_custody()).without(aside);
@@ -52,7 +52,7 @@ impl Flow {
 impl Taker<'_> {
     /// How far the pieces that the destination has no room for are known to reach, for a refusal to `peer`.
     pub(super) fn blocked_below(&self, peer: NodeId, id: FlowId) -> Option<Seq> {
-        let last = if id.destination == self.common.me {
+        let last = if self.common.keyring.is_for_me(id) {
             self.ends.last_turned_away_in_doubt(self.common, id)
         } else {
             let onward = self.common.router.route(id.destination).filter(|hop| hop.via != peer)?;

@@ -165,7 +165,7 @@ impl RelayPart {
         }
     }
 
-    pub fn check(&self, id: FlowId, me: NodeId, holdings: &Holdings) -> Result<(), Broken> {
+    pub fn check(&self, id: FlowId, me: NodeId, ends_here: bool, holdings: &Holdings) -> Result<(), Broken> {
         let (held, kept, spent) = (("held", holdings.held()), ("kept", holdings.kept()), ("spent", &self.spent.pieces));
         let of_held = [
             ("sole_copy", &self.sole_copy),
@@ -181,7 +181,7 @@ impl RelayPart {
         of_held.into_iter().try_for_each(|set| require_within(set, held))?;
         require_within(("no_share", &self.no_share), spent)?;
         require_within(("alone", &self.alone), held)?;
-        let in_need = if id.destination == me { ("alone", &self.alone) } else { kept };
+        let in_need = if ends_here { ("alone", &self.alone) } else { kept };
         require_within(("repairable", &self.repairable), in_need)?;
         self.absences.iter().try_for_each(|absence| require_within(("absence", &absence.pieces), kept))?;
         if id.source != me {
@@ -255,7 +255,7 @@ impl Flow {
         let RelayPart { spent, no_share, outdated, repairable, exchanges, .. } = &mut self.relay;
         [&mut spent.pieces, no_share].into_iter().for_each(|set| set.subtract(&pieces));
         [outdated, repairable].into_iter().for_each(|set| set.add(&pieces));
-        exchanges.iter_mut().filter(|one| one.peer != id.destination).for_each(|exchange| exchange.forget(&pieces));
+        exchanges.iter_mut().filter(|one| !one.is_with_destination(id)).for_each(|exchange| exchange.forget(&pieces));
         pieces
     }
 

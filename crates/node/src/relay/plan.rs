@@ -8,6 +8,7 @@ use embermesh_routing::Demand;
 use embermesh_wire::Purpose;
 use smallvec::SmallVec;
 
+use super::any_post;
 use super::cancellations::Cancellations;
 use super::chain::{Holder, Rounds};
 use super::copies::Copies;
@@ -80,7 +81,7 @@ impl Planner<'_> {
     /// Forgets the exchanges that are over, and has the link watch each neighbour that the flow relies on.
     fn review_exchanges(&mut self, id: FlowId) {
         let now = self.common.now();
-        let is_live = id.destination != self.common.me && self.common.router.route(id.destination).is_some();
+        let is_live = !self.common.keyring.is_for_me(id) && self.common.router.route(id.destination).is_some();
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         if !flow.held().is_empty() {
             flow.relay.lingers_until = None;
@@ -88,6 +89,7 @@ impl Planner<'_> {
             flow.relay.exchanges.iter_mut().for_each(|exchange| exchange.forget(&Ranges::from(0..u64::MAX)));
         }
         flow.relay.exchanges.retain_mut(|exchange| {
+            exchange.is_with_any_post = id.is_for_any_post() && self.common.keyring.is_post(exchange.peer);
             // On a live route, a neighbour that has silently gone must be noticed in seconds.
             let awaited = exchange.transfers.iter().any(|transfer| !transfer.open.is_empty());
             let relied_on = awaited || (is_live && !(exchange.succeeds.is_empty() && exchange.answers_for.is_empty()));
@@ -124,6 +126,12 @@ impl Planner<'_> {
         self.copies.forget_seen(&id, &evicted);
         self.cancellations.heed(self.common, self.ends, id);
         self.review_ages(id);
+        if let Some(parts) = any_post::left_behind(self.common, id) {
+            self.common.flow_mut(id).relay.at_destination.subtract(&parts);
+            self.holder().take_up_again(id, &parts);
+            let exchanges = &mut self.common.flow_mut(id).relay.exchanges;
+            exchanges.iter_mut().for_each(|exchange| exchange.succeeds.subtract(&parts));
+        }
         let receipt_at = self.review_patience(id);
         self.ends.review_exposure(self.common, id);
         let retry_at = self.holder().review_disowned(id);
@@ -172,7 +180,7 @@ impl Planner<'_> {
                 self.common.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }
-        if let Some(demand) = demand.filter(|_| id.destination != self.common.me) {
+        if let Some(demand) = demand.filter(|_| !self.common.keyring.is_for_me(id)) {
             let is_backup = demand == Demand::Spare && self.ways.reachable_since(id.source).is_some();
             let demand = if is_backup { Demand::Backup } else { demand };
             self.common.router.seek(id.destination, self.common.keyring.is_post(id.destination), demand, now);

@@ -43,7 +43,7 @@ impl Courier<'_> {
         let reseals = reseals(self.common, id);
         let outlives_shares = self.view().outlives_shares(id);
         let is_last_resort = purpose == Purpose::Copy
-            && (id.destination == self.common.me
+            && (self.common.keyring.is_for_me(id)
                 || self.common.neighbours.values().any(|one| self.view().last_resort(id, one).is_some()));
         let (flow, policy) = (self.common.flows.get_mut(&id)?, self.common.tuning.policy);
         flow.relay.sole_copy.subtract(pieces);
@@ -68,7 +68,7 @@ impl Courier<'_> {
                 unreadable.insert_one(seq);
                 continue;
             };
-            let mirrors = flow.mirrors_to_give(id, &held, purpose, self.common.me);
+            let mirrors = flow.mirrors_to_give(id, &held, purpose, (self.common.me, self.common.role));
             stored.piece.travel = Travel { hops: stored.piece.travel.hops.saturating_add(1), depth: theirs, mirrors };
             let mut resealed = Vec::new();
             // What came back from a neighbour may be the work of whoever captured this node's predecessor.

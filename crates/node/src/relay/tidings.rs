@@ -50,7 +50,7 @@ impl Tidings {
         }
         let may_know = |id: FlowId| {
             let is_for_post = id.class == Class::Reading && view.is_swapped(id);
-            ![view.me, partner.peer].contains(&id.destination)
+            !(view.keyring.is_for_me(id) || view.keyring.ends_at(id, partner.peer))
                 && view.router.route(id.destination).is_none()
                 && (!is_for_post || view.scheme.is_better_placed(id.destination, partner, view.now))
         };
@@ -109,8 +109,10 @@ impl Relaying<'_> {
     /// queries go only to the destination.
     fn ask_about_doubts(&mut self, peer: NodeId) {
         let own = self.common.flows.census().own_in_doubt.clone();
-        let doubted =
-            own.into_iter().filter(|id| id.destination != peer).map(|id| (id, self.common.flows[&id].in_doubt()));
+        let doubted = own
+            .into_iter()
+            .filter(|&id| !self.common.keyring.ends_at(id, peer))
+            .map(|id| (id, self.common.flows[&id].in_doubt()));
         for (id, pieces) in doubted.collect::<Vec<_>>() {
             let mut out = Vec::new();
             // With no hops left it goes no further, and gets no answer but a notice.

@@ -76,8 +76,10 @@ impl Ties {
         let mut candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(link, common, heard)).collect();
         self.company.drop_stale_offers(now, &common.router, &mut candidates);
         let holds_for = |destination| {
-            destination != common.me
-                && common.flows.range(flows_to(destination)).any(|(_, flow)| !flow.active().is_empty())
+            let is_waiting = |to| common.flows.range(flows_to(to)).any(|(_, flow)| !flow.active().is_empty());
+            let would_do = common.role != Role::Post
+                && common.router.nearest_post().map_or(common.keyring.is_post(destination), |post| post == destination);
+            destination != common.me && (is_waiting(destination) || (would_do && is_waiting(NodeId::ANY_POST)))
         };
         let me = own_rank(common);
         let leader = company::leader(me, &candidates);

@@ -16,7 +16,7 @@ impl Room<'_> {
         let escaping: BTreeSet<_> = buffer.flows().collect();
         let in_memory = escaping.into_iter().filter_map(|id| Some((id, self.flows.get(&id)?, buffer.pieces_of(id))));
         let [control_messages, own_messages, inbox, carried] =
-            self.flows.census().room_taken(self.me, RECORD_OVERHEAD, in_memory);
+            self.flows.census().room_taken((self.me, self.role), RECORD_OVERHEAD, in_memory);
         let mut used = StoreUse {
             control_messages,
             own_messages,

@@ -47,7 +47,7 @@ fn a_mirror_hears_each_of_two_answers_that_its_source_takes_in_at_once() {
     for id in ids {
         let tally = Tally { delivered: (id.seq..id.seq + 1).into(), ..Tally::default() };
         let notice = mesh.core(1).common_mut().keyring.sign_notice(id.flow, tally, 0);
-        mesh.core(2).hear_outcomes(SharedNotice(Arc::new(notice)));
+        mesh.core(2).hear_outcomes(NodeId(1), SharedNotice(Arc::new(notice)));
     }
     mesh.run_for(30);
     assert_eq!((mesh.core(2).holdings(), mesh.core(3).holdings()), (vec![], vec![]));

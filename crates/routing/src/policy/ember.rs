@@ -62,6 +62,14 @@ impl Ember {
 
     /// How long something for `post` can expect to wait here.
     fn wait_s(&self, post: NodeId, now: Instant) -> Option<f32> {
+        if post != NodeId::ANY_POST {
+            return self.wait_for_one_s(post, now);
+        }
+        let posts = self.news.posts().chain(self.timetable.posts());
+        posts.filter_map(|post| self.wait_for_one_s(post, now)).reduce(f32::min)
+    }
+
+    fn wait_for_one_s(&self, post: NodeId, now: Instant) -> Option<f32> {
         let learnt_s = self.news.wait_s(post, now);
         let planned_s = self.timetable.wait_s(post, learnt_s.unwrap_or(HORIZON_S), now);
         planned_s.into_iter().chain(learnt_s).reduce(f32::min).filter(|&wait_s| wait_s < HORIZON_S)

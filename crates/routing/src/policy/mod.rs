@@ -95,7 +95,11 @@ pub struct Profile {
 wire_struct!(Profile { roaming, prospects, news });
 
 impl Profile {
+    /// That of any post is the least of all, which suits a scheme whose figures are waits.
     pub fn prospect(&self, destination: NodeId) -> Option<u16> {
+        if destination == NodeId::ANY_POST {
+            return self.prospects.iter().map(|&(_, figure)| figure).min();
+        }
         let found = self.prospects.binary_search_by_key(&destination, |&(node, _)| node);
         found.ok().map(|index| self.prospects[index].1)
     }

@@ -140,7 +140,11 @@ impl News {
     }
 
     pub fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
-        self.by_post.get(&post)?.informant
+        if post != NodeId::ANY_POST {
+            return self.by_post.get(&post)?.informant;
+        }
+        let latest = self.by_post.values().map(|bearing| bearing.at).max()?;
+        self.by_post.values().min_by(|a, b| a.age_s(latest).total_cmp(&b.age_s(latest)))?.informant
     }
 
     pub fn posts(&self) -> impl Iterator<Item = NodeId> {

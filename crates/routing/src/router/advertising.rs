@@ -131,6 +131,7 @@ impl Router {
                 self.changed.insert(destination);
             }
         }
+        self.choose_nearest_post();
         if now - self.tidied_at > FORGET_AFTER / 4 {
             self.tidied_at = now;
             self.gradients.retain(|one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);

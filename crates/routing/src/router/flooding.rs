@@ -25,7 +25,7 @@ impl Router {
     /// Asks for a route to `destination`, until one is found or it is no longer wanted.
     pub fn seek(&mut self, destination: NodeId, is_post: bool, demand: Demand, now: Instant) {
         // Every reachable post advertises itself, unless nearer ones crowd it out.
-        if !is_post || self.is_vast() {
+        if !is_post || (self.is_vast() && destination != NodeId::ANY_POST) {
             // The issuer may have lost its disk or handed the task on, so it counts only if it has been heard to look.
             let demand = if self.lookups.is_wanted(destination) { demand } else { demand.max(Demand::Spare) };
             self.discoveries.begin(destination, demand, now);
@@ -98,7 +98,8 @@ impl Router {
             {
                 continue;
             }
-            match self.lookups.hear(from, lookup, (name, destination), self.route(destination).is_some(), now) {
+            let has_route = self.gradient_or_trail(destination).is_some();
+            match self.lookups.hear(from, lookup, (name, destination), has_route, now) {
                 Heard::Nothing => {}
                 Heard::Waiting if lookup.root.is_some() => {
                     now.max(self.spread_last + BATCH).bring_forward(&mut self.spread_at)
@@ -200,6 +201,7 @@ impl Router {
     }
 
     fn is_sure_of(&self, destination: NodeId) -> bool {
-        destination == self.me || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
+        self.answers_to(destination)
+            || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
     }
 }

@@ -3,6 +3,7 @@
 mod advertising;
 mod flooding;
 mod narrows;
+mod nearest;
 mod outlets;
 mod trailing;
 
@@ -94,6 +95,7 @@ pub struct Router {
     neighbours: BTreeMap<NodeId, Neighbour>,
     gradients: Table,
     nearest_carrier: Option<NodeId>,
+    nearest_post: Option<NodeId>,
     trails: Trails,
     /// The neighbours that have been told that this node is next to them.
     told_of_me: BTreeSet<NodeId>,
@@ -130,6 +132,7 @@ impl Router {
             neighbours: BTreeMap::new(),
             gradients: Table::default(),
             nearest_carrier: None,
+            nearest_post: None,
             trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
             told_of_me: BTreeSet::new(),
             discoveries: Discoveries::default(),
@@ -152,6 +155,10 @@ impl Router {
 
     /// The best way to `destination`, if a path exists now.
     pub fn route(&self, destination: NodeId) -> Option<Hop> {
+        self.gradient_or_trail(self.bound_for(destination))
+    }
+
+    fn gradient_or_trail(&self, destination: NodeId) -> Option<Hop> {
         let gradient = self.gradients.get(destination).and_then(|gradient| gradient.selected);
         let along_trail = || self.trails.get(destination).map(|trail| Hop { via: trail.via, cost: trail.cost });
         gradient.as_ref().map(hop).or_else(along_trail)
@@ -159,6 +166,7 @@ impl Router {
 
     /// The neighbours that are worth using toward `destination` and cannot loop, the best first.
     pub fn downhill(&self, destination: NodeId) -> SmallVec<[NodeId; 4]> {
+        let destination = self.bound_for(destination);
         match self.gradients.get(destination).filter(|gradient| gradient.selected.is_some()) {
             Some(gradient) => SmallVec::from_slice(&gradient.downhill),
             None => self.trails.get(destination).map(|trail| trail.via).into_iter().collect(),
@@ -255,6 +263,7 @@ impl Router {
     /// The route to `destination` is through a suspect, which may also be sitting on the refresh that would unlock another.
     /// Returns when to call it again.
     pub fn look_further(&mut self, destination: NodeId, now: Instant) -> Option<Instant> {
+        let destination = self.bound_for(destination);
         let gradient = self.gradients.get_mut(destination)?;
         let (was_starved, again_at) = (gradient.starved().is_some(), gradient.look_further(now));
         if was_starved && gradient.starved().is_none() {

@@ -9,6 +9,7 @@ use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARG
 use crate::groups::{Grouping, odd_body};
 use crate::model::{radio_index, within};
 use crate::source::Source;
+use crate::unnamed::Unnamed;
 use crate::{
     Bodies, Contact, Error, Fault, FaultKind, Node, PlannedVisit, Radio, Row, Scene, Table, Target, Traffic, Workload,
     limits,
@@ -59,8 +60,9 @@ impl Workload {
         let roster = Roster { radios: &settings.radios, nodes: nodes.iter().map(|node| (node.id, node)).collect() };
         let contacts = open(CONTACTS)?.rows(|row| roster.contact(row))?;
         let (mut messages, mut grouping) = (limits::MESSAGES, Grouping::default());
+        let mut unnamed = Unnamed::default();
         let traffic = open(TRAFFIC)?.rows(|row| {
-            let traffic = roster.traffic(row)?;
+            let traffic = roster.traffic(row, &mut unnamed)?;
             messages.spend(traffic.count as usize).map_err(|cause| row.error(cause))?;
             grouping.place(traffic, row.optional("group")).map_err(|cause| row.error(cause))
         })?;
@@ -71,7 +73,8 @@ impl Workload {
         let has_targets = folder.join(TARGETS.file).exists();
         let targets = if has_targets { open(TARGETS)?.rows(|row| roster.target(row, &traffic))? } else { Vec::new() };
         let scene = read_scene(&folder.join(SCENE))?;
-        Ok(Self { nodes, contacts, traffic, bodies, faults, plans, targets, scene, ..settings })
+        let is_for_any_post = unnamed.is_for_any_post();
+        Ok(Self { nodes, contacts, traffic, is_for_any_post, bodies, faults, plans, targets, scene, ..settings })
     }
 }
 
@@ -176,13 +179,13 @@ impl Roster<'_> {
         Ok(contact)
     }
 
-    fn traffic(&self, row: &Row) -> Result<Traffic, Error> {
+    fn traffic(&self, row: &Row, unnamed: &mut Unnamed) -> Result<Traffic, Error> {
         let count = row.whole("count")?;
-        let from = self.node(row, "from")?.id;
-        let to = match row.text("to")?.eq_ignore_ascii_case(Traffic::BEST_POST_NAME) {
-            false => self.node(row, "to")?.id,
-            true if self.nodes.values().any(|node| node.role == Role::Post && node.id != from) => Traffic::BEST_POST,
-            true => return Err(row.error(format!("`to` is best_post, but node {from} has no post to choose"))),
+        let &Node { id: from, role, .. } = self.node(row, "from")?;
+        let to = match Unnamed::name(row.text("to")?) {
+            None => self.node(row, "to")?.id,
+            Some(_) if self.nodes.values().any(|node| node.role == Role::Post && node.id != from) => Traffic::BEST_POST,
+            Some(to) => return Err(row.error(format!("`to` is {to}, but node {from} has no post to choose"))),
         };
         let traffic = Traffic {
             at_s: row.number("at_s")?,
@@ -195,6 +198,7 @@ impl Roster<'_> {
             every_s: number_if_needed(row, "every_s", count > 1)?,
             group: None,
         };
+        unnamed.check(row.text("to")?, traffic.kind, role).map_err(|cause| row.error(cause))?;
         traffic.check().map_err(|cause| row.error(cause))?;
         Ok(traffic)
     }

@@ -24,7 +24,8 @@ impl Workload {
         let has_groups = self.traffic.iter().any(|row| row.group.is_some());
         write_sheet(folder, if has_groups { TRAFFIC_WITH_GROUPS } else { TRAFFIC }, &self.traffic, |out, row| {
             let Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s, group } = row;
-            let to: &dyn std::fmt::Display = if *to == Traffic::BEST_POST { &Traffic::BEST_POST_NAME } else { to };
+            let unnamed = if self.is_for_any_post { Traffic::ANY_POST_NAME } else { Traffic::BEST_POST_NAME };
+            let to: &dyn std::fmt::Display = if *to == Traffic::BEST_POST { &unnamed } else { to };
             write!(out, "{at_s},{from},{to},{kind},{bytes},{lifetime_s},{count},{every_s}")?;
             match group.filter(|_| *count > 0) {
                 Some(group) => writeln!(out, ",g{group}"),

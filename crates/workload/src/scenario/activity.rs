@@ -12,6 +12,7 @@ use super::{Scenario, Stream};
 use crate::groups::Grouping;
 use crate::limits::{self, Allowance};
 use crate::span::to_millisecond;
+use crate::unnamed::Unnamed;
 use crate::{Bodies, Error, Fault, FaultKind, Traffic};
 
 /// Some messages between one pair of nodes.
@@ -22,7 +23,7 @@ struct Series {
     every_s: f64,
 }
 
-pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<(Vec<Traffic>, Bodies), Error> {
+pub fn traffic(scenario: &Scenario, fleet: &Fleet, unnamed: &mut Unnamed) -> Result<(Vec<Traffic>, Bodies), Error> {
     let mut bodies = Bodies::default();
     let (mut rows, mut rows_allowed, mut messages_allowed) = (Vec::new(), limits::ROWS, limits::MESSAGES);
     for (index, entry) in scenario.spec.traffic.iter().enumerate() {
@@ -37,7 +38,7 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<(Vec<Traffic>, Bodi
         let bytes_of_group = spec.bytes.filter(|_| spec.group).map(|bytes| bytes.draw(&mut random));
         let mut samples = spec.samples.as_ref().map(|file| Samples::read(scenario, file, &mut bodies)).transpose()?;
         let senders = fleet.select(&spec.from)?;
-        let posts = unnamed_posts(spec, fleet, &senders).map_err(at_entry)?;
+        let posts = unnamed_posts(spec, fleet, &senders, unnamed).map_err(at_entry)?;
         let pairs = match posts {
             Some(_) => senders.iter().map(|&sender| [sender; 2]).collect(),
             None => fleet.pairs(&senders, &fleet.select(&spec.to)?, spec.pairs, &mut random).map_err(at_entry)?,
@@ -80,10 +81,19 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<(Vec<Traffic>, Bodi
     Ok((rows.into_iter().map(place).collect::<Result<_, _>>()?, bodies))
 }
 
-/// To whom each message goes, if this traffic is for all posts or for the best.
-fn unnamed_posts(spec: &TrafficSpec, fleet: &Fleet, senders: &[usize]) -> Result<Option<Vec<NodeId>>, String> {
+/// To whom each message goes, if this traffic is for all posts, for any or for the best.
+fn unnamed_posts(
+    spec: &TrafficSpec,
+    fleet: &Fleet,
+    senders: &[usize],
+    unnamed: &mut Unnamed,
+) -> Result<Option<Vec<NodeId>>, String> {
     let to = match spec.to.get_ref() {
-        Selector::Name(name) if ["all_posts", Traffic::BEST_POST_NAME].contains(&name.as_str()) => name,
+        Selector::Name(name)
+            if ["all_posts", Traffic::ANY_POST_NAME, Traffic::BEST_POST_NAME].contains(&name.as_str()) =>
+        {
+            name
+        }
         _ => return Ok(None),
     };
     let posts = fleet.members.iter().filter(|member| member.node.role == Role::Post);
@@ -91,7 +101,8 @@ fn unnamed_posts(spec: &TrafficSpec, fleet: &Fleet, senders: &[usize]) -> Result
     posts.sort_unstable();
     match spec.kind.0 {
         _ if posts.is_empty() => Err(format!("`to` is {to}, but there is no post")),
-        _ if to == Traffic::BEST_POST_NAME => {
+        kind if to != "all_posts" => {
+            senders.iter().try_for_each(|&sender| unnamed.check(to, kind, fleet.members[sender].node.role))?;
             let is_alone = |&sender: &usize| posts == [fleet.members[sender].node.id];
             match senders.iter().any(is_alone) {
                 true => Err("`to` is best_post, but `from` includes the only post".to_owned()),

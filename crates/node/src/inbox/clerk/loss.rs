@@ -9,7 +9,7 @@ use embermesh_vault::Permit;
 
 use super::Clerk;
 use super::doubt::parts_in;
-use crate::flow::{Held, flows_to};
+use crate::flow::Held;
 use crate::inbox::books::record::Recall;
 
 impl Clerk<'_> {
@@ -59,7 +59,7 @@ impl Clerk<'_> {
             self.books.keeper.handle_no_record(self.io.vault);
         }
         if was_awaited && !self.books.recall.may_come() {
-            self.io.out.replan_all(self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id));
+            self.io.out.replan_all(self.io.flows.ending_here().map(|(&id, _)| id));
         }
         let is_urgent = (has_lost && is_first) || self.awaits_a_record();
         Read { wait: if is_urgent { Duration::ZERO } else { read.wait }, ..*read }
@@ -90,7 +90,7 @@ impl Clerk<'_> {
     /// them. If it did not, their keepers send them again.
     pub fn drop_old_parts(&mut self) {
         let started_at = self.io.clock.start_stamp().at;
-        for id in self.io.flows.range(flows_to(self.io.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+        for id in self.io.flows.ending_here().map(|(&id, _)| id).collect::<Vec<_>>() {
             let flow = self.io.flows.open(id);
             let is_old = |held: &&Held| held.stamp.at < started_at;
             let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
@@ -114,7 +114,7 @@ impl Clerk<'_> {
 
     /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.
     pub fn unqueue_since_loss(&mut self) {
-        for (id, flow) in self.io.flows.range(flows_to(self.io.me)) {
+        for (id, flow) in self.io.flows.ending_here() {
             let Some(ledger) = self.books.ledgers.get(id) else { continue };
             let newer = flow
                 .whole_messages(&ledger.queued)

@@ -25,7 +25,7 @@ impl Desk {
         max_bytes: usize,
     ) -> Result<Vec<u8>, Refusal> {
         let has_entry = clerk.books.ledgers.get(&id.flow).is_some_and(|ledger| ledger.queued.contains(id.seq));
-        let flow = clerk.io.flows.get(&id.flow).filter(|_| id.flow.destination == clerk.io.me);
+        let flow = clerk.io.flows.get(&id.flow).filter(|_| clerk.io.keyring.is_for_me(id.flow));
         let open = flow
             .filter(|flow| has_entry || flow.destination.in_doubt.contains(id.seq))
             .and_then(|flow| flow.get(id.seq));

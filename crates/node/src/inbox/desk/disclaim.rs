@@ -41,7 +41,7 @@ impl Desk {
         let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
         for id in messages {
             let first = clerk.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).copied();
-            let is_own = id.flow.destination == clerk.io.me && clerk.books.log.is_open();
+            let is_own = clerk.io.keyring.is_for_me(id.flow) && clerk.books.log.is_open();
             if let Some(first) = first.filter(|first| is_own && first.is_first && clerk.is_too_late(id.flow, first)) {
                 by_flow.entry(id.flow).or_default().insert(first.onward());
             }

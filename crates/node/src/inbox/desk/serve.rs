@@ -70,11 +70,13 @@ impl Desk {
         self.pass_entries(clerk, index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
         read.from.into_iter().for_each(|position| self.confirm_acknowledged(clerk, position));
         if !was_open {
-            for (&id, flow) in clerk.io.flows.range_mut(flows_to(clerk.io.me)) {
-                if flow.destination.has_lapsed_entries {
-                    flow.sweep_by(now);
+            for address in clerk.io.flows.own_addresses() {
+                for (&id, flow) in clerk.io.flows.range_mut(flows_to(address)) {
+                    if flow.destination.has_lapsed_entries {
+                        flow.sweep_by(now);
+                    }
+                    clerk.io.out.replan(id);
                 }
-                clerk.io.out.replan(id);
             }
         }
         if let Some(displaced) = clerk.books.log.wait(request, read, now) {

@@ -8,14 +8,13 @@ use embermesh_bundle::{FlowId, MessageId, Ranges};
 
 use super::Desk;
 use super::bodies::MOST_PAGE_BYTES;
-use crate::flow::flows_to;
 use crate::inbox::clerk::Clerk;
 use crate::log::Watcher;
 
 impl Desk {
     pub fn watch_inbox(&mut self, clerk: &mut Clerk, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
         if !clerk.books.log.watchers.are_expected() {
-            clerk.io.out.replan_all(clerk.io.flows.range(flows_to(clerk.io.me)).map(|(&id, _)| id));
+            clerk.io.out.replan_all(clerk.io.flows.ending_here().map(|(&id, _)| id));
         }
         let is_open = |id: &MessageId| clerk.io.is_holding(*id);
         let oldest_open = self.requeued.iter().filter(|(id, _)| is_open(id)).map(|(_, &index)| index).min();

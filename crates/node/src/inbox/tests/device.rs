@@ -191,7 +191,7 @@ impl Device {
     }
 
     pub fn in_doubt(&self) -> Vec<MessageId> {
-        self.inbox.in_doubt(DEVICE, &self.common.flows).collect()
+        self.inbox.in_doubt(&self.common.flows).collect()
     }
 
     pub fn sent(&self) -> &[Control] {

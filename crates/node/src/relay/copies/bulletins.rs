@@ -36,10 +36,8 @@ pub fn bulletin_marks(flows: impl Iterator<Item = (Duration, FlowId, Ranges)>, n
 
 /// The readings here that a bulletin covers.
 pub(super) fn stale_spares(bulletin: &Bulletin, view: &View) -> Vec<Lot> {
-    let readings = view
-        .flows
-        .range(flows_to(bulletin.post))
-        .filter(|(id, _)| id.class == Class::Reading && bulletin.post != view.me);
+    let flows = [bulletin.post, NodeId::ANY_POST].into_iter().flat_map(|post| view.flows.range(flows_to(post)));
+    let readings = flows.filter(|&(&id, _)| id.class == Class::Reading && !view.keyring.is_for_me(id));
     readings.map(|(&id, _)| (id, (0..bulletin.marks.of(&id)).into())).collect()
 }
 
@@ -66,8 +64,9 @@ pub struct Bulletins {
 impl Bulletins {
     /// Everything in the flow below this has reached its post.
     pub fn mark(&self, id: &FlowId) -> Seq {
-        let dated = self.by_post.get(&id.destination).filter(|_| id.class == Class::Reading);
-        dated.map_or(0, |dated| dated.bulletin.marks.of(id))
+        let last_post = if id.is_for_any_post() { NodeId(u32::MAX) } else { id.destination };
+        let bulletins = self.by_post.range(id.destination..=last_post).filter(|_| id.class == Class::Reading);
+        bulletins.map(|(_, dated)| dated.bulletin.marks.of(id)).max().unwrap_or(0)
     }
 
     pub fn age_s(&self, post: NodeId, now: Instant) -> u16 {
@@ -116,7 +115,10 @@ impl Bulletins {
         let is_near = view.role.is_carrier()
             && !view.scheme.is_gathered()
             && view.scheme.expected_wait(post, view.now).is_some_and(|wait| wait < NEAR);
-        let mut may_be_stale = view.flows.range(flows_to(post)).filter(|&(id, flow)| {
+        let wait_for = |post| view.scheme.expected_wait(post, view.now);
+        let is_likeliest = view.role != Role::Post && wait_for(post) == wait_for(NodeId::ANY_POST);
+        let for_any_post = view.flows.range(flows_to(NodeId::ANY_POST)).take_while(|_| is_likeliest);
+        let mut may_be_stale = view.flows.range(flows_to(post)).chain(for_any_post).filter(|&(id, flow)| {
             let newest = if view.role == Role::Sensor { flow.relay.cached.last() } else { flow.held().last() };
             id.class == Class::Reading && newest.is_some_and(|seq| seq >= self.mark(id))
         });

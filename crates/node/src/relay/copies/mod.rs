@@ -129,7 +129,7 @@ impl Copies {
 
     /// Pieces of a flow have been accepted here, or have come from a neighbour.
     pub fn handle_stock(&mut self, view: &View, id: FlowId) {
-        if !id.class.is_urgent() && view.role != Role::Sensor && id.destination != view.me {
+        if !id.class.is_urgent() && view.role != Role::Sensor && !view.keyring.is_for_me(id) {
             self.review_within(view, Cargo::Readings, GATHER_FOR);
         }
     }

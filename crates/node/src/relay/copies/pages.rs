@@ -12,6 +12,7 @@ use super::partners::Partner;
 use super::swaps::Swaps;
 use super::{Bulletins, depots};
 use crate::flow::{Flow, Held, flows_to};
+use crate::relay::any_post::first_choice;
 use crate::relay::view::View;
 
 /// A search on a connected mesh takes about this long, and makes copies needless.
@@ -28,7 +29,8 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
         ![view.me, partner.node()].contains(&post) && view.keyring.is_post(post) && view.router.route(post).is_none()
     };
     let mut page = Vec::new();
-    for post in view.keyring.posts().into_iter().filter(is_out_of_reach) {
+    let any_post = (![view.role, partner.role].contains(&Role::Post)).then_some(NodeId::ANY_POST);
+    for post in view.keyring.posts().into_iter().chain(any_post).filter(is_out_of_reach) {
         let Some(selection) = view.scheme.readings_for(post, partner.encounter(), reach, view.now) else { continue };
         for (&id, flow) in view.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
             let mut pieces = unoffered(partner, swaps, id, flow);
@@ -58,7 +60,7 @@ pub fn of_others(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manife
     let entry = |(&id, flow): (&FlowId, &Flow)| {
         let to_post = view.keyring.is_post(id.destination);
         let rule = view.scheme.copy_rule(&id, to_post, partner.encounter(), view.now)?;
-        if id.destination == view.me || view.router.route(id.destination).is_some() {
+        if view.keyring.is_for_me(id) || view.router.route(id.destination).is_some() {
             return None;
         }
         let mut pieces = flow.sendable().without(&flow.relay.at_destination);
@@ -91,9 +93,9 @@ pub fn of_urgent(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manife
 }
 
 pub fn is_stranded(view: &View, id: &FlowId) -> bool {
-    let awaits_meeting = || view.ways.called.get(&id.destination).is_some_and(|&until| until > view.now);
+    let awaits_meeting = || view.ways.called.get(&first_choice(view, *id)).is_some_and(|&until| until > view.now);
     id.class.is_urgent()
-        && id.destination != view.me
+        && !view.keyring.is_for_me(*id)
         && view.router.route(id.destination).is_none()
         && !awaits_meeting()
 }

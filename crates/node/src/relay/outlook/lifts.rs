@@ -42,7 +42,7 @@ impl Outlook<'_> {
             Purpose::Forward | Purpose::Mirror | Purpose::Move => false,
         };
         self.id.class == Class::Reading
-            && self.id.destination != self.view.me
+            && !self.view.keyring.is_for_me(self.id)
             && neighbour.spare_air.is_narrow()
             && is_further()
     }

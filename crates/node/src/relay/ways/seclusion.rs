@@ -154,7 +154,8 @@ impl View<'_> {
             |one: &Encounter| one.role == Role::Sensor && self.role.is_carrier() && self.scheme.is_roaming(now);
         let passed = self.neighbours.get(&sensor).and_then(|one| one.encounter()).filter(is_passing);
         let posts = passed.into_iter().flat_map(|one| &one.profile.prospects).map(|&(post, _)| post);
-        posts.filter(|&post| self.scheme.expected_wait(post, now).is_none()).collect()
+        let any_post = posts.clone().next().map(|_| NodeId::ANY_POST);
+        posts.chain(any_post).filter(|&post| self.scheme.expected_wait(post, now).is_none()).collect()
     }
 
     fn secluded_from(&self) -> Option<Instant> {

@@ -1,0 +1,171 @@
+//! Messages for any post.
+
+use embermesh_api::{Outcome, Refusal, Reply, Request};
+use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::{MessageId, NodeId};
+use embermesh_lab::explore::{FIRST_ANY_POST, search};
+use embermesh_lab::faults::Action::{Erase, Kill, LoseUnsynced, Start, StartApplication, StopApplication};
+use embermesh_lab::sim::{Harness, Options};
+use embermesh_node::Tuning;
+
+const ANY: u32 = NodeId::ANY_POST.0;
+const DAY_S: f64 = 86_400.0;
+
+/// Post 1, sensors 3, 4 and 5, and post 2, in a line.
+fn line() -> Harness {
+    let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Sensor, Sensor]);
+    [(1, 3), (3, 4), (4, 5), (5, 2)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(20.0);
+    mesh
+}
+
+fn burn(mesh: &mut Harness, node: u32) {
+    mesh.act(node, [Kill, Erase]);
+}
+
+fn holds(mesh: &Harness, node: u32, id: MessageId) -> u64 {
+    mesh.holdings(node).iter().filter(|one| one.flow == id.flow).map(|one| one.held.count()).sum()
+}
+
+#[test]
+fn in_fair_weather_only_the_nearest_post_has_it_and_it_takes_no_more_air_than_one_address() {
+    let [to_any, to_one] = [ANY, 1].map(|to| {
+        let mut mesh = Harness::new(&[Post, Post, Sensor, Sensor, Sensor, Sensor]);
+        [(1, 3), (3, 4), (4, 5), (5, 6), (6, 2)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(20.0);
+        let mut ids = Vec::new();
+        for (count, class) in (0..60).zip([Reading, Reading, Reading, Alert, Bulk].into_iter().cycle()) {
+            let body = format!(r#"{{"count":{count},"air_temp_c":41.5}}"#).repeat(if class == Bulk { 200 } else { 1 });
+            ids.push(mesh.send(4, to, class, body.as_bytes(), DAY_S).unwrap());
+            mesh.run_for(10.0);
+        }
+        assert_eq!((mesh.delivered(1), mesh.delivered(2)), (ids, Vec::new()));
+        mesh.into_mesh().finish().unwrap().0.air.iter().map(|row| row.sent_bytes).sum::<u64>()
+    });
+    assert!(to_any <= to_one && to_any > 0, "{to_any} bytes for any post, and {to_one} for one");
+}
+
+#[test]
+fn it_reaches_another_post_if_the_first_burns_before_the_send_or_with_it_unread() {
+    for class in [Reading, Alert, Bulk] {
+        let mut mesh = line();
+        mesh.act(1, [StopApplication]);
+        let unread = mesh.send(3, ANY, class, b"flames", DAY_S).unwrap();
+        mesh.run_for(60.0);
+        assert_eq!(holds(&mesh, 1, unread), 1);
+        burn(&mut mesh, 1);
+        let later = mesh.send(3, ANY, class, b"more flames", DAY_S).unwrap();
+        mesh.run_for(90.0);
+        let mut delivered = mesh.delivered(2);
+        delivered.sort();
+        assert_eq!(delivered, [unread, later], "{class}");
+        assert_eq!([unread, later].map(|id| mesh.outcomes(id)), [[Outcome::Delivered], [Outcome::Delivered]]);
+    }
+}
+
+#[test]
+fn a_drone_brings_it_to_another_post_after_its_first_choice_and_its_source_have_burnt() {
+    let mut mesh = Harness::new(&[Post, Post, Sensor, Sensor, Drone]);
+    [(1, 3), (3, 4)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(600.0);
+    burn(&mut mesh, 1);
+    let classes = [Reading; 40].into_iter().chain([Alert, Bulk]);
+    let mut sent: Vec<_> = classes.map(|class| mesh.send(3, ANY, class, b"smoke=41", DAY_S).unwrap()).collect();
+    mesh.run_for(90.0);
+    burn(&mut mesh, 3);
+    mesh.run_for(120.0);
+    for node in [4, 2] {
+        mesh.connect(5, node);
+        mesh.run_for(30.0);
+        mesh.cut(5, node);
+        mesh.run_for(120.0);
+    }
+    let mut delivered = mesh.delivered(2);
+    [&mut sent, &mut delivered].into_iter().for_each(|ids| ids.sort());
+    assert_eq!(delivered, sent);
+}
+
+#[test]
+fn a_file_whose_nearest_post_changes_halfway_comes_whole_to_one() {
+    for class in [Bulk, Reading] {
+        let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Sensor, Sensor]);
+        [(1, 3), (3, 4), (4, 5)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(20.0);
+        let id = mesh.send(5, ANY, class, &vec![7; 900_000], DAY_S).unwrap();
+        assert!(mesh.run_until(60.0, |mesh| holds(mesh, 1, id) > 10));
+        mesh.connect(4, 2);
+        mesh.run_for(120.0);
+        assert_eq!((mesh.delivered(1), mesh.delivered(2)), (Vec::new(), vec![id]), "{class}");
+        assert_eq!([1, 2, 3, 4, 5].map(|node| holds(&mesh, node, id)), [0; 5], "{class}");
+    }
+}
+
+/// Post 1 delivers a reading and is cut off before its receipt leaves. Post 2 is reached only after the lifetime.
+fn delivered_unknown_to_its_source() -> (Harness, MessageId) {
+    let mut mesh = Harness::new(&[Post, Post, Sensor]);
+    mesh.act(1, [StopApplication]);
+    mesh.connect(1, 3);
+    let id = mesh.send(3, ANY, Reading, b"smoke=41", 60.0).unwrap();
+    mesh.run_for(20.0);
+    mesh.cut(1, 3);
+    mesh.act(1, [StartApplication]);
+    mesh.run_for(100.0);
+    mesh.connect(2, 3);
+    mesh.run_for(600.0);
+    assert_eq!((mesh.delivered(1), mesh.outcomes(id)), (vec![id], vec![Outcome::Overdue]));
+    (mesh, id)
+}
+
+#[test]
+fn one_posts_word_that_it_expired_is_not_reported_while_another_may_have_delivered_it() {
+    let (mut mesh, id) = delivered_unknown_to_its_source();
+    mesh.act(3, [Kill, LoseUnsynced, Start]);
+    mesh.connect(1, 2);
+    mesh.run_for(120.0);
+    assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Delivered]);
+}
+
+#[test]
+fn it_ends_in_doubt_if_a_post_is_silent_for_a_week() {
+    let (mut mesh, id) = delivered_unknown_to_its_source();
+    [1, 2].into_iter().for_each(|post| burn(&mut mesh, post));
+    mesh.run_for(7.0 * DAY_S);
+    assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::InDoubt]);
+}
+
+#[test]
+fn it_expires_once_every_post_has_said_so_and_a_cancellation_reaches_them_all() {
+    let mut mesh = Harness::new(&[Post, Post, Sensor, Sensor]);
+    mesh.connect(3, 4);
+    let [lapsed, cancelled] = [30.0, DAY_S].map(|lifetime_s| mesh.send(3, ANY, Reading, b"41", lifetime_s).unwrap());
+    mesh.run_for(60.0);
+    mesh.cut(3, 4);
+    assert!(matches!(mesh.call(3, Request::Cancel(cancelled)), Reply::Done));
+    mesh.connect(3, 1);
+    mesh.run_for(120.0);
+    assert_eq!([lapsed, cancelled].map(|id| mesh.outcomes(id)), [vec![Outcome::Overdue], Vec::new()]);
+    mesh.connect(1, 2);
+    mesh.run_for(120.0);
+    assert_eq!(mesh.outcomes(lapsed), [Outcome::Overdue, Outcome::Expired]);
+    assert_eq!((mesh.outcomes(cancelled), holds(&mesh, 4, cancelled)), (vec![Outcome::Expired], 1));
+    mesh.connect(4, 2);
+    mesh.run_for(120.0);
+    assert_eq!((mesh.delivered(2), holds(&mesh, 4, cancelled)), (Vec::new(), 0));
+}
+
+#[test]
+fn tasks_posts_and_fleets_with_no_joint_key_are_refused() {
+    let mut mesh = Harness::new(&[Post, Post, Sensor]);
+    assert_eq!(mesh.send(1, ANY, Task, b"", 60.0), Err(Refusal::NoDevice));
+    assert_eq!(mesh.send(1, ANY, Reading, b"", 60.0), Err(Refusal::ToSelf));
+    let options = Options { admits_old_releases: true, ..Options::default() };
+    let mut mesh = Harness::of(Harness::workload(&[Post, Sensor]), options);
+    assert_eq!(mesh.send(2, ANY, Reading, b"", 60.0), Err(Refusal::NoJointKey));
+}
+
+#[test]
+fn the_first_seeds_find_nothing() {
+    let found = search(FIRST_ANY_POST..FIRST_ANY_POST + 40, Tuning::default(), |_| {});
+    assert!(found.failures.is_empty(), "{:#?}", found.failures);
+}

@@ -1,0 +1,71 @@
+//! What a relay does differently for a flow that ends at every post.
+//!
+//! Posts do not join their parts of a message. So its pieces take one way together, and each second disk has all of them.
+
+use embermesh_bundle::{FlowId, NodeId, Ranges};
+
+use super::exchange::Exchange;
+use super::view::View;
+use crate::common::Common;
+use crate::flow::{Flow, Held};
+
+impl Exchange {
+    pub(super) fn is_with_destination(&self, id: FlowId) -> bool {
+        self.peer == id.destination || self.is_with_any_post
+    }
+}
+
+/// The node at which a flow is expected to end.
+pub(super) fn first_choice(view: &View, id: FlowId) -> NodeId {
+    if !id.is_for_any_post() || view.keyring.is_for_me(id) {
+        return id.destination;
+    }
+    let nearest = view.router.nearest_post();
+    let called = || view.ways.called.keys().copied().find(|&node| view.keyring.is_post(node));
+    nearest.filter(|post| view.neighbours.contains_key(post)).or_else(called).or(nearest).unwrap_or(id.destination)
+}
+
+/// The part of a neighbour's `pieces` that it could deliver without any other holder.
+pub(super) fn of_use_alone(id: FlowId, flow: &Flow, pieces: &Ranges) -> Ranges {
+    if id.is_for_any_post() { flow.whole_messages(pieces).map(Held::onward).collect() } else { pieces.clone() }
+}
+
+/// What `peer` is asked to mirror when `due` need a mirror.
+pub(super) fn to_mirror_on(peer: NodeId, id: FlowId, flow: &Flow, mut due: Ranges) -> Ranges {
+    if id.is_for_any_post() && of_use_alone(id, flow, &due) != due {
+        let mirrorable = flow.mirrorable();
+        let messages = flow.whole_messages(&mirrorable).map(Held::onward);
+        let mut begun: Ranges = messages.filter(|one| !due.intersection(&one.clone().into()).is_empty()).collect();
+        flow.exchange(peer).into_iter().for_each(|exchange| begun.subtract(&exchange.mirrors));
+        due.add(&begun);
+    }
+    due
+}
+
+/// Whether the next of the `active` pieces must keep to the best hop, since another may lead to another post.
+pub(super) fn has_one_way(id: FlowId, flow: &Flow, active: &Ranges) -> bool {
+    id.is_for_any_post() && flow.among(active).next().is_some_and(|held| !held.is_first || held.to_end > 1)
+}
+
+/// The parts of messages that went another way than the route now does, and so must follow the rest.
+pub(super) fn left_behind(common: &Common, id: FlowId) -> Option<Ranges> {
+    let flow = common.flows.get(&id).filter(|_| id.is_for_any_post())?;
+    let via = common.router.route(id.destination)?.via;
+    let mut parts = Ranges::default();
+    for exchange in flow.relay.exchanges.iter().filter(|one| one.peer != via && !one.succeeds.is_empty()) {
+        parts.add(&exchange.succeeds.without(&of_use_alone(id, flow, &exchange.handed_on())));
+    }
+    (!parts.is_empty()).then_some(parts)
+}
+
+/// `from` has forwarded `pieces`. If that shows a loop in the routes, it is told what it has wrong.
+pub(super) fn check_turn(common: &mut Common, from: NodeId, id: FlowId, pieces: &Ranges) {
+    let mut exchanges = common.flows.get(&id).into_iter().flat_map(|flow| &flow.relay.exchanges);
+    if exchanges.any(|one| !one.handed_on().intersection(pieces).is_empty()) {
+        common.router.correct_adverts(from);
+    }
+    // Only a lookup from a relay of release 0.4.0 lays a trail to any post.
+    if common.keyring.may_meet_old_releases() && common.router.route(id.destination).is_none_or(|hop| hop.via == from) {
+        common.router.check_turn(from, id.destination);
+    }
+}

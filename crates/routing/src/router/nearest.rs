@@ -1,0 +1,101 @@
+//! The route to [`NodeId::ANY_POST`]. It has no gradient of its own, and so costs no air: each node follows that of its nearest post.
+//!
+//! Each hop is then nearer to some post than the last, so the route cannot loop while adverts are true.
+
+use embermesh_bundle::{NodeId, Role};
+
+use super::Router;
+use crate::table::Kind;
+
+impl Router {
+    /// The post that a message for any post would go to now. A post has none.
+    pub fn nearest_post(&self) -> Option<NodeId> {
+        self.nearest_post
+    }
+
+    /// The node whose route serves for `destination`.
+    ///
+    /// A relay of release 0.4.0 looks up any post as it would a device. The nodes on the trail of that answer must keep to it,
+    /// since their nearest post may lie back through that relay.
+    pub(super) fn bound_for(&self, destination: NodeId) -> NodeId {
+        let is_free = destination == NodeId::ANY_POST && self.trails.get(destination).is_none();
+        self.nearest_post.filter(|_| is_free).unwrap_or(destination)
+    }
+
+    pub(super) fn answers_to(&self, destination: NodeId) -> bool {
+        destination == self.me || (destination == NodeId::ANY_POST && self.role == Role::Post)
+    }
+
+    /// The present choice has an advantage of half its first hop. One of a whole hop would allow loops.
+    pub(super) fn choose_nearest_post(&mut self) {
+        let posts = self.gradients.reachable(Kind::Post).filter(|_| self.role != Role::Post);
+        let costs = posts.map(|(post, way)| {
+            let advantage = if Some(post) == self.nearest_post { way.link_cost / 2 } else { 0 };
+            (way.distance().cost - advantage, post)
+        });
+        let nearest = costs.min().map(|(_, post)| post);
+        let is_another = std::mem::replace(&mut self.nearest_post, nearest) != nearest;
+        if is_another || nearest.is_some_and(|post| self.changed.contains(&post)) {
+            self.changed.insert(NodeId::ANY_POST);
+        }
+    }
+
+    /// `peer` has brought back something for any post that this node had passed on. Small changes of cost are not
+    /// advertised, so it may take this node for nearer to a post than it is. It is told the true costs.
+    pub fn correct_adverts(&mut self, peer: NodeId) {
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        for (post, way) in self.gradients.reachable(Kind::Post) {
+            if let Some(told) = neighbour.told.get_mut(&post).filter(|told| told.cost < way.distance().cost) {
+                // Any cost is news after this one.
+                told.cost = 0;
+                neighbour.stale.insert(post);
+                self.talkative.insert(peer);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embermesh_bundle::Instant;
+
+    use super::*;
+    use crate::gossip::{Advert, Distance, Gossip, Serial};
+
+    fn hear_of(router: &mut Router, post: u32, via: u32, distance: Distance) {
+        let advert = Advert { destination: NodeId(post), role: Role::Post, distance };
+        router.hear(NodeId(via), Gossip::Adverts(vec![advert]), Instant::ZERO);
+        router.settle(Instant::ZERO);
+    }
+
+    fn gossip(pair: &mut [Router; 2]) {
+        for from in [0, 1, 0, 1] {
+            let (teller, listener) = (pair[from].me, pair[1 - from].me);
+            while let Some(gossip) = pair[from].next_advice(listener) {
+                pair[1 - from].hear(teller, gossip, Instant::ZERO);
+                pair[1 - from].settle(Instant::ZERO);
+            }
+        }
+    }
+
+    #[test]
+    fn two_nodes_that_each_take_the_others_post_for_nearer_are_put_right() {
+        let mut pair = [11, 12].map(|node| Router::new(NodeId(node), Role::Sensor, 0));
+        let price_posts = |pair: &mut [Router; 2], serial, cost| {
+            for (router, post) in pair.iter_mut().zip([1, 2]) {
+                router.meet(NodeId(13 - post), Role::Sensor, 100);
+                router.meet(NodeId(20 + post), Role::Sensor, 100);
+                hear_of(router, post, 20 + post, Distance { serial, cost });
+            }
+            gossip(pair);
+        };
+        let next_hops = |pair: &[Router; 2]| pair.each_ref().map(|one| one.route(NodeId::ANY_POST).unwrap().via.0);
+        price_posts(&mut pair, Serial::default(), 10_000);
+        assert_eq!(next_hops(&pair), [21, 22]);
+        price_posts(&mut pair, Serial::default().next(), 12_000);
+        assert_eq!(next_hops(&pair), [12, 11]);
+        pair[0].correct_adverts(NodeId(12));
+        gossip(&mut pair);
+        assert_eq!(next_hops(&pair), [12, 22]);
+    }
+}
