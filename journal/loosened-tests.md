@@ -17,10 +17,9 @@ tried to narrow what was still excused. The result passes CI's 7,020 seeds. A st
 | T10 | Smaller changes. | **Rightly changed,** as far as read: a flood of starts is forgotten where it was refused, and an earlier reader found its higher bound on the store to be the stated limit. A case's 600 s only tell an endless loop. Scripted tests check invariants at each step only on small disks, and the search whatever their size. |
 | T11 | CI never played a real full disk, the audit's options or the fuzzers. | **Put back in part.** It plays the full disk, reboots and an upgrade. It does not play long outages, several rounds, one channel or the fuzzers. Release builds still do not assert a deletion proof. |
 
-## Seed 3482 may fail in more ways
+## Seed 3482 failed in more ways for a while
 
-This open bug, in which one source starts 2,000 times, was listed only for air that never goes quiet. It now also leaves a reading undelivered at the end, so its line in `tests/bugs/seeds.txt` allows that. **That is looser, and records a regression.**
-It came between 8657c9f6 and ec1674c1 and has not been traced. The first suspect is [planning in slices](work-follows-change.md), which begins at about 1,000 flows. No second reader has checked this line.
+Its line in `tests/bugs/seeds.txt` was widened to allow undelivered readings. [That cause is mended](bugs/many-starts-keep-the-air-busy.md#doubts-shut-out-later-starts), and the line is again what 0.4.0 had.
 
 ## Two changes that no second reader had seen
 

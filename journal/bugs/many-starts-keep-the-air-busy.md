@@ -10,3 +10,11 @@ That is 16 kB a second from the post, until its operator settles the doubts.
 **Not mended.** Both need the flows of one source to share a question, which changes the protocol. A longer pause between offers would delay every message that waits for room, and leave the queries. Nothing was tried.
 
 **Tests.** Both seeds are in `tests/bugs/seeds.txt`.
+
+## Doubts shut out later starts
+
+For a while 3482 also left 18 readings undelivered that were newer than the loss. We suspected planning in slices, wrongly: that had only changed the order of arrival.
+A destination keeps a limited number of ledgers for one source, and each start in doubt holds one until an operator acts. Once doubts had them all, every later start was refused.
+
+Doubts now leave 64 ledgers free. The first fix refused a piece after it had arrived, and forgot that, so the same pieces came 27,000 times a minute. The refusal is now remembered like any other, and answers the offer.
+The test is `doubts_from_hundreds_of_starts_leave_room_for_the_readings_of_later_ones`.

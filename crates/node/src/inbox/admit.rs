@@ -63,7 +63,8 @@ impl Destination<'_> {
             // whose clock may be confirmed by then.
             return Err(Reason::Invalid);
         }
-        if !(self.clerk.make_room_for_ledger(id) && (port.is_some() || self.clerk.has_room_to_doubt(id, piece, age))) {
+        if !(self.clerk.make_room_for_ledger(id) && (port.is_some() || self.clerk.may_doubt_forgotten(id, piece, age)))
+        {
             return Err(Reason::StoreFull);
         }
         self.raise_floor(id, piece.head.floor);

@@ -57,7 +57,10 @@ impl Destination<'_> {
             Arrival::Ordinary
         };
         let is_in_turn = !is_doubtful && predecessors.all(|span| self.clerk.is_past(span.flow(id), span));
-        let need = Need { arrival, bytes, is_in_turn };
+        // Later tasks wait for a doubt in any case.
+        let may_shut_out = is_doubtful && !matches!(id.class, Class::Task | Class::Control);
+        let most_starts = may_shut_out.then(|| (id, self.clerk.most_starts_in_doubt()));
+        let need = Need { arrival, bytes, is_in_turn, most_starts };
         self.clerk.books.arrivals.forget_refusal(id, message.clone());
         let placement = need.place(self.clerk.room()).inspect_err(|_| {
             self.clerk.books.arrivals.turn_away(id, message.clone(), need);

@@ -38,10 +38,18 @@ pub struct Need {
     pub bytes: u64,
     /// It will have an entry as soon as it is whole.
     pub is_in_turn: bool,
+    /// Its flow, and how many of its source's starts may have pieces here.
+    pub most_starts: Option<(FlowId, usize)>,
 }
 
 impl Need {
     pub fn place(self, room: Room) -> Result<Placement, Full> {
+        if let Some((id, most)) = self.most_starts {
+            let starts = room.flows.range(every_epoch_of(id)).filter(|(_, flow)| !flow.held().is_empty());
+            if room.flows.get(&id).is_none_or(|flow| flow.held().is_empty()) && starts.take(most).count() == most {
+                return Err(Full::Cap);
+            }
+        }
         room.admit_whole(self.arrival, self.bytes).map(|()| Placement::Store).or_else(|full| {
             (self.is_in_turn && room.escape_buffer_can_take(self.bytes)).then_some(Placement::EscapeBuffer).ok_or(full)
         })

@@ -22,8 +22,6 @@ const ROOM_FOR_PACKS: u64 = 3;
 /// The part of the store that the ledgers of one source's starts may take, for each class, loose and again packed.
 const STORE_PER_SOURCE: u64 = 12;
 const LEAST_LOOSE_BYTES: u64 = 24 << 10;
-/// Doubts wait for an operator, so they leave this to later starts. It holds enough of those to be packed.
-const LEFT_BY_DOUBTS_BYTES: u64 = LEAST_LOOSE_BYTES / 4;
 const LEAST_PACKED_BYTES: u64 = 48 << 10;
 const STORE_FOR_DOUBT: u64 = 100;
 const MOST_RANGES: u64 = 16_384;
@@ -73,6 +71,11 @@ impl Clerk<'_> {
         (self.io.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_LOOSE_BYTES)
     }
 
+    /// Doubts wait for an operator, so they leave ledgers to their source's later starts, and enough of those to be packed.
+    pub fn most_starts_in_doubt(&self) -> usize {
+        ((self.most_loose_bytes() - LEAST_LOOSE_BYTES / 4) / LOOSE_BYTES) as usize
+    }
+
     /// A backlog from many starts cannot wait for the chores to pack those that are finished.
     pub fn make_room_for_ledger(&mut self, id: FlowId) -> bool {
         if !self.may_keep_ledger(id) {
@@ -101,22 +104,13 @@ impl Clerk<'_> {
         })
     }
 
-    /// Whether there is room for a piece, should it be in doubt. A source can make its own starts be forgotten, so those
-    /// doubts must not fill the store.
-    pub fn has_room_to_doubt(&self, id: FlowId, piece: &Piece, age: Age) -> bool {
+    /// A source can make its own starts be forgotten, so what is then in doubt must not fill the store.
+    pub fn may_doubt_forgotten(&self, id: FlowId, piece: &Piece, age: Age) -> bool {
         let of_source = self.io.flows.range(every_epoch_of(id));
-        let bytes = || of_source.clone().map(|(_, flow)| flow.bytes() + LOOSE_BYTES).sum::<u64>();
-        let starts_held = of_source.clone().filter(|(_, flow)| !flow.held().is_empty());
+        let bytes = || of_source.map(|(_, flow)| flow.bytes() + LOOSE_BYTES).sum::<u64>();
         let stamp = self.allow_for_date(self.io.clock.stamp(age), piece.head.date_s());
-        let earlier_s = Retried::of(piece.head.retry).earlier_s();
-        // Later tasks wait for a doubt in any case.
-        let shuts_out_later_starts = id.class != Class::Task
-            && self.may_have_delivered(id, stamp, earlier_s)
-            && self.io.flows.get(&id).is_none_or(|flow| flow.held().is_empty())
-            && starts_held.count() as u64 * LOOSE_BYTES + LEFT_BY_DOUBTS_BYTES >= self.most_loose_bytes();
-        let fills_the_store = self.may_be_forgotten(id, stamp, earlier_s)
-            && bytes() >= self.io.vault.store().capacity_bytes() / STORE_FOR_DOUBT;
-        id.class == Class::Control || !(shuts_out_later_starts || fills_the_store)
+        !self.may_be_forgotten(id, stamp, Retried::of(piece.head.retry).earlier_s())
+            || bytes() < self.io.vault.store().capacity_bytes() / STORE_FOR_DOUBT
     }
 
     /// Noting that a message has expired frees nothing, so it may not use the room that live ones need. Its source asks
