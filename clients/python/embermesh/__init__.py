@@ -2,6 +2,7 @@
 
 from .bookmark import Bookmark, FileBookmark
 from .errors import Error, Refused, Unreachable
+from .groups import GroupMessage
 from .model import Accepted, Alert, Class, Message, Order, Outgoing, Page, Quarantined, Report, Result, Skipped, View
 from .node import Node
 from .record import Recorder
@@ -13,6 +14,7 @@ __all__ = [
     "Class",
     "Error",
     "FileBookmark",
+    "GroupMessage",
     "Message",
     "Node",
     "Order",

@@ -88,6 +88,8 @@ class Message:
     next: str
     in_doubt: bool = False
     """Only for a watcher: a lost disk may have delivered it, so it may be a repeat."""
+    name: str | None = None
+    """What its source calls a file."""
 
 
 @dataclass(frozen=True)
@@ -106,7 +108,14 @@ def entry_from(json: Json) -> Message | Skipped:
         return Skipped(*heading, json["next"])
     body = b64decode(json["base64"]) if "base64" in json else None
     return Message(
-        *heading, json["bytes"], body, json["hops"], json["age_s"], json["next"], json.get("in_doubt", False)
+        *heading,
+        json["bytes"],
+        body,
+        json["hops"],
+        json["age_s"],
+        json["next"],
+        json.get("in_doubt", False),
+        json.get("name"),
     )
 
 
@@ -185,7 +194,7 @@ class View(Generic[T]):
 
 @dataclass(frozen=True)
 class Order:
-    """One task for each member of a group."""
+    """One task or file for each member of a group."""
 
     key: str
     state: Literal["waiting", "delivered", "done", "incomplete"]
@@ -193,9 +202,12 @@ class Order:
     """The state of each member's task."""
     ids: dict[int, str]
     """The id of each task that was accepted."""
+    missing: dict[int, str] = field(default_factory=dict)
+    """The members that are not known to have it, each with the reason in words."""
 
     @classmethod
     def from_json(cls, json: Json) -> Self:
         states = {member["node"]: member["state"] for member in json["members"]}
         ids = {member["node"]: member["id"] for member in json["members"] if member["id"]}
-        return cls(json["key"], json["state"], states, ids)
+        missing = {member["node"]: member["why"] for member in json["members"] if member.get("why")}
+        return cls(json["key"], json["state"], states, ids, missing)

@@ -11,8 +11,10 @@ from dataclasses import replace
 from typing import BinaryIO, Literal, TypeVar
 from urllib.parse import quote
 
+from . import groups
 from .bookmark import Bookmark, FileBookmark
 from .errors import Refused
+from .groups import GroupMessage
 from .model import (
     DAY_S,
     Accepted,
@@ -107,6 +109,14 @@ class Node:
         return replace(
             alert, bookings=alert.bookings | {post: self._sender.book(alert.message_to(post)) for post in unbooked}
         )
+
+    def send_to_group(self, message: GroupMessage) -> dict[int, Accepted]:
+        """Sends it to all of its members or to none, and returns the id of the message to each."""
+        return groups.send(self._transport, message)
+
+    def book_group(self, message: GroupMessage) -> GroupMessage:
+        """Like `book`. It returns the message with `bookings`."""
+        return replace(message, bookings=groups.book(self._transport, message))
 
     def posts(self) -> list[int]:
         """The posts that this node can send to, whether or not they can be reached now."""
@@ -286,20 +296,33 @@ class Node:
         """This and the calls from here to `call` need a node with a `[post]` table."""
         self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})
 
-    def book_order(self, group: str, body: bytes | str, *, lifetime_s: float, key: str) -> list[str]:
+    def book_order(
+        self, group: str, body: bytes | str, *, lifetime_s: float, key: str, file: str | None = None
+    ) -> list[str]:
         """Returns `bookings` for `send_order`. Store them first, and no crash can send the order twice."""
-        order = {"group": group, "key": key, "lifetime_s": lifetime_s, "base64": encode(body)}
+        order = _order(group, body, lifetime_s, key, file=file)
         return list(self.call("POST", "/v1/post/bookings", order)["bookings"])
 
     def send_order(
-        self, group: str, body: bytes | str, *, lifetime_s: float, key: str | None = None, bookings: Sequence[str] = ()
+        self,
+        group: str,
+        body: bytes | str,
+        *,
+        lifetime_s: float,
+        key: str | None = None,
+        bookings: Sequence[str] = (),
+        file: str | None = None,
+        after: str | None = None,
     ) -> Order:
         """Sends a task to every member. Those that are still refused after `patience_s` have the state "refused".
+
+        `group` is a name, or words such as "41,50-59", "role:sensor" or "area:North". With `file`, the body is a file of
+        that name. With `after`, each member is sent the task once it has the file of the order with that key.
 
         Its own retries are safe even if the whole post is replaced. With `bookings`, so are yours.
         """
         key = new_key() if key is None else key
-        order: Json = {"group": group, "key": key, "lifetime_s": lifetime_s, "base64": encode(body)}
+        order = _order(group, body, lifetime_s, key, file=file, after=after)
         order["bookings"] = list(bookings)
         for _ in self._transport.attempts():
             if not bookings:
@@ -315,6 +338,10 @@ class Node:
 
     def order(self, key: str) -> Order:
         return Order.from_json(self.call("GET", f"/v1/post/orders/{quote(key, safe='')}"))
+
+    def cancel_order(self, key: str, *, node: int | None = None) -> Order:
+        """Cancels it for one member, or for all that have no outcome yet."""
+        return Order.from_json(self.call("POST", f"/v1/post/orders/{quote(key, safe='')}/cancel", node=node))
 
     def alerts(self, *, node: int | None = None, most: int = 100) -> list[Json]:
         """The last to arrive comes first."""
@@ -396,3 +423,8 @@ def _follow(
                     recorder.save(handled)
                 bookmark.save(handled)
                 saved = handled
+
+
+def _order(group: str, body: bytes | str, lifetime_s: float, key: str, **options: str | None) -> Json:
+    given = {name: value for name, value in options.items() if value is not None}
+    return {"group": group, "key": key, "lifetime_s": lifetime_s, "base64": encode(body), **given}

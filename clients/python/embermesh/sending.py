@@ -1,6 +1,5 @@
 """Sending under bookings, so that every try of a message is the same message."""
 
-import copy
 import hashlib
 import json
 import threading
@@ -21,8 +20,7 @@ TURN_AWAITED_S = 10.0
 
 class Sender:
     def __init__(self, transport: Transport) -> None:
-        self._patient, self._once = transport, copy.copy(transport)
-        self._once.patience_s = 0
+        self._patient, self._once = transport, transport.impatient()
         self._turns: dict[To, threading.Lock] = {}
 
     def book(self, message: Outgoing, file: BinaryIO | None = None) -> str:

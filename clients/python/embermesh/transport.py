@@ -1,5 +1,6 @@
 """HTTP to a node, with retries."""
 
+import copy
 import json
 import os
 import random
@@ -86,6 +87,12 @@ class Transport:
             raise ValueError(f"{address} needs a token")
         if self.tls is None and (authorities or scheme.lower() not in ("", "http")):
             raise ValueError(f"for TLS, write https://{self.host_and_port}")
+
+    def impatient(self) -> "Transport":
+        """A copy that makes each call once."""
+        once = copy.copy(self)
+        once.patience_s = 0
+        return once
 
     def attempts(self) -> Iterator[None]:
         """Yields at once, and then after growing pauses until `patience_s` has passed since the first failure."""

@@ -18,7 +18,7 @@ pub struct Group {
     pub members: BTreeSet<NodeId>,
     pub class: Class,
     pub lifetime: Duration,
-    /// The message to each member takes the key `KEY/MEMBER`.
+    /// The message to each member takes a [key that is made from it](Self::key_of_member).
     pub key: Option<String>,
     /// One for each member, or none at all.
     pub bookings: Vec<Booking>,
@@ -38,11 +38,15 @@ impl Group {
             to: to.into(),
             class: self.class,
             lifetime: self.lifetime,
-            key: self.key.as_ref().map(|key| format!("{key}/{to}")),
+            key: self.key.as_ref().map(|key| Self::key_of_member(key, to)),
             booking: bookings.get(&to).copied(),
             receipt: true,
         };
         self.members.iter().map(envelope_to).collect()
+    }
+
+    pub fn key_of_member(key: &str, member: NodeId) -> String {
+        format!("{key} {member}")
     }
 
     /// What its keys and bookings are bound to. The same bytes under another name are another file.
@@ -60,4 +64,12 @@ impl Group {
 pub fn is_file_name(name: &str) -> bool {
     let is_barred = |c: char| c.is_control() || matches!(c, '/' | '\\');
     (1..=MAX_FILE_NAME_BYTES).contains(&name.len()) && !name.starts_with('.') && !name.contains(is_barred)
+}
+
+pub(crate) fn in_words(nodes: &[NodeId]) -> String {
+    match nodes {
+        [] => "no node".into(),
+        [only] => format!("node {only}"),
+        [first, others @ ..] => format!("node {first} and {} more", others.len()),
+    }
 }

@@ -375,8 +375,8 @@ pub enum Refusal {
     BadPlan { fault: String },
     #[error("the group cannot be sent to: {fault}")]
     BadGroup { fault: String },
-    #[error("nothing was sent to the group, because of node {node}: {refusal}")]
-    MemberRefused { node: NodeId, refusal: Box<Self> },
+    #[error("nothing was sent to the group, because of {}: {refusal}", group::in_words(nodes))]
+    MembersRefused { nodes: Box<[NodeId]>, refusal: Box<Self> },
     #[error("only a file has a name, which is one line of 1 to 100 bytes, with no slash and no dot in front")]
     BadName,
     #[error("applications cannot send control messages")]
@@ -418,13 +418,15 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// The refusal itself, without the members of a group that it concerns.
+    pub fn cause(&self) -> &Self {
+        if let Self::MembersRefused { refusal, .. } = self { refusal } else { self }
+    }
+
     /// Whether the same request can succeed later.
     pub fn is_temporary(&self) -> bool {
-        if let Self::MemberRefused { refusal, .. } = self {
-            return refusal.is_temporary();
-        }
         matches!(
-            self,
+            self.cause(),
             Self::StoreFull
                 | Self::DiskFull
                 | Self::MemoryFull

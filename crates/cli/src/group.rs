@@ -1,19 +1,23 @@
 //! `embermesh group`
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
+use embermesh_api::{MAX_GROUP_BYTES, Refusal};
 use embermesh_bundle::NodeId;
 use embermesh_client::Client;
-use embermesh_client::json::{Done, Seconds};
-use embermesh_post::http::groups::{GroupList, NewGroups, NewOrder, OrderView};
+use embermesh_client::json::{Base64, Done, Seconds};
+use embermesh_post::http::groups::{Group, GroupList, NewGroups, NewOrder};
 use embermesh_workload::Table;
 use serde_json::json;
 
 use crate::post::{NO_BODY, at_post, path};
+use crate::progress::Showing;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -48,16 +52,39 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
-    /// Send a task to every member
+    /// List the nodes that `send` would send to
+    Members {
+        /// As for `send`
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
+        to: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Send a task or a file to every member
     Send {
-        name: String,
-        text: String,
+        /// A group's name, a list such as 41,50-59, role:ROLE, area:NAME or area:SOUTH,WEST,NORTH,EAST. Join several with & for
+        /// the nodes that fit them all
+        to: String,
+        /// The task
+        #[arg(required_unless_present = "file")]
+        text: Option<String>,
+        /// Send this file, of up to 16 MiB, in place of a task
+        #[arg(long, value_name = "PATH", conflicts_with_all = ["text", "after"])]
+        file: Option<PathBuf>,
+        /// What the members are to call the file [default: its own name]
+        #[arg(long, conflicts_with = "text")]
+        name: Option<String>,
+        /// Send each member the task only once it has the file of this order
+        #[arg(long, value_name = "KEY")]
+        after: Option<String>,
         /// Names the order, and makes it safe to repeat the command
         #[arg(long, short)]
         key: String,
         /// How long it may take to arrive, from 1s to 30d
         #[arg(long, short, value_name = "TIME", default_value = "1d")]
         lifetime: humantime::Duration,
+        #[command(flatten)]
+        showing: Showing,
         #[command(flatten)]
         target: Target,
     },
@@ -66,12 +93,17 @@ enum Action {
         #[arg(value_parser = NonEmptyStringValueParser::new())]
         key: String,
         #[command(flatten)]
+        showing: Showing,
+        #[command(flatten)]
         target: Target,
     },
-    /// Cancel each of an order's tasks that has no outcome yet
+    /// Cancel an order for each member that has no outcome yet
     Cancel {
         #[arg(value_parser = NonEmptyStringValueParser::new())]
         key: String,
+        /// Only for this member
+        #[arg(long)]
+        node: Option<u32>,
         #[command(flatten)]
         target: Target,
     },
@@ -97,30 +129,40 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let done: Done = client.json("DELETE", &path("groups", &name), NO_BODY).await?;
             target.print(&done, || format!("removed {name}"))
         }),
-        Action::Send { name, text, key, lifetime, target } => at_post(&target, async |client| {
-            let new = NewOrder {
-                group: Some(name),
-                members: None,
-                key,
-                lifetime_s: Seconds(*lifetime),
-                text: Some(text),
-                base64: None,
-                bookings: None,
-            };
-            let order = crate::order::send(&client, new).await?;
-            show(&target, &order)?;
-            // It gives the exit status, and a retry helps if it helps any member.
-            let problem = order.members.into_iter().filter_map(|member| member.refused).min_by_key(|it| !it.retry);
-            let Some(problem) = problem else { return Ok(()) };
-            Err(embermesh_client::Error::from(problem)).context("some members were refused")
+        Action::Members { to, target } => at_post(&target, async |client| {
+            let group: Group = client.json("GET", &path("groups", &to), NO_BODY).await?;
+            target.print(&group, || group.members.iter().map(NodeId::to_string).collect::<Vec<_>>().join(","))
         }),
-        Action::State { key, target } => {
-            at_post(&target, async |client| show(&target, &client.json("GET", &path("orders", &key), NO_BODY).await?))
+        Action::Send { to, text, file, name, after, key, lifetime, showing, target } => {
+            at_post(&target, async |client| {
+                let read = |path: PathBuf| read_file(&path, name).with_context(|| path.display().to_string());
+                let (file, base64) = file.map(read).transpose()?.unzip();
+                let (group, lifetime_s) = (Some(to), Seconds(*lifetime));
+                let new = NewOrder { group, members: None, key, lifetime_s, text, base64, file, after, bookings: None };
+                let order = crate::order::send(&client, new).await?;
+                // It gives the exit status, and a retry helps if it helps any member.
+                let problem =
+                    order.members.iter().filter_map(|member| member.refused.clone()).min_by_key(|it| !it.retry);
+                let shown = showing.show(&client, &target, order).await;
+                problem.map_or(shown, |it| Err(embermesh_client::Error::from(it)).context("some members were refused"))
+            })
         }
-        Action::Cancel { key, target } => at_post(&target, async |client| {
-            show(&target, &client.json("POST", &(path("orders", &key) + "/cancel"), NO_BODY).await?)
+        Action::State { key, showing, target } => at_post(&target, async |client| {
+            showing.show(&client, &target, client.json("GET", &path("orders", &key), NO_BODY).await?).await
+        }),
+        Action::Cancel { key, node, target } => at_post(&target, async |client| {
+            let call = path("orders", &key) + "/cancel" + &node.map(|node| format!("?node={node}")).unwrap_or_default();
+            Showing::default().show(&client, &target, client.json("POST", &call, NO_BODY).await?).await
         }),
     }
+}
+
+fn read_file(path: &Path, name: Option<String>) -> Result<(String, Base64)> {
+    let mut body = Vec::new();
+    File::open(path)?.take(MAX_GROUP_BYTES + 1).read_to_end(&mut body)?;
+    ensure!(body.len() as u64 <= MAX_GROUP_BYTES, Refusal::TooLarge { limit_bytes: MAX_GROUP_BYTES });
+    let own_name = || path.file_name()?.to_str().map(str::to_owned);
+    Ok((name.or_else(own_name).context("its name is not text, so give --name")?, Base64(body)))
 }
 
 fn read_groups(file: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>> {
@@ -143,10 +185,4 @@ async fn set(client: &Client, target: &Target, groups: BTreeMap<String, BTreeSet
     new.groups.iter().map(|(name, members)| (name, members.len())).try_for_each(|(name, size)| {
         target.print(&json!({ "group": name, "members": size }), || format!("{size:6}  {name}"))
     })
-}
-
-fn show(target: &Target, order: &OrderView) -> Result<()> {
-    let words = |state: serde_json::Value| state.as_str().unwrap_or_default().replace('_', " ");
-    let counts: Vec<_> = order.counts.iter().map(|(state, count)| format!("{count} {}", words(json!(state)))).collect();
-    target.print(order, || format!("{}: {}", words(json!(order.state)), counts.join(", ")))
 }

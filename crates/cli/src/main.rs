@@ -21,6 +21,7 @@ mod openapi;
 mod order;
 mod plan;
 mod post;
+mod progress;
 mod publish;
 mod quarantine;
 mod reader;
@@ -83,7 +84,7 @@ enum Command {
     Reports(reports::Args),
     /// End a message's lifetime now
     Cancel(cancel::Args),
-    /// Name groups of devices at a post, and task them
+    /// Name groups of devices at a post, and send them tasks and files
     Group(group::Args),
     /// See a post's alerts and files, and change its map
     Post(post::Args),

@@ -34,7 +34,8 @@ pub async fn send(client: &Client, mut order: NewOrder) -> Result<OrderView> {
     };
     let group = fold(order.group.as_deref().unwrap_or_default());
     // The key and the text make it the same order, however its group or lifetime is typed. 0.3.0 named it by all.
-    let file = file_for(&serde_json::to_vec(&(&order.key, &order.text))?);
+    let of_file = order.base64.as_ref().map(|body| format!("{:?} {:?}", order.file, Fingerprint::of(&body.0).0));
+    let file = file_for(&serde_json::to_vec(&(&order.key, of_file.as_ref().or(order.text.as_ref())))?);
     let older = file_for(&serde_json::to_vec(&order)?);
     if let Some((file, saved)) = file.iter().chain(&older).find_map(|file| Some((file, fs::read(file).ok()?))) {
         order.bookings = Some(match serde_json::from_slice(&saved).with_context(|| file.display().to_string())? {

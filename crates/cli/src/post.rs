@@ -169,7 +169,7 @@ fn describe_health(one: &NodeHealth) -> String {
     parts.join(", ")
 }
 
-fn who(node: u32, name: &Option<String>) -> String {
+pub fn who(node: u32, name: &Option<String>) -> String {
     name.as_ref().map_or_else(|| format!("node {node}"), |name| format!("node {node} {name:?}"))
 }
 

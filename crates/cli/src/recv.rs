@@ -114,11 +114,13 @@ async fn save_body(client: &Client, item: &mut json::Item, folder: Option<&Path>
 }
 
 fn describe(item: &json::Item, file: Option<&Path>) -> String {
-    match (file, &item.base64, item.bytes) {
+    let called = item.name.as_ref().map(|name| format!(", called {name:?}")).unwrap_or_default();
+    let line = match (file, &item.base64, item.bytes) {
         (Some(file), ..) => format!("{} saved as {}", item.id, file.display()),
         // Quoted and escaped, so that no message can write to the terminal or pass for another line.
         (None, Some(body), _) => format!("{} {:?}", item.id, BStr::new(&body.0)),
         (None, None, Some(bytes)) => format!("{} has {bytes} bytes, not saved", item.id),
         (None, None, None) => format!("{} skipped", item.id),
-    }
+    };
+    line + &called
 }

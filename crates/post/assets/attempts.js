@@ -22,7 +22,7 @@ function unanswered() {
 }
 
 /** The unanswered try that this task repeats. */
-export const earlierTry = (task) => unanswered().find((it) => goToTheSame(it.task, task) && asSeen(it.task.text) === asSeen(task.text));
+export const earlierTry = (task) => unanswered().find((it) => goToTheSame(it.task, task) && it.task.after === task.after && it.task.file === task.file && asSeen(it.task.text) === asSeen(task.text));
 
 /** An unanswered try that this task may be meant to repeat, though it differs. */
 export const similarTry = (task) =>

@@ -1,6 +1,7 @@
-// Sending a task. It goes to what the To field says and to nothing else, and the button says so too.
+// Sending a task or a file. It goes to what the To field says and to nothing else, and the button says so too.
 
 import { Refused, call, inWords, isSure } from "./api.js";
+import { chosenFile, describeFile, dropFile, inBase64 } from "./attachment.js";
 import { attemptAt, earlierTry, keepForNextSend, similarTry } from "./attempts.js";
 import { ago, byId, count, duration, element, fill, number, who } from "./text.js";
 
@@ -12,13 +13,34 @@ const NO_ANSWER = "No answer, so it may have been accepted. Sending the same aga
 let [nodes, groups] = [[], {}];
 /** The task that was last held back for being like an unanswered one. The next Send of it goes through. */
 let warnedOf = null;
+/** The words that the post was last asked to count the nodes of, and its answer. */
+let counted = {};
+
+/** Ranges, roles and areas are for the post to work out. */
+const isSelector = (words) => /^(role|area) ?:|&/.test(words) || /^[\d ,;]+-[\d ,;-]+$/.test(words);
+const membersOf = async (group) => (await call("GET", `/v1/post/groups/${encodeURIComponent(group)}`)).members;
+
+/** What is to be sent. A file has words too, by which its earlier tries are known. */
+function contents() {
+  const [file, after] = [chosenFile(), byId("after").value];
+  return file ? { text: describeFile(file), file: file.name } : { text: byId("text").value, ...(after && { after }) };
+}
+
+/** Lists the files that a task can wait for. The one that is chosen stays, or the task would go at once. */
+export function offerFiles({ orders }) {
+  const [list, files] = [byId("after"), new Map(orders.filter((order) => order.file).map((order) => [order.key, order.file]))];
+  const chosen = list.value;
+  if (chosen) files.set(chosen, list.selectedOptions[0].textContent);
+  fill(list, [["", "none; send it now"], ...files].map(([value, name]) => element("option", { value }, name)));
+  [list.value, byId("after-choice").hidden] = [chosen, !files.size];
+}
 
 export function knowRecipients(allNodes, allGroups) {
   [nodes, groups] = [allNodes, allGroups];
   labelButton();
 }
 
-export const isTyping = () => byId("text").value.trim() !== "" && byId("to").value.trim() !== "";
+export const isTyping = () => contents().text.trim() !== "" && byId("to").value.trim() !== "";
 
 export function address(to) {
   byId("to").value = to;
@@ -63,6 +85,7 @@ export function findRecipients(typed) {
   const meanings = [...(exact.length ? exact : alike).map((group) => ({ group, spelling: `group ${group}` })), ...nodesCalled(typed)];
   if (meanings.length === 1) return meanings[0];
   if (meanings.length) throw new RangeError(`that name is ambiguous; write ${meanings.slice(0, 5).map((it) => it.spelling).join(" or ")}`);
+  if (isSelector(words)) return { group: typed.trim() };
   throw new RangeError(nodesNumbered(words)?.problem ?? `this post knows no node or group called ${typed.trim()}`);
 }
 
@@ -78,16 +101,28 @@ export function suggestNames({ target }) {
 
 function recipients() {
   const { group, found } = findRecipients(byId("to").value);
-  if (group) return { to: { group }, words: `${group}, ${count(groups[group], "member")}` };
-  if (found.length === 1) return { to: { to: found[0].node }, words: who(found[0]) };
+  const size = Object.hasOwn(groups, group) ? groups[group] : group && countMembers(group);
+  if (group) return { to: { group }, words: size ? `${group}, ${count(size, "member")}` : group };
+  if (found.length === 1) return { to: isOrder(contents()) ? { members: [found[0].node] } : { to: found[0].node }, words: who(found[0]) };
   return { to: { members: found.map((node) => node.node) }, words: count(found.length, "node") };
+}
+
+const isOrder = ({ file, after }) => file || after;
+
+/** It is undefined until the post has answered. */
+function countMembers(group) {
+  if (counted.group !== group) {
+    const asked = (counted = { group });
+    membersOf(group).then((members) => ((asked.size = members.length), labelButton()), () => {});
+  }
+  return counted.size;
 }
 
 function labelButton() {
   try {
     const { to, words } = recipients();
     // An order's members are fixed once the post has it, so the group's present size may not be theirs.
-    const isRepeat = earlierTry({ ...to, text: byId("text").value });
+    const isRepeat = earlierTry({ ...to, ...contents() });
     byId("send").textContent = isRepeat ? `Send again to ${to.group ?? words}` : `Send to ${words}`;
   } catch {
     byId("send").textContent = "Send";
@@ -124,16 +159,19 @@ function changesTo(group, members) {
 
 /** Returns whether the post has taken it. */
 export async function sendTask() {
-  const text = byId("text").value;
+  const [typed, file] = [contents(), chosenFile()];
+  const { text } = typed;
   let attempt;
   byId("send").disabled = true;
   say("", "Sending…");
   try {
     if (!text.trim()) throw new RangeError("the task is empty");
     const { to, words: named } = recipients();
-    warnOfSimilarTry({ ...to, text });
-    attempt = attemptAt({ ...to, text }, Number(byId("lifetime").value));
-    const group = to.group && attempt.wasTried && (await call("GET", `/v1/post/groups/${encodeURIComponent(to.group)}`)).members;
+    const base64 = file && (await inBase64(file));
+    warnOfSimilarTry({ ...to, ...typed });
+    attempt = attemptAt({ ...to, ...typed }, Number(byId("lifetime").value));
+    attempt.body = file ? { text: undefined, base64 } : {};
+    const group = to.group && attempt.wasTried && (await membersOf(to.group));
     const { members, refused = [], isRepeat, hasEnded } = await (to.to ? sendToOne : sendToMany)(attempt);
     attempt.forget();
     const words = to.group ? `${to.group}, ${count(members.length, "member")}` : named;
@@ -154,7 +192,8 @@ export async function sendTask() {
     const kept = lifetimes.every((it) => it === attempt.lifetime_s) ? "" : ` It has that try's lifetime of ${lifetimes.map(duration).join(" or ")}.`;
     const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${changes}${kept}${reminder}` : `Accepted for ${words}.${changes}`;
     say(refusals || changes || (isRepeat && (reminder || kept)) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
-    if (byId("text").value === text) byId("text").value = "";
+    if (byId("text").value === text) byId("text").value = byId("after").value = "";
+    if (file && file === chosenFile()) dropFile();
     return true;
   } catch (error) {
     if (!isSure(error)) return say("bad", NO_ANSWER);
@@ -195,7 +234,7 @@ async function sendToMany(attempt) {
   const { task, state } = attempt;
   // An order's key stands for its lifetime too, once the post has it.
   if (state.lifetime_s !== attempt.lifetime_s && !(await hasOrder(state.key))) state.lifetime_s = attempt.lifetime_s;
-  const order = () => ({ ...task, key: state.key, lifetime_s: state.lifetime_s, bookings: state.bookings });
+  const order = () => ({ ...task, ...attempt.body, key: state.key, lifetime_s: state.lifetime_s, bookings: state.bookings });
   state.bookings = (await call("POST", "/v1/post/bookings", order())).bookings;
   attempt.save();
   const { members, cancelled } = await call("POST", "/v1/post/orders", order());
@@ -218,4 +257,4 @@ async function hasOrder(key) {
   }
 }
 
-byId("to").oninput = byId("text").oninput = labelButton;
+byId("to").oninput = byId("text").oninput = byId("file").onchange = byId("after").onchange = labelButton;

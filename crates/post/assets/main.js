@@ -5,12 +5,13 @@ import { showAlerts } from "./alerts.js";
 import { Refused, call, get, inWords, token } from "./api.js";
 import { showBanner } from "./banner.js";
 import { drawCharts } from "./chart.js";
-import { address, findRecipients, isTyping, knowRecipients, notePostIsBack, sendTask, spellGroup, suggestNames } from "./compose.js";
+import { address, findRecipients, isTyping, knowRecipients, notePostIsBack, offerFiles, sendTask, spellGroup, suggestNames } from "./compose.js";
 import { announceFile, closeViewer, openNewFile, showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
 import { showHealth } from "./health.js";
 import * as layers from "./layers.js";
 import { FleetMap } from "./map.js";
+import { markMembers, showProgress } from "./progress.js";
 import { showNode, showSummary } from "./summary.js";
 import { showOrders, showTasks } from "./tasks.js";
 import { ago, byId, count, doubtAgesBeyond } from "./text.js";
@@ -28,6 +29,9 @@ const filter = {};
 /** Narrows the table of health, by `state` and the `lowest` of a gauge. */
 const healthFilter = {};
 let selected = [];
+/** The key of the order whose progress the map shows, if any. */
+let mapped = "";
+const orderPath = (key) => `/v1/post/orders/${encodeURIComponent(key)}`;
 let [everyAlert, mostAlerts, mostFiles, mostHealth, mostTasks] = [false, ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, TASKS_SHOWN];
 let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
 /** Whether an operator may be counting on this page for alerts. */
@@ -39,7 +43,7 @@ async function refresh() {
   if (!token.get()) return showLogin("");
   try {
     const [spanS, only] = [Number(byId("span").value), selected.length === 1 ? { node: selected[0] } : {}];
-    const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node, lastFile] = await Promise.all([
+    const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node, lastFile, order] = await Promise.all([
       get("/console/overview", { history_s: spanS }),
       get("/v1/post/tasks", { ...filter, max: mostTasks }),
       get("/v1/post/orders"),
@@ -49,6 +53,7 @@ async function refresh() {
       only.node || everyAlert ? get("/v1/post/alerts", { ...only, max: mostAlerts }) : null,
       only.node && get(`/v1/post/nodes/${only.node}`),
       get("/v1/post/files", { max: 1 }),
+      mapped && get(orderPath(mapped)).catch(() => null),
     ]);
     if (thisRound !== round) return;
     if (document.body.classList.contains("out-of-touch")) notePostIsBack();
@@ -58,13 +63,15 @@ async function refresh() {
     const deafS = Math.max(overview.status_s_ago, disklessS);
     trouble = deafS <= HUNG_S ? null : disklessS ? "the post's disk is failing, so no alerts come in" : "the post's node has stopped answering";
     answeredAt = Date.now() - (trouble ? deafS * 1000 : 0);
-    showOverview(overview, tasks.counts, sizes, spanS);
+    showOverview(overview, tasks.counts, sizes, spanS, order);
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
     showFiles(files, { ...only, last: lastFile.files[0], hasMore: files.length === mostFiles });
     announceFile(lastFile.files[0]);
     showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
     showTasks(tasks, filter, tasks.tasks.length === mostTasks, new Map(overview.nodes.map(([node, , , , name]) => [node, name])));
     showOrders(orders);
+    offerFiles(orders);
+    showProgress(order);
     showNode(node);
   } catch (error) {
     if (thisRound !== round) return;
@@ -78,7 +85,7 @@ async function refresh() {
   showPulse();
 }
 
-function showOverview(overview, taskCounts, groupSizes, spanS) {
+function showOverview(overview, taskCounts, groupSizes, spanS, order) {
   const { status } = overview;
   doubtAgesBeyond(overview.unsure_beyond_s);
   const nodes = overview.nodes.map(([node, role, heardS, place, name]) => ({ node, role, heardS, place, name }));
@@ -87,7 +94,7 @@ function showOverview(overview, taskCounts, groupSizes, spanS) {
   showBanner(overview);
   knowAlerts(overview, byId("name").textContent);
   if (status) showSummary({ ...overview, nodes }, taskCounts);
-  map.show(nodes, status?.node, overview.rings, layers.showLayers(overview.layers, refresh));
+  map.show(markMembers(nodes, order), status?.node, overview.rings, layers.showLayers(overview.layers, refresh));
   knowRecipients(nodes, groupSizes);
   groups.showGroups(groupSizes);
   drawCharts(overview.history, spanS);
@@ -192,8 +199,13 @@ const ACTIONS = {
   state: (state) => toggle("state", state),
   to: (node) => toggle("to", node),
   order: (key) => toggle("order", key),
+  mapOrder(key) {
+    mapped = key;
+    byId("map-card").scrollIntoView({ block: "nearest" });
+  },
+  cancelMember: (node) => confirm(`Cancel this order for node ${node}?`) && call("POST", `${orderPath(mapped)}/cancel?node=${node}`),
   cancelTask: (id, opener) => cancel(`/v1/messages/${id}`, opener.closest("tr")),
-  cancelOrder: (key, opener) => cancel(`/v1/post/orders/${encodeURIComponent(key)}`, opener.closest("tr")),
+  cancelOrder: (key, opener) => cancel(orderPath(key), opener.closest("tr")),
 };
 
 document.onclick = async ({ target, detail }) => {

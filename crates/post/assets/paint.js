@@ -18,9 +18,9 @@ const MOST_LABELS = 300;
 export function paintNodes(pen, nodes, radius, selected) {
   const [sensors, others, chosen] = [BANDS.map(() => new Path2D()), BANDS.map(() => new Path2D()), new Path2D()];
   for (const node of nodes) {
-    const outline = OUTLINES[node.role];
-    if (outline) polygon(others[bandOf(node.heardS)], node, outline, Math.max(radius, 2.4));
-    else circle(sensors[bandOf(node.heardS)], node, radius);
+    const [outline, band] = [OUTLINES[node.role], node.band ?? bandOf(node.heardS)];
+    if (outline) polygon(others[band], node, outline, Math.max(radius, 2.4));
+    else circle(sensors[band], node, radius);
     if (selected.has(node.node)) circle(chosen, node, selected.size > 1 ? radius + 2 : 15);
   }
   Object.assign(pen, { lineWidth: 1, strokeStyle: colour("text") });

@@ -1,8 +1,9 @@
 // The tables of tasks and orders.
 
-import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number, who } from "./text.js";
+import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number, size, who } from "./text.js";
 
 const MEANINGS = {
+  held: "The post sends it once the device has its file.",
   accepted: "On this post's disk. No other node is known to have taken it on.",
   handed_on: "Another node has confirmed that it took it on.",
   overdue: "It may have run. Wait for the outcome before sending it again.",
@@ -16,7 +17,7 @@ const MEANINGS = {
 };
 
 const words = (state) => state.replace("_", " ");
-const pill = (state) => element("span", { className: `pill ${state}`, title: MEANINGS[state] ?? "" }, words(state));
+export const pill = (state) => element("span", { className: `pill ${state}`, title: MEANINGS[state] ?? "" }, words(state));
 const row = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
 
 /** `names` has each node's name, by its number. */
@@ -41,7 +42,7 @@ function taskRow(task, device) {
   return row(
     task.sent_s_ago == null ? "not known" : ago(task.sent_s_ago),
     button("link", "select", task.to, device),
-    element("span", { title: task.id }, task.body ? excerpt(task.body) : note("not seen")),
+    element("span", { title: task.id }, !task.body ? note("not seen") : task.id.includes("-bulk-") ? note(`a file of ${size(task.body.bytes)}`) : excerpt(task.body)),
     pill(task.state),
     detail(task, isAlive),
     canCancel ? button("", "cancelTask", task.id, "Cancel") : null,
@@ -68,20 +69,24 @@ function afterCancel({ overdue, delivered, done, failed }) {
   return overdue ? "Those that are overdue may have run it." : "";
 }
 
-function orderRow(order) {
-  const counts = Object.entries(order.counts);
+export function bar(counts) {
   const share = ([state, many]) => {
     const part = element("i", { className: state });
     part.style.flexGrow = many;
     return part;
   };
+  return element("div", { className: "bar" }, ...Object.entries(counts).map(share));
+}
+
+function orderRow(order) {
+  const counts = Object.entries(order.counts);
   const legend = counts.map(([state, many]) => `${number(many)} ${words(state)}`).join(", ");
   return row(
     ago(order.sent_s_ago),
     button("link", "order", order.key, order.group || count(counts.reduce((sum, [, many]) => sum + many, 0), "node")),
-    excerpt(order.body),
+    order.file ? element("span", {}, body(order.file), " ", note(size(order.body.bytes))) : excerpt(order.body),
     order.cancelled && !["delivered", "done"].includes(order.state) ? element("span", { className: "pill cancelled" }, "cancelled") : pill(order.state),
-    element("div", {}, element("div", { className: "bar" }, ...counts.map(share)), note(order.cancelled ? `${legend}. ${afterCancel(order.counts)}` : legend)),
-    order.counts.accepted || order.counts.handed_on ? button("", "cancelOrder", order.key, "Cancel") : null,
+    element("div", {}, bar(order.counts), note(order.cancelled ? `${legend}. ${afterCancel(order.counts)}` : legend), " ", button("link", "mapOrder", order.key, "Map")),
+    order.counts.held || order.counts.accepted || order.counts.handed_on ? button("", "cancelOrder", order.key, "Cancel") : null,
   );
 }

@@ -1,39 +1,53 @@
-//! Sending one task to every member of a group, in a way that is safe to repeat.
+//! Sending one task or file to every member of a group, in a way that is safe to repeat.
+
+mod areas;
+pub mod held;
+mod recipients;
+mod submitting;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use axum::http::StatusCode;
-use embermesh_api::{Booking, Envelope, MAX_LIFETIME, Refusal, Reply, Request, Submission};
+use embermesh_api::{Booking, MAX_INLINE_BYTES, MAX_LIFETIME, Refusal, Reply, Request};
 use embermesh_bundle::{Class, NodeId};
-use embermesh_client::json::{Base64, Message, Seconds, To};
+use embermesh_client::json::{Base64, Seconds, body_of};
 use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::submitting::{Attempt, by_member, member_key};
+use crate::Post;
 use crate::clock::Moment;
-use crate::picture::groups::{MOST_MEMBERS, Order};
+use crate::picture::groups::{After, MOST_MEMBERS, Order};
 use crate::picture::{Excerpt, Picture};
-use crate::{Post, once};
 
-/// Each task is signed on the node's thread, so a large group goes in batches, with the radios served in between.
-const TASKS_PER_BATCH: usize = 128;
+/// The radios are served between one batch and the next.
+const CANCELS_PER_BATCH: usize = 128;
 const MAX_NAME_CHARACTERS: usize = 64;
 
-/// A task for every member of a group. Give its body as either `text` or `base64`.
+/// A task or a file for every member of a group. Give its body as either `text` or `base64`.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewOrder {
-    /// Give either this or `members`.
+    /// A group's name, a list such as `41,50-59`, `role:sensor`, `area:NAME` or `area:SOUTH,WEST,NORTH,EAST`. Join several
+    /// with `&` for the nodes that fit them all. Give either this or `members`.
     pub group: Option<String>,
     #[schema(value_type = Option<Vec<u32>>)]
     pub members: Option<BTreeSet<NodeId>>,
-    /// Names the order. Repeating the call sends only the tasks that were not accepted before.
+    /// Names the order. Repeating the call sends only the messages that were not accepted before.
     pub key: String,
     pub lifetime_s: Seconds,
     pub text: Option<String>,
     pub base64: Option<Base64>,
+    /// Makes the body a file of this name, and not a task.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
+    /// The key of an order for a file. Each member is sent this task once it has that file. Such an order uses no `bookings`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
     /// From `POST /v1/post/bookings`. The caller keeps them, so a retry is safe even if the whole post is replaced.
     /// A member that has none among them is refused as `booking_lapsed`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -41,9 +55,38 @@ pub struct NewOrder {
     pub bookings: Option<Vec<Booking>>,
 }
 
-pub enum Recipients {
-    Group(String),
-    Nodes(BTreeSet<NodeId>),
+pub struct Recipients {
+    /// What they were called. It is empty for a list of members.
+    pub group: String,
+    /// Whom that means now. An order keeps the members that it had at its first try.
+    pub members: Result<BTreeSet<NodeId>, Failure>,
+}
+
+/// What each member is sent.
+pub struct Contents {
+    pub lifetime: Duration,
+    pub body: Vec<u8>,
+    /// As in [`NewOrder`].
+    pub file: Option<String>,
+    pub after: Option<String>,
+}
+
+impl Contents {
+    fn class(&self) -> Class {
+        if self.file.is_some() { Class::Bulk } else { Class::Task }
+    }
+
+    fn digest(&self) -> String {
+        let mut hasher = blake3::Hasher::new();
+        if self.file.is_some() || self.after.is_some() {
+            hasher = blake3::Hasher::new_derive_key(&serde_json::json!([self.file, self.after]).to_string());
+        }
+        hasher.update(&self.lifetime.as_nanos().to_le_bytes()).update(&self.body).finalize().to_string()
+    }
+
+    fn attempt<'a, D>(&'a self, desk: &'a D, key: &'a String) -> Attempt<'a, D> {
+        Attempt { desk, key, digest: self.digest(), contents: self, lifetime: self.lifetime }
+    }
 }
 
 /// All that sending and cancelling need of a post, so that the fault search can run them in virtual time.
@@ -107,123 +150,111 @@ impl Post {
         sent.unwrap_or(Err(Unavailable.into()))
     }
 
-    async fn send_in_turn(&self, order: NewOrder) -> Result<(), Failure> {
-        let (to, pattern) = self.read_order(&order)?;
+    async fn send_in_turn(&self, mut order: NewOrder) -> Result<(), Failure> {
+        let (to, contents) = self.read_order(&mut order).await?;
         let _turn = self.sending.lock().await;
-        send(self, order.key, to, pattern, order.bookings.as_deref()).await
+        send(self, order.key, to, contents, order.bookings.as_deref()).await
     }
 
-    /// The order's own bookings, and one more for each member that has none and still needs its task.
-    pub(crate) async fn book_order(&self, order: NewOrder) -> Result<Vec<Booking>, Failure> {
-        let (to, pattern) = self.read_order(&order)?;
+    /// The order's own bookings, and one more for each member that has none and still needs its message.
+    pub(crate) async fn book_order(&self, mut order: NewOrder) -> Result<Vec<Booking>, Failure> {
+        let (to, contents) = self.read_order(&mut order).await?;
         let _turn = self.sending.lock().await;
-        let mut bookings = by_member(&order.bookings.unwrap_or_default());
-        let (_, mut unbooked) = self.with(|picture, now| plan(picture, now, &order.key, to, &pattern))?;
-        unbooked.retain(|member| !bookings.contains_key(member));
-        for members in unbooked.chunks(TASKS_PER_BATCH) {
-            let tasks = tasks_for(members, &order.key, &pattern, &bookings);
-            let booked = once::book(self, &Vec::from_iter(&tasks), MAX_LIFETIME).await?;
-            bookings.extend(by_member(&Vec::from_iter(booked.into_iter().flatten().map(|it| it.for_first_try(false)))));
-        }
+        let (attempt, mut bookings) =
+            (contents.attempt(self, &order.key), by_member(&order.bookings.unwrap_or_default()));
+        let (_, mut unbooked) = self.with(|picture, now| plan(picture, now, to, &attempt))?;
+        // Any later task for its member would lapse the booking of one that waits for a file.
+        unbooked.retain(|member| !bookings.contains_key(member) && contents.after.is_none());
+        let booked = attempt.book(&unbooked, &[]).await?;
+        bookings.extend(booked.into_iter().filter_map(|(member, it)| Some((member, it.ok()?.for_first_try(false)))));
         Ok(bookings.into_values().collect())
     }
 
-    fn read_order(&self, order: &NewOrder) -> Result<(Recipients, Submission), Failure> {
-        let NewOrder { group, members, key, lifetime_s, text, base64, .. } = order.clone();
-        check_name(&key)?;
-        let to = match (group, members) {
-            (Some(group), None) => Recipients::Group(group),
-            (None, Some(members)) => {
-                self.with(|picture, _| self.check_members(picture, &members)).map_err(Failure::bad_request)?;
-                Recipients::Nodes(members)
+    async fn read_order(&self, order: &mut NewOrder) -> Result<(Recipients, Contents), Failure> {
+        check_name(&order.key)?;
+        let checked = |members: BTreeSet<NodeId>| {
+            self.with(|picture, _| self.check_members(picture, &members))
+                .map(|()| members)
+                .map_err(Failure::bad_request)
+        };
+        let to = match (order.group.take(), order.members.take()) {
+            (Some(words), None) => {
+                let named = self.with(|picture, _| picture.groups.named(&words).cloned());
+                let members = match named {
+                    Some(members) => Ok(members),
+                    None => self.recipients(&words).await.and_then(checked),
+                };
+                Recipients { members, group: self.with(|picture, _| picture.groups.spelling_of(words)) }
             }
+            (None, Some(members)) => Recipients { group: String::new(), members: Ok(checked(members)?) },
             _ => return Err(Failure::bad_request("an order needs either `group` or `members`")),
         };
-        let message = Message {
-            to: To(self.me.into()),
-            class: Class::Task,
-            lifetime_s,
-            key: None,
-            booking: None,
-            first_try: false,
-            receipt: true,
-            text,
-            base64,
-        };
-        Ok((to, Submission::try_from(message).map_err(Failure::bad_request)?))
+        let body = body_of(order.text.take(), order.base64.take()).map_err(Failure::bad_request)?;
+        Ok((to, Contents { lifetime: order.lifetime_s.0, body, file: order.file.take(), after: order.after.take() }))
     }
 
-    pub(crate) async fn cancel_order(&self, key: &String) -> Result<(), Failure> {
+    pub(crate) async fn cancel_order(&self, key: &String, only: Option<NodeId>) -> Result<(), Failure> {
         let _turn = self.sending.lock().await;
-        cancel(self, key).await
+        cancel(self, key, only).await
     }
 }
 
-/// Sends `pattern` to each member of the group that has not been sent it under this key. One call runs at a time.
+/// Sends `contents` to each member that has not been sent them under this key. One call runs at a time.
 pub async fn send(
     desk: &impl Desk,
     key: String,
     to: Recipients,
-    pattern: Submission,
+    contents: Contents,
     bookings: Option<&[Booking]>,
 ) -> Result<(), Failure> {
+    let attempt = contents.attempt(desk, &key);
     let (is_new, unsent) = desk.with(|picture, now| {
-        let (new, unsent) = plan(picture, now, &key, to, &pattern)?;
-        Ok::<_, Failure>((
-            new.map(|order| picture.groups.add_order(key.clone(), order, &picture.tasks)).is_some(),
-            unsent,
-        ))
+        let (new, unsent) = plan(picture, now, to, &attempt)?;
+        let is_new = new.map(|order| picture.groups.add_order(key.clone(), order, &picture.tasks)).is_some();
+        Ok::<_, Failure>((is_new, unsent))
     })?;
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
-    let given = by_member(bookings.unwrap_or_default());
-    for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
-        let tasks = tasks_for(members, &key, &pattern, &given);
-        let answers = match bookings {
-            Some(_) => once::submit_booked(desk, &tasks, MAX_LIFETIME).await?,
-            None => once::submit(desk, &tasks, MAX_LIFETIME).await?,
-        };
-        // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
-        let is_members_own = |it: &Refusal| {
-            it.is_temporary() || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode | Refusal::BookingLapsed)
-        };
-        let is_hopeless = |answer: &Result<_, Refusal>| answer.as_ref().is_err_and(|it| !is_members_own(it));
-        if let Some(Err(refusal)) = answers.first().filter(|_| is_new && index == 0 && answers.iter().all(is_hopeless))
-        {
-            desk.with(|picture, _| picture.groups.orders.remove(&key));
-            return Err(refusal.clone().into());
-        }
-        desk.with(|picture, now| {
-            let order = picture.groups.orders.edit(&key)?;
-            order.ends = end_of(&pattern, now);
-            answers.iter().flatten().for_each(|&id| picture.tasks.join_order(id, order.number));
-            // The order itself now says that these need no retry.
-            tasks
-                .iter()
-                .zip(&answers)
-                .filter(|(_, answer)| answer.is_ok())
-                .for_each(|(task, _)| picture.bookings.forget(once::key_of(task)));
-            order.members.extend(members.iter().copied().zip(answers.into_iter().map(Some)));
-            Some(())
-        });
+    if contents.after.is_some() || unsent.is_empty() {
+        return Ok(());
     }
-    // The tasks are accepted whatever this says, and their bookings still cover a retry.
+    let answers = attempt.submit(&unsent, bookings).await?;
+    // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
+    let is_members_own = |it: &Refusal| {
+        it.is_temporary() || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode | Refusal::BookingLapsed)
+    };
+    let fault = answers.values().filter_map(|answer| answer.as_ref().err()).find(|refusal| !is_members_own(refusal));
+    if let Some(refusal) = fault.filter(|_| is_new && answers.values().all(Result::is_err)) {
+        desk.with(|picture, _| picture.groups.orders.remove(&key));
+        return Err(refusal.clone().into());
+    }
+    attempt.record(answers);
+    // The messages are accepted whatever this says, and their bookings still cover a retry.
     let _ = desk.save().await;
     Ok(())
 }
 
-/// Ends the lifetime of each of the order's tasks that has no outcome yet.
-pub async fn cancel(desk: &impl Desk, key: &String) -> Result<(), Failure> {
+/// Ends the lifetime of each of the order's messages that has no outcome yet, or of `only` one member's.
+pub async fn cancel(desk: &impl Desk, key: &String, only: Option<NodeId>) -> Result<(), Failure> {
+    let is_meant = |member: &NodeId| only.is_none_or(|only| only == *member);
     let open: Vec<_> = desk.with(|picture, now| {
         let order = picture.groups.orders.edit(key).ok_or_else(|| unknown("order", key))?;
-        order.cancelled = true;
+        if let Some(stranger) = only.filter(|node| !order.members.contains_key(node)) {
+            return Err(Failure::bad_request(format!("node {stranger} is no member of the order {key:?}")));
+        }
+        let unsent: Vec<_> =
+            order.unsent().filter(|it| is_meant(it) && (only.is_some() || order.after.is_some())).collect();
+        order.cancelled |= only.is_none();
+        held::give_up(picture, key, &unsent, now);
+        let order = &picture.groups.orders[key];
         let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
         // A crash may have come between a task's acceptance and the record of it.
         let booked =
-            order.members.keys().filter_map(|&to| picture.bookings.get(&task_key(key, &order.digest, to), now));
-        Ok::<_, Failure>(order.ids().chain(booked.map(|booking| booking.id())).filter(is_open).collect())
+            order.members.keys().filter_map(|&to| picture.bookings.get(&member_key(key, &order.digest, to), now));
+        let ids: BTreeSet<_> = order.ids().chain(booked.map(|booking| booking.id())).collect();
+        Ok(ids.into_iter().filter(|id| is_meant(&id.flow.destination) && is_open(id)).collect())
     })?;
-    for tasks in open.chunks(TASKS_PER_BATCH) {
+    for tasks in open.chunks(CANCELS_PER_BATCH) {
         for reply in try_join_all(tasks.iter().map(|&id| desk.call(Request::Cancel(id)))).await? {
             match reply {
                 // One that the node no longer holds has just had its outcome.
@@ -235,77 +266,53 @@ pub async fn cancel(desk: &impl Desk, key: &String) -> Result<(), Failure> {
     desk.save().await
 }
 
-/// Returns the order if it is new, and the members that still need their task.
-fn plan(
+/// Returns the order if it is new, and the members that still need their message.
+fn plan<D>(
     picture: &Picture,
     now: Moment,
-    key: &String,
-    to: Recipients,
-    pattern: &Submission,
+    Recipients { group, members }: Recipients,
+    &Attempt { key, ref digest, contents, .. }: &Attempt<D>,
 ) -> Result<(Option<Order>, Vec<NodeId>), Failure> {
-    let (group, listed) = match to {
-        Recipients::Group(group) => (picture.groups.spelling_of(group), None),
-        Recipients::Nodes(nodes) => (String::new(), Some(nodes)),
-    };
-    let digest = digest(pattern);
     if let Some(order) = picture.groups.orders.get(key) {
-        if (&order.group, &order.digest) != (&group, &digest)
-            || listed.is_some_and(|nodes| !nodes.iter().eq(order.members.keys()))
-        {
+        let has_its_list = || members.is_ok_and(|nodes| nodes.iter().eq(order.members.keys()));
+        if (&order.group, &order.digest) != (&group, digest) || (group.is_empty() && !has_its_list()) {
             let advice = format!("the key {key:?} already names a different order; choose another");
             return Err(Failure::new(StatusCode::CONFLICT, "key_in_use", advice));
         }
-        let unsent = order.members.iter().filter(|(_, answer)| !order.cancelled && !matches!(answer, Some(Ok(_))));
-        return Ok((None, unsent.map(|(&node, _)| node).collect()));
+        return Ok((None, order.unsent().collect()));
     }
-    let nodes: Vec<_> = listed
-        .as_ref()
-        .or(picture.groups.members.get(&group))
-        .ok_or_else(|| unknown("group", &group))?
-        .iter()
-        .copied()
-        .collect();
-    let (body, members) = (Excerpt::of(&pattern.body), nodes.iter().map(|&node| (node, None)).collect());
-    let ends = end_of(pattern, now);
-    Ok((Some(Order { number: 0, group, sent: now, ends, body, digest, cancelled: false, members }), nodes))
-}
-
-fn end_of(task: &Submission, now: Moment) -> Option<Moment> {
-    Some(now.plus(task.envelope.lifetime.min(MAX_LIFETIME)))
-}
-
-fn by_member(bookings: &[Booking]) -> BTreeMap<NodeId, Booking> {
-    bookings.iter().map(|&booking| (booking.id().flow.destination, booking)).collect()
-}
-
-fn tasks_for(
-    members: &[NodeId],
-    key: &str,
-    pattern: &Submission,
-    bookings: &BTreeMap<NodeId, Booking>,
-) -> Vec<Submission> {
-    let digest = digest(pattern);
-    let task_for = |&to: &NodeId| {
-        let (key, booking) = (Some(task_key(key, &digest, to)), bookings.get(&to).copied());
-        Submission {
-            envelope: Envelope { to: to.into(), key, booking, ..pattern.envelope },
-            body: pattern.body.clone(),
-        }
+    let (nodes, until) = (members?, now.plus(contents.lifetime.min(MAX_LIFETIME)));
+    contents.after.iter().try_for_each(|file| check_held(picture, file, &nodes, contents))?;
+    let order = Order {
+        number: 0,
+        group,
+        sent: now,
+        ends: Some(until),
+        body: Excerpt::of_class(contents.class(), &contents.body),
+        digest: digest.clone(),
+        cancelled: false,
+        members: nodes.iter().map(|&node| (node, None)).collect(),
+        file: contents.file.clone(),
+        after: contents.after.clone().map(|order| After { order, until, task: Base64(contents.body.clone()) }),
+        given_up: BTreeSet::new(),
     };
-    members.iter().map(task_for).collect()
+    Ok((Some(order), nodes.into_iter().collect()))
 }
 
-/// The node may remember a key for longer than the post remembers its order, so the digest is part of it.
-fn task_key(order_key: &str, digest: &str, member: NodeId) -> String {
-    format!("\0order {order_key} {digest} {member}")
-}
-
-fn digest(task: &Submission) -> String {
-    blake3::Hasher::new()
-        .update(&task.envelope.lifetime.as_nanos().to_le_bytes())
-        .update(&task.body)
-        .finalize()
-        .to_string()
+/// The node sees a task that waits for a file only later, so the post finds what is wrong with it now.
+fn check_held(picture: &Picture, key: &str, members: &BTreeSet<NodeId>, task: &Contents) -> Result<(), Failure> {
+    let awaited = picture.groups.orders.get(key).ok_or_else(|| unknown("order", key))?;
+    if task.file.is_some() || awaited.file.is_none() {
+        Err(Failure::bad_request("only a task can wait, and only for an order that is a file"))
+    } else if let Some(stranger) = members.iter().find(|member| !awaited.members.contains_key(member)) {
+        Err(Failure::bad_request(format!("node {stranger} is not sent the file of the order {key:?}")))
+    } else if task.body.len() as u64 > MAX_INLINE_BYTES {
+        Err(Refusal::TooLarge { limit_bytes: MAX_INLINE_BYTES }.into())
+    } else if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&task.lifetime) {
+        Err(Refusal::BadLifetime.into())
+    } else {
+        Ok(())
+    }
 }
 
 pub fn unknown(what: &str, name: &str) -> Failure {

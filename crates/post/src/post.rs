@@ -90,6 +90,7 @@ impl Post {
         daemon.observe(Box::new(Watcher::new(post.clone())));
         daemon.spawn(Keeper { post: post.clone(), folder: folder.clone(), site, shelf: Some(shelf) }.run(requests));
         daemon.spawn(watch::poll_node(post.clone()));
+        daemon.spawn(crate::orders::held::keep_releasing(post.clone()));
         Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));
         daemon.mount(http::routes(post.clone()));
         daemon.mount_without_token(http::console());

@@ -113,6 +113,10 @@ impl Calls {
                 let about = |body: &[u8], envelope: &Envelope| (Excerpt::of(body), envelope.lifetime);
                 Awaited::Tasks(tasks.map(|(index, one)| (index, about(&one.body, &one.envelope))).collect())
             }
+            Request::SubmitGroup { group, body } if matches!(group.class, Class::Task | Class::Bulk) => {
+                let about = (Excerpt::of_class(group.class, body), group.lifetime);
+                Awaited::Tasks((0..group.members.len()).map(|index| (index, about.clone())).collect())
+            }
             &Request::Cancel(message) => Awaited::Cancel(message),
             // A node that is reopened numbers its requests afresh.
             _ => return drop(self.0.remove(&id)),
@@ -130,8 +134,11 @@ fn learn(picture: &mut Picture, now: Moment, mut awaited: Option<Awaited>, reply
         Reply::Submitted(results) => {
             for (index, result) in results.iter().enumerate() {
                 let about = if let Some(Awaited::Tasks(tasks)) = &mut awaited { tasks.remove(&index) } else { None };
-                if let Some(id) =
-                    result.as_ref().ok().map(|accepted| accepted.id).filter(|id| id.flow.class == Class::Task)
+                if let Some(id) = result
+                    .as_ref()
+                    .ok()
+                    .map(|accepted| accepted.id)
+                    .filter(|id| id.flow.class == Class::Task || about.is_some())
                 {
                     picture.tasks.accept(id, about, now);
                 }

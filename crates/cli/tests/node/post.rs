@@ -122,21 +122,25 @@ async fn an_order_reaches_each_member_once_and_in_order_through_a_crash_and_a_ch
 }
 
 #[tokio::test]
-async fn repeating_an_order_sends_only_to_the_members_that_a_full_store_refused() {
+async fn an_order_that_a_full_store_refuses_goes_to_nobody_until_it_is_repeated() {
     let rig = Rig::new(&[[Post].as_slice(), &[Sensor; 40]].concat());
     let (post, here) = (rig.start(1, "storage_bytes = 200000\ntuning.packing = false\n[post]").await, rig.path(1, ""));
-    run(&here, &format!("group set all {}", (2..42).map(|node| node.to_string()).collect::<Vec<_>>().join(" ")));
-    let send = format!("group send all {} --key big --json", "x".repeat(8000));
-    assert_eq!(shell::attempt(&here, &send).status.code(), Some(75));
+    let send = |key| format!("group send 2-41 {} --key {key} --json", "x".repeat(2000));
+    let first: Value = serde_json::from_str(&run(&here, &send("first"))).unwrap();
+    assert_eq!(shell::attempt(&here, &send("big")).status.code(), Some(75));
     let before = get(&post.client, "orders/big").await;
-    let refused = before["counts"]["refused"].as_u64().unwrap();
-    assert!((1..40).contains(&refused) && before["members"][39]["refused"]["cause"] == "store_full", "{before}");
+    assert_eq!(before["counts"], json!({ "refused": 40 }));
+    assert_eq!(before["members"][39]["refused"]["cause"], "store_full");
+    assert_eq!(post.client.status().await.unwrap().counters.accepted, 40);
     drop(post);
 
     let post = rig.start(1, "[post]").await;
-    let after: Value = serde_json::from_str(&run(&here, &send)).unwrap();
-    assert_eq!((&after["counts"], &after["members"][0]), (&json!({ "accepted": 40 }), &before["members"][0]));
-    assert_eq!(post.client.status().await.unwrap().counters.accepted, refused);
+    let [again, after] = ["first", "big"].map(|key| serde_json::from_str::<Value>(&run(&here, &send(key))).unwrap());
+    assert_eq!(
+        (&after["counts"], &again["members"][0]["id"]),
+        (&json!({ "accepted": 40 }), &first["members"][0]["id"])
+    );
+    assert_eq!(post.client.status().await.unwrap().counters.accepted, 40);
 }
 
 #[tokio::test]

@@ -55,7 +55,7 @@ impl TryFrom<Message> for Submission {
     }
 }
 
-pub(super) fn body_of(text: Option<String>, base64: Option<Base64>) -> Result<Vec<u8>, String> {
+pub fn body_of(text: Option<String>, base64: Option<Base64>) -> Result<Vec<u8>, String> {
     match (text, base64) {
         (Some(text), None) => Ok(text.into_bytes()),
         (None, Some(Base64(bytes))) => Ok(bytes),

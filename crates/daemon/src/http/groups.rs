@@ -1,7 +1,7 @@
 //! Submitting one body for many nodes.
 
 use axum::extract::State;
-use embermesh_api::{Reply, Request};
+use embermesh_api::{Refusal, Reply, Request};
 use embermesh_client::json::{GroupAccepted, GroupBookings, GroupMessage};
 
 use super::{Failure, Json, JsonWithFile};
@@ -44,6 +44,8 @@ pub async fn submit_group(
             let members = results.into_iter().map(|result| result.map(|one| (one.id.flow.destination, one.into())));
             Ok(Json(GroupAccepted { members: members.collect::<Result<_, _>>()? }))
         }
+        // No try was accepted for those members, and so none was for the others.
+        Reply::Refused(refusal) if *refusal.cause() == Refusal::BookingLapsed => Err(Refusal::BookingLapsed.into()),
         other => Err(other.into()),
     }
 }

@@ -66,7 +66,7 @@ impl GroupSending {
                 accepted.for_each(|(msg, id)| log.note_accepted(now, node, msg, id, first_try));
                 NextStep::Done
             }
-            Reply::Refused(Refusal::BookingLapsed) => {
+            Reply::Refused(refusal) if *refusal.cause() == Refusal::BookingLapsed => {
                 self.group.bookings.clear();
                 NextStep::Call
             }

@@ -53,8 +53,9 @@ fn each_member_runs_a_task_in_its_place_and_has_its_own_outcome() {
 #[test]
 fn a_member_that_is_refused_is_named_and_the_others_are_sent_nothing() {
     let (mut mesh, mut group) = (Harness::new(&ROLES), group(Class::Task));
-    group.members.insert(NodeId(9));
-    let refusal = Refusal::MemberRefused { node: NodeId(9), refusal: Box::new(Refusal::UnknownNode) };
+    group.members.extend([NodeId(8), NodeId(9)]);
+    let refusal =
+        Refusal::MembersRefused { nodes: [NodeId(8), NodeId(9)].into(), refusal: Box::new(Refusal::UnknownNode) };
     assert_eq!(submit(&mut mesh, &group, b"go"), Err(refusal));
     join_and_run(&mut mesh);
     assert!(MEMBERS.iter().all(|&member| mesh.inbox(member).is_empty()));

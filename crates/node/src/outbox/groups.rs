@@ -36,7 +36,7 @@ pub fn book(
     }
     admit(source, group.class, &new, len)?;
     let results = source.book_each(&intents);
-    if let Some(refusal) = results.iter().zip(&group.members).find_map(|(it, &to)| Some(blame(to, it.clone().err()?))) {
+    if let Err(refusal) = blame(group.members.iter().zip(results.iter().map(|result| result.clone().err()))) {
         results.iter().flatten().for_each(|one| source.outbox.numbers.of(one.id.flow).note_refused(one.pieces()));
         return Err(refusal);
     }
@@ -84,14 +84,18 @@ fn write_portions(
 ) -> Result<(), Refusal> {
     let len = carried_len(group, body.len() as u64);
     let identify = |one: &Envelope| source.identify(one, one.key.as_deref().map(digest), len, Some(fingerprint));
-    let identities = envelopes.iter().map(identify).collect::<Result<Vec<_>, _>>()?;
+    let identities: Vec<_> = envelopes.iter().map(identify).collect();
+    blame(group.members.iter().zip(identities.iter().map(|identity| identity.clone().err())))?;
+    let identities: Vec<_> = identities.into_iter().flatten().collect();
     let new = group.members.iter().zip(&identities).filter(|(_, identity)| matches!(identity, Identity::New(_)));
     admit(source, group.class, &Vec::from_iter(new.map(|(&to, _)| to)), len)?;
     for ((envelope, identity), &to) in envelopes.iter().zip(identities).zip(&group.members) {
         portions.push(match identity {
             Identity::Repeat(id) => Portion::Repeat(id),
             Identity::New(place) => {
-                let mut draft = source.check_envelope(envelope, len, place).map_err(|it| blame(to, it))?;
+                let draft = source.check_envelope(envelope, len, place);
+                blame(std::iter::once((&to, draft.as_ref().err().cloned())))?;
+                let mut draft = draft?;
                 write_named(source, &mut draft, group.name.as_deref(), body)?;
                 Portion::Written(Box::new(draft))
             }
@@ -141,7 +145,8 @@ fn check(source: &Source, group: &Group, len: u64) -> Result<(), Refusal> {
 /// Finds room for the messages to all of `members`, before any is written.
 fn admit(source: &mut Source, class: Class, members: &[NodeId], len: u64) -> Result<(), Refusal> {
     let Some(&destination) = members.first() else { return Ok(()) };
-    members.iter().try_for_each(|&to| source.check_address(to, class, len).map_err(|refusal| blame(to, refusal)))?;
+    let check = |&to| source.check_address(to, class, len).and(source.io.keyring.check_device(to)).err();
+    blame(members.iter().zip(members.iter().map(check)))?;
     let count = members.len() as u64;
     let limit_bytes = source.room().largest_message() / count;
     if len > limit_bytes {
@@ -152,12 +157,15 @@ fn admit(source: &mut Source, class: Class, members: &[NodeId], len: u64) -> Res
     source.admit_own(flow, bytes).map_err(|full| source.room().refusal_for(full, bytes))
 }
 
-/// Names the member, if the refusal concerns it alone.
-fn blame(node: NodeId, refusal: Refusal) -> Refusal {
-    match refusal {
-        Refusal::UnknownNode | Refusal::RevokedNode | Refusal::TooManyUnsettled | Refusal::TooManyUnused => {
-            Refusal::MemberRefused { node, refusal: Box::new(refusal) }
+/// Fails with the first refusal. If that does not concern the whole group, it names every member that has met it.
+fn blame<'a>(verdicts: impl Iterator<Item = (&'a NodeId, Option<Refusal>)>) -> Result<(), Refusal> {
+    use Refusal::{BookingLapsed, RevokedNode, TooManyUnsettled, TooManyUnused, UnknownNode};
+    let mut refused = verdicts.filter_map(|(&node, refusal)| Some((node, refusal?))).peekable();
+    match refused.peek().map(|(_, refusal)| refusal.clone()) {
+        Some(first @ (BookingLapsed | RevokedNode | TooManyUnsettled | TooManyUnused | UnknownNode)) => {
+            let nodes = refused.filter(|(_, refusal)| *refusal == first).map(|(node, _)| node).collect();
+            Err(Refusal::MembersRefused { nodes, refusal: Box::new(first) })
         }
-        _ => refusal,
+        first => first.map_or(Ok(()), Err),
     }
 }

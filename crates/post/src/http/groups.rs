@@ -6,9 +6,9 @@ use axum::extract::State;
 use embermesh_api::Booking;
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_client::json::{Done, Problem};
-use embermesh_daemon::http::{Failure, Json, Path};
+use embermesh_daemon::http::{Failure, Json, JsonWithFile, Path, Query};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::tasks::open_among;
 use crate::clock::Moment;
@@ -63,6 +63,10 @@ pub struct OrderView {
     pub counts: BTreeMap<TaskState, u64>,
     pub sent_s_ago: f64,
     pub body: Excerpt,
+    /// Its name, if it is a file and not a task.
+    pub file: Option<String>,
+    /// The key of the order whose file it waits for.
+    pub after: Option<String>,
     pub cancelled: bool,
     /// Left out of the list of orders.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -78,6 +82,19 @@ pub struct MemberView {
     pub id: Option<MessageId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refused: Option<Problem>,
+    /// Why it is not known to have it, in words.
+    pub why: Option<String>,
+    pub name: Option<String>,
+    /// How long since it was last known to be running.
+    pub heard_s_ago: Option<f64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct CancelQuery {
+    /// Only for this member.
+    node: Option<u32>,
 }
 
 impl OrderView {
@@ -90,6 +107,8 @@ impl OrderView {
             counts,
             sent_s_ago: now.seconds_since(order.sent),
             body: order.body.clone(),
+            file: order.file.clone(),
+            after: order.after.as_ref().map(|after| after.order.clone()),
             cancelled: order.cancelled,
             members: Vec::new(),
         }
@@ -97,18 +116,50 @@ impl OrderView {
 
     /// With every member, and after asking the node about each open task.
     pub(crate) async fn current(post: &Post, key: &str) -> Result<Self, Failure> {
-        let ids =
-            |picture: &Picture| open_among(picture, picture.groups.orders.get(key).into_iter().flat_map(Order::ids));
-        watch::trace(post, &post.with(|picture, _| ids(picture))).await?;
+        let ids = |picture: &Picture| {
+            let order = picture.groups.orders.get(key);
+            let awaited = order.and_then(|order| picture.groups.orders.get(&order.after.as_ref()?.order));
+            open_among(picture, awaited.into_iter().chain(order).flat_map(Order::ids))
+        };
+        let reasons = watch::trace(post, &post.with(|picture, _| ids(picture))).await?;
+        // A member has its task only once its file is no longer open.
+        let reasons: BTreeMap<_, _> = reasons.into_iter().map(|(id, reason)| (id.flow.destination, reason)).collect();
         post.with(|picture, now| {
             let order = picture.groups.orders.get(key).ok_or_else(|| unknown("order", key))?;
             let members = order.members.iter().zip(order.states(&picture.tasks)).map(|((node, answer), state)| {
                 let (id, refusal) = (answer.clone().and_then(Result::ok), answer.clone().and_then(Result::err));
-                MemberView { node: node.0, state, id, refused: refusal.map(Problem::from) }
+                let file = picture.groups.file_for(order, *node, &picture.tasks).filter(|_| id.is_none());
+                let why =
+                    refusal.as_ref().map(ToString::to_string).or_else(|| why_missing(state, file, reasons.get(node)));
+                let known = picture.nodes.get(*node);
+                let name = known.and_then(|known| known.name).map(str::to_owned);
+                let heard_s_ago = known.and_then(|known| known.alive).map(|at| now.seconds_since(at));
+                MemberView { node: node.0, state, id, refused: refusal.map(Problem::from), why, name, heard_s_ago }
             });
             Ok(Self { members: members.collect(), ..Self::brief(key, order, picture, now) })
         })
     }
+}
+
+/// `file` is the state of the file that an unsent task is to follow. `waits_for` is the node's word on whichever is open.
+fn why_missing(state: TaskState, file: Option<TaskState>, waits_for: Option<&String>) -> Option<String> {
+    let why = match (state, file, waits_for) {
+        (TaskState::Held | TaskState::Expired, Some(file), _) if !file.has_it() => {
+            return Some(format!("its file is missing: {}", why_missing(file, None, waits_for)?));
+        }
+        (TaskState::Accepted | TaskState::HandedOn, _, Some(reason)) => return Some(format!("it waits for {reason}")),
+        (TaskState::Accepted | TaskState::HandedOn, ..) => "it is on its way",
+        (TaskState::Held, ..) => "the post has yet to send it",
+        (TaskState::Overdue, ..) => {
+            "it was cancelled or its lifetime is over, and the member has yet to say if it came"
+        }
+        (TaskState::InDoubt, ..) => "the member lost its disk, and cannot tell whether it had it",
+        (TaskState::Unknown, ..) => "the post did not see what became of it",
+        (TaskState::Expired, ..) => "it was cancelled, or its lifetime ended first",
+        (TaskState::Refused, ..) => "the post did not accept it",
+        (TaskState::Delivered | TaskState::Done | TaskState::Failed, ..) => return None,
+    };
+    Some(why.to_owned())
 }
 
 /// List the groups
@@ -122,14 +173,14 @@ pub(crate) async fn list(State(post): State<Post>) -> Json<GroupList> {
 }
 
 /// A group's members
+///
+/// The name may be anything that an order takes as its `group`, such as `role:sensor`.
 #[utoipa::path(
     get, path = "/v1/post/groups/{name}", operation_id = "group", params(("name" = String, Path)),
     responses((status = 200, body = Group), Failure),
 )]
 pub(crate) async fn show(State(post): State<Post>, Path(name): Path<String>) -> Result<Json<Group>, Failure> {
-    let members =
-        post.with(|picture, _| picture.groups.members.get(&picture.groups.spelling_of(name.clone())).cloned());
-    Ok(Json(Group { members: members.ok_or_else(|| unknown("group", &name))? }))
+    Ok(Json(Group { members: post.recipients(&name).await? }))
 }
 
 /// Create a group, or replace its members
@@ -189,19 +240,23 @@ pub(crate) async fn orders(State(post): State<Post>) -> Json<OrderList> {
 )]
 pub(crate) async fn book(
     State(post): State<Post>,
-    Json(order): Json<NewOrder>,
+    JsonWithFile(order, _turn): JsonWithFile<NewOrder>,
 ) -> Result<Json<OrderBookings>, Failure> {
     post.book_order(order).await.map(|bookings| Json(OrderBookings { bookings }))
 }
 
-/// Send a task to every member of a group
+/// Send a task or a file to every member of a group
 ///
-/// The reply comes once they are synced. If some members were refused, repeat the call.
+/// The reply comes once they are synced. A member that cannot be sent it, such as a revoked one, is `refused`. The others are
+/// accepted together, or all refused. If a refusal may pass, repeat the call.
 #[utoipa::path(
     post, path = "/v1/post/orders", operation_id = "send_order", request_body = NewOrder,
     responses((status = 200, body = OrderView), Failure),
 )]
-pub(crate) async fn send(State(post): State<Post>, Json(order): Json<NewOrder>) -> Result<Json<OrderView>, Failure> {
+pub(crate) async fn send(
+    State(post): State<Post>,
+    JsonWithFile(order, _turn): JsonWithFile<NewOrder>,
+) -> Result<Json<OrderView>, Failure> {
     let key = order.key.clone();
     post.send_order(order).await?;
     OrderView::current(&post, &key).await.map(Json)
@@ -216,12 +271,17 @@ pub(crate) async fn order(State(post): State<Post>, Path(key): Path<String>) -> 
     OrderView::current(&post, &key).await.map(Json)
 }
 
-/// Cancel each of an order's tasks that has no outcome yet
+/// Cancel each of an order's messages that has no outcome yet
 #[utoipa::path(
-    post, path = "/v1/post/orders/{key}/cancel", operation_id = "cancel_order", params(("key" = String, Path)),
+    post, path = "/v1/post/orders/{key}/cancel", operation_id = "cancel_order",
+    params(("key" = String, Path), CancelQuery),
     responses((status = 200, body = OrderView), Failure),
 )]
-pub(crate) async fn cancel(State(post): State<Post>, Path(key): Path<String>) -> Result<Json<OrderView>, Failure> {
-    post.cancel_order(&key).await?;
+pub(crate) async fn cancel(
+    State(post): State<Post>,
+    Path(key): Path<String>,
+    Query(CancelQuery { node }): Query<CancelQuery>,
+) -> Result<Json<OrderView>, Failure> {
+    post.cancel_order(&key, node.map(NodeId)).await?;
     OrderView::current(&post, &key).await.map(Json)
 }

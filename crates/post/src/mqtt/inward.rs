@@ -456,7 +456,7 @@ async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
     let key =
         message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
     let submission = Submission::try_from(message).map_err(Failure::bad_request)?;
-    let id = once::submit(post, &[submission], KEY_MEMORY).await?.remove(0)?;
+    let id = once::submit(post, &submission, KEY_MEMORY).await??;
     Ok(json!({ "key": key, "id": id }))
 }
 

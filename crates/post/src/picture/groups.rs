@@ -1,10 +1,11 @@
-//! Named groups of devices, and orders: one task for each member of a group, with one combined state.
+//! Named groups of devices, and orders: one task or file for each member of a group, with one combined state.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use embermesh_api::{MAX_LIFETIME, Refusal};
 use embermesh_bundle::{MessageId, NodeId};
+use embermesh_client::json::Base64;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
@@ -37,12 +38,28 @@ pub struct Order {
     pub cancelled: bool,
     /// The group as it was at the first try, with what the node has answered for each member.
     pub members: BTreeMap<NodeId, Option<Result<MessageId, Refusal>>>,
+    /// Its name, if it is a file and not a task.
+    pub file: Option<String>,
+    pub after: Option<After>,
+    /// The members that have not been sent it, and will not be.
+    #[serde(default)]
+    pub given_up: BTreeSet<NodeId>,
+}
+
+/// A task that waits for a file.
+#[derive(Serialize, Deserialize)]
+pub struct After {
+    /// The key of the file's order.
+    pub order: String,
+    /// The end of the task's lifetime.
+    pub until: Moment,
+    pub task: Base64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OrderState {
-    /// Some member's task is accepted, handed on or overdue.
+    /// Some member's message is held, accepted, handed on or overdue.
     Waiting,
     /// Every member has it.
     Delivered,
@@ -95,6 +112,15 @@ impl Groups {
         }
     }
 
+    pub fn named(&self, typed: &str) -> Option<&BTreeSet<NodeId>> {
+        self.members.get(&self.spelling_of(typed.to_owned()))
+    }
+
+    /// The state of the file for which one member's task waits, unless the post has forgotten that file's order.
+    pub fn file_for(&self, order: &Order, member: NodeId, tasks: &Tasks) -> Option<TaskState> {
+        Some(self.orders.get(&order.after.as_ref()?.order)?.state_of(member, tasks))
+    }
+
     pub fn newest_orders(&self) -> Vec<(&String, &Order)> {
         let mut orders: Vec<_> = self.orders.iter().collect();
         orders.sort_unstable_by_key(|(_, order)| std::cmp::Reverse(order.number));
@@ -106,9 +132,13 @@ impl Groups {
         let (newest, mut members) = (self.newest_orders(), order.members.len());
         // Damage can take an order's row and leave its tasks, which must not count towards this one.
         order.number = newest.first().map(|(_, last)| last.number).max(tasks.last_order()).map_or(0, |last| last + 1);
-        let is_too_old = |&(index, (_, old)): &(usize, &(&String, &Order))| {
+        let holding = self.orders.values().chain([&order]).filter(|other| other.held().next().is_some());
+        let awaited: BTreeSet<_> = holding.filter_map(|other| Some(&other.after.as_ref()?.order)).collect();
+        let is_too_old = |&(index, (key, old)): &(usize, &(&String, &Order))| {
             members += old.members.len();
-            (index + 1 >= MOST_ORDERS || members > MOST_TASKS) && !old.may_still_run(tasks, order.sent)
+            (index + 1 >= MOST_ORDERS || members > MOST_TASKS)
+                && !old.may_still_run(tasks, order.sent)
+                && !awaited.contains(key)
         };
         let old: Vec<String> =
             newest.iter().enumerate().filter(is_too_old).map(|(_, (key, _))| (*key).clone()).collect();
@@ -128,19 +158,36 @@ impl Order {
         self.members.values().flatten().flatten().copied()
     }
 
+    /// The members that may still be sent it.
+    pub fn unsent(&self) -> impl Iterator<Item = NodeId> {
+        let unsent = self.members.iter().filter(|(_, answer)| !self.cancelled && !matches!(answer, Some(Ok(_))));
+        unsent.map(|(&member, _)| member).filter(|member| !self.given_up.contains(member))
+    }
+
+    /// The members whose task waits for its file.
+    pub fn held(&self) -> impl Iterator<Item = NodeId> {
+        self.after.iter().flat_map(|_| self.unsent()).filter(|member| self.members[member].is_none())
+    }
+
     pub fn states<'a>(&'a self, tasks: &'a Tasks) -> impl Iterator<Item = TaskState> + 'a {
-        self.members.values().map(|answer| match answer {
+        self.members.keys().map(|&member| self.state_of(member, tasks))
+    }
+
+    fn state_of(&self, member: NodeId, tasks: &Tasks) -> TaskState {
+        match self.members.get(&member).and_then(Option::as_ref) {
             Some(Ok(id)) => tasks.get(id).map_or(TaskState::Unknown, |task| task.state),
             Some(Err(_)) => TaskState::Refused,
+            None if self.given_up.contains(&member) => TaskState::Expired,
+            None if self.after.is_some() => TaskState::Held,
             None => TaskState::Unknown,
-        })
+        }
     }
 
     /// The same as counting [`Self::states`], without looking each task up.
     pub fn counts(&self, tasks: &Tasks) -> Counts {
         let mut counts = tasks.counts_in_order(self.number);
-        let refused = self.members.values().flatten().filter(|answer| answer.is_err()).count() as u64;
-        counts.insert(TaskState::Refused, refused);
+        let without_id = self.members.iter().filter(|(_, answer)| !matches!(answer, Some(Ok(_))));
+        without_id.for_each(|(&member, _)| *counts.entry(self.state_of(member, tasks)).or_default() += 1);
         *counts.entry(TaskState::Unknown).or_default() +=
             (self.members.len() as u64).saturating_sub(counts.values().sum());
         counts.retain(|_, count| *count > 0);
@@ -195,7 +242,19 @@ mod tests {
 
     fn order_to(members: BTreeMap<NodeId, Option<Result<MessageId, Refusal>>>, now: u64) -> Order {
         let (group, digest, body, sent) = (String::new(), String::new(), Excerpt::of(b""), Moment(now));
-        Order { number: 0, group, sent, ends: Some(Moment(now + 100)), body, digest, cancelled: false, members }
+        Order {
+            number: 0,
+            group,
+            sent,
+            ends: Some(Moment(now + 100)),
+            body,
+            digest,
+            cancelled: false,
+            members,
+            file: None,
+            after: None,
+            given_up: BTreeSet::new(),
+        }
     }
 
     #[test]

@@ -123,7 +123,7 @@ impl Picture {
     }
 
     pub fn learn(&mut self, report: &Report) {
-        if report.id.flow.class != Class::Task {
+        if !self.tasks.follows(&report.id) {
             return;
         }
         self.tasks.report(report);
@@ -145,6 +145,11 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
+    /// A file is shown only by its length.
+    pub fn of_class(class: Class, body: &[u8]) -> Self {
+        if class == Class::Bulk { Self { bytes: body.len() as u64, text: None } } else { Self::of(body) }
+    }
+
     pub fn of(body: &[u8]) -> Self {
         let text = str::from_utf8(body).ok().map(|text| text[..text.floor_char_boundary(EXCERPT_BYTES)].to_owned());
         Self { bytes: body.len() as u64, text }

@@ -1,4 +1,4 @@
-//! The tasks that this post has issued, and what is known of each.
+//! The tasks that this post has issued, the files that it has sent to groups, and what is known of each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use anyhow::Result;
 use embermesh_api::status;
 use embermesh_api::status::Trace;
 use embermesh_api::{Outcome, Report, Warning};
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{Class, MessageId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,6 +24,8 @@ const DRAFT_LIFE: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TaskState {
+    /// Only in an order: the post holds this member's task until its file has arrived.
+    Held,
     /// On this post's disk, and no other node is known to have taken it on.
     Accepted,
     HandedOn,
@@ -48,6 +50,10 @@ impl TaskState {
     /// Whether it is still unknown if the device has it or ever will.
     pub fn is_open(self) -> bool {
         self <= Self::Unknown
+    }
+
+    pub fn has_it(self) -> bool {
+        matches!(self, Self::Delivered | Self::Done | Self::Failed)
     }
 }
 
@@ -109,6 +115,10 @@ impl Tasks {
 
     pub fn get(&self, id: &MessageId) -> Option<&Task> {
         self.tasks.get(id)
+    }
+
+    pub fn follows(&self, id: &MessageId) -> bool {
+        id.flow.class == Class::Task || self.tasks.contains_key(id) || self.drafts.contains_key(id)
     }
 
     pub fn newest_first(&self) -> impl Iterator<Item = (MessageId, TaskState)> {

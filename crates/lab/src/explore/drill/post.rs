@@ -158,9 +158,8 @@ async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order, n
     let key = number.to_string();
     if errand == Errand::Cancel {
         let is_forgotten = desk.with(|picture, _| !picture.groups.orders.contains_key(&key));
-        return is_forgotten || orders::cancel(&desk, &key).await.is_ok();
+        return is_forgotten || orders::cancel(&desk, &key, None).await.is_ok();
     }
-    desk.with(|picture, _| picture.groups.members.insert(key.clone(), order.members.iter().copied().collect()));
     let lifetime = Duration::from_secs_f64(order.lifetime_s);
     let envelope =
         Envelope { to: NodeId(0).into(), class: Class::Task, lifetime, key: None, booking: None, receipt: true };
@@ -171,7 +170,9 @@ async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order, n
     };
     let Some(bookings) = bookings else { return false };
     let bookings = notebook.is_some().then_some(&bookings[..]);
-    orders::send(&desk, key.clone(), orders::Recipients::Group(key.clone()), pattern, bookings).await.is_ok()
+    let to = orders::Recipients { group: key.clone(), members: Ok(order.members.iter().copied().collect()) };
+    let contents = orders::Contents { lifetime, body: pattern.body, file: None, after: None };
+    orders::send(&desk, key.clone(), to, contents, bookings).await.is_ok()
         && desk.with(|picture, _| {
             let sent = &picture.groups.orders[&key];
             let has_lapsed = |member| sent.members[&member] == Some(Err(Refusal::BookingLapsed));
