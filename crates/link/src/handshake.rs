@@ -1,6 +1,9 @@
 //! The Noise handshake: an offer and an answer, each within the smallest MTU. Each carries its sender's certificate, and
 //! the versions and features that it speaks.
 //!
+//! On modems the certificates travel apart, so that one serves all who hear it. The two ends then begin *acquainted*, and
+//! each half of their handshake is a quarter as long.
+//!
 //! The fleet key comes first in it (`psk0`), so an outsider learns no identity and costs no Diffie-Hellman.
 
 use std::collections::BTreeMap;
@@ -19,6 +22,7 @@ use crate::wire::{HANDSHAKE_ANSWER, HANDSHAKE_OFFER, Incarnation, VERSION};
 use crate::{Dialect, MIN_MTU};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_SHA256";
+const ACQUAINTED_PATTERN: &str = "Noise_KKpsk0_25519_ChaChaPoly_SHA256";
 
 /// The usual length of an offer or an answer.
 pub const HANDSHAKE_BYTES: usize = 204;
@@ -62,7 +66,13 @@ pub struct Identity {
 /// An offer that awaits its answer.
 pub struct Offer {
     pub datagram: Vec<u8>,
-    noise: HandshakeState,
+    noise: Handshake,
+}
+
+struct Handshake {
+    state: HandshakeState,
+    /// The peer's certificate, if the two began acquainted.
+    known: Option<Certificate>,
 }
 
 /// An answer, and the session that it yields once a frame shows that the offer was no replay.
@@ -96,15 +106,30 @@ impl Identity {
     }
 
     pub fn offer(&mut self, peer: Party) -> Offer {
-        let mut noise = self.begin(peer, true);
+        let mut noise = self.begin(peer, None, true);
         Offer { datagram: self.write(HANDSHAKE_OFFER, &mut noise), noise }
     }
 
+    /// `None` if the certificate is not genuine.
+    pub fn offer_acquainted(&mut self, peer: Party, certificate: &[u8]) -> Option<Offer> {
+        let mut noise = self.begin(peer, Some(self.check(peer, Wire::from_bytes(certificate).ok()?)?), true);
+        Some(Offer { datagram: self.write(HANDSHAKE_OFFER, &mut noise), noise })
+    }
+
     pub fn answer(&mut self, peer: Party, offer: &[u8]) -> Option<Answer> {
-        let mut noise = self.begin(peer, false);
+        let noise = self.begin(peer, None, false);
+        self.answer_with(peer, offer, noise)
+    }
+
+    pub fn answer_acquainted(&mut self, peer: Party, certificate: &[u8], offer: &[u8]) -> Option<Answer> {
+        let noise = self.begin(peer, Some(self.check(peer, Wire::from_bytes(certificate).ok()?)?), false);
+        self.answer_with(peer, offer, noise)
+    }
+
+    fn answer_with(&self, peer: Party, offer: &[u8], mut noise: Handshake) -> Option<Answer> {
         let terms = self.read(peer, offer, &mut noise)?;
         let datagram = self.write(HANDSHAKE_ANSWER, &mut noise);
-        let (receive_key, send_key) = noise.dangerously_get_raw_split();
+        let (receive_key, send_key) = noise.state.dangerously_get_raw_split();
         let session = Session::new(terms, peer.incarnation, send_key, receive_key);
         Some(Answer { datagram, session, offer: blake3::hash(offer) })
     }
@@ -112,42 +137,53 @@ impl Identity {
     /// A datagram that is not the answer leaves the offer standing.
     pub fn conclude(&self, peer: Party, offer: &mut Offer, answer: &[u8]) -> Option<Session> {
         let terms = self.read(peer, answer, &mut offer.noise)?;
-        let (send_key, receive_key) = offer.noise.dangerously_get_raw_split();
+        let (send_key, receive_key) = offer.noise.state.dangerously_get_raw_split();
         Some(Session::new(terms, peer.incarnation, send_key, receive_key))
     }
 
-    fn begin(&mut self, peer: Party, offering: bool) -> HandshakeState {
+    fn check(&self, peer: Party, certificate: Certificate) -> Option<Certificate> {
+        (certificate.node == peer.node && self.credentials.vouches_for(&certificate)).then_some(certificate)
+    }
+
+    fn begin(&mut self, peer: Party, known: Option<Certificate>, offering: bool) -> Handshake {
         let mut prologue = vec![VERSION];
         for party in if offering { [self.party, peer] } else { [peer, self.party] } {
             (party.node, party.incarnation).encode(&mut prologue);
         }
         let (secret, fleet_key) = (self.credentials.exchange_secret(), self.credentials.fleet_key());
         let resolver = Box::new(Seeded(ChaCha20Rng::from_rng(&mut self.secrets)));
+        let their_key = known.as_ref().map(Certificate::exchange_key);
         let build = || {
-            let builder = snow::Builder::with_resolver(PATTERN.parse()?, resolver);
+            let builder = match &their_key {
+                Some(key) => {
+                    snow::Builder::with_resolver(ACQUAINTED_PATTERN.parse()?, resolver).remote_public_key(key)?
+                }
+                None => snow::Builder::with_resolver(PATTERN.parse()?, resolver),
+            };
             let builder = builder.local_private_key(&secret)?.psk(0, &fleet_key)?.prologue(&prologue)?;
             if offering { builder.build_initiator() } else { builder.build_responder() }
         };
-        build().expect("the pattern and the lengths of the keys are fixed")
+        Handshake { state: build().expect("the pattern and the lengths of the keys are fixed"), known }
     }
 
-    fn write(&self, kind: u8, noise: &mut HandshakeState) -> Vec<u8> {
+    fn write(&self, kind: u8, noise: &mut Handshake) -> Vec<u8> {
         let mut datagram = vec![kind; MIN_MTU];
-        let len = noise
-            .write_message(&(self.credentials.certificate().clone(), self.repertoire).to_bytes(), &mut datagram[1..]);
+        let mut payload = if noise.known.is_some() { Vec::new() } else { self.credentials.certificate().to_bytes() };
+        self.repertoire.encode(&mut payload);
+        let len = noise.state.write_message(&payload, &mut datagram[1..]);
         datagram.truncate(1 + len.expect("a certificate fits the smallest MTU"));
         datagram
     }
 
-    fn read(&self, peer: Party, datagram: &[u8], noise: &mut HandshakeState) -> Option<(Certificate, Dialect)> {
+    fn read(&self, peer: Party, datagram: &[u8], noise: &mut Handshake) -> Option<(Certificate, Dialect)> {
         let mut payload = [0; MIN_MTU];
-        let len = noise.read_message(datagram.get(1..).filter(|rest| rest.len() < MIN_MTU)?, &mut payload).ok()?;
+        let len =
+            noise.state.read_message(datagram.get(1..).filter(|rest| rest.len() < MIN_MTU)?, &mut payload).ok()?;
+        let mut payload = Reader::new(&payload[..len]);
+        let certificate = noise.known.clone().or_else(|| self.check(peer, payload.get().ok()?))?;
+        let holds_its_key = noise.state.get_remote_static()? == certificate.exchange_key();
         // A later version may append fields.
-        let (certificate, theirs): (Certificate, _) = Reader::new(&payload[..len]).get().ok()?;
-        let genuine = certificate.node == peer.node
-            && noise.get_remote_static()? == certificate.exchange_key()
-            && self.credentials.vouches_for(&certificate);
-        genuine.then_some(certificate).zip(self.repertoire.agree(theirs))
+        holds_its_key.then_some(certificate).zip(self.repertoire.agree(payload.get().ok()?))
     }
 }
 
@@ -227,10 +263,27 @@ mod tests {
         assert!(honest.answer(captured.party, &captured.offer(honest.party).datagram).is_none());
 
         // Nor with the other's certificate, which is public.
-        let mut noise = captured.begin(honest.party, true);
+        let mut noise = captured.begin(honest.party, None, true);
         let mut offer = [HANDSHAKE_OFFER; MIN_MTU];
         let payload = (identity(3).credentials.certificate().clone(), Repertoire::OWN).to_bytes();
-        let len = noise.write_message(&payload, &mut offer[1..]).unwrap();
+        let len = noise.state.write_message(&payload, &mut offer[1..]).unwrap();
         assert!(honest.answer(captured.party, &offer[..=len]).is_none());
+    }
+
+    #[test]
+    fn nor_can_it_where_certificates_travel_apart() {
+        let (mut captured, mut honest, mut victim) = (identity(1), identity(2), identity(3));
+        let [own, honests, victims] = [&captured, &honest, &victim].map(|it| it.credentials.certificate().to_bytes());
+        captured.party = victim.party;
+        let forged = captured.offer_acquainted(honest.party, &honests).unwrap().datagram;
+        assert!([&own, &victims].iter().all(|shown| honest.answer_acquainted(victim.party, shown, &forged).is_none()));
+
+        let foreign = Authority::from_seed([2; 32]).enrol(NodeId(3), Role::Sensor, false, 0, &Roster::default());
+        let foreign = foreign.certificate().to_bytes();
+        assert!([own, foreign].iter().all(|shown| honest.offer_acquainted(victim.party, shown).is_none()));
+        let mut offer = honest.offer_acquainted(victim.party, &victims).unwrap();
+        assert!(captured.answer_acquainted(honest.party, &honests, &offer.datagram).is_none());
+        let answer = victim.answer_acquainted(honest.party, &honests, &offer.datagram).unwrap();
+        assert!(honest.conclude(victim.party, &mut offer, &answer.datagram).is_some());
     }
 }

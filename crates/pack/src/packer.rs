@@ -34,6 +34,7 @@ pub struct Packed {
 /// Packs the bodies of one flow. Losing it loses nothing but what it has learnt.
 #[derive(Default)]
 pub struct Packer {
+    is_series: bool,
     /// The oldest first.
     examples: Vec<Example>,
     in_use: Option<Known>,
@@ -54,12 +55,23 @@ struct Known {
 }
 
 impl Packer {
+    /// For a flow that is expected to go on. Its first body then brings a pattern, which is little longer than that body
+    /// compressed, and which the second would otherwise have to bring.
+    pub fn for_series() -> Self {
+        Self { is_series: true, ..Self::default() }
+    }
+
     /// `None` if the body is best left as it is. Counters and times pack best if `number` rises by one for each body.
     pub fn pack(&mut self, body: &[u8], number: u64) -> Option<Packed> {
         if !(1..=MAX_BODY_BYTES).contains(&body.len()) {
             return None;
         }
         let mut packed = self.pack_as_now(body, number);
+        if std::mem::take(&mut self.is_series)
+            && let Some(first) = packed.as_ref().and_then(|alone| self.begin_series(body, number, alone.bytes.len()))
+        {
+            return Some(first);
+        }
         let len_of = |packed: &Option<Packed>| packed.as_ref().map_or(body.len(), |packed| packed.bytes.len());
         (self.served, self.since_learning) = (self.served + 1, self.since_learning + 1);
         if self.wins_its_trial(body, number, len_of(&packed)) {
@@ -71,11 +83,22 @@ impl Packer {
         self.usual_bytes = (self.usual_bytes + 1).min(len_of(&packed).max(self.usual_bytes.saturating_sub(1)));
         self.remember(body, number);
         if self.is_time_to_learn() {
-            let pattern = learn(&self.examples);
-            self.on_trial = pattern.to_bytes().map(|bytes| Known { pattern, bytes: bytes.into(), saved_bytes: 0 });
+            self.on_trial = Known::learnt_from(&self.examples);
             (self.since_learning, self.excess_bytes) = (0, 0);
         }
         packed
+    }
+
+    fn begin_series(&mut self, body: &[u8], number: u64, len_alone: usize) -> Option<Packed> {
+        let known = Known::learnt_from(&[Example { number, body: body.into() }])?;
+        let packed = known.pack(body, number).filter(|_| !known.pattern.fields.is_empty())?;
+        let len = known.bytes.len() + PATTERN_OVERHEAD_BYTES + packed.bytes.len();
+        if len >= body.len() || len > len_alone + len_alone / 4 + PATTERN_OVERHEAD_BYTES {
+            return None;
+        }
+        self.remember(body, number);
+        (self.in_use, self.served, self.usual_bytes) = (Some(known), 1, 2 * packed.bytes.len());
+        Some(packed)
     }
 
     fn pack_as_now(&self, body: &[u8], number: u64) -> Option<Packed> {
@@ -123,6 +146,11 @@ impl Packer {
 }
 
 impl Known {
+    fn learnt_from(examples: &[Example]) -> Option<Self> {
+        let pattern = learn(examples);
+        pattern.to_bytes().map(|bytes| Self { pattern, bytes: bytes.into(), saved_bytes: 0 })
+    }
+
     fn has_room_for(&self, len: usize) -> bool {
         self.bytes.len() + PATTERN_OVERHEAD_BYTES + len <= MAX_BODY_BYTES
     }

@@ -168,3 +168,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_series_sends_its_text_only_once() {
+    let (mut packer, bodies) = (Packer::for_series(), flow(as_json, 4));
+    let all: Vec<_> = bodies.iter().zip(0..).map(|(body, number)| packer.pack(body, number).unwrap()).collect();
+    assert!(all.iter().all(|packed| packed.pattern == all[0].pattern && packed.bytes.len() < 30), "{all:?}");
+    assert_eq!(unpack(all[0].pattern.as_deref(), &all[0].bytes, 0).unwrap(), bodies[0]);
+    let prose = "The fire has crossed the road, and the crew on the road has left the fire to the crew of truck 7.";
+    assert_eq!(Packer::for_series().pack(prose.as_bytes(), 0), pack_alone(prose.as_bytes()));
+}

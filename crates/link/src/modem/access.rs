@@ -13,7 +13,7 @@ use super::load::Load;
 use super::wire::BARE_BYTES;
 use crate::channel::Channel;
 use crate::ip::LONGEST_ROUND_TRIP;
-use crate::{Lane, MIN_MTU, RadioSpec, sustained_share};
+use crate::{Lane, RadioSpec, sustained_share};
 
 /// The widest that loss makes the back-off, in frames and in seconds. The second leaves a slow radio several tries
 /// within the 30 s.
@@ -36,6 +36,8 @@ const STEEPNESS: f32 = 3.6;
 const HEAVY: f32 = 0.36;
 /// The back-off halves in this many frames while the radio has nothing to ask.
 const HALF_LIFE: f32 = 64.0;
+/// A datagram of this length is worth holding up a reply for.
+const LENT_BYTES: usize = 120;
 /// A reply waits this long for the disk, so that a custody signal can ride on it.
 pub const GATHER: Duration = Duration::from_millis(5);
 /// What a round trip is taken to add to its airtime, until one has been timed.
@@ -67,7 +69,7 @@ pub struct Access {
     hushed_until: Instant,
     /// How much quiet it lets pass after that. It is counted down across hushes, or a node among busy ones would starve.
     scatter: Option<Duration>,
-    /// Until then a neighbour is expected to be receiving a full frame, which is worth holding up a reply for.
+    /// Until then a neighbour is expected to be receiving a long datagram.
     lent_until: Instant,
     /// Whom this radio has invited, and by when that frame should have come.
     guest: Option<(NodeId, Instant)>,
@@ -165,7 +167,7 @@ impl Access {
     /// Leaves room for a datagram that somebody is about to send in reply to one that was just heard.
     pub fn hush(&mut self, now: Instant, bytes: usize, dice: &mut impl Rng) {
         let over_at = now + GATHER + self.airtime(bytes) + self.lag() / 2;
-        if bytes >= MIN_MTU {
+        if bytes >= LENT_BYTES {
             self.lent_until = over_at;
         }
         let left = self.scatter.and_then(|left| left.checked_sub(self.heard_from - self.hushed_until));

@@ -11,7 +11,7 @@ use rand::Rng;
 use super::Modem;
 use super::access::Access;
 use super::greet::Response;
-use super::peer::POST_CROWD;
+use super::peer::{POST_CROWD, Peer};
 use super::price::clean_cost;
 use super::wire::{CUT_OFF, Depth};
 use crate::ip::FEW;
@@ -37,6 +37,12 @@ const UNASKED_CALLS: u8 = 4;
 const BUSY: f32 = 0.3;
 const REST: f32 = 800.0;
 const SHORT_REST: f32 = 240.0;
+/// On a busy channel, a node with no route waits so many frames for a neighbour that will be nearer to a post than the one
+/// that it could call, or so many for one that will be as near and have fewer followers.
+const NEARER_WITHIN: f32 = 100.0;
+const IDLER_WITHIN: f32 = 60.0;
+/// A call that has been put off is considered again after so many frames.
+const REVIEW: f32 = 16.0;
 
 /// The calls that are to go to one peer.
 pub struct Attempt {
@@ -138,11 +144,10 @@ impl Modem {
         let (peer, depth) = (&self.peers[&id], self.peers[&id].depth);
         let hopeful_calls =
             if peer.role == Role::Post && self.is_among_few(peer) { HOPEFUL_CALLS_OF_A_POST } else { HOPEFUL_CALLS };
+        let rank = |peer: &Peer| (peer.depth, peer.offer.is_none(), peer.standing(), peer.calls == 0);
         let is_no_worse = |other: &NodeId| {
             let rival = &self.peers[other];
-            *other != id
-                && rival.calls < hopeful_calls
-                && (rival.depth, peer.calls.min(1)) <= (depth, rival.calls.min(1))
+            *other != id && rival.calls < hopeful_calls && rank(rival) <= rank(peer)
         };
         let has_rival =
             self.meetings.keys().any(|met| self.peers[met].depth <= depth) || self.attempts.keys().any(is_no_worse);
@@ -160,9 +165,22 @@ impl Modem {
         self.shook_hands_at + self.access.frames(longest * busyness * (0.5 + f32::from(self.handle) / 256.0))
     }
 
+    /// Until when a neighbour that is itself joining may offer a better first route than this peer. Changing to it later
+    /// would take a second handshake, and the patterns of all flows again.
+    fn better_expected_until(&self, id: NodeId) -> Instant {
+        let peer = &self.peers[&id];
+        if !self.is_cut_off() || self.role != Role::Sensor || peer.session.is_some() || peer.offer.is_some() {
+            return self.now;
+        }
+        let busyness = (self.access.load.peak(self.now) / (2.0 * CALM)).min(1.0).powi(2);
+        let better = self.peers.values().filter_map(|it| it.joining).filter(|(depth, _)| (*depth, 0) < peer.standing());
+        let wait = |depth| self.access.frames(busyness * if depth < peer.depth { NEARER_WITHIN } else { IDLER_WITHIN });
+        better.map(|(depth, since)| since + wait(depth)).fold(self.now, Instant::max)
+    }
+
     pub(super) fn write_call(&mut self, id: NodeId, out: &mut Vec<u8>) -> Option<()> {
         let is_shortcut = self.is_shortcut(id);
-        let rested_at = self.rested_at(id, is_shortcut);
+        let rested_at = self.rested_at(id, is_shortcut).max(self.better_expected_until(id));
         let (attempt, peer) = (self.attempts.get_mut(&id)?, self.peers.get_mut(&id)?);
         if attempt.is_farewell {
             self.attempts.remove(&id);
@@ -175,7 +193,7 @@ impl Modem {
             return None;
         }
         if self.now < rested_at {
-            attempt.at = rested_at.min(self.now + self.access.frames(SHORT_REST / 4.0));
+            attempt.at = rested_at.min(self.now + self.access.frames(REVIEW));
             return None;
         }
         (attempt.unasked, peer.calls) = (attempt.unasked.saturating_sub(1), peer.calls.saturating_add(1));

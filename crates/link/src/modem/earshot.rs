@@ -109,9 +109,11 @@ impl Modem {
         }
         if peer.incarnation != call.incarnation {
             (peer.offer, peer.answer, peer.calls) = (None, None, 0);
+            (peer.certificate, peer.knows_me) = Default::default();
         }
         (peer.incarnation, peer.called_at) = (call.incarnation, now);
-        peer.depth = call.depth;
+        (peer.depth, peer.followers) = (if call.is_joining { CUT_OFF } else { call.depth }, call.followers);
+        peer.joining = call.is_joining.then(|| (call.depth, peer.joining.map_or(now, |(_, since)| since)));
         (peer.address, peer.role, peer.crowd) = (address, call.role, call.crowd.get().min(LARGEST_CROWD));
         if let Some(meeting) = meeting.filter(|_| peer.live_session().is_some()) {
             meeting.proven_at = now;

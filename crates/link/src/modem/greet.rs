@@ -9,10 +9,10 @@
 //! Only the caller repeats, and only its short first word. The one who is called is usually the busier, and its
 //! neighbours leave room for the offer when they hear `Proceed`.
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Wire};
 
 use super::Modem;
-use super::wire::{OfferName, Purpose, Word};
+use super::wire::{CALL_BYTES, CertificateName, OfferName, Purpose, Word};
 use crate::Oddity;
 use crate::handshake::Party;
 use crate::session::Session;
@@ -21,6 +21,10 @@ use crate::wire::Proof;
 /// A peer that has been called this often in vain is reported.
 const IN_VAIN_AFTER: u8 = 12;
 const MOST_RESPONSES: usize = 3;
+/// About what a certificate and half of a handshake add to a call, and the length of a meeting's first frame.
+const CERTIFICATE_BYTES: usize = 100;
+const HANDSHAKE_BYTES: usize = 48;
+const FIRST_FRAME_BYTES: usize = 60;
 
 #[derive(Clone, Copy)]
 pub enum Response {
@@ -40,13 +44,16 @@ impl Modem {
         }
         let word = match (&peer.offer, peer.live_session()) {
             (None, Some(session)) => Word::Open(session.meeting, session.prove()),
-            (offer, _) => Word::Hello(offer.as_ref().map(|offer| name(blake3::hash(&offer.datagram)))),
+            (offer, _) => Word::Hello(
+                certificate_name(&peer.certificate),
+                offer.as_ref().map(|offer| name(blake3::hash(&offer.datagram))),
+            ),
         };
         if matches!(word, Word::Open(..)) {
             peer.proposed_at.get_or_insert(self.now);
         }
         self.say(Purpose::Greeting { to: id, word }, out);
-        self.await_greeting(id);
+        self.await_greeting(id, word.reply_bytes());
         Some(())
     }
 
@@ -63,30 +70,34 @@ impl Modem {
 
     pub(super) fn write_response(&mut self, id: NodeId, response: Response, out: &mut Vec<u8>) -> Option<()> {
         let (peer, handshake) = (self.peers.get(&id)?, &mut Vec::new());
+        let certificate = &if peer.knows_me { Vec::new() } else { self.identity.credentials.certificate().to_bytes() };
         let word = match response {
-            Response::Hello => Word::Hello(Some(name(blake3::hash(&peer.offer.as_ref()?.datagram)))),
+            Response::Hello => Word::Hello(
+                certificate_name(&peer.certificate),
+                Some(name(blake3::hash(&peer.offer.as_ref()?.datagram))),
+            ),
             Response::Offer => {
                 handshake.clone_from(&peer.offer.as_ref()?.datagram);
-                Word::Offer(handshake)
+                Word::Offer(certificate, handshake)
             }
             Response::Answer => {
                 handshake.clone_from(&peer.answer.as_ref()?.0.datagram);
                 Word::Answer(handshake)
             }
-            Response::Proceed => Word::Proceed,
+            Response::Proceed => Word::Proceed(certificate_name(&peer.certificate), certificate),
             Response::Close => peer.session.as_ref().map(|session| Word::Close(session.meeting, session.prove()))?,
         };
         self.say(Purpose::Greeting { to: id, word }, out);
         match response {
             Response::Answer | Response::Proceed => self.access.invited(id),
-            Response::Hello | Response::Offer => self.await_greeting(id),
+            Response::Hello | Response::Offer => self.await_greeting(id, word.reply_bytes()),
             Response::Close => {}
         }
         Some(())
     }
 
-    fn await_greeting(&mut self, id: NodeId) {
-        self.access.ask(id, usize::MAX, &mut self.dice);
+    fn await_greeting(&mut self, id: NodeId, reply_bytes: usize) {
+        self.access.ask(id, reply_bytes + CERTIFICATE_BYTES / 2, &mut self.dice);
         let at = self.access.free_at + self.access.round_trip() + self.call_pause(id);
         self.attempts.entry(id).and_modify(|attempt| attempt.at = at);
     }
@@ -95,30 +106,35 @@ impl Modem {
     pub(super) fn hear_greeting(&mut self, id: NodeId, word: Word, bytes: usize) -> Option<()> {
         let peer = self.peers.get_mut(&id).filter(|_| !self.elsewhere.contains(&id))?;
         let party = Party { node: id, incarnation: peer.incarnation };
+        let own_name = certificate_name(&self.identity.credentials.certificate().to_bytes());
         self.access.addressed_by(id);
         // Of two offers that cross, the lower node's stands. It may have been lost, so it is named again.
         let own_stands = peer.offer.is_some() && self.identity.party.node < id;
         match word {
-            Word::Hello(_) | Word::Offer(_) if own_stands => self.respond(id, Response::Hello),
-            Word::Hello(offer) => {
+            Word::Hello(..) | Word::Offer(..) if own_stands => self.respond(id, Response::Hello),
+            Word::Hello(known, offer) => {
+                peer.knows_me = known == own_name;
                 let is_answered = peer.answer.as_ref().is_some_and(|(answer, _)| offer == Some(name(answer.offer)));
                 self.respond(id, if is_answered { Response::Answer } else { Response::Proceed });
                 let not_before = self.now + 4 * self.access.round_trip();
                 self.attempts.entry(id).and_modify(|attempt| attempt.at = attempt.at.max(not_before));
             }
-            Word::Proceed => {
+            Word::Proceed(known, _) => {
+                peer.knows_me = known == own_name;
                 let is_sound = self.meetings.contains_key(&id) && peer.live_session().is_some();
                 self.access.answered(self.now, id, bytes, peer.calls == 1);
                 let attempt = self.attempts.get_mut(&id).filter(|attempt| !is_sound && !attempt.is_farewell)?;
                 if peer.offer.is_none() {
-                    peer.offer = Some(Box::new(self.identity.offer(party)));
+                    let offer = peer.try_certificate(|it| self.identity.offer_acquainted(party, it))?;
+                    peer.offer = Some(Box::new(offer));
                     attempt.renew();
                 }
                 self.respond(id, Response::Offer);
             }
-            Word::Offer(offer) => {
+            Word::Offer(_, offer) => {
                 if peer.answer.as_ref().is_none_or(|(answer, _)| answer.offer != blake3::hash(offer)) {
-                    let answer = self.identity.answer(party, offer).filter(|it| !self.identity.refuses(&it.session))?;
+                    let answer = peer.try_certificate(|it| self.identity.answer_acquainted(party, it, offer));
+                    let answer = answer.filter(|it| !self.identity.refuses(&it.session))?;
                     (peer.answer, peer.offer) = (Some((Box::new(answer), self.now)), None);
                 }
                 self.respond(id, Response::Answer);
@@ -131,7 +147,10 @@ impl Modem {
                 self.speak_first(id);
             }
             Word::Open(meeting, proof) => match self.catch_up(id, meeting, proof) {
-                None => self.respond(id, Response::Proceed),
+                None => {
+                    self.peers.get_mut(&id)?.knows_me = false;
+                    self.respond(id, Response::Proceed);
+                }
                 Some(own) if meeting < own => self.respond(id, Response::Close),
                 Some(_) => {
                     if !self.meetings.contains_key(&id) {
@@ -178,4 +197,22 @@ impl Modem {
 
 fn name(offer: blake3::Hash) -> OfferName {
     std::array::from_fn(|index| offer.as_bytes()[index])
+}
+
+fn certificate_name(certificate: &[u8]) -> CertificateName {
+    if certificate.is_empty() { 0 } else { blake3::hash(certificate).as_bytes()[0].max(1) }
+}
+
+impl Word<'_> {
+    /// About how long the datagram is that answers it.
+    pub fn reply_bytes(self) -> usize {
+        let certificate = |known| if known == 0 { CERTIFICATE_BYTES } else { 0 };
+        match self {
+            Self::Hello(known, None) => CALL_BYTES + certificate(known),
+            Self::Hello(..) | Self::Offer(..) => CALL_BYTES + HANDSHAKE_BYTES,
+            Self::Proceed(known, _) => CALL_BYTES + HANDSHAKE_BYTES + certificate(known),
+            Self::Answer(_) | Self::Open(..) => FIRST_FRAME_BYTES,
+            Self::Close(..) => 0,
+        }
+    }
 }

@@ -17,11 +17,14 @@ pub const POST_CROWD: f32 = 8.0;
 pub struct Peer {
     pub handle: Handle,
     pub address: SocketAddr,
-    /// These four are as its last call had them.
+    /// These five are as its last call had them.
     pub incarnation: Incarnation,
     pub role: Role,
     pub crowd: u32,
     pub depth: Depth,
+    pub followers: u8,
+    /// The depth that it will have once its own calls succeed, and since when it has said so.
+    pub joining: Option<(Depth, Instant)>,
     pub called_at: Instant,
     pub starts: Starts,
     /// When its last beacon came, what that said, and how soon it promised the next.
@@ -33,6 +36,9 @@ pub struct Peer {
     pub heard_since: Instant,
     /// It counts toward the crowd.
     pub is_present: bool,
+    /// Its certificate as a call had it, unchecked, or nothing. And whether it has said that it has this node's.
+    pub certificate: Box<[u8]>,
+    pub knows_me: bool,
     pub session: Option<Session>,
     /// The handshake in progress, as the caller or as the one who was called. An answer has its date.
     pub offer: Option<Box<Offer>>,
@@ -57,6 +63,8 @@ impl Peer {
             role: call.role,
             crowd: 0,
             depth: CUT_OFF,
+            followers: 0,
+            joining: None,
             called_at: now,
             starts: Starts::default(),
             beaconed_at: None,
@@ -65,6 +73,8 @@ impl Peer {
             heard_at: now,
             heard_since: now,
             is_present: false,
+            certificate: Box::default(),
+            knows_me: false,
             session: None,
             offer: None,
             answer: None,
@@ -82,6 +92,24 @@ impl Peer {
             self.starts = Starts::default();
         }
         !self.starts.has_seen(call.incarnation, call.counter)
+    }
+
+    /// Keeps a certificate that a call of the peer's has brought. An offer that was made to another is void.
+    pub fn hear_certificate(&mut self, certificate: &[u8]) {
+        if !certificate.is_empty() && *self.certificate != *certificate {
+            (self.certificate, self.offer) = (certificate.into(), None);
+        }
+    }
+
+    /// A certificate with which a handshake fails is dropped, and so is asked for again.
+    pub fn try_certificate<T>(&mut self, handshake: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
+        let certificate = std::mem::take(&mut self.certificate);
+        handshake(&certificate).inspect(|_| self.certificate = certificate)
+    }
+
+    /// Of two next hops, the lower is the better. A relay with many followers runs out of airtime first.
+    pub fn standing(&self) -> (Depth, u8) {
+        (self.depth, if self.role == Role::Sensor { self.followers.saturating_sub(1) } else { 0 })
     }
 
     /// How many may be calling it at once.

@@ -27,6 +27,11 @@ impl Modem {
             && let Ok(call) = Call::parse(body)
             && self.admit(from, &call)
         {
+            if let Purpose::Greeting { word: Word::Proceed(_, certificate) | Word::Offer(certificate, _), .. } =
+                call.purpose
+            {
+                self.peers.entry(call.node).and_modify(|peer| peer.hear_certificate(certificate));
+            }
             match call.purpose {
                 Purpose::Beacon { interval, parted, tail } => {
                     if let Some(meeting) = self.meetings.get_mut(&call.node) {
@@ -38,12 +43,9 @@ impl Modem {
                     self.hear_greeting(call.node, word, bytes);
                 }
                 Purpose::Greeting { word: Word::Close(..), .. } => {}
-                Purpose::Greeting { word: Word::Hello(None), .. } => {
-                    self.access.hush(self.now, REPLY_BYTES, &mut self.dice)
-                }
                 Purpose::Greeting { word, .. } => {
                     self.peers.entry(call.node).and_modify(|peer| peer.is_serving |= matches!(word, Word::Answer(_)));
-                    self.access.hush(self.now, crate::MIN_MTU, &mut self.dice);
+                    self.access.hush(self.now, word.reply_bytes(), &mut self.dice);
                 }
             }
             if self.responses.is_empty() {

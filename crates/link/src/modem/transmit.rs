@@ -9,7 +9,8 @@ use super::Modem;
 use super::beacons::first_pause;
 use super::greet::Response;
 use super::meeting::Owed;
-use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, Purpose};
+use super::peer::Peer;
+use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, MOST_FOLLOWERS, Purpose};
 use crate::duty::Duty;
 use crate::ip::FEW;
 use crate::wire::Level;
@@ -168,12 +169,20 @@ impl Modem {
 
     pub(super) fn say(&mut self, purpose: Purpose, out: &mut Vec<u8>) {
         self.calls_made = self.calls_made.wrapping_add(1);
+        let prospect = match purpose {
+            Purpose::Greeting { to, .. } if self.is_cut_off() => self.peers[&to].depth.checked_add(1),
+            _ => None,
+        };
+        let is_met = |id, peer: &Peer| self.meetings.contains_key(id) || peer.answer.is_some();
+        let followers = self.peers.iter().filter(|(id, peer)| peer.depth > self.depth && is_met(id, peer));
         let call = Call {
             node: self.identity.party.node,
             incarnation: self.identity.party.incarnation,
             counter: self.calls_made,
             role: self.role,
-            depth: self.depth,
+            depth: prospect.unwrap_or(self.depth),
+            is_joining: prospect.is_some(),
+            followers: followers.take(MOST_FOLLOWERS).count() as u8,
             crowd: Level::at_least(self.crowd),
             purpose,
         };

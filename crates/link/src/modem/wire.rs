@@ -24,6 +24,8 @@ pub type Depth = u8;
 /// The depth of a node with no route to one.
 pub const CUT_OFF: Depth = u8::MAX;
 
+pub const MOST_FOLLOWERS: usize = 3;
+
 /// What follows a frame on air. All who hear the frame leave room for that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cue {
@@ -137,6 +139,10 @@ pub struct Call<'a> {
     pub counter: u32,
     pub role: Role,
     pub depth: Depth,
+    /// It has no route yet, and will have that depth once it has met the node that it is greeting.
+    pub is_joining: bool,
+    /// How many it has met that are further from a post, up to [`MOST_FOLLOWERS`].
+    pub followers: u8,
     /// How many the caller hears.
     pub crowd: Level,
     pub purpose: Purpose<'a>,
@@ -159,14 +165,17 @@ pub enum Purpose<'a> {
 
 /// Names an offer by the start of its hash.
 pub type OfferName = [u8; 2];
+/// Names a certificate in the same way, so that a caller can say which it has. Zero is none.
+pub type CertificateName = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Word<'a> {
-    /// "Send an offer, unless this one still stands."
-    Hello(Option<OfferName>),
-    Offer(&'a [u8]),
-    /// "That offer stands. Send your answer."
-    Proceed,
+    /// "I have this certificate of yours. Answer that offer again, or else let me make it."
+    Hello(CertificateName, Option<OfferName>),
+    /// "I have this certificate of yours, and here is mine if you lack it. Make your offer."
+    Proceed(CertificateName, &'a [u8]),
+    /// The caller's certificate if the peer lacks it, and its half of the handshake.
+    Offer(&'a [u8], &'a [u8]),
     Answer(&'a [u8]),
     /// "Let us start this meeting of our session."
     Open(u32, Proof),
@@ -179,15 +188,15 @@ impl<'a> Call<'a> {
         let mut input = Reader::new(bytes);
         let (node, incarnation, counter, crowd) = (input.get()?, input.get()?, input.get()?, input.get()?);
         let (depth, packed): (Depth, u8) = input.get()?;
-        let purpose = match packed >> 2 {
+        let purpose = match packed >> 2 & 7 {
             0 => Purpose::Beacon { interval: input.get()?, parted: None, tail: input.rest() },
             7 => Purpose::Beacon { interval: input.get()?, parted: Some(input.get()?), tail: input.rest() },
             code => {
                 let to = input.get()?;
                 let word = match code {
-                    1 => Word::Hello(input.get().ok()),
-                    2 => Word::Offer(input.rest()),
-                    3 => Word::Proceed,
+                    1 => Word::Hello(input.get()?, input.get().ok()),
+                    2 => Word::Offer(input.get().and_then(|len| input.take(len))?, input.rest()),
+                    3 => Word::Proceed(input.get()?, input.rest()),
                     4 => Word::Answer(input.rest()),
                     5 => Word::Open(input.get()?, input.get()?),
                     6 => Word::Close(input.get()?, input.get()?),
@@ -197,7 +206,8 @@ impl<'a> Call<'a> {
             }
         };
         let role = ROLES[usize::from(packed & 3)];
-        Ok(Self { node, incarnation, counter, role, depth, crowd, purpose })
+        let (is_joining, followers) = (packed >> 5 & 1 == 1, packed >> 6);
+        Ok(Self { node, incarnation, counter, role, depth, is_joining, followers, crowd, purpose })
     }
 
     pub fn to_bytes(self) -> Vec<u8> {
@@ -205,9 +215,9 @@ impl<'a> Call<'a> {
             Purpose::Beacon { interval, parted: None, tail } => (0, interval.to_bytes(), tail),
             Purpose::Beacon { interval, parted: Some(parted), tail } => (7, (interval, parted).to_bytes(), tail),
             Purpose::Greeting { to, ref word } => match *word {
-                Word::Hello(ref offer) => (1, to.to_bytes(), offer.as_slice().as_flattened()),
-                Word::Offer(offer) => (2, to.to_bytes(), offer),
-                Word::Proceed => (3, to.to_bytes(), &[]),
+                Word::Hello(known, ref offer) => (1, (to, known).to_bytes(), offer.as_slice().as_flattened()),
+                Word::Offer(certificate, offer) => (2, (to, certificate.to_vec()).to_bytes(), offer),
+                Word::Proceed(known, certificate) => (3, (to, known).to_bytes(), certificate),
                 Word::Answer(answer) => (4, to.to_bytes(), answer),
                 Word::Open(meeting, proof) => (5, (to, (meeting, proof)).to_bytes(), &[]),
                 Word::Close(meeting, proof) => (6, (to, (meeting, proof)).to_bytes(), &[]),
@@ -215,7 +225,7 @@ impl<'a> Call<'a> {
         };
         let role = ROLES.iter().take_while(|role| **role != self.role).count() as u8;
         let mut out = ((self.node, self.incarnation), (self.counter, self.crowd)).to_bytes();
-        out.extend([self.depth, code << 2 | role]);
+        out.extend([self.depth, self.followers << 6 | u8::from(self.is_joining) << 5 | code << 2 | role]);
         out.extend(head.iter().chain(tail));
         out
     }

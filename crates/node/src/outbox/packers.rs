@@ -70,9 +70,8 @@ impl Packers {
     fn of_flow(&mut self, flow: FlowId, role: Role) -> &mut OfFlow {
         let all = &mut self.of_flows;
         let known = all.iter().position(|one| one.flow == flow).and_then(|place| all.remove(place));
-        all.push_front(
-            known.unwrap_or_else(|| Box::new(OfFlow { flow, packer: Packer::default(), last_pattern: None })),
-        );
+        let packer = || if flow.class == Class::Reading { Packer::for_series() } else { Packer::default() };
+        all.push_front(known.unwrap_or_else(|| Box::new(OfFlow { flow, packer: packer(), last_pattern: None })));
         all.truncate(if role == Role::Sensor { 4 } else { 256 });
         &mut all[0]
     }

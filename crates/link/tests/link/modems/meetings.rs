@@ -194,3 +194,13 @@ fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
     let mean = (0..40).map(seconds_to_meet).sum::<f64>() / 40.0;
     within("mean seconds to meet", mean, ..25.0);
 }
+
+#[test]
+fn a_certificate_that_has_been_overheard_is_not_sent_again() {
+    let mut mesh = Mesh::star(LORA, [Role::Post, Role::Sensor], 4, 0.0);
+    mesh.tape = Some(Vec::new());
+    mesh.run_until(30.0);
+    assert_eq!(mesh.nodes[0].met.len(), 4);
+    let of_post = mesh.tape.iter().flatten().filter(|datagram| datagram.from == mesh.nodes[0].radios[0]);
+    assert_eq!(of_post.filter(|datagram| datagram.bytes.len() > 100).count(), 1);
+}
