@@ -7,7 +7,7 @@ from typing import Any, Generic, Literal, Self, TypeVar
 from uuid import uuid4
 
 Class = Literal["task", "alert", "reading", "bulk"]
-To = int | Literal["best_post"]
+To = int | Literal["any_post", "best_post"]
 Json = dict[str, Any]
 T = TypeVar("T")
 
@@ -27,7 +27,7 @@ class Outgoing:
     """A message to send. It keeps the booking that its first try gets, so sending it again yields the same message."""
 
     to: To
-    """A node's number, or "best_post" to let the node choose a post."""
+    """A node's number, "any_post" for whichever post can be reached, or "best_post" to fix one now."""
     body: bytes | str
     class_: Class = "reading"
     lifetime_s: float = DAY_S

@@ -1,4 +1,4 @@
-"""A sensor: sends a measurement to a post at a steady rate, and alerts all posts when it rises past a limit.
+"""A sensor: sends a measurement to any post at a steady rate, and alerts all posts when it rises past a limit.
 
 It measures the machine's load, which every machine has. Put your own instrument in `measure`.
 """
@@ -41,7 +41,7 @@ def is_done(node: Node, message: Alert | Outgoing) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--socket", help="by default $EMBERMESH_SOCKET, or /run/embermesh/api.sock")
-    parser.add_argument("--post", type=int, help="where readings go; by default, to whichever post is best")
+    parser.add_argument("--post", type=int, help="where readings go; by default, to whichever post can be reached")
     parser.add_argument("--state", type=Path, required=True, help="a folder for this program's own files")
     parser.add_argument("--every-s", type=float, default=30)
     parser.add_argument("--alert-above", type=float, default=math.inf)
@@ -63,7 +63,7 @@ def main() -> None:
         was_above = value > args.alert_above
         # What the node cannot take now is offered again in each round. Meanwhile, newer readings are dropped.
         alerts = [alert for alert in alerts if not is_done(node, alert)]
-        reading = reading or Outgoing(args.post or "best_post", body)
+        reading = reading or Outgoing(args.post or "any_post", body)
         if is_done(node, reading):
             reading = None
         time.sleep(args.every_s)

@@ -137,6 +137,8 @@ pub enum Request {
     ListRevoked,
     /// Replies `Announced`.
     ListAnnounced,
+    /// Replies `HeardAlerts` with those that have come to this truck or drone within so long, whoever they are for.
+    ListHeardAlerts { within: Duration },
     /// Replies `Posts`.
     Posts,
     /// Replies `Status`.
@@ -180,6 +182,8 @@ pub enum Reply {
     Revoked(Vec<Revocation>),
     /// Each with its role and the generation of its keys.
     Announced(Vec<(NodeId, Role, u16)>),
+    /// The youngest first.
+    HeardAlerts(Vec<HeardAlert>),
     Status(Box<Status>),
     Done,
     Refused(Refusal),
@@ -571,6 +575,14 @@ pub struct Delivery {
     pub health: Option<Box<Health>>,
     /// What its source calls a file. See [`is_file_name`].
     pub name: Option<String>,
+}
+
+/// An alert for all posts is heard once, under the id of whichever of its messages came first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeardAlert {
+    pub alert: Delivery,
+    /// Its source has signed it. Otherwise it is from release 0.4.0 or an earlier one, or is a forgery.
+    pub is_checked: bool,
 }
 
 impl Delivery {

@@ -100,7 +100,7 @@ fn report(Changes { enrolled, updated, announcements }: &Changes, fleet: &Fleet)
         println!(
             "  A deployed node needs no new credentials and no restart. It learns of newcomers when they are announced."
         );
-        println!("  For names and positions to show at a post, copy its members.csv to it and restart it.");
+        println!("  For names and positions to show at a post or a truck, copy its members.csv to it and restart it.");
     }
     if let Some(first) = announcements.first() {
         println!("Announce each newcomer at any node: embermesh publish {}", first.display());

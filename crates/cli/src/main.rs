@@ -1,5 +1,6 @@
 //! The `embermesh` command. Each subcommand is one file, with its `Args` and its `run`.
 
+mod alerts;
 mod bookmark;
 mod cancel;
 mod check;
@@ -82,6 +83,8 @@ enum Command {
     Recv(recv::Args),
     /// Print what became of this node's messages, and acknowledge it
     Reports(reports::Args),
+    /// List the alerts that this truck or drone has heard, whoever they are for
+    Alerts(alerts::Args),
     /// End a message's lifetime now
     Cancel(cancel::Args),
     /// Name groups of devices at a post, and send them tasks and files
@@ -129,6 +132,7 @@ fn main() -> ExitCode {
         Command::Send(args) => send::run(args),
         Command::Recv(args) => recv::run(args),
         Command::Reports(args) => reports::run(args),
+        Command::Alerts(args) => alerts::run(args),
         Command::Cancel(args) => cancel::run(args),
         Command::Group(args) => group::run(args),
         Command::Post(args) => post::run(args),

@@ -36,6 +36,7 @@ impl AllSettings {
     /// Returns true if the node has to begin again, because its post's folder has come.
     async fn serve(self) -> Result<bool> {
         let mut daemon = Daemon::open(self.settings)?;
+        embermesh_post::heard::serve(&mut daemon);
         let mut folder_comes = None;
         if let Some(post) = &self.post {
             folder_comes = embermesh_post::await_folder(post, &mut daemon)?;

@@ -173,7 +173,7 @@ pub fn who(node: u32, name: &Option<String>) -> String {
     name.as_ref().map_or_else(|| format!("node {node}"), |name| format!("node {node} {name:?}"))
 }
 
-fn describe(source: String, s_ago: f64, body: &Excerpt, possible_repeat: bool) -> String {
+pub fn describe(source: String, s_ago: f64, body: &Excerpt, possible_repeat: bool) -> String {
     let age = humantime::format_duration(Duration::from_secs(s_ago as u64));
     let words = body.text.as_ref().map_or_else(|| format!("{} bytes", body.bytes), |text| format!("{text:?}"));
     format!("{source}, {age} ago: {words}{}", if possible_repeat { " (possible repeat)" } else { "" })

@@ -100,6 +100,7 @@ impl Keyring {
             SealKind::Signature(_) if flow.class == Class::Control => SealKind::Signature(self.introduction()),
             _ => self.seal_kind(flow),
         };
+        self.sign_alert_again(flow, &mut head, &bytes);
         head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
         if head.seal == SealKind::Tag {
             self.derive_keys(Pairing::with(flow.destination));

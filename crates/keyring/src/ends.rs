@@ -61,3 +61,55 @@ impl Keyring {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use embermesh_bundle::{Epoch, Role, Wire};
+    use embermesh_trust::Authority;
+    use embermesh_wire::{SharedNotice, Tally};
+
+    use super::*;
+    use crate::{Body, plain_body};
+
+    /// Posts 1 and 2, sensor 3, and truck 4, which is an issuer.
+    fn fleet() -> [Keyring; 4] {
+        let authority = Authority::from_seed([7; 32]);
+        let members = [(1, Role::Post), (2, Role::Post), (3, Role::Sensor), (4, Role::Truck)];
+        let roster = members.iter().map(|&(node, role)| authority.certify(NodeId(node), role, node == 4, 0)).collect();
+        members.map(|(node, role)| Keyring::new(authority.enrol(NodeId(node), role, node == 4, 0, &roster)))
+    }
+
+    fn flow(class: Class) -> FlowId {
+        FlowId { destination: NodeId::ANY_POST, source: NodeId(3), class, epoch: Epoch::new(1) }
+    }
+
+    #[test]
+    fn every_post_and_no_other_node_can_check_and_read_a_reading_and_none_takes_a_control_message() {
+        let (mut fleet, head) = (fleet(), Head::from_bytes(&[0, 9, 0, 4]).unwrap());
+        for (class, reader, takes_it) in [
+            (Class::Reading, 0, true),
+            (Class::Reading, 1, true),
+            (Class::Reading, 3, false),
+            (Class::Control, 0, false),
+        ] {
+            let mut buffer = Vec::new();
+            let mut piece = fleet[2].make_piece(&flow(class), 0, head.clone(), Body::Plain(b"41 C"), &mut buffer);
+            piece.coding.key = None;
+            fleet[reader].find_key(&flow(class), &mut piece);
+            assert_eq!(fleet[reader].is_genuine(&flow(class), &piece), takes_it);
+            assert_eq!(plain_body(&piece).as_deref() == Some(b"41 C"), takes_it || class == Class::Control);
+        }
+    }
+
+    #[test]
+    fn only_a_post_can_sign_for_a_message() {
+        let fleet = fleet();
+        let is_believed = fleet.each_ref().map(|signer| {
+            let notice = signer.sign_notice(flow(Class::Reading), Tally::default(), 0);
+            fleet[2].verify_notice(&SharedNotice(Arc::new(notice))).is_some()
+        });
+        assert_eq!(is_believed, [true, true, false, false]);
+    }
+}

@@ -1,5 +1,6 @@
 //! End-to-end encryption and authentication of pieces and notices, and the decrees that change whom to trust.
 
+mod alerts;
 mod announced;
 mod bodies;
 mod ends;
@@ -14,6 +15,7 @@ use embermesh_wire::parcel::{Bulletin, Watermarks};
 use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
+pub use self::alerts::{Authorship, digest_of_alert};
 use self::bodies::decrypt_body;
 pub use self::bodies::{Body, plain_body};
 use self::ends::{Pairing, misuses_joint_key};
@@ -23,6 +25,7 @@ const NOTICE_DOMAIN: u8 = 2;
 const PENDING_DOMAIN: u8 = 3;
 const BULLETIN_DOMAIN: u8 = 4;
 const CHECKUP_DOMAIN: u8 = 5;
+const ALERT_DOMAIN: u8 = 15;
 const BODY_DOMAIN: u8 = 16;
 const PATTERN_DOMAIN: u8 = 17;
 /// The kind of extension that names the generations of the source's and the post's keys that made a tag.

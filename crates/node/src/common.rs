@@ -19,6 +19,7 @@ use embermesh_wire::{Record, Traits};
 use crate::config::{Config, Tuning};
 use crate::flow::{Flow, Flows, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
+use crate::heard_alerts::HeardAlerts;
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
 use crate::releases::Releases;
@@ -59,6 +60,7 @@ pub struct Common {
     pub neighbours: BTreeMap<NodeId, Box<Neighbour>>,
     pub talk: Talk,
     pub counters: Counters,
+    pub heard_alerts: HeardAlerts,
     /// The flows that have changed since they were last planned.
     pub dirty: BTreeSet<FlowId>,
     pub survey: Surveyor,
@@ -90,6 +92,7 @@ impl Common {
             neighbours: BTreeMap::new(),
             talk: Talk::default(),
             counters: Counters::default(),
+            heard_alerts: HeardAlerts::default(),
             dirty: BTreeSet::new(),
             survey: Surveyor::default(),
             effects: VecDeque::new(),

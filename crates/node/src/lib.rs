@@ -22,6 +22,7 @@ mod flow;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod handles;
+mod heard_alerts;
 mod inbox;
 mod invariants;
 mod io;

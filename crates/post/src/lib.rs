@@ -9,6 +9,7 @@ pub mod clock;
 mod cot;
 mod cupboard;
 mod follow;
+pub mod heard;
 pub mod http;
 mod mqtt;
 mod once;

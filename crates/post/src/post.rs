@@ -22,7 +22,7 @@ use crate::follow::{Progress, follow};
 use crate::picture::{Log, Picture};
 use crate::shelf::{Row, Shelf, Which};
 use crate::troubles::{Part, Troubles};
-use crate::{Settings, Watcher, cot, http, mqtt, settings, watch};
+use crate::{Settings, Watcher, cot, heard, http, mqtt, settings, watch};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const DEFAULT_PICTURE_BYTES: u64 = 256 << 20;
@@ -92,6 +92,9 @@ impl Post {
         daemon.spawn(watch::poll_node(post.clone()));
         daemon.spawn(crate::orders::held::keep_releasing(post.clone()));
         Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));
+        if daemon.credentials().certificate().role.is_carrier() {
+            daemon.spawn(heard::follow(post.clone()));
+        }
         daemon.mount(http::routes(post.clone()));
         daemon.mount_without_token(http::console());
         match &settings.mqtt {

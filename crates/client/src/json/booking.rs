@@ -13,7 +13,7 @@ use super::{Base64, Problem, Seconds, To};
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Intent {
-    /// The destination's node number, or `best_post`, which the node then chooses now.
+    /// The destination's node number, `any_post`, or `best_post`, which the node then chooses now.
     pub to: To,
     pub class: Class,
     /// If the node has accepted this message under this key, the booking is for that id.

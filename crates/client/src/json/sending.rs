@@ -13,7 +13,7 @@ use super::{Base64, Problem, Seconds, To};
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Message {
-    /// The destination's node number, or `best_post` to let the node choose a post.
+    /// The destination's node number, `any_post` for whichever post can be reached, or `best_post` to fix one now.
     pub to: To,
     pub class: Class,
     pub lifetime_s: Seconds,
@@ -68,7 +68,7 @@ pub fn body_of(text: Option<String>, base64: Option<Base64>) -> Result<Vec<u8>, 
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct FileQuery {
-    /// The destination's node number, or `best_post` to let the node choose a post.
+    /// The destination's node number, `any_post` for whichever post can be reached, or `best_post` to fix one now.
     #[param(inline)]
     pub to: To,
     #[param(value_type = String, pattern = "^(task|alert|reading|bulk)$", example = "bulk")]

@@ -5,7 +5,7 @@
 //! members.csv    who is enrolled, with which keys
 //! any_post       the generation of the posts' joint key, once that has been rotated
 //! decrees/       changes to the fleet, signed, for `embermesh publish`
-//! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, for a post, members.csv
+//! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, but for a sensor, members.csv
 //! ```
 
 mod joint;
@@ -205,10 +205,10 @@ impl Fleet {
         let register = self.register(&members)?;
         let has_new_keys =
             |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
-        // Every node holds the posts' certificates, and posts hold everyone's.
+        // Every node holds the posts' certificates, and posts hold everyone's. Crews place alerts by the list of members.
         let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
         let is_concerned =
-            |it: &&Member| !it.is_vacant() && (posts_changed || it.role == Role::Post || has_new_keys(it));
+            |it: &&Member| !it.is_vacant() && (posts_changed || it.role != Role::Sensor || has_new_keys(it));
         let concerned: Vec<&Member> = members.values().filter(is_concerned).collect();
         let writers = ThreadPoolBuilder::new().num_threads(WRITERS).build()?;
         writers.install(|| concerned.par_iter().try_for_each(|member| self.write_folder(member, &register)))?;
@@ -275,7 +275,7 @@ impl Fleet {
             credentials = self.authority.give_joint_key(&credentials, joint.generation);
         }
         credentials.with_decrees(revocations.clone()).save(&folder.join(names.credentials))?;
-        if member.role == Role::Post {
+        if member.role != Role::Sensor {
             replace_file(&folder.join(names.members), list)?;
         }
         Ok(())

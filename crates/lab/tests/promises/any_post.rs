@@ -101,6 +101,22 @@ fn a_file_whose_nearest_post_changes_halfway_comes_whole_to_one() {
     }
 }
 
+#[test]
+fn a_post_that_was_cut_off_with_part_of_a_file_drops_it_on_the_word_of_the_post_that_had_it_all() {
+    let mut mesh = Harness::unpacked(&[Post, Post, Sensor]);
+    mesh.connect(1, 3);
+    let id = mesh.send(3, ANY, Bulk, &vec![7; 900_000], DAY_S).unwrap();
+    assert!(mesh.run_until(60.0, |mesh| holds(mesh, 1, id) > 10));
+    mesh.cut(1, 3);
+    mesh.run_for(200.0);
+    mesh.connect(2, 3);
+    mesh.run_for(120.0);
+    assert!(mesh.delivered(2) == [id] && holds(&mesh, 1, id) > 10);
+    mesh.connect(1, 2);
+    mesh.run_for(120.0);
+    assert_eq!(holds(&mesh, 1, id), 0);
+}
+
 /// Post 1 delivers a reading and is cut off before its receipt leaves. Post 2 is reached only after the lifetime.
 fn delivered_unknown_to_its_source() -> (Harness, MessageId) {
     let mut mesh = Harness::new(&[Post, Post, Sensor]);

@@ -22,6 +22,7 @@ use crate::config::Config;
 use crate::decrees::{DecreeNote, Decrees, GenerationNote, PublishedNote, RevocationPageNote, TurnedAwayNote};
 use crate::flight_plan::Itinerary;
 use crate::flow::{Flow, Held, Proof};
+use crate::heard_alerts;
 use crate::inbox::{EnrolmentNote, Inbox, InboxRunNote, ServedNote};
 use crate::log::Batch;
 use crate::notes::start::{EnrolledNote, MergedStartsNote, OwnerNote};
@@ -315,6 +316,7 @@ impl Core {
         }
         *self.common.flows.open(id) = flow;
         self.common.dirty.insert(id);
+        heard_alerts::note_stored(&mut self.common, id, &(0..u64::MAX).into());
     }
 
     /// Release 0.3.0 outlined only tasks, and damage can take one. They may have the room that a spare copy could.

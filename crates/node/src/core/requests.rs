@@ -108,6 +108,11 @@ impl Core {
             Request::SetGauges(gauges) => self.source().set_gauges(gauges).map(|()| Some(Reply::Done)),
             Request::TakeHealth => at_once(Reply::Health(self.source().take_health_reports())),
             Request::ListRevoked => at_once(Reply::Revoked(self.common.keyring.revocations())),
+            Request::ListHeardAlerts { within } => at_once(Reply::HeardAlerts(self.common.heard_alerts.list(
+                within,
+                &self.common.keyring,
+                &self.common.clock,
+            ))),
             Request::ListAnnounced => at_once(Reply::Announced(self.common.keyring.announced_nodes())),
             Request::Posts => self.source().posts().map(|posts| Some(Reply::Posts(posts))),
             Request::Port(port, request) => self.handle_port_request(id, port, request),

@@ -10,7 +10,7 @@ use embermesh_wire::piece::{Piece, SealKind};
 use super::border::Destination;
 use super::clerk::quota::largest_of;
 use super::deferred::Deferred;
-use crate::flow::{Held, Proof, flows_to};
+use crate::flow::{Held, Proof};
 use crate::room::Arrival;
 
 impl Destination<'_> {
@@ -150,7 +150,7 @@ impl Destination<'_> {
     /// Clocks that were ahead have come back, but a copy that came meanwhile keeps the age that they gave it. So those that
     /// have no entry are dropped, and their keepers send them again.
     pub fn return_stale_copies(&mut self) {
-        let holding = self.clerk.io.flows.range(flows_to(self.clerk.io.me)).filter(|(_, flow)| !flow.held().is_empty());
+        let holding = self.clerk.io.flows.ending_here().filter(|(_, flow)| !flow.held().is_empty());
         for id in holding.map(|(&id, _)| id).collect::<Vec<_>>() {
             let (placed, flow) = (self.clerk.ledger_mut(id).placed(), &self.clerk.io.flows[&id]);
             let is_stale = |held: &&Held| !held.is_in_time(id.class, self.clerk.io.clock);

@@ -37,11 +37,14 @@ impl Packers {
     pub fn make_piece<'a>(
         &mut self,
         (flow, seq): (FlowId, Seq),
-        head: Head,
+        mut head: Head,
         plain: &[u8],
         buffer: &'a mut Vec<u8>,
         io: &mut Io,
     ) -> Piece<'a> {
+        if flow.class == Class::Alert && head.port().is_none() {
+            io.keyring.sign_alert(&flow, &mut head, plain, io.clock.uptime().as_secs() as u32);
+        }
         let packed = match flow.class {
             _ if !(io.tuning.packing && io.keyring.may_code(&flow)) => None,
             Class::Bulk => self.pack_part(flow, plain, head.message(seq).start == seq),

@@ -21,6 +21,7 @@ use super::tidings::Tidings;
 use super::view::View;
 use super::ways::Ways;
 use crate::common::Common;
+use crate::heard_alerts;
 
 /// The relay at work, for one call.
 pub struct Relaying<'a> {
@@ -101,6 +102,7 @@ impl Relaying<'_> {
     /// These pieces of this node's own are synced, and so may leave.
     pub fn lift_embargo(&mut self, id: FlowId, pieces: &Ranges) {
         self.common.flow_mut(id).holdings.lift_embargo(pieces);
+        heard_alerts::note_stored(self.common, id, pieces);
         self.courier().copying(|copies, view| copies.handle_stock(view, id));
     }
 

@@ -9,6 +9,7 @@ mod decoding;
 mod decrees;
 mod forgery;
 mod formats;
+mod heard_alerts;
 mod keys;
 mod later_releases;
 pub(crate) mod mesh;

@@ -66,6 +66,7 @@ pub(crate) fn routes(state: Post) -> Router {
 
 #[derive(OpenApi)]
 #[openapi(paths(
+    crate::heard::list,
     alerts::list,
     alerts::acknowledge,
     files::list,

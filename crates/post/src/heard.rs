@@ -1,0 +1,127 @@
+//! The alerts that a truck or drone has heard, for its crew: over HTTP on any node, and in the console and TAK if it has those.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use axum::Router;
+use axum::extract::State;
+use axum::routing::get;
+use embermesh_api::{Delivery, HeardAlert, Reply, Request};
+use embermesh_bundle::{MessageId, NodeId};
+use embermesh_daemon::fleet::Member;
+use embermesh_daemon::http::{Failure, Json};
+use embermesh_daemon::{Daemon, Handle};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use tracing::warn;
+use utoipa::ToSchema;
+
+use crate::clock::Moment;
+use crate::picture::nodes::Heard;
+use crate::picture::{Excerpt, Picture};
+use crate::{Post, settings};
+
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Ages are bounds, so two messages of one alert can seem to have been raised this far apart.
+const SAME_ALERT_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct HeardAlertList {
+    /// The youngest comes first.
+    pub alerts: Vec<HeardAlertView>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct HeardAlertView {
+    /// An alert for all posts is listed once, under one of its ids.
+    #[schema(value_type = String)]
+    pub id: MessageId,
+    pub node: u32,
+    pub name: Option<String>,
+    pub raised_s_ago: f64,
+    pub body: Excerpt,
+    /// The place that it gives, or else that of its source in the node list, unless that moves. Null if there is neither.
+    pub latitude: Option<f64>,
+    pub longitude: Option<f64>,
+    /// Its source has signed it. Otherwise it is from release 0.4.0 or an earlier one, or is a forgery.
+    pub checked: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Lookout {
+    node: Handle,
+    members: Arc<HashMap<NodeId, Member>>,
+}
+
+/// It needs no `[post]` table.
+pub fn serve(daemon: &mut Daemon) {
+    let is_carrier = daemon.credentials().certificate().role.is_carrier();
+    let members = is_carrier.then(|| settings::members(&daemon.settings().members)).transpose();
+    let members = members.inspect_err(|failure| warn!("alerts will lack their sources' names and places: {failure:#}"));
+    let members = members.into_iter().flatten().flatten().map(|member| (member.node, member));
+    let lookout = Lookout { node: daemon.handle(), members: Arc::new(members.collect()) };
+    daemon.mount(Router::new().route("/v1/alerts/heard", get(list)).with_state(lookout));
+}
+
+/// The live alerts that this truck or drone carries or has passed on, whoever they are for
+///
+/// It acknowledges nothing. On a sensor or a post the list is empty.
+#[utoipa::path(
+    get, path = "/v1/alerts/heard", operation_id = "heard_alerts",
+    responses((status = 200, body = HeardAlertList), Failure),
+)]
+pub(crate) async fn list(State(lookout): State<Lookout>) -> Result<Json<HeardAlertList>, Failure> {
+    let view = |HeardAlert { alert, is_checked }| {
+        let source = lookout.members.get(&alert.id.flow.source);
+        let enrolled = source.filter(|it| !it.role.is_carrier()).and_then(|it| it.position);
+        let given = Heard::of(&alert, Moment(0)).place.map(|at| (at.latitude, at.longitude));
+        let (latitude, longitude) = given.or(enrolled.map(|at| (at.latitude, at.longitude))).unzip();
+        HeardAlertView {
+            id: alert.id,
+            node: alert.id.flow.source.0,
+            name: source.and_then(|it| it.name.clone()),
+            raised_s_ago: alert.age.as_secs_f64(),
+            body: Excerpt { bytes: alert.len, text: alert.body.and_then(|body| String::from_utf8(body).ok()) },
+            latitude,
+            longitude,
+            checked: is_checked,
+        }
+    };
+    match lookout.node.call(Request::ListHeardAlerts { within: Duration::MAX }).await? {
+        Reply::HeardAlerts(all) => Ok(Json(HeardAlertList { alerts: all.into_iter().map(view).collect() })),
+        other => Err(other.into()),
+    }
+}
+
+/// Puts each alert that has been checked into the picture.
+pub(crate) async fn follow(post: Post) -> Result<()> {
+    let mut last_asked: Option<Instant> = None;
+    loop {
+        // Each question goes back to well before the last, since it may wait for the node.
+        let (within, now) = (last_asked.map_or(Duration::MAX, |at| at.elapsed() + 4 * ASK_EVERY), Instant::now());
+        let reply = post.node.call(Request::ListHeardAlerts { within }).await;
+        last_asked = None;
+        if let Ok(Reply::HeardAlerts(all)) = reply {
+            last_asked = Some(now).filter(|asked| asked.elapsed() < ASK_EVERY);
+            for HeardAlert { alert, .. } in all.iter().filter(|one| one.is_checked) {
+                post.clock.fix();
+                post.with(|picture, now| (!is_shown(alert, picture, now)).then(|| picture.hear(alert, false, now)));
+            }
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
+
+/// After a restart, the node may list an alert for all posts under another of its ids.
+fn is_shown(alert: &Delivery, picture: &Picture, now: Moment) -> bool {
+    let (flow, at) = (alert.id.flow, now.minus(alert.age));
+    let is_same = |shown: &Heard| {
+        (shown.id.flow.source, shown.id.flow.epoch) == (flow.source, flow.epoch)
+            && shown.id.flow.destination != flow.destination
+            && shown.body.text.as_deref().map(str::as_bytes) == alert.body.as_deref()
+            && shown.at.since(at).max(at.since(shown.at)) < SAME_ALERT_WITHIN
+    };
+    picture.alerts.number_of(&alert.id).is_some() || picture.alerts.newest_first().any(|(_, one)| is_same(&one.heard))
+}
