@@ -140,6 +140,20 @@ fn after_its_post_was_away_for_half_an_hour() {
     assert_ends_quiet_with_all_delivered(absent_post());
 }
 
+/// Sensors notice the loss one after another, and the last to do so is no nearer to the post for that.
+#[test]
+fn readings_do_not_wander_while_their_post_is_away() {
+    let mut mesh = Mesh::new(Arc::new(Script::new(absent_post())), Options::default()).unwrap();
+    mesh.run_until(BACK_S).unwrap();
+    let (record, _) = mesh.finish().unwrap();
+    let sent_from = |start_s: f64| {
+        let rows = record.air.iter().filter(|row| (start_s..start_s + 600.0).contains(&f64::from(row.start_s)));
+        rows.map(|row| row.sent_bytes).sum::<u64>()
+    };
+    let (away, before) = (sent_from(BACK_S - 600.0), sent_from(FAULT_S - 600.0));
+    assert!(away < before, "{away} bytes in ten minutes without the post, and {before} with it");
+}
+
 /// Receipts, queries and mirrors for a backlog take the air that would drain it.
 #[test]
 #[should_panic(expected = "it recovers too slowly")]

@@ -12,7 +12,7 @@ use embermesh_trust::Credentials;
 
 use crate::broadcast::Bulletin;
 use crate::cast::Casts;
-use crate::duty::{Duty, ip_airtime, ip_burst};
+use crate::duty::{Duty, ip_airtime, ip_burst, sustained_share};
 use crate::ip::IpLink;
 use crate::modem::Modem;
 use crate::wire::FRAME_OVERHEAD;
@@ -303,6 +303,8 @@ impl Link {
             bare_frame: Duration::from_nanos(channel.airtime(FRAME_OVERHEAD)),
             free: ((1.0 - load / if is_modem { MOST_MODEM_LOAD } else { 1.0 }) * pace)
                 .clamp(0.0, self.duties[radio].free(now)),
+            rationed_to: (now < self.allowed(radio)[Lane::Normal as usize])
+                .then(|| sustained_share(self.specs[radio].duty_cycle) as f32),
         }
     }
 

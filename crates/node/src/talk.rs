@@ -85,7 +85,10 @@ impl Talk {
             Purse { share, most, credit: most, counted_at: now }
         };
         // Hubs are few, and most lookups end among them.
-        let pressing = purse(if role == Role::Sensor { idle_share } else { MOST_SHARE }, 1.0);
+        let pressing_share = if role == Role::Sensor { idle_share } else { MOST_SHARE };
+        // Lookups go in the urgent lane, and would keep the other from ever saving up for a frame.
+        let pressing =
+            purse(pressing_share, air.rationed_to.map_or(1.0, |share| share / 8.0 / pressing_share as f32).min(1.0));
         let mut sampled = Allowance { air, met, usual: purse(idle_share, air.free), pressing };
         let Some(last) = self.allowances.get_mut(air.radio) else { return self.allowances.push(sampled) };
         for (last, sampled) in [(&mut last.usual, &mut sampled.usual), (&mut last.pressing, &mut sampled.pressing)] {
@@ -168,7 +171,7 @@ mod tests {
 
     fn air(radio: usize, free: f32) -> Air {
         let (frame, bare_frame) = (Duration::from_millis(40), Duration::from_millis(5));
-        Air { radio, is_modem: true, frame, frame_bytes: 240, bare_frame, free }
+        Air { radio, is_modem: true, frame, frame_bytes: 240, bare_frame, free, rationed_to: None }
     }
 
     /// How many records of 10 ms a node sends in 1,000 s if it always has one.

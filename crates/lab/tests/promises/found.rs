@@ -45,7 +45,7 @@ cases! {
     a_meeting_that_only_one_end_has_given_up_is_ended_at_the_other: [5_000_101_191],
     a_handshake_on_a_modem_lapses_when_the_two_meet_on_an_ip_radio: [5_000_020_270],
     late_replies_do_not_use_up_a_small_duty_cycle: [5_000_020_454],
-    a_first_start_on_the_slowest_radio_can_afford_a_meeting_and_a_task: [5_000_020_525],
+    a_first_start_on_the_slowest_radio_can_afford_a_meeting_and_a_task: [5_000_020_525, 5_000_020_526],
     a_first_start_at_one_percent_can_afford_the_copies_of_a_few_messages: [5_000_101_592, 5_000_300_194],
     two_clocks_that_step_back_alike_revive_nothing_on_an_old_disk: [72_334_625],
     a_start_whose_first_commit_fails_gives_no_booking: [170_000_024],
@@ -102,6 +102,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    lookups_leave_most_of_a_small_duty_cycle_to_messages: [5_000_500_249],
     a_retry_is_dated_by_its_last_refusal: [853_004_825, 860_010_198],
     a_booking_is_dated_by_the_earlier_of_two_readings_of_the_clock: [860_002_531],
     an_old_disk_that_has_met_nobody_believes_a_long_gap: [72_066_961],

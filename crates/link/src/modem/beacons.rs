@@ -51,7 +51,7 @@ impl Beacons {
             Role::Drone | Role::Truck => FIRST_PAUSE * dice.random_range(0.0..1.0),
             Role::Sensor => MUTE * dice.random_range(0.5..1.0),
         };
-        let regular = now + access.frames(frames).min(2 * TIMELY_PAUSE.mul_f32(dice.random_range(0.7..1.3)));
+        let regular = now + access.frames(frames).min(TIMELY_PAUSE.mul_f32(dice.random_range(0.7..1.3)));
         Self { role, regular, pause: first_pause(access), news_at: now, sent_at: None, answer: None, is_owed: true }
     }
 

@@ -139,6 +139,16 @@ impl Modem {
         peers.any(|peer| peer.depth != CUT_OFF && peer.calls < HOPEFUL_CALLS)
     }
 
+    pub(super) fn hears_one_joining(&self) -> bool {
+        let mut joining = self.peers.values().filter_map(|peer| peer.joining);
+        joining.any(|(_, since)| self.now < since + self.access.frames(IDLER_WITHIN * self.rush()))
+    }
+
+    /// From 0 on a calm channel to 1 where many are joining at once.
+    fn rush(&self) -> f32 {
+        (self.access.load.peak(self.now) / (2.0 * CALM)).min(1.0).powi(2)
+    }
+
     /// Whether the peer would shorten the way to a post, beyond what those that are met or being called will.
     fn is_shortcut(&self, id: NodeId) -> bool {
         let (peer, depth) = (&self.peers[&id], self.peers[&id].depth);
@@ -172,9 +182,9 @@ impl Modem {
         if !self.is_cut_off() || self.role != Role::Sensor || peer.session.is_some() || peer.offer.is_some() {
             return self.now;
         }
-        let busyness = (self.access.load.peak(self.now) / (2.0 * CALM)).min(1.0).powi(2);
         let better = self.peers.values().filter_map(|it| it.joining).filter(|(depth, _)| (*depth, 0) < peer.standing());
-        let wait = |depth| self.access.frames(busyness * if depth < peer.depth { NEARER_WITHIN } else { IDLER_WITHIN });
+        let wait =
+            |depth| self.access.frames(self.rush() * if depth < peer.depth { NEARER_WITHIN } else { IDLER_WITHIN });
         better.map(|(depth, since)| since + wait(depth)).fold(self.now, Instant::max)
     }
 

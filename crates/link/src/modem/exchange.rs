@@ -69,7 +69,7 @@ impl Exchange {
     /// The room that the next frame needs for the urgent lane's sake. A record that has yet to be pulled is taken to be short.
     pub fn urgent_bytes(&self) -> usize {
         let [urgent, normal] = &self.sending;
-        urgent.bytes.len() + urgent.due.map_or(0, |_| SHORT_RECORD_BYTES) + Body::SPLIT_BYTES + normal.sent
+        urgent.bytes.len().max(urgent.due.map_or(0, |_| SHORT_RECORD_BYTES)) + Body::SPLIT_BYTES + normal.sent
     }
 
     pub fn parcel_bytes(&self) -> usize {

@@ -150,7 +150,7 @@ impl Modem {
     }
 
     fn write_beacon(&mut self, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<()> {
-        if self.is_cut_off() && self.has_prospect() && self.beacons.is_mute() {
+        if self.is_cut_off() && self.beacons.is_mute() && (self.has_prospect() || self.hears_one_joining()) {
             // It would draw answers, and has no use for them.
             self.beacons.put_off(self.now + first_pause(&self.access));
         }

@@ -25,6 +25,7 @@ pub struct NextReceipt {
     /// When the latest piece came, and its number.
     active_at: Instant,
     latest: Option<Seq>,
+    has_had_word: bool,
 }
 
 impl NextReceipt {
@@ -45,6 +46,8 @@ impl NextReceipt {
     pub fn turn(self, id: FlowId) -> Option<Instant> {
         let (since, period_ms) = (self.since?, self.least.span().as_millis() as u64);
         let past_ms = (since.as_millis() + id.epoch.bits()).checked_rem(period_ms)?;
+        // The first comes late, since a start is when the air is at its scarcest.
+        let past_ms = if self.has_had_word { past_ms } else { past_ms / 2 };
         Some((since + Duration::from_millis(period_ms - past_ms)).min(self.active_at + IDLE_AFTER))
     }
 
@@ -68,7 +71,7 @@ impl NextReceipt {
     }
 
     pub(super) fn handle_signed_word(&mut self) {
-        self.since = None;
+        (self.since, self.has_had_word) = (None, true);
     }
 }
 

@@ -19,6 +19,8 @@ pub struct Ways {
     uplink: Option<NodeId>,
     /// The posts that can be reached now, and since when.
     reachable_since: BTreeMap<NodeId, Instant>,
+    /// When the route to each of the others ended.
+    lost_at: BTreeMap<NodeId, Instant>,
     /// The neighbours that [ties](super::ties) have asked for a meeting, and until when what is bound for them waits for it.
     pub(super) called: BTreeMap<NodeId, Instant>,
 }
@@ -58,6 +60,8 @@ impl Ways {
             let posts: Vec<NodeId> =
                 common.router.reachable_posts().filter(|&post| common.keyring.is_post(post)).collect();
             common.scheme.reach(&posts, now);
+            self.lost_at
+                .extend(self.reachable_since.keys().filter(|post| !posts.contains(post)).map(|&post| (post, now)));
             let since = |post| self.reachable_since.get(&post).copied().unwrap_or(now);
             self.reachable_since = posts.into_iter().map(|post| (post, since(post))).collect();
             self.extend_tracks(common);

@@ -20,6 +20,8 @@ use crate::relay::view::View;
 const NEWS_SPREADS_WITHIN: Duration = Duration::from_secs(120);
 /// A neighbour that tells of a post may be about to offer a route there.
 const ADVERT_WITHIN: Duration = Duration::from_secs(1);
+/// On modems, neighbours can notice the end of one route so far apart.
+const MISSED_WITHIN: Duration = Duration::from_secs(300);
 const SECLUDED_AFTER: Duration = Duration::from_secs(1800);
 /// Until then a route is likely to turn up, and would make the copies needless.
 const FLOODED_AFTER: Duration = Duration::from_secs(60);
@@ -117,8 +119,20 @@ impl View<'_> {
 
     pub fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
         let (informant, heard_at) = self.scheme.informant(post)?;
+        let neighbour = self.neighbours.get(&informant)?;
         // Since an earlier meeting it may have restarted, and have this node's own news for its best. That would be a loop.
-        (heard_at >= self.neighbours.get(&informant)?.opened_at).then_some((informant, heard_at))
+        (heard_at >= neighbour.opened_at && !self.was_slower_to_miss(post, neighbour)).then_some((informant, heard_at))
+    }
+
+    /// Whether a neighbour's news may be fresher only because it noticed later that a route had ended for both.
+    fn was_slower_to_miss(&self, post: NodeId, neighbour: &Neighbour) -> bool {
+        let Some((hello, &lost_at)) = neighbour.last_hello.as_ref().zip(self.ways.lost_at.get(&post)) else {
+            return false;
+        };
+        let is_as_old = |&(of, age_s): &(NodeId, u16)| {
+            of == post && hello.heard_at < lost_at + MISSED_WITHIN + Duration::from_secs(age_s.into())
+        };
+        self.talk.air_to(neighbour.node).is_some_and(|air| air.is_modem) && hello.profile.news.iter().any(is_as_old)
     }
 
     /// What `taker` gets of a flow that has no route, when the usual ways have failed.
