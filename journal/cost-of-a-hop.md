@@ -50,8 +50,13 @@ since the request for a mirror finds the hop dead. The rows with a full post are
 Two limits mend the first row and the post. The 70 s wait for an absent partner was a wrong guess, since it never applied to a custodian.
 
 - Custody counts for 100 s after the hop's last progress. The request for a mirror then finds it dead, and the first row becomes 104, 112 and 114 s. The other rows were not measured again.
-- A post counts a relay's spare only for a reading's first minute, if that came over a modem or its receipt is held back. Behind a trunk, nothing else tells it of the modem.
-  So a reading that was sent with `receipt` keeps an expected failure in `next_hop.rs`, and so does the last row.
+- A post counts a relay's spare only for a reading's first minute. At first that applied only if the reading came over a modem or its receipt was held back, which missed one sent with `receipt` from behind a trunk.
+  Nothing tells a post of the radios behind its last hop, so the condition was removed.
+
+The rows with a full post were mended later, by a probe of any partner that has been silent for 50 s. Overheard frames count, so a sensor that reports every 30 s is seldom probed.
+A burnt source or next hop is now missed in about a minute. With 65 s, the 70 s wait for an absent mirror took the whole past 150 s.
+The old test of the last row still failed, because it asked for the last of 301 readings within 150 s, and they need 160 s of bare airtime. It now has the same limit with 6 readings, at four timings,
+and a second test gives the 301 twice their airtime more.
 
 | `lora-valley` with real bodies | late readings, before and after | bytes a message and hop |
 | --- | --- | --- |

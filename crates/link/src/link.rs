@@ -202,6 +202,11 @@ impl Link {
         self.modems.iter_mut().for_each(|modem| modem.watch(peer, watched));
     }
 
+    /// Probes a peer on a modem if its present `silence` lasts so long. An IP radio misses any peer within seconds.
+    pub fn check(&mut self, peer: NodeId, silence: Duration) {
+        self.modems.iter_mut().for_each(|modem| modem.check(peer, silence));
+    }
+
     /// A wanted peer is called whenever it is heard outside a meeting. Any peer that calls is met, wanted or not.
     pub fn want(&mut self, peer: NodeId, wanted: bool) {
         self.ip.want(peer, wanted);

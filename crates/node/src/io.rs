@@ -27,6 +27,8 @@ pub enum LinkCall {
     /// What the lane has rides with any other frame until then.
     WakeBy(NodeId, Lane, Instant),
     Watch(NodeId, bool),
+    /// The peer is probed if its present silence lasts this long.
+    Check(NodeId, Duration),
     Abandon(NodeId),
     Ban(NodeId, u16),
 }

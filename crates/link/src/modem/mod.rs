@@ -44,7 +44,7 @@ use self::meeting::Meeting;
 use self::peer::Peer;
 use self::price::clean_cost;
 use self::turns::Host;
-use self::wire::{CUT_OFF, Depth, Handle};
+use self::wire::{BARE_BYTES, CUT_OFF, Depth, Handle};
 use crate::broadcast::Bulletin;
 use crate::channel::Channel;
 use crate::handshake::Identity;
@@ -54,6 +54,8 @@ use crate::{Dialect, Event, Lane, LinkReport, RadioReport, RadioSpec};
 
 /// A peer that goes on in a meeting that has ended is told so this often. The frames may be another's, with its handle.
 const MOST_CLOSES: u8 = 4;
+/// The checks on one peer take one part in this many of a duty cycle, at most.
+const CHECKS_PART: f32 = 16.0;
 
 pub struct Modem {
     /// Its place among the node's radios.
@@ -158,6 +160,13 @@ impl Modem {
         if let Some(meeting) = self.meetings.get_mut(&peer) {
             meeting.is_watched = watched;
             self.plan_probe(peer);
+        }
+    }
+
+    pub fn check(&mut self, id: NodeId, silence: Duration) {
+        if let Some((meeting, peer)) = self.meetings.get_mut(&id).zip(self.peers.get(&id)) {
+            let affordable = self.access.airtime(BARE_BYTES).mul_f32(CHECKS_PART / self.access.share);
+            meeting.probe_at = meeting.probe_at.min(peer.heard_at + silence.max(affordable));
         }
     }
 

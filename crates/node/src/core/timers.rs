@@ -88,6 +88,7 @@ impl Timer {
                 core.parts.clearing(&mut core.common).trim_retained();
                 core.registrar().confirm_decrees();
                 core.relaying().refresh_hellos();
+                core.relaying().holder().check_on_partners();
                 core.relaying().holder().adopt_orphans();
                 core.destination().review_stranded();
                 core.relaying().do_chores();

@@ -20,7 +20,6 @@ use super::outlook::Outlook;
 use crate::expiring::DatedRanges;
 use crate::flow::{Flow, Held, flows_to};
 use crate::neighbour::Neighbour;
-use crate::talk::Talk;
 
 /// Most are delivered sooner. With the wait for the chores, the second disk comes within two minutes.
 const ADOPTED_AFTER: Duration = Duration::from_secs(60);
@@ -69,6 +68,12 @@ impl Outlook<'_> {
     }
 }
 
+/// Whether `peer` only relayed a flow whose source may have made no mirror. A source on a modem makes none of a reading, and
+/// its destination cannot tell which radios lie behind the last. The relay's own copy is a spare, which it may evict without a word.
+pub(super) fn may_lack_mirror(id: FlowId, peer: NodeId) -> bool {
+    id.class == Class::Reading && peer != id.source
+}
+
 impl Flow {
     /// How many mirrors the taker of a piece may make.
     pub(super) fn mirrors_to_give(&self, id: FlowId, held: &Held, purpose: Purpose, (me, role): (NodeId, Role)) -> u8 {
@@ -81,19 +86,10 @@ impl Flow {
         }
     }
 
-    /// Whether what `peer` relayed to this destination came over a modem, so that its source may have made no mirror.
-    /// The relay's own copy is a spare, which it may evict without a word.
-    pub(super) fn may_lack_mirror(&self, id: FlowId, peer: NodeId, talk: &Talk) -> bool {
-        let is_patient = !self.relay.receipt.patience().span().is_zero();
-        id.class == Class::Reading
-            && peer != id.source
-            && (is_patient || talk.air_to(peer).is_some_and(|air| air.is_modem))
-    }
-
     /// Finds the whole messages that their destination has had alone at two chores running.
-    fn review_alone(&mut self, id: FlowId, clock: &Clock, talk: &Talk) {
+    fn review_alone(&mut self, id: FlowId, clock: &Clock) {
         let is_young = |held: &&Held| clock.least_age(held.stamp) < ADOPTED_AFTER;
-        let shared_with = |one: &Exchange| match self.may_lack_mirror(id, one.peer, talk) {
+        let shared_with = |one: &Exchange| match may_lack_mirror(id, one.peer) {
             true => {
                 one.mirrors.union(&self.among(&one.second_copies()).filter(is_young).map(|held| held.seq).collect())
             }
@@ -156,7 +152,7 @@ impl Holder<'_> {
         }
         for address in self.common.flows.own_addresses() {
             for (&id, flow) in self.common.flows.range_mut(flows_to(address)) {
-                flow.review_alone(id, &self.common.clock, &self.common.talk);
+                flow.review_alone(id, &self.common.clock);
                 self.common.dirty.extend((!flow.relay.repairable.is_empty()).then_some(id));
             }
         }

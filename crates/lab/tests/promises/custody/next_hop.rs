@@ -177,21 +177,51 @@ fn an_idle_source_on_lora_replaces_a_burnt_next_hop_in_about_two_minutes() {
     assert!(survives_two_fires(HOP, SOURCE, 150.0), "the reading is lost");
 }
 
-#[test]
-#[should_panic(expected = "it is still on one disk")]
-fn a_next_hop_on_lora_whose_way_is_full_replaces_a_burnt_source_in_about_two_minutes() {
-    let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE), (HOP, BYSTANDER), (POST, 5)], POST);
+/// A reading that its next hop has taken, after so many `earlier` ones, and that the post has no room for. The bystander hears only the `survivor`.
+fn stuck_at_the_next_hop(survivor: u32, earlier: usize) -> (Harness, MessageId) {
+    let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE), (survivor, BYSTANDER), (POST, 5)], POST);
     mesh.act(POST, [StopApplication]);
-    for source in [5; 600].into_iter().chain([SOURCE; 300]) {
+    for source in [5; 600].into_iter().chain(vec![SOURCE; earlier]) {
         mesh.reading(source, POST, DAY_S);
         mesh.run_for(20.0);
     }
     let id = patient_reading(&mut mesh, DAY_S);
     mesh.run_for(40.0);
     assert!(owes(&mesh, HOP, id) && !mesh.holds(POST, id));
+    (mesh, id)
+}
+
+#[test]
+fn a_next_hop_on_lora_whose_way_is_full_replaces_a_burnt_source_in_about_two_minutes() {
+    for idle_s in [0.0, 20.0, 45.0, HOUR_S] {
+        let (mut mesh, id) = stuck_at_the_next_hop(HOP, 5);
+        mesh.run_for(idle_s);
+        mesh.act(SOURCE, [Kill]);
+        mesh.run_for(150.0);
+        assert!(owes(&mesh, BYSTANDER, id), "it is still on one disk after {idle_s} s of waiting");
+    }
+}
+
+/// These 301 readings take 160 s of bare airtime.
+#[test]
+fn a_burnt_sources_backlog_gets_its_second_disk_at_the_pace_of_the_link() {
+    let (mut mesh, last) = stuck_at_the_next_hop(HOP, 300);
     mesh.act(SOURCE, [Kill]);
     mesh.run_for(150.0);
-    assert!(owes(&mesh, BYSTANDER, id), "it is still on one disk");
+    assert!(owes(&mesh, BYSTANDER, MessageId { seq: 50, ..last }));
+    mesh.run_for(2.0 * 160.0);
+    assert!(owes(&mesh, BYSTANDER, last));
+}
+
+#[test]
+fn an_idle_source_on_lora_whose_way_is_full_replaces_a_burnt_next_hop_in_about_two_minutes() {
+    for idle_s in [0.0, 200.0, 220.0, HOUR_S] {
+        let (mut mesh, id) = stuck_at_the_next_hop(SOURCE, 5);
+        mesh.run_for(idle_s);
+        mesh.act(HOP, [Kill]);
+        mesh.run_for(150.0);
+        assert!(owes(&mesh, BYSTANDER, id), "it is still on one disk after {idle_s} s of waiting");
+    }
 }
 
 #[test]
@@ -231,7 +261,6 @@ fn a_post_on_a_trunk_finds_a_keeper_for_an_unread_reading_from_a_modem() {
 }
 
 #[test]
-#[should_panic(expected = "nobody else must keep it")]
 fn a_post_on_a_trunk_finds_a_keeper_for_one_whose_receipt_was_asked_for() {
     assert!(unread_reading_is_kept_beyond_a_trunk(true), "nobody else must keep it");
 }
