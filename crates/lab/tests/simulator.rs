@@ -158,6 +158,7 @@ fn groups_are_played_in_their_places_among_other_messages() {
         workload.traffic.insert(0, Traffic { to: SENSOR, group: Some(group), ..row });
         workload.traffic.push(Traffic { to: TRUCK, group: Some(group), ..row });
     }
+    workload.traffic.push(Traffic { at_s: -2.0, ..backlog });
     let sent = workload.message_count() as usize;
     let (record, summary) = play(workload, |_| {});
     assert!(summary.kept(), "{:?}", Vec::from_iter(summary.failings()));

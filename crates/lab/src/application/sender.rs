@@ -284,7 +284,7 @@ impl Lane {
             let len = script.message(waiting.msg).bytes;
             let fits = len <= room.min(MAX_INLINE_BYTES) && waiting.is_named() == is_named;
             room = room.saturating_sub(len);
-            fits
+            fits && script.first_of_group(waiting.msg).is_none()
         };
         let batch = self.waiting.iter().take(most).take_while(fits).map(|waiting| waiting.submission(script));
         match (is_named, len > MAX_INLINE_BYTES) {

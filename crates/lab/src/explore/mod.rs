@@ -4,6 +4,7 @@ mod case;
 mod damage;
 mod drill;
 mod generate;
+mod groups;
 mod jitter;
 mod operator;
 mod overload;
@@ -39,6 +40,8 @@ pub const FIRST_JITTER: u64 = 4_000_000_000;
 pub const FIRST_MODEM: u64 = 5_000_000_000;
 /// The seeds from here on give cases of several of those kinds, whose messages can be packed.
 pub const FIRST_PACKED: u64 = 6_000_000_000;
+/// The seeds from here on give cases of several of those kinds, with tasks and files for groups.
+pub const FIRST_GROUP: u64 = 7_000_000_000;
 /// The seeds from here on give meshes with several posts, which often burn, and messages for any of them.
 pub const FIRST_ANY_POST: u64 = 8_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
