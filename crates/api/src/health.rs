@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Malformed, Reader, Wire};
+use embermesh_bundle::{Malformed, NodeId, Reader, Wire};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -27,6 +27,8 @@ pub struct Health {
     /// What its application has added.
     #[schema(value_type = BTreeMap<String, f32>)]
     pub gauges: Gauges,
+    /// Its next hop toward a post, or else toward a carrier. Null if it has neither, or runs a release before 0.5.0.
+    pub via: Option<NodeId>,
 }
 
 /// Its gauges are finite.
@@ -45,13 +47,16 @@ impl Wire for Health {
         self.version.encode(out);
         ((self.store_percent, self.backlog), (self.oldest_s, self.neighbours)).encode(out);
         self.gauges.iter().map(|(name, value)| (name.clone(), value.to_le_bytes())).collect::<Vec<_>>().encode(out);
+        // No node has the number 0.
+        self.via.map_or(0, |via| via.0).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let (version, ((store_percent, backlog), (oldest_s, neighbours))) = input.get()?;
         let gauges: Vec<(String, [u8; 4])> = input.get()?;
         let gauges = gauges.into_iter().map(|(name, bytes)| (name, f32::from_le_bytes(bytes))).collect();
-        Ok(Self { version, store_percent, backlog, oldest_s, neighbours, gauges })
+        let via = if input.is_empty() { None } else { Some(NodeId(input.get()?)).filter(|via| via.0 != 0) };
+        Ok(Self { version, store_percent, backlog, oldest_s, neighbours, gauges, via })
     }
 }
 

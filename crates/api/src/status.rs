@@ -53,6 +53,9 @@ pub struct Status {
     /// It restarted, and no neighbour has yet confirmed how long it was off.
     pub time_is_guessed: bool,
     pub reachable_posts: Vec<NodeId>,
+    /// The way to each of those.
+    #[serde(default)]
+    pub post_routes: Vec<PostRoute>,
     /// In the order of the settings.
     pub radios: Vec<RadioStatus>,
     pub neighbours: Vec<NeighbourStatus>,
@@ -95,6 +98,7 @@ impl Status {
             seals_refused_by: Vec::new(),
             time_is_guessed: false,
             reachable_posts: Vec::new(),
+            post_routes: Vec::new(),
             radios: Vec::new(),
             neighbours: Vec::new(),
             in_earshot: 0,
@@ -111,6 +115,15 @@ pub struct FaultStatus {
     pub part: String,
     pub cause: String,
     pub for_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PostRoute {
+    pub post: NodeId,
+    /// The neighbour at which it begins.
+    pub via: NodeId,
+    /// What 1,000 bytes take, over all its hops.
+    pub airtime_ms: f64,
 }
 
 /// What fills the store, in bytes.

@@ -9,6 +9,9 @@ use crate::Class;
 pub struct Port(NonZeroU8);
 
 impl Port {
+    /// Posts share their picture of the fleet.
+    pub const PICTURE: Self = Self::new(2).unwrap();
+
     /// There is no port 0.
     pub const fn new(number: u8) -> Option<Self> {
         match NonZeroU8::new(number) {

@@ -173,7 +173,7 @@ impl Daemon {
 /// give its `last` status.
 async fn await_disk(data: &mut DataFolder, world: &mut Surroundings, mut last: Status) -> Node {
     let (closed_at, uptime_s, oldest_owed_s) = (world.clock.now().mono, last.uptime_s, last.oldest_owed_s);
-    (last.store_free_bytes, last.neighbours, last.reachable_posts) = Default::default();
+    (last.store_free_bytes, last.neighbours, last.reachable_posts, last.post_routes) = Default::default();
     last.radios.iter_mut().zip(&world.radio_names).for_each(|(radio, name)| radio.name.clone_from(name));
     loop {
         let answering = async {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embermesh_api::status::{Backlog, FaultStatus, Holding, NeighbourStatus, State, Status, Trace};
+use embermesh_api::status::{Backlog, FaultStatus, Holding, NeighbourStatus, PostRoute, State, Status, Trace};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
 
 use super::Core;
@@ -115,6 +115,10 @@ impl Core {
             seals_refused_by: seals_refused_by.into_iter().collect(),
             time_is_guessed: self.common.clock.is_guessing(),
             reachable_posts: self.common.router.reachable_posts().collect(),
+            post_routes: (self.common.router.reachable_posts())
+                .filter_map(|post| Some((post, self.common.router.route(post)?)))
+                .map(|(post, hop)| PostRoute { post, via: hop.via, airtime_ms: hop.airtime(1000).as_secs_f64() * 1e3 })
+                .collect(),
             neighbours: neighbours.collect(),
             radios: Vec::new(),
             in_earshot: 0,

@@ -207,7 +207,7 @@ impl Source<'_> {
             self.outbox.alert_limit.charge(self.io.keyring.is_post(to).then_some(to), now);
         }
         if self.io.keyring.is_post(to) {
-            draft.head.extensions.extend(self.outbox.pulse.health_for(class, len, &self.io));
+            draft.head.extensions.extend(self.outbox.pulse.health_for(to, class, len, &self.io));
         }
         Ok(draft)
     }

@@ -48,8 +48,8 @@ impl Checkups {
             Some((route.airtime(1000).as_micros() / u128::from(first.cost.max(1))).min(MOST_HOPS.into()) as u32)
         });
         if role != Role::Post && pulse.poll_checkup(io.me, role, uptime, hops.unwrap_or(0)) {
-            let figures =
-                Figures { epoch: io.epoch, uptime_s: uptime.as_secs() as u32, health: pulse.health(io).to_bytes() };
+            let health = pulse.health(Self::nearest_post(io), io).to_bytes();
+            let figures = Figures { epoch: io.epoch, uptime_s: uptime.as_secs() as u32, health };
             let signature = io.keyring.sign_checkup(&figures.to_bytes());
             self.keep(Checkup { node: io.me, figures, signature, age_ms: 0, hops: 0 }, now);
         }

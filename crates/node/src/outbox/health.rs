@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use embermesh_api::{Gauges, Health, Refusal, are_sound};
 use embermesh_bundle::{Class, Instant, NodeId, Role, Wire, pieces_in};
+use embermesh_routing::Hop;
 use embermesh_wire::HEALTH_KIND;
 use embermesh_wire::piece::Extension;
 
@@ -86,9 +87,9 @@ impl Pulse {
     }
 
     /// The health that a message to a post is to carry, if any.
-    pub(super) fn health_for(&mut self, class: Class, len: u64, io: &Io) -> Option<Extension> {
+    pub(super) fn health_for(&mut self, post: NodeId, class: Class, len: u64, io: &Io) -> Option<Extension> {
         let now = io.now();
-        let health = self.handle_message(class, len, now).then(|| self.health(io))?;
+        let health = self.handle_message(class, len, now).then(|| self.health(io.mesh.router().route(post), io))?;
         self.poll(&health, len, now)
     }
 
@@ -101,7 +102,8 @@ impl Pulse {
         Ok(())
     }
 
-    pub(super) fn health(&self, io: &Io) -> Health {
+    /// `route` leads to the post that is to have it.
+    pub(super) fn health(&self, route: Option<Hop>, io: &Io) -> Health {
         let (mut backlog, mut oldest_ms, store) = (0, 0, io.vault.store());
         for flow in io.flows.values() {
             let owed = flow.owed();
@@ -115,6 +117,7 @@ impl Pulse {
             oldest_s: (oldest_ms / 1000) as u32,
             neighbours: io.mesh.neighbours().count() as u32,
             gauges: self.gauges.clone(),
+            via: route.map(|hop| hop.via).or_else(|| io.mesh.router().uplink()),
         }
     }
 }
