@@ -79,8 +79,8 @@ class Rig:
         (self.home(node) / "node.toml").write_text(settings)
         return self.restart(node)
 
-    def restart(self, node):
-        self.nodes[node] = self.spawn([BINARY, "node", "--settings", "node.toml"], cwd=self.home(node))
+    def restart(self, node, binary=BINARY):
+        self.nodes[node] = self.spawn([binary, "node", "--settings", "node.toml"], cwd=self.home(node))
         client = Node(self.home(node) / "api.sock", patience_s=PATIENCE_S)
         client.status()
         return client

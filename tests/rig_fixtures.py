@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -27,6 +28,12 @@ def page():
         page.on("dialog", lambda dialog: dialog.accept())
         yield page
         assert errors == []
+
+
+@pytest.fixture(scope="module")
+def released():
+    build = [Path(__file__).parents[1] / ".ci/released", "38d7da7"]
+    return os.environ.get("RELEASED") or subprocess.check_output(build, text=True).strip()
 
 
 @pytest.fixture

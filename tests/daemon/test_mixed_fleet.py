@@ -2,11 +2,9 @@
 
 import itertools
 import json
-import os
 import shutil
 import socket
 import subprocess
-from pathlib import Path
 
 import pytest
 from rig import BINARY, PATIENCE_S, eventually, free_port
@@ -14,12 +12,6 @@ from rig import BINARY, PATIENCE_S, eventually, free_port
 from embermesh import Node, Outgoing
 
 POST, TRUCK, SENSOR = 1, 2, 3
-
-
-@pytest.fixture(scope="module")
-def released():
-    build = [Path(__file__).parents[2] / ".ci/released", "38d7da7"]
-    return os.environ.get("RELEASED") or subprocess.check_output(build, text=True).strip()
 
 
 class Line:

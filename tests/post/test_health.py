@@ -34,9 +34,7 @@ def test_a_post_shows_health_and_who_is_silent_or_revoked_also_after_a_crash(rig
     for line in 'nodes{state="silent"} 1', 'state{node="4",state="revoked"} 1', 'gauge{node="2",name="battery"} 71.5':
         assert f"embermesh_fleet_{line}" in metrics
     log_in(page, rig)
-    expect(page.locator("#health-counts .pill")).to_have_text(
-        ["1 silent", "1 revoked", "1 heard", "1 never heard here"]
-    )
+    expect(page.locator("#health-counts .pill")).to_have_text(["1 silent", "1 revoked", "1 heard", "1 never heard"])
     expect(page.locator("#health tr", has_text="Ridge (2)")).to_contain_text("battery 71.5")
     page.click("#health-counts >> text=1 revoked")
     expect(page.locator("#health td:first-child")).to_have_text(["drone 4"])

@@ -347,9 +347,10 @@ class Node:
         """The last to arrive comes first."""
         return list(self.call("GET", "/v1/post/alerts", node=node, max=most)["alerts"])
 
-    def acknowledge_alerts(self, through: int, *, node: int | None = None) -> None:
-        """`through` is the `number` of the latest that was seen."""
-        self.call("POST", "/v1/post/alerts/acknowledge", {"through": through, "node": node})
+    def acknowledge_alerts(self, through: int, *, node: int | None = None, by: str | None = None) -> None:
+        """`through` is the `number` of the latest that was seen. Every post shows the operator's name, `by`."""
+        signed = {} if by is None else {"by": by}
+        self.call("POST", "/v1/post/alerts/acknowledge", {"through": through, "node": node, **signed})
 
     def files(self, *, node: int | None = None, most: int = 100) -> list[Json]:
         return list(self.call("GET", "/v1/post/files", node=node, max=most)["files"])
@@ -359,6 +360,11 @@ class Node:
     ) -> list[Json]:
         """The silent and the revoked come first, or else those with the `lowest` of a gauge such as "battery"."""
         return list(self.call("GET", "/v1/post/health", node=node, state=state, lowest=lowest, max=most)["nodes"])
+
+    def history(self, node: int, field: str, *, span_s: int = 3600, step_s: int | None = None) -> list[Json]:
+        """The oldest point comes first. Each is one reading, or sums up those of `step_s`."""
+        fields = self.call("GET", "/v1/post/history", node=node, field=field, span_s=span_s, step_s=step_s)["fields"]
+        return list(fields.get(field, []))
 
     def picture(self, message_id: str) -> bytes:
         return self._transport.call("GET", f"/v1/post/files/{quote(message_id, safe='')}", {}, b"")

@@ -13,6 +13,7 @@ use embermesh_post::http::alerts::{Acknowledgement, AlertList};
 use embermesh_post::http::files::FileList;
 use embermesh_post::http::health::{Counts, FleetHealth, Liveness, NodeHealth};
 use embermesh_post::http::layers::LayerList;
+use embermesh_post::http::rules::RuleList;
 use embermesh_post::picture::Excerpt;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
@@ -38,6 +39,9 @@ enum Action {
         /// Only this node's
         #[arg(long)]
         node: Option<u32>,
+        /// Your name, which every post then shows
+        #[arg(long)]
+        by: Option<String>,
         #[command(flatten)]
         target: Target,
     },
@@ -59,6 +63,38 @@ enum Action {
         lowest: Option<String>,
         #[command(flatten)]
         latest: Latest,
+    },
+    /// Write the numbers in the readings to standard output, as CSV
+    History {
+        /// Only this node's
+        #[arg(long)]
+        node: Option<u32>,
+        /// Only this field, such as temp_c
+        #[arg(long)]
+        field: Option<String>,
+        /// How far back to begin
+        #[arg(long, default_value = "1h")]
+        last: humantime::Duration,
+        /// Sum up the readings of each such time, such as 1h
+        #[arg(long)]
+        step: Option<humantime::Duration>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// List the rules that turn readings into alerts
+    Rules(Target),
+    /// Have every post raise an alert when a reading meets a rule
+    AddRule {
+        /// Such as 'temp_c > 60'
+        rule: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Remove a rule
+    RemoveRule {
+        rule: String,
+        #[command(flatten)]
+        target: Target,
     },
     /// List the map's layers
     Layers(Target),
@@ -106,8 +142,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 latest.target.print(alert, || format!("{:10}  {state}  {about}", alert.number))
             })
         }),
-        Action::Acknowledge { through, node, target } => at_post(&target, async |client| {
-            let seen = Acknowledgement { through: Some(through), node, numbers: Vec::new(), ids: Vec::new() };
+        Action::Acknowledge { through, node, by, target } => at_post(&target, async |client| {
+            let seen = Acknowledgement { through: Some(through), node, numbers: Vec::new(), ids: Vec::new(), by };
             let done: Done = client.json("POST", "/v1/post/alerts/acknowledge", Some(&seen)).await?;
             target.print(&done, || "acknowledged".into())
         }),
@@ -129,8 +165,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let FleetHealth { nodes, counts } = client.json("GET", &path, NO_BODY).await?;
             nodes.iter().try_for_each(|node| latest.target.print(node, || describe_health(node)))?;
             let Counts { silent, revoked, heard, never_heard } = counts;
-            eprintln!("In all: {silent} silent, {revoked} revoked, {heard} heard, {never_heard} never heard here.");
+            eprintln!("In all: {silent} silent, {revoked} revoked, {heard} heard, {never_heard} never heard.");
             Ok(())
+        }),
+        Action::History { node, field, last, step, target } => at_post(&target, async |client| {
+            let mut path = format!("/v1/post/history.csv?span_s={}", last.as_secs());
+            path.extend(node.map(|node| format!("&node={node}")));
+            path.extend(step.map(|step| format!("&step_s={}", step.as_secs())));
+            path.extend(field.map(|name| format!("&field={}", utf8_percent_encode(&name, NON_ALPHANUMERIC))));
+            Ok(write_out(&client.bytes(&path).await?)?)
+        }),
+        Action::Rules(target) => at_post(&target, async |client| {
+            let list: RuleList = client.json("GET", "/v1/post/rules", NO_BODY).await?;
+            target.print(&list, || list.rules.join("\n"))
+        }),
+        Action::AddRule { rule, target } => at_post(&target, async |client| {
+            let done: Done = client.json("PUT", &path("rules", &rule), NO_BODY).await?;
+            target.print(&done, || format!("added {rule}"))
+        }),
+        Action::RemoveRule { rule, target } => at_post(&target, async |client| {
+            let done: Done = client.json("DELETE", &path("rules", &rule), NO_BODY).await?;
+            target.print(&done, || format!("removed {rule}"))
         }),
         Action::Layers(target) => at_post(&target, async |client| {
             let list: LayerList = client.json("GET", "/v1/post/layers", NO_BODY).await?;
@@ -156,6 +211,13 @@ fn describe_health(one: &NodeHealth) -> String {
     let time = |seconds: f64| humantime::format_duration(Duration::from_secs(seconds as u64));
     let mut parts = vec![format!("{}: {}", who(one.node.0, &one.name), one.state.name().replace('_', " "))];
     parts.extend(one.heard_s_ago.map(|seconds| format!("last alive {} ago", time(seconds))));
+    if one.state == Liveness::Silent && !one.path.is_empty() {
+        parts
+            .push(format!("last path {}", Vec::from_iter(one.path.iter().map(|hop| hop.node.to_string())).join(" > ")));
+        parts.push(
+            one.nearest_heard.map_or("none of it is heard".into(), |node| format!("still heard from node {node} on")),
+        );
+    }
     if let Some((it, age_s)) = one.health.as_ref().zip(one.health_s_ago) {
         parts.push(format!("as of {} ago: version {}, store {}%", time(age_s), it.version, it.store_percent));
         parts.push(format!(

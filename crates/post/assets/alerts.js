@@ -32,6 +32,8 @@ function entry({ shown: alert, count = 1, unacknowledged = 0, is_latest }) {
   const heading = element("div", { className: "row" }, source(alert), note(ago(alert.raised_s_ago)));
   const waiting = unacknowledged > 1 ? ` (${number(unacknowledged - 1)} waiting)` : "";
   const others = count > 1 ? button("link note", "select", alert.node, `${number(count - 1)} ${is_latest ? "earlier" : "more"}${waiting}`) : null;
+  const by = alert.acknowledged_by;
+  const seen = by && note(`acknowledged ${by.name ? `by ${by.name} ` : ""}at post ${by.post}`);
   const footing = element("div", { className: "row" }, note(wherePlaced(alert)), repeatMark(alert), others);
-  return element("li", { className: alert.acknowledged ? "" : "new" }, heading, words(alert.body), footing);
+  return element("li", { className: alert.acknowledged ? "" : "new" }, heading, words(alert.body), footing, seen);
 }

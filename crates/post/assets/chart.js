@@ -29,16 +29,8 @@ function draw(canvas, spanS, lines) {
   const x = (age) => width - ((width - LEFT) * age) / spanS;
   const y = (value) => TOP + (height - TOP - BOTTOM) * (1 - value / top);
 
-  pen.textAlign = "right";
-  for (const value of [0, top / 2, top]) {
-    pen.fillStyle = colour("edge");
-    pen.fillRect(LEFT, Math.round(y(value)), width, 1);
-    pen.fillStyle = colour("quiet");
-    pen.fillText(value.toLocaleString("en", { notation: "compact" }), LEFT - 6, y(value) + 4);
-  }
-  pen.fillText("now", width, height - 2);
-  pen.textAlign = "left";
-  pen.fillText(`${duration(spanS)} ago`, LEFT, height - 2);
+  const mark = (value) => [value.toLocaleString("en", { notation: "compact" }), y(value)];
+  drawFrame(pen, { left: LEFT, width, height, spanS }, [0, top / 2, top].map(mark));
 
   for (const [name, points] of Object.entries(lines).reverse().filter(([, points]) => points.length)) {
     const path = new Path2D();
@@ -51,4 +43,18 @@ function draw(canvas, spanS, lines) {
     pen.fill(path);
     pen.globalAlpha = 1;
   }
+}
+
+/** Draws the time axis, and a line at the height of each mark, with its label. */
+export function drawFrame(pen, { left, width, height, spanS }, marks) {
+  pen.textAlign = "right";
+  for (const [label, y] of marks) {
+    pen.fillStyle = colour("edge");
+    pen.fillRect(left, Math.round(y), width, 1);
+    pen.fillStyle = colour("quiet");
+    pen.fillText(label, left - 6, y + 4);
+  }
+  pen.fillText("now", width, height - 2);
+  pen.textAlign = "left";
+  pen.fillText(`${duration(spanS)} ago`, left, height - 2);
 }

@@ -2,7 +2,7 @@
 
 import { ago, button, byId, duration, element, fill, note, number, who } from "./text.js";
 
-const STATES = { silent: "silent", revoked: "revoked", heard: "heard", never_heard: "never heard here" };
+const STATES = { silent: "silent", revoked: "revoked", heard: "heard", never_heard: "never heard" };
 
 /** Every gauge that has been seen, so that its button stays while the list is narrowed. */
 const gaugeNames = new Set();
@@ -19,11 +19,26 @@ export function showHealth({ counts, nodes }, narrowed, hasMore) {
   byId("more-health").hidden = !hasMore;
 }
 
+const linkTo = (hop) => button(hop.state === "heard" ? "link" : "link bad", "locate", hop.node, who(hop));
+
+function explainSilence({ state, path, nearest_heard }) {
+  if (state !== "silent" || !path.length) return null;
+  const nearest = path.find((hop) => hop.node === nearest_heard);
+  return element("div", { className: "note" }, ...(nearest ? ["nearest still heard: ", linkTo(nearest)] : ["none of its path is heard"]));
+}
+
+/** A node's last way to a post, if any of it is known. */
+export function pathInWords(node) {
+  if (!node?.path.length) return null;
+  const rest = node.path.at(-1).role === "post" ? null : note(" → not known");
+  return [...node.path.flatMap((hop) => [" → ", linkTo(hop)]), rest, explainSilence(node)];
+}
+
 function row(node) {
   const { health } = node;
   const cells = [
     button("link", "locate", node.node, who(node)),
-    element("span", { className: `pill node-${node.state}` }, STATES[node.state]),
+    element("div", {}, element("span", { className: `pill node-${node.state}` }, STATES[node.state]), explainSilence(node)),
     node.heard_s_ago == null ? "" : ago(node.heard_s_ago),
   ];
   if (health) {

@@ -6,6 +6,7 @@ import { Refused, call, get, inWords, token } from "./api.js";
 import { showBanner } from "./banner.js";
 import { drawCharts } from "./chart.js";
 import { address, findRecipients, isTyping, knowRecipients, notePostIsBack, offerFiles, sendTask, spellGroup, suggestNames } from "./compose.js";
+import { addRule, colourByField, fetchFields, rulePath, showFields } from "./fields.js";
 import { announceFile, closeViewer, openNewFile, showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
 import { showHealth } from "./health.js";
@@ -14,7 +15,7 @@ import { FleetMap } from "./map.js";
 import { markMembers, showProgress } from "./progress.js";
 import { showNode, showSummary } from "./summary.js";
 import { showOrders, showTasks } from "./tasks.js";
-import { ago, byId, count, doubtAgesBeyond } from "./text.js";
+import { ago, byId, count, doubtAgesBeyond, who } from "./text.js";
 
 const POLL_MS = 1500;
 /** A view that is older than this says so, even while a call is still waiting. */
@@ -43,7 +44,7 @@ async function refresh() {
   if (!token.get()) return showLogin("");
   try {
     const [spanS, only] = [Number(byId("span").value), selected.length === 1 ? { node: selected[0] } : {}];
-    const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node, lastFile, order] = await Promise.all([
+    const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node, lastFile, order, fields] = await Promise.all([
       get("/console/overview", { history_s: spanS }),
       get("/v1/post/tasks", { ...filter, max: mostTasks }),
       get("/v1/post/orders"),
@@ -54,6 +55,7 @@ async function refresh() {
       only.node && get(`/v1/post/nodes/${only.node}`),
       get("/v1/post/files", { max: 1 }),
       mapped && get(orderPath(mapped)).catch(() => null),
+      fetchFields(only.node),
     ]);
     if (thisRound !== round) return;
     if (document.body.classList.contains("out-of-touch")) notePostIsBack();
@@ -63,16 +65,18 @@ async function refresh() {
     const deafS = Math.max(overview.status_s_ago, disklessS);
     trouble = deafS <= HUNG_S ? null : disklessS ? "the post's disk is failing, so no alerts come in" : "the post's node has stopped answering";
     answeredAt = Date.now() - (trouble ? deafS * 1000 : 0);
-    showOverview(overview, tasks.counts, sizes, spanS, order);
+    const chosen = only.node && health.nodes[0];
+    showOverview(overview, tasks.counts, sizes, spanS, { order, fields, path: chosen ? [chosen, ...chosen.path] : [] });
+    showFields(fields, node && who(node.properties));
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
     showFiles(files, { ...only, last: lastFile.files[0], hasMore: files.length === mostFiles });
     announceFile(lastFile.files[0]);
     showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
-    showTasks(tasks, filter, tasks.tasks.length === mostTasks, new Map(overview.nodes.map(([node, , , , name]) => [node, name])));
+    showTasks(tasks, filter, tasks.tasks.length === mostTasks, new Map(overview.nodes.map(([node, , , , name]) => [node, name])), overview.status?.node);
     showOrders(orders);
     offerFiles(orders);
     showProgress(order);
-    showNode(node);
+    showNode(node, chosen);
   } catch (error) {
     if (thisRound !== round) return;
     if (error.cause === "unauthorized") return showLogin("That is not this post's token.");
@@ -85,7 +89,7 @@ async function refresh() {
   showPulse();
 }
 
-function showOverview(overview, taskCounts, groupSizes, spanS, order) {
+function showOverview(overview, taskCounts, groupSizes, spanS, { order, fields, path }) {
   const { status } = overview;
   doubtAgesBeyond(overview.unsure_beyond_s);
   const nodes = overview.nodes.map(([node, role, heardS, place, name]) => ({ node, role, heardS, place, name }));
@@ -94,7 +98,7 @@ function showOverview(overview, taskCounts, groupSizes, spanS, order) {
   showBanner(overview);
   knowAlerts(overview, byId("name").textContent);
   if (status) showSummary({ ...overview, nodes }, taskCounts);
-  map.show(markMembers(nodes, order), status?.node, overview.rings, layers.showLayers(overview.layers, refresh));
+  map.show(markMembers(colourByField(nodes, order ? {} : fields), order), status?.node, overview.rings, layers.showLayers(overview.layers, refresh), path);
   knowRecipients(nodes, groupSizes);
   groups.showGroups(groupSizes);
   drawCharts(overview.history, spanS);
@@ -164,7 +168,7 @@ async function cancel(path, { cells: [, to, task] }) {
 }
 
 // By id, because the post may have been replaced since this page was drawn, and then its numbers mean other alerts.
-const acknowledge = (ids) => call("POST", "/v1/post/alerts/acknowledge", { ids: ids.split(" ") });
+const acknowledge = (ids) => call("POST", "/v1/post/alerts/acknowledge", { ids: ids.split(" "), by: byId("operator").value.trim() || null });
 
 const ACTIONS = {
   select: (node) => select([Number(node)]),
@@ -175,7 +179,7 @@ const ACTIONS = {
   },
   address: (node) => (address(node), byId("text").focus()),
   acknowledge,
-  acknowledgeSeveral: (ids) => confirm("Acknowledge the alerts that are in sight, at every console of this post?") && acknowledge(ids),
+  acknowledgeSeveral: (ids) => confirm("Acknowledge the alerts that are in sight, at every post?") && acknowledge(ids),
   alertsMode() {
     everyAlert = !everyAlert && selected.length !== 1;
     if (selected.length === 1) select([]);
@@ -193,9 +197,10 @@ const ACTIONS = {
     if (!isTyping()) address(spellGroup(name));
     byId("map-card").scrollIntoView({ block: "nearest" });
   },
-  removeGroup: (name) => confirm(`Delete the group ${name}? Its orders go on.`) && call("DELETE", groups.pathOf(name)),
+  removeGroup: (name) => confirm(`Delete the group ${name} at every post? Its orders go on.`) && call("DELETE", groups.pathOf(name)),
+  removeRule: (rule) => confirm(`Remove the rule ${rule} at every post?`) && call("DELETE", rulePath(rule)),
   addLayer: () => byId("layer-file").click(),
-  removeLayer: (name) => confirm(`Remove the layer ${name}?`) && call("DELETE", layers.pathOf(name)),
+  removeLayer: (name) => confirm(`Remove the layer ${name} at every post?`) && call("DELETE", layers.pathOf(name)),
   state: (state) => toggle("state", state),
   to: (node) => toggle("to", node),
   order: (key) => toggle("order", key),
@@ -239,12 +244,15 @@ onSubmit("selection", async () => {
   select(selected, { group: name });
   byId("text").focus();
 });
+onSubmit("rules-card", addRule);
 onSubmit("login", () => {
   token.set(byId("token").value.trim());
   byId("login").reset();
 });
+byId("operator").value = sessionStorage.getItem("operator");
+byId("operator").oninput = ({ target }) => sessionStorage.setItem("operator", target.value);
 byId("logout").onclick = () => (token.forget(), location.reload());
-byId("span").onchange = refresh;
+byId("span").onchange = byId("history-span").onchange = byId("colour-by").onchange = refresh;
 byId("layer-file").onchange = async ({ target }) => {
   byId("map-problem").textContent = "";
   for (const file of [...target.files]) await layers.addLayer(file);

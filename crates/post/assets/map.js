@@ -1,6 +1,6 @@
 // The map: a flat projection, with no tiles, so it needs no internet.
 
-import { paintGrid, paintLabels, paintLayer, paintNodes, paintPins, paintRings } from "./paint.js";
+import { paintGrid, paintLabels, paintLayer, paintNodes, paintPath, paintPins, paintRings } from "./paint.js";
 import { ago, byId, colour, count, number, prepare, who } from "./text.js";
 
 const METRES_PER_DEGREE = 111_195;
@@ -20,6 +20,8 @@ export class FleetMap {
   #byNumber = new Map();
   #rings = [];
   #layers = [];
+  /** The node that is being looked at, and then those on its way to a post. */
+  #path = [];
   #me = null;
   #selected = new Set();
   /** The node and the place of the alert that is being looked at. The place is null if it is not known. */
@@ -57,7 +59,7 @@ export class FleetMap {
     new ResizeObserver(() => this.#draw()).observe(canvas);
   }
 
-  show(nodes, me, rings, layers) {
+  show(nodes, me, rings, layers, path) {
     if (!this.#isMoved) {
       const places = nodes.filter((node) => node.place).sort((a, b) => a.place[0] - b.place[0]);
       const own = places.length < 3 && places.find((node) => node.node === me);
@@ -66,7 +68,7 @@ export class FleetMap {
     this.#nodes = nodes.map((node) => ({ ...node, metres: node.place && this.#project(node.place) }));
     this.#byNumber = new Map(this.#nodes.map((node) => [node.node, node]));
     this.#rings = rings.map(([node, place, acknowledged]) => ({ ...this.#byNumber.get(node), node, place, acknowledged, x: NaN, y: NaN, metres: place && this.#project(place) }));
-    [this.#me, this.#layers] = [me, layers];
+    [this.#me, this.#layers, this.#path] = [me, layers, path];
     this.#draw();
   }
 
@@ -133,6 +135,7 @@ export class FleetMap {
 
     if (hasMap) paintGrid(pen, this.#view, width, tray.top);
     const spacing = Math.sqrt((width * tray.top) / inView.length);
+    paintPath(pen, this.#path.map(({ node, state }) => ({ ...this.#byNumber.get(node), state })));
     paintNodes(pen, inView, Math.min(4.5, Math.max(1.5, spacing / 6)), this.#selected);
     const labels = this.#layers.flatMap((layer) => paintLayer(pen, layer, (place) => this.#locate(this.#project(place))));
     paintRings(pen, rings);

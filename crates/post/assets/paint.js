@@ -12,23 +12,25 @@ const OUTLINES = {
   truck: [[-1.3, -1.3], [1.3, -1.3], [1.3, 1.3], [-1.3, 1.3]],
   post: [[0, -2.5], [2.5, 0], [0, 2.5], [-2.5, 0]],
 };
+/** Those that matter most are painted last, and so lie on top. */
+const TONES = [...BANDS.map((_, band) => `heard-${band}`).reverse(), ...["none", 0, 1, 2, 3, 4].map((level) => `level-${level}`)];
 const MOST_LABELS = 300;
 
 /** One path for each colour, which is what keeps thousands of nodes quick. */
 export function paintNodes(pen, nodes, radius, selected) {
-  const [sensors, others, chosen] = [BANDS.map(() => new Path2D()), BANDS.map(() => new Path2D()), new Path2D()];
+  const [sensors, others, chosen] = [TONES.map(() => new Path2D()), TONES.map(() => new Path2D()), new Path2D()];
   for (const node of nodes) {
-    const [outline, band] = [OUTLINES[node.role], node.band ?? bandOf(node.heardS)];
-    if (outline) polygon(others[band], node, outline, Math.max(radius, 2.4));
-    else circle(sensors[band], node, radius);
+    const [outline, tone] = [OUTLINES[node.role], TONES.indexOf(node.tone ?? `heard-${node.band ?? bandOf(node.heardS)}`)];
+    if (outline) polygon(others[tone], node, outline, Math.max(radius, 2.4));
+    else circle(sensors[tone], node, radius);
     if (selected.has(node.node)) circle(chosen, node, selected.size > 1 ? radius + 2 : 15);
   }
   Object.assign(pen, { lineWidth: 1, strokeStyle: colour("text") });
   for (const paths of [sensors, others]) {
-    for (const [band, path] of [...paths.entries()].reverse()) {
-      pen.fillStyle = colour(`heard-${band}`);
+    for (const [tone, path] of paths.entries()) {
+      pen.fillStyle = colour(TONES[tone]);
       pen.fill(path);
-      if (paths === others && band !== bandOf(null)) pen.stroke(path);
+      if (paths === others && TONES[tone] !== `heard-${bandOf(null)}`) pen.stroke(path);
     }
   }
   pen.strokeStyle = colour("blue");
@@ -44,6 +46,18 @@ export function paintRings(pen, rings) {
   pen.fill(fresh);
   pen.stroke(fresh);
   pen.lineWidth = 1;
+}
+
+/** A hop from a node that is not heard is dashed, in red. */
+export function paintPath(pen, hops) {
+  hops.slice(1).forEach((to, index) => {
+    const from = hops[index];
+    if (!from.metres || !to.metres) return;
+    Object.assign(pen, { strokeStyle: colour(from.state === "heard" ? "quiet" : "bad"), lineWidth: 2 });
+    pen.setLineDash(from.state === "heard" ? [] : [6, 5]);
+    pen.stroke(new Path2D(`M${from.x} ${from.y}L${to.x} ${to.y}`));
+  });
+  pen.setLineDash([]);
 }
 
 /** Marks the alert that is being looked at, whose ring may have left the map by now. */

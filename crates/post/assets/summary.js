@@ -1,5 +1,6 @@
 // The figures, warnings and lists around the map.
 
+import { pathInWords } from "./health.js";
 import { BANDS, bandOf } from "./paint.js";
 import { ago, button, byId, duration, element, excerpt, fill, note, number, who } from "./text.js";
 
@@ -13,7 +14,7 @@ export function showSummary({ status, missed, nodes, history }, taskCounts) {
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
   const tasks = (...states) => number(states.reduce((sum, state) => sum + (taskCounts[state] ?? 0), 0));
   const headlines = [
-    [`${number(heard)} of ${number(nodes.length)}`, `heard here within ${duration(RECENT_S)}`],
+    [`${number(heard)} of ${number(nodes.length)}`, `heard within ${duration(RECENT_S)}`],
     [number(status.neighbours.length), "neighbours in touch"],
     [number(owed), owed ? `owed, the oldest for ${duration(status.oldest_owed_s ?? 0)}` : "owed by this post"],
     [tasks("accepted", "handed_on"), "tasks on their way"],
@@ -56,8 +57,8 @@ function legendEntry(label, band, nodes) {
   return entry;
 }
 
-/** `feature` is the node's GeoJSON, or null to show none. */
-export function showNode(feature) {
+/** `feature` is the node's GeoJSON, or null to show none. `health` is its row of the fleet's health. */
+export function showNode(feature, health) {
   byId("node").hidden = !feature;
   if (!feature) return;
   const { geometry, properties: node } = feature;
@@ -68,9 +69,10 @@ export function showNode(feature) {
     note(`${ago(node.reading_s_ago)}, by ${node.reading_hops} ${node.reading_hops === 1 ? "hop" : "hops"}`),
   ];
   const facts = {
-    Heard: [node.heard_s_ago == null ? "never, at this post" : ago(node.heard_s_ago)],
+    Heard: [node.heard_s_ago == null ? "never" : ago(node.heard_s_ago)],
     Position: place ? [`${place} `, note(placedBy)] : ["not known"],
     Reading: reading ?? ["none"],
+    ...(pathInWords(health) && { "Last path": pathInWords(health) }),
   };
   const rows = Object.entries(facts).flatMap(([name, parts]) => [element("dt", {}, name), element("dd", {}, ...parts)]);
   const heading = element("div", { className: "row" }, element("h2", {}, who(node)), button("control", "address", node.node, "Task this node"));

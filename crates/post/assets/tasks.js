@@ -20,8 +20,8 @@ const words = (state) => state.replace("_", " ");
 export const pill = (state) => element("span", { className: `pill ${state}`, title: MEANINGS[state] ?? "" }, words(state));
 const row = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
 
-/** `names` has each node's name, by its number. */
-export function showTasks({ tasks, counts }, filter, hasMore, names) {
+/** `names` has each node's name, by its number. `me` is this post's. */
+export function showTasks({ tasks, counts }, filter, hasMore, names, me) {
   const called = (node) => who({ node, name: names.get(Number(node)) });
   const chip = (className, action, subject, label, isOn) =>
     Object.assign(button(`pill ${className}`, action, subject, label), { ariaPressed: isOn });
@@ -31,11 +31,11 @@ export function showTasks({ tasks, counts }, filter, hasMore, names) {
     ...(filter.to ? [chip("", "to", filter.to, `only to ${called(filter.to)} ×`, true)] : []),
     ...(filter.order ? [chip("", "order", filter.order, "only one order ×", true)] : []),
   ]);
-  fill(byId("tasks"), tasks.map((task) => taskRow(task, called(task.to))));
+  fill(byId("tasks"), tasks.map((task) => taskRow(task, called(task.to), task.from === (me ?? task.from))));
   fill(byId("tasks-note"), hasMore ? [button("link", "olderTasks", "", "Older")] : tasks.length ? [] : [note("There are none.")]);
 }
 
-function taskRow(task, device) {
+function taskRow(task, device, isOwn) {
   const isAlive = ["accepted", "handed_on"].includes(task.state);
   // One in doubt holds up its device's later tasks until it is cancelled.
   const canCancel = isAlive || task.state === "in_doubt";
@@ -45,7 +45,7 @@ function taskRow(task, device) {
     element("span", { title: task.id }, !task.body ? note("not seen") : task.id.includes("-bulk-") ? note(`a file of ${size(task.body.bytes)}`) : excerpt(task.body)),
     pill(task.state),
     detail(task, isAlive),
-    canCancel ? button("", "cancelTask", task.id, "Cancel") : null,
+    !isOwn ? note(`by post ${task.from}`) : canCancel ? button("", "cancelTask", task.id, "Cancel") : null,
   );
 }
 

@@ -15,7 +15,7 @@ use crate::shelf::{Row, Table, Which};
 const COUNTED_WITHIN: Duration = Duration::from_secs(5);
 
 /// Milliseconds since 1970, by the wall clock as it was when the post first started.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub u64);
 
 impl Moment {
@@ -110,6 +110,12 @@ impl Clock {
             let anchor = Anchor { at: state.at(mono), bookmark, wall_ms, unsure_before: state.unsure_before };
             state.saved.insert((), anchor);
         }
+    }
+
+    /// Whether it may yet leap over more time off.
+    pub fn is_open(&self) -> bool {
+        let state = self.state();
+        state.former.is_some() && state.phase != Phase::Fixed
     }
 
     /// Call it before news is dated.

@@ -5,6 +5,7 @@
 //! and takes that place.
 
 mod absence;
+pub mod archive;
 pub mod clock;
 mod cot;
 mod cupboard;
@@ -17,6 +18,7 @@ pub mod orders;
 pub mod picture;
 mod post;
 mod settings;
+pub mod share;
 pub mod shelf;
 mod troubles;
 mod watch;

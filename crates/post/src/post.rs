@@ -1,12 +1,13 @@
 //! Joins the post's services to a daemon, and saves what they know.
 
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
-use embermesh_bundle::{MessageId, NodeId};
+use embermesh_bundle::{MessageId, NodeId, Role};
 use embermesh_daemon::http::Failure;
 use embermesh_daemon::{Daemon, Handle};
 use embermesh_store::{Away, Site};
@@ -16,13 +17,14 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{error, info, warn};
 
+use crate::archive::{self, Archive};
 use crate::clock::{Clock, Moment};
 use crate::cupboard::Cupboard;
 use crate::follow::{Progress, follow};
 use crate::picture::{Log, Picture};
 use crate::shelf::{Row, Shelf, Which};
 use crate::troubles::{Part, Troubles};
-use crate::{Settings, Watcher, cot, heard, http, mqtt, settings, watch};
+use crate::{Settings, Watcher, cot, heard, http, mqtt, settings, share, watch};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const DEFAULT_PICTURE_BYTES: u64 = 256 << 20;
@@ -42,6 +44,7 @@ pub struct Post {
     pub(crate) picture_bytes: u64,
     pub(crate) silent_after: Duration,
     pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
+    pub(crate) archive: Archive,
     pub(crate) progress: Sender<Progress>,
     pub(crate) clock: Clock,
     picture: Arc<Mutex<Picture>>,
@@ -68,8 +71,13 @@ impl Post {
                 Clock::start(daemon.clock(), &saved, picture.nodes.all().filter_map(|known| known.alive).max())?;
             anyhow::Ok((shelf, picture, clock))
         };
-        let (shelf, picture, clock) =
+        let (shelf, mut picture, clock) =
             open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
+        // Any node may have a console, but only posts share their picture.
+        let is_a_post = daemon.credentials().certificate().role == Role::Post;
+        if is_a_post {
+            picture.begin_sharing(me, (RandomState::new().hash_one(me) as u32).to_le_bytes(), clock.now());
+        }
         let (save_requests, requests) = mpsc::unbounded_channel();
         let post = Self {
             me,
@@ -81,6 +89,7 @@ impl Post {
             picture_bytes: settings.picture_bytes.unwrap_or(DEFAULT_PICTURE_BYTES),
             silent_after: settings.silent_after_s.map_or(DEFAULT_SILENT_AFTER, |after| after.0),
             layers: Arc::new(Cupboard::new(folder.join("layers"), |name| name.parse::<blake3::Hash>().is_ok()).into()),
+            archive: Archive::new(&folder, settings.history_bytes.unwrap_or(archive::DEFAULT_CAP_BYTES)),
             clock,
             progress: Sender::default(),
             picture: Arc::new(Mutex::new(picture)),
@@ -94,6 +103,11 @@ impl Post {
         Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));
         if daemon.credentials().certificate().role.is_carrier() {
             daemon.spawn(heard::follow(post.clone()));
+        }
+        daemon.spawn(archive::remember(post.clone()));
+        if is_a_post {
+            daemon.spawn(share::service::run(post.clone()));
+            daemon.spawn(share::service::write_layers(post.clone()));
         }
         daemon.mount(http::routes(post.clone()));
         daemon.mount_without_token(http::console());
@@ -189,7 +203,10 @@ impl Keeper {
 
     fn rows(&self) -> Vec<Row> {
         let which = if self.shelf.is_some() { Which::Changed } else { Which::All };
-        let mut rows = self.post.with(|picture, _| picture.take_rows(which));
+        let mut rows = self.post.with(|picture, now| {
+            picture.publish(now);
+            picture.take_rows(which)
+        });
         self.post.clock.take_rows(which, &mut rows);
         rows
     }

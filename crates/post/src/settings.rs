@@ -30,6 +30,8 @@ pub struct Settings {
     pub(crate) hide_controls: bool,
     /// How much of the disk the copies of pictures may take.
     pub(crate) picture_bytes: Option<u64>,
+    /// How much of the disk the history of readings may take.
+    pub(crate) history_bytes: Option<u64>,
     /// After how long without a sign of life a node is called silent.
     pub(crate) silent_after_s: Option<Seconds>,
     pub(crate) mqtt: Option<Mqtt>,
@@ -119,6 +121,10 @@ impl Settings {
 
     pub(crate) fn check_all_but_the_folder(&self, node: &NodeSettings) -> Result<()> {
         ensure!(!self.folder(node).starts_with(&node.data), "`post.folder` must be outside the data folder");
+        ensure!(
+            self.history_bytes.is_none_or(|bytes| bytes >= 1 << 20),
+            "`post.history_bytes` must be at least 1048576"
+        );
         members(&node.members)?;
         self.mqtt.iter().try_for_each(|mqtt| mqtt.login().and(mqtt.tls()).map(drop))
     }

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Over twice what the tables hold when each is at its bound.
-const CAP_BYTES: u64 = 512 << 20;
+const CAP_BYTES: u64 = 1 << 30;
 
 /// A row's table and key, with its value unless it was removed. Keys and values are JSON, which has no raw newline.
 #[derive(Clone)]
@@ -69,6 +69,11 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
         self.rows.entry(key).or_default()
     }
 
+    /// The keys of the rows that have changed since the last save.
+    pub fn changed(&self) -> Vec<K> {
+        self.changed.iter().cloned().collect()
+    }
+
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         let row = |key: &K| Row { name: format!("{} {}", self.name, json(key)), value: self.rows.get(key).map(json) };
         let changed = mem::take(&mut self.changed);
@@ -85,7 +90,7 @@ pub enum Which {
     All,
 }
 
-fn json(value: &impl Serialize) -> String {
+pub(crate) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("rows have only keys that JSON can write")
 }
 

@@ -14,6 +14,8 @@ use crate::picture::Log;
 pub enum Part {
     Folder,
     Pictures,
+    Layers,
+    History,
     Record,
     Leftovers(Log),
     Broker,
@@ -33,6 +35,8 @@ impl Display for Part {
         f.write_str(match self {
             Self::Folder => "the post's folder",
             Self::Pictures => "keeping pictures",
+            Self::Layers => "keeping other posts' layers",
+            Self::History => "keeping the history of readings",
             Self::Record => "saving the MQTT bridge's record",
             Self::Leftovers(Log::Inbox) => "publishing the messages that release 0.4.0 kept for MQTT",
             Self::Leftovers(Log::Reports) => "publishing the reports that release 0.4.0 kept for MQTT",

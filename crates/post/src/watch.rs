@@ -49,7 +49,7 @@ impl Watcher {
 
     /// The post's folder may know a task that the node's disk has lost.
     fn vouch_for(&self, task: MessageId) -> Option<BoxFuture<'static, ()>> {
-        let is_open = self.post.with(|picture, _| picture.tasks.get(&task).is_some_and(|it| it.state.is_open()));
+        let is_open = self.post.with(|picture, _| picture.tasks.get(&task).is_some_and(|it| it.is_open_here()));
         let node = is_open.then(|| self.post.node.clone())?;
         Some(Box::pin(async move { _ = node.call(Request::CancelIfLost(task)).await }))
     }

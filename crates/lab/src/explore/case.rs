@@ -57,6 +57,8 @@ pub(super) enum Demand {
     Promptly,
     /// The 30 s promise, but counting from the heal, since the checker cannot see an overload.
     Recovery,
+    /// The traffic is only news for the posts, which must agree on it within 30 s of the heal.
+    Agreement,
 }
 
 /// What a workload cannot express.
@@ -179,7 +181,9 @@ impl Case {
 
     pub fn play(&self) -> Result<Trial, Stuck> {
         let (mut pieces_sent, mut namings) = (Vec::new(), None);
-        let (mesh, mut findings) = if self.orders.is_empty() {
+        let (mesh, mut findings) = if self.demand == Demand::Agreement {
+            super::sharing::play(self)
+        } else if self.orders.is_empty() {
             let mut mesh = Mesh::new(Arc::new(Script::new(self.workload_with_bodies())), self.options)?;
             let mut operator = Operator::new(&self.workload);
             self.storm(&mut mesh, &mut operator)?;
@@ -195,7 +199,10 @@ impl Case {
         inside.namings = namings;
         let script = script.as_played(&record).into_owned();
         self.check_silence(&pieces_sent, &script, &record, &mut findings);
-        self.check_outcomes(&script, &record, &inside, &mut findings);
+        // Posts that share never stop asking each other.
+        if self.demand != Demand::Agreement {
+            self.check_outcomes(&script, &record, &inside, &mut findings);
+        }
         inside.findings.0.extend(findings.0);
 
         let mut summary = Summary::new(&script, &record, Some(&inside));
@@ -208,6 +215,10 @@ impl Case {
         let crash = |&Spotlight { node, t_s }| Fault { at_s: t_s, node, kind: FaultKind::Kill, for_s: 0.0, value: 0.0 };
         let mut as_played = self.workload.clone();
         as_played.faults.extend(mesh.reopenings().iter().map(crash));
+        if self.demand == Demand::Agreement {
+            // The record's applications did not send it.
+            as_played.traffic.iter_mut().for_each(|row| row.count = 0);
+        }
         Script::new(as_played)
     }
 

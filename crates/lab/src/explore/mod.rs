@@ -10,6 +10,7 @@ mod operator;
 mod overload;
 mod packing;
 mod script;
+mod sharing;
 mod shrink;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,8 @@ pub const FIRST_PACKED: u64 = 6_000_000_000;
 pub const FIRST_GROUP: u64 = 7_000_000_000;
 /// The seeds from here on give meshes with several posts, which often burn, and messages for any of them.
 pub const FIRST_ANY_POST: u64 = 8_000_000_000;
+/// The seeds from here on give cases in which posts share their picture.
+pub const FIRST_SHARED: u64 = 9_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

@@ -13,6 +13,7 @@ mod island;
 mod lockstep;
 mod mesh;
 mod ports;
+mod posts;
 mod spending;
 mod timers;
 mod whereabouts;
@@ -26,6 +27,7 @@ use embermesh_node::Tuning;
 pub use self::footprint::Footprint;
 pub use self::harness::Harness;
 pub use self::mesh::Mesh;
+pub use self::posts::Posts;
 pub use self::spending::Spending;
 pub use self::whereabouts::Whereabouts;
 

@@ -10,7 +10,8 @@ use utoipa::ToSchema;
 use super::Latest;
 use crate::Post;
 use crate::clock::Moment;
-use crate::picture::alerts::Alert;
+use crate::orders::check_name;
+use crate::picture::alerts::{Acknowledger, Alert};
 use crate::picture::{Excerpt, Picture};
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -35,6 +36,8 @@ pub struct AlertView {
     /// How long before the alert its source gave that position. Null for one from enrolment.
     pub position_s_before: Option<f64>,
     pub acknowledged: bool,
+    /// Null if nobody has, or if it was before release 0.5.0.
+    pub acknowledged_by: Option<Acknowledger>,
     /// It came while this post could not tell whether a disk that it lost had delivered it.
     pub possible_repeat: bool,
 }
@@ -53,6 +56,7 @@ impl AlertView {
             longitude: heard.place.map(|at| at.longitude),
             position_s_before: heard.place.and_then(|at| at.reported).map(|at| heard.at.seconds_since(at)),
             acknowledged: alert.acknowledged,
+            acknowledged_by: alert.acknowledged_by.clone(),
             possible_repeat: alert.possible_repeat,
         }
     }
@@ -72,9 +76,12 @@ pub struct Acknowledgement {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub ids: Vec<MessageId>,
+    /// The operator's name, which every post then shows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
 }
 
-/// The alerts that have come to this post
+/// The alerts that have come to any post
 #[utoipa::path(
     get, path = "/v1/post/alerts", operation_id = "alerts", params(Latest),
     responses((status = 200, body = AlertList), Failure),
@@ -86,7 +93,7 @@ pub(crate) async fn list(State(post): State<Post>, Query(latest): Query<Latest>)
     })
 }
 
-/// Acknowledge alerts, for every console of this post
+/// Acknowledge alerts, for every console of every post
 ///
 /// The application and the alerts' sources learn nothing of it.
 #[utoipa::path(
@@ -100,15 +107,17 @@ pub(crate) async fn acknowledge(
     if [seen.through.is_some(), !seen.numbers.is_empty(), !seen.ids.is_empty()].iter().filter(|&&it| it).count() != 1 {
         return Err(Failure::bad_request("give either `ids`, `numbers` or `through`"));
     }
+    seen.by.as_deref().map(check_name).transpose()?;
+    let by = Acknowledger { post: post.me, name: seen.by };
     post.with(|Picture { alerts, .. }, _| {
         if let Some(through) = seen.through {
             if alerts.get(through).is_none() {
                 return Err(Failure::bad_request(format!("this post has no alert {through}; list its alerts again")));
             }
-            alerts.acknowledge(through, seen.node.map(NodeId));
+            alerts.acknowledge(through, seen.node.map(NodeId), &by);
         }
         let named: Vec<_> = seen.ids.iter().filter_map(|id| alerts.number_of(id)).collect();
-        named.into_iter().chain(seen.numbers).for_each(|number| alerts.acknowledge_one(number));
+        named.into_iter().chain(seen.numbers).for_each(|number| alerts.acknowledge_one(number, &by));
         Ok(())
     })?;
     post.save().await.map(|()| Json(Done {}))

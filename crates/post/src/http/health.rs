@@ -1,4 +1,4 @@
-//! The fleet's health, as this post has heard it.
+//! The fleet's health, as the posts have heard it.
 
 use std::cmp::Reverse;
 use std::sync::atomic::AtomicU64;
@@ -17,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::DEFAULT_PAGE;
 use crate::Post;
+use crate::clock::Moment;
 use crate::picture::nodes::Known;
 
 #[derive(Deserialize, IntoParams)]
@@ -61,9 +62,23 @@ pub struct NodeHealth {
     /// The latest that has come, and its age.
     pub health: Option<Health>,
     pub health_s_ago: Option<f64>,
+    /// The nodes through which it last reached a post, the nearest to it first. It ends early if the rest is not known.
+    #[serde(default)]
+    pub path: Vec<PathHop>,
+    /// For a silent node, the first on that path that is still heard. The trouble is likely to lie just before it.
+    pub nearest_heard: Option<NodeId>,
 }
 
-/// A `silent` node has been heard at this post, but not for `silent_after_s`.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct PathHop {
+    pub node: NodeId,
+    pub name: Option<String>,
+    pub role: Option<Role>,
+    pub state: Liveness,
+    pub heard_s_ago: Option<f64>,
+}
+
+/// A `silent` node has been heard at some post, but not for `silent_after_s`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Liveness {
@@ -74,21 +89,45 @@ pub enum Liveness {
 }
 named!(Liveness, "a node's state", Silent = "silent", Revoked = "revoked", Heard = "heard", NeverHeard = "never_heard");
 
+fn liveness(known: &Known, post: &Post, now: Moment) -> Liveness {
+    match known.alive {
+        _ if known.is_revoked => Liveness::Revoked,
+        _ if known.node == post.me => Liveness::Heard,
+        None => Liveness::NeverHeard,
+        Some(at) if now.since(at) > post.silent_after => Liveness::Silent,
+        Some(_) => Liveness::Heard,
+    }
+}
+
+fn add_paths(nodes: &mut [NodeHealth], post: &Post) {
+    post.with(|picture, now| {
+        let hop = |known: Known| PathHop {
+            node: known.node,
+            name: known.name.map(str::to_owned),
+            role: known.role,
+            state: liveness(&known, post, now),
+            heard_s_ago: known.alive.map(|at| now.seconds_since(at)),
+        };
+        for one in nodes {
+            one.path = picture.nodes.path_of(one.node).into_iter().map(hop).collect();
+            let heard = one.path.iter().find(|hop| hop.state == Liveness::Heard);
+            one.nearest_heard = heard.filter(|_| one.state == Liveness::Silent).map(|hop| hop.node);
+        }
+    });
+}
+
 fn survey(post: &Post) -> Vec<NodeHealth> {
     post.with(|picture, now| {
-        let of = |Known { node, name, role, alive, health, is_revoked, .. }: Known| NodeHealth {
+        let of = |known @ Known { node, name, role, alive, health, .. }: Known| NodeHealth {
             node,
             name: name.map(str::to_owned),
             role,
-            state: match alive {
-                _ if is_revoked => Liveness::Revoked,
-                None => Liveness::NeverHeard,
-                Some(at) if now.since(at) > post.silent_after => Liveness::Silent,
-                Some(_) => Liveness::Heard,
-            },
+            state: liveness(&known, post, now),
             heard_s_ago: alive.map(|at| now.seconds_since(at)),
             health: health.map(|checkup| checkup.health.clone()),
             health_s_ago: health.map(|checkup| now.seconds_since(checkup.at)),
+            path: Vec::new(),
+            nearest_heard: None,
         };
         picture.nodes.all().filter(|known| known.node != post.me).map(of).collect()
     })
@@ -116,6 +155,7 @@ pub(crate) async fn list(State(post): State<Post>, Query(query): Query<Narrowing
         nodes.sort_by(|one, other| gauge(one).partial_cmp(&gauge(other)).expect("gauges are finite"));
     }
     nodes.truncate(query.max.unwrap_or(DEFAULT_PAGE));
+    add_paths(&mut nodes, &post);
     Json(FleetHealth { counts: Counts { silent, revoked, heard, never_heard }, nodes })
 }
 

@@ -6,14 +6,17 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use embermesh_client::json::Done;
+use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::{Failure, Json, Path};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
 use super::nodes::GEOJSON;
 use crate::Post;
 use crate::orders::{check_name, unknown};
+use crate::share::Drawing;
 
 const MOST_LAYERS: usize = 16;
 
@@ -62,10 +65,10 @@ pub(crate) async fn set(
     if post.with(|picture, _| picture.layers.len() >= MOST_LAYERS && !picture.layers.contains_key(&name)) {
         return Err(Failure::bad_request(format!("there are already {MOST_LAYERS} layers; remove one")));
     }
-    let digest = blake3::hash(&content).to_string();
-    let put = cupboard.put(digest.clone(), content).await;
+    let (drawing, content) = spawn_blocking(|| (Drawing::of(&content), content)).await.map_err(|_| Unavailable)?;
+    let put = cupboard.put(drawing.digest.clone(), content).await;
     put.map_err(|failure| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "cannot_save", failure))?;
-    post.with(|picture, _| picture.layers.insert(name, digest));
+    post.with(|picture, now| picture.set_layer(name, Some(drawing), now));
     save(&post, &cupboard).await
 }
 
@@ -76,11 +79,13 @@ pub(crate) async fn set(
 )]
 pub(crate) async fn remove(State(post): State<Post>, Path(name): Path<String>) -> Result<Json<Done>, Failure> {
     let cupboard = post.layers.lock().await;
-    post.with(|picture, _| picture.layers.remove(&name)).ok_or_else(|| unknown("layer", &name))?;
+    let removed = post
+        .with(|picture, now| picture.layers.contains_key(&name).then(|| picture.set_layer(name.clone(), None, now)));
+    removed.ok_or_else(|| unknown("layer", &name))?;
     save(&post, &cupboard).await
 }
 
-async fn save(post: &Post, cupboard: &crate::cupboard::Cupboard) -> Result<Json<Done>, Failure> {
+pub(crate) async fn save(post: &Post, cupboard: &crate::cupboard::Cupboard) -> Result<Json<Done>, Failure> {
     post.save().await?;
     // What is left over goes the next time.
     let _ = cupboard.keep_only(post.with(|picture, _| picture.layers.values().cloned().collect())).await;

@@ -4,14 +4,16 @@ pub mod alerts;
 pub mod files;
 pub mod groups;
 pub mod health;
+pub mod history;
 pub mod layers;
 mod nodes;
 mod overview;
 mod page;
+pub mod rules;
 pub(crate) mod tasks;
 
 use axum::Router;
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use embermesh_bundle::MessageId;
 use embermesh_daemon::http::Json;
 pub(crate) use page::console;
@@ -48,6 +50,12 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/files/{id}", get(files::picture))
         .route("/v1/post/health", get(health::list))
         .route("/v1/post/metrics", get(health::metrics))
+        .route("/v1/post/fields", get(history::fields))
+        .route("/v1/post/fields/{name}", get(history::values))
+        .route("/v1/post/history", get(history::json))
+        .route("/v1/post/history.csv", get(history::csv))
+        .route("/v1/post/rules", get(rules::list))
+        .route("/v1/post/rules/{rule}", put(rules::add).delete(rules::remove))
         .route("/v1/post/layers", get(layers::list))
         .route("/v1/post/layers/{name}", get(layers::show).put(layers::set).delete(layers::remove))
         .route("/v1/post/groups", get(groups::list).post(groups::set_all))
@@ -73,6 +81,13 @@ pub(crate) fn routes(state: Post) -> Router {
     files::picture,
     health::list,
     health::metrics,
+    history::fields,
+    history::values,
+    history::json,
+    history::csv,
+    rules::list,
+    rules::add,
+    rules::remove,
     layers::list,
     layers::show,
     layers::set,

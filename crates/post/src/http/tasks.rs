@@ -22,6 +22,8 @@ const MAX_PAGE: usize = 10_000;
 pub struct TaskQuery {
     /// Only those for this device.
     to: Option<u32>,
+    /// Only those that this post issued.
+    from: Option<u32>,
     /// Only those of the order with this key.
     order: Option<String>,
     #[param(inline)]
@@ -43,19 +45,21 @@ pub struct TaskList {
 struct TaskView {
     #[schema(value_type = String)]
     id: MessageId,
+    /// Its issuer. No other post can cancel it.
+    from: u32,
     to: u32,
     state: TaskState,
     sent_s_ago: Option<f64>,
     lifetime_s: Option<f64>,
     body: Option<Excerpt>,
-    /// Whether this post has cancelled it. The state says whether that was in time.
+    /// Whether its issuer has cancelled it. The state says whether that was in time.
     cancelled: bool,
     /// The device's words, once it is done or has failed.
     result: Option<String>,
     waiting_for: Option<String>,
 }
 
-/// The tasks that this node has issued, with their states
+/// The tasks that this node and the other posts have issued, with their states
 #[utoipa::path(
     get, path = "/v1/post/tasks", operation_id = "tasks", params(TaskQuery),
     responses((status = 200, body = TaskList), Failure),
@@ -70,6 +74,7 @@ pub async fn list(State(post): State<Post>, Query(query): Query<TaskQuery>) -> R
             let task = picture.tasks.get(&id).filter(|task| query.state.is_none_or(|state| state == task.state))?;
             Some(TaskView {
                 id,
+                from: id.flow.source.0,
                 to: id.flow.destination.0,
                 state: task.state,
                 sent_s_ago: task.sent.map(|at| now.seconds_since(at)),
@@ -85,7 +90,7 @@ pub async fn list(State(post): State<Post>, Query(query): Query<TaskQuery>) -> R
 }
 
 pub fn open_among(picture: &Picture, ids: impl Iterator<Item = MessageId>) -> Vec<MessageId> {
-    ids.filter(|id| picture.tasks.get(id).is_some_and(|task| task.state.is_open())).collect()
+    ids.filter(|id| picture.tasks.get(id).is_some_and(|task| task.is_open_here())).collect()
 }
 
 fn choose(picture: &Picture, query: &TaskQuery) -> Result<Vec<MessageId>, Failure> {
@@ -93,6 +98,7 @@ fn choose(picture: &Picture, query: &TaskQuery) -> Result<Vec<MessageId>, Failur
     let in_order: Option<HashSet<_>> = order.transpose()?.map(|order| order.ids().collect());
     let is_wanted = |(id, state): &(MessageId, TaskState)| {
         query.to.is_none_or(|to| to == id.flow.destination.0)
+            && query.from.is_none_or(|from| from == id.flow.source.0)
             && in_order.as_ref().is_none_or(|ids| ids.contains(id))
             && query.state.is_none_or(|wanted| wanted == *state)
     };

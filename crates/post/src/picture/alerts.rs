@@ -1,17 +1,20 @@
 //! The alerts that have come, where each was raised, and whether an operator has acknowledged it.
 
+mod shared;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Result;
 use embermesh_bundle::{MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 
+pub use self::shared::{Acknowledger, Print};
 use super::nodes::{Heard, Place};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
 /// More than a fleet has nodes, so each keeps its latest.
-const MOST_ALERTS: usize = 10_000;
+pub const MOST_ALERTS: usize = 10_000;
 /// A number's last six digits are a check, and those before them count the alerts.
 const CHECKS: u64 = 1_000_000;
 
@@ -26,6 +29,7 @@ pub struct Alerts {
     /// Numbered as they were first seen.
     table: Table<u64, Alert>,
     numbers: HashMap<MessageId, u64>,
+    prints: HashMap<Print, u64>,
     by_node: BTreeMap<NodeId, BTreeSet<u64>>,
 }
 
@@ -41,15 +45,42 @@ pub struct Alert {
     pub possible_repeat: bool,
     /// When the post first saw it. Releases before 0.4.0 did not keep that.
     pub arrived: Option<Moment>,
+    /// Absent if a release before 0.5.0 took the acknowledgement.
+    pub acknowledged_by: Option<Acknowledger>,
+    #[serde(default)]
+    pub print: Print,
+    /// Only another post has told of it.
+    #[serde(default)]
+    pub is_hearsay: bool,
+    /// Those of its copies, under which it was shown before.
+    #[serde(default)]
+    other_ids: Vec<MessageId>,
+}
+
+impl Alert {
+    fn new(heard: Heard, print: Print, now: Moment) -> Self {
+        let (acknowledged, possible_repeat, acknowledged_by, is_hearsay, other_ids) = Default::default();
+        Self { heard, acknowledged, possible_repeat, arrived: Some(now), acknowledged_by, print, is_hearsay, other_ids }
+    }
+
+    fn ids(&self) -> impl Iterator<Item = MessageId> {
+        self.other_ids.iter().copied().chain([self.heard.id])
+    }
 }
 
 impl Alerts {
     pub fn load(saved: &[Row]) -> Result<Self> {
-        let table: Table<u64, Alert> = Table::load("alerts", saved)?;
-        let numbers: HashMap<_, _> = table.iter().map(|(&number, alert)| (alert.heard.id, number)).collect();
+        let mut table: Table<u64, Alert> = Table::load("alerts", saved)?;
+        let old = table.iter().filter(|(_, alert)| alert.print == Print::default());
+        for number in Vec::from_iter(old.map(|(&number, _)| number)) {
+            table.edit(&number).into_iter().for_each(|alert| alert.print = Print::of_old(alert));
+        }
+        let prints = table.iter().map(|(&number, alert)| (alert.print, number)).collect();
+        let numbers: HashMap<_, _> =
+            table.iter().flat_map(|(&number, alert)| alert.ids().map(move |id| (id, number))).collect();
         let mut by_node: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         numbers.iter().for_each(|(id, &number)| _ = by_node.entry(id.flow.source).or_default().insert(number));
-        Ok(Self { table, numbers, by_node })
+        Ok(Self { table, numbers, prints, by_node })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -73,21 +104,32 @@ impl Alerts {
         self.by_node.values().map(|numbers| numbers.iter().rev().map(|number| (*number, &self.table[number])))
     }
 
-    /// An alert that is here already keeps its number and its acknowledgement.
-    pub fn raise(&mut self, heard: Heard, possible_repeat: bool, now: Moment) {
+    /// An alert that is here already keeps its number and its acknowledgement. `sealed` has its source's date and its body.
+    pub fn raise(&mut self, heard: Heard, sealed: Option<(u32, &[u8])>, possible_repeat: bool, now: Moment) {
         if let Some(number) = self.numbers.get(&heard.id) {
             if let Some(alert) = self.table.edit(number) {
                 alert.possible_repeat &= possible_repeat;
+                alert.is_hearsay = false;
             }
             return;
         }
+        let print = self.print_for(heard.id, sealed);
+        match self.prints.get(&print) {
+            Some(&number) => self.confirm(number, heard),
+            None => self.add(Alert { possible_repeat, ..Alert::new(heard, print, now) }),
+        }
+    }
+
+    fn add(&mut self, alert: Alert) {
+        let heard = &alert.heard;
         let number = number_after(self.table.last_key_value().map_or(0, |(&last, _)| last), heard.id);
         if self.table.len() >= MOST_ALERTS {
             self.forget_one();
         }
         self.numbers.insert(heard.id, number);
         self.by_node.entry(heard.id.flow.source).or_default().insert(number);
-        self.table.insert(number, Alert { heard, acknowledged: false, possible_repeat, arrived: Some(now) });
+        self.prints.insert(alert.print, number);
+        self.table.insert(number, alert);
     }
 
     /// An alert overtakes readings, so the fix from just before it can come afterwards.
@@ -109,17 +151,17 @@ impl Alerts {
     }
 
     /// Only up to a number that the operator has seen, so that one which came meanwhile is not silenced.
-    pub fn acknowledge(&mut self, through: u64, node: Option<NodeId>) {
+    pub fn acknowledge(&mut self, through: u64, node: Option<NodeId>, by: &Acknowledger) {
         let is_meant = |alert: &Alert| !alert.acknowledged && node.is_none_or(|it| it == alert.heard.id.flow.source);
         let meant = self.table.range(..=through).filter(|(_, alert)| is_meant(alert));
         for number in meant.map(|(&number, _)| number).collect::<Vec<_>>() {
-            self.acknowledge_one(number);
+            self.acknowledge_one(number, by);
         }
     }
 
-    pub fn acknowledge_one(&mut self, number: u64) {
-        if let Some(alert) = self.table.edit(&number) {
-            alert.acknowledged = true;
+    pub fn acknowledge_one(&mut self, number: u64, by: &Acknowledger) {
+        if let Some(alert) = self.table.edit(&number).filter(|alert| !alert.acknowledged) {
+            (alert.acknowledged, alert.acknowledged_by) = (true, Some(by.clone()));
         }
     }
 
@@ -135,7 +177,8 @@ impl Alerts {
             return;
         };
         let node = alert.heard.id.flow.source;
-        self.numbers.remove(&alert.heard.id);
+        alert.ids().for_each(|id| _ = self.numbers.remove(&id));
+        self.prints.remove(&alert.print);
         if self.by_node.get_mut(&node).is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty()) {
             self.by_node.remove(&node);
         }
@@ -153,6 +196,8 @@ mod tests {
     use super::*;
     use crate::clock::Moment;
     use crate::picture::Picture;
+
+    const OPERATOR: Acknowledger = Acknowledger { post: NodeId(1), name: None };
 
     fn message(node: u32, class: &str, seq: u64, age_s: u64, body: &str) -> Delivery {
         let id = format!("{node}-1-{class}-00c0ffee1234-{seq}").parse().unwrap();
@@ -190,13 +235,13 @@ mod tests {
     #[test]
     fn no_alert_is_pushed_out_unseen_while_an_acknowledged_one_is_kept() {
         let mut alerts = after(&(0..4000).map(|seq| message(2, "alert", seq, 0, "old")).collect::<Vec<_>>());
-        alerts.acknowledge(u64::MAX, None);
+        alerts.acknowledge(u64::MAX, None, &OPERATOR);
         for seq in 0..7000 {
-            alerts.raise(Heard::of(&message(3, "alert", seq, 0, "new"), Moment(0)), false, Moment(0));
+            alerts.raise(Heard::of(&message(3, "alert", seq, 0, "new"), Moment(0)), None, false, Moment(0));
         }
         assert_eq!(alerts.table.values().filter(|alert| !alert.acknowledged).count(), 7000);
         for seq in 7000..11_000 {
-            alerts.raise(Heard::of(&message(3, "alert", seq, 0, "noise"), Moment(0)), false, Moment(0));
+            alerts.raise(Heard::of(&message(3, "alert", seq, 0, "noise"), Moment(0)), None, false, Moment(0));
         }
         assert!(
             alerts.number_of(&message(2, "alert", 3999, 0, "old").id).is_some(),
@@ -280,7 +325,7 @@ mod tests {
     #[test]
     fn an_acknowledgement_covers_only_what_was_seen() {
         let mut alerts = after(&[(2, 0), (3, 0), (2, 1)].map(|(node, seq)| message(node, "alert", seq, 0, "fire")));
-        alerts.acknowledge(*alerts.table.keys().nth(1).unwrap(), Some(NodeId(2)));
+        alerts.acknowledge(*alerts.table.keys().nth(1).unwrap(), Some(NodeId(2)), &OPERATOR);
         assert_eq!(alerts.table.values().map(|alert| alert.acknowledged).collect::<Vec<_>>(), [true, false, false]);
     }
 }

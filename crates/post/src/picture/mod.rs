@@ -2,12 +2,15 @@
 
 pub mod alerts;
 pub mod bookings;
+pub mod fields;
 pub mod files;
 pub mod groups;
+pub mod hearsay;
 pub mod history;
 pub mod intake;
 pub mod marks;
 pub mod nodes;
+pub mod rules;
 pub mod tasks;
 
 use anyhow::Result;
@@ -19,6 +22,7 @@ use utoipa::ToSchema;
 
 use self::nodes::Heard;
 use crate::clock::Moment;
+use crate::share::Ledger;
 use crate::shelf::{Row, Table, Which};
 
 const EXCERPT_BYTES: usize = 400;
@@ -32,6 +36,10 @@ pub struct Picture {
     pub bookings: bookings::Bookings,
     pub intake: intake::Intake,
     pub history: history::History,
+    pub rules: rules::Rules,
+    /// What posts share, as facts.
+    pub ledger: Ledger,
+    pub hearsay: hearsay::Hearsay,
     /// Each layer's name, with the digest that names its file.
     pub layers: Table<String, String>,
     /// How far the post has watched.
@@ -78,6 +86,9 @@ impl Picture {
             bookings: bookings::Bookings::load(saved)?,
             intake: intake::Intake::load(saved)?,
             history: history::History::default(),
+            rules: rules::Rules::load(saved)?,
+            ledger: Ledger::load(saved),
+            hearsay: hearsay::Hearsay::default(),
             layers: Table::load("layers", saved)?,
             vantages: Table::load("vantages", saved)?,
             missed: 0,
@@ -97,6 +108,8 @@ impl Picture {
         self.groups.take_rows(which, &mut rows);
         self.bookings.take_rows(which, &mut rows);
         self.intake.take_rows(which, &mut rows);
+        self.rules.take_rows(which, &mut rows);
+        self.ledger.take_rows(which, &mut rows);
         self.layers.take_rows(which, &mut rows);
         self.vantages.take_rows(which, &mut rows);
         self.notices.take_rows(which, &mut rows);
@@ -113,12 +126,18 @@ impl Picture {
         message.health.iter().for_each(|health| self.nodes.hear_health(heard.id, heard.at, health));
         let moves = self.nodes.get(source).is_some_and(|known| known.moves());
         heard.place.inspect(|&fix| self.alerts.learn_place(source, moves, fix));
-        if message.is_an_alarm() {
+        let body = message.body.as_deref();
+        let reading = body.filter(|_| message.id.flow.class == Class::Reading);
+        if let Some(words) = reading.and_then(|body| self.rules.judge(source, heard.at, body)) {
+            heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
+            heard.body = Excerpt { bytes: words.len() as u64, text: Some(words) };
+            self.alerts.raise(heard, None, in_doubt, now);
+        } else if message.is_an_alarm() {
             // An alert is small, and its last words may be those that matter.
             heard.body.text = message.body.clone().and_then(|body| String::from_utf8(body).ok());
             let borrowed = || self.nodes.place_at(source, heard.at).filter(|_| heard.may_borrow_place(moves));
             heard.place = heard.place.or_else(borrowed);
-            self.alerts.raise(heard, in_doubt, now);
+            self.alerts.raise(heard, message.source_date_s.zip(body), in_doubt, now);
         }
     }
 

@@ -1,6 +1,8 @@
 //! What has been heard from each node, and where it is.
 
 mod fixes;
+mod paths;
+mod shared;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::{Member, Position};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::fixes::with_bare_words_as_null;
 use super::Excerpt;
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
@@ -57,7 +60,7 @@ struct Revoked {
 /// A node's health, and what brought it.
 #[derive(Serialize, Deserialize)]
 pub struct Checkup {
-    id: MessageId,
+    pub id: MessageId,
     pub at: Moment,
     pub health: Health,
 }
@@ -253,7 +256,9 @@ impl Nodes {
     pub fn hear_health(&mut self, id: MessageId, at: Moment, health: &Health) {
         let sighting = self.sightings.edit_or_default(id.flow.source);
         if sighting.health.as_ref().is_none_or(|old| is_after((id, at), (old.id, old.at))) {
-            sighting.health = Some(Checkup { id, at, health: health.clone() });
+            // The way that a node had before it was cut off is what explains its silence.
+            let via = health.via.or(sighting.health.as_ref().and_then(|old| old.health.via));
+            sighting.health = Some(Checkup { id, at, health: Health { via, ..health.clone() } });
             sighting.alive = sighting.alive.max(Some(at));
         }
     }

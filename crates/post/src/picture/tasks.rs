@@ -1,4 +1,4 @@
-//! The tasks that this post has issued, the files that it has sent to groups, and what is known of each.
+//! The tasks that the posts have issued, the files that they have sent to groups, and what is known of each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -69,6 +69,16 @@ pub struct Task {
     pub body: Option<Excerpt>,
     pub cancelled: bool,
     pub result: Option<String>,
+    /// Another post issued it, so this post's node knows nothing of it.
+    #[serde(default)]
+    pub is_foreign: bool,
+}
+
+impl Task {
+    /// Whether this post's node may have more to say of it.
+    pub fn is_open_here(&self) -> bool {
+        self.state.is_open() && !self.is_foreign
+    }
 }
 
 pub struct Tasks {
@@ -142,7 +152,7 @@ impl Tasks {
     }
 
     pub fn open(&self) -> impl Iterator<Item = MessageId> {
-        self.tasks.iter().filter(|(_, task)| task.state.is_open()).map(|(&id, _)| id)
+        self.tasks.iter().filter(|(_, task)| task.is_open_here()).map(|(&id, _)| id)
     }
 
     /// Returns whether any of them is new.
@@ -175,6 +185,21 @@ impl Tasks {
         }
     }
 
+    /// Whether it may have forgotten tasks on purpose.
+    pub fn is_nearly_full(&self) -> bool {
+        self.tasks.len() >= MOST_TASKS - FORGOTTEN_AT_ONCE
+    }
+
+    pub fn changed(&self) -> Vec<MessageId> {
+        self.tasks.changed()
+    }
+
+    /// Takes in what another post knows of a task.
+    pub fn adopt(&mut self, id: MessageId, change: impl FnOnce(&mut Task)) {
+        self.add(id, TaskState::Unknown);
+        self.reclassify(id, change);
+    }
+
     pub fn join_order(&mut self, id: MessageId, order: u64) {
         self.reclassify(id, |task| task.order = Some(order));
     }
@@ -202,7 +227,7 @@ impl Tasks {
         if trace.state != status::State::Unknown && self.drafts.contains_key(&trace.id) {
             self.add(trace.id, TaskState::Accepted);
         }
-        let Some(known) = self.get(&trace.id).map(|task| task.state) else { return };
+        let Some(known) = self.get(&trace.id).filter(|task| !task.is_foreign).map(|task| task.state) else { return };
         let state = match trace.state {
             // A node that restarts forgets who has copies, so only a confirmed copy moves a task on, and none back.
             status::State::HandedOn if !trace.copies_on.is_empty() => TaskState::HandedOn,
@@ -249,7 +274,7 @@ impl Tasks {
         let draft =
             self.drafts.remove(&id).map(|(body, span, sent)| (Some(body), Some(span.as_secs_f64()), Some(sent)));
         let ((body, lifetime_s, sent), (order, cancelled, result)) = (draft.unwrap_or_default(), Default::default());
-        let task = Task { number, state, order, sent, lifetime_s, body, cancelled, result };
+        let task = Task { number, state, order, sent, lifetime_s, body, cancelled, result, is_foreign: false };
         self.census.add(&task);
         self.tasks.insert(id, task);
         self.tasks.edit(&id)

@@ -39,7 +39,7 @@ pub fn speaks_of_a_place(text: &str) -> bool {
 }
 
 /// JSON has no word for a failed measurement. Python writes `NaN`, C `-nan` and Arduino `ovf`, and no parser takes all.
-fn with_bare_words_as_null(text: &str) -> String {
+pub fn with_bare_words_as_null(text: &str) -> String {
     let (mut json, mut rest) = (String::with_capacity(text.len()), text);
     let is_mark = |c: char| c.is_whitespace() || "{}[]:,\"".contains(c);
     while let Some(first) = rest.chars().next() {

@@ -1,0 +1,226 @@
+//! Posts share one picture: what that costs, what goes first, and what stands.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use embermesh_api::{Delivery, PortMessage};
+use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_lab::explore::{Case, FIRST_SHARED};
+use embermesh_lab::faults::Action;
+use embermesh_lab::sim::{Harness, Options, Posts};
+use embermesh_post::clock::Moment;
+use embermesh_post::picture::Picture;
+use embermesh_post::picture::alerts::Acknowledger;
+use embermesh_post::share::{Drawing, Exchange};
+use embermesh_post::shelf::Which;
+use embermesh_workload::{Contact, Radio};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const YEAR_S: f64 = 3e7;
+
+/// The posts come first, and also have a trunk. The first post's clock is a year ahead.
+fn fleet(posts: usize, sensors: usize, field_bps: u64) -> Posts {
+    let mut workload = Harness::workload(&[vec![Role::Post; posts], vec![Role::Sensor; sensors]].concat());
+    workload.radios = vec![Radio::ideal("field", field_bps, 5.0, 1200), Radio::ideal("trunk", 20_000_000, 2.0, 1400)];
+    workload.nodes[..posts].iter_mut().for_each(|post| post.radios.push(1));
+    let harness = Harness::packing(workload.clone(), Options::default());
+    Posts::new(harness, &workload, |post| if post.0 == 1 { YEAR_S } else { 0.0 })
+}
+
+fn trunk(posts: &mut Posts, a: u32, b: u32, for_s: f64) {
+    let (start_s, a, b) = (posts.now_s(), NodeId(a), NodeId(b));
+    posts
+        .harness
+        .mesh()
+        .airspace()
+        .add_contact(&Contact { start_s, end_s: start_s + for_s, a, b, radio: 1, loss: 0.0 }, false);
+}
+
+fn at<T>(posts: &mut Posts, post: u32, work: impl FnOnce(&mut Picture, Moment) -> T) -> T {
+    posts.with(NodeId(post), work).unwrap()
+}
+
+/// Shows the post a message from a sensor that is not simulated.
+fn hear(posts: &mut Posts, post: u32, sensor: u32, class: Class, seq: u64, body: String) {
+    let id = format!("{sensor}-{post}-{class}-00c0ffee1234-{seq}").parse().unwrap();
+    let (len, body, lifetime) = (body.len() as u64, Some(body.into()), Duration::from_secs(600));
+    let (hops, age, later_start, health, name) = Default::default();
+    let message = Delivery { id, len, body, hops, age, lifetime, later_start, source_date_s: Some(7), health, name };
+    at(posts, post, |picture, now| picture.hear(&message, false, now));
+}
+
+fn hear_a_round(posts: &mut Posts, sensors: u32, seq: u64) {
+    let mut dice = ChaCha8Rng::seed_from_u64(seq);
+    (100..100 + sensors)
+        .for_each(|node| hear(posts, 1, node, Class::Reading, seq, format!("{:?}", dice.random::<[u32; 8]>())));
+}
+
+fn readings(posts: &mut Posts, post: u32) -> Vec<String> {
+    at(posts, post, |picture, _| picture.nodes.all().filter_map(|known| known.reading?.body.text.clone()).collect())
+}
+
+fn acknowledged(posts: &mut Posts, post: u32) -> Vec<bool> {
+    at(posts, post, |picture, _| picture.alerts.newest_first().map(|(_, alert)| alert.acknowledged).collect())
+}
+
+fn groups(posts: &mut Posts, post: u32) -> String {
+    at(posts, post, |picture, _| format!("{:?}", *picture.groups.members).replace("NodeId", ""))
+}
+
+fn set_north(picture: &mut Picture, member: u32) {
+    picture.groups.members.insert("north".into(), BTreeSet::from([NodeId(member)]));
+}
+
+fn sent_bytes(posts: &mut Posts, node: u32) -> u64 {
+    posts.harness.status(node).counters.body_bytes_sent
+}
+
+#[test]
+fn posts_agree_after_partitions_lost_folders_and_wrong_clocks() {
+    for seed in FIRST_SHARED..FIRST_SHARED + 30 {
+        assert_eq!(Case::from_seed(seed, Default::default()).symptoms(), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn catching_up_costs_by_the_node_and_not_by_the_hour() {
+    let [brief, long] = [1, 100].map(|rounds| {
+        let mut posts = fleet(2, 0, 1_000_000);
+        (0..rounds).for_each(|seq| hear_a_round(&mut posts, 500, seq));
+        trunk(&mut posts, 1, 2, 99.0);
+        posts.run_for(30.0);
+        assert_eq!(readings(&mut posts, 2), readings(&mut posts, 1));
+        sent_bytes(&mut posts, 1)
+    });
+    assert!(brief > 500 * 32 && long < brief * 11 / 10, "{brief} and {long} bytes");
+}
+
+#[test]
+fn the_picture_takes_to_the_sensors_radios_only_when_the_trunk_fails() {
+    let mut posts = fleet(2, 1, 1_000_000);
+    [1, 2].into_iter().for_each(|post| posts.harness.connect(post, 3));
+    trunk(&mut posts, 1, 2, 120.0);
+    posts.run_for(20.0);
+    let before = posts.harness.status(3).counters.pieces_received;
+    hear_a_round(&mut posts, 500, 0);
+    posts.run_for(99.0);
+    assert_eq!((readings(&mut posts, 2).len(), posts.harness.status(3).counters.pieces_received), (500, before));
+
+    posts.run_for(60.0);
+    hear_a_round(&mut posts, 500, 1);
+    posts.run_for(30.0);
+    assert_eq!(readings(&mut posts, 2), readings(&mut posts, 1));
+}
+
+#[test]
+fn over_slow_sensors_alerts_go_first_and_the_rest_takes_a_tenth_of_the_air() {
+    let mut posts = fleet(2, 2, 50_000);
+    [(1, 3), (3, 4), (4, 2)].into_iter().for_each(|(a, b)| posts.harness.connect(a, b));
+    hear_a_round(&mut posts, 4000, 0);
+    at(&mut posts, 1, |picture, now| picture.set_layer("edge".into(), Some(Drawing::of(b"{}")), now));
+    posts.run_for(60.0);
+    for alerts in 1..=20 {
+        hear(&mut posts, 1, 100, Class::Alert, alerts, format!("fire {alerts}"));
+        let task = posts.harness.send(1, 4, Class::Task, b"look", 600.0).unwrap();
+        let reading = posts.harness.send(3, 2, Class::Reading, b"41 C", 600.0).unwrap();
+        posts.run_for(1.0);
+        assert!(posts.harness.delivered(4).contains(&task) && posts.harness.delivered(2).contains(&reading));
+        posts.run_for(14.0);
+        assert_eq!(acknowledged(&mut posts, 2).len() as u64, alerts);
+    }
+    assert!((100..4000).contains(&readings(&mut posts, 2).len()));
+    assert_eq!(at(&mut posts, 2, |picture, _| picture.layers.len()), 1);
+    let share = 8.0 * (1..=4).map(|node| sent_bytes(&mut posts, node)).sum::<u64>() as f64 / 50_000.0 / posts.now_s();
+    assert!((0.01..0.1).contains(&share), "{share}");
+}
+
+#[test]
+fn the_later_edit_and_reading_stand_though_the_earlier_were_dated_a_year_ahead() {
+    let mut posts = fleet(2, 0, 1_000_000);
+    for post in [1, 2] {
+        at(&mut posts, post, |picture, _| set_north(picture, post));
+        hear(&mut posts, post, 100, Class::Reading, 0, format!("to {post}"));
+        posts.run_for(20.0);
+    }
+    trunk(&mut posts, 1, 2, 99.0);
+    posts.run_for(30.0);
+    for post in [1, 2] {
+        assert_eq!(
+            (groups(&mut posts, post), readings(&mut posts, post)),
+            (r#"{"north": {(2)}}"#.into(), vec!["to 2".into()])
+        );
+    }
+}
+
+#[test]
+fn groups_of_one_name_from_before_posts_shared_are_both_kept() {
+    let mut posts = fleet(2, 0, 1_000_000);
+    for post in [1, 2] {
+        at(&mut posts, post, |picture, now| {
+            *picture = Picture::load([1, 2].map(|node| (NodeId(node), Role::Post)).into_iter(), &[], &[]).unwrap();
+            set_north(picture, post);
+            picture.begin_sharing(NodeId(post), [post as u8; 4], now);
+        });
+    }
+    trunk(&mut posts, 1, 2, 99.0);
+    posts.run_for(30.0);
+    assert_eq!([1, 2].map(|post| groups(&mut posts, post)), [r#"{"north": {(2)}, "north (post 1)": {(1)}}"#; 2]);
+}
+
+#[test]
+fn an_alert_for_all_posts_is_one_alert_and_its_twin_in_the_same_second_is_another() {
+    let mut posts = fleet(2, 0, 1_000_000);
+    trunk(&mut posts, 1, 2, 99.0);
+    hear(&mut posts, 1, 100, Class::Alert, 0, "fire".into());
+    at(&mut posts, 1, |picture, _| {
+        picture.alerts.acknowledge(u64::MAX, None, &Acknowledger { post: NodeId(1), name: None })
+    });
+    posts.run_for(30.0);
+    [(1, 1), (2, 5), (2, 6)]
+        .into_iter()
+        .for_each(|(post, seq)| hear(&mut posts, post, 100, Class::Alert, seq, "fire".into()));
+    posts.run_for(30.0);
+    assert_eq!([1, 2].map(|post| acknowledged(&mut posts, post)), [[false, true]; 2]);
+}
+
+#[test]
+fn a_restart_fetches_nothing_again_but_what_damage_has_taken() {
+    let mut posts = fleet(2, 0, 1_000_000);
+    trunk(&mut posts, 1, 2, 999.0);
+    hear_a_round(&mut posts, 2000, 0);
+    let layer: Vec<u8> = ChaCha8Rng::seed_from_u64(1).random_iter().take(1_200_000).collect();
+    at(&mut posts, 1, |picture, now| picture.set_layer("edge".into(), Some(Drawing::of(&layer)), now));
+    posts.run_for(30.0);
+    let before = sent_bytes(&mut posts, 1);
+    [Action::Kill, Action::Start].into_iter().for_each(|action| posts.act(NodeId(2), action));
+    posts.run_for(30.0);
+    assert!(before > 1_200_000 && sent_bytes(&mut posts, 1) < before + 5000);
+
+    at(&mut posts, 2, |picture, now| {
+        let rows = picture.take_rows(Which::All).into_iter().enumerate();
+        let rows = rows
+            .filter(|(index, row)| row.name.starts_with("writers") || (row.name.starts_with("facts") && index % 9 > 0));
+        let roles = [1, 2].map(|node| (NodeId(node), Role::Post)).into_iter();
+        *picture = Picture::load(roles, &[], &Vec::from_iter(rows.map(|(_, row)| row))).unwrap();
+        picture.begin_sharing(NodeId(2), [9; 4], now);
+    });
+    posts.run_for(1.1);
+    [Action::Kill, Action::Start].into_iter().for_each(|action| posts.act(NodeId(2), action));
+    posts.run_for(30.0);
+    assert_eq!((readings(&mut posts, 2).len(), at(&mut posts, 2, |picture, _| picture.layers.len())), (2000, 1));
+}
+
+#[test]
+fn only_posts_are_heard_and_no_bytes_upset_one() {
+    let (mut posts, mut dice) = (fleet(2, 1, 1_000_000), ChaCha8Rng::seed_from_u64(1));
+    let mut is_taken = |from: u32, body: Vec<u8>| {
+        let message =
+            PortMessage { id: format!("{from}-1-bulk-00c0ffee1234-0").parse().unwrap(), age: Duration::ZERO, body };
+        at(&mut posts, 1, |picture, now| Exchange::default().handle(&message, picture, now, || {}).is_ok())
+    };
+    assert!(is_taken(2, vec![0]) && !is_taken(3, vec![0]));
+    let mut noise =
+        || Vec::from_iter((0..dice.random_range(0..24)).map(|_| [0, 0, 1, 1, 2, 255][dice.random_range(0..6)]));
+    assert!((0..20_000).filter(|_| is_taken(2, noise())).count() < 2000);
+}

@@ -1,0 +1,184 @@
+//! The numbers in readings: which there are, their latest values, and their past.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use embermesh_bundle::NodeId;
+use embermesh_daemon::http::{Failure, Json, Path, Query};
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::Post;
+use crate::archive::database::Point;
+use crate::clock::{Moment, date, rfc3339};
+use crate::orders::unknown;
+
+const DEFAULT_SPAN_S: u32 = 3600;
+const CSV_HEADING: &[u8] = b"node,field,time,count,min,mean,max\n";
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct FieldList {
+    /// Each name, with how many nodes have given it.
+    pub fields: BTreeMap<String, usize>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct FieldValues {
+    pub nodes: Vec<FieldValue>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct FieldValue {
+    pub node: NodeId,
+    pub value: f64,
+    pub s_ago: f64,
+}
+
+#[derive(Clone, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Stretch {
+    /// Without it, the CSV has every node.
+    node: Option<u32>,
+    /// Only this field.
+    field: Option<String>,
+    /// How far back it begins: an hour by default.
+    span_s: Option<u32>,
+    /// Sums up the readings of each such time. Without it, each reading that is still kept is given by itself.
+    step_s: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NodeHistory {
+    /// Each field's points, the oldest first.
+    pub fields: BTreeMap<String, Vec<PointView>>,
+}
+
+/// One reading, or `count` of them from a stretch of time that began `s_ago`.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct PointView {
+    pub s_ago: f64,
+    pub count: u64,
+    pub min: f64,
+    pub mean: f64,
+    pub max: f64,
+}
+
+/// The numeric fields of the readings
+#[utoipa::path(get, path = "/v1/post/fields", operation_id = "fields", responses((status = 200, body = FieldList), Failure))]
+pub(crate) async fn fields(State(post): State<Post>) -> Json<FieldList> {
+    post.archive.with_latest(|latest| {
+        let mut counts: BTreeMap<&String, usize> = BTreeMap::new();
+        latest.values().flat_map(BTreeMap::keys).for_each(|name| *counts.entry(name).or_default() += 1);
+        Json(FieldList { fields: counts.into_iter().map(|(name, count)| (name.clone(), count)).collect() })
+    })
+}
+
+/// Each node's latest value of a field
+#[utoipa::path(
+    get, path = "/v1/post/fields/{name}", operation_id = "field", params(("name" = String, Path)),
+    responses((status = 200, body = FieldValues), Failure),
+)]
+pub(crate) async fn values(State(post): State<Post>, Path(name): Path<String>) -> Json<FieldValues> {
+    let now = post.now();
+    let value = |node, &(at, value)| FieldValue { node, value, s_ago: now.seconds_since(at) };
+    let latest: Vec<_> = post
+        .archive
+        .with_latest(|latest| latest.iter().filter_map(|(&node, it)| Some((node, *it.get(&name)?))).collect());
+    Json(FieldValues { nodes: latest.iter().map(|(node, last)| value(*node, last)).collect() })
+}
+
+/// The past of one node's fields
+#[utoipa::path(
+    get, path = "/v1/post/history", operation_id = "history", params(Stretch),
+    responses((status = 200, body = NodeHistory), Failure),
+)]
+pub(crate) async fn json(
+    State(post): State<Post>,
+    Query(stretch): Query<Stretch>,
+) -> Result<impl IntoResponse, Failure> {
+    let node = known(&post, stretch.node.ok_or_else(|| Failure::bad_request("give the `node`"))?)?;
+    let now = post.now();
+    let view = move |Point { at, summary: it }| PointView {
+        s_ago: now.seconds_since(at),
+        count: it.count,
+        min: it.least.0,
+        mean: it.mean(),
+        max: it.most.0,
+    };
+    let write = move |series: Series| {
+        let fields = series.into_iter().map(|(name, points)| (name, points.into_iter().map(view).collect()));
+        Ok(Json(NodeHistory { fields: fields.collect() }).into_response())
+    };
+    read(post, node, stretch, now, write).await.map_err(unreadable)
+}
+
+/// The same as CSV, for one node or all
+#[utoipa::path(
+    get, path = "/v1/post/history.csv", operation_id = "history_csv", params(Stretch),
+    responses((status = 200, body = String, content_type = "text/csv"), Failure),
+)]
+pub(crate) async fn csv(
+    State(post): State<Post>,
+    Query(stretch): Query<Stretch>,
+) -> Result<impl IntoResponse, Failure> {
+    let nodes: Vec<_> = match stretch.node {
+        Some(node) => vec![known(&post, node)?],
+        None => post.with(|picture, _| picture.nodes.all().map(|known| known.node).collect()),
+    };
+    let (now, today) = (post.now(), date(Duration::ZERO));
+    let rows_of = move |node: NodeId| {
+        read(post.clone(), node, stretch.clone(), now, move |series| {
+            let mut rows = csv::Writer::from_writer(Vec::new());
+            for (name, points) in series {
+                // A spreadsheet would run such a name as a formula, and any sensor can choose one.
+                let name = if name.starts_with(['=', '+', '-', '@']) { format!("'{name}") } else { name };
+                for Point { at, summary: it } in points {
+                    let time = rfc3339((today - now.since(at)).max(std::time::UNIX_EPOCH));
+                    rows.serialize((node, &name, time, it.count, it.least.0, it.mean(), it.most.0))?;
+                }
+            }
+            Ok(rows.into_inner()?)
+        })
+    };
+    // A node at a time, since a season of the whole fleet fits in no memory. Only the first can still fail with a status.
+    let mut parts = Box::pin(stream::iter(nodes).then(rows_of));
+    let first = parts.next().await.transpose().map_err(unreadable)?.unwrap_or_default();
+    let body = Body::from_stream(stream::iter([Ok([CSV_HEADING, &first].concat())]).chain(parts));
+    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body))
+}
+
+type Series = BTreeMap<String, Vec<Point>>;
+
+/// Reads and writes out on another thread, since the node shares this one.
+async fn read<T: Send + 'static>(
+    post: Post,
+    node: NodeId,
+    stretch: Stretch,
+    now: Moment,
+    write: impl FnOnce(Series) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let span = now.minus(Duration::from_secs(stretch.span_s.unwrap_or(DEFAULT_SPAN_S).into()))..Moment(now.0 + 1);
+    let step_ms = 1000 * i64::from(stretch.step_s.unwrap_or(0));
+    spawn_blocking(move || write(post.archive.open_to_read()?.series(node, stretch.field.as_deref(), span, step_ms)?))
+        .await?
+}
+
+fn known(post: &Post, node: u32) -> Result<NodeId, Failure> {
+    post.with(|picture, _| picture.nodes.get(NodeId(node)).map(|it| it.node))
+        .ok_or_else(|| unknown("node", &node.to_string()))
+}
+
+fn unreadable(failure: anyhow::Error) -> Failure {
+    Failure::new(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        format!("the post cannot read its history: {failure:#}"),
+    )
+}

@@ -1,0 +1,83 @@
+//! What makes an alert the same one at every post.
+
+use embermesh_bundle::{MessageId, NodeId, Wire, wire_struct};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Alert, Alerts, MOST_ALERTS};
+use crate::clock::Moment;
+use crate::picture::nodes::Heard;
+
+/// Names an alert among posts. Its id cannot, since an alert for all posts has another id at each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Print([u8; 12]);
+wire_struct!(Print { 0 });
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Acknowledger {
+    pub post: NodeId,
+    /// The operator's, if it was given.
+    pub name: Option<String>,
+}
+
+impl Print {
+    fn of(what: impl Wire) -> Self {
+        let digest = blake3::hash(&what.to_bytes());
+        Self(std::array::from_fn(|index| digest.as_bytes()[index]))
+    }
+
+    /// For an alert that an earlier release saved, without its date. Copies that were acknowledged are matched by their
+    /// numbers. One that still waits for an operator is never taken for another.
+    pub(super) fn of_old(Alert { heard, acknowledged, .. }: &Alert) -> Self {
+        let MessageId { flow, seq } = heard.id;
+        match &heard.body.text {
+            Some(text) if *acknowledged => Self::of(((flow.source, flow.epoch), (text.clone(), seq))),
+            _ => Self::of(heard.id),
+        }
+    }
+}
+
+impl Alerts {
+    pub fn changed(&self) -> Vec<u64> {
+        self.table.changed()
+    }
+
+    /// Copies have the same source, start, date and body. Two such alerts in one flow are told apart by counting them.
+    pub(super) fn print_for(&self, id: MessageId, sealed: Option<(u32, &[u8])>) -> Print {
+        let Some((date_s, body)) = sealed else { return Print::of(id) };
+        let likeness = Print::of(((id.flow.source, id.flow.epoch), (date_s, body.to_vec())));
+        let is_free = |print: &Print| self.prints.get(print).is_none_or(|it| self.table[it].heard.id.flow != id.flow);
+        (0u64..).map(|count| Print::of((likeness, count))).find(is_free).expect("there are not so many alerts")
+    }
+
+    /// An alert that another post has told of comes here too.
+    pub(super) fn confirm(&mut self, number: u64, heard: Heard) {
+        let Some(alert) = self.table.edit(&number) else { return };
+        alert.heard.place = alert.heard.place.or(heard.place);
+        if alert.heard.id != heard.id {
+            // The application knows it by the id in this post's inbox.
+            alert.other_ids.push(std::mem::replace(&mut alert.heard.id, heard.id));
+            self.numbers.insert(heard.id, number);
+        }
+        alert.is_hearsay = false;
+    }
+
+    /// A full table may have forgotten it on purpose.
+    pub fn has_or_is_full(&self, print: Print) -> bool {
+        self.prints.contains_key(&print) || self.table.len() >= MOST_ALERTS
+    }
+
+    pub fn adopt(&mut self, print: Print, heard: Heard, now: Moment) {
+        let known = self.prints.get(&print).or(self.numbers.get(&heard.id));
+        match known.and_then(|number| self.table.edit(number)) {
+            Some(alert) => alert.heard.place = heard.place.or(alert.heard.place),
+            None => self.add(Alert { is_hearsay: true, ..Alert::new(heard, print, now) }),
+        }
+    }
+
+    pub fn adopt_acknowledgement(&mut self, print: Print, by: Option<Acknowledger>) {
+        if let Some(alert) = self.prints.get(&print).and_then(|number| self.table.edit(number)) {
+            (alert.acknowledged, alert.acknowledged_by) = (true, by);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The newest version of each fact, and how much of each writer's work that amounts to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use embermesh_bundle::{NodeId, Wire};
+use embermesh_client::json::Base64;
+
+use super::fact::{Fact, Key, Start, Topic, Value, Writer};
+use crate::clock::Moment;
+use crate::picture::alerts::MOST_ALERTS;
+use crate::picture::tasks::MOST_TASKS;
+use crate::shelf::{Row, Which, json};
+
+/// In Base64, this fits one of the shelf's records.
+const ROW_BYTES: usize = 512 << 10;
+/// A group that was removed can come back from a post that has been away for more removals than this.
+const MOST_REMOVALS: usize = 10_000;
+
+/// For each writer, the number up to which a post has every fact, or one that outranks it.
+pub type Claims = BTreeMap<Writer, u64>;
+
+#[derive(Default)]
+pub struct Ledger {
+    /// Absent at a node that shares nothing.
+    pub(super) me: Option<(NodeId, Start)>,
+    /// The post's clock may have left out time off before this.
+    pub unsure_before: Option<Moment>,
+    /// Each with its turn, which says in what order facts came to this start.
+    facts: BTreeMap<Key, (u64, Fact)>,
+    by_turn: BTreeMap<(Topic, u64), Key>,
+    last_turn: u64,
+    /// The turn of this post's last fact that others should not wait for.
+    pub(super) last_pressing: u64,
+    /// Only the writers of facts that still stand, so restarts do not add up.
+    writers: BTreeMap<Writer, Tally>,
+    /// The kinds of fact that would grow without end, each by age.
+    bounded: [BTreeSet<(Moment, Key)>; 4],
+    unsaved: BTreeSet<Key>,
+    unsaved_writers: BTreeSet<Writer>,
+    /// The facts that have more than one row on the shelf.
+    row_counts: BTreeMap<Key, usize>,
+}
+
+#[derive(Default)]
+struct Tally {
+    claimed: u64,
+    facts: u64,
+}
+
+impl Ledger {
+    /// What damage has taken from the shelf is not claimed, and so comes back from the other posts.
+    pub fn load(saved: &[Row]) -> Self {
+        let mut ledger = Self::default();
+        let mut whole: BTreeMap<Key, Vec<u8>> = BTreeMap::new();
+        for ((key, part), bytes) in rows_of::<(Key, usize)>("facts", saved) {
+            (part > 0).then(|| ledger.row_counts.insert(key.clone(), part + 1));
+            whole.entry(key).or_default().extend(bytes);
+        }
+        let mut facts: Vec<_> = whole.values().filter_map(|bytes| Fact::from_bytes(bytes).ok()).collect();
+        facts.sort_by_key(|fact| fact.at);
+        facts.into_iter().for_each(|fact| ledger.insert(fact));
+        for (writer, bytes) in rows_of::<Writer>("writers", saved) {
+            if let Ok((claimed, facts)) = <(u64, u64)>::from_bytes(&bytes)
+                && let Some(tally) = ledger.writers.get_mut(&writer).filter(|tally| tally.facts == facts)
+            {
+                tally.claimed = claimed;
+            }
+        }
+        ledger.unsaved.clear();
+        ledger
+    }
+
+    pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
+        if which == Which::All {
+            self.unsaved.extend(self.facts.keys().cloned());
+            self.unsaved_writers.extend(self.writers.keys());
+        }
+        for key in mem::take(&mut self.unsaved) {
+            let bytes = self.get(&key).map(Wire::to_bytes).unwrap_or_default();
+            let (mut parts, before) = (bytes.chunks(ROW_BYTES), self.row_counts.remove(&key).unwrap_or(1));
+            (parts.len() > 1).then(|| self.row_counts.insert(key.clone(), parts.len()));
+            out.extend((0..parts.len().max(before)).map(|part| row("facts", &(key.clone(), part), parts.next())));
+        }
+        for writer in mem::take(&mut self.unsaved_writers) {
+            let tally = self.writers.get(&writer).map(|tally| (tally.claimed, tally.facts).to_bytes());
+            out.push(row("writers", &writer, tally.as_deref()));
+        }
+    }
+
+    pub(super) fn get(&self, key: &Key) -> Option<&Fact> {
+        self.facts.get(key).map(|(_, fact)| fact)
+    }
+
+    pub(super) fn value(&self, key: &Key) -> Option<&Value> {
+        self.get(key).map(|fact| &fact.value)
+    }
+
+    pub(super) fn last_turn(&self) -> u64 {
+        self.last_turn
+    }
+
+    /// The facts that came after the turn `since`, with their turns, in that order.
+    pub(super) fn since(&self, topic: Topic, since: u64) -> impl DoubleEndedIterator<Item = &(u64, Fact)> {
+        self.by_turn.range((topic, since.saturating_add(1))..=(topic, u64::MAX)).map(|(_, key)| &self.facts[key])
+    }
+
+    pub(super) fn claims_beyond(&self, others: &Claims) -> impl Iterator<Item = (Writer, u64)> {
+        let claims = self.writers.iter().map(|(&writer, tally)| (writer, tally.claimed));
+        claims.filter(|(writer, claimed)| *claimed > others.get(writer).copied().unwrap_or(0))
+    }
+
+    pub(super) fn claim(&mut self, writer: Writer, number: u64) {
+        if let Some(tally) = self.writers.get_mut(&writer).filter(|tally| tally.claimed < number) {
+            tally.claimed = number;
+            self.unsaved_writers.insert(writer);
+        }
+    }
+
+    pub(super) fn is_sure_of(&self, fact: &Fact) -> bool {
+        fact.dated.is_some() && fact.dated >= self.unsure_before
+    }
+
+    /// Writes what happened `at`, in place of the version that is here.
+    pub(super) fn write(&mut self, key: Key, value: Value, at: Moment, dated: Option<Moment>) {
+        let rank = self.get(&key).map_or(0, |old| old.rank).saturating_add(1).max(at.0);
+        self.write_ranked(key, value, at, dated, rank);
+    }
+
+    /// Writes an edit from before posts shared any. Nobody knows when it was made, so every other outranks it.
+    pub(super) fn inherit(&mut self, key: Key, value: Value, now: Moment) {
+        if self.get(&key).is_none() {
+            self.write_ranked(key, value, now, None, 0);
+        }
+    }
+
+    fn write_ranked(&mut self, key: Key, value: Value, at: Moment, dated: Option<Moment>, rank: u64) {
+        let Some((post, start)) = self.me else { return };
+        let (writer, number) = (Writer { topic: key.topic(), post, start }, self.last_turn + 1);
+        let old = self.get(&key).filter(|_| key.is_edited());
+        let lineage = old.iter().flat_map(|old| old.replaces.iter().copied().chain([(old.writer.post, old.rank)]));
+        let replaces = Vec::from_iter(BTreeMap::from_iter(lineage));
+        if key.is_edited() || key.topic() == Topic::Alerts {
+            self.last_pressing = number;
+        }
+        self.insert(Fact { key, value, writer, number, rank, at, dated, replaces });
+        self.claim(writer, number);
+    }
+
+    /// Takes in another post's fact. Returns whether the version that stands has changed.
+    pub(super) fn merge(&mut self, new: Fact, now: Moment) -> bool {
+        let Some(old) = self.get(&new.key) else {
+            self.insert(new);
+            return true;
+        };
+        let (key, wins) = (new.key.clone(), new.outranks(old));
+        let (winner, loser) = if wins { (&new, old) } else { (old, &new) };
+        let are_ages_sure = self.is_sure_of(winner) && self.is_sure_of(loser);
+        let correction = winner.corrected_by(loser, are_ages_sure, now);
+        let has_changed = wins || correction.is_some();
+        wins.then(|| self.insert(new));
+        if let Some((value, at)) = correction {
+            self.write(key, value, at, are_ages_sure.then_some(now));
+        }
+        has_changed
+    }
+
+    fn insert(&mut self, fact: Fact) {
+        // Counted first, so that a writer which replaces its only fact keeps its claim.
+        self.writers.entry(fact.writer).or_default().facts += 1;
+        self.unsaved_writers.insert(fact.writer);
+        self.remove(&fact.key);
+        self.last_turn += 1;
+        self.by_turn.insert((fact.key.topic(), self.last_turn), fact.key.clone());
+        let oldest = self.peers_of(&fact).and_then(|(kind, most)| {
+            kind.insert((fact.at, fact.key.clone()));
+            kind.first().filter(|_| kind.len() > most).cloned()
+        });
+        self.facts.insert(fact.key.clone(), (self.last_turn, fact));
+        oldest.inspect(|(_, key)| self.remove(key));
+    }
+
+    fn remove(&mut self, key: &Key) {
+        self.unsaved.insert(key.clone());
+        let Some((turn, fact)) = self.facts.remove(key) else { return };
+        self.by_turn.remove(&(key.topic(), turn));
+        self.peers_of(&fact).map(|(kind, _)| kind.remove(&(fact.at, key.clone())));
+        self.unsaved_writers.insert(fact.writer);
+        match self.writers.get_mut(&fact.writer) {
+            Some(tally) if tally.facts > 1 => tally.facts -= 1,
+            _ => _ = self.writers.remove(&fact.writer),
+        }
+    }
+
+    /// The facts that share a bound with this one, and that bound. The fleet and its operators bound the rest.
+    fn peers_of(&mut self, fact: &Fact) -> Option<(&mut BTreeSet<(Moment, Key)>, usize)> {
+        let (kind, most) = match fact.value {
+            Value::Alert { .. } => (0, MOST_ALERTS),
+            Value::Acknowledgement(_) => (1, 2 * MOST_ALERTS),
+            Value::Task(_) => (2, MOST_TASKS),
+            Value::Removed => (3, MOST_REMOVALS),
+            _ => return None,
+        };
+        Some((&mut self.bounded[kind], most))
+    }
+}
+
+fn row(table: &str, key: &impl Wire, value: Option<&[u8]>) -> Row {
+    Row { name: format!("{table} {}", json(&Base64(key.to_bytes()))), value: value.map(|it| json(&Base64(it.into()))) }
+}
+
+fn rows_of<K: Wire + Ord>(table: &str, saved: &[Row]) -> BTreeMap<K, Vec<u8>> {
+    let bytes = |text: &str| serde_json::from_str::<Base64>(text).ok().map(|it| it.0);
+    let read = |row: &Row| {
+        let key = bytes(row.name.strip_prefix(table)?.strip_prefix(' ')?)?;
+        Some((K::from_bytes(&key).ok()?, bytes(row.value.as_ref()?)?))
+    };
+    saved.iter().filter_map(read).collect()
+}

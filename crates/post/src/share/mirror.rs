@@ -1,0 +1,266 @@
+//! Keeps the picture and the ledger alike: the picture's changes become facts, and other posts' facts change the picture.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use embermesh_api::Health;
+use embermesh_bundle::{MessageId, NodeId, Wire};
+
+use super::fact::{Drawing, Fact, Fix, Key, Said, Standing, Start, Topic, Value};
+use crate::clock::Moment;
+use crate::picture::Picture;
+use crate::picture::nodes::{Heard, Place};
+
+/// A sign of life is a fact of its own once it is this much later than any that the node's other facts give.
+const ALIVE_AGAIN_AFTER: Duration = Duration::from_secs(20);
+/// A node that says where it is in every reading, and has not moved, has its place told this often.
+const SAME_PLACE_AGAIN_AFTER: Duration = Duration::from_secs(300);
+/// With the post's number added, a name is still short enough.
+const RENAMED_CHARACTERS: usize = 46;
+
+impl Picture {
+    /// Makes this the picture of the post `me`, which shares all that it has known so far.
+    pub fn begin_sharing(&mut self, me: NodeId, start: Start, now: Moment) {
+        self.ledger.me = Some((me, start));
+        for (name, members) in self.groups.members.iter() {
+            self.ledger.inherit(Key::Group(name.clone()), Value::Members(members.iter().copied().collect()), now);
+        }
+        Vec::from_iter(self.groups.members.keys().cloned()).into_iter().for_each(|name| self.publish_group(name, now));
+        // The clock has yet to count the time off.
+        Vec::from_iter(self.nodes.all().map(|it| it.node)).into_iter().for_each(|node| self.publish_node(node, None));
+        let alerts: Vec<_> = self.alerts.newest_first().map(|(number, _)| number).collect();
+        alerts.into_iter().rev().for_each(|number| self.publish_alert(number, now));
+        let tasks: Vec<_> = self.tasks.newest_first().map(|(id, _)| id).collect();
+        tasks.into_iter().rev().for_each(|id| self.publish_task(id, now));
+        // Damage can take a row of the picture and leave its fact.
+        let facts = Topic::ALL.into_iter().flat_map(|topic| self.ledger.since(topic, 0));
+        let lost: Vec<_> = facts.map(|(_, fact)| &fact.key).filter(|key| !self.shows(key)).cloned().collect();
+        lost.iter().for_each(|key| self.show(key, now));
+    }
+
+    fn shows(&self, key: &Key) -> bool {
+        match key {
+            &Key::Alert(print) => self.alerts.has_or_is_full(print),
+            Key::Rule(rule) => self.rules.has(rule),
+            Key::Group(name) => self.groups.members.contains_key(name),
+            Key::Task(id) => self.tasks.get(id).is_some() || self.tasks.is_nearly_full(),
+            Key::Reading(node) | Key::Place(node) | Key::Health(node) | Key::Alive(node) => {
+                self.nodes.get(*node).is_some_and(|known| known.alive.is_some())
+            }
+            Key::Acknowledgement(_) | Key::Layer(_) => true,
+        }
+    }
+
+    /// Writes facts for what has changed since the last save. Call it before each save.
+    pub fn publish(&mut self, now: Moment) {
+        let Some((me, _)) = self.ledger.me else { return };
+        let in_touch = self.history.latest.iter().flat_map(|status| &status.neighbours).map(|one| one.node);
+        for node in BTreeSet::from_iter(self.nodes.changed().into_iter().chain(in_touch).chain([me])) {
+            self.publish_node(node, Some(now));
+        }
+        self.alerts.changed().into_iter().for_each(|number| self.publish_alert(number, now));
+        self.tasks.changed().into_iter().for_each(|id| self.publish_task(id, now));
+        self.groups.members.changed().into_iter().for_each(|name| self.publish_group(name, now));
+        for rule in self.rules.changed() {
+            let value = if self.rules.has(&rule) { Value::Present } else { Value::Removed };
+            self.publish_edit(Key::Rule(rule), value, now);
+        }
+    }
+
+    fn publish_edit(&mut self, key: Key, value: Value, now: Moment) {
+        if self.ledger.value(&key) != Some(&value) {
+            self.ledger.write(key, value, now, Some(now));
+        }
+    }
+
+    fn publish_group(&mut self, name: String, now: Moment) {
+        let members = self.groups.members.get(&name).map(|members| Value::Members(members.iter().copied().collect()));
+        self.publish_edit(Key::Group(name), members.unwrap_or(Value::Removed), now);
+    }
+
+    fn publish_node(&mut self, node: NodeId, dated: Option<Moment>) {
+        let (Some(known), ledger) = (self.nodes.get(node), &mut self.ledger) else { return };
+        if let Some(reading) = known.reading
+            && !matches!(ledger.value(&Key::Reading(node)), Some(Value::Reading(said)) if said.id == reading.id)
+        {
+            ledger.write(Key::Reading(node), Value::Reading(Said::of(reading)), reading.at, dated);
+        }
+        if let Some(checkup) = known.health
+            && !matches!(ledger.value(&Key::Health(node)), Some(Value::Health { id, .. }) if *id == checkup.id)
+        {
+            let value = Value::Health { id: checkup.id, figures: checkup.health.to_bytes() };
+            ledger.write(Key::Health(node), value, checkup.at, dated);
+        }
+        if let Some((place, at)) = known.place.and_then(|place| Some((place, place.reported?))) {
+            let fix = Fix::of(place, at);
+            let is_told = |old: &Fact| {
+                let is_recent =
+                    at.since(old.at) < if known.moves() { ALIVE_AGAIN_AFTER } else { SAME_PLACE_AGAIN_AFTER };
+                is_recent && matches!(&old.value, Value::Place(told) if told.degrees == fix.degrees)
+            };
+            if !ledger.get(&Key::Place(node)).is_some_and(is_told) {
+                ledger.write(Key::Place(node), Value::Place(fix), at, dated);
+            }
+        }
+        let told = [Key::Reading, Key::Health, Key::Alive].map(|key| ledger.get(&key(node)).map(|fact| fact.at));
+        let told = told.into_iter().flatten().max();
+        let is_news = |&at: &Moment| told.is_none_or(|told| at.since(told) > ALIVE_AGAIN_AFTER);
+        if let Some(at) = known.alive.filter(is_news) {
+            ledger.write(Key::Alive(node), Value::Present, at, dated.and(Some(at)));
+        }
+    }
+
+    fn publish_alert(&mut self, number: u64, now: Moment) {
+        let (Some(alert), Some((me, _))) = (self.alerts.get(number), self.ledger.me) else { return };
+        let (heard, key, acknowledgement) = (&alert.heard, Key::Alert(alert.print), Key::Acknowledgement(alert.print));
+        let fix = heard.place.map(|place| Fix::of(place, heard.at));
+        // Posts may place an alert differently, so only the one whose version stands corrects it.
+        let has_moved = |old: &Fact| match (&old.value, &fix) {
+            (Value::Alert { fix: Some(told), .. }, Some(fix)) => old.writer.post == me && told.degrees != fix.degrees,
+            (_, fix) => fix.is_some() && !alert.is_hearsay,
+        };
+        if self.ledger.get(&key).map_or(!alert.is_hearsay, has_moved) {
+            self.ledger.write(key, Value::Alert { said: Said::of(heard), fix }, heard.at, None);
+        }
+        match (alert.acknowledged, self.ledger.value(&acknowledgement)) {
+            (true, None) => {
+                self.ledger.write(acknowledgement, Value::Acknowledgement(alert.acknowledged_by.clone()), now, None);
+            }
+            (false, Some(Value::Acknowledgement(by))) => self.alerts.adopt_acknowledgement(alert.print, by.clone()),
+            _ => {}
+        }
+    }
+
+    fn publish_task(&mut self, id: MessageId, now: Moment) {
+        let Some(task) = self.tasks.get(&id).filter(|task| !task.is_foreign) else { return };
+        let value = Value::Task(Standing {
+            state: task.state,
+            result: task.result.clone(),
+            cancelled: task.cancelled,
+            is_dated: task.sent.is_some(),
+            lifetime_ms: task.lifetime_s.map(|seconds| (seconds * 1e3).round() as u64),
+            body: task.body.clone(),
+        });
+        if self.ledger.value(&Key::Task(id)) != Some(&value) {
+            self.ledger.write(Key::Task(id), value, task.sent.unwrap_or(now), None);
+        }
+    }
+
+    /// Sets a layer, whose file is in place, or removes it.
+    pub fn set_layer(&mut self, name: String, drawing: Option<Drawing>, now: Moment) {
+        match &drawing {
+            Some(drawing) => self.layers.insert(name.clone(), drawing.digest.clone()),
+            None => _ = self.layers.remove(&name),
+        }
+        self.publish_edit(Key::Layer(name), drawing.map_or(Value::Removed, Value::Layer), now);
+    }
+
+    /// The names and digests of the layers that are from before posts shared any.
+    pub fn unshared_layers(&self) -> Vec<(String, String)> {
+        let all = self.layers.iter().map(|(name, digest)| (name.clone(), digest.clone()));
+        all.filter(|(name, _)| self.ledger.get(&Key::Layer(name.clone())).is_none()).collect()
+    }
+
+    pub fn inherit_layer(&mut self, name: String, drawing: Drawing, now: Moment) {
+        self.ledger.inherit(Key::Layer(name), Value::Layer(drawing), now);
+    }
+
+    /// The layers that have come from other posts. Each goes into `layers` once its file is written.
+    pub fn layers_to_write(&self) -> Vec<(String, Drawing)> {
+        let unwritten = |(_, fact): &(u64, Fact)| match (&fact.key, &fact.value) {
+            (Key::Layer(name), Value::Layer(drawing)) if self.layers.get(name) != Some(&drawing.digest) => {
+                Some((name.clone(), drawing.clone()))
+            }
+            _ => None,
+        };
+        self.ledger.since(Topic::Layers, 0).filter_map(unwritten).collect()
+    }
+
+    /// The picture's own changes must have been published.
+    pub(super) fn merge(&mut self, fact: Fact, now: Moment) {
+        let key = fact.key.clone();
+        let is_own = |old: &&Fact| old.rank == 0 && self.ledger.me.is_some_and(|(me, _)| me == old.writer.post);
+        let inherited = self.ledger.get(&key).filter(is_own).cloned();
+        let displaced = inherited.filter(|old| old.value != fact.value && !fact.has_replaced(old));
+        if self.ledger.merge(fact, now) {
+            self.show(&key, now);
+            displaced.into_iter().for_each(|old| self.rename(old, now));
+        }
+    }
+
+    /// Before they shared anything, two posts may have given one name to different things. Both are kept.
+    fn rename(&mut self, old: Fact, now: Moment) {
+        let renamed = |name: &str| format!("{name:.RENAMED_CHARACTERS$} (post {})", old.writer.post);
+        let key = match &old.key {
+            Key::Group(name) => Key::Group(renamed(name)),
+            Key::Layer(name) => Key::Layer(renamed(name)),
+            _ => return,
+        };
+        self.ledger.inherit(key.clone(), old.value, now);
+        self.show(&key, now);
+    }
+
+    fn show(&mut self, key: &Key, now: Moment) {
+        let (Some(fact), Some((me, _))) = (self.ledger.get(key), self.ledger.me) else { return };
+        let at = fact.at;
+        match (key, &fact.value) {
+            (&Key::Reading(node), Value::Reading(said)) => {
+                let reading = said.heard(at, None);
+                self.hearsay.add(&reading);
+                self.nodes.adopt_reading(node, reading);
+            }
+            (&Key::Place(node), Value::Place(fix)) => self.nodes.adopt_place(node, fix.place(at)),
+            (&Key::Health(node), Value::Health { id, figures }) => {
+                Health::read(figures).into_iter().for_each(|health| self.nodes.adopt_health(node, *id, at, health));
+            }
+            (&Key::Alive(node), _) => self.nodes.adopt_alive(node, at),
+            (&Key::Alert(print), Value::Alert { said, fix }) => {
+                self.alerts.adopt(print, said.heard(at, fix.as_ref().map(|fix| fix.place(at))), now);
+                if let Some(Value::Acknowledgement(by)) = self.ledger.value(&Key::Acknowledgement(print)) {
+                    self.alerts.adopt_acknowledgement(print, by.clone());
+                }
+            }
+            (&Key::Acknowledgement(print), Value::Acknowledgement(by)) => {
+                self.alerts.adopt_acknowledgement(print, by.clone());
+            }
+            (&Key::Task(id), Value::Task(told)) => self.tasks.adopt(id, |task| {
+                (task.state, task.result, task.cancelled) = (told.state, told.result.clone(), told.cancelled);
+                (task.sent, task.body) = (told.is_dated.then_some(at), told.body.clone());
+                task.lifetime_s = told.lifetime_ms.map(|ms| ms as f64 / 1e3);
+                task.is_foreign = id.flow.source != me;
+            }),
+            (Key::Group(name), Value::Members(nodes)) => {
+                self.groups.members.insert(name.clone(), nodes.iter().copied().collect());
+            }
+            (Key::Group(name), Value::Removed) => _ = self.groups.members.remove(name),
+            (Key::Rule(rule), Value::Present) => rule.parse().into_iter().for_each(|rule| self.rules.add(rule)),
+            (Key::Rule(rule), Value::Removed) => _ = self.rules.remove(rule),
+            (Key::Layer(name), Value::Removed) => _ = self.layers.remove(name),
+            _ => {}
+        }
+    }
+}
+
+impl Said {
+    fn of(heard: &Heard) -> Self {
+        Self { id: heard.id, hops: heard.hops, body: heard.body.clone() }
+    }
+
+    fn heard(&self, at: Moment, place: Option<Place>) -> Heard {
+        Heard { id: self.id, at, hops: self.hops, body: self.body.clone(), place }
+    }
+}
+
+impl Fix {
+    fn of(place: Place, at: Moment) -> Self {
+        let degrees = (place.latitude.to_le_bytes(), place.longitude.to_le_bytes());
+        let lead_ms = place.reported.map(|reported| at.0.wrapping_sub(reported.0).cast_signed());
+        Self { degrees, lead_ms, given_by: place.given_by }
+    }
+
+    fn place(&self, at: Moment) -> Place {
+        let (latitude, longitude) = (f64::from_le_bytes(self.degrees.0), f64::from_le_bytes(self.degrees.1));
+        let reported = self.lead_ms.map(|lead_ms| Moment(at.0.saturating_add_signed(lead_ms.saturating_neg())));
+        Place { latitude, longitude, reported, given_by: self.given_by }
+    }
+}

@@ -1,0 +1,97 @@
+//! What the way to each post costs, and how much of its air the picture may take.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embermesh_api::status::{PostRoute, RadioStatus, Status};
+use embermesh_bundle::{NodeId, Role};
+
+use crate::clock::Moment;
+
+/// The part of a trunk's air that one post may ask for.
+const TRUNK_SHARE: f64 = 0.25;
+/// The part of the sensors' air that all posts together may ask for.
+const SENSORS_SHARE: f64 = 0.1;
+/// The status does not say what a duty cycle is, and none that is supported is less.
+const LEAST_DUTY_CYCLE: f64 = 0.01;
+/// A slower radio is taken for the sensors', though none may have been met on it.
+const SLOWEST_TRUNK_BPS: u64 = 256_000;
+/// Any way over sensors' radios is further than any way without.
+const DETOUR: u32 = 1 << 20;
+/// How long a post can save up its share.
+const SAVED_FOR: Duration = Duration::from_secs(20);
+/// An answer is as large as this much time pays for, so that the next alert need not wait long behind it.
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+pub const LEAST_ROOM: usize = 400;
+pub const MOST_ROOM: usize = 32 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Way {
+    /// Whether it may cross a radio that sensors use.
+    pub is_narrow: bool,
+    airtime_s_a_byte: f64,
+    share: f64,
+}
+
+impl Way {
+    pub fn distance(self) -> u32 {
+        ((self.airtime_s_a_byte * 1e7).round() as u32).min(DETOUR - 1) + if self.is_narrow { DETOUR } else { 0 }
+    }
+
+    /// Trunks that differ little count as equal, so that chance makes no post the hub of all the others.
+    pub fn is_clearly_nearer_than(self, other: Self) -> bool {
+        self.distance() < if other.is_narrow { other.distance() } else { other.distance() * 3 / 4 }
+    }
+
+    pub fn airtime(self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(self.airtime_s_a_byte * bytes as f64)
+    }
+
+    /// How long the post's share takes to pay for these bytes.
+    pub fn price(self, bytes: usize) -> Duration {
+        self.airtime(bytes).div_f64(self.share)
+    }
+
+    pub fn room(self) -> usize {
+        ((ANSWER_TIME.as_secs_f64() * self.share / self.airtime_s_a_byte) as usize).clamp(LEAST_ROOM, MOST_ROOM)
+    }
+}
+
+/// Remembers on which of this post's radios it has met sensors.
+#[derive(Default)]
+pub struct Survey(BTreeSet<usize>);
+
+impl Survey {
+    pub fn ways(&mut self, status: &Status) -> BTreeMap<NodeId, Way> {
+        self.0.extend(status.neighbours.iter().filter(|one| one.role == Role::Sensor).map(|one| one.link.radio));
+        let is_for_sensors = |&(index, radio): &(usize, &RadioStatus)| {
+            self.0.contains(&index) || radio.configured_bps < SLOWEST_TRUNK_BPS || radio.airtime_left_s.is_some()
+        };
+        let narrow: BTreeMap<_, _> = status.radios.iter().enumerate().filter(is_for_sensors).collect();
+        let way = |route: &PostRoute| {
+            let first = narrow.get(&status.neighbours.iter().find(|one| one.node == route.via)?.link.radio);
+            // Only the first hop can be seen. A route that costs less than one hop among sensors has no such hop.
+            let may_hide = |radio: &&RadioStatus| route.airtime_ms >= 8e6 / radio.configured_bps as f64;
+            let is_narrow = first.is_some() || (route.via != route.post && narrow.values().any(may_hide));
+            let duty = if first.is_some_and(|radio| radio.airtime_left_s.is_some()) { LEAST_DUTY_CYCLE } else { 1.0 };
+            let share =
+                if is_narrow { duty * SENSORS_SHARE / (status.post_routes.len() + 1) as f64 } else { TRUNK_SHARE };
+            Some((route.post, Way { is_narrow, airtime_s_a_byte: route.airtime_ms / 1e6, share }))
+        };
+        status.post_routes.iter().filter_map(way).collect()
+    }
+}
+
+/// A token bucket, as the moment by which all that was spent will have been earned.
+#[derive(Default)]
+pub struct Budget(Moment);
+
+impl Budget {
+    pub fn allows(&self, now: Moment) -> bool {
+        self.0 <= now
+    }
+
+    pub fn spend(&mut self, price: Duration, now: Moment) {
+        self.0 = self.0.max(now.minus(SAVED_FOR)).plus(price);
+    }
+}
