@@ -67,7 +67,12 @@ fn with_a_damaged_destination(place: u64, length: usize) -> Harness {
 }
 
 /// Post 1 has had some messages, been damaged, and been offered them again. It has delivered each once.
-fn damage_the_destination(mut mesh: Harness, place: u64, length: usize) -> Harness {
+fn damage_the_destination(mesh: Harness, place: u64, length: usize) -> Harness {
+    damage_after_more_commits(mesh, 0, place, length)
+}
+
+/// Enough later commits leave the post's ledgers without an echo.
+fn damage_after_more_commits(mut mesh: Harness, commits: usize, place: u64, length: usize) -> Harness {
     if length >= PAGE_BYTES {
         move_to_a_card(&mut mesh, 1);
     }
@@ -76,6 +81,7 @@ fn damage_the_destination(mut mesh: Harness, place: u64, length: usize) -> Harne
     mesh.meet(1, 3, 30.0);
     let later = mesh.reading(4, 1, DAY_S);
     mesh.meet(1, 4, 30.0);
+    (0..commits).for_each(|_| _ = mesh.reading(1, 4, DAY_S));
     mesh.act(1, [Kill]);
     spoil(&mesh, 1, place, length);
     mesh.act(1, [Start]);
@@ -91,12 +97,23 @@ fn a_bad_sector_or_page_anywhere_on_a_destination_causes_no_doubt_and_no_second_
     }
 }
 
+fn assert_no_doubt_after_bad_pages(pages: usize) {
+    for (place, commits) in (0..PLACES).flat_map(|place| [0, 4, 12].map(|commits| (place, commits))) {
+        let mesh = Harness::unpacked(&[Post, Sensor, Drone, Sensor]);
+        let mut mesh = damage_after_more_commits(mesh, commits, place, pages * PAGE_BYTES);
+        assert_eq!(mesh.in_doubt(1), [], "it counts as a lost disk");
+    }
+}
+
+#[test]
+fn a_bad_page_causes_no_doubt_while_or_after_second_copies_move() {
+    assert_no_doubt_after_bad_pages(1);
+}
+
 #[test]
 #[should_panic(expected = "it counts as a lost disk")]
 fn two_bad_pages_in_a_row_cause_no_doubt() {
-    for place in 0..PLACES {
-        assert_eq!(with_a_damaged_destination(place, 2 * PAGE_BYTES).in_doubt(1), [], "it counts as a lost disk");
-    }
+    assert_no_doubt_after_bad_pages(2);
 }
 
 #[test]

@@ -123,7 +123,7 @@ fn unpack_a_backup_with(backlog: usize, has_the_note: bool) {
         disk.create(file).and(disk.resize(file, 0)).and(disk.write(file, 0, &bytes)).and(disk.sync(file)).unwrap();
     }
     if has_the_note {
-        mesh.disk(2).note_synced(backup.synced());
+        mesh.disk(2).note_synced(backup.synced(), &backup.echo());
     }
     mesh.act(2, [Start]);
     mesh.run_for(60.0);

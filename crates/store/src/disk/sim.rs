@@ -47,6 +47,7 @@ struct State {
     files: Memory,
     reserve_bytes: u64,
     synced: Synced,
+    echo: Vec<u8>,
     unsynced: Unsynced,
     faults: Faults,
     stats: DiskStats,
@@ -276,15 +277,19 @@ impl Disk for SimDisk {
         Ok(())
     }
 
-    fn note_synced(&self, synced: Synced) {
+    fn note_synced(&self, synced: Synced, echo: &[u8]) {
         let state = &mut *self.state();
         if state.faults.steps_until_cut != Some(0) {
-            state.synced = synced;
+            (state.synced, state.echo) = (synced, echo.to_vec());
         }
     }
 
     fn synced(&self) -> Synced {
         self.state().synced
+    }
+
+    fn echo(&self) -> Vec<u8> {
+        self.state().echo.clone()
     }
 
     fn available_bytes(&self) -> u64 {

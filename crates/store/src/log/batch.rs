@@ -10,6 +10,9 @@ use crate::{Disk, Synced};
 const ZEROS_AHEAD_BYTES: u64 = 32 << 10;
 const SMALL_COMMIT_BYTES: u64 = ZEROS_AHEAD_BYTES / 4;
 
+/// Longer than a mark, so that padding is never read as one.
+const LEAST_PADDING_BYTES: u64 = 16;
+
 /// Where the next entry goes.
 #[derive(Clone, Copy, Debug)]
 pub struct Head {
@@ -52,6 +55,8 @@ pub struct Batch {
     pub log_bytes: u64,
     /// The most that the cap leaves for the reserve while the batch is written.
     pub most_reserve_bytes: u64,
+    /// See [`super::echo`].
+    pub echo: Vec<u8>,
 }
 
 impl Batch {
@@ -67,6 +72,7 @@ impl Batch {
             retired_bytes: 0,
             log_bytes: 0,
             most_reserve_bytes: u64::MAX,
+            echo: Vec::new(),
         }
     }
 
@@ -88,6 +94,19 @@ impl Batch {
             self.end_segment();
         }
         self.push(kind, body)
+    }
+
+    pub fn pad(&mut self, bytes: u64) {
+        self.append(Kind::Mark, &vec![0xFF; bytes.max(LEAST_PADDING_BYTES) as usize]);
+    }
+
+    /// The bytes from `start` on, by segment.
+    pub fn entries_from(&self, start: Address) -> impl Iterator<Item = (Address, &[u8])> {
+        self.chunks.iter().filter_map(move |chunk| {
+            let from = start.max(chunk.address);
+            let bytes = self.bytes[chunk.bytes.clone()].get((from.0 - chunk.address.0) as usize..)?;
+            (!bytes.is_empty()).then_some((from, bytes))
+        })
     }
 
     /// Moves on to a new segment, in the middle of the commit.
@@ -134,7 +153,7 @@ impl Batch {
             }
         }
         if !self.chunks.is_empty() {
-            disk.note_synced(Synced { end: self.head.address.0, bytes: self.log_bytes });
+            disk.note_synced(Synced { end: self.head.address.0, bytes: self.log_bytes }, &self.echo);
         }
         for &file in &self.retired {
             disk.remove(file)?;

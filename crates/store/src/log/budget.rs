@@ -11,8 +11,12 @@
 //! The shares for copies and marks are idle between commits, so the reserve may hold those too. Its own share alone
 //! would not take the copies of one segment.
 
+use crate::disk::{MOST_ECHO_BYTES, SMALL_FILES_BYTES};
+
 /// Below this, the fixed costs of a commit outweigh what compaction can gain.
 pub const MIN_CAP_BYTES: u64 = 96 << 10;
+
+const ECHO_FROM_CAP_BYTES: u64 = 1_000_000;
 
 /// Bounds the work of one compaction, and the memory that recovery needs.
 const MAX_SEGMENT_BYTES: u64 = 8 << 20;
@@ -87,7 +91,12 @@ impl Budget {
 
     /// What the reserve may hold while the segments add up to `files_bytes`. The folder's small files come out of it.
     pub fn left_beside(self, files_bytes: u64) -> u64 {
-        self.cap_bytes - files_bytes.min(self.files_bytes()) - crate::disk::SMALL_FILES_BYTES
+        self.cap_bytes - files_bytes.min(self.files_bytes()) - SMALL_FILES_BYTES - self.echo_bytes()
+    }
+
+    /// The room for an [echo](super::echo), which a small cap cannot spare.
+    pub fn echo_bytes(self) -> u64 {
+        if self.cap_bytes >= ECHO_FROM_CAP_BYTES { MOST_ECHO_BYTES } else { 0 }
     }
 
     /// What the segments may add up to, at any moment.

@@ -9,6 +9,7 @@ use super::entry::{self, Address, Kind, MAX_TOMBSTONE_BYTES, Tombstone};
 use super::index::Place;
 use super::reader::Reader;
 use super::segments::merge_tombstones;
+use super::spacing::Ending;
 use super::twins::Twins;
 use crate::RecordId;
 
@@ -47,9 +48,10 @@ impl LogStore {
                 placed.extend(address.map(|address| (id, address)));
             }
         }
-        placed.extend(twins.finish(self.apart_bytes(spare_bytes.saturating_sub(batch.bytes())), &mut batch));
+        let apart_bytes = self.apart_bytes(spare_bytes.saturating_sub(batch.bytes()));
         let tombstones = self.tombstones_for(&retired, pending.tombstones);
-        let holders = append_tombstones(&tombstones, &mut batch);
+        let Ending { placed: seconds, holders } = self.append_ending(twins, tombstones, apart_bytes, &mut batch);
+        placed.extend(seconds);
         // A commit can span segments, and either copy must be written again when its segment goes.
         let apart =
             spare_holders.into_iter().zip(&holders).filter(|(spare, last)| spare.0.segment() != last.0.segment());
@@ -103,7 +105,9 @@ impl LogStore {
         let mut reader = Reader::new(self.budget.floor_bytes);
         let copy = |(_, id)| {
             let is_apart = self.index.get(id).is_apart();
-            Some((id, self.read(id, &mut reader, |record| twins.append(id, record, is_apart, batch)).ok()??))
+            let address = self.read(id, &mut reader, |record| twins.append(id, record, is_apart, batch)).ok()?;
+            self.tails.iter_mut().for_each(|tail| tail.seconds.retain(|second| second.0 != id));
+            Some((id, address?))
         };
         survivors.into_iter().filter_map(copy).collect()
     }
@@ -118,9 +122,9 @@ impl LogStore {
 }
 
 /// The address of an entry, and the tombstones in it.
-type Holder = (Address, Vec<Tombstone>);
+pub type Holder = (Address, Vec<Tombstone>);
 
-fn append_tombstones(tombstones: &[Tombstone], batch: &mut Batch) -> Vec<Holder> {
+pub fn append_tombstones(tombstones: &[Tombstone], batch: &mut Batch) -> Vec<Holder> {
     let mut body = Vec::new();
     let append = |group: &[Tombstone]| {
         body.clear();

@@ -8,6 +8,7 @@ mod bad_sectors;
 mod batch;
 mod budget;
 mod commit;
+mod echo;
 mod entry;
 mod index;
 mod origin;
@@ -15,11 +16,13 @@ mod reader;
 mod recovery;
 mod segments;
 mod space;
+mod spacing;
 mod twins;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bad_sectors::BadSectors;
@@ -73,6 +76,10 @@ pub struct LogStore {
     used_bytes: u64,
     pending: Pending,
     in_flight: Option<Arc<Batch>>,
+    /// Oldest first.
+    tails: Vec<echo::Tail>,
+    /// Where the tails may have been when the store was opened.
+    unspaced: Option<Range<Address>>,
     /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
     promised_available_bytes: Cell<u64>,
     /// The most that the disk has had for the reserve since the store was opened.
@@ -104,7 +111,7 @@ impl LogStore {
         let budget = if limit.is_exceeded_by(used_bytes) { limit.stretched_to(used_bytes) } else { limit };
         let reserve_bytes = budget.reserve_bytes(recovered.segments.largest_bytes());
         batch::keep_reserve(&disk, reserve_bytes.min(budget.left_beside(recovered.segments.total_bytes())))?;
-        Ok(Self {
+        let mut store = Self {
             peak_spare_bytes: disk.available_bytes().saturating_add(disk.reserve_bytes()),
             renew_below: 0,
             starts_afresh: disk.reserve_bytes() < reserve_bytes / 4 * 3,
@@ -117,13 +124,17 @@ impl LogStore {
             used_bytes,
             pending: Pending::default(),
             in_flight: None,
+            tails: Vec::new(),
+            unspaced: None,
             promised_available_bytes: Cell::new(0),
             bad_sectors: recovered.bad_sectors,
             lost: recovered.gaps,
             was_overlaid: recovered.was_overlaid,
             repaired: recovered.repairs.into_iter().collect(),
             failure: None,
-        })
+        };
+        store.take_over(recovered.unspaced);
+        Ok(store)
     }
 
     /// How many of `damaged_records` had one flipped bit, and so lost nothing.
@@ -139,7 +150,8 @@ impl LogStore {
             Place::Pending(offset) => return Ok(take(&self.pending.bytes[offset..][..slot.length()])),
             Place::Lost => return Err(Damaged),
         };
-        if let Some(body) = self.in_flight.as_ref().and_then(|batch| batch.body(address, slot.length())) {
+        let in_flight = self.in_flight.as_ref().and_then(|batch| batch.body(address, slot.length()));
+        if let Some(body) = in_flight.or_else(|| echo::body_in(&self.tails, address)) {
             return Ok(take(body));
         }
         match reader.read(&*self.disk, &self.bad_sectors, address, slot.length()) {
@@ -192,6 +204,7 @@ impl Store for LogStore {
     }
 
     fn keep_apart(&mut self, id: RecordId) {
+        self.put_again_if_unspaced(id);
         self.index.keep_apart(id);
     }
 

@@ -6,9 +6,6 @@ use super::batch::Batch;
 use super::entry::{Address, HEADER_BYTES, Kind};
 use crate::RecordId;
 
-/// Longer than a mark, so that padding is never read as one.
-const LEAST_PADDING_BYTES: u64 = 16;
-
 /// Holds the second of each pair back until the end of its commit.
 #[derive(Default)]
 pub struct Twins {
@@ -32,6 +29,10 @@ impl Twins {
         Some(address)
     }
 
+    pub fn held_back_bytes(&self) -> u64 {
+        self.seconds.iter().map(|(_, record, _)| (HEADER_BYTES + record.len()) as u64).sum()
+    }
+
     /// Appends what was held back, and returns the addresses.
     pub fn finish(self, apart_bytes: u64, batch: &mut Batch) -> Vec<(RecordId, Address)> {
         let (mut unpadded, mut short_bytes) = (batch.head().address, 0);
@@ -40,7 +41,7 @@ impl Twins {
             unpadded = unpadded.plus((HEADER_BYTES + record.len()) as u64);
         }
         if short_bytes > 0 {
-            batch.append(Kind::Mark, &vec![0xFF; short_bytes.max(LEAST_PADDING_BYTES) as usize]);
+            batch.pad(short_bytes);
         }
         self.seconds.into_iter().map(|(id, record, _)| (id, batch.append(Kind::Record, &record))).collect()
     }

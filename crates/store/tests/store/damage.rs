@@ -177,7 +177,7 @@ fn a_zeroed_or_cut_tail_rolls_back_to_a_commit() {
         for kept in 0..=length {
             let damaged = disk.snapshot();
             // A tear comes before the sync, and so before the note of it.
-            damaged.note_synced(Synced::default());
+            damaged.note_synced(Synced::default(), &[]);
             damaged.resize(last, kept).unwrap();
             damaged.resize(last, if zeroed { length } else { kept }).unwrap();
             let mut store = open(&damaged, SMALL_CAP);

@@ -6,6 +6,7 @@ mod full_disk;
 mod model;
 mod power_cuts;
 mod space;
+mod wear;
 
 use embermesh_store::{Disk, LogStore, RECORD_OVERHEAD, RecordId, Store};
 use proptest::test_runner::Config;

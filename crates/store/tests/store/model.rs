@@ -47,7 +47,7 @@ pub fn steps(most: usize) -> impl Strategy<Value = Vec<Step>> {
 }
 
 pub fn caps() -> impl Strategy<Value = u64> {
-    prop_oneof![2 => Just(embermesh_store::MIN_CAP_BYTES), 2 => Just(SMALL_CAP), 1 => SMALL_CAP..2_000_000]
+    prop_oneof![2 => Just(embermesh_store::MIN_CAP_BYTES), 2 => Just(SMALL_CAP), 1 => SMALL_CAP..2_000_000, 1 => Just(4_000_000)]
 }
 
 type State = Vec<Vec<u8>>;

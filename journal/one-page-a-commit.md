@@ -1,0 +1,29 @@
+# One page for a small commit
+
+**Problem.** A reading of 300 bytes wrote 13 to 18 kB on a sensor. Each commit was padded so that the two copies of a note, and a message and its outline, lay 4 KiB apart.
+That touched two pages, had a third written as zeros ahead of it, and brought on compaction.
+
+| option | pages a commit | verdict |
+| --- | --- | --- |
+| Pad, as before | 3.2, measured | It wears the card. |
+| Pad only to the next page, or write second copies to a second region of the file | 2 at the least, by arithmetic | Not built, since it cannot reach 5 kB. |
+| Write the second copy in a later commit | 1 | Not built. An idle node's newest notes would have one copy for hours, and a commit would no longer be whole. |
+| Write both together, move the second a page later, and echo it in `synced` meanwhile | 1.1 to 1.2, measured | Chosen. |
+
+The `synced` note was already rewritten after every commit, and the system writes it out about twice a minute, so the rest of its page is free.
+
+| bytes of pages for a reading, at one a second for 120 s | before | after |
+| --- | --- | --- |
+| a sensor with a live path | 13,517 | 5,291 |
+| alone | 13,210 | 4,574 |
+| cut off, and mirroring a neighbour's readings too | 17,647 | 8,670 |
+
+**What it costs.** The echo is not synced. If the power fails and the log's last page goes bad too, the commits of the last half minute in that page can lose both copies. Before, only the last commit could.
+No layout that writes one page can avoid that. The simulated disk never loses the note, so the search does not play this case.
+
+**Wrong guesses.**
+- Commits that retire a segment were at first padded, for fear of an echoed tombstone beside an older backup. With small segments the padding then caused the next retirement, and 1,000 commits still wrote 4.3 MB. Recovery now ignores only the echo's tombstones for whole segments.
+- A start at first wrote the whole end of the log again, messages too. Only pairs and outlines need to move.
+
+**Tests that changed.** `two_bad_pages_in_a_row_cause_no_doubt`, an open bug, passed while its few commits were all echoed, so it now tries longer histories too.
+Damage falls on other bytes now, so the open seeds 3000710847 and 3002001017 pass by chance. Seed 3000900064 shows the first one's symptom, and two listed seeds show the second's.
