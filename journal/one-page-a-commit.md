@@ -27,3 +27,6 @@ No layout that writes one page can avoid that. The simulated disk never loses th
 
 **Tests that changed.** `two_bad_pages_in_a_row_cause_no_doubt`, an open bug, passed while its few commits were all echoed, so it now tries longer histories too.
 Damage falls on other bytes now, so the open seeds 3000710847 and 3002001017 pass by chance. Seed 3000900064 shows the first one's symptom, and two listed seeds show the second's.
+
+**At a post** with its bridge on, 100 live sensors and 133 readings a second, a reading now writes 8.0 kB, against 56 kB that was measured for 0.4.0 with 400. The target is 4 kB.
+It makes 1.4 syncs a reading, 0.9 of them in the node's store, so only commits that wait for company could go lower. That would delay every custody signal, and was not tried.
