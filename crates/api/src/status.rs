@@ -144,13 +144,16 @@ pub struct StoreUse {
     pub kept_for_watchers: u64,
     #[serde(default)]
     pub quarantine: u64,
+    /// The bodies of groups' files, for this node or for others.
+    #[serde(default)]
+    pub group_files: u64,
     /// Ledgers and the other notes.
     pub other: u64,
 }
 
 impl StoreUse {
     /// Each part, with its name in words.
-    pub fn parts(&self) -> [(&'static str, u64); 10] {
+    pub fn parts(&self) -> [(&'static str, u64); 11] {
         [
             ("own messages", self.own_messages),
             ("inbox", self.inbox),
@@ -161,6 +164,7 @@ impl StoreUse {
             ("keys", self.keys),
             ("kept for watchers", self.kept_for_watchers),
             ("quarantine", self.quarantine),
+            ("groups' files", self.group_files),
             ("other notes", self.other),
         ]
     }

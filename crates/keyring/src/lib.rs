@@ -4,6 +4,7 @@ mod alerts;
 mod announced;
 mod bodies;
 mod ends;
+mod objects;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embermesh_api::status::Holding;
-use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Seq};
+use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Seq, Wire};
+use embermesh_node::{ObjectsOnDisk, OnDisk};
 use serde::{Deserialize, Serialize};
 
 use crate::{AirRow, Event, EventKind, Msg, Record, Script};
@@ -19,6 +20,8 @@ pub struct Log {
     numbers: BTreeMap<MessageId, Msg>,
     unnumbered: Vec<Unnumbered>,
     held: Vec<Held>,
+    /// Each disk's [`ObjectsOnDisk`], encoded.
+    objects: Vec<Vec<u8>>,
     accepted: u64,
     delivered: u64,
 }
@@ -67,9 +70,10 @@ impl Log {
     }
 
     /// What is on a stopped node's disk after the run.
-    pub fn note_holdings(&mut self, now: Instant, node: NodeId, holdings: &[Holding]) {
+    pub fn note_holdings(&mut self, now: Instant, node: NodeId, disk: &OnDisk) {
+        self.objects.push(disk.objects.to_bytes());
         let t_s = self.seconds(now);
-        for Holding { flow, held, .. } in holdings {
+        for Holding { flow, held, .. } in &disk.flows {
             self.held.extend(held.iter().map(|range| Held {
                 t_s,
                 node,
@@ -92,6 +96,7 @@ impl Log {
         self.events.extend(other.events);
         self.numbers.extend(other.numbers);
         self.held.extend(other.held);
+        self.objects.extend(other.objects);
         self.accepted += other.accepted;
         self.delivered += other.delivered;
     }
@@ -119,9 +124,11 @@ impl Log {
         let mut accounted = vec![false; script.message_count()];
         let deliveries = events.iter().filter(|event| event.kind == EventKind::Delivered);
         deliveries.filter_map(|event| event.msg).for_each(|msg| accounted[msg as usize] = true);
+        let mut objects = ObjectsOnDisk::default();
+        self.objects.iter().flat_map(|bytes| ObjectsOnDisk::from_bytes(bytes)).for_each(|disk| objects.add(&disk));
         for Held { t_s, node, first, pieces } in self.held {
-            for (_, &msg) in numbers.range(first..MessageId { seq: first.seq + pieces, ..first }) {
-                if !std::mem::replace(&mut accounted[msg as usize], true) {
+            for (&id, &msg) in numbers.range(first..MessageId { seq: first.seq + pieces, ..first }) {
+                if !objects.lacks_file_of(id) && !std::mem::replace(&mut accounted[msg as usize], true) {
                     events.push(Event { t_s, kind: EventKind::Held, node, msg: Some(msg), value: 0.0 });
                 }
             }

@@ -4,6 +4,9 @@
 //! fleet key can read or forge one. The caller paces them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
 
 use crate::wire::{CAST, CallSeal};
 use crate::{Outbound, RadioSpec};
@@ -12,11 +15,16 @@ use crate::{Outbound, RadioSpec};
 const LONGEST_BYTES: usize = 1400;
 /// Casts that the caller has not taken. Further ones are dropped.
 const MOST_UNREAD: usize = 64;
+/// About how long a modem pauses after each datagram, and how late it hands over one that it has heard.
+const MODEM_PAUSE: Duration = Duration::from_millis(8);
+const MODEM_DELAY: Duration = Duration::from_millis(20);
 
 pub struct Casts {
     seal: CallSeal,
     /// By radio, whether the caller may have one to send.
     pub is_awake: Vec<bool>,
+    /// By radio, when its last cast should have left. One that queued in a modem would hold up replies.
+    pub clear_at: Vec<Instant>,
     pub heard: VecDeque<Vec<u8>>,
 }
 
@@ -25,6 +33,7 @@ impl Casts {
         Self {
             seal: CallSeal::of_kind(fleet_key, CAST, LONGEST_BYTES),
             is_awake: vec![false; radios],
+            clear_at: vec![Instant::ZERO; radios],
             heard: VecDeque::new(),
         }
     }
@@ -38,6 +47,17 @@ impl Casts {
             *out = self.seal.seal(out);
         }
         self.is_awake[radio]
+    }
+
+    pub fn handle_sent_on_modem(&mut self, radio: usize, airtime: Duration, now: Instant) {
+        self.clear_at[radio] = now + airtime + MODEM_PAUSE;
+    }
+
+    /// The last cast may have had to wait for the datagram that the modem has just heard.
+    pub fn handle_heard_on_modem(&mut self, radio: usize, airtime: Duration, now: Instant) {
+        if now < self.clear_at[radio] + airtime + MODEM_DELAY {
+            self.clear_at[radio] += airtime;
+        }
     }
 
     pub fn hear(&mut self, datagram: &mut [u8]) {

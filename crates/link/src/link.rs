@@ -81,7 +81,14 @@ impl Link {
     pub fn handle_datagram(&mut self, now: Instant, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
         match self.places.get(radio) {
             Some(&Place::Ip(place)) => self.ip.handle_datagram(now, place, from, datagram),
-            Some(&Place::Modem(place)) => self.modems[place].handle_datagram(now, from, datagram),
+            Some(&Place::Modem(place)) => {
+                self.casts.handle_heard_on_modem(
+                    radio,
+                    self.modem_airtime(place, datagram.len().min(self.specs[radio].mtu)),
+                    now,
+                );
+                self.modems[place].handle_datagram(now, from, datagram);
+            }
             None => {}
         }
         self.casts.hear(datagram);
@@ -133,16 +140,23 @@ impl Link {
         })?;
         match self.places[radio] {
             Place::Ip(place) => self.ip.sent_cast(place, out.len()),
-            Place::Modem(place) => self.modems[place].sent_cast(out.len()),
+            Place::Modem(place) => {
+                self.modems[place].sent_cast(out.len());
+                self.casts.handle_sent_on_modem(radio, self.modem_airtime(place, out.len()), now);
+            }
         }
         Some(Transmit { radio, to: None })
+    }
+
+    fn modem_airtime(&self, place: usize, bytes: usize) -> Duration {
+        Duration::from_nanos(self.modems[place].channel().airtime(bytes))
     }
 
     /// When the radio may cast, if it may have something to.
     fn cast_at(&self, radio: usize) -> Option<Instant> {
         let gate = || match self.places[radio] {
             Place::Ip(place) => self.ip.cast_gate(place),
-            Place::Modem(place) => self.modems[place].cast_gate(),
+            Place::Modem(place) => self.modems[place].cast_gate().max(self.casts.clear_at[radio]),
         };
         self.casts.is_awake[radio].then(|| gate().max(self.allowed(radio)[Lane::Normal as usize]))
     }

@@ -26,6 +26,7 @@ pub enum LinkCall {
     Wake(NodeId, Lane),
     /// What the lane has rides with any other frame until then.
     WakeBy(NodeId, Lane, Instant),
+    WakeCasts(usize),
     Watch(NodeId, bool),
     /// The peer is probed if its present silence lasts this long.
     Check(NodeId, Duration),

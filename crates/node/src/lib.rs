@@ -6,6 +6,7 @@
 //! | `outbox` | the source's promises: accept, keep, report |
 //! | `relay` | custody between neighbours: offers, runs, mirrors, notices |
 //! | `inbox` | the destination's promises: once, in order, in time |
+//! | `objects` | groups' files, which travel once for all the members |
 //! | `flow` | what is held of one flow, and when it may be deleted |
 //! | `room` | who may use how much of the store |
 
@@ -32,6 +33,7 @@ mod log;
 mod neighbour;
 mod node;
 mod notes;
+mod objects;
 mod outbox;
 mod relay;
 mod releases;
@@ -43,7 +45,7 @@ mod tap;
 mod tests;
 
 pub use config::{Config, Custody, Tuning};
-pub use core::recover::{OpenError, holdings_on, served_on};
+pub use core::recover::{OnDisk, OpenError, holdings_on, served_on};
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 pub use embermesh_wire::RecordKind;
@@ -51,3 +53,4 @@ pub use inbox::ServedSoFar;
 pub use invariants::Broken;
 pub use node::Node;
 pub use notes::version::check_store;
+pub use objects::ObjectsOnDisk;

@@ -5,6 +5,7 @@
 //! full node record releases and recover.
 
 mod memory;
+mod objects;
 mod own;
 mod quarantine;
 mod usage;
@@ -22,6 +23,7 @@ use crate::flow::{Flow, Flows, Proof, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::Io;
 
+pub use objects::Tenure;
 pub use own::PIECE_OVERHEAD;
 pub use quarantine::Footprint;
 
@@ -432,10 +434,12 @@ impl<'a> Room<'a> {
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.graded_bytes() / 100 * (100 - level.max(PASSING)) / 2;
-        if store.used_bytes() + bytes > self.share(level) + self.retained_bytes() || !self.fits_in_memory(level, bytes)
+        let evictable = self.vault.objects.spare_bytes();
+        if store.used_bytes() + bytes > self.share(level) + self.retained_bytes() + evictable
+            || !self.fits_in_memory(level, bytes)
         {
             Err(Full::Cap)
-        } else if store.free_bytes() < bytes + kept_back {
+        } else if store.free_bytes() + evictable < bytes + kept_back {
             Err(store.limit())
         } else {
             Ok(())
@@ -470,7 +474,9 @@ impl Clearing<'_> {
     /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
     pub fn evict_spares(&mut self, needed: u64) {
         self.trim_retained();
-        let used = |core: &Self| core.io.vault.store().used_bytes() + needed;
+        self.evict_objects(needed);
+        let evictable = self.io.vault.objects.spare_bytes();
+        let used = |core: &Self| (core.io.vault.store().used_bytes() + needed).saturating_sub(evictable);
         if used(self) <= self.room().share(SPARES_EVICTED_FROM) {
             return;
         }

@@ -21,6 +21,12 @@ impl Outbound for Tap<'_> {
         self.seen.extend(record.map(|record| (RecordKind::of(&record), out.len() - start)));
     }
 
+    fn pull_cast(&mut self, radio: usize, room: usize, out: &mut Vec<u8>) {
+        self.source.pull_cast(radio, room, out);
+        let kind = RecordKind { name: "Symbols", detail: Some("Cast"), class: None };
+        self.seen.extend((!out.is_empty()).then_some((kind, out.len())));
+    }
+
     fn banner(&mut self) -> Vec<u8> {
         self.source.banner()
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Wire};
 use embermesh_clock::Dater;
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
+use embermesh_wire::object::Content;
 
+use crate::objects::{HeldStub, ObjectIndex, PartNote};
 use crate::permit::STEP_BYTES;
 use crate::shelf::{Name, Shelf, Use};
 use crate::{
@@ -62,6 +64,7 @@ pub struct Vault {
     store: Box<dyn Store>,
     pub escape_buffer: EscapeBuffer,
     pub dater: Dater,
+    pub objects: ObjectIndex,
     /// The records of the pieces that have an [`Outline`], each with where that is.
     outlines: BTreeMap<RecordId, RecordId>,
     shelf: Shelf,
@@ -85,6 +88,7 @@ impl Vault {
             store,
             escape_buffer: EscapeBuffer::default(),
             dater: Dater::default(),
+            objects: ObjectIndex::default(),
             outlines: BTreeMap::new(),
             shelf: Shelf::default(),
             begun: none,
@@ -178,10 +182,12 @@ impl Vault {
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
             its_use.into_iter().for_each(|its_use| self.shelf.add(record, its_use));
             self.outline(stored.flow, Held::new(stored, record, bytes));
+            self.objects.add_piece(record, HeldStub::of(stored));
             return Ok((record, bytes));
         }
         let record = put_placeholder(&mut *self.store, stored.flow.class)?;
         self.escape_buffer.records.insert(record, self.buffer.clone());
+        self.objects.add_piece(record, HeldStub::of(stored));
         Ok((record, self.buffer.len()))
     }
 
@@ -200,6 +206,7 @@ impl Vault {
         stored.encode(&mut self.buffer);
         self.untidy = true;
         let record = put_placeholder(&mut *self.store, stored.flow.class)?;
+        self.objects.add_piece(record, HeldStub::of(stored));
         self.escape_buffer.let_in_lone(
             MessageId { flow: stored.flow, seq: stored.piece.seq },
             record,
@@ -221,6 +228,30 @@ impl Vault {
         Some(stored)
     }
 
+    pub fn put_part(&mut self, content: Content, part: u64, bytes: &[u8]) -> Result<(), Full> {
+        let note = PartNote { content, part, bytes: bytes.to_vec() }.to_record();
+        let displaced = self.objects.add_part(content, part, self.store.put(&note)?, note.len());
+        displaced.into_iter().for_each(|record| self.store.remove(record));
+        self.untidy = true;
+        Ok(())
+    }
+
+    /// A part that is damaged is removed.
+    pub fn get_part(&mut self, content: Content, part: u64) -> Option<Vec<u8>> {
+        let read = self.store.get(self.objects.record_of(content, part)?, &mut self.buffer);
+        let note = read.ok().and_then(|()| PartNote::from_record(&self.buffer).ok());
+        if note.is_none() {
+            self.objects.remove_part(content, part).into_iter().for_each(|record| self.remove(record));
+        }
+        Some(note?.bytes)
+    }
+
+    pub fn remove_object(&mut self, content: Content) {
+        for part in self.objects.held(content).iter().flatten() {
+            self.objects.remove_part(content, part).into_iter().for_each(|record| self.remove(record));
+        }
+    }
+
     /// The name and the length of the shared part that a piece's record leaves out.
     pub fn shelved_part(&self, record: RecordId) -> Option<(Name, usize)> {
         self.shelf.name_in(record).map(|name| (name, self.shelf.bytes_for(record)))
@@ -239,6 +270,7 @@ impl Vault {
 
     pub fn remove(&mut self, record: RecordId) {
         self.escape_buffer.remove(record);
+        self.objects.remove_piece(record);
         self.shelf.remove(record, &mut *self.store);
         self.outlines.remove(&record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
         self.untidy = true;

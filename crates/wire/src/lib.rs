@@ -12,6 +12,7 @@ mod hello;
 mod kind;
 mod name;
 mod notice;
+pub mod object;
 pub mod parcel;
 mod patience;
 mod patterns;

@@ -9,6 +9,7 @@ use embermesh_bundle::{
 use embermesh_trust::Certificate;
 
 use crate::Coding;
+use crate::object::Content;
 
 pub const TAG_BYTES: usize = 12;
 pub const SIGNATURE_BYTES: usize = 64;
@@ -20,6 +21,8 @@ const EXTENDED_BIT: u8 = 7;
 const DATE_KIND: u16 = 8;
 /// The extension that names a port. It is odd, so that a release without ports does not give the message to its application.
 const PORT_KIND: u16 = 5;
+/// The extension that makes a message a stub. It is odd too, since the stub is not the file.
+const OBJECT_KIND: u16 = 7;
 const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
@@ -105,6 +108,15 @@ wire_struct!(Extension { kind, value });
 impl Extension {
     pub fn naming(port: Port) -> Self {
         Self { kind: PORT_KIND, value: vec![port.number()] }
+    }
+
+    pub fn naming_object(content: Content) -> Self {
+        Self { kind: OBJECT_KIND, value: content.to_bytes() }
+    }
+
+    fn object(&self) -> Option<Content> {
+        let content = (self.kind == OBJECT_KIND).then(|| Content::from_bytes(&self.value).ok())??;
+        (content.len <= MAX_MESSAGE_BYTES).then_some(content)
     }
 
     fn port(&self) -> Option<Port> {
@@ -198,9 +210,14 @@ impl Wire for Head {
 }
 
 impl Head {
-    /// Whether this release may deliver the message. The only odd extension that it knows is a port.
+    /// Whether this release may deliver the message. It must know every odd extension.
     pub fn is_understood(&self) -> bool {
-        self.extensions.iter().all(|one| one.kind % 2 == 0 || one.port().is_some())
+        self.extensions.iter().all(|one| one.kind % 2 == 0 || one.port().is_some() || one.object().is_some())
+    }
+
+    /// The object that holds the message's file, if the message is a stub.
+    pub fn object(&self) -> Option<Content> {
+        self.extensions.iter().find_map(Extension::object)
     }
 
     /// The service that the message is for, unless it is for the application.

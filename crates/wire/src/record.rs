@@ -4,6 +4,7 @@ use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Variant, wire_
 use embermesh_routing::Gossip;
 use embermesh_trust::{Decree, Generations, RevocationPage};
 
+use crate::object::{CharterTalk, PartTalk, ShortName, Symbols};
 use crate::parcel::Parcel;
 use crate::{
     Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Patience, Query, Queue, RunHeader, SharedNotice,
@@ -86,6 +87,12 @@ pub enum Record {
         device: NodeId,
         hops: u8,
     },
+    Charter(CharterTalk),
+    Parts {
+        object: ShortName,
+        talk: PartTalk,
+    },
+    Symbols(Symbols),
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -111,6 +118,9 @@ wire_enum!(Record {
     152 => Page { page, revoked },
     153 => TurnedAway { flow, pieces },
     160 => PatientRun { header, patience },
+    210 => Charter(talk),
+    211 => Parts { object, talk },
+    212 => Symbols(symbols),
 });
 
 impl From<RunHeader> for Record {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use embermesh_api::status::Holding;
 use embermesh_bundle::{Class, FlowId, MessageId, PIECE_BYTES, Ranges, Seq};
-use embermesh_node::{Node, Tuning};
+use embermesh_node::{Node, ObjectsOnDisk, OnDisk, Tuning};
 use rustc_hash::FxHashMap;
 
 use super::Stuck;
@@ -38,7 +38,7 @@ pub struct Inspector {
     /// An old disk brings back copies that had been handed on, so no bound can hold after a rollback.
     counts_copies: bool,
     /// By host, as last read from its disk.
-    synced: Vec<Vec<Holding>>,
+    synced: Vec<OnDisk>,
     /// By message: nobody owes it any more, or its loss has been noted already.
     closed: Vec<bool>,
     events_read: usize,
@@ -59,7 +59,7 @@ impl Inspector {
             round_gap_s,
             next_round_s: if pieces > 0 { round_gap_s } else { f64::INFINITY },
             counts_copies: true,
-            synced: vec![Vec::new(); workload.nodes.len()],
+            synced: vec![OnDisk::default(); workload.nodes.len()],
             closed: vec![false; script.message_count()],
             events_read: 0,
             inside: Inside::default(),
@@ -90,8 +90,9 @@ impl Inspector {
                 let is_at_an_end = |Holding { flow, .. }: &&Holding| {
                     flow.class == Class::Task && [flow.source, flow.destination].contains(&host.id)
                 };
-                for Holding { flow, held, .. } in holdings.iter().filter(is_at_an_end) {
+                for Holding { flow, held, .. } in holdings.flows.iter().filter(is_at_an_end) {
                     let new = before
+                        .flows
                         .iter()
                         .filter(|old| old.flow == *flow)
                         .fold(held.clone(), |new, old| new.without(&old.held));
@@ -141,12 +142,18 @@ impl Inspector {
 
     fn find_custodians(&mut self, t_s: f64, log: &Log) {
         let mut owed: FxHashMap<FlowId, Ranges> = FxHashMap::default();
-        for holding in self.synced.iter().flatten() {
+        let mut objects = ObjectsOnDisk::default();
+        self.synced.iter().for_each(|disk| objects.add(&disk.objects));
+        for holding in self.synced.iter().flat_map(|disk| &disk.flows) {
             owed.entry(holding.flow).or_default().add(&holding.owed);
         }
         for (id, msg) in log.ids() {
             let closed = &mut self.closed[msg as usize];
-            if !*closed && !owed.get(&id.flow).is_some_and(|owed| owed.covers(pieces(&self.script, id, msg))) {
+            let is_owed = || match objects.has_stub(id) {
+                true => !objects.lacks_file_of(id),
+                false => owed.get(&id.flow).is_some_and(|owed| owed.covers(pieces(&self.script, id, msg))),
+            };
+            if !*closed && !is_owed() {
                 *closed = true;
                 self.inside.without_custodian.push((t_s, msg));
             }

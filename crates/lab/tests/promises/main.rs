@@ -19,6 +19,7 @@ mod lost_reports;
 mod lost_tasks;
 mod many_starts;
 mod needless_doubt;
+mod objects;
 mod old_sources;
 mod overdue;
 mod ports;

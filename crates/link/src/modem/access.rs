@@ -136,6 +136,11 @@ impl Access {
         self.rests.iter().find(|(other, _)| *other == peer).map_or(Instant::ZERO, |(_, until)| *until)
     }
 
+    /// Casts are spread out by their caller, so they need no random wait.
+    pub fn cast_gate(&self) -> Instant {
+        self.reply_gate(true).max(self.hushed_until).max(self.overdue_at + self.back_off)
+    }
+
     /// When it may reply. One that may invite a frame waits for the last that was invited.
     pub fn reply_gate(&self, may_invite: bool) -> Instant {
         let gate = self.free_at.max(self.lent_until);

@@ -239,7 +239,7 @@ impl Modem {
     /// A cast waits for the replies that this radio owes or awaits, and for those that it has been asked to leave room for.
     pub fn cast_gate(&self) -> Instant {
         let owed = self.meetings.values().filter_map(|meeting| Some(meeting.owed?.at));
-        owed.fold(self.access.gate(Lane::Normal), Instant::max)
+        owed.fold(self.access.cast_gate(), Instant::max)
     }
 
     pub fn sent_cast(&mut self, bytes: usize) {

@@ -3,6 +3,7 @@
 use embermesh_bundle::{Malformed, NodeId, Reader, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound};
 use embermesh_routing::Gossip;
+use embermesh_wire::object::Cast;
 use embermesh_wire::{Hello, Record, Traits};
 
 use super::Core;
@@ -15,14 +16,27 @@ impl Core {
                 let neighbour = Neighbour::new(certificate, cost, min_round_trip, self.common.now());
                 self.relaying().meet(peer, neighbour);
             }
-            Event::Cost { peer, cost } => self.relaying().handle_cost(peer, cost),
+            Event::Cost { peer, cost } => {
+                self.objects.meet(peer, &mut self.common);
+                self.relaying().handle_cost(peer, cost);
+            }
             Event::Record { peer, lane, bytes } => {
                 if self.hear_shorthand(peer, lane, &bytes).is_err() {
                     self.common.counters.rejected += 1;
                 }
             }
             Event::Stalled { peer } => self.relaying().consider_abandoning(peer),
-            Event::Down { peer } => self.relaying().part(peer),
+            Event::Down { peer } => {
+                self.objects.part(peer);
+                self.relaying().part(peer);
+            }
+        }
+    }
+
+    pub fn hear_cast(&mut self, cast: &[u8]) {
+        match Cast::from_bytes(cast) {
+            Ok(cast) => self.curator().hear_cast(&cast),
+            Err(_) => self.common.counters.rejected += 1,
         }
     }
 
@@ -54,6 +68,7 @@ impl Core {
         tracing::trace!(%from, ?record);
         record.check_size(bytes.len())?;
         if matches!(record, Record::Run(_) | Record::Answer(_) | Record::Notice(_) | Record::Decree(_))
+            || matches!(record, Record::Parts { .. } | Record::Symbols(_))
             || matches!(&record, Record::Parcel(parcel) if !parcel.is_summary())
         {
             neighbour.used_at = self.common.clock.now();
@@ -71,6 +86,9 @@ impl Core {
             Record::PagesWanted(names) => self.registrar().hear_pages_wanted(from, &names),
             Record::Page { page, revoked } => return self.registrar().hear_page(from, *page, &revoked),
             Record::DecreeSums(sums) => return self.registrar().hear_decree_sums(from, &sums),
+            Record::Charter(talk) => return self.objects.hear_charter(from, talk, &mut self.common),
+            Record::Parts { object, talk } => self.objects.hear_parts(from, object, talk),
+            Record::Symbols(symbols) => self.curator().hear_symbols(from, &symbols),
             record => return self.relaying().hear_record(from, record, input),
         }
         Ok(())
@@ -92,9 +110,23 @@ impl Core {
             self.registrar().compare_decrees(from, digest);
         }
         self.relaying().follow_hello(from);
+        self.objects.meet(from, &mut self.common);
     }
 
     pub fn pull_in_full(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
+        let start = out.len();
+        if lane == Lane::Normal && self.objects.takes_a_turn(peer) {
+            self.curator().pull(peer, out);
+        }
+        if out.len() == start {
+            self.pull_unless_symbols(peer, lane, out);
+        }
+        if lane == Lane::Normal && out.len() == start {
+            self.curator().pull(peer, out);
+        }
+    }
+
+    fn pull_unless_symbols(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
         let start = out.len();
         let is_decree_due = self.common.neighbours.get(&peer).is_some_and(|neighbour| neighbour.decrees.is_due());
         if lane == Lane::Normal
@@ -130,6 +162,10 @@ impl Outbound for Core {
         let start = out.len();
         self.pull_in_full(peer, lane, out);
         self.shorten(peer, lane, out, start);
+    }
+
+    fn pull_cast(&mut self, radio: usize, room: usize, out: &mut Vec<u8>) {
+        self.curator().pull_cast(radio, room, out);
     }
 
     fn banner(&mut self) -> Vec<u8> {

@@ -9,8 +9,8 @@ use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Rea
 use embermesh_clock::{Clock, Dates, Past};
 use embermesh_store::{Failed, Full, RecordId, Store};
 use embermesh_vault::{
-    Checksum, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, Origin, Outline, SharedNote, Shelf, StoredPiece, Vault,
-    fingerprint,
+    Checksum, HeldStub, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, ObjectIndex, Origin, Outline, PartNote, SharedNote,
+    Shelf, StoredPiece, Vault, fingerprint,
 };
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
@@ -28,6 +28,7 @@ use crate::log::Batch;
 use crate::notes::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::notes::version::Survey;
 use crate::notes::{AnyNote, FORMAT_VERSION, v1};
+use crate::objects::{Objects, ObjectsOnDisk};
 use crate::outbox::{Outbox, OutboxNote};
 use crate::relay::{CarriedNote, KeepingNote, Relay, mirrors_for};
 
@@ -67,12 +68,19 @@ pub fn enrol(store: &mut dyn Store) -> Result<(), OpenError> {
 }
 
 /// What a stopped node holds. It will owe all of it when it starts again.
-pub fn holdings_on(store: &mut dyn Store) -> Vec<Holding> {
+#[derive(Clone, Debug, Default)]
+pub struct OnDisk {
+    pub flows: Vec<Holding>,
+    pub objects: ObjectsOnDisk,
+}
+
+pub fn holdings_on(store: &mut dyn Store) -> OnDisk {
     let holding = |(flow, pieces): (FlowId, Vec<Held>)| {
         let held: Ranges = pieces.iter().map(|held| held.seq).collect();
         Holding { flow, owed: held.clone(), held, copies: Ranges::default() }
     };
-    DiskContents::read(store).pieces.into_iter().map(holding).collect()
+    let DiskContents { pieces, objects, .. } = DiskContents::read(store);
+    OnDisk { flows: pieces.into_iter().map(holding).collect(), objects: ObjectsOnDisk::of(&objects) }
 }
 
 /// The pieces that a stopped node holds, and by its disk may have served.
@@ -101,6 +109,7 @@ struct DiskContents {
     /// The pieces of which only an outline is left.
     damaged: Vec<(FlowId, Seq)>,
     shelf: Shelf,
+    objects: ObjectIndex,
     dates: Dates,
     survey: Survey,
 }
@@ -108,12 +117,18 @@ struct DiskContents {
 impl DiskContents {
     fn read(store: &mut dyn Store) -> Self {
         let (mut contents, mut outlines, mut naming) = (Self::default(), Vec::new(), Vec::new());
+        let mut stubs = Vec::new();
         store.scan(&mut |record, bytes| {
             if !StoredPiece::is_one(bytes) {
                 if let [Outline::TAG, rest @ ..] = bytes
                     && let Ok(outline) = Reader::new(rest).get::<Outline>()
                 {
                     return outlines.push((outline.flow, outline.stand_in(record)));
+                }
+                if let Ok(PartNote { content, part, .. }) = PartNote::from_record(bytes) {
+                    contents.objects.has_news = true;
+                    contents.surplus.extend(contents.objects.add_part(content, part, record, bytes.len()));
+                    return;
                 }
                 if let Ok(pattern) = SharedNote::from_record(bytes) {
                     return contents.surplus.extend(contents.shelf.recover_note(record, &pattern));
@@ -122,6 +137,7 @@ impl DiskContents {
             }
             if let Some(stored) = contents.survey.note(bytes, StoredPiece::decode(bytes)) {
                 StoredPiece::date_s(bytes).into_iter().for_each(|unix_s| contents.dates.note(stored.stamp.at, unix_s));
+                stubs.extend(HeldStub::of(&stored).map(|stub| (record, stub)));
                 match Held::new(&stored, record, bytes.len()) {
                     held if contents.shelf.recover_piece(record, bytes) => naming.push(held),
                     held if held.origin == Origin::Quarantined => contents.quarantined.push((stored.flow, held)),
@@ -129,6 +145,10 @@ impl DiskContents {
                 }
             }
         });
+        for (record, stub) in stubs {
+            let flow = contents.shelf.flow_of(record).unwrap_or(stub.flow);
+            contents.objects.add_piece(record, Some(HeldStub { flow, ..stub }));
+        }
         for held in naming {
             match contents.shelf.flow_of(held.record) {
                 Some(flow) => contents.pieces.entry(flow).or_default().push(held),
@@ -165,6 +185,7 @@ fn past_of(
         match note {
             AnyNote::Calendar(CalendarNote(calendar)) => _ = past.calendar.get_or_insert_with(|| calendar.clone()),
             AnyNote::MergedStarts(MergedStartsNote(totals)) => past.totals.push(totals.clone()),
+            AnyNote::Charter(charter) => _ = past.stamps.insert(charter.stamp.at),
             AnyNote::Outbox(OutboxNote::Fold(fold)) => _ = past.stamps.insert(fold.oldest.at),
             AnyNote::Outbox(OutboxNote::Awaited(awaited)) => _ = past.stamps.insert(awaited.stamp.at),
             _ => {}
@@ -181,7 +202,7 @@ fn random_of(seed: &[u8; 32]) -> u64 {
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let DiskContents { pieces, quarantined, notes, surplus, outlined, damaged, shelf, dates, mut survey } =
+        let DiskContents { pieces, quarantined, notes, surplus, outlined, damaged, shelf, objects, dates, mut survey } =
             DiskContents::read(&mut *store);
         let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
@@ -219,6 +240,7 @@ impl Core {
         let expiry_reports = config.expiry_reports;
         let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
         core.common.vault.recover_shelf(shelf);
+        core.common.vault.objects = objects;
         spent.into_iter().for_each(|(_, slot)| core.common.vault.erase(slot));
         surplus.into_iter().for_each(|record| core.common.vault.remove(record));
         outlined.into_iter().for_each(|(piece, outline)| core.common.vault.attach_outline(piece, outline));
@@ -284,6 +306,7 @@ impl Core {
         Self {
             parts: Parts { inbox: Inbox::new(me, epoch), outbox: Outbox::new(me, epoch), decrees: Decrees::default() },
             relay: Relay::default(),
+            objects: Objects::new(me, random_of(seed)),
             itinerary: Itinerary::default(),
             chores_at: common.now() + Duration::from_secs(20),
             common,
@@ -368,7 +391,10 @@ impl Core {
             AnyNote::Upgraded(note) => {
                 self.common.releases.recover(note, slot, &mut self.common.keyring, &mut self.common.vault)
             }
-            AnyNote::Outline(_) | AnyNote::Shared(_) => unreachable!("these are set apart as the disk is read"),
+            AnyNote::Charter(note) => self.objects.recover(note, slot, &mut self.common),
+            AnyNote::Outline(_) | AnyNote::Shared(_) | AnyNote::Part(_) => {
+                unreachable!("these are set apart as the disk is read")
+            }
         }
         Ok(())
     }

@@ -18,6 +18,8 @@ enum Timer {
     Router,
     /// Custody signals, holds and the offers of copies. [`crate::relay::Relay::deadline`] lists them.
     Relay,
+    /// The objects are reviewed, and their spreading goes on.
+    Objects,
     /// The notices that are being carried are stored.
     Notices,
     /// The outbox asks about overdue messages, gives unread reports a second disk, and answers a waiting reader.
@@ -33,10 +35,11 @@ enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Flows,
         Self::Router,
         Self::Relay,
+        Self::Objects,
         Self::Notices,
         Self::Outbox,
         Self::Inbox,
@@ -50,6 +53,7 @@ impl Timer {
             Self::Flows => core.relay.next_alarm().into_iter().chain(core.common.survey.deadline()).min(),
             Self::Router => core.common.router.deadline(),
             Self::Relay => core.relay.deadline(),
+            Self::Objects => core.objects.deadline(&core.common).map(|at| at.max(core.common.now())),
             Self::Notices => core.relay.notices_due_at(),
             Self::Outbox => core.parts.outbox.poll_deadline(&core.common.vault),
             Self::Inbox => core.parts.inbox.log().deadline(&core.common.vault),
@@ -72,6 +76,7 @@ impl Timer {
                 core.common.router.handle_timeout(now, |destination| wanted.contains(&destination));
             }
             Self::Relay => core.relaying().handle_timeout(),
+            Self::Objects => core.curator().handle_timeout(),
             Self::Notices => core.relay.save_notices(&mut core.common, &core.parts),
             Self::Outbox => core.source().handle_timeout(),
             Self::Inbox => core.destination().handle_timeout(),
@@ -92,6 +97,7 @@ impl Timer {
                 core.relaying().holder().adopt_orphans();
                 core.destination().review_stranded();
                 core.relaying().do_chores();
+                core.objects.review_soon();
             }
             Self::Commit => {}
         }

@@ -113,7 +113,7 @@ impl World<'_> {
     }
 
     fn on_disk(&self, node: usize, flow: FlowId) -> Ranges {
-        let holdings = holdings_on(&mut LogStore::open(self.hosts[node].disk.snapshot(), CAP_BYTES).unwrap());
+        let holdings = holdings_on(&mut LogStore::open(self.hosts[node].disk.snapshot(), CAP_BYTES).unwrap()).flows;
         holdings.into_iter().find(|holding| holding.flow == flow).map(|holding| holding.held).unwrap_or_default()
     }
 

@@ -44,8 +44,10 @@ impl Destination<'_> {
             }
             return Err(Reason::Invalid);
         }
-        if piece.head.is_understood() && plain_body(piece).is_none() {
-            // Its source has sealed something that does not unpack, which would hold up the inbox.
+        let is_whole_file = id.class == Class::Bulk && piece.head.first.is_none() && piece.head.port().is_none();
+        if piece.head.is_understood() && plain_body(piece).is_none() || piece.head.object().is_some() && !is_whole_file
+        {
+            // Its source has sealed something that cannot be read, which would hold up the inbox.
             self.clerk.io.counters.rejected += 1;
             return Err(Reason::Invalid);
         }

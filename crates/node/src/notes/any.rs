@@ -1,7 +1,7 @@
 //! Every kind of note, as a start finds them on the disk.
 
 use embermesh_bundle::{Malformed, Reader, Wire, wire_struct};
-use embermesh_vault::{Checksum, Note, NoteKinds, Outline, Placeholder, SharedNote, note_kinds};
+use embermesh_vault::{Checksum, Note, NoteKinds, Outline, PartNote, Placeholder, SharedNote, note_kinds};
 
 use super::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::common::CalendarNote;
@@ -11,6 +11,7 @@ use crate::decrees::{
 use crate::flight_plan::FlightPlan;
 use crate::inbox::InboxNote;
 use crate::log::LogNote;
+use crate::objects::CharterNote;
 use crate::outbox::OutboxNote;
 use crate::relay::{CarriedNote, KeepingNote};
 use crate::releases::UpgradedNote;
@@ -35,6 +36,8 @@ note_kinds! {
         Dropped(Dropped),
         TurnedAway(TurnedAwayNote),
         Upgraded(UpgradedNote),
+        Charter(CharterNote),
+        Part(PartNote),
         Shared(SharedNote),
         Checksum(Checksum),
         Outline(Outline),

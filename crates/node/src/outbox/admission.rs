@@ -16,6 +16,7 @@ const MOST_SOUGHT: usize = 16;
 
 impl Source<'_> {
     pub(super) fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
+        self.clearing().evict_objects(bytes);
         let left_bytes = self.room().left_by_own(id.class, bytes);
         if self.room().fits_own(id.class, bytes, left_bytes).is_ok() || self.room().is_half_empty_with(bytes) {
             return Ok(());

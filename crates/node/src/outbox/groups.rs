@@ -1,5 +1,7 @@
 //! Accepting one body for many nodes: for all of them in one commit, or for none.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use embermesh_api::{
     Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId, is_file_name,
 };
@@ -8,6 +10,7 @@ use embermesh_wire::name_extension;
 
 use super::accept::{check_lifetime, stored_bytes};
 use super::identity::Identity;
+use super::object::{self, STUB_BYTES, is_spreadable, takers_of_stubs};
 use super::{Draft, Source};
 use crate::keys::{MOST_KEY_BYTES, digest};
 
@@ -26,15 +29,19 @@ pub fn book(
     body: Fingerprint,
 ) -> Result<Option<Reply>, Refusal> {
     check(source, group, len)?;
-    let (len, body) = (carried_len(group, len), group.fingerprint(body));
-    let intents: Vec<_> = group.envelopes().iter().map(|envelope| envelope.intent(len, body)).collect();
+    let (lens, body) = (carried_lens(source, group, len), group.fingerprint(body));
+    let intents: Vec<_> =
+        group.envelopes().iter().zip(lens.values()).map(|(one, &len)| one.intent(len, body)).collect();
     // A group that is refused should leave no unused ids behind.
     let mut new = Vec::new();
     for intent in &intents {
         let known = source.id_under(intent.key.as_deref().map(digest), intent.to, group.class, Some(body))?;
         new.extend(intent.to.destination().filter(|_| known.is_none()));
     }
-    admit(source, group.class, &new, len)?;
+    admit(source, group.class, &new, &lens)?;
+    if let Some(&member) = new.iter().find(|to| lens[to] < len) {
+        object::admit(source, member, len, len)?;
+    }
     let results = source.book_each(&intents);
     if let Err(refusal) = blame(group.members.iter().zip(results.iter().map(|result| result.clone().err()))) {
         results.iter().flatten().for_each(|one| source.outbox.numbers.of(one.id.flow).note_refused(one.pieces()));
@@ -70,8 +77,14 @@ pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8
 }
 
 /// The length of what each member's flow carries, for a body of `len` bytes.
-fn carried_len(_: &Group, len: u64) -> u64 {
-    len
+fn carried_lens(source: &Source, group: &Group, len: u64) -> BTreeMap<NodeId, u64> {
+    let booked_as_stubs = group.bookings.iter().filter(|booking| booking.len == STUB_BYTES);
+    let takers = match &group.bookings[..] {
+        _ if !is_spreadable(group.class, len) => BTreeSet::new(),
+        [] => takers_of_stubs(source, &group.members),
+        _ => booked_as_stubs.map(|booking| booking.id.flow.destination).collect(),
+    };
+    group.members.iter().map(|to| (*to, if takers.contains(to) { STUB_BYTES } else { len })).collect()
 }
 
 /// Whatever is in `portions` when this fails must be abandoned.
@@ -82,21 +95,27 @@ fn write_portions(
     (body, fingerprint): (&[u8], Fingerprint),
     portions: &mut Vec<Portion>,
 ) -> Result<(), Refusal> {
-    let len = carried_len(group, body.len() as u64);
-    let identify = |one: &Envelope| source.identify(one, one.key.as_deref().map(digest), len, Some(fingerprint));
-    let identities: Vec<_> = envelopes.iter().map(identify).collect();
+    let lens = carried_lens(source, group, body.len() as u64);
+    let identify =
+        |(one, &len): (&Envelope, _)| source.identify(one, one.key.as_deref().map(digest), len, Some(fingerprint));
+    let identities: Vec<_> = envelopes.iter().zip(lens.values()).map(identify).collect();
     blame(group.members.iter().zip(identities.iter().map(|identity| identity.clone().err())))?;
     let identities: Vec<_> = identities.into_iter().flatten().collect();
     let new = group.members.iter().zip(&identities).filter(|(_, identity)| matches!(identity, Identity::New(_)));
-    admit(source, group.class, &Vec::from_iter(new.map(|(&to, _)| to)), len)?;
-    for ((envelope, identity), &to) in envelopes.iter().zip(identities).zip(&group.members) {
+    let new = Vec::from_iter(new.map(|(&to, _)| to));
+    let is_stub = |len| len < body.len() as u64;
+    let stub = new.iter().find(|to| is_stub(lens[to])).map(|&to| object::store(source, to, body)).transpose()?;
+    admit(source, group.class, &new, &lens)?;
+    for ((envelope, identity), (to, len)) in envelopes.iter().zip(identities).zip(lens) {
         portions.push(match identity {
             Identity::Repeat(id) => Portion::Repeat(id),
             Identity::New(place) => {
                 let draft = source.check_envelope(envelope, len, place);
                 blame(std::iter::once((&to, draft.as_ref().err().cloned())))?;
                 let mut draft = draft?;
-                write_named(source, &mut draft, group.name.as_deref(), body)?;
+                let stub = stub.as_ref().filter(|_| is_stub(len));
+                draft.head.extensions.extend(stub.map(|stub| stub.extension.clone()));
+                write_named(source, &mut draft, group.name.as_deref(), stub.map_or(body, |stub| &stub.body))?;
                 Portion::Written(Box::new(draft))
             }
         });
@@ -143,17 +162,17 @@ fn check(source: &Source, group: &Group, len: u64) -> Result<(), Refusal> {
 }
 
 /// Finds room for the messages to all of `members`, before any is written.
-fn admit(source: &mut Source, class: Class, members: &[NodeId], len: u64) -> Result<(), Refusal> {
+fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<NodeId, u64>) -> Result<(), Refusal> {
     let Some(&destination) = members.first() else { return Ok(()) };
-    let check = |&to| source.check_address(to, class, len).and(source.io.keyring.check_device(to)).err();
+    let check = |&to| source.check_address(to, class, lens[&to]).and(source.io.keyring.check_device(to)).err();
     blame(members.iter().zip(members.iter().map(check)))?;
-    let count = members.len() as u64;
-    let limit_bytes = source.room().largest_message() / count;
-    if len > limit_bytes {
+    let longest = members.iter().map(|to| lens[to]).max().unwrap_or(0);
+    let limit_bytes = source.room().largest_message() / members.iter().filter(|to| lens[to] == longest).count() as u64;
+    if longest > limit_bytes {
         return Err(Refusal::TooLarge { limit_bytes });
     }
-    let (flow, bytes) =
-        (FlowId { destination, source: source.io.me, class, epoch: source.io.epoch }, count * stored_bytes(len, 0));
+    let flow = FlowId { destination, source: source.io.me, class, epoch: source.io.epoch };
+    let bytes = members.iter().map(|to| stored_bytes(lens[to], 0)).sum();
     source.admit_own(flow, bytes).map_err(|full| source.room().refusal_for(full, bytes))
 }
 

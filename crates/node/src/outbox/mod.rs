@@ -19,6 +19,7 @@ mod inquiries;
 mod lineage;
 mod numbering;
 mod numbers;
+mod object;
 mod outcomes;
 mod overdue;
 mod packers;

@@ -7,16 +7,21 @@ use embermesh_routing::Demand;
 use embermesh_wire::{Pending, Query, Record, SharedNotice};
 
 use super::chain::Holder;
+use super::queries::FIRST_WAIT;
 use super::queries::Outgoing;
 use super::receive::Taker;
+use crate::common::Common;
 use crate::io::Effect;
 use crate::neighbour::lane_of;
+
+/// A destination is still asked before its word that it has a stub goes stale.
+const MOST_STRETCH_FOR_STUBS: u32 = 14;
 
 impl Holder<'_> {
     /// Asks about what has brought no word, and returns when to look again.
     pub(super) fn inquire(&mut self, id: FlowId) -> Option<Instant> {
         let (now, via) = (self.common.now(), self.common.router.route(id.destination).map(|hop| hop.via));
-        let stretch = self.common.stretch();
+        let stretch = stretch_of(id, self.common);
         let may_spare_air = id.class == Class::Reading
             && via.and_then(|via| self.common.neighbours.get(&via)).is_some_and(|one| one.spare_air.was_full_lately())
             && (id.source != self.common.me || self.ends.room(self.common).is_half_empty_with(0));
@@ -120,4 +125,19 @@ impl Taker<'_> {
         let (_, reply) = self.common.flow_mut(id).answer_query(from, &mut query, &here, true, time);
         self.common.tell_all(id, reply.map(|reply| (from, reply)));
     }
+}
+
+/// How many times longer than usual to wait for word of a flow.
+pub(super) fn stretch_of(id: FlowId, common: &Common) -> u32 {
+    common.stretch().max(stretch_for_stubs(id, common).unwrap_or(1))
+}
+
+/// A stub waits at its destination for as long as its object takes, and thousands may wait at once. So a flow that holds
+/// only stubs is first asked about after about the time that one hop of a modem needs for their smallest object.
+fn stretch_for_stubs(id: FlowId, common: &Common) -> Option<u32> {
+    let (frame, flow) = (common.modem_frame.filter(|_| id.class == Class::Bulk)?, common.flows.get(&id)?);
+    let mut lens = flow.all().map(|held| Some(common.vault.objects.stub_in(held.record)?.content.len));
+    let shortest = lens.next()?.and_then(|first| lens.try_fold(first, |least, len| Some(least.min(len?))))?;
+    let one_hop = frame * (shortest / embermesh_link::MIN_MTU as u64) as u32;
+    Some((one_hop.div_duration_f32(FIRST_WAIT) as u32).min(MOST_STRETCH_FOR_STUBS))
 }

@@ -27,6 +27,7 @@ impl Room<'_> {
             keys: self.outbox.keys().stored_bytes(),
             kept_for_watchers: self.retained_bytes(),
             quarantine,
+            group_files: self.vault.objects.bytes(),
             ..StoreUse::default()
         };
         used.other = self.vault.store().used_bytes().saturating_sub(used.parts().iter().map(|(_, bytes)| bytes).sum());

@@ -8,11 +8,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use embermesh_api::status::Holding;
 use embermesh_bundle::NodeId;
 use embermesh_daemon::enrol::create_empty_folder;
 use embermesh_daemon::settings::Settings;
 use embermesh_lab::faults::Action;
+use embermesh_node::OnDisk;
 use embermesh_store::{FolderDisk, LogStore};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
@@ -112,7 +112,7 @@ impl Host {
     }
 
     /// What the stopped node would find on its disk.
-    pub fn holdings(&self) -> Result<Vec<Holding>> {
+    pub fn holdings(&self) -> Result<OnDisk> {
         let open = || LogStore::open(FolderDisk::open(&self.settings.data)?, self.settings.storage_bytes);
         let mut store = open().with_context(|| format!("cannot read the disk of node {}", self.node))?;
         Ok(embermesh_node::holdings_on(&mut store))

@@ -16,8 +16,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use embermesh_api::status::Holding;
 use embermesh_lab::faults::Action;
+use embermesh_node::OnDisk;
 use embermesh_workload::Node;
 use parking_lot::Mutex;
 
@@ -55,7 +55,7 @@ impl Fleet {
     }
 
     /// Kills every node, so that no orderly stop can flatter its disk, and returns what each holds.
-    pub fn stop(&self) -> Result<Vec<Vec<Holding>>> {
+    pub fn stop(&self) -> Result<Vec<OnDisk>> {
         in_parallel(&self.hosts, |host| host.lock().apply(Action::Kill))?;
         in_parallel(&self.hosts, |host| host.lock().holdings())
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use embermesh_api::MAX_INLINE_BYTES;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use embermesh_vault::Vault;
 
@@ -36,6 +37,9 @@ impl Retained {
             let is_in_memory = vault.escape_buffer.records.contains_key(&held.record);
             if (is_too_large && !held.is_first) || is_in_memory || self.pieces.contains_key(&key) {
                 return vault.remove(held.record);
+            }
+            if vault.objects.stub_in(held.record).is_some_and(|stub| stub.content.len > MAX_INLINE_BYTES) {
+                vault.objects.give_up_claim(held.record);
             }
             self.bytes += u64::from(held.bytes);
             self.pieces.insert(key, held);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use embermesh_bundle::{FlowId, Ranges, Seq};
+use embermesh_spread::Layout;
 use embermesh_wire::piece::Span;
 
 use super::Clerk;
@@ -16,9 +17,16 @@ impl Clerk<'_> {
         let waiting = flow.held().without(&placed);
         flow.whole_messages(&waiting)
             .filter(|held| held.is_in_time(id.class, self.io.clock))
+            .filter(|held| !self.awaits_its_object(held))
             .take(most)
             .copied()
             .collect()
+    }
+
+    /// Whether the piece is a stub whose object is not whole here.
+    pub fn awaits_its_object(&self, held: &Held) -> bool {
+        let objects = &self.io.vault.objects;
+        objects.stub_in(held.record).is_some_and(|stub| objects.held(stub.content) != Layout::of(stub.content).all())
     }
 
     pub fn messages_among(&self, id: FlowId, pieces: &Ranges) -> Vec<Range<Seq>> {

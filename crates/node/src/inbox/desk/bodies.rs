@@ -4,8 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
-use embermesh_bundle::{FlowId, MessageId, PIECE_BYTES, Seq, pieces_in};
+use embermesh_bundle::{FlowId, MessageId, PIECE_BYTES, Seq, Wire, pieces_in};
 use embermesh_keyring::plain_body;
+use embermesh_spread::Layout;
+use embermesh_trust::FlowKey;
+use embermesh_wire::object::Content;
 use embermesh_wire::{health_in, name_in};
 
 use super::Desk;
@@ -30,7 +33,12 @@ impl Desk {
             .filter(|flow| has_entry || flow.destination.in_doubt.contains(id.seq))
             .and_then(|flow| flow.get(id.seq));
         let first = open.or(clerk.books.retained.get(id.flow, id.seq)).filter(|held| held.is_first);
-        let message = first.ok_or(Refusal::UnknownMessage)?.onward();
+        let first = *first.ok_or(Refusal::UnknownMessage)?;
+        if let Some(content) = clerk.io.vault.objects.stub_in(first.record).map(|stub| stub.content) {
+            let wanted = offset..offset.saturating_add((max_bytes as u64).min(MOST_PAGE_BYTES));
+            return self.read_object(clerk, id, content, wanted).ok_or(Refusal::UnknownMessage);
+        }
+        let message = first.onward();
         clerk.piece_here(id.flow, message.end - 1).ok_or(Refusal::UnknownMessage)?;
         let (piece_bytes, max_bytes) = (PIECE_BYTES as u64, (max_bytes as u64).min(MOST_PAGE_BYTES));
         let within = |piece: u64| message.start.saturating_add(piece).min(message.end);
@@ -39,6 +47,23 @@ impl Desk {
         body.drain(..body.len().min((offset % piece_bytes) as usize));
         body.truncate(max_bytes as usize);
         Ok(body)
+    }
+
+    /// Those bytes of the file that a stub names. If they are damaged, the stub starts afresh, as a damaged piece would.
+    fn read_object(
+        &mut self,
+        clerk: &mut Clerk,
+        id: MessageId,
+        content: Content,
+        wanted: Range<u64>,
+    ) -> Option<Vec<u8>> {
+        let (key, _) = self.read_pieces(clerk, id.flow, id.seq..id.seq + 1)?;
+        let read = |part| clerk.io.vault.get_part(content, part);
+        let bytes = FlowKey::from_bytes(&key).ok().and_then(|key| Layout::of(content).open(&key, wanted, read));
+        if bytes.is_none() && clerk.io.is_holding(id) {
+            clerk.io.lose_to_damage(id.flow, &(id.seq..id.seq + 1).into());
+        }
+        bytes
     }
 
     /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
@@ -68,11 +93,17 @@ impl Desk {
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
         let (body, (len, hops, health, date_s, name)) = self.read_pieces(clerk, id.flow, pieces)?;
+        let (len, body) = match clerk.io.vault.objects.stub_in(first.record).map(|stub| stub.content) {
+            None => (len, is_inline.then_some(body)),
+            Some(_) if clerk.io.is_holding(id) && clerk.awaits_its_object(&first) => return None,
+            Some(content) if content.len > MAX_INLINE_BYTES => (content.len, None),
+            Some(content) => (content.len, Some(self.read_object(clerk, id, content, 0..content.len)?)),
+        };
         let (later_start, age) = (clerk.books.issuers.later_place(id.flow, &first), clerk.io.clock.age(first.stamp));
         Some(Delivery {
             id,
             len,
-            body: is_inline.then_some(body),
+            body,
             hops,
             age: Duration::from_millis(age.most.min(first.lifetime_ms.into()).max(age.least)),
             lifetime: Duration::from_millis(first.lifetime_ms.into()),

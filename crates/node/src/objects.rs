@@ -1,0 +1,320 @@
+//! The node's side of *objects*: the bodies of groups' files, which travel once for all the members.
+//!
+//! The crate `spread` moves their parts. This decides which objects the node takes part in, and gives them room. It derives
+//! that afresh from the charters and the stored stubs at each *review*. See docs/internals/objects.md.
+
+mod charters;
+mod on_disk;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Instant, Malformed, NodeId, Ranges, Role, Wire};
+use embermesh_link::{Air, Lane};
+use embermesh_spread::{Contact, Interest, Layout, Output, PART_BYTES, PartStore, Spreader, Stance};
+use embermesh_vault::{HeldStub, NoteSlot, Origin};
+use embermesh_wire::Record;
+use embermesh_wire::object::{Cast, CharterTalk, Content, PartTalk, ShortName, Symbols};
+
+pub use self::charters::CharterNote;
+use self::charters::{Bond, Charters};
+pub use self::on_disk::ObjectsOnDisk;
+use crate::common::Common;
+use crate::handles::{InboxRoom, OutboxRoom};
+use crate::io::LinkCall;
+use crate::room::{Clearing, Tenure};
+
+/// A group's stubs come and go in their thousands, and each would otherwise have a review of its own.
+const REVIEWS_APART: Duration = Duration::from_millis(250);
+/// What storing a part adds to it.
+const PART_OVERHEAD: u64 = 48;
+/// On a lane that is never idle, the objects have one record in so many.
+const RECORDS_A_TURN: u32 = 16;
+
+/// The room that so many parts take.
+pub fn room_for_parts(parts: u64) -> u64 {
+    parts * (PART_BYTES as u64 + PART_OVERHEAD)
+}
+
+pub struct Objects {
+    charters: Charters,
+    spreader: Spreader,
+    tenures: BTreeMap<Content, Tenure>,
+    /// Those whose stub has been here and gone, so that being a member is no reason to fetch them again.
+    served: BTreeSet<Content>,
+    is_review_due: bool,
+    rests_until: Instant,
+    /// By neighbour, how many other records have gone since the objects' last turn.
+    passed_over: BTreeMap<NodeId, u32>,
+}
+
+impl Objects {
+    pub fn new(me: NodeId, seed: u64) -> Self {
+        Self {
+            charters: Charters::default(),
+            spreader: Spreader::new(me, seed),
+            tenures: BTreeMap::new(),
+            served: BTreeSet::new(),
+            is_review_due: false,
+            rests_until: Instant::ZERO,
+            passed_over: BTreeMap::new(),
+        }
+    }
+
+    pub fn recover(&mut self, note: CharterNote, slot: NoteSlot, common: &mut Common) {
+        self.charters.recover(note, slot, common);
+        self.review_soon();
+    }
+
+    /// Lifetimes, keys or the free room may have changed.
+    pub fn review_soon(&mut self) {
+        self.is_review_due |= !(self.charters.is_empty() && self.tenures.is_empty());
+    }
+
+    pub fn sample(&mut self, air: Air, now: Instant) {
+        self.spreader.sample(air, now);
+    }
+
+    /// A neighbour has said hello, or its link has changed. One of release 0.4.0 is left out.
+    pub fn meet(&mut self, peer: NodeId, common: &mut Common) {
+        let Some((neighbour, air)) = common.neighbours.get(&peer).zip(common.talk.air_to(peer)) else { return };
+        if neighbour.last_hello.as_ref().is_some_and(|hello| hello.traits.is_after_0_4()) {
+            let contact = Contact { air, is_poor: neighbour.is_poor, is_metered: neighbour.is_metered };
+            if !self.spreader.is_met(peer) {
+                self.charters.greet(peer, common);
+                self.review_soon();
+            }
+            self.spreader.meet(peer, contact, common.now());
+        }
+    }
+
+    pub fn part(&mut self, peer: NodeId) {
+        self.spreader.part(peer);
+        self.passed_over.remove(&peer);
+    }
+
+    pub fn hear_charter(&mut self, from: NodeId, talk: CharterTalk, common: &mut Common) -> Result<(), Malformed> {
+        self.is_review_due |= matches!(talk, CharterTalk::Text { .. } | CharterTalk::End { .. });
+        self.charters.hear(from, talk, &Vec::from_iter(self.spreader.met()), common)
+    }
+
+    pub fn hear_parts(&mut self, from: NodeId, object: ShortName, talk: PartTalk) {
+        self.spreader.hear(from, object, talk);
+    }
+
+    /// Whether symbols go ahead of whatever else the neighbour's normal lane has.
+    pub fn takes_a_turn(&mut self, peer: NodeId) -> bool {
+        !self.tenures.is_empty() && {
+            let passed_over = self.passed_over.entry(peer).or_default();
+            *passed_over = (*passed_over + 1) % RECORDS_A_TURN;
+            *passed_over == 0
+        }
+    }
+
+    pub fn deadline(&self, common: &Common) -> Option<Instant> {
+        self.review_at(common).into_iter().chain(self.spreader.deadline()).min()
+    }
+
+    fn review_at(&self, common: &Common) -> Option<Instant> {
+        (self.is_review_due || common.vault.objects.has_news).then_some(self.rests_until)
+    }
+}
+
+/// The objects, with what they are lent for one call.
+pub struct Curator<'a> {
+    pub objects: &'a mut Objects,
+    pub premises: Premises<'a>,
+}
+
+/// The rest of the node, as far as the objects see it.
+pub struct Premises<'a> {
+    pub common: &'a mut Common,
+    pub inbox: &'a mut dyn InboxRoom,
+    pub outbox: &'a mut dyn OutboxRoom,
+}
+
+impl<'a> Curator<'a> {
+    pub fn hear_cast(&mut self, cast: &Cast) {
+        let (now, (spreader, mut store)) = (self.premises.common.now(), self.split());
+        spreader.hear_cast(cast, now, &mut store);
+    }
+
+    pub fn hear_symbols(&mut self, from: NodeId, symbols: &Symbols) {
+        let (spreader, mut store) = self.split();
+        spreader.hear_symbols(Some(from), symbols, &mut store);
+    }
+
+    pub fn pull(&mut self, peer: NodeId, out: &mut Vec<u8>) {
+        let (now, (spreader, mut store)) = (self.premises.common.now(), self.split());
+        spreader.pull(peer, now, &mut store).into_iter().for_each(|symbols| Record::Symbols(symbols).encode(out));
+    }
+
+    pub fn pull_cast(&mut self, radio: usize, room: usize, out: &mut Vec<u8>) {
+        let (now, (spreader, mut store)) = (self.premises.common.now(), self.split());
+        spreader.pull_cast(radio, room, now, &mut store).into_iter().for_each(|cast| cast.encode(out));
+    }
+
+    /// Call it at [`Objects::deadline`].
+    pub fn handle_timeout(&mut self) {
+        let now = self.premises.common.now();
+        if self.objects.review_at(self.premises.common).is_some_and(|at| at <= now) {
+            self.review_charters();
+            self.review_tenures();
+            self.premises.common.vault.objects.has_news = false;
+            self.objects.is_review_due = self.objects.charters.awaits_a_sync();
+            self.objects.rests_until = now + REVIEWS_APART;
+        }
+        let (spreader, store) = self.split();
+        let (outputs, common) = (spreader.plan(now, &store), &mut *self.premises.common);
+        for output in outputs {
+            match output {
+                Output::Tell(peer, object, talk) => common.tell(peer, Lane::Normal, Record::Parts { object, talk }),
+                Output::Wake(peer) => common.link_calls.push(LinkCall::Wake(peer, Lane::Normal)),
+                Output::WakeCasts(radio) => common.link_calls.push(LinkCall::WakeCasts(radio)),
+                Output::Rejected => common.counters.rejected += 1,
+            }
+        }
+    }
+
+    /// Sees to it that this node's charters are those that its own stubs need.
+    fn review_charters(&mut self) {
+        let (charters, common) = (&mut self.objects.charters, &mut *self.premises.common);
+        let peers = Vec::from_iter(self.objects.spreader.met());
+        charters.tend(&peers, common);
+
+        let mut uncovered: BTreeMap<Content, Vec<HeldStub>> = BTreeMap::new();
+        for stub in common.vault.objects.stubs().filter(|stub| stub.origin != Origin::Received) {
+            if !charters.covers(stub, common) {
+                uncovered.entry(stub.content).or_default().push(*stub);
+            }
+        }
+        uncovered.into_iter().for_each(|(content, stubs)| charters.issue(content, &stubs, common));
+
+        let own = charters.in_force().filter(|note| matches!(note.bond, Bond::Own(_)));
+        let contents = own.map(|note| note.charter().content);
+        let done: Vec<_> = contents.filter(|&content| !common.vault.objects.is_claimed(common.me, content)).collect();
+        // What damage has taken may have been a stub, and will come back.
+        let has_lost_a_file = || {
+            common
+                .flows
+                .iter()
+                .any(|(id, flow)| (id.source, id.class) == (common.me, Class::Bulk) && !flow.damaged().is_empty())
+        };
+        if !done.is_empty() && !has_lost_a_file() {
+            done.into_iter().for_each(|content| charters.end_own(content, &peers, common));
+        }
+    }
+
+    /// Deletes the objects that nobody needs, and shares out the room among the rest.
+    fn review_tenures(&mut self) {
+        let (objects, premises) = (&mut *self.objects, &mut self.premises);
+        let (me, index) = (premises.common.me, &premises.common.vault.objects);
+        let mut rights: BTreeMap<Content, Tenure> = BTreeMap::new();
+        let mut listed = BTreeSet::new();
+        for note in objects.charters.in_force() {
+            let right = rights.entry(note.charter().content).or_insert(Tenure::Spare);
+            *right = if note.bond == Bond::Heard { *right } else { Tenure::Guarded };
+            listed.extend(note.charter().members.contains(me.0.into()).then_some(note.charter().content));
+        }
+        let chartered: BTreeSet<_> = rights.keys().copied().collect();
+        let claimed = index.stubs().filter(|stub| [stub.flow.source, stub.flow.destination].contains(&me));
+        rights.extend(claimed.map(|stub| (stub.content, Tenure::Claimed)));
+        objects
+            .served
+            .extend(objects.tenures.iter().filter(|(_, tenure)| **tenure == Tenure::Claimed).map(|(it, _)| it));
+        objects.served.retain(|content| rights.contains_key(content));
+        for content in index.contents().filter(|content| !rights.contains_key(content)).collect::<Vec<_>>() {
+            premises.common.vault.remove_object(content);
+        }
+        premises.common.vault.objects.evicted.retain(|content| rights.contains_key(content));
+
+        // Room is promised to one after the other, or two that each fit could stop each other half way.
+        let mut queue: Vec<_> = rights.into_iter().map(|(it, right)| (right, premises.bytes_missing(it), it)).collect();
+        queue.sort_unstable();
+        let (mut promised, mut stances) = (0, BTreeMap::new());
+        let former = std::mem::take(&mut objects.tenures);
+        for &(right, _, content) in &queue {
+            let stays = right == Tenure::Claimed || (right == Tenure::Guarded && former.get(&content) == Some(&right));
+            premises.common.vault.objects.set_spare(content, !stays);
+        }
+        for (right, missing, content) in queue {
+            let has_made_room = right == Tenure::Claimed && missing > 0 && premises.make_room(promised + missing);
+            let was_guarded = former.get(&content) == Some(&Tenure::Guarded);
+            let to_guard = if was_guarded { missing } else { room_for_parts(Layout::of(content).parts()) };
+            let is_too_large = right == Tenure::Guarded && to_guard > 0 && !premises.fits(right, promised + to_guard);
+            let tenure = if is_too_large { Tenure::Spare } else { right };
+            // Whatever evicted it may do so again, as soon as it has been fetched.
+            let is_barred = tenure != Tenure::Claimed && premises.common.vault.objects.evicted.contains(&content);
+            let has_room = missing == 0 || has_made_room || (!is_barred && premises.fits(tenure, promised + missing));
+            let interest = match right {
+                Tenure::Claimed => Interest::Needed,
+                _ if listed.contains(&content) && !objects.served.contains(&content) => Interest::Needed,
+                Tenure::Spare if premises.common.role == Role::Sensor => Interest::None,
+                Tenure::Guarded | Tenure::Spare => Interest::Offered,
+            };
+            promised += if has_room && interest != Interest::None { missing } else { 0 };
+            premises.common.vault.objects.set_spare(content, tenure == Tenure::Spare);
+            objects.tenures.insert(content, tenure);
+            stances.extend(chartered.contains(&content).then_some((content, Stance { interest, has_room })));
+        }
+        objects.spreader.follow(&stances);
+    }
+
+    fn split(&mut self) -> (&mut Spreader, Stockroom<'_, 'a>) {
+        (&mut self.objects.spreader, Stockroom { premises: &mut self.premises, tenures: &self.objects.tenures })
+    }
+}
+
+impl Premises<'_> {
+    fn bytes_missing(&self, content: Content) -> u64 {
+        room_for_parts(Layout::of(content).parts().saturating_sub(self.common.vault.objects.held(content).count()))
+    }
+
+    fn fits(&self, tenure: Tenure, bytes: u64) -> bool {
+        self.common.room(self.inbox, self.outbox).fits_object(tenure, bytes)
+    }
+
+    /// Returns whether they fit, or will after the next commit.
+    fn make_room(&mut self, bytes: u64) -> bool {
+        let fits = self.fits(Tenure::Claimed, bytes);
+        let mut clearing = Clearing { io: self.common.io(), inbox: self.inbox, outbox: self.outbox };
+        if fits {
+            clearing.evict_objects(bytes)
+        } else {
+            clearing.evict_spares(bytes)
+        }
+        fits
+    }
+}
+
+struct Stockroom<'a, 'b> {
+    premises: &'a mut Premises<'b>,
+    tenures: &'a BTreeMap<Content, Tenure>,
+}
+
+impl PartStore for Stockroom<'_, '_> {
+    fn held(&self, content: Content) -> Ranges {
+        self.premises.common.vault.objects.held(content)
+    }
+
+    fn read(&mut self, content: Content, part: u64) -> Option<Vec<u8>> {
+        self.premises.common.vault.get_part(content, part)
+    }
+
+    fn keep(&mut self, content: Content, part: u64, bytes: &[u8]) -> bool {
+        let (tenure, missing) = (self.tenures[&content], self.premises.bytes_missing(content));
+        let fits = self.premises.fits(tenure, missing);
+        let common = &mut *self.premises.common;
+        if !fits || common.vault.put_part(content, part, bytes).is_err() {
+            common.vault.objects.has_news = true;
+            return false;
+        }
+        common.vault.objects.set_spare(content, tenure == Tenure::Spare);
+        if missing == room_for_parts(1) {
+            common.vault.sync();
+            let waiting = common.vault.objects.stubs().filter(|stub| stub.flow.destination == common.me);
+            common.dirty.extend(waiting.map(|stub| stub.flow));
+        }
+        true
+    }
+}

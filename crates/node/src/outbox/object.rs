@@ -1,0 +1,69 @@
+//! Storing a group's file once, as an [object](crate::objects). Each member's message is then a *stub*, which names the
+//! object and holds its key. The object is spread, and later freed, merely because such stubs are stored.
+
+use std::collections::BTreeSet;
+
+use embermesh_api::Refusal;
+use embermesh_bundle::{Class, FlowId, NodeId, PIECE_BYTES, Wire};
+use embermesh_spread::Sealed;
+use embermesh_vault::Origin;
+use embermesh_wire::piece::Extension;
+
+use super::Source;
+use crate::objects::room_for_parts;
+
+pub const STUB_BYTES: u64 = 16;
+/// Up to this length, a file costs less in plain copies than the talk about an object would.
+const LONGEST_PLAIN_BYTES: u64 = 2 * PIECE_BYTES as u64;
+/// Every node hears of every object. Beyond so many at once, an issuer's files go as plain copies.
+const MOST_OWN_OBJECTS: usize = 16;
+
+pub struct Stub {
+    pub extension: Extension,
+    pub body: Vec<u8>,
+}
+
+/// Whether a message of this class and length can be an object at all.
+pub fn is_spreadable(class: Class, len: u64) -> bool {
+    class == Class::Bulk && len > LONGEST_PLAIN_BYTES
+}
+
+/// Those of `members` that should get a stub. One that may run release 0.4.0 needs a plain copy.
+pub fn takers_of_stubs(source: &Source, members: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let own = source.io.vault.objects.stubs().filter(|stub| stub.origin != Origin::Received);
+    let is_allowed = source.io.keyring.may_charter()
+        && !source.io.keyring.may_meet_old_releases()
+        && own.map(|stub| stub.content).collect::<BTreeSet<_>>().len() < MOST_OWN_OBJECTS;
+    let reads_stubs = |&to: &NodeId| is_allowed && source.io.keyring.may_code(&flow_to(source, to));
+    let takers: BTreeSet<_> = members.iter().copied().filter(reads_stubs).collect();
+    if takers.len() > 1 { takers } else { BTreeSet::new() }
+}
+
+/// Writes the parts that are not here yet. They are deleted again unless a stub follows.
+pub fn store(source: &mut Source, member: NodeId, file: &[u8]) -> Result<Stub, Refusal> {
+    let key = source.io.keyring.object_key(file);
+    let sealed = Sealed::new(file, &key);
+    let content = sealed.layout.content;
+    // What is here already must not be evicted to make room for the rest.
+    source.io.vault.objects.set_spare(content, false);
+    source.io.vault.objects.has_news = true;
+    let missing = sealed.layout.all().without(&source.io.vault.objects.held(content));
+    admit(source, member, content.len, room_for_parts(missing.count()))?;
+    for (part, bytes) in sealed.parts().filter(|(part, _)| missing.contains(*part)) {
+        source.io.vault.put_part(content, part, bytes)?;
+    }
+    Ok(Stub { extension: Extension::naming_object(content), body: key.to_bytes() })
+}
+
+/// Finds room for `bytes` of a file of that length.
+pub fn admit(source: &mut Source, member: NodeId, len: u64, bytes: u64) -> Result<(), Refusal> {
+    let limit_bytes = source.room().largest_message();
+    if len > limit_bytes {
+        return Err(Refusal::TooLarge { limit_bytes });
+    }
+    source.admit_own(flow_to(source, member), bytes).map_err(|full| source.room().refusal_for(full, bytes))
+}
+
+fn flow_to(source: &Source, destination: NodeId) -> FlowId {
+    FlowId { destination, source: source.io.me, class: Class::Bulk, epoch: source.io.epoch }
+}

@@ -1,0 +1,50 @@
+//! Room for [objects](crate::objects). One that is spare counts toward no level, and is evicted before it is in the way.
+
+use embermesh_store::Full;
+
+use super::{COPIES, Clearing, OWN, PASSING, Room};
+
+/// A spare object is taken while it leaves the store under this level, and is evicted from [`OWN`] on.
+const SPARE_OBJECTS: u64 = 76;
+
+/// Why a node keeps an object. The first has the best right to room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tenure {
+    /// A stub from or for this node names it.
+    Claimed,
+    /// This node is its issuer's second disk.
+    Guarded,
+    Spare,
+}
+
+impl Room<'_> {
+    pub fn fits_object(&self, tenure: Tenure, bytes: u64) -> bool {
+        match tenure {
+            Tenure::Claimed => self.fits(PASSING, bytes).is_ok(),
+            // It may stay for weeks, so it must leave the room that messages in transit need.
+            Tenure::Guarded => self.fits(COPIES, bytes).is_ok(),
+            Tenure::Spare => self.is_really_under(SPARE_OBJECTS, bytes),
+        }
+    }
+
+    /// Whether `bytes` more leave the store under `level` with everything counted, and leave as much free on its disk.
+    fn is_really_under(&self, level: u64, bytes: u64) -> bool {
+        let store = self.vault.store();
+        store.used_bytes() + bytes <= self.share(level)
+            && (store.limit() == Full::Cap || store.free_bytes() >= bytes + self.graded_bytes() / 100 * (100 - level))
+    }
+}
+
+impl Clearing<'_> {
+    /// Deletes spare objects, if the store is getting full or `needed` bytes must fit.
+    pub fn evict_objects(&mut self, needed: u64) {
+        while let Some(content) = self.io.vault.objects.next_to_evict(self.io.me)
+            && !self.room().is_really_under(OWN, needed)
+        {
+            self.io.vault.remove_object(content);
+            self.io.vault.objects.evicted.insert(content);
+            // Only a commit gives the room back.
+            self.io.vault.sync();
+        }
+    }
+}

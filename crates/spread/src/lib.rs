@@ -1,0 +1,30 @@
+//! Brings the parts of an *object*, which is the body of a group's file, to all who need them. It does no I/O.
+//!
+//! Each node asks one neighbour, its *supplier*, for the parts that it lacks. A supplier casts what several have asked
+//! for, and sends the rest over their lanes. See docs/internals/objects.md.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `layout` | from a file to parts that can each be checked, and back |
+//! | `code` | from a part to symbols, and back |
+//! | `way` | who supplies this node |
+//! | `intake` | what it has asked for, and has gathered |
+//! | `customers` | what it has been asked for, and how each part goes |
+//! | `pace` | how much of a radio that may take |
+//! | `transfer`, `spreader` | one object, and all of them |
+
+mod code;
+mod customers;
+mod intake;
+mod layout;
+mod pace;
+mod spreader;
+#[cfg(test)]
+mod tests;
+mod transfer;
+mod view;
+mod way;
+
+pub use layout::{Layout, PART_BYTES, Sealed};
+pub use spreader::Spreader;
+pub use view::{Contact, Interest, Output, PartStore, Stance};

@@ -1,0 +1,170 @@
+//! What nodes say about *objects*. An object is the body of a group's file, which travels once for all the members.
+
+use embermesh_bundle::{Malformed, NodeId, Ranges, Reader, Wire, wire_enum, wire_struct};
+use embermesh_trust::{Certificate, Signature};
+
+/// With its [`Symbols`] header and the link's seal, one fills the smallest datagram.
+pub const SYMBOL_BYTES: usize = 224;
+
+pub type PartHash = [u8; 20];
+/// The start of a [`Content`]'s root. It stands for the object between neighbours.
+pub type ShortName = [u8; 4];
+/// The start of the hash of a [`Charter`].
+pub type CharterName = [u8; 8];
+/// What an issuer reveals to end a [`Charter`].
+pub type EndSecret = [u8; 16];
+
+/// Names an object, and is enough to check each of its parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Content {
+    /// The hash of its first part.
+    pub root: PartHash,
+    /// The length of the file.
+    pub len: u64,
+}
+wire_struct!(Content { root, len });
+
+impl Content {
+    pub fn short_name(&self) -> ShortName {
+        std::array::from_fn(|index| self.root[index])
+    }
+}
+
+/// An issuer's request that the mesh carry an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Charter {
+    pub issuer: NodeId,
+    pub content: Content,
+    /// The members' numbers, and others too if they are very scattered.
+    pub members: Ranges,
+    pub lifetime_ms: u32,
+    /// The hash of its [`EndSecret`].
+    pub lock: [u8; 16],
+}
+wire_struct!(Charter { issuer, content, members, lifetime_ms, lock });
+
+impl Charter {
+    pub fn name(&self) -> CharterName {
+        let hash = blake3::derive_key("embermesh charter name", &self.to_bytes());
+        std::array::from_fn(|index| hash[index])
+    }
+
+    pub fn lock_of(secret: &EndSecret) -> [u8; 16] {
+        let hash = blake3::derive_key("embermesh charter lock", secret);
+        std::array::from_fn(|index| hash[index])
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedCharter {
+    pub charter: Charter,
+    pub certificate: Option<Box<Certificate>>,
+    pub signature: Signature,
+}
+wire_struct!(SignedCharter { charter, certificate, signature });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CharterTalk {
+    /// The sender has these, and they are in force.
+    Known(Vec<CharterName>),
+    Ask(CharterName),
+    Text {
+        signed: Box<SignedCharter>,
+        age_ms: u32,
+    },
+    End {
+        name: CharterName,
+        secret: EndSecret,
+    },
+}
+wire_enum!(CharterTalk { 0 => Known(names), 1 => Ask(name), 2 => Text { signed, age_ms }, 3 => End { name, secret } });
+
+/// How far the nearest whole copy of an object is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Remoteness {
+    /// Microseconds of airtime for one symbol.
+    pub cost: u32,
+    pub hops: u8,
+}
+wire_struct!(Remoteness { cost, hops });
+
+/// Where a node stands with an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stock {
+    /// It has every part, or can get them. `is_filling` says that it keeps them whether or not anybody asks.
+    Supplied { remoteness: Remoteness, is_filling: bool },
+    /// It knows of no whole copy, and has so many parts.
+    CutOff { parts: u32, is_in_need: bool },
+}
+wire_enum!(Stock { 0 => Supplied { remoteness, is_filling }, 1 => CutOff { parts, is_in_need } });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PartTalk {
+    /// `asks` says that the sender has not heard the receiver's.
+    Stock {
+        stock: Stock,
+        asks: bool,
+    },
+    /// The sender knows no such object.
+    Unknown,
+    Want(Ranges),
+    Unwant(Ranges),
+    /// These have been sent or cast, and count as wanted no more.
+    Sent(Ranges),
+    /// Answers `Sent` with the parts that are wanted still, and how many symbols each lacks.
+    Lack(Vec<(u64, u8)>),
+}
+wire_enum!(PartTalk {
+    0 => Stock { stock, asks },
+    1 => Unknown,
+    2 => Want(parts),
+    3 => Unwant(parts),
+    4 => Sent(parts),
+    5 => Lack(parts),
+});
+
+/// Consecutive symbols of one part, in a record or a cast.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Symbols {
+    pub object: ShortName,
+    pub part: u64,
+    pub first: u16,
+    pub bytes: Vec<u8>,
+}
+
+impl Symbols {
+    pub const MOST_HEADER_BYTES: usize = size_of::<ShortName>() + 5;
+}
+
+impl Wire for Symbols {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.object, (self.part, self.first)).encode(out);
+        out.extend_from_slice(&self.bytes);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let (object, (part, first)) = input.get()?;
+        Ok(Self { object, part, first, bytes: input.take(input.rest().len())?.to_vec() })
+    }
+}
+
+/// Symbols for all in earshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cast {
+    /// See [`Cast::handle_of`].
+    pub sender: u8,
+    /// How much of the sender's turn is left, in eighths of a frame.
+    pub ticks_left: u8,
+    pub symbols: Symbols,
+}
+wire_struct!(Cast { sender, ticks_left, symbols });
+
+impl Cast {
+    /// What it adds to its symbols.
+    pub const HEADER_BYTES: usize = 2;
+
+    /// Nodes can share one, which only costs them some collisions.
+    pub fn handle_of(node: NodeId) -> u8 {
+        (node.0 % 251) as u8
+    }
+}
