@@ -50,7 +50,7 @@ and six of 30 s or more, the worst 43 s. The usual allowance gives 16 s, two and
 We blamed the sender's wait for credit, and in seed 873008952 a radio that is set to twenty times its rate. Both guesses were wrong. With the true rate that case fails 83 of 100 timings, against 74, and with no late frames it fails none.
 
 The receiver's airtime is the limit. It seems idle while a lost frame is on air, and a slow radio can save only 120 ms of idle time. When the next frame shows the gap, it is charged for the lost ones from that moment on.
-`experiments/backdate-lost-frames.patch` sets the charge against the time that was just forfeited. These are the failures in 100 timings of each shrunk case:
+A patch, which has [since been applied in a narrower form](bugs/second-copy-late-on-a-full-channel.md), sets the charge against the time that was just forfeited. These are the failures in 100 timings of each shrunk case:
 
 | change | 860000279 | 873008952 |
 | --- | --- | --- |

@@ -51,6 +51,7 @@ cases! {
     a_start_whose_first_commit_fails_gives_no_booking: [170_000_024],
     a_backlog_beyond_a_flows_share_of_the_only_neighbour_is_mirrored: [868_012_965],
     spares_of_doubts_are_not_offered_for_ever: [850_000_394],
+    a_batch_crosses_a_slow_link_with_heavy_loss_before_its_source_burns: [860_000_279],
     the_first_readings_of_an_overload_outlive_their_source: [863_013_487],
     a_full_relay_takes_the_rest_of_a_file_whose_start_is_in_the_next_ones_memory: [863_001_006],
     cancelling_again_for_a_device_that_is_gone_stores_nothing_more: [863_001_355],

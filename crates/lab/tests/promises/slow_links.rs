@@ -62,9 +62,7 @@ fn overloaded_both_ways(seed: u64) -> (Harness, [MessageId; 4], Vec<MessageId>) 
     (mesh, tasks, readings)
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "is on one disk")]
 fn the_first_large_task_crosses_a_link_that_could_just_carry_it() {
     for seed in 0..20 {
         let (mesh, tasks, _) = overloaded_both_ways(seed);
@@ -119,4 +117,16 @@ fn a_source_on_idle_air_keeps_no_reading_waiting() {
             assert!(case.symptoms().is_empty(), "seed {seed}: {:?}", case.symptoms());
         }
     }
+}
+
+/// The link can carry the batch in about 30 s of its 39, but each repeat of a frame may be as late as the frame was.
+#[test]
+fn a_batch_mostly_reaches_its_second_disk_over_a_slow_link_with_late_frames() {
+    let script = include_str!("../../../../tests/bugs/cases/batch-late-behind-late-frames.jsonl");
+    let mut case = embermesh_lab::explore::Case::from_script(script, Default::default()).unwrap();
+    let misses = (0..40).filter(|&seed| {
+        case.workload.seed = seed;
+        !case.symptoms().is_empty()
+    });
+    assert!(misses.count() < 20);
 }

@@ -20,9 +20,11 @@ use crate::relay::MIRROR_AFTER_MS;
 /// A reading that is on one disk at this age is about to miss the 30 s.
 const LATE_AFTER: Duration = Duration::from_secs(20);
 /// After this long on its way, the oldest has shown how fast the others will follow.
-const MEASURED_AFTER: Duration = Duration::from_secs(4);
+const MEASURED_AFTER: Duration = Duration::from_secs(2);
 /// Or after this many round trips, since on a far link a few repeats hold it up though the air is idle.
 const MEASURED_AFTER_TRIPS: u32 = 10;
+/// A link is near if its round trip is no longer than this.
+const NEAR_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// The airtime of so much does not count toward a link's being far.
 const QUEUED_KB: u64 = 4;
 /// So much may wait however slow the air is, so that a sensor's usual readings ride out another's storm.
@@ -145,16 +147,18 @@ impl Exposures {
         // On a slow radio, a round trip that only waited behind a few frames is long too.
         let distance =
             |one: &Neighbour| one.round_trip.saturating_sub(Duration::from_micros(QUEUED_KB * u64::from(one.cost)));
-        let is_near = takers(id, io).map(distance).min().unwrap_or_default() * MEASURED_AFTER_TRIPS <= MEASURED_AFTER;
+        let is_near = takers(id, io).map(distance).min().unwrap_or_default() <= NEAR_ROUND_TRIP;
         // With no route, each reading waits for its mirror on purpose.
         let pause = if io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
         let Some(exposure) = self.0.get_mut(&id) else { return false };
+        // While none has left, it may be waiting for its turn among its neighbours, until they must be taken for deaf.
+        let awaits_turn = waited < LATE_AFTER && io.mesh.neighbours().nth(1).is_some();
         // One of several on a full channel is itself seldom busy. So on a near link it is enough that they leave too slowly.
-        let is_slow = (is_near || exposure.is_metered(now)) && exposure.left >= 1.0;
+        let is_slow = (is_near || exposure.is_metered(now)) && (exposure.left >= 1.0 || awaits_turn);
         if !(is_air_full || is_slow) {
             return false;
         }
-        let measured_after = if is_air_full { MEASURED_AFTER } else { MEASURED_AFTER.max(repeats) };
+        let measured_after = if is_air_full || is_near { MEASURED_AFTER } else { MEASURED_AFTER.max(repeats) };
         let is_measured = waited >= LATE_AFTER.min(pause + measured_after);
         let will_be_late = is_measured && exposure.outlasts(LATE_AFTER.saturating_sub(waited));
         let has_enough =

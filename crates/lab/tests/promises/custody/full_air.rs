@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_workload::Radio;
+use rayon::prelude::*;
 
 use crate::*;
 
@@ -202,14 +203,30 @@ fn no_reading_is_late_for_its_second_disk_at_any_moment_of_an_overload() {
     }
 }
 
-/// A link can be taken for poor on a full channel, and a source's share of the air then falls to a third or less.
+fn assert_in_time(rate_bps: u64, sensors: u32, load: f64, timings: u64) {
+    (0..timings).into_par_iter().for_each(|timing| {
+        let worst_s = worst_wait_in_an_overload_s(rate_bps, sensors, load, timing);
+        assert!(worst_s < 30.0, "a second disk came late: {worst_s} s at timing {timing}");
+    });
+}
+
+/// A source whose queue overflowed would take its link for poor, and its share of the air would fall to a third or less.
+#[test]
+fn nor_at_any_timing_when_five_sources_share_the_channel() {
+    assert_in_time(50_000, 5, 2.0, 200);
+}
+
+#[test]
+fn five_that_offer_five_times_what_it_carries_are_a_few_seconds_late_at_worst() {
+    let worst_s = Vec::from_iter((0..6).map(|timing| worst_wait_in_an_overload_s(50_000, 5, 5.0, timing)));
+    assert!(worst_s.iter().all(|&seconds| seconds < 35.0), "{worst_s:?}");
+}
+
+/// An open bug: each accepts for two seconds before it can tell that the others have begun too.
 #[test]
 #[should_panic(expected = "a second disk came late")]
-fn nor_at_any_timing_when_five_sources_share_the_channel() {
-    for timing in 0..200 {
-        let worst_s = worst_wait_in_an_overload_s(50_000, 5, 2.0, timing);
-        assert!(worst_s < 30.0, "a second disk came late: {worst_s} s at timing {timing}");
-    }
+fn no_reading_is_late_when_thirty_begin_at_once() {
+    assert_in_time(250_000, 30, 5.0, 2);
 }
 
 /// Each is on air for under a quarter of the time, which must not pass for idle air.

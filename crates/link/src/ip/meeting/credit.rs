@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 
+use crate::ip::earshot::FEW;
 use crate::ip::radio::{Channel, HEAVY_LOSS, LONG_ROUND_TRIP, Radio};
 use crate::wire::{Ack, Detail, FRAME_OVERHEAD, Level};
 use crate::{Lane, MAX_PEERS};
@@ -22,6 +23,8 @@ const SMALLEST_ROOM: usize = FRAME_OVERHEAD + 45;
 const SHORT_RUN: u64 = 2;
 /// The hub of a crowd holds the backlogs of many, and is granted so many batches in each turn.
 const HUB_BATCHES: u32 = 16;
+/// With so many senders, the others fill the time for which one waits for its next grant.
+const TURNS_FROM_SENDERS: u32 = 3;
 /// About how many frames an estimate of loss spans.
 const LOSS_MEMORY: f32 = 48.0;
 
@@ -169,6 +172,13 @@ pub struct Grant {
     used: u64,
     /// A refund would come too late to be of use, so credit that went on a bare frame is renewed instead.
     is_far: bool,
+    /// Other senders keep this slow radio busy, so credit in hand would gain nothing. On a shared channel its frames would
+    /// wait behind theirs, and overflow the sender's queue.
+    takes_turns: bool,
+    /// The link is slow and lossy, and its radio can do without a margin: it has been timed, and hears only a few.
+    needs_all_the_air: bool,
+    /// The radio's count of grants, as of its last.
+    last_grant: u32,
     /// The length of the last frame with data. Lost frames are taken to be as long.
     data_bytes: usize,
     /// The recent share of frames lost, cuts aside.
@@ -177,20 +187,34 @@ pub struct Grant {
 
 impl Grant {
     pub fn is_due(&self, channel: &Channel, round_trip: Duration, is_contested: bool) -> Option<Lane> {
+        if self.takes_turns && self.wanted == Some(Lane::Normal) {
+            // The last frame may have been lost. One more beside a batch still fits the sender's queue.
+            return self.wanted.filter(|_| self.outstanding <= 1);
+        }
         // Credit for a long round trip that goes unused would idle this node's own backlog, so then it must be earned.
         let earned = if is_contested && round_trip > LONG_ROUND_TRIP {
             2 * self.used / channel.frame_bytes as u64
         } else {
             u64::MAX
         };
-        // Grants add up, so with two under way the loss of one stalls nothing, and no turn is missed.
-        let cover = if self.loss > HEAVY_LOSS || self.wanted == Some(Lane::Urgent) { channel.batch } else { 0 };
+        // Grants add up, so with several under way the loss of one stalls nothing, and no turn is missed.
+        let cover = match self.loss > HEAVY_LOSS {
+            // There the probes that follow a lost grant can use up a batch themselves.
+            true if self.needs_all_the_air => 2 * channel.batch,
+            is_lossy if is_lossy || self.wanted == Some(Lane::Urgent) => channel.batch,
+            _ => 0,
+        };
         self.wanted.filter(|_| self.outstanding <= channel.lead(round_trip).min(earned) + cover)
     }
 
     pub fn extend(&mut self, now: Instant, round_trip: Duration, radio: &mut Radio) {
         radio.airtime.allow_for(now, round_trip);
         self.is_far = round_trip > LONG_ROUND_TRIP;
+        self.needs_all_the_air =
+            radio.channel.is_slow() && self.loss > HEAVY_LOSS && radio.is_sure_of_rate() && radio.crowd <= FEW;
+        radio.grants = radio.grants.wrapping_add(1);
+        let round = radio.grants.wrapping_sub(std::mem::replace(&mut self.last_grant, radio.grants));
+        self.takes_turns = radio.channel.is_slow() && !self.is_far && round >= TURNS_FROM_SENDERS;
         self.batches = self.batches.wrapping_add(1);
         self.is_polled = self.pollable.is_some_and(|peer| radio.poll(now, peer));
         self.outstanding += radio.channel.batch;
@@ -231,7 +255,9 @@ impl Grant {
         // A long gap was a cut, during which little reached this radio.
         let was_cut = missing > credited + 4;
         let others = (missing - credited).min(if was_cut { 2 } else { 4 }) * radio.channel.airtime(other_bytes);
-        radio.airtime.spend(now, others + if was_cut { 0 } else { credited.min(16) * radio.channel.frame });
+        let lost = others + if was_cut { 0 } else { credited.min(16) * radio.channel.frame };
+        radio.airtime.spend(now, lost);
+        radio.airtime.backdate(if self.needs_all_the_air { lost } else { 0 });
         radio.airtime.book(now, others);
         if !was_cut {
             self.loss += (missing.min(4) as f32 * (1.0 - self.loss) - self.loss) / LOSS_MEMORY;

@@ -60,6 +60,8 @@ pub struct Airtime {
     calls_paced_at: Instant,
     recent_airtime: RecentAirtime,
     savings: Nanos,
+    /// Time that seemed idle since the last frame came, beyond what could be saved.
+    forfeited: Nanos,
     /// The inverses of the shares that `used` and `booked` count against, in 1,024ths.
     stretch: u64,
     booking_stretch: u64,
@@ -90,6 +92,7 @@ impl Airtime {
             calls_paced_at: now,
             recent_airtime: RecentAirtime::new(),
             savings: 0,
+            forfeited: 0,
             stretch: 0,
             booking_stretch: 0,
             longest_round_trip: RecentMax::default(),
@@ -192,6 +195,13 @@ impl Airtime {
         self.used = charge(self.used, now, self.savings, self.stretched(airtime));
     }
 
+    /// A frame has shown that others went missing before it. The radio seemed idle while they were on air, and that
+    /// time is not paid for again.
+    pub fn backdate(&mut self, airtime: Nanos) {
+        let paid = std::mem::take(&mut self.forfeited).min(self.stretched(airtime));
+        (self.used, self.feared) = (self.used.saturating_sub(paid), self.feared.saturating_sub(paid));
+    }
+
     /// Counts airtime that may have been taken. A datagram that is lost occupies its receiver all the same.
     pub fn fear(&mut self, now: Instant, airtime: Nanos) {
         if self.recent_airtime.advance(nanos(now)) {
@@ -200,6 +210,7 @@ impl Airtime {
             self.feared = self.feared.max((nanos(now) + self.recent_airtime.committed()).saturating_sub(limit));
         }
         self.recent_airtime.add(airtime);
+        self.forfeited += nanos(now).saturating_sub(self.savings + self.feared);
         self.feared = charge(self.feared, now, self.savings, self.stretched(airtime));
     }
 

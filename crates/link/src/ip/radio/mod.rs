@@ -92,6 +92,8 @@ pub struct Radio {
     promptest: Duration,
     /// The meetings that began on it. Only they can send to it.
     pub meetings: u32,
+    /// How many batches of credit it has granted.
+    pub grants: u32,
     pub airtime: Airtime,
     /// By lane, the earliest that its duty cycle lets it send. What belongs to no lane counts as urgent.
     pub allowed: [Instant; 2],
@@ -127,6 +129,7 @@ impl Radio {
             strain: Strain::default(),
             promptest: LONGEST_ROUND_TRIP,
             meetings: 0,
+            grants: 0,
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, spec.is_metered, now),
             allowed: [Instant::ZERO; 2],
@@ -233,6 +236,10 @@ impl Radio {
 
     pub fn knows_rate(&self) -> bool {
         self.gauge.knows_rate()
+    }
+
+    pub fn is_sure_of_rate(&self) -> bool {
+        self.gauge.is_sure_of_rate()
     }
 
     pub fn needs_survey(&self, peer: NodeId) -> bool {
