@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use embermesh_bundle::{MessageId, NodeId, Ranges};
+use embermesh_bundle::{MessageId, NodeId, Ranges, Role};
 use embermesh_client::Client;
 use embermesh_client::json::limits::MAX_PAGE_ENTRIES;
 use embermesh_client::json::{Base64, Problem};
@@ -74,10 +74,13 @@ struct Record {
 
 impl Record {
     /// By another node's log, the application would lack everything. An MQTT log's reports show nothing of whose it is.
-    fn ensure_is_of(&self, node: NodeId) -> Result<()> {
+    /// A message for any post shows only that it is some post's.
+    fn ensure_is_of(&self, node: NodeId, role: Role) -> Result<()> {
         let has_whole = self.served.values().any(|served| *served == Served::Whole);
         let telling = || self.served.iter().filter(|(_, served)| !has_whole || **served == Served::Whole);
-        let ends = || telling().map(|(id, _)| id.flow.destination);
+        let ends = || {
+            telling().map(|(id, _)| id.flow.destination).filter(|&end| (end, role) != (NodeId::ANY_POST, Role::Post))
+        };
         match ends().min() {
             Some(other) if ends().all(|end| end != node) => {
                 bail!("that record has messages for node {other}, and none for node {node}; give this node's own")
@@ -127,7 +130,8 @@ async fn settle(client: &Client, had: Vec<MessageId>, lacks: Vec<MessageId>) -> 
 }
 
 async fn settle_all(client: &Client, record: &Record) -> Result<(usize, usize)> {
-    record.ensure_is_of(client.status().await?.node)?;
+    let status = client.status().await?;
+    record.ensure_is_of(status.node, status.role)?;
     let mut totals = (0, 0);
     loop {
         let ids = client.in_doubt(MAX_PAGE_ENTRIES).await?;
@@ -263,7 +267,20 @@ mod tests {
             [("", true), (issuers, false), ("1-3-task-b9a175d84ce1-0", false), ("1-2-task-b9a175d84ce1-0", true)]
         {
             fs::write(&file, log).unwrap();
-            assert_eq!(read_record(file.path()).unwrap().ensure_is_of(NodeId(2)).is_ok(), is_taken, "{log}");
+            assert_eq!(
+                read_record(file.path()).unwrap().ensure_is_of(NodeId(2), Role::Post).is_ok(),
+                is_taken,
+                "{log}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_log_of_messages_for_any_post_is_taken_at_a_post_unless_it_names_another() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (second, role, is_taken) in [(0, Role::Post, true), (0, Role::Truck, false), (1, Role::Post, false)] {
+            fs::write(&file, [0, second].map(|to| format!("3-{to}-reading-b9a175d84ce1-0 \"41\"\n")).concat()).unwrap();
+            assert_eq!(read_record(file.path()).unwrap().ensure_is_of(NodeId(2), role).is_ok(), is_taken);
         }
     }
 

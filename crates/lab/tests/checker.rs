@@ -550,3 +550,42 @@ fn a_group_must_be_accepted_whole() {
     });
     assert!(run.broken().contains(&"group accepted in part"));
 }
+
+/// The reading is for any post, and the relay is a second post, which delivers it at once.
+fn for_any_post() -> Run {
+    let run = faultless().with(|run| {
+        (run.workload.is_for_any_post, run.workload.nodes[1].role) = (true, Role::Post);
+        run.workload.traffic[READING as usize].to = NodeId::ANY_POST;
+    });
+    seen_at(run.without(Delivered, READING), 11.0, Delivered, RELAY)
+}
+
+fn seen_at(run: Run, t_s: f64, kind: EventKind, node: NodeId) -> Run {
+    run.with(|run| run.record.events.push(Event { t_s, kind, node, msg: Some(READING), value: 1.0 }))
+}
+
+#[test]
+fn each_post_may_have_a_message_for_any_post_once_and_none_speaks_for_another() {
+    for (kind, node, broken) in [
+        (Delivered, POST, None),
+        (Skipped, POST, None),
+        (Delivered, RELAY, Some("delivered twice")),
+        (Delivered, SENSOR, Some("delivered to the wrong node")),
+        (Skipped, RELAY, Some("both skipped and delivered")),
+        (ReportExpired, SENSOR, Some("reported expired but delivered")),
+        (ReportInDoubt, SENSOR, Some("in doubt with no disk lost")),
+    ] {
+        let run = for_any_post().with(|run| run.workload.traffic[READING as usize].lifetime_s = 100.0);
+        assert_eq!(seen_at(run, 110.0, kind, node).broken(), Vec::from_iter(broken), "{kind:?} at {node}");
+    }
+    let twice = [102.0, 103.0].into_iter().fold(for_any_post(), |run, t_s| seen_at(run, t_s, Delivered, POST));
+    assert_eq!(twice.broken(), ["delivered twice"]);
+}
+
+#[test]
+fn a_path_to_any_post_counts_and_one_that_has_burnt_excuses_nothing() {
+    let run = for_any_post().moved(200.0, Delivered, READING).fault(20.0, POST, FaultKind::Destroy, 0.0);
+    assert!(run.broken().contains(&"reading late on a connected path"));
+    let run = seen_at(for_any_post().without(Delivered, READING), 102.0, Delivered, POST);
+    assert_eq!(run.broken(), ["reading late on a connected path"]);
+}

@@ -373,3 +373,28 @@ fn checkups_leave_a_long_idle_chain_quiet() {
     assert!(health < 0.5 && all < 5.0, "{health} of {all} bytes a second for each node");
     assert_eq!(checkups(&mut mesh, 1).len(), 30);
 }
+
+#[test]
+fn a_workload_keeps_any_post_through_its_folder_and_refuses_it_beside_best_post_or_from_a_post() {
+    let folder = tempfile::tempdir().unwrap();
+    let load = |from: u32, second: &str| {
+        let row =
+            |to| format!(r#"{{ kind = "reading", from = {from}, to = "{to}", bytes = 8, lifetime_s = 9, at_s = 1 }}"#);
+        let scenario = format!(
+            r#"
+            duration_s = 40
+            radios.field = {{ rate_bps = 250000, delay_ms = 5, mtu = 1200 }}
+            nodes = [{{ role = "post", count = 2 }}, {{ role = "sensor" }}]
+            contacts = [{{ radio = "field", a = 1, b = 3 }}]
+            traffic = [{}]
+            "#,
+            ["any_post", second].map(row).join(", ")
+        );
+        fs::write(folder.path().join("plan.toml"), scenario).unwrap();
+        Workload::load(&folder.path().join("plan.toml")).map_err(|error| error.to_string())
+    };
+    assert!(load(3, "best_post").unwrap_err().contains("both any_post and best_post"));
+    assert!(load(2, "any_post").unwrap_err().contains("a post cannot send to any_post"));
+    load(3, "any_post").unwrap().save(&folder.path().join("plan")).unwrap();
+    assert!(Workload::load(&folder.path().join("plan")).unwrap().is_for_any_post);
+}

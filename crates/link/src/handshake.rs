@@ -257,6 +257,17 @@ mod tests {
     }
 
     #[test]
+    fn no_meeting_is_held_under_the_posts_joint_key() {
+        let post = Authority::from_seed([1; 32]).enrol(NodeId(1), Role::Post, true, 0, &Roster::default());
+        let is_refused = [post.as_any_post().unwrap(), &post].map(|credentials| {
+            let (mut a, mut b) = (Identity::new(credentials.clone(), ChaCha20Rng::seed_from_u64(1)), identity(2));
+            let answer = b.answer(a.party, &a.offer(b.party).datagram).unwrap();
+            b.refuses(&answer.session)
+        });
+        assert_eq!(is_refused, [true, false]);
+    }
+
+    #[test]
     fn a_captured_node_cannot_pass_for_another() {
         let (mut captured, mut honest) = (identity(1), identity(2));
         captured.party.node = NodeId(3);

@@ -62,7 +62,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
         let had_room = case.peak_disk_bytes[source].is_some_and(|peak| peak + largest[source] < half_the_store);
         let limit_s = case.troubles.after_peace(story.sent.from, story.sent.at_s.max(0.0), PATIENCE_S);
         let is_late = story.life.accepted_s.min(workload.duration_s) > limit_s;
-        if had_room && must_be_taken(&story.sent) && is_late && !waited_for_air(&readings, &busy, &story, limit_s) {
+        if had_room && must_be_taken(&story.sent) && is_late && !waited_for_air(case, &readings, &busy, &story, limit_s)
+        {
             findings.add(Promise::Storage, "kept waiting by a source with room", || story.describe());
         }
     }
@@ -70,10 +71,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 
 type Flows<'a> = FxHashMap<(NodeId, NodeId), Vec<Story<'a>>>;
 
+fn flow_of(case: &Case, story: &Story) -> (NodeId, NodeId) {
+    (story.sent.from, if case.script.is_for_any_post(story.msg) { NodeId::ANY_POST } else { story.sent.to })
+}
+
 fn readings_by_flow<'a>(case: &'a Case) -> Flows<'a> {
     let mut flows = Flows::default();
     for story in case.accepted().filter(|story| story.sent.kind == Class::Reading) {
-        flows.entry((story.sent.from, story.sent.to)).or_default().push(story);
+        flows.entry(flow_of(case, &story)).or_default().push(story);
     }
     flows
 }
@@ -92,12 +97,12 @@ fn busy_windows(case: &Case) -> BusyWindows {
 
 /// Whether its source's air was busy over the whole of its last 30 s of waiting, and earlier readings of its flow were still
 /// undelivered in its last seconds. A record shows no second copies.
-fn waited_for_air(flows: &Flows, busy: &BusyWindows, story: &Story, limit_s: f64) -> bool {
+fn waited_for_air(case: &Case, flows: &Flows, busy: &BusyWindows, story: &Story, limit_s: f64) -> bool {
     let window_s = WINDOW.as_secs() as u32;
     let starts = ((limit_s - PATIENCE_S).ceil() as u32..=limit_s as u32 - window_s).filter(|at_s| at_s % window_s == 0);
     let busy_s: f64 = starts.clone().filter_map(|start_s| busy.get(&(story.sent.from, start_s))).sum();
     let was_busy = busy_s >= LEAST_BUSY * WINDOW.as_secs_f64() * starts.count() as f64;
-    let flow = flows.get(&(story.sent.from, story.sent.to)).filter(|_| story.sent.kind == Class::Reading);
+    let flow = flows.get(&flow_of(case, story)).filter(|_| story.sent.kind == Class::Reading);
     let is_waiting = |one: &&Story| one.life.accepted_s <= limit_s && one.life.delivered_s > limit_s - SLACK_S;
     let waiting = flow.into_iter().flatten().filter(is_waiting);
     was_busy && waiting.map(|one| stored_bytes(one.sent.bytes)).sum::<u64>() >= WAITING_BYTES
@@ -130,7 +135,7 @@ pub(super) fn out_of_room_s(case: &Case) -> FxHashMap<Msg, f64> {
     let mut queues = BTreeMap::new();
     let stuck_s = |Story { msg, sent, .. }| {
         let room_bytes = room_bytes(case, &sent);
-        let since_s = queues.entry((sent.from, sent.to, sent.kind)).or_insert(f64::INFINITY);
+        let since_s = queues.entry((sent.from, case.script.destinations_of(msg), sent.kind)).or_insert(f64::INFINITY);
         // One that is too large for an empty store is refused for good, and holds nothing up.
         if fits_an_empty_store(case, &sent) {
             let mut needed_bytes = stored_bytes(sent.bytes);
