@@ -1,4 +1,8 @@
 //! From a body to the bytes of its piece, and back. Each flow has a key of its own, which only its two ends can derive.
+//!
+//! A task for a group is encrypted under a key of its own instead, so that all members' pieces have the same body and a link
+//! carries it once. Each piece has that key, masked by its flow's, in place of the cipher's tag. Its signature keeps one member
+//! from changing what another gets.
 
 use std::borrow::Cow;
 
@@ -73,7 +77,13 @@ impl Keyring {
         let mut piece = Piece::without_bytes(seq, head, coding, bytes.len());
         buffer.extend_from_slice(bytes);
         if let Some(key) = key {
-            let tag = key.encrypt(seq, &context_of(&piece), buffer);
+            let tag = if group_tag_of(&piece).is_some() {
+                let shared = self.credentials.key_for_body(piece.head.date_s(), buffer);
+                piece.head.set_group_tag(&shared.encrypt(0, &[], buffer));
+                key.mask(seq, &context_of(&piece), shared.into_bytes()).into_bytes()
+            } else {
+                key.encrypt(seq, &context_of(&piece), buffer)
+            };
             let (start, end) = tag.split_at(piece.coding.tag_start_len(&piece.head));
             piece.coding.tag_start[..start.len()].copy_from_slice(start);
             buffer.extend_from_slice(end);
@@ -180,9 +190,18 @@ fn decrypted<'a>(piece: &'a Piece) -> Option<Decrypted<'a>> {
 }
 
 pub(crate) fn decrypt_body(piece: &Piece, key: &FlowKey) -> Option<Vec<u8>> {
+    if let Some(tag) = group_tag_of(piece) {
+        let shared = key.mask(piece.seq, &context_of(piece), piece.coding.tag_start);
+        return shared.decrypt(0, &[], piece.body(), tag.try_into().ok()?);
+    }
     let (mut tag, start_len) = (piece.coding.tag_start, piece.coding.tag_start_len(&piece.head));
     tag[start_len..].copy_from_slice(&piece.seal()[..CIPHER_TAG_BYTES - start_len]);
     key.decrypt(piece.seq, &context_of(piece), piece.body(), tag)
+}
+
+/// Without a signature, the cipher's tag is the seal and must be the flow's own.
+fn group_tag_of<'a>(piece: &'a Piece) -> Option<&'a [u8]> {
+    piece.head.group_tag().filter(|_| piece.head.seal != SealKind::Tag)
 }
 
 /// All else that the cipher's tag covers. The key stands for the flow, and the nonce for the piece's number.

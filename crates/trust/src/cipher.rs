@@ -35,6 +35,17 @@ impl FlowKey {
         Some(plain)
     }
 
+    /// Hides another key under this one, or reveals one that was hidden. `context` must have a tag that the other key made,
+    /// so that no two are hidden alike, and so that a wrong one shows.
+    pub fn mask(&self, number: u64, context: &[u8], other: [u8; 16]) -> Self {
+        let pad = self.encrypt(number, context, &mut []);
+        Self(std::array::from_fn(|index| other[index] ^ pad[index]))
+    }
+
+    pub fn into_bytes(self) -> [u8; 16] {
+        self.0
+    }
+
     fn cipher(&self) -> Aes128GcmSiv {
         Aes128GcmSiv::new(&self.0.into())
     }

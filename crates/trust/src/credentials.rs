@@ -186,6 +186,15 @@ impl Credentials {
         self.keys().exchange_secret()
     }
 
+    /// A key for these bytes alone, which only this node can derive.
+    pub fn key_for_body(&self, date_s: u32, body: &[u8]) -> crate::FlowKey {
+        let key = crate::keys::derive(
+            "embermesh 1 group body",
+            &[&self.exchange_secret()[..], &date_s.to_le_bytes(), body].concat(),
+        );
+        crate::FlowKey(std::array::from_fn(|index| key[index]))
+    }
+
     pub(crate) fn issued(&self) -> &Issued {
         &self.0.issued
     }

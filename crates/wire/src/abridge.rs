@@ -1,6 +1,6 @@
-//! An alert crosses a link once, however many posts it is for.
+//! An alert crosses a link once, however many posts it is for, and so does a task for a group.
 //!
-//! Its messages differ only in their destination and tag. So a record with alerts is written as its difference from
+//! Its messages differ only in their destination and seal. So a record with one of them is written as its difference from
 //! those before it in the meeting, which both ends remember because a lane delivers in order.
 
 use embermesh_bundle::{Class, Malformed, Reader, Wire};
@@ -8,28 +8,33 @@ use embermesh_link::MAX_RECORD_BYTES;
 use lz4_flex::block::{compress_with_dict, decompress_into_with_dict};
 
 use crate::Record;
+use crate::run::FirstPiece;
 
 /// Two of the longest records, or some 200 short alerts.
 const REMEMBERED_BYTES: usize = 2 * MAX_RECORD_BYTES;
 
-/// The latest records with alerts that have crossed a link in one direction, in this meeting.
+/// The latest records with alerts or groups' tasks that have crossed a link in one direction, in this meeting.
 #[derive(Debug, Default)]
-pub struct RecentAlerts(Vec<u8>);
+pub struct RecentRecords(Vec<u8>);
 
-impl RecentAlerts {
-    /// Rewrites the record that `out` has from `start`, if it carries alerts. It must then be sent on the urgent lane.
-    pub fn abridge(&mut self, out: &mut Vec<u8>, start: usize) {
-        let has_alerts = match Reader::new(&out[start..]).get() {
-            Ok(Record::Run(header)) => header.terms.flow.class == Class::Alert,
-            Ok(Record::Parcel(parcel)) => parcel.kind().1 == Some(Class::Alert),
-            _ => false,
+impl RecentRecords {
+    /// Rewrites the record that `out` has from `start`, if it carries alerts or a group's task, and then returns their class.
+    /// It must then be sent on the urgent lane.
+    pub fn abridge(&mut self, out: &mut Vec<u8>, start: usize) -> Option<Class> {
+        let mut input = Reader::new(&out[start..]);
+        let class = match input.get().ok()? {
+            Record::Run(header) => header.terms.flow.class,
+            Record::Parcel(parcel) => parcel.kind().1.filter(|&class| class == Class::Alert)?,
+            _ => return None,
         };
-        if has_alerts {
+        let mut is_of_group = || input.get::<FirstPiece>().is_ok_and(|first| first.head.group_tag().is_some());
+        (class == Class::Alert || (class == Class::Task && is_of_group())).then(|| {
             let record = out.split_off(start);
             Record::Abridged.encode(out);
             out.extend(compress_with_dict(&record, &self.0));
             self.remember(&record);
-        }
+            class
+        })
     }
 
     /// The record that `abridged` stands for.

@@ -18,7 +18,6 @@ impl RecordKind {
             Record::Run(run) | Record::PatientRun { header: run, .. } => {
                 (Some(run.terms.purpose.variant()), Some(run.terms.flow.class))
             }
-            Record::Abridged => (None, Some(Class::Alert)),
             Record::Offer(offer) => (None, Some(offer.terms.flow.class)),
             Record::Answer(answer) => (None, Some(answer.terms.flow.class)),
             Record::Notice(notice) => (None, Some(notice.0.flow.class)),

@@ -24,7 +24,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
-pub use abridge::RecentAlerts;
+pub use abridge::RecentRecords;
 pub use coding::{Coding, Pattern};
 pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, RunHeader, Terms};
 pub use decrees::{DecreeSums, PageName, PageOffer};

@@ -23,6 +23,8 @@ const DATE_KIND: u16 = 8;
 const PORT_KIND: u16 = 5;
 /// The extension that makes a message a stub. It is odd too, since the stub is not the file.
 const OBJECT_KIND: u16 = 7;
+/// The extension that marks a task for a group. If the body is encrypted, its value is the tag that all members' pieces share.
+const GROUP_KIND: u16 = 14;
 const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
@@ -117,6 +119,10 @@ impl Extension {
     fn object(&self) -> Option<Content> {
         let content = (self.kind == OBJECT_KIND).then(|| Content::from_bytes(&self.value).ok())??;
         (content.len <= MAX_MESSAGE_BYTES).then_some(content)
+    }
+
+    pub fn of_group() -> Self {
+        Self { kind: GROUP_KIND, value: Vec::new() }
     }
 
     fn port(&self) -> Option<Port> {
@@ -223,6 +229,15 @@ impl Head {
     /// The service that the message is for, unless it is for the application.
     pub fn port(&self) -> Option<Port> {
         self.extensions.iter().find_map(Extension::port)
+    }
+
+    /// `None` unless it is one member's task of a group.
+    pub fn group_tag(&self) -> Option<&[u8]> {
+        self.extensions.iter().find(|one| one.kind == GROUP_KIND).map(|one| &one.value[..])
+    }
+
+    pub fn set_group_tag(&mut self, tag: &[u8]) {
+        self.extensions.iter_mut().filter(|one| one.kind == GROUP_KIND).for_each(|one| one.value = tag.to_vec());
     }
 
     /// The Unix time at which its source accepted it, or zero if that is not sealed.

@@ -78,7 +78,7 @@ pub enum Record {
     },
     /// Whether the sender has a use for the meeting. It starts with one.
     Needed(bool),
-    /// A record with alerts follows, as [`RecentAlerts`](crate::RecentAlerts) shortens it.
+    /// A record with alerts or a group's task follows, as [`RecentRecords`](crate::RecentRecords) shortens it.
     Abridged,
     /// Passed toward any post.
     Checkup(Box<Checkup>),

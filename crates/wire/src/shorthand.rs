@@ -10,12 +10,14 @@ mod tests;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{FlowId, Malformed, Reader, Role, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Reader, Role, Seq, Wire};
 
 use crate::record::{ANSWER_TAG, PATIENT_RUN_TAG, RUN_TAG};
 use crate::{Answer, Purpose, Record, Terms};
 use runs::LastRun;
 
+/// A destination follows. The record is the lane's last custody signal for a task, but for that device.
+const SIGNAL_AGAIN: u8 = 30;
 /// A slot follows. Then come a step and a count, unless the signal is for the one piece after those of the last.
 const SIGNAL: u8 = 31;
 /// Added to a record's tag: a slot stands in place of the flow.
@@ -81,6 +83,21 @@ fn signal_in(record: &[u8]) -> Option<(Terms, Range<Seq>)> {
     (answer == Answer { taken: taken.clone().into(), ..Answer::new(answer.terms) }).then_some((answer.terms, taken))
 }
 
+/// Each member of a group has a flow of its own, but the custody signals for their tasks are often alike.
+#[derive(Debug)]
+struct TaskSignal(Terms, Range<Seq>);
+
+impl TaskSignal {
+    fn of(flow: FlowId, record: &[u8]) -> Option<Self> {
+        (flow.class == Class::Task).then(|| signal_in(record))?.map(|(terms, taken)| Self(terms, taken))
+    }
+
+    fn for_device(&self, destination: NodeId) -> Vec<u8> {
+        let terms = Terms { flow: FlowId { destination, ..self.0.flow }, ..self.0 };
+        Record::Answer(Answer { taken: self.1.clone().into(), ..Answer::new(terms) }).to_bytes()
+    }
+}
+
 /// What a neighbour has in its slots for one lane.
 #[derive(Debug, Default)]
 pub struct ShorthandSent {
@@ -90,6 +107,7 @@ pub struct ShorthandSent {
     records: u32,
     /// The slot that a new flow last tried to take over.
     hand: u16,
+    last_task_signal: Option<TaskSignal>,
 }
 
 impl ShorthandSent {
@@ -97,6 +115,12 @@ impl ShorthandSent {
     pub fn shorten(&mut self, receiver: Role, out: &mut Vec<u8>, start: usize) {
         let record = &out[start..];
         let Some((flow, after_flow)) = Record::split_at_flow(record) else { return };
+        if let Some(signal) = TaskSignal::of(flow, record)
+            && self.last_task_signal.replace(signal).is_some_and(|last| last.for_device(flow.destination) == record)
+        {
+            out.truncate(start);
+            return (SIGNAL_AGAIN, flow.destination).encode(out);
+        }
         self.records = self.records.wrapping_add(1);
         let known = self.places.get(&flow).copied();
         let Some(place) = known.or_else(|| self.make_slot(flow, slots_of(receiver))) else { return };
@@ -136,23 +160,34 @@ impl ShorthandSent {
 
 /// The slots that a node keeps for one lane of one neighbour.
 #[derive(Debug, Default)]
-pub struct ShorthandHeard(Vec<Slot>);
+pub struct ShorthandHeard {
+    slots: Vec<Slot>,
+    last_task_signal: Option<TaskSignal>,
+}
 
 impl ShorthandHeard {
     /// The record in full, or `None` if it is not in shorthand.
     pub fn restore(&mut self, me: Role, short: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
-        let [tag @ SIGNAL..END_OF_TAGS, ref rest @ ..] = *short else { return Ok(None) };
+        if let [SIGNAL_AGAIN, destination @ ..] = short {
+            let last = self.last_task_signal.as_ref().ok_or(Malformed("a short signal follows no other"))?;
+            return Ok(Some(last.for_device(Wire::from_bytes(destination)?)));
+        }
+        let [tag @ SIGNAL..END_OF_TAGS, ref rest @ ..] = *short else {
+            let signal = Record::split_at_flow(short).and_then(|(flow, _)| TaskSignal::of(flow, short));
+            self.last_task_signal = signal.or(self.last_task_signal.take());
+            return Ok(None);
+        };
         let mut input = Reader::new(rest);
         let place: usize = input.get()?;
         if (NEW_SLOT..RUN).contains(&tag) {
             let new = Slot::new(input.get()?);
-            if let Some(slot) = self.0.get_mut(place) {
+            if let Some(slot) = self.slots.get_mut(place) {
                 *slot = new;
-            } else if place == self.0.len() && place < slots_of(me) {
-                self.0.push(new);
+            } else if place == self.slots.len() && place < slots_of(me) {
+                self.slots.push(new);
             }
         }
-        let slot = self.0.get_mut(place).ok_or(Malformed("a record names a slot that has no flow"))?;
+        let slot = self.slots.get_mut(place).ok_or(Malformed("a record names a slot that has no flow"))?;
         let record = match tag {
             SIGNAL => slot.restore_signal(input.rest())?,
             RUN.. => slot.run.as_ref().ok_or(Malformed("a short run follows no other"))?.restore(tag - RUN, input)?,
@@ -164,6 +199,7 @@ impl ShorthandHeard {
         };
         Record::split_at_flow(&record).ok_or(Malformed("a record of this kind has no shorthand"))?;
         slot.remember(&record);
+        self.last_task_signal = TaskSignal::of(slot.flow, &record).or(self.last_task_signal.take());
         Ok(Some(record))
     }
 }

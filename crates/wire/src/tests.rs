@@ -15,7 +15,7 @@ proptest! {
         drawn in prop::collection::vec((0..4u8, 0..14_000usize), 0..20),
         noise in prop::collection::vec(any::<u8>(), 0..40),
     ) {
-        let (mut sent, mut heard) = (RecentAlerts::default(), RecentAlerts::default());
+        let (mut sent, mut heard) = (RecentRecords::default(), RecentRecords::default());
         let flow = FlowId { destination: NodeId(1), source: NodeId(2), class: Class::Alert, epoch: Default::default() };
         let terms = Terms { flow, purpose: Purpose::Forward, round: 0 };
         for (which, len) in drawn {

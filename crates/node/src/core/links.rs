@@ -76,7 +76,7 @@ impl Core {
         match record {
             Record::Needed(is_needed) => neighbour.needs_meeting = is_needed,
             Record::Abridged => {
-                let record = neighbour.alerts_heard.restore(input.rest())?;
+                let record = neighbour.abridged_heard.restore(input.rest())?;
                 return self.hear_abridged(from, lane, &record);
             }
             Record::Checkup(checkup) => return self.source().hear_checkup(*checkup),

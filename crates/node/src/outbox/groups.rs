@@ -7,6 +7,7 @@ use embermesh_api::{
 };
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES};
 use embermesh_wire::name_extension;
+use embermesh_wire::piece::Extension;
 
 use super::accept::{check_lifetime, stored_bytes};
 use super::identity::Identity;
@@ -113,6 +114,8 @@ fn write_portions(
                 let draft = source.check_envelope(envelope, len, place);
                 blame(std::iter::once((&to, draft.as_ref().err().cloned())))?;
                 let mut draft = draft?;
+                let is_shared = group.class == Class::Task && group.members.len() > 1;
+                draft.head.extensions.extend(is_shared.then(Extension::of_group));
                 let stub = stub.as_ref().filter(|_| is_stub(len));
                 draft.head.extensions.extend(stub.map(|stub| stub.extension.clone()));
                 write_named(source, &mut draft, group.name.as_deref(), stub.map_or(body, |stub| &stub.body))?;

@@ -48,6 +48,8 @@ impl Packers {
         let packed = match flow.class {
             _ if !(io.tuning.packing && io.keyring.may_code(&flow)) => None,
             Class::Bulk => self.pack_part(flow, plain, head.message(seq).start == seq),
+            // A pattern of one flow would give each member other bytes.
+            _ if head.group_tag().is_some() => pack_alone(plain),
             _ if head.len > LONGEST_LEARNT_BYTES => self.pack_part(flow, plain, head.message(seq).start == seq),
             _ => self.of_flow(flow, io.role).pack(plain, seq, head.room_in(seq), io.counters),
         };

@@ -319,3 +319,24 @@ fn a_file_that_only_begins_small_does_not_take_its_sources_room_in_the_quarantin
     let status = mesh.status(1);
     assert!(status.quarantined == 1 && status.store_use.quarantine < 5000, "{:?}", status.store_use);
 }
+
+#[test]
+fn the_members_of_a_group_get_the_same_bytes_and_each_can_read_only_its_own_piece() {
+    let mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    let [mut post, mut first, mut second] = [1, 2, 3].map(|node| Keyring::new(mesh.credentials(node)));
+    let [to_first, to_second] = [2, 3].map(|to| FlowId { destination: NodeId(to), ..flow_of(1, Class::Task) });
+    let (seal, order) = (post.seal_kind(&to_first), Some(Default::default()));
+    let head = Head { seal, order, extensions: vec![embermesh_wire::piece::Extension::of_group()], ..bare_head() };
+    let (mut buffer, mut other_buffer, body) = (Vec::new(), Vec::new(), Body::Plain(b"raise sample rate"));
+    let mut piece = post.make_piece(&to_first, 0, head.clone(), body, &mut buffer);
+    let mut other = post.make_piece(&to_second, 5, head, body, &mut other_buffer);
+    assert!(piece.body() == other.body() && piece.body() != b"raise sample rate");
+    (piece.coding.key, other.coding.key) = (None, None);
+    second.find_key(&to_second, &mut piece);
+    assert!(piece.coding.key.is_none() && !second.is_genuine(&to_second, &piece));
+    for (member, flow, mut piece) in [(&mut first, to_first, piece), (&mut second, to_second, other)] {
+        member.find_key(&flow, &mut piece);
+        assert!(member.is_genuine(&flow, &piece));
+        assert_eq!(embermesh_keyring::plain_body(&piece).as_deref(), Some(&b"raise sample rate"[..]));
+    }
+}

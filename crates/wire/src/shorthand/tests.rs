@@ -71,7 +71,7 @@ fn slots_are_bounded_and_pass_only_from_silent_flows_to_new_ones() {
     };
     assert_eq!([0, 1, 2].map(|seq| short_signals(0..400, seq)), [0, most, most]);
     assert_eq!((0..10).fold(0, |_, seq| short_signals(1000..1200, seq)), 200);
-    assert_eq!([ends.0.slots.len(), ends.0.places.len(), ends.1.0.len()], [most; 3]);
+    assert_eq!([ends.0.slots.len(), ends.0.places.len(), ends.1.slots.len()], [most; 3]);
     let one_more = ((NEW_SLOT + ANSWER_TAG, most), Answer::new(terms(1))).to_bytes();
     assert!(ends.1.restore(Role::Sensor, &one_more).is_err());
 }
@@ -132,5 +132,15 @@ proptest! {
                 prop_assert!(restored.len() < short.len() + 150);
             }
         }
+    }
+}
+
+#[test]
+fn the_signals_for_a_groups_tasks_name_only_their_devices_even_when_no_slot_is_left() {
+    let mut ends = Ends::default();
+    for device in 0..1200 {
+        let flow = FlowId { destination: NodeId(200 + device), class: Class::Task, ..terms(1).flow };
+        let seq = Seq::from(device / 2);
+        assert_eq!(ends.carry(&signal(Terms { flow, ..terms(1) }, seq..seq + 1)).len() == 3, device % 2 == 1);
     }
 }
