@@ -13,6 +13,7 @@ use embermesh_post::picture::Excerpt;
 use embermesh_workload::Radio;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 const POSTS: u32 = 12;
 const SENSORS: u32 = 4000;
@@ -47,7 +48,7 @@ fn main() {
         ("star", |a, _| a == 1),
     ];
     println!("ground      kB/s sent: mean   most   s to agree after: the last news   a 10-minute cut   a replacement");
-    for (name, are_linked) in grounds {
+    grounds.into_par_iter().for_each(|(name, are_linked)| {
         let pairs = (1..=POSTS).flat_map(|a| (a + 1..=POSTS).map(move |b| (a, b)));
         let links: Vec<_> = pairs.filter(|&(a, b)| are_linked(a, b)).collect();
         let across = || links.iter().filter(|&&(a, b)| a <= POSTS / 2 && b > POSTS / 2);
@@ -65,7 +66,7 @@ fn main() {
         [Action::Kill, Action::Erase, Action::Start].into_iter().for_each(|action| fire.posts.act(NodeId(6), action));
         let (mean, most) = (rates.iter().sum::<f64>() / f64::from(POSTS), rates.into_iter().fold(0.0, f64::max));
         println!("{name:12}{mean:15.1}{most:7.1}{settled_s:34}{healed_s:18}{:16}", fire.time_to_agree());
-    }
+    });
 }
 
 struct Fire {

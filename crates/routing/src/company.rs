@@ -28,6 +28,8 @@ const LONGEST_ROUND: Duration = Duration::from_secs(12);
 const RECEIPTS_WITHIN: Duration = Duration::from_secs(4);
 const LOSS_REMEMBERED_FOR: Duration = Duration::from_secs(300);
 const ADVERTS_WITHIN_ROUNDS: u32 = 10;
+/// Posts all meet on a link that carries 1,000 bytes this fast. In a tree, a few would pass the picture on for the rest.
+const TRUNK_US: u32 = 4000;
 const MOST_SETBACKS: u32 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -314,7 +316,11 @@ impl<'a> Choice<'a> {
         self.best_unmet(|one| {
             let own = (one.role == Role::Post).then_some(one.node);
             let posts = own.into_iter().chain(one.banner.posts.iter().map(|&(post, _)| post));
-            let is_gain = |&post: &NodeId| one.improves_on(post, situation.cost_to(post)) && matters(post);
+            let is_colleague =
+                |post| situation.me.role == Role::Post && own == Some(post) && one.cost <= link_cost(TRUNK_US);
+            let is_gain = |&post: &NodeId| {
+                one.improves_on(post, situation.cost_to(post)) && (matters(post) || is_colleague(post))
+            };
             let gains = posts.filter(|&post| post != situation.me.node).filter(is_gain);
             gains.filter_map(|post| Some(one.distance(post)?.saturating_add(one.cost))).min()
         })

@@ -85,7 +85,7 @@ impl Archive {
 
     fn write(&self, mut database: Database, batch: Batch, now: Moment) -> Result<Database> {
         let own = batch.own.into_iter().map(|(id, at, body)| Reading { id, at, fields: fields_in(&body) });
-        let told = batch.hearsay.into_iter().map(|it| Reading { id: it.id, at: it.at, fields: it.body.fields() });
+        let told = batch.hearsay.iter().map(reading_in);
         let mut readings: Vec<_> = own.chain(told).collect();
         readings.iter_mut().for_each(|reading| self.note_latest(reading));
         let space = rustix::fs::statvfs(&self.path)?;
@@ -123,6 +123,10 @@ impl Archive {
     }
 }
 
+fn reading_in(heard: &Heard) -> Reading {
+    Reading { id: heard.id, at: heard.at, fields: heard.body.fields() }
+}
+
 pub(crate) async fn remember(post: Post) -> Result<()> {
     loop {
         if !post.troubles.has(Part::Folder) {
@@ -144,10 +148,12 @@ async fn follow(post: &Post) -> Result<std::convert::Infallible> {
     let archive = post.archive.clone();
     let (mut database, mut saved) = spawn_blocking(move || archive.open()).await??;
     // The last readings colour the map after a restart.
-    let hearsay = post.with(|picture, _| picture.nodes.all().filter_map(|known| known.reading.cloned()).collect());
+    let last: Vec<_> = post.with(|picture, _| picture.nodes.all().filter_map(|known| known.reading.cloned()).collect());
+    let archive = post.archive.clone();
+    spawn_blocking(move || last.iter().for_each(|heard| archive.note_latest(&mut reading_in(heard)))).await?;
     // A vantage that is of no start has the node show all that it still has.
     let oldest = Vantage { epoch: Epoch::new(0), index: u64::MAX, doubts: 0 };
-    let mut batch = Batch { hearsay, vantage: saved.or(Some(oldest)), ..Batch::default() };
+    let mut batch = Batch { vantage: saved.or(Some(oldest)), ..Batch::default() };
     loop {
         // To date old entries would stop the clock from counting its time off.
         let has_more = !post.clock.is_open() && watch(post, &mut batch).await;
