@@ -124,6 +124,8 @@ pub struct PostRoute {
     pub via: NodeId,
     /// What 1,000 bytes take, over all its hops.
     pub airtime_ms: f64,
+    /// It crosses a metered radio, or a node through which no notices come back.
+    pub is_last_resort: bool,
 }
 
 /// What fills the store, in bytes.

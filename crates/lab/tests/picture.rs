@@ -136,6 +136,31 @@ fn over_slow_sensors_alerts_go_first_and_the_rest_takes_a_tenth_of_the_air() {
 }
 
 #[test]
+fn a_metered_link_carries_alerts_at_once_and_little_else() {
+    let mut workload = Harness::workload(&[Role::Post; 2]);
+    workload.radios[0].metered = true;
+    let mut posts = Posts::new(Harness::packing(workload.clone(), Options::default()), &workload, |_| 0.0);
+    posts.harness.connect(1, 2);
+    for round in 1..=12 {
+        hear_a_round(&mut posts, 50, round);
+        posts.run_for(295.0);
+        hear(&mut posts, 1, 100, Class::Alert, round, format!("fire {round}"));
+        posts.run_for(5.0);
+        assert_eq!(acknowledged(&mut posts, 2).len() as u64, round);
+    }
+    let bytes = sent_bytes(&mut posts, 1) + sent_bytes(&mut posts, 2);
+    assert!(readings(&mut posts, 2).len() == 50 && bytes < 12_000, "{bytes} bytes in an hour");
+}
+
+#[test]
+fn twelve_posts_in_earshot_on_a_trunk_all_meet_so_that_none_passes_the_picture_on_for_the_rest() {
+    let mut posts = fleet(12, 0, 1_000_000);
+    (1..=12).for_each(|a| (a + 1..=12).for_each(|b| trunk(&mut posts, a, b, 999.0)));
+    posts.run_for(120.0);
+    assert_eq!(Vec::from_iter((1..=12).map(|post| posts.harness.status(post).neighbours.len())), [11; 12]);
+}
+
+#[test]
 fn the_later_edit_and_reading_stand_though_the_earlier_were_dated_a_year_ahead() {
     let mut posts = fleet(2, 0, 1_000_000);
     for post in [1, 2] {

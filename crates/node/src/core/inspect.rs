@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use embermesh_api::status::{Backlog, FaultStatus, Holding, NeighbourStatus, PostRoute, State, Status, Trace};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
+use embermesh_routing::Hop;
 
 use super::Core;
 use crate::flow::{Flow, Held};
 use crate::handles::OutboxRoom;
 use crate::outbox::{Ending, Fate};
+use crate::relay::METERED_PENALTY;
 use crate::relay::exchange::Exchange;
 
 const PROMISED: Duration = Duration::from_secs(30);
@@ -117,7 +119,7 @@ impl Core {
             reachable_posts: self.common.router.reachable_posts().collect(),
             post_routes: (self.common.router.reachable_posts())
                 .filter_map(|post| Some((post, self.common.router.route(post)?)))
-                .map(|(post, hop)| PostRoute { post, via: hop.via, airtime_ms: hop.airtime(1000).as_secs_f64() * 1e3 })
+                .map(post_route)
                 .collect(),
             neighbours: neighbours.collect(),
             radios: Vec::new(),
@@ -253,4 +255,15 @@ fn messages_in(flow: &Flow, pieces: &Ranges) -> u64 {
 
 fn hung_disk(waited: Duration) -> FaultStatus {
     FaultStatus { part: "disk".into(), cause: "a write has not returned".into(), for_s: waited.as_secs_f64() }
+}
+
+fn post_route((post, hop): (NodeId, Hop)) -> PostRoute {
+    // Every penalty is a multiple of this one, and takes no time.
+    let (cost_us, penalty_us) = (hop.airtime(1000).as_micros(), u128::from(METERED_PENALTY));
+    PostRoute {
+        post,
+        via: hop.via,
+        airtime_ms: (cost_us % penalty_us) as f64 / 1e3,
+        is_last_resort: cost_us >= penalty_us,
+    }
 }

@@ -74,12 +74,14 @@ struct Budgets {
     narrow_turns: Budget,
     /// Alerts do not wait while the rest of the picture is paid for.
     narrow_alerts: Budget,
+    metered: Budget,
 }
 
 impl Budgets {
     fn of(&mut self, way: Way, is_for_alerts: bool) -> &mut Budget {
         match (way.is_narrow, is_for_alerts) {
             (false, _) => &mut self.trunk,
+            (true, false) if way.is_last_resort => &mut self.metered,
             (true, false) => &mut self.narrow,
             (true, true) => &mut self.narrow_alerts,
         }
@@ -138,7 +140,7 @@ impl Exchange {
         ways.keys().for_each(|&post| _ = self.peers.entry(post).or_default());
         for (post, peer) in &mut self.peers {
             let way = ways.get(post).copied();
-            if way.is_some_and(|way| peer.way.is_none_or(|old| old.is_narrow && !way.is_narrow)) {
+            if way.is_some_and(|way| peer.way.is_none_or(|old| way.is_of_a_better_kind_than(old))) {
                 (peer.has_news, peer.pending) = (true, None);
             }
             peer.way = way;
@@ -190,7 +192,7 @@ impl Exchange {
             return None;
         }
         (peer.nudged, peer.nudged_at) = (news, now);
-        budget.spend(way.price(CARRIAGE_BYTES), now);
+        budget.spend(way.price_in_air(CARRIAGE_BYTES), now);
         Some(submission(post, &Packet::Nudge, Some(way)))
     }
 
@@ -216,7 +218,7 @@ impl Exchange {
             if self.budgets.of(way, false).allows(now) {
                 if is_its_turn {
                     self.next_turn = now.plus(TURN);
-                    let price = way.price(4 * CARRIAGE_BYTES) * IDLE_PART;
+                    let price = way.price_in_air(4 * CARRIAGE_BYTES) * IDLE_PART;
                     way.is_narrow.then(|| self.budgets.narrow_turns.spend(price, now));
                 }
                 return self.ask(post, way, Some(&topics), &picture.ledger, now);
@@ -264,7 +266,7 @@ impl Exchange {
         (peer.asked_at, peer.has_news) = (now, false);
         self.awaited = (peer.misses == 0).then_some((post, now.plus(TURN)));
         let message = submission(post, &Packet::Ask(ask), Some(way));
-        self.budgets.of(way, is_for_alerts).spend(way.price(message.body.len() + CARRIAGE_BYTES), now);
+        self.budgets.of(way, is_for_alerts).spend(way.price(message.body.len() + CARRIAGE_BYTES, is_for_alerts), now);
         Some(message)
     }
 
@@ -323,7 +325,9 @@ impl Exchange {
                 let mut facts = unpack(&answer.facts, now.minus(message.age), is_sure.then_some(now))?;
                 let is_for_alerts = peer.pending.as_ref().is_some_and(|pending| pending.is_for_alerts);
                 if let Some(way) = peer.way {
-                    self.budgets.of(way, is_for_alerts).spend(way.price(message.body.len() + CARRIAGE_BYTES), now);
+                    self.budgets
+                        .of(way, is_for_alerts)
+                        .spend(way.price(message.body.len() + CARRIAGE_BYTES, is_for_alerts), now);
                 }
                 self.awaited.take_if(|(awaited, _)| *awaited == post);
                 let Some(claims) = peer.follow(answer, &mut facts) else { return Ok(None) };

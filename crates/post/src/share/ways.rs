@@ -18,6 +18,8 @@ const LEAST_DUTY_CYCLE: f64 = 0.01;
 const SLOWEST_TRUNK_BPS: u64 = 256_000;
 /// Any way over sensors' radios is further than any way without.
 const DETOUR: u32 = 1 << 20;
+/// Where bytes are paid for, all but alerts get this many a second, which is 2.6 MB a month.
+const METERED_BYTES_A_SECOND: f64 = 1.0;
 /// How long a post can save up its share.
 const SAVED_FOR: Duration = Duration::from_secs(20);
 /// An answer is as large as this much time pays for, so that the next alert need not wait long behind it.
@@ -27,15 +29,17 @@ pub const MOST_ROOM: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Way {
-    /// Whether it may cross a radio that sensors use.
+    /// Whether it may cross a radio that sensors use, or one that is metered.
     pub is_narrow: bool,
+    pub is_last_resort: bool,
     airtime_s_a_byte: f64,
     share: f64,
 }
 
 impl Way {
     pub fn distance(self) -> u32 {
-        ((self.airtime_s_a_byte * 1e7).round() as u32).min(DETOUR - 1) + if self.is_narrow { DETOUR } else { 0 }
+        ((self.airtime_s_a_byte * 1e7).round() as u32).min(DETOUR - 1)
+            + DETOUR * (u32::from(self.is_narrow) + u32::from(self.is_last_resort))
     }
 
     /// Trunks that differ little count as equal, so that chance makes no post the hub of all the others.
@@ -43,13 +47,22 @@ impl Way {
         self.distance() < if other.is_narrow { other.distance() } else { other.distance() * 3 / 4 }
     }
 
+    pub fn is_of_a_better_kind_than(self, other: Self) -> bool {
+        self.distance() / DETOUR < other.distance() / DETOUR
+    }
+
     pub fn airtime(self, bytes: usize) -> Duration {
         Duration::from_secs_f64(self.airtime_s_a_byte * bytes as f64)
     }
 
-    /// How long the post's share takes to pay for these bytes.
-    pub fn price(self, bytes: usize) -> Duration {
+    /// How long the post's share of the air takes to pay for these bytes.
+    pub fn price_in_air(self, bytes: usize) -> Duration {
         self.airtime(bytes).div_f64(self.share)
+    }
+
+    pub fn price(self, bytes: usize, is_for_alerts: bool) -> Duration {
+        let paid_s = if self.is_last_resort && !is_for_alerts { bytes as f64 / METERED_BYTES_A_SECOND } else { 0.0 };
+        self.price_in_air(bytes).max(Duration::from_secs_f64(paid_s))
     }
 
     pub fn room(self) -> usize {
@@ -72,11 +85,13 @@ impl Survey {
             let first = narrow.get(&status.neighbours.iter().find(|one| one.node == route.via)?.link.radio);
             // Only the first hop can be seen. A route that costs less than one hop among sensors has no such hop.
             let may_hide = |radio: &&RadioStatus| route.airtime_ms >= 8e6 / radio.configured_bps as f64;
-            let is_narrow = first.is_some() || (route.via != route.post && narrow.values().any(may_hide));
+            let is_last_resort = route.is_last_resort;
+            let is_narrow =
+                is_last_resort || first.is_some() || (route.via != route.post && narrow.values().any(may_hide));
             let duty = if first.is_some_and(|radio| radio.airtime_left_s.is_some()) { LEAST_DUTY_CYCLE } else { 1.0 };
             let share =
                 if is_narrow { duty * SENSORS_SHARE / (status.post_routes.len() + 1) as f64 } else { TRUNK_SHARE };
-            Some((route.post, Way { is_narrow, airtime_s_a_byte: route.airtime_ms / 1e6, share }))
+            Some((route.post, Way { is_narrow, is_last_resort, airtime_s_a_byte: route.airtime_ms / 1e6, share }))
         };
         status.post_routes.iter().filter_map(way).collect()
     }
