@@ -126,6 +126,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [The gateway's spool is a cache of what its node holds](gateway-spool-is-a-cache.md)
 - [Health rides on readings](health-on-readings.md)
 - [Only a consumer's word delivers over MQTT](mqtt-consumers-acknowledge.md)
+- [A post's history is ordered by time, and summed up by the hour](post-history.md)
+- [Posts ask each other for the newest facts](posts-share-a-picture.md)
 - [MQTT as one more custody hand-off](post-mqtt.md)
 - [The console watches, and does not read](post-watching.md)
 - [One reader for positions](reading-positions.md)

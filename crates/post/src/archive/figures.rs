@@ -14,7 +14,7 @@ impl Wire for Figure {
         let short = (0..IN_FULL).find_map(|decimals| {
             let scale = 10u32.pow(decimals as u32) as f64;
             let digits = (self.0 * scale).round();
-            (digits.abs() < 1e15 && digits / scale == self.0).then(|| (digits as i64) << 3 | decimals)
+            (digits.abs() < 1e15 && digits / scale == self.0).then_some((digits as i64) << 3 | decimals)
         });
         match short {
             Some(short) => short.encode(out),
