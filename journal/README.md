@@ -6,6 +6,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 ## Custody, receipts, order and doubt
 
 - [An alert for all posts is one message to each, whose body crosses a link once](alerts-for-all-posts.md)
+- [A message for any post](any-post.md)
+- [Alerts that a crew can check](alerts-for-crews.md)
 - [Ids before messages](bookings.md)
 - [A chain in which nobody acts](chains-and-probes.md)
 - [Custody at every hop, or only where the path breaks](custody-where.md)

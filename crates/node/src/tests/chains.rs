@@ -10,6 +10,7 @@ use embermesh_wire::{SharedNotice, Tally};
 
 use super::mesh::Mesh;
 use crate::flow::{Flow, Proof};
+use crate::io::LinkCall;
 
 /// A reading goes from sensor 4 through sensor 3 to truck 2, where `damage` is done before the post appears.
 #[track_caller]
@@ -70,4 +71,21 @@ fn a_holder_behind_the_source_hears_that_a_reading_is_unread() {
             assert!(mesh.owes(3, id) && mesh.suspects(3).is_empty(), "after a delay of {delay_s} s");
         }
     }
+}
+
+/// A notice for any post does not say which of them signed it.
+#[test]
+fn a_receipt_that_comes_by_another_way_is_not_sent_back_to_the_post() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+    mesh.run_for(10);
+    mesh.set_application_stuck(1, true);
+    let id = mesh.send(3, NodeId::ANY_POST.0, Reading, b"41");
+    mesh.run_for(5);
+    let tally = Tally { delivered: (id.seq..id.seq + 1).into(), ..Tally::default() };
+    let notice = SharedNotice(Arc::new(mesh.core(1).common_mut().keyring.sign_notice(id.flow, tally, 0)));
+    let relay = mesh.core(2);
+    assert!(relay.common().flows[&id.flow].exchange(NodeId(1)).unwrap().succeeds.contains(id.seq));
+    relay.relaying().herald().hear_notice(NodeId(3), notice, None);
+    assert!(relay.common().flows[&id.flow].held().is_empty());
+    assert!(!relay.common().link_calls.iter().any(|call| matches!(call, LinkCall::Wake(NodeId(1), _))));
 }
