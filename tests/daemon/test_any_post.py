@@ -5,7 +5,7 @@ import os
 
 import pytest
 from rig import BINARY, eventually
-from test_mixed_fleet import POST, SENSOR, TRUCK, Line, released  # noqa: F401
+from test_mixed_fleet import POST, SENSOR, TRUCK, Line
 
 from embermesh import Outgoing, Refused
 
@@ -76,7 +76,7 @@ def test_a_post_that_lacks_the_new_joint_key_cannot_read_what_is_sent_after_a_ro
     eventually(lambda: owes(sensor) == 0)
 
 
-def test_an_old_fleet_gets_a_joint_key_and_its_old_relay_carries_the_messages_and_receipts(rig, released):  # noqa: F811
+def test_an_old_fleet_gets_a_joint_key_and_its_old_relay_carries_the_messages_and_receipts(rig, released):
     line = Line(rig, released)
     line.start(SENSOR, BINARY)
     sensor = line.clients[SENSOR]
