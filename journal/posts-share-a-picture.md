@@ -41,6 +41,9 @@ The hub of a star misses the target. It must tell eleven posts, and only a broad
 
 - A layer's fragment was not counted against an answer's size, so large layers never arrived. The search showed it in 97 of 500 seeds.
 - An answer that the port refused, while earlier ones awaited their notices, cost the asker its whole patience. 17 of 400 seeds took over 30 s. Sending the same bytes later would make its facts look younger, so it is made afresh.
+- The facts of an answer that took over 4 s were marked for good as having unsure ages, so a wrong clock decided between edits in 4 of 3,000 fresh seeds. But late is not unsure. A port's message now gives both bounds of its age, and an answer is dropped if they are far apart.
+- An ask that the port refused counted against the other post, which was then passed over, and its layers came twice. Six of those seeds took over 30 s, and one still does. With stores of 4 MB, a port's share lets only about 75 kB/s pass,
+  and layers of 300 kB cross post by post. It is kept as `layers-late-through-small-stores`.
 - A metered link's penalty in a route was taken for 50 s of airtime for each kB, and an alert waited minutes for its budget. The status now gives the two apart.
 - An id does not name an alert, since one for all posts has twelve. Matching by body and sequence number could take tomorrow's "fire" for today's acknowledged one. So only a sealed date joins copies, and undated ones stay apart.
 

@@ -44,5 +44,7 @@ pub struct PortMessage {
     pub id: MessageId,
     /// At most this long has passed since its source accepted it. It may be more than the lifetime.
     pub age: Duration,
+    /// And at least this long. The two differ much if a node on the way could not tell how long it was off.
+    pub least_age: Duration,
     pub body: Vec<u8>,
 }

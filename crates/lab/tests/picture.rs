@@ -240,8 +240,12 @@ fn a_restart_fetches_nothing_again_but_what_damage_has_taken() {
 fn only_posts_are_heard_and_no_bytes_upset_one() {
     let (mut posts, mut dice) = (fleet(2, 1, 1_000_000), ChaCha8Rng::seed_from_u64(1));
     let mut is_taken = |from: u32, body: Vec<u8>| {
-        let message =
-            PortMessage { id: format!("{from}-1-bulk-00c0ffee1234-0").parse().unwrap(), age: Duration::ZERO, body };
+        let message = PortMessage {
+            id: format!("{from}-1-bulk-00c0ffee1234-0").parse().unwrap(),
+            age: Duration::ZERO,
+            least_age: Duration::ZERO,
+            body,
+        };
         at(&mut posts, 1, |picture, now| Exchange::default().handle(&message, picture, now, || {}).is_ok())
     };
     assert!(is_taken(2, vec![0]) && !is_taken(3, vec![0]));

@@ -206,6 +206,8 @@ cases! {
     a_task_is_cleared_of_doubt_over_a_slow_and_lossy_link: [71_697_686],
     a_first_start_at_one_percent_can_afford_a_long_task: [5_000_401_160],
     summaries_leave_a_relay_airtime_for_its_reading: [5_000_400_683],
+    a_late_answer_does_not_let_a_wrong_clock_decide_between_edits: [9_000_040_812, 9_000_040_917],
+    a_post_is_not_passed_over_for_an_ask_that_never_left: [9_000_041_057],
     a_pattern_is_not_used_where_it_is_longer_than_a_last_piece: [6_000_001_363],
     a_packed_piece_that_was_asked_for_is_not_refused_for_its_pattern: [6_000_101_067],
 }

@@ -89,8 +89,9 @@ fn read_messages(clerk: &mut Clerk, desk: &mut Desk, flows: &[FlowId], most: usi
         for first in firsts {
             let Some((body, _)) = desk.read_pieces(clerk, id, first.onward()) else { continue };
             bytes += body.len() as u64;
-            let age = Duration::from_millis(clerk.io.clock.age(first.stamp).most);
-            messages.push(PortMessage { id: MessageId { flow: id, seq: first.seq }, age, body });
+            let age = clerk.io.clock.age(first.stamp);
+            let [age, least_age] = [age.most, age.least].map(Duration::from_millis);
+            messages.push(PortMessage { id: MessageId { flow: id, seq: first.seq }, age, least_age, body });
             if bytes >= MOST_PAGE_BYTES {
                 return messages;
             }

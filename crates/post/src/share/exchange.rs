@@ -31,7 +31,7 @@ const MOST_DOUBLINGS_FOR_A_STRANGER: u32 = 7;
 /// A busy post is asked later, by a millisecond for each byte a second, so that the posts share the work.
 const MOST_SPARED: Duration = Duration::from_secs(12);
 const LOAD_MEMORY_S: f64 = 20.0;
-const ANSWER_AGAIN_AFTER: Duration = Duration::from_millis(200);
+const AGAIN_AFTER: Duration = Duration::from_millis(200);
 const LIFETIME: Duration = Duration::from_secs(30);
 /// About what the mesh adds to a message, with its custody signals and its notice.
 const CARRIAGE_BYTES: usize = 200;
@@ -284,11 +284,14 @@ impl Exchange {
     /// The node has refused this message, as it does until the notices of earlier ones have come. An answer is then made
     /// afresh, since the ages in this one would be out of date.
     pub fn handle_refusal(&mut self, message: &PortSubmission, now: Moment) {
-        let is_awaited = |peer: &&mut Peer| peer.last_ask.as_ref().is_some_and(|(_, at)| now.since(*at) < PATIENCE);
-        if let Ok(Packet::Answer(_)) = Packet::from_bytes(&message.body)
-            && let Some(peer) = self.peers.get_mut(&message.to).filter(is_awaited)
-        {
-            peer.answer_again_at = Some(now.plus(ANSWER_AGAIN_AFTER));
+        let (Some(peer), again_at) = (self.peers.get_mut(&message.to), now.plus(AGAIN_AFTER)) else { return };
+        match Packet::from_bytes(&message.body) {
+            Ok(Packet::Answer(_)) if peer.last_ask.as_ref().is_some_and(|(_, at)| now.since(*at) < PATIENCE) => {
+                peer.answer_again_at = Some(again_at);
+            }
+            // The other post has not failed to answer.
+            Ok(Packet::Ask(_)) => (peer.pending, self.awaited) = (None, Some((message.to, again_at))),
+            _ => {}
         }
     }
 
@@ -319,10 +322,13 @@ impl Exchange {
                 return Ok(self.answer(post, picture, now));
             }
             Packet::Answer(answer) if answer.asker == start => {
-                // An age is only an upper bound, which is loose if a node on the way has restarted.
-                let is_sure = message.age
-                    <= PATIENCE + peer.way.map_or(Duration::ZERO, |way| 4 * way.airtime(message.body.len()));
-                let mut facts = unpack(&answer.facts, now.minus(message.age), is_sure.then_some(now))?;
+                // A fact keeps the age that it is given here, so an answer whose age is a guess is asked for again.
+                let is_awaited = peer.pending.as_ref().is_some_and(|pending| pending.serial == answer.serial);
+                if !is_awaited && message.age > message.least_age + PATIENCE {
+                    return Ok(None);
+                }
+                let packed_at = now.minus(message.age).max(if is_awaited { peer.asked_at } else { Moment(0) });
+                let mut facts = unpack(&answer.facts, packed_at, now)?;
                 let is_for_alerts = peer.pending.as_ref().is_some_and(|pending| pending.is_for_alerts);
                 if let Some(way) = peer.way {
                     self.budgets

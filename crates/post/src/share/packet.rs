@@ -91,8 +91,7 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
     compress(&Vec::from_iter(fixed.into_iter().chain(figures)).to_bytes())
 }
 
-/// The facts were packed at `packed_at`. `dated` is the present, unless that moment is only a guess.
-pub fn unpack(packed: &[u8], packed_at: Moment, dated: Option<Moment>) -> Result<Vec<Fact>, Malformed> {
+pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<Vec<Fact>, Malformed> {
     if packed.is_empty() {
         return Ok(Vec::new());
     }
@@ -116,7 +115,7 @@ pub fn unpack(packed: &[u8], packed_at: Moment, dated: Option<Moment>) -> Result
         }
         let (is_sure, replaces): (bool, _) = rest.get()?;
         let (rank, at) = (last.aged_rank.wrapping_sub(age_ms), packed_at.minus(Duration::from_millis(age_ms)));
-        let dated = dated.filter(|_| is_sure && age_ms <= packed_at.0);
+        let dated = (is_sure && age_ms <= packed_at.0).then_some(now);
         facts.push(Fact { key, value, writer: last.writer, number: last.number, rank, at, dated, replaces });
     }
     Ok(facts)
