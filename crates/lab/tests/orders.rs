@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use embermesh_bundle::{NodeId, Role};
 use embermesh_lab::sim::{Harness, Mesh, Options};
-use embermesh_lab::{Script, Summary};
+use embermesh_lab::{EventKind, Script, Summary};
 use embermesh_workload::{Contact, Radio, Traffic, Workload};
 
 const SENSORS: u32 = 20;
@@ -32,4 +32,14 @@ fn a_tasks_body_crosses_each_link_once_and_its_custody_signals_are_short() {
     assert!(Summary::new(&script, &record, Some(&inside)).kept());
     assert!(bytes["Abridged"] < 150 * HOPS && !bytes.contains_key("Run Forward task"), "{bytes:?}");
     assert!(bytes["Answer task"] < 8 * HOPS, "{bytes:?}");
+}
+
+#[test]
+fn most_receipts_make_way_until_the_last_member_has_the_task() {
+    let mut mesh = Mesh::new(Arc::new(Script::new(chain())), Options::default()).unwrap();
+    mesh.run_until(300.0).unwrap();
+    let events = mesh.finish().unwrap().0.events;
+    let after_the_last = events.iter().rev().take_while(|event| event.kind != EventKind::Delivered);
+    let receipts = after_the_last.filter(|event| event.kind == EventKind::ReportDelivered).count() as u32;
+    assert!(receipts >= SENSORS - 3, "only {receipts} came after the last delivery");
 }

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use embermesh_api::status::Counters;
 use embermesh_api::{Reply, RequestId};
-use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Role, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Role, wire_struct};
 use embermesh_clock::{Calendar, Clock};
 use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
 use embermesh_routing::{Router, Scheme};
 use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
 use embermesh_wire::piece::DateForm;
-use embermesh_wire::{Record, Traits};
+use embermesh_wire::{Query, Record, Traits};
 
 use crate::config::{Config, Tuning};
 use crate::flow::{Flow, Flows, flows_to};
@@ -22,6 +22,7 @@ use crate::handles::{InboxRoom, OutboxRoom};
 use crate::heard_alerts::HeardAlerts;
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::neighbour::{Neighbour, lane_of};
+use crate::passing_order::PassingOrder;
 use crate::releases::Releases;
 use crate::room::Room;
 use crate::survey::{Change, Surveyor, flows_a_slice};
@@ -58,6 +59,7 @@ pub struct Common {
     pub scheme: Box<dyn Scheme>,
     pub flows: Flows,
     pub neighbours: BTreeMap<NodeId, Box<Neighbour>>,
+    pub order: PassingOrder,
     pub talk: Talk,
     pub counters: Counters,
     pub heard_alerts: HeardAlerts,
@@ -90,6 +92,7 @@ impl Common {
             clock,
             flows: Flows::new(me, role),
             neighbours: BTreeMap::new(),
+            order: PassingOrder::default(),
             talk: Talk::default(),
             counters: Counters::default(),
             heard_alerts: HeardAlerts::default(),
@@ -194,7 +197,15 @@ impl Common {
     }
 
     pub fn tell_all(&mut self, id: FlowId, out: impl IntoIterator<Item = (NodeId, Record)>) {
-        out.into_iter().for_each(|(peer, record)| self.tell(peer, lane_of(id.class), record));
+        let may_wait = id.class == Class::Task && self.order.is_under_way(self.now());
+        for (peer, record) in out {
+            if !(may_wait
+                && matches!(record, Record::Query(Query { is_entrusted: true, .. }))
+                && self.talk.air_to(peer).is_some_and(|air| air.is_modem))
+            {
+                self.tell(peer, lane_of(id.class), record);
+            }
+        }
     }
 
     /// Whether more flows are remembered than the store's contents can account for.

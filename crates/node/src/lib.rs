@@ -35,6 +35,7 @@ mod node;
 mod notes;
 mod objects;
 mod outbox;
+mod passing_order;
 mod relay;
 mod releases;
 mod room;

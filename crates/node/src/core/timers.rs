@@ -52,7 +52,7 @@ impl Timer {
         match self {
             Self::Flows => core.relay.next_alarm().into_iter().chain(core.common.survey.deadline()).min(),
             Self::Router => core.common.router.deadline(),
-            Self::Relay => core.relay.deadline(),
+            Self::Relay => core.relay.deadline(&core.common),
             Self::Objects => core.objects.deadline(&core.common).map(|at| at.max(core.common.now())),
             Self::Notices => core.relay.notices_due_at(),
             Self::Outbox => core.parts.outbox.poll_deadline(&core.common.vault),

@@ -95,6 +95,7 @@ impl Relaying<'_> {
             self.signals.handle_timeout(now, &self.common.flows, &mut self.common.vault);
             self.taker().send_custody_signals();
         }
+        self.herald().send_held_notices();
         self.taker().holding(Holds::handle_timeout);
         self.courier().copying(Copies::handle_timeout);
     }
