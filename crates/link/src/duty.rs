@@ -81,6 +81,12 @@ impl Duty {
         Some(Duration::from_secs_f64((self.credit + self.earned_by(hourly, now)).clamp(0.0, hourly * SAVED)))
     }
 
+    /// By lane, how many frames of this airtime could go at once.
+    pub fn frames_in_hand(&self, now: Instant, frame: Duration) -> [u8; 2] {
+        let left = self.left(now).map_or(f64::INFINITY, |left| left.as_secs_f64());
+        [left, left - self.reserve].map(|airtime| (airtime / frame.as_secs_f64()) as u8)
+    }
+
     /// The share of the time for which the radio could send more, and keep it up. It falls as the savings do.
     pub fn free(&self, now: Instant) -> f32 {
         let Some((hourly, left)) = self.hourly.zip(self.left(now)) else { return 1.0 };

@@ -194,9 +194,16 @@ impl ReceiveLane {
         Ok(())
     }
 
-    /// Takes the bytes that come next.
-    pub fn extend(&mut self, bytes: &[u8], deliver: &mut impl FnMut(Vec<u8>)) -> Result<(), Malformed> {
-        self.append(self.next, bytes, deliver)
+    pub fn next_offset(&self) -> u64 {
+        self.next
+    }
+
+    /// How much is lacking below the last bytes that have come.
+    pub fn missing_bytes(&self) -> u64 {
+        let gaps = self.early.iter().scan(self.next, |end, (&offset, bytes)| {
+            Some(offset.saturating_sub(std::mem::replace(end, (offset + bytes.len() as u64).max(*end))))
+        });
+        gaps.sum()
     }
 
     fn append(&mut self, offset: u64, bytes: &[u8], deliver: &mut impl FnMut(Vec<u8>)) -> Result<(), Malformed> {

@@ -10,7 +10,7 @@ use embermesh_bundle::{Instant, NodeId};
 use rand::Rng;
 
 use super::load::Load;
-use super::wire::BARE_BYTES;
+use super::wire::{BARE_BYTES, Body, Handle, Header};
 use crate::channel::Channel;
 use crate::ip::LONGEST_ROUND_TRIP;
 use crate::{Lane, RadioSpec, sustained_share};
@@ -26,6 +26,8 @@ const LOADED_WINDOW: f32 = 24.0;
 /// Those who have waited for the same reply are spread over so many frames, and so many more times the pressure.
 const SCATTER: f32 = 0.5;
 const LOADED_SCATTER: f32 = 24.0;
+/// Those who have waited for a burst are spread over their back-off, within these bounds.
+const SCATTER_AFTER_BURST: [f32; 2] = [3.0, 24.0];
 /// The urgent lane waits out only this part of that.
 const URGENT_PART: f32 = 0.25;
 /// A neighbour that is nearer to a post and is sending is left this many frames, times the pressure. It hears more than this
@@ -40,6 +42,18 @@ const HALF_LIFE: f32 = 64.0;
 const LENT_BYTES: usize = 120;
 /// A reply waits this long for the disk, so that a custody signal can ride on it.
 pub const GATHER: Duration = Duration::from_millis(5);
+/// A modem pauses at random between its own frames. Those of a burst are handed to it about this far apart.
+const BURST_GAP: Duration = Duration::from_millis(8);
+/// On a slow radio the gap is this part of a frame, so that a burst saturates nobody who hears it.
+const BURST_GAP_FRAMES: f32 = 0.19;
+/// A burst may run this far ahead of the pauses that keep its sender from saturation.
+const BURST_DEBT_FRAMES: f32 = 0.3;
+/// Its modem's pauses may make a burst this much later.
+const BURST_SLACK: Duration = Duration::from_millis(30);
+/// See [`Access::stretch`].
+const STRETCH_AMID_BURSTS: f32 = 2.5;
+/// Nobody can check an overheard invitation, so only so many are kept.
+const MOST_RESERVATIONS: usize = 8;
 /// What a round trip is taken to add to its airtime, until one has been timed.
 const FIRST_LAG: Duration = Duration::from_millis(60);
 /// About how many tries the strain is averaged over.
@@ -71,6 +85,8 @@ pub struct Access {
     scatter: Option<Duration>,
     /// Until then a neighbour is expected to be receiving a long datagram.
     lent_until: Instant,
+    /// The bursts that neighbours have invited: the two ends of each, and when it should be over.
+    reservations: Vec<([Handle; 2], Instant)>,
     /// Whom this radio has invited, and by when that frame should have come.
     guest: Option<(NodeId, Instant)>,
     /// When the last datagram that it heard began.
@@ -96,6 +112,7 @@ impl Access {
             hushed_until: now,
             scatter: None,
             lent_until: now,
+            reservations: Vec::new(),
             guest: None,
             heard_from: now,
             lags: [None; 8],
@@ -111,9 +128,28 @@ impl Access {
         Duration::from_nanos((self.channel.frame as f32 * count) as u64)
     }
 
+    /// How long a burst of so many frames takes.
+    pub fn burst(&self, frames: u8) -> Duration {
+        (self.frames(1.0) + self.burst_gap()) * frames.into()
+    }
+
+    fn burst_gap(&self) -> Duration {
+        self.frames(BURST_GAP_FRAMES).max(BURST_GAP)
+    }
+
+    /// The bytes of a lane that a frame holds in a burst.
+    pub fn burst_room(&self) -> usize {
+        self.channel.frame_bytes - BARE_BYTES - Header::COUNTS_BYTES - Body::BURST_EXTRA_BYTES
+    }
+
     /// From the end of a frame to the arrival of its reply, less the reply's airtime.
     pub fn lag(&self) -> Duration {
         self.lags.into_iter().flatten().min().unwrap_or(FIRST_LAG) + GATHER
+    }
+
+    /// How long a neighbour may take to begin its reply. A lag that was timed too long must not keep this radio hushed for good.
+    fn turnaround(&self) -> Duration {
+        (self.lag() / 2).min(FIRST_LAG)
     }
 
     /// How long a full frame and its bare reply take.
@@ -129,7 +165,66 @@ impl Access {
     /// When it may send what nobody has asked for.
     pub fn gate(&self, lane: Lane) -> Instant {
         let scatter = self.scatter.unwrap_or_default().mul_f32(if lane == Lane::Urgent { URGENT_PART } else { 1.0 });
-        self.reply_gate(true).max(self.hushed_until + scatter).max(self.overdue_at + self.back_off)
+        // An urgent frame costs a burst one of its own, which is soon repeated.
+        let quiet_at =
+            if lane == Lane::Urgent { self.hushed_until } else { self.hushed_until.max(self.reserved_until()) };
+        self.reply_gate(true).max(quiet_at + scatter).max(self.overdue_at + self.back_off)
+    }
+
+    /// Until then a neighbour is expected to be receiving a burst.
+    pub fn reserved_until(&self) -> Instant {
+        self.reservations.iter().map(|(_, until)| *until).max().unwrap_or(Instant::ZERO)
+    }
+
+    /// Until then this neighbour is, and would hear nobody else. `lot` spreads those who wait for it.
+    pub fn receiving_until(&self, handle: Handle, lot: f32) -> Instant {
+        let own = self.reservations.iter().filter(|([host, _], _)| *host == handle);
+        own.map(|(_, until)| *until + self.frames(lot)).max().unwrap_or(Instant::ZERO)
+    }
+
+    /// What the wait for a silent peer is multiplied by. Bursts that this radio cannot hear may be drowning it.
+    pub fn stretch(&self) -> f32 {
+        if self.load.has_bursts() { STRETCH_AMID_BURSTS } else { 1.0 }
+    }
+
+    /// Notes what a frame for another node reserves. Any later one between the same two ends the reservation.
+    pub fn overheard(&mut self, now: Instant, header: Header, bytes: usize, dice: &mut impl Rng) {
+        let ends = [header.from, header.to];
+        self.reservations
+            .iter_mut()
+            .filter(|(other, _)| *other == ends)
+            .for_each(|(_, until)| *until = now.min(*until));
+        if header.is_in_burst() {
+            self.load.count_as_reserved(self.airtime(bytes));
+            // Nothing can be received beside it.
+            self.lent_until = now + self.burst(header.follows) + self.turnaround() + self.airtime(BARE_BYTES);
+            self.hushed_until = self.hushed_until.max(self.lent_until);
+        } else if header.follows > 1 {
+            // Those who cannot hear the burst find the air idle, and their back-offs would all end while it lasts.
+            let [least, most] = SCATTER_AFTER_BURST;
+            let frames = self.window(now).clamp(least, most).max(LOADED_SCATTER * self.pressure(now));
+            self.scatter = Some(self.frames(frames * dice.random::<f32>()));
+            self.reservations.retain(|(_, until)| now < *until);
+            self.reservations.truncate(MOST_RESERVATIONS - 1);
+            self.reservations.push((ends, now + self.burst(header.follows) + 2 * self.turnaround() + BURST_SLACK));
+        }
+    }
+
+    /// Another frame is to follow the one that has just been sent.
+    pub fn sent_in_burst(&mut self, bytes: usize) {
+        self.free_at += self.burst_gap();
+        self.load.count_as_reserved(self.airtime(bytes));
+    }
+
+    /// When the next frame of a burst may go. A relay that was busy before it began has to slow down.
+    pub fn sequel_gate(&self) -> Instant {
+        Instant::ZERO + (self.load.eased_at - Instant::ZERO).saturating_sub(self.frames(BURST_DEBT_FRAMES))
+    }
+
+    /// So many frames are to follow the one that has just come. Returns when they should have.
+    pub fn await_burst(&mut self, now: Instant, peer: NodeId, follows: u8, bytes: usize) -> Instant {
+        self.load.count_as_reserved(self.airtime(bytes));
+        self.guest.insert((peer, now + self.burst(follows) + BURST_SLACK)).1
     }
 
     pub fn rested_at(&self, peer: NodeId) -> Instant {
@@ -138,7 +233,7 @@ impl Access {
 
     /// Casts are spread out by their caller, so they need no random wait.
     pub fn cast_gate(&self) -> Instant {
-        self.reply_gate(true).max(self.hushed_until).max(self.overdue_at + self.back_off)
+        self.reply_gate(true).max(self.hushed_until).max(self.reserved_until()).max(self.overdue_at + self.back_off)
     }
 
     /// When it may reply. One that may invite a frame waits for the last that was invited.
@@ -171,7 +266,7 @@ impl Access {
 
     /// Leaves room for a datagram that somebody is about to send in reply to one that was just heard.
     pub fn hush(&mut self, now: Instant, bytes: usize, dice: &mut impl Rng) {
-        let over_at = now + GATHER + self.airtime(bytes) + self.lag() / 2;
+        let over_at = now + GATHER + self.airtime(bytes) + self.turnaround();
         if bytes >= LENT_BYTES {
             self.lent_until = over_at;
         }
@@ -190,9 +285,9 @@ impl Access {
         self.scatter = self.scatter.max(Some(way));
     }
 
-    /// The datagram that has just been sent invites a full one.
-    pub fn invited(&mut self, peer: NodeId) {
-        self.guest = Some((peer, self.free_at + self.lag() + self.frames(1.25)));
+    /// The datagram that has just been sent invites full ones. If the first two do not come, it was not heard.
+    pub fn invited(&mut self, peer: NodeId, frames: u8) {
+        self.guest = Some((peer, self.free_at + self.lag() + self.frames(1.25) + self.burst((frames > 1).into())));
     }
 
     /// The datagram that has just been sent asks for a reply. It counts as lost until that comes.
@@ -268,4 +363,19 @@ pub fn average_loss(loss: f32, tries: u8, memory: f32) -> f32 {
     let kept = 1.0 - 1.0 / memory;
     // A longer run of losses was a cut, which says nothing of the link.
     (1.0 - (1.0 - loss) * kept.powi(i32::from(tries.min(8)) - 1)) * kept
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_lag_that_was_timed_far_too_long_leaves_room_to_reply_between_overheard_invitations() {
+        let mut access = Access::new(RadioSpec::modem(50_000, 240, Duration::from_millis(2)), Instant::ZERO);
+        access.time(LONGEST_ROUND_TRIP, BARE_BYTES);
+        access.hush(Instant::ZERO, 240, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        assert!(access.reply_gate(false) < Instant::ZERO + access.frames(3.0));
+    }
 }

@@ -89,7 +89,7 @@ impl Modem {
         };
         self.say(Purpose::Greeting { to: id, word }, out);
         match response {
-            Response::Answer | Response::Proceed => self.access.invited(id),
+            Response::Answer | Response::Proceed => self.access.invited(id, 1),
             Response::Hello | Response::Offer => self.await_greeting(id, word.reply_bytes()),
             Response::Close => {}
         }
@@ -191,7 +191,7 @@ impl Modem {
     /// The caller waits for a frame, and its neighbours leave room for one.
     fn speak_first(&mut self, id: NodeId) {
         let until = self.now + self.access.round_trip();
-        self.meetings.entry(id).and_modify(|meeting| meeting.turns.invited_until = until);
+        self.meetings.entry(id).and_modify(|meeting| meeting.turns.invited(until, 1));
     }
 }
 

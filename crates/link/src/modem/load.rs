@@ -9,26 +9,42 @@ const SPAN_FRAMES: u32 = 64;
 const SPANS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(8)];
 /// Its peak fades over this many frames.
 const PEAK_FRAMES: u32 = 400;
+/// Once bursts have taken this share of the time, more are expected for so long.
+const MANY_BURSTS: f32 = 0.15;
+const BURSTS_REMEMBERED: Duration = Duration::from_secs(60);
 /// A radio keeps to this share of the time, and so under 90% of any 10 s.
 const FULL: f32 = 0.82;
 
 pub struct Load {
     frame: Duration,
-    /// Both are as of `counted_at`.
+    /// These three are as of `counted_at`.
     share: f32,
     peak: f32,
+    /// The part of the share that went to bursts.
+    reserved: f32,
     counted_at: Instant,
+    bursts_until: Instant,
     /// When the pause that the last datagrams call for is over.
     pub eased_at: Instant,
 }
 
 impl Load {
     pub fn new(frame: Duration, now: Instant) -> Self {
-        Self { frame, share: 0.0, peak: 0.0, counted_at: now, eased_at: now }
+        Self { frame, share: 0.0, peak: 0.0, reserved: 0.0, counted_at: now, bursts_until: now, eased_at: now }
     }
 
     pub fn at(&self, now: Instant) -> f32 {
-        self.share * (-(now - self.counted_at).div_duration_f32(self.span())).exp()
+        self.share * self.fading(now)
+    }
+
+    /// When it will be below `share`, if nothing more is heard.
+    pub fn below_at(&self, share: f32) -> Instant {
+        self.counted_at + self.span().mul_f32((self.share / share).max(1.0).ln())
+    }
+
+    /// Whether bursts had lately been taking the air, as of the last datagram.
+    pub fn has_bursts(&self) -> bool {
+        self.counted_at < self.bursts_until
     }
 
     /// The highest of late.
@@ -38,9 +54,22 @@ impl Load {
 
     pub fn count(&mut self, now: Instant, began: Instant, airtime: Duration) {
         let share = (self.at(now) + airtime.div_duration_f32(self.span())).min(1.0);
+        self.reserved *= self.fading(now);
         (self.share, self.peak, self.counted_at) = (share, self.peak(now).max(share), now);
         // Datagrams that were held up arrive in a bunch, and must not run up a long pause.
         self.eased_at = self.eased_at.clamp(began, began + 2 * self.frame) + airtime.div_f32(FULL);
+    }
+
+    /// The datagram that has just been counted was in a burst.
+    pub fn count_as_reserved(&mut self, airtime: Duration) {
+        self.reserved = (self.reserved + airtime.div_duration_f32(self.span())).min(self.share);
+        if self.reserved > MANY_BURSTS {
+            self.bursts_until = self.counted_at + BURSTS_REMEMBERED;
+        }
+    }
+
+    fn fading(&self, now: Instant) -> f32 {
+        (-(now - self.counted_at).div_duration_f32(self.span())).exp()
     }
 
     fn span(&self) -> Duration {

@@ -48,6 +48,8 @@ pub struct Owed {
     pub cue: Cue,
     /// The lane whose airtime pays for it.
     pub lane: Lane,
+    /// It may cost another's burst a frame.
+    pub is_pressing: bool,
     pub at: Instant,
 }
 
@@ -101,8 +103,9 @@ impl Meeting {
         self.unanswered.map_or(0, |asks| asks.tries)
     }
 
-    /// The last frame asks for a reply, and will have left `at` that time.
-    pub fn asked(&mut self, at: Instant, cue: Cue) {
+    /// The last frame asks for a reply, and will have left `at` that time. A whole burst is one try.
+    pub fn asked(&mut self, at: Instant, cue: Cue, is_sequel: bool) {
+        let tries = u8::from(!is_sequel || self.unanswered.is_none());
         let asks = self.unanswered.get_or_insert(Unanswered {
             first_number: self.exchange.last_sent,
             since: at,
@@ -117,8 +120,8 @@ impl Meeting {
             asks.silent_since = at;
         }
         (asks.last_number, asks.last_at, asks.last_cue) = (self.exchange.last_sent, at, cue);
-        asks.tries += 1;
-        asks.silent_tries += 1;
+        asks.tries += tries;
+        asks.silent_tries += tries;
     }
 
     /// Whether the peer's silence is too long for the usual loss to explain. It is then tried briskly, with short frames.
@@ -137,7 +140,7 @@ impl Meeting {
             let patience = || (access.frames(SILENT_FRAMES.max(2.0 / access.share)) + 4 * access.lag()).max(SILENT_FOR);
             let is_dead = asks.silent_tries >= SILENT_TRIES
                 && self.chance_of_silence(access) < DEAD_CHANCE
-                && asks.last_at - asks.silent_since >= patience();
+                && asks.last_at - asks.silent_since >= patience().mul_f32(access.stretch());
             is_dead || asks.tries >= DEAF_TRIES && asks.last_at - asks.since >= DEAF_FOR
         };
         self.exchange.is_out_of_numbers() || self.unanswered.is_some_and(is_in_vain)

@@ -7,7 +7,7 @@
 //! | `beacons` | when it beacons |
 //! | `peer`, `earshot` | who is heard, met or not |
 //! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
-//! | `meeting`, `exchange` | whose move it is in a meeting, and its lanes |
+//! | `meeting`, `exchange`, `outgoing` | whose move it is in a meeting, and its lanes |
 //! | `turns`, `price` | the turns that backlogs take, and what a link costs |
 //! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
 
@@ -22,6 +22,7 @@ pub mod fuzzing;
 mod greet;
 mod load;
 mod meeting;
+mod outgoing;
 mod peer;
 mod price;
 mod receive;

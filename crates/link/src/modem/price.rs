@@ -18,6 +18,8 @@ pub struct Price {
     /// How many frames have borne the present parcel, and whether the channel was clear when the first went.
     pub tries: u8,
     was_clear: bool,
+    /// How many more followed those in bursts.
+    pub sequels: u8,
     /// The share of frames with data that are lost.
     pub loss: f32,
     doublings: usize,
@@ -32,15 +34,19 @@ impl Price {
         self.tries = self.tries.saturating_add(1);
     }
 
-    /// A reply has come, so the link is not cut. Returns whether the price has changed.
-    pub fn answered(&mut self, has_arrived: bool) -> bool {
+    /// A reply has come, so the link is not cut. So many frames have `arrived`. Returns whether the price has changed.
+    pub fn answered(&mut self, arrived: u8) -> bool {
+        let (has_arrived, frames) = (arrived > 0, self.tries.saturating_add(self.sequels));
+        let frames_each = frames.saturating_add(arrived / 2) / arrived.max(1);
         if has_arrived && self.tries > 0 && self.was_clear {
-            self.loss = average_loss(self.loss, self.tries, LOSS_MEMORY);
-        } else if self.tries >= TOO_MANY_TRIES {
+            self.loss = average_loss(self.loss, frames_each.max(1), LOSS_MEMORY);
+        } else if frames_each >= TOO_MANY_TRIES {
             // The link passes short frames and fails long ones.
             self.loss += (1.0 - self.loss) / f32::from(TOO_MANY_TRIES);
         }
-        self.tries *= u8::from(!has_arrived);
+        if has_arrived {
+            (self.tries, self.sequels) = (0, 0);
+        }
         let least = DEARER_FROM.iter().filter(|from| self.loss > **from).count();
         let most = CHEAPER_BELOW.iter().filter(|below| self.loss >= **below).count();
         let doublings = self.doublings.clamp(least, most);

@@ -8,7 +8,7 @@ use super::Modem;
 use super::access::GATHER;
 use super::greet::Response;
 use super::meeting::Owed;
-use super::wire::{BARE_BYTES, Body, Call, Cue, Header, Purpose, Word, at_least};
+use super::wire::{Body, Call, Cue, Header, Purpose, Word, at_least};
 use crate::session::Session;
 use crate::{Event, Lane};
 
@@ -68,6 +68,7 @@ impl Modem {
             let bytes = if header.cue.invites() { self.access.channel.frame_bytes } else { REPLY_BYTES };
             self.access.hush(self.now, bytes, &mut self.dice);
         }
+        self.access.overheard(self.now, header, datagram.len().min(self.spec.mtu), &mut self.dice);
         let is_near = |id: &NodeId| self.now < self.peers[id].heard_at + 4 * self.peers[id].interval;
         let mut near = senders.into_iter().filter(is_near);
         let near = (near.next(), near.next());
@@ -95,7 +96,7 @@ impl Modem {
     /// Takes a frame if it is of the meeting with this peer, or begins one that this node has proposed.
     fn open_frame(&mut self, id: NodeId, header: Header, datagram: &[u8]) -> Option<()> {
         let open = |session: &Session, number| {
-            Some((number, session.open(number, Header::BYTES, &mut datagram.to_vec())?.to_vec()))
+            Some((number, session.open(number, header.bytes(), &mut datagram.to_vec())?.to_vec()))
         };
         let (peer, first) = (self.peers.get_mut(&id)?, at_least(1, header.number));
         let present = self.meetings.get(&id).map(|meeting| meeting.exchange.next_number(header.number));
@@ -109,18 +110,18 @@ impl Modem {
                 self.adopt(id, answer.session, opened_at).map(|()| opened)?
             }
         };
-        if self.take_frame(id, header.cue, number, &body, datagram.len()).is_none() {
+        if self.take_frame(id, header, number, &body, datagram.len()).is_none() {
             self.end_meeting(id);
         }
         Some(())
     }
 
     /// Returns `None` if the peer has broken the protocol.
-    fn take_frame(&mut self, id: NodeId, cue: Cue, number: u64, body: &[u8], bytes: usize) -> Option<()> {
+    fn take_frame(&mut self, id: NodeId, header: Header, number: u64, body: &[u8], bytes: usize) -> Option<()> {
         let (now, meeting, peer) = (self.now, self.meetings.get_mut(&id)?, self.peers.get_mut(&id)?);
         let deliver = |lane, bytes| self.events.push_back(Event::Record { peer: id, lane, bytes });
-        let body = Body::parse(body).ok()?;
-        meeting.exchange.read(number, &body, deliver).ok()?;
+        let (cue, body) = (header.cue, Body::parse(body).ok()?);
+        let arrived = meeting.exchange.read(number, &body, deliver).ok()?;
         (meeting.proven_at, meeting.is_doubted) = (now, false);
         self.access.addressed_by(id);
         if peer.live_session().is_none() {
@@ -129,33 +130,50 @@ impl Modem {
             self.attempts.remove(&id);
         }
 
-        let is_full = bytes + Body::SPLIT_BYTES >= self.access.channel.frame_bytes;
+        // The peer cannot yet know what was lost, and the rest of its burst still may be.
+        let missing = Lane::ALL.map(|lane| meeting.exchange.frames_missing(lane, self.access.burst_room()));
+        let sequels = if header.is_in_burst() { header.follows } else { 0 };
+        let wants = missing.into_iter().fold(header.wants + sequels, u8::saturating_add);
+        let [has_urgent, has_normal] = body.parts.map(|part| !part.bytes.is_empty());
         let wish = match cue {
-            Cue::Trade if is_full => Cue::More,
-            Cue::Trade => Cue::Ask,
+            Cue::Trade | Cue::Ask if wants == 0 => Cue::Ask,
+            Cue::Trade | Cue::Ask
+                if missing[Lane::Urgent as usize] > 0 || has_urgent && !has_normal && header.wants > 0 =>
+            {
+                Cue::Knock
+            }
+            Cue::Trade | Cue::Ask => Cue::More,
             cue => cue,
         };
-        let [has_urgent, has_normal] = body.parcel.map(|bytes| !bytes.is_empty());
         meeting.turns.heard(now, meeting.exchange.last_acked, wish == Cue::More);
         if cue.asks() {
-            let is_normal = (has_normal || wish == Cue::More) && !has_urgent && wish != Cue::Knock;
-            let at = if wish == Cue::Ask && bytes > BARE_BYTES { now + GATHER } else { now };
-            meeting.owed = Some(Owed { cue: wish, lane: if is_normal { Lane::Normal } else { Lane::Urgent }, at });
+            meeting.turns.wanted = wants;
+            let is_urgent = has_urgent || wish == Cue::Knock;
+            let lane = if (has_normal || wish == Cue::More) && !is_urgent { Lane::Normal } else { Lane::Urgent };
+            let at = match wish {
+                _ if sequels > 0 => self.access.await_burst(now, id, sequels, bytes),
+                Cue::Ask if has_urgent || has_normal => now + GATHER,
+                _ => now,
+            };
+            let is_pressing = is_urgent || (cue, wish) == (Cue::Ask, Cue::Ask);
+            meeting.owed = Some(Owed { cue: wish, lane, is_pressing, at });
         }
         if cue.invites() {
-            meeting.turns.invited(now, &self.access);
+            meeting.turns.invited(now + self.access.round_trip() / 2, header.follows);
+            meeting.turns.yields_until = now;
         }
-        self.take_answer(id, cue, body.is_short, bytes);
+        self.take_answer(id, cue, body.is_short, arrived, bytes);
         self.hear(id);
         Some(())
     }
 
     /// Settles this node's frames that asked for a reply, if the peer's last frame is one.
-    fn take_answer(&mut self, id: NodeId, cue: Cue, is_short: bool, bytes: usize) -> Option<()> {
+    fn take_answer(&mut self, id: NodeId, cue: Cue, is_short: bool, arrived: u8, bytes: usize) -> Option<()> {
         let (now, meeting) = (self.now, self.meetings.get_mut(&id)?);
-        let (acked, has_arrived) = (meeting.exchange.last_acked, !meeting.exchange.awaits_ack());
+        let (acked, has_arrived) = (meeting.exchange.last_acked, arrived > 0 || !meeting.exchange.awaits_ack());
         let asks = meeting.unanswered.take_if(|asks| acked >= asks.first_number)?;
-        if acked == asks.first_number {
+        // A frame that asks in its turn may be no reply at all, and come long after one that was lost.
+        if acked == asks.first_number && (!cue.asks() || asks.tries == 1) {
             self.access.time(now - asks.since, bytes);
         }
         self.access.note_tries(asks.tries);
@@ -167,10 +185,14 @@ impl Modem {
             let will_be_polled = asks.last_cue == Cue::More && acked >= asks.last_number;
             meeting.turns.declined(now, will_be_polled, &self.access, &mut self.dice);
         }
-        if has_arrived && meeting.price.tries > 0 {
-            self.host.passed_on();
+        if asks.last_cue == Cue::Knock && cue == Cue::Done && arrived > 1 {
+            // Its turn is over, and those that it has drowned need a moment to be heard in.
+            self.access.hush(now, 2 * self.access.channel.frame_bytes, &mut self.dice);
         }
-        if meeting.price.answered(has_arrived) {
+        if has_arrived && meeting.price.tries > 0 {
+            self.host.passed_on(arrived);
+        }
+        if meeting.price.answered(arrived.max(has_arrived.into())) {
             self.events.push_back(Event::Cost { peer: id, cost: meeting.price.cost(&self.access) });
         }
         Some(())

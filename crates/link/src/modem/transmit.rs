@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::Modem;
 use super::beacons::first_pause;
+use super::compose::Means;
 use super::greet::Response;
 use super::meeting::Owed;
 use super::peer::Peer;
@@ -66,9 +67,7 @@ impl Modem {
                     self.write_call(peer, out)
                 }
                 Some(Move::Reply(peer) | Move::Invited(peer) | Move::Ask { peer, .. }) => {
-                    let is_short = self.now
-                        < duty.allowed(self.access.airtime(self.access.channel.frame_bytes))[Lane::Normal as usize];
-                    self.write_frame(peer, is_short, self.affordable_room(duty), source, out)
+                    self.write_frame(peer, self.means(duty), source, out)
                 }
             };
             if written.is_some() {
@@ -78,11 +77,15 @@ impl Modem {
         }
     }
 
-    /// How many bytes of the lanes the duty cycle lets a frame hold now.
-    fn affordable_room(&self, duty: &Duty) -> usize {
+    fn means(&self, duty: &Duty) -> Means {
         let channel = &self.access.channel;
         let bytes = duty.left(self.now).map_or(usize::MAX, |left| channel.bytes_within(left.as_nanos() as u64));
-        bytes.min(channel.frame_bytes).saturating_sub(BARE_BYTES)
+        let frame = self.access.airtime(channel.frame_bytes);
+        Means {
+            is_short: self.now < duty.allowed(frame)[Lane::Normal as usize],
+            room: bytes.min(channel.frame_bytes).saturating_sub(BARE_BYTES),
+            frames: duty.frames_in_hand(self.now, frame),
+        }
     }
 
     /// By lane, when the duty cycle allows a datagram of this length. What belongs to no lane counts as urgent.
@@ -100,14 +103,22 @@ impl Modem {
         let allowed = self.paid_at(duty, usize::MAX);
         let [free_at, call_at] = [self.paid_at(duty, BARE_BYTES), allowed]
             .map(|paid_at| self.access.free_at.max(paid_at[Lane::Urgent as usize]));
+        let meetings = || self.meetings.iter().filter(|(_, meeting)| !meeting.is_spent(&self.access));
+        if let Some((&peer, _)) = meetings().find(|(_, meeting)| meeting.turns.sequels > 0) {
+            return list(free_at.max(self.access.sequel_gate()), Move::Invited(peer));
+        }
         let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(free_at));
         if let Some((_, response)) = self.responses.front() {
             list(call_at.max(self.access.reply_gate(matches!(response, Response::Proceed))), Move::Response);
         }
-        let meetings = || self.meetings.iter().filter(|(_, meeting)| !meeting.is_spent(&self.access));
-        for (&peer, Owed { cue, lane, at }) in meetings().filter_map(|(peer, meeting)| Some((peer, meeting.owed?))) {
+        for (&peer, Owed { cue, lane, is_pressing, at }) in
+            meetings().filter_map(|(peer, meeting)| Some((peer, meeting.owed?)))
+        {
             let at = at.max(self.access.reply_gate(matches!(cue, Cue::Knock | Cue::More)));
             gates = gates.map(|gate| gate.max(at));
+            let reserved_until = self.access.reserved_until();
+            let at =
+                if is_pressing || reserved_until <= at { at } else { reserved_until + self.access.frames(self.lot) };
             let paid_at = Instant::ZERO + (allowed[lane as usize] - Instant::ZERO).saturating_sub(REPLIES_BORROW);
             list(free_at.max(at).max(paid_at), Move::Reply(peer));
         }
@@ -117,9 +128,10 @@ impl Modem {
             let (rested_at, mut allowed) = (self.access.rested_at(peer), allowed);
             allowed[Lane::Urgent as usize] =
                 self.paid_at(duty, BARE_BYTES + meeting.exchange.urgent_bytes())[Lane::Urgent as usize];
-            if self.owes_poll(peer) {
+            let rested_at = rested_at.max(self.access.receiving_until(self.peers[&peer].handle, self.lot));
+            if let Some(at) = self.poll_at(peer) {
                 let poll = Move::Ask { is_failing: false, lane: Lane::Normal, turn: turn(peer), peer, is_call: false };
-                list(gate.max(rested_at).max(allowed[Lane::Normal as usize]), poll);
+                list(gate.max(at).max(rested_at).max(allowed[Lane::Normal as usize]), poll);
             }
             for lane in Lane::ALL {
                 let Some(at) = meeting.ask_at(lane).map(|at| at.max(allowed[lane as usize]).max(free_at)) else {

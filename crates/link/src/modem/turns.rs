@@ -3,7 +3,9 @@
 //! A sender that says `More` and is not invited falls silent, and its receiver polls it when it has room. So in an
 //! overload hardly anybody contends, and what is far from a post cannot drown what is near.
 
-use embermesh_bundle::{Instant, NodeId};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
 use rand::Rng;
 
 use super::Modem;
@@ -11,16 +13,23 @@ use super::access::Access;
 use super::wire::{BARE_BYTES, Cue};
 use crate::Lane;
 
-/// A backlog is invited for about this long, though no fewer and no more times than these. Then others have a chance.
-const TURN_S: f32 = 1.3;
-const SHORTEST_TURN: f32 = 3.0;
+/// A backlog is invited for about this long, though for no fewer and no more frames than these. Then others have a chance.
+const TURN_S: f32 = 1.2;
+const SHORTEST_TURN: f32 = 4.0;
 const LONGEST_TURN: f32 = 40.0;
+/// One invitation is for about this long. Its frames must leave enough numbers for the tries that may follow them.
+const BURST_S: f32 = 0.45;
+const LONGEST_BURST: f32 = 12.0;
 /// For each frame that it passes on, a relay with a backlog takes this part of one.
 const CREDIT: f32 = 0.5;
+/// Below this load it takes a backlog whatever it has itself, since the air would go unused.
+const IDLE: f32 = 0.25;
+/// Among more neighbours than this, that falls with the square of their number. What collides is not heard as load.
+const SPARSE: u32 = 4;
+/// A backlog begins no turn while another has waited so many frames longer for its poll.
+const SENIORITY: f32 = 100.0;
 /// A relay that can pass on nothing still takes a frame from a peer that has waited so many.
 const OVERDUE: f32 = 400.0;
-/// No backlog is invited while urgent bytes have had so many tries.
-const PRESSING_TRIES: u8 = 2;
 /// A backlog that is declined asks again after so many frames at least, in case it has been forgotten.
 const YIELD: f32 = 80.0;
 /// The same for a lane that has no backlog, if the peer is short of airtime.
@@ -34,8 +43,13 @@ pub struct Turns {
     declines: u8,
     /// Until then it sends only if it is invited.
     pub yields_until: Instant,
-    /// Until then the peer's neighbours leave room for a frame of this node's.
+    /// Until then this node may begin a burst that the peer's neighbours leave room for, of so many frames.
     pub invited_until: Instant,
+    invited_for: u8,
+    /// How many frames of its burst are still to go.
+    pub sequels: u8,
+    /// How many frames the peer would be invited for.
+    pub wanted: u8,
     /// Since when the peer's backlog has gone uninvited.
     waits_since: Option<Instant>,
     /// The number of the last frame that invited it, until the peer has acknowledged that.
@@ -53,12 +67,19 @@ impl Turns {
         self.waits_since = self.waits_since.filter(|_| !was_invited).or(has_more.then_some(now));
     }
 
-    pub fn invited(&mut self, now: Instant, access: &Access) {
-        (self.invited_until, self.yields_until) = (now + access.round_trip() / 2, now);
+    pub fn invited(&mut self, until: Instant, frames: u8) {
+        (self.invited_until, self.invited_for) = (until, frames);
+    }
+
+    /// How many frames there is room for, from the next on.
+    pub fn take_invitation(&mut self, now: Instant) -> u8 {
+        let sequels = std::mem::take(&mut self.sequels);
+        if now < std::mem::take(&mut self.invited_until) && sequels == 0 { self.invited_for } else { sequels }
     }
 
     pub fn declined(&mut self, now: Instant, will_be_polled: bool, access: &Access, dice: &mut impl Rng) {
-        let frames = if will_be_polled { YIELD } else { SHORT_YIELD } * f32::from(self.declines).exp2();
+        let frames =
+            if will_be_polled { YIELD * access.stretch() } else { SHORT_YIELD } * f32::from(self.declines).exp2();
         self.yields_until = now + access.frames(frames * dice.random_range(1.0..2.0));
         self.declines = (self.declines + 1).min(MOST_DECLINES);
     }
@@ -72,35 +93,42 @@ impl Turns {
 #[derive(Default)]
 pub struct Host {
     in_a_row: u8,
-    /// How many it may give though it has a backlog of its own.
+    /// How many it may give though it has a backlog of its own. A burst can overdraw it.
     credit: f32,
 }
 
 impl Host {
-    pub fn passed_on(&mut self) {
-        self.credit = (self.credit + CREDIT).min(SHORTEST_TURN);
+    pub fn passed_on(&mut self, frames: u8) {
+        let most = SHORTEST_TURN.max(2.0 * f32::from(frames)).max(self.credit);
+        self.credit = (self.credit + CREDIT * f32::from(frames)).min(most);
     }
 
-    pub fn invited(&mut self) {
-        self.credit = (self.credit - 1.0).max(0.0);
+    pub fn invited(&mut self, frames: u8) {
+        let frames = f32::from(frames);
+        self.credit = (self.credit - frames).max(self.credit.min(1.0 - frames));
     }
 }
 
 impl Modem {
-    /// Whether a peer has a backlog that is welcome now.
-    pub(super) fn owes_poll(&self, id: NodeId) -> bool {
-        self.meetings[&id].turns.waits_since.is_some() && self.has_room_for(id)
+    /// When to poll a peer whose backlog was declined.
+    pub(super) fn poll_at(&self, id: NodeId) -> Option<Instant> {
+        self.meetings[&id].turns.waits_since.and_then(|_| self.room_at(id))
     }
 
-    /// Whether the reply to this cue invites a full frame.
-    pub(super) fn invites(&mut self, id: NodeId, cue: Cue, is_short: bool) -> bool {
+    /// How many full frames the reply to this cue invites.
+    pub(super) fn invites(&mut self, id: NodeId, cue: Cue, is_short: bool) -> u8 {
         let waited = self.now - self.meetings[&id].turns.waits_since.unwrap_or(self.now);
         let is_welcome = match cue {
             Cue::Knock => true,
-            Cue::More => !is_short && (waited > self.access.frames(OVERDUE) || self.has_room_for(id)),
+            Cue::More if self.host.in_a_row == 0 && self.longest_wait() > waited + self.access.frames(SENIORITY) => {
+                false
+            }
+            Cue::More => {
+                !is_short && (waited > self.access.frames(OVERDUE) || self.room_at(id).is_some_and(|at| at <= self.now))
+            }
             _ => false,
         };
-        let turn = (TURN_S / self.access.round_trip().as_secs_f32()).clamp(SHORTEST_TURN, LONGEST_TURN);
+        let turn = (TURN_S / self.access.burst(1).as_secs_f32()).clamp(SHORTEST_TURN, LONGEST_TURN);
         // An urgent backlog does not wait to be polled, so it would never leave this radio the quiet to speak in.
         // No call can follow a reply that knocks in its turn.
         let needs_floor =
@@ -113,19 +141,41 @@ impl Modem {
         } else if is_turn_over {
             self.access.hush(self.now, BARE_BYTES, &mut self.dice);
         }
-        let invites = is_welcome && !is_turn_over;
-        self.host.in_a_row = if invites { self.host.in_a_row.saturating_add(1) } else { 0 };
-        invites
+        let frames = if is_welcome && !is_turn_over { self.burst_for(id) } else { 0 };
+        self.host.in_a_row = if frames > 0 { self.host.in_a_row.saturating_add(frames) } else { 0 };
+        frames
+    }
+
+    pub(super) fn burst_for(&self, id: NodeId) -> u8 {
+        let longest = (BURST_S / self.access.burst(1).as_secs_f32()).clamp(SHORTEST_TURN, LONGEST_BURST);
+        self.meetings[&id].turns.wanted.clamp(1, longest as u8)
+    }
+
+    /// Of the backlogs that wait to be polled, and whose last polls did not fail.
+    fn longest_wait(&self) -> Duration {
+        let waits = self.meetings.values().filter(|one| one.tries() == 0).filter_map(|one| one.turns.waits_since);
+        self.now - waits.min().unwrap_or(self.now)
     }
 
     fn has_call_due(&self) -> bool {
         self.beacons.due() <= self.now || self.attempts.values().any(|attempt| attempt.at <= self.now)
     }
 
-    fn has_room_for(&self, id: NodeId) -> bool {
-        let others = || self.meetings.iter().filter(|(other, _)| **other != id).map(|(_, meeting)| meeting);
-        // Urgent bytes that keep failing need the neighbourhood to fall quiet.
-        let is_pressed = others().any(|meeting| meeting.tries() >= PRESSING_TRIES && meeting.exchange.has_urgent());
-        !is_pressed && (self.host.credit >= 1.0 || !others().any(|meeting| meeting.exchange.has_more(Lane::Normal)))
+    /// Whether urgent bytes wait for another peer, which is probably still there. Backlogs make way for them.
+    pub(super) fn is_pressed(&self, id: NodeId) -> bool {
+        let mut others = self.meetings.iter().filter(|(other, _)| **other != id).map(|(_, meeting)| meeting);
+        others
+            .any(|one| one.exchange.due(Lane::Urgent).is_some_and(|at| at <= self.now) && !one.is_suspect(&self.access))
+    }
+
+    /// When a peer's backlog is welcome, as things stand.
+    fn room_at(&self, id: NodeId) -> Option<Instant> {
+        // A hub keeps what it is given, or sends it by another radio, unless its way to a post is on this one.
+        let is_way_on = |other| self.role == Role::Sensor || self.peers[other].depth < self.depth;
+        let mut backlogs =
+            self.meetings.iter().filter(|(other, one)| **other != id && one.exchange.has_more(Lane::Normal));
+        let is_behind = self.host.credit < 1.0 && backlogs.any(|(other, _)| is_way_on(other));
+        let idle = IDLE * (SPARSE as f32 / self.crowd.max(SPARSE) as f32).powi(2);
+        (!self.is_pressed(id)).then(|| if is_behind { self.access.load.below_at(idle) } else { Instant::ZERO })
     }
 }

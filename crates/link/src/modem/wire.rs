@@ -1,8 +1,8 @@
 //! The layout of a modem's datagrams. Each is a broadcast, so each names its sender and its receiver.
 //!
 //! ```text
-//! frame: cue and number (1) | sender (1) | receiver (1) | parcel, lanes and ack (1) | urgent? | normal? | tag (8)
-//!                                                         \_________________ encrypted _______________/
+//! frame: cue and number (1) | sender (1) | receiver (1) | counts? | parcel, form and ack (1) | fields? | lanes | tag (8)
+//!                                                                   \_______________ encrypted _______________/
 //! ```
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
@@ -10,11 +10,13 @@ use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
 use crate::wire::{Incarnation, Level, Proof, ROLES, TAG_BYTES};
 
 /// The length of a frame without data.
-pub const BARE_BYTES: usize = Header::BYTES + 1 + TAG_BYTES;
+pub const BARE_BYTES: usize = Header::SHORT_BYTES + 1 + TAG_BYTES;
 /// The usual length of a call that holds no handshake.
 pub const CALL_BYTES: usize = 24;
 /// Frame numbers go on air modulo this.
 pub const NUMBERS: u64 = 32;
+/// The largest of a header's counts.
+pub const MOST_FRAMES: u8 = 15;
 
 /// Stands for a node in frames. Nodes can share one, and the tag then tells them apart.
 pub type Handle = u8;
@@ -31,7 +33,7 @@ pub const MOST_FOLLOWERS: usize = 3;
 pub enum Cue {
     /// A reply, which nothing follows.
     Done,
-    /// A reply that invites a full frame.
+    /// A reply that invites full frames.
     Go,
     /// It wants a reply.
     Ask,
@@ -39,7 +41,7 @@ pub enum Cue {
     More,
     /// The same, for urgent bytes or for a first frame, which a relay's own backlog is no reason to put off.
     Knock,
-    /// It wants a reply, and invites a full one.
+    /// It wants a reply, and invites full frames.
     Trade,
 }
 
@@ -55,6 +57,10 @@ impl Cue {
     pub fn invites(self) -> bool {
         matches!(self, Self::Go | Self::Trade)
     }
+
+    fn has_counts(self) -> bool {
+        !matches!(self, Self::Done | Self::Ask)
+    }
 }
 
 /// The part of a frame that is authenticated but not encrypted.
@@ -64,19 +70,36 @@ pub struct Header {
     pub number: u8,
     pub from: Handle,
     pub to: Handle,
+    /// How many full frames come next: those that it invites, or else the rest of its sender's burst.
+    pub follows: u8,
+    /// How many its sender would be invited for, after those.
+    pub wants: u8,
 }
 
 impl Header {
-    pub const BYTES: usize = 3;
+    const SHORT_BYTES: usize = 3;
+    /// What `follows` and `wants` add. A lone frame and its reply have neither.
+    pub const COUNTS_BYTES: usize = 1;
 
     pub fn parse(datagram: &[u8]) -> Option<Self> {
-        let &[first, from, to] = datagram.first_chunk().filter(|_| datagram.len() >= BARE_BYTES)?;
+        let &[first, from, to, counts] = datagram.first_chunk().filter(|_| datagram.len() >= BARE_BYTES)?;
         let cue = *Cue::ALL.get(usize::from((first >> 5).checked_sub(Cue::FIRST)?))?;
-        Some(Self { cue, number: low_bits(first.into()), from, to })
+        let counts = if cue.has_counts() { counts } else { 0 };
+        Some(Self { cue, number: low_bits(first.into()), from, to, follows: counts & MOST_FRAMES, wants: counts >> 4 })
     }
 
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        [(self.cue as u8 + Cue::FIRST) << 5 | self.number, self.from, self.to]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.extend([(self.cue as u8 + Cue::FIRST) << 5 | self.number, self.from, self.to]);
+        out.extend(self.cue.has_counts().then_some(self.wants << 4 | self.follows));
+    }
+
+    pub fn bytes(self) -> usize {
+        Self::SHORT_BYTES + if self.cue.has_counts() { Self::COUNTS_BYTES } else { 0 }
+    }
+
+    /// Whether its sender goes on without waiting for a reply.
+    pub fn is_in_burst(self) -> bool {
+        self.follows > 0 && !self.cue.invites()
     }
 }
 
@@ -89,44 +112,95 @@ pub fn at_least(floor: u64, low: u8) -> u64 {
     floor + u64::from(low).wrapping_sub(floor) % NUMBERS
 }
 
+/// The bytes of one lane in a frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Part<'a> {
+    /// The low bits of their place in the lane, unless they begin the parcel.
+    pub offset: Option<u16>,
+    pub bytes: &'a [u8],
+}
+
 /// The decrypted content of a frame.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Body<'a> {
     /// The low bits of the last frame that the sender has heard.
     pub ack: u8,
+    /// A bit for each frame before that one, backward, which is set if it is acknowledged too.
+    pub earlier: u32,
     /// It alternates from one parcel to the next.
     pub is_odd: bool,
     /// The sender is short of airtime, so the peer's normal lane should gather more for each frame.
-    /// A frame with urgent bytes has no room to say so.
+    /// A frame with urgent bytes does not say so.
     pub is_short: bool,
     /// By lane.
-    pub parcel: [&'a [u8]; 2],
+    pub parts: [Part<'a>; 2],
 }
 
 impl<'a> Body<'a> {
-    /// The most that it takes to say where the urgent bytes end, in a frame with both lanes.
-    pub const SPLIT_BYTES: usize = 2;
+    /// What the fields after the first byte take in a burst, and at most.
+    pub const BURST_EXTRA_BYTES: usize = 3;
+    pub const MOST_EXTRA_BYTES: usize = 12;
+
+    /// The forms that the first byte names. The long one goes on with a flag for each of its fields.
+    const NORMAL: u8 = 0;
+    const URGENT: u8 = 1;
+    const LONG: u8 = 2;
+    const NORMAL_AND_SHORT: u8 = 3;
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut input = Reader::new(bytes);
         let first: u8 = input.get()?;
-        let urgent_bytes = match first >> 5 & 3 {
-            1 => input.rest().len(),
-            2 => input.get()?,
-            _ => 0,
-        };
-        let parcel = [input.take(urgent_bytes)?, input.rest()];
-        Ok(Self { ack: low_bits(first.into()), is_odd: first >> 7 == 1, is_short: first >> 5 & 3 == 3, parcel })
+        let form = first >> 5 & 3;
+        let flags: u8 = if form == Self::LONG { input.get()? } else { 0 };
+        let flag = |bit: u8| flags >> bit & 1 == 1;
+        let mut offset = |bit| flag(bit).then(|| input.get().map(u16::from_le_bytes)).transpose();
+        let offsets = [offset(0)?, offset(1)?];
+        let earlier = if flag(2) { input.get()? } else { 0 };
+        let urgent_bytes =
+            if flag(3) { input.get()? } else { input.rest().len() * usize::from(form == Self::URGENT || flag(4)) };
+        let parts = [
+            Part { offset: offsets[0], bytes: input.take(urgent_bytes)? },
+            Part { offset: offsets[1], bytes: input.rest() },
+        ];
+        let is_short = form == Self::NORMAL_AND_SHORT || flag(5);
+        Ok(Self { ack: low_bits(first.into()), earlier, is_odd: first >> 7 == 1, is_short, parts })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let [urgent, normal] = self.parcel;
-        let lanes = if urgent.is_empty() { 3 * u8::from(self.is_short) } else { 1 + u8::from(!normal.is_empty()) };
-        out.push(u8::from(self.is_odd) << 7 | lanes << 5 | self.ack);
-        if lanes == 2 {
-            urgent.len().encode(out);
+        self.encode_fields(out);
+        self.parts.iter().for_each(|part| out.extend_from_slice(part.bytes));
+    }
+
+    /// What it takes beyond its first byte and the lanes' own.
+    pub fn extra_bytes(&self) -> usize {
+        let mut fields = Vec::with_capacity(1 + Self::MOST_EXTRA_BYTES);
+        self.encode_fields(&mut fields);
+        fields.len() - 1
+    }
+
+    fn encode_fields(&self, out: &mut Vec<u8>) {
+        let [urgent, normal] = self.parts;
+        let has_urgent = !urgent.bytes.is_empty();
+        let (is_split, is_short) = (has_urgent && !normal.bytes.is_empty(), self.is_short && !has_urgent);
+        let fields = [urgent.offset.is_some(), normal.offset.is_some(), self.earlier > 0, is_split];
+        let form = match (fields.contains(&true), has_urgent, is_short) {
+            (true, ..) => Self::LONG,
+            (_, true, _) => Self::URGENT,
+            (.., true) => Self::NORMAL_AND_SHORT,
+            _ => Self::NORMAL,
+        };
+        out.push(u8::from(self.is_odd) << 7 | form << 5 | self.ack);
+        if form == Self::LONG {
+            let flags = fields.into_iter().chain([has_urgent, is_short]);
+            out.push(flags.rev().fold(0, |bits, flag| bits << 1 | u8::from(flag)));
         }
-        out.extend(urgent.iter().chain(normal));
+        out.extend(self.parts.iter().filter_map(|part| part.offset).flat_map(u16::to_le_bytes));
+        if self.earlier > 0 {
+            self.earlier.encode(out);
+        }
+        if is_split {
+            urgent.bytes.len().encode(out);
+        }
     }
 }
 

@@ -58,8 +58,15 @@ fn what_a_driver_adds_to_short_frames_is_paid_for() {
         mesh.nodes[0].specs[0].padding = padding;
         mesh.nodes[1].specs[0].duty_cycle = 1.0;
         (0..2).for_each(|node| mesh.restart(node));
-        mesh.flood(1, 0, Lane::Urgent);
-        mesh.run_until(3600.0);
+        // One short record at a time, since the reply to a burst is too long to be padded.
+        let mut sent = 0;
+        while mesh.seconds() < 3600.0 {
+            if mesh.nodes[1].met.len() == 1 && sent <= mesh.nodes[0].received.len() + 1 {
+                mesh.send(1, 0, Lane::Urgent, 20, 1);
+                sent += 1;
+            }
+            mesh.run_until(mesh.seconds() + 1.0);
+        }
         let usage = mesh.usage();
         let of = |radio| usage.iter().filter(|one| one.radio == radio).map(|one| one.sending.as_secs_f64()).sum();
         usage.iter().map(|one| of(one.radio)).fold(f64::MAX, f64::min)

@@ -1,5 +1,6 @@
 //! Radios whose frames collide.
 
+mod bursts;
 mod load;
 mod meetings;
 mod security;
