@@ -9,7 +9,7 @@ import subprocess
 import pytest
 from rig import BINARY, PATIENCE_S, eventually, free_port
 
-from embermesh import Node, Outgoing
+from embermesh import GroupMessage, Node, Outgoing
 
 POST, TRUCK, SENSOR = 1, 2, 3
 
@@ -114,3 +114,17 @@ def test_a_post_that_goes_back_to_the_old_release_gets_its_readings(rig, release
     line.positions[POST] = position
     line.start(POST, released)
     line.exchange()
+
+
+def test_a_groups_tasks_and_files_reach_an_old_member_and_a_new_one_behind_it(rig, released):
+    line = Line(rig, released)
+    line.owed[TRUCK] = {}
+    for node in POST, SENSOR:
+        line.start(node, BINARY)
+    # The second time, the post knows that the sensor reads what is encrypted.
+    for _ in range(2):
+        for kind, body in ("task", line.reading()), ("task", line.reading() * 50), ("bulk", line.reading() * 500):
+            message = GroupMessage([TRUCK, SENSOR], body, kind, name="v2.bin" if kind == "bulk" else None)
+            for member, accepted in line.clients[POST].send_to_group(message).items():
+                line.owed[member][accepted] = body
+        eventually(line.has_delivered)
