@@ -6,21 +6,24 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 ## Custody, receipts, order and doubt
 
 - [An alert for all posts is one message to each, whose body crosses a link once](alerts-for-all-posts.md)
-- [A message for any post](any-post.md)
 - [Alerts that a crew can check](alerts-for-crews.md)
+- [A message for any post](any-post.md)
 - [Ids before messages](bookings.md)
 - [A chain in which nobody acts](chains-and-probes.md)
 - [Custody at every hop, or only where the path breaks](custody-where.md)
 - [A doubt is not final](doubt-is-not-final.md)
 - [A file should not start again when its route changes](files-that-restart.md)
 - [What a finished start costs](finished-starts.md)
+- [A group is one message for each member, accepted in one commit](groups.md)
 - [A retry whose key was lost with the disk](lost-keys.md)
 - [What a source says from an old disk](old-disk-reports.md)
 - [One fate for each message](one-fate.md)
+- [One page for a small commit](one-page-a-commit.md)
 - [One query, and one signed answer](one-query.md)
 - [One owner, and watchers](owners-and-watchers.md)
 - [Pieces, and custody as a chain](pieces-and-chains.md)
 - [A retried task has the place of its booking](place-of-a-retry.md)
+- [Posts ask each other for the newest facts](posts-share-a-picture.md)
 - [A destination still asks about marginal doubts](questions-about-marginal-doubts.md)
 - [Second copies were rationed by guesses](rationed-second-copies.md)
 - [Receipts, expiry and task order](receipts-and-order.md)
@@ -129,7 +132,6 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Health rides on readings](health-on-readings.md)
 - [Only a consumer's word delivers over MQTT](mqtt-consumers-acknowledge.md)
 - [A post's history is ordered by time, and summed up by the hour](post-history.md)
-- [Posts ask each other for the newest facts](posts-share-a-picture.md)
 - [MQTT as one more custody hand-off](post-mqtt.md)
 - [The console watches, and does not read](post-watching.md)
 - [One reader for positions](reading-positions.md)
@@ -145,6 +147,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Keeping a duty cycle with no disk](duty-cycles.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Metered radios](metered-radios.md)
+- [One task for 961 sensors on modems](orders-on-modems.md)
 
 ## Testing and measuring
 
