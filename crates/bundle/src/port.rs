@@ -11,6 +11,8 @@ pub struct Port(NonZeroU8);
 impl Port {
     /// Posts share their picture of the fleet.
     pub const PICTURE: Self = Self::new(2).unwrap();
+    /// The parts of groups' files get past relays of release 0.4.0.
+    pub const OBJECTS: Self = Self::new(3).unwrap();
 
     /// There is no port 0.
     pub const fn new(number: u8) -> Option<Self> {

@@ -4,6 +4,7 @@
 //! that afresh from the charters and the stored stubs at each *review*. See docs/internals/objects.md.
 
 mod charters;
+mod detours;
 mod on_disk;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use embermesh_wire::object::{Cast, CharterTalk, Content, PartTalk, ShortName, Sy
 
 pub use self::charters::CharterNote;
 use self::charters::{Bond, Charters};
+use self::detours::Detours;
 pub use self::on_disk::ObjectsOnDisk;
 use crate::common::Common;
 use crate::handles::{InboxRoom, OutboxRoom};
@@ -28,6 +30,7 @@ use crate::room::{Clearing, Tenure};
 const REVIEWS_APART: Duration = Duration::from_millis(250);
 /// What storing a part adds to it.
 const PART_OVERHEAD: u64 = 48;
+const MOST_IN_MEMORY_BYTES: u64 = 256 << 10;
 /// On a lane that is never idle, the objects have one record in so many.
 const RECORDS_A_TURN: u32 = 16;
 
@@ -39,6 +42,7 @@ pub fn room_for_parts(parts: u64) -> u64 {
 pub struct Objects {
     charters: Charters,
     spreader: Spreader,
+    pub detours: Detours,
     tenures: BTreeMap<Content, Tenure>,
     /// Those whose stub has been here and gone, so that being a member is no reason to fetch them again.
     served: BTreeSet<Content>,
@@ -53,6 +57,7 @@ impl Objects {
         Self {
             charters: Charters::default(),
             spreader: Spreader::new(me, seed),
+            detours: Detours::default(),
             tenures: BTreeMap::new(),
             served: BTreeSet::new(),
             is_review_due: false,
@@ -112,7 +117,7 @@ impl Objects {
     }
 
     pub fn deadline(&self, common: &Common) -> Option<Instant> {
-        self.review_at(common).into_iter().chain(self.spreader.deadline()).min()
+        self.review_at(common).into_iter().chain(self.spreader.deadline()).chain(self.detours.due_at).min()
     }
 
     fn review_at(&self, common: &Common) -> Option<Instant> {
@@ -162,6 +167,9 @@ impl<'a> Curator<'a> {
             self.review_tenures();
             self.premises.common.vault.objects.has_news = false;
             self.objects.is_review_due = self.objects.charters.awaits_a_sync();
+            if self.premises.common.keyring.may_meet_old_releases() {
+                now.bring_forward(&mut self.objects.detours.due_at);
+            }
             self.objects.rests_until = now + REVIEWS_APART;
         }
         let (spreader, store) = self.split();
@@ -236,6 +244,9 @@ impl<'a> Curator<'a> {
         for &(right, _, content) in &queue {
             let stays = right == Tenure::Claimed || (right == Tenure::Guarded && former.get(&content) == Some(&right));
             premises.common.vault.objects.set_spare(content, !stays);
+            if right != Tenure::Claimed {
+                premises.common.vault.objects.drop_from_memory(content);
+            }
         }
         for (right, missing, content) in queue {
             let has_made_room = right == Tenure::Claimed && missing > 0 && premises.make_room(promised + missing);
@@ -283,7 +294,12 @@ impl Premises<'_> {
         } else {
             clearing.evict_spares(bytes)
         }
-        fits
+        fits || self.fits_in_memory(bytes)
+    }
+
+    /// As with any small file, a full store does not keep one from its destination.
+    fn fits_in_memory(&self, bytes: u64) -> bool {
+        room_for_parts(self.common.vault.objects.parts_in_memory()) + bytes <= MOST_IN_MEMORY_BYTES
     }
 }
 
@@ -302,10 +318,15 @@ impl PartStore for Stockroom<'_, '_> {
     }
 
     fn keep(&mut self, content: Content, part: u64, bytes: &[u8]) -> bool {
-        let (tenure, missing) = (self.tenures[&content], self.premises.bytes_missing(content));
+        let (tenure, missing) =
+            (self.tenures.get(&content).copied().unwrap_or(Tenure::Spare), self.premises.bytes_missing(content));
         let fits = self.premises.fits(tenure, missing);
+        let fits_in_memory = tenure == Tenure::Claimed && self.premises.fits_in_memory(missing);
         let common = &mut *self.premises.common;
-        if !fits || common.vault.put_part(content, part, bytes).is_err() {
+        let is_stored = fits && common.vault.put_part(content, part, bytes).is_ok();
+        if !is_stored && fits_in_memory {
+            common.vault.objects.keep_in_memory(content, part, bytes);
+        } else if !is_stored {
             common.vault.objects.has_news = true;
             return false;
         }

@@ -99,7 +99,12 @@ impl Layout {
     }
 }
 
-pub(crate) fn parent_of(part: u64) -> Option<u64> {
+/// A part, and those with which it is checked.
+pub fn lineage_of(part: u64) -> impl Iterator<Item = u64> {
+    std::iter::successors(Some(part), |&part| parent_of(part))
+}
+
+fn parent_of(part: u64) -> Option<u64> {
     Some(part.checked_sub(1)? / HASHES_A_PART)
 }
 

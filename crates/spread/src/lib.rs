@@ -25,6 +25,6 @@ mod transfer;
 mod view;
 mod way;
 
-pub use layout::{Layout, PART_BYTES, Sealed};
+pub use layout::{Layout, PART_BYTES, Sealed, lineage_of};
 pub use spreader::Spreader;
 pub use view::{Contact, Interest, Output, PartStore, Stance};

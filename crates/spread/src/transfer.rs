@@ -1,14 +1,13 @@
 //! One object at one node: which parts it wants, and what becomes of those that arrive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::successors;
 
 use embermesh_bundle::{Instant, NodeId, Ranges};
 use embermesh_wire::object::{Content, PartTalk, Stock, Symbols};
 
 use crate::customers::Customers;
 use crate::intake::Intake;
-use crate::layout::{Layout, parent_of};
+use crate::layout::{Layout, lineage_of};
 use crate::view::{Interest, Output, PartStore, Stance};
 use crate::way::{Contacts, Way};
 
@@ -177,7 +176,7 @@ impl Transfer {
         let mut parts = Ranges::default();
         for (_, wants) in self.customers.wants().take(PASSING_PARTS) {
             for part in wants.without(&self.held).iter().flatten().take(each) {
-                successors(Some(part), |&part| parent_of(part)).for_each(|part| parts.insert_one(part));
+                lineage_of(part).for_each(|part| parts.insert_one(part));
             }
         }
         parts

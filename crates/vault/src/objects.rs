@@ -49,6 +49,8 @@ struct StoredObject {
     held: Ranges,
     /// Each part's record, and the room that it takes.
     records: BTreeMap<u64, (RecordId, u16)>,
+    /// The parts that wait in memory at a member whose store is full.
+    in_memory: BTreeMap<u64, Vec<u8>>,
     bytes: u64,
     is_spare: bool,
 }
@@ -138,6 +140,25 @@ impl ObjectIndex {
         displaced
     }
 
+    pub fn parts_in_memory(&self) -> u64 {
+        self.objects.values().map(|object| object.in_memory.len() as u64).sum()
+    }
+
+    pub fn keep_in_memory(&mut self, content: Content, part: u64, bytes: &[u8]) {
+        let object = self.objects.entry(content).or_default();
+        object.held.insert_one(part);
+        object.in_memory.insert(part, bytes.to_vec());
+    }
+
+    pub fn drop_from_memory(&mut self, content: Content) {
+        let parts = self.objects.get(&content).into_iter().flat_map(|object| object.in_memory.keys().copied());
+        parts.collect::<Vec<_>>().into_iter().for_each(|part| _ = self.remove_part(content, part));
+    }
+
+    pub(crate) fn in_memory(&self, content: Content, part: u64) -> Option<&Vec<u8>> {
+        self.objects.get(&content)?.in_memory.get(&part)
+    }
+
     pub(crate) fn record_of(&self, content: Content, part: u64) -> Option<RecordId> {
         Some(self.objects.get(&content)?.records.get(&part)?.0)
     }
@@ -149,14 +170,15 @@ impl ObjectIndex {
 
     pub(crate) fn remove_part(&mut self, content: Content, part: u64) -> Option<RecordId> {
         let object = self.objects.get_mut(&content)?;
-        let (record, bytes) = object.records.remove(&part)?;
+        let (record, bytes) = object.records.remove(&part).unzip();
+        object.in_memory.remove(&part);
         object.held.remove(part..part + 1);
-        object.bytes -= u64::from(bytes);
-        if object.records.is_empty() {
+        object.bytes -= u64::from(bytes.unwrap_or(0));
+        if object.held.is_empty() {
             self.objects.remove(&content);
         }
         self.has_news = true;
-        Some(record)
+        record
     }
 }
 

@@ -238,6 +238,9 @@ impl Vault {
 
     /// A part that is damaged is removed.
     pub fn get_part(&mut self, content: Content, part: u64) -> Option<Vec<u8>> {
+        if let Some(bytes) = self.objects.in_memory(content, part) {
+            return Some(bytes.clone());
+        }
         let read = self.store.get(self.objects.record_of(content, part)?, &mut self.buffer);
         let note = read.ok().and_then(|()| PartNote::from_record(&self.buffer).ok());
         if note.is_none() {

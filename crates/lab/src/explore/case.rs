@@ -336,6 +336,15 @@ impl Case {
             ((may_lack_the_rest && !self.kept_its_disk(flow.source)) || self.may_hold_up(flow.destination))
                 && !held.iter().flat_map(|range| mesh.log().ids_in(*flow, range)).any(is_newer)
         };
+        let running = || self.workload.nodes.iter().filter_map(|node| Some((node.id, mesh.node(node.id)?)));
+        let is_a_file = |holding: &Holding| holding.flow.class == Class::Bulk && !holding.held.is_empty();
+        // An issuer that has lost its disk cannot tell when all have its file, which then stays until it expires.
+        let issuers_know = self.workload.traffic.iter().all(|row| row.group.is_none() || self.kept_its_disk(row.from));
+        if issuers_know && !running().any(|(_, node)| node.holdings().iter().any(is_a_file)) {
+            for (id, _) in running().filter(|(_, node)| node.status().store_use.group_files > 0) {
+                findings.add(Promise::Settles, "a group's file is never freed", || format!("node {id}"));
+            }
+        }
         for node in self.workload.nodes.iter().map(|node| node.id) {
             for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default() {
                 if !holding.held.is_empty() && !may_stay(node, &holding) {

@@ -16,7 +16,7 @@ use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
 use super::{
     FIRST_ALARM, FIRST_ANY_POST, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_GROUP, FIRST_JITTER,
-    FIRST_MODEM, FIRST_OVERLOAD, FIRST_PACKED, damage, groups, jitter, overload, packing,
+    FIRST_MODEM, FIRST_OBJECT, FIRST_OVERLOAD, FIRST_PACKED, damage, groups, jitter, objects, overload, packing,
 };
 use crate::Manners;
 use crate::check::sending_s;
@@ -44,7 +44,8 @@ impl Case {
             FIRST_OVERLOAD..FIRST_DAMAGE => overload::draw(seed, Options { tuning, ..Options::default() }),
             FIRST_DAMAGE..FIRST_JITTER => damage::draw(seed, tuning),
             FIRST_JITTER..FIRST_MODEM => jitter::draw(seed, tuning),
-            FIRST_GROUP..FIRST_ANY_POST => groups::draw(seed, tuning),
+            FIRST_GROUP..FIRST_OBJECT => groups::draw(seed, tuning),
+            FIRST_OBJECT..FIRST_ANY_POST => objects::draw(seed, tuning),
             FIRST_ANY_POST..AFTER_ANY_POST => Self::small(seed, tuning),
             FIRST_PACKED.. => packing::draw(seed, tuning),
             _ => Self::small(seed, tuning),

@@ -6,6 +6,7 @@ mod drill;
 mod generate;
 mod groups;
 mod jitter;
+mod objects;
 mod operator;
 mod overload;
 mod packing;
@@ -43,6 +44,8 @@ pub const FIRST_MODEM: u64 = 5_000_000_000;
 pub const FIRST_PACKED: u64 = 6_000_000_000;
 /// The seeds from here on give cases of several of those kinds, with tasks and files for groups.
 pub const FIRST_GROUP: u64 = 7_000_000_000;
+/// The seeds from here on give cases of several kinds, to which a post's files for groups are added.
+pub const FIRST_OBJECT: u64 = 7_500_000_000;
 /// The seeds from here on give meshes with several posts, which often burn, and messages for any of them.
 pub const FIRST_ANY_POST: u64 = 8_000_000_000;
 /// The seeds from here on give cases in which posts share their picture.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_api::status::{Backlog, FaultStatus, Holding, NeighbourStatus, PostRoute, State, Status, Trace};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
 use embermesh_routing::Hop;
+use embermesh_spread::Layout;
 
 use super::Core;
 use crate::flow::{Flow, Held};
@@ -208,6 +209,16 @@ impl Core {
             };
             let state = fate.state().unwrap_or(if ends_here { State::Arrived } else { State::Accepted });
             return (state, Some(format!("{reason}; it is withheld, since it may be stale")));
+        }
+        let stub = flow.get(seq).and_then(|held| self.common.vault.objects.stub_in(held.record));
+        if let Some(content) = stub.map(|stub| stub.content) {
+            let percent = 100 * self.common.vault.objects.held(content).count() / Layout::of(content).parts();
+            if ends_here && percent < 100 {
+                return (State::Arrived, Some(format!("the rest of the group's file, of which {percent}% is here")));
+            } else if !ends_here && flow.relay.is_at_destination(seq) {
+                let reason = format!("{destination} to get the group's file from its neighbours, and to read it");
+                return (fate.state().unwrap_or(State::HandedOn), Some(reason));
+            }
         }
         if ends_here {
             let is_whole = flow.get(seq).is_some_and(|held| flow.held().covers(held.onward()));

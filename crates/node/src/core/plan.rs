@@ -23,7 +23,8 @@ impl Core {
     /// Moves a flow that ends here as far on as it can go, and returns when to try again.
     fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
         self.warden().review_quarantine(id);
-        let retry_at = [self.destination().admit_messages(id), self.obey_controls(id)];
+        let retry_at =
+            [self.destination().admit_messages(id), self.obey_controls(id), super::objects::receive(self, id)];
         let pause = self.relaying().taker().notice_pause(id);
         let notice_at = match self.destination().poll_notice(id, pause) {
             Some(Announcement::Now { settled, doubted, next_page_at }) => {

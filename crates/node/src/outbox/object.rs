@@ -32,7 +32,6 @@ pub fn is_spreadable(class: Class, len: u64) -> bool {
 pub fn takers_of_stubs(source: &Source, members: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let own = source.io.vault.objects.stubs().filter(|stub| stub.origin != Origin::Received);
     let is_allowed = source.io.keyring.may_charter()
-        && !source.io.keyring.may_meet_old_releases()
         && own.map(|stub| stub.content).collect::<BTreeSet<_>>().len() < MOST_OWN_OBJECTS;
     let reads_stubs = |&to: &NodeId| is_allowed && source.io.keyring.may_code(&flow_to(source, to));
     let takers: BTreeSet<_> = members.iter().copied().filter(reads_stubs).collect();

@@ -114,6 +114,11 @@ impl RelayPart {
         &self.no_share
     }
 
+    /// Whether the destination has lately signed for that piece of a file.
+    pub fn is_at_destination(&self, seq: u64) -> bool {
+        self.at_destination.contains(seq)
+    }
+
     pub fn exchanges(&self) -> &[Exchange] {
         &self.exchanges
     }

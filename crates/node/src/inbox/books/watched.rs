@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use embermesh_api::MAX_INLINE_BYTES;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use embermesh_vault::Vault;
 
@@ -38,9 +37,7 @@ impl Retained {
             if (is_too_large && !held.is_first) || is_in_memory || self.pieces.contains_key(&key) {
                 return vault.remove(held.record);
             }
-            if vault.objects.stub_in(held.record).is_some_and(|stub| stub.content.len > MAX_INLINE_BYTES) {
-                vault.objects.give_up_claim(held.record);
-            }
+            vault.objects.give_up_claim(held.record);
             self.bytes += u64::from(held.bytes);
             self.pieces.insert(key, held);
         });

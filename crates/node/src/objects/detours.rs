@@ -1,0 +1,179 @@
+//! Objects in a fleet that may still have relays of release 0.4.0, which pass a stub on but know nothing of its object.
+//!
+//! A member that gets no parts *pleads* with the issuer, which then sends them end to end on a port.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_api::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortSubmission};
+use embermesh_bundle::{Backoff, Class, Instant, NodeId, Port, Ranges, Wire, wire_enum};
+use embermesh_spread::{Layout, PART_BYTES, PartStore, lineage_of};
+use embermesh_vault::HeldStub;
+use embermesh_wire::MOST_RANGES;
+use embermesh_wire::object::Content;
+
+use super::Curator;
+use crate::common::Common;
+use crate::flow::flows_to;
+
+/// How long a member waits for a part before it pleads, if no charter has come either.
+const PLEAS: Backoff = Backoff { first: Duration::from_secs(15), longest: Duration::from_secs(3600) };
+/// A charter shows that a way leads round the old relays, so then it waits for this part of the file's lifetime.
+const LIFETIMES_A_WAIT: u32 = 16;
+/// A member that has gone must not keep the port's room for weeks.
+const LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// A message also has room for the parts with which these are checked.
+const PARTS_A_MESSAGE: usize = MAX_PORT_MESSAGE_BYTES as usize / PART_BYTES - 3;
+
+#[derive(Debug)]
+enum Message {
+    Plea {
+        content: Content,
+        parts: Ranges,
+    },
+    /// In order, so that each can be checked.
+    Parts {
+        content: Content,
+        parts: Vec<(u64, Vec<u8>)>,
+    },
+}
+wire_enum!(Message { 0 => Plea { content, parts }, 1 => Parts { content, parts } });
+
+#[derive(Debug)]
+struct Wait {
+    /// How many parts were here when it began.
+    parts: u64,
+    since: Instant,
+    pleas: u8,
+}
+
+#[derive(Debug, Default)]
+pub struct Detours {
+    /// At a member.
+    waits: BTreeMap<Content, Wait>,
+    /// At an issuer: the parts that each member has yet to be sent.
+    owed: BTreeMap<(NodeId, Content), Ranges>,
+    pub due_at: Option<Instant>,
+}
+
+/// A message for [`Port::OBJECTS`], and the parts that it brings.
+pub struct Dispatch {
+    pub submission: PortSubmission,
+    content: Content,
+    parts: Ranges,
+}
+
+impl Detours {
+    pub fn handle_sent(&mut self, dispatch: &Dispatch) {
+        self.owed.entry((dispatch.submission.to, dispatch.content)).and_modify(|owed| owed.subtract(&dispatch.parts));
+    }
+}
+
+impl Curator<'_> {
+    pub fn hear_on_port(&mut self, message: &PortMessage) {
+        let (from, common) = (message.id.flow.source, &mut *self.premises.common);
+        let has_stub = |content, ends: [NodeId; 2]| {
+            common
+                .vault
+                .objects
+                .stubs()
+                .any(|it| it.content == content && [it.flow.source, it.flow.destination] == ends)
+        };
+        match Message::from_bytes(&message.body) {
+            Ok(Message::Plea { content, parts }) if has_stub(content, [common.me, from]) => {
+                // What is on its way may be just what the plea lacked.
+                if !is_sending_to(from, common) {
+                    self.objects.detours.owed.insert((from, content), parts.intersection(&Layout::of(content).all()));
+                    self.objects.detours.due_at = Some(common.now());
+                }
+            }
+            Ok(Message::Parts { content, parts }) if has_stub(content, [from, common.me]) => {
+                let (layout, (_, mut store)) = (Layout::of(content), self.split());
+                for (part, bytes) in parts {
+                    if !store.held(content).contains(part)
+                        && layout.matches(part, &bytes, |parent| store.read(content, parent)) == Some(true)
+                    {
+                        store.keep(content, part, &bytes);
+                    }
+                }
+                self.objects.review_soon();
+            }
+            Ok(_) => {}
+            Err(_) => common.counters.rejected += 1,
+        }
+    }
+
+    /// The pleas that are due, and the next parts for each member that has pleaded.
+    pub fn poll_dispatches(&mut self) -> Vec<Dispatch> {
+        let now = self.premises.common.now();
+        if self.objects.detours.due_at.take_if(|at| *at <= now).is_none() {
+            return Vec::new();
+        }
+        let mut dispatches = self.poll_pleas();
+        let (detours, common) = (&mut self.objects.detours, &mut *self.premises.common);
+        detours.owed.retain(|&(to, content), owed| !owed.is_empty() && common.vault.objects.is_claimed(to, content));
+        for (&(to, content), owed) in &detours.owed {
+            (now + crate::io::STALL).bring_forward(&mut detours.due_at);
+            let on_port = common.flows.census().own_bytes_on(Port::OBJECTS);
+            let queued = dispatches.len() as u64 * MAX_PORT_MESSAGE_BYTES;
+            if common.room(self.premises.inbox, self.premises.outbox).fills_port_share(on_port + queued) {
+                break;
+            }
+            let mut parts = Ranges::default();
+            for part in owed.intersection(&common.vault.objects.held(content)).iter().flatten() {
+                lineage_of(part).for_each(|part| parts.insert_one(part));
+                if parts.count() >= PARTS_A_MESSAGE as u64 {
+                    break;
+                }
+            }
+            let read = parts.iter().flatten().filter_map(|part| Some((part, common.vault.get_part(content, part)?)));
+            let submission = submission(to, &Message::Parts { content, parts: read.collect() });
+            dispatches.extend((!parts.is_empty()).then_some(Dispatch { submission, content, parts }));
+        }
+        dispatches
+    }
+
+    fn poll_pleas(&mut self) -> Vec<Dispatch> {
+        let (objects, common, mut pleas) = (&mut *self.objects, &*self.premises.common, Vec::new());
+        let (now, Detours { waits, due_at, .. }) = (common.now(), &mut objects.detours);
+        let is_awaited = |stub: &&HeldStub| {
+            let missing = self.premises.bytes_missing(stub.content);
+            let has_room =
+                || self.premises.fits(super::Tenure::Claimed, missing) || self.premises.fits_in_memory(missing);
+            stub.flow.destination == common.me && missing > 0 && has_room()
+        };
+        let awaited: BTreeMap<_, _> =
+            common.vault.objects.stubs().filter(is_awaited).map(|it| (it.content, it)).collect();
+        waits.retain(|content, _| awaited.contains_key(content));
+        for (content, stub) in awaited {
+            let held = common.vault.objects.held(content);
+            let fresh = || Wait { parts: held.count(), since: now, pleas: 0 };
+            let wait = waits.entry(content).or_insert_with(fresh);
+            if wait.parts != held.count() {
+                *wait = fresh();
+            }
+            let is_chartered = objects.charters.in_force().any(|note| note.charter().content == content);
+            let least =
+                Duration::from_millis(if is_chartered { stub.lifetime_ms / LIFETIMES_A_WAIT } else { 0 }.into());
+            let patience = |pleas| (PLEAS.wait(pleas) * common.stretch()).max(least);
+            if wait.since + patience(wait.pleas) <= now {
+                (wait.since, wait.pleas) = (now, wait.pleas.saturating_add(1));
+                let parts = Layout::of(content).all().without(&held).split_lowest(MOST_RANGES);
+                let submission = submission(stub.flow.source, &Message::Plea { content, parts });
+                let plea = Dispatch { submission, content, parts: Ranges::default() };
+                pleas.extend((!is_sending_to(stub.flow.source, common)).then_some(plea));
+            }
+            (wait.since + patience(wait.pleas)).bring_forward(due_at);
+        }
+        pleas
+    }
+}
+
+fn submission(to: NodeId, message: &Message) -> PortSubmission {
+    PortSubmission { to, class: Class::Bulk, lifetime: LIFETIME, is_mirrored: false, body: message.to_bytes() }
+}
+
+fn is_sending_to(node: NodeId, common: &Common) -> bool {
+    let mut own = common.flows.range(flows_to(node)).filter(|(id, _)| id.source == common.me);
+    own.any(|(_, flow)| flow.port() == Some(Port::OBJECTS))
+}
