@@ -36,8 +36,7 @@ class Line:
         self.clients[node] = Node(self.rig.home(node) / "api.sock", patience_s=PATIENCE_S)
 
     def send(self, members):
-        accepted = self.clients[POST].send_to_group(GroupMessage(members, FILE, class_="bulk"))
-        return {member: one.id for member, one in accepted.items()}
+        return self.clients[POST].send_to_group(GroupMessage(members, FILE, class_="bulk"))
 
     def stored(self, node):
         return self.clients[node].status()["store_use"]["group_files"]

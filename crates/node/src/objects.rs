@@ -103,8 +103,8 @@ impl Objects {
         self.charters.hear(from, talk, &Vec::from_iter(self.spreader.met()), common)
     }
 
-    pub fn hear_parts(&mut self, from: NodeId, object: ShortName, talk: PartTalk) {
-        self.spreader.hear(from, object, talk);
+    pub fn hear_parts(&mut self, from: NodeId, object: ShortName, talk: PartTalk, now: Instant) {
+        self.spreader.hear(from, object, talk, now);
     }
 
     /// Whether symbols go ahead of whatever else the neighbour's normal lane has.
@@ -139,9 +139,9 @@ pub struct Premises<'a> {
 }
 
 impl<'a> Curator<'a> {
-    pub fn hear_cast(&mut self, cast: &Cast) {
+    pub fn hear_cast(&mut self, radio: usize, cast: &Cast) {
         let (now, (spreader, mut store)) = (self.premises.common.now(), self.split());
-        spreader.hear_cast(cast, now, &mut store);
+        spreader.hear_cast(radio, cast, now, &mut store);
     }
 
     pub fn hear_symbols(&mut self, from: NodeId, symbols: &Symbols) {
@@ -176,7 +176,10 @@ impl<'a> Curator<'a> {
         let (outputs, common) = (spreader.plan(now, &store), &mut *self.premises.common);
         for output in outputs {
             match output {
-                Output::Tell(peer, object, talk) => common.tell(peer, Lane::Normal, Record::Parts { object, talk }),
+                Output::Tell(peer, object, talk) => {
+                    let lane = if talk == PartTalk::Crowded { Lane::Urgent } else { Lane::Normal };
+                    common.tell(peer, lane, Record::Parts { object, talk });
+                }
                 Output::Wake(peer) => common.link_calls.push(LinkCall::Wake(peer, Lane::Normal)),
                 Output::WakeCasts(radio) => common.link_calls.push(LinkCall::WakeCasts(radio)),
                 Output::Rejected => common.counters.rejected += 1,

@@ -13,7 +13,8 @@ use crate::way::Contacts;
 
 /// No honest customer's wants are more scattered than this.
 const MOST_WANTED_RANGES: usize = 4096;
-/// A customer that has lost over half of the symbols cast to it, and so many, gets the rest over its lane.
+/// A customer that has lacked one in so many of the symbols cast to it, and so many in all, gets the rest over its lane.
+const CAST_PER_LOST: u32 = 2;
 const LOST_BY_THE_DEAF: u32 = 6 * SYMBOLS_A_PART as u32;
 /// A customer's margin rises by this for each of the first few symbols that a part lacked, and falls by this with each part.
 const MARGIN_RISE: f32 = 0.4;
@@ -42,7 +43,7 @@ struct Customer {
 
 impl Customer {
     fn hears_casts(&self, contact: &Contact) -> bool {
-        contact.suits_casts() && self.symbols_lost < LOST_BY_THE_DEAF.max(self.symbols_cast / 2)
+        contact.suits_casts() && self.symbols_lost < LOST_BY_THE_DEAF.max(self.symbols_cast / CAST_PER_LOST)
     }
 }
 
@@ -106,14 +107,14 @@ impl Customers {
 
     /// The parts that enough customers on `radio` want for a cast to pay.
     pub fn worth_casting(&self, radio: usize, contacts: &Contacts) -> Ranges {
-        let (mut once, mut twice) = (Ranges::default(), Ranges::default());
+        let [mut once, mut twice, mut enough] = [(); 3].map(|()| Ranges::default());
         for (peer, wants) in self.audience(radio, contacts) {
-            // A modem's lanes take no turns, so there even one is enough.
-            let is_enough = contacts[&peer].air.is_modem;
-            twice.add(&if is_enough { wants.clone() } else { once.intersection(&wants) });
+            // A modem's lanes take no turns, so there even one is enough. An IP radio's are as quick as casts for two.
+            enough.add(&if contacts[&peer].air.is_modem { wants.clone() } else { twice.intersection(&wants) });
+            twice.add(&once.intersection(&wants));
             once.add(&wants);
         }
-        twice
+        enough
     }
 
     /// The first of the parts `in_stock` that `peer` should get over its lane, while those that are `cast` go otherwise.

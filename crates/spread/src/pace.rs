@@ -17,6 +17,13 @@ const MOST_SHARE: f64 = 0.5;
 /// A wait is looked at again after this or so many frames, since more air may have come free.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const LONGEST_WAIT_FRAMES: u32 = 32;
+/// An IP radio complains once the casts that it hears have exceeded this share of its time by so much.
+const BEARABLE_SHARE: f64 = 0.55;
+const BEARABLE_EXCESS: Duration = Duration::from_millis(200);
+/// A saturated radio could not complain, so casts begin at this part of their share, which would grow from nothing to the
+/// whole in so many frames. Each complaint halves it.
+const FIRST_RESTRAINT: f64 = 0.35;
+const RECOVERY_FRAMES: f64 = 2000.0;
 
 /// The rest are in frames. So many may be sent before they have been earned.
 const ON_CREDIT: f64 = 8.0;
@@ -38,11 +45,25 @@ pub struct Pace {
     /// When the latest turn begins or began, and when this node may begin one of its own accord.
     turn_at: Instant,
     free_at: Instant,
+    /// The part of its share that complaints have left it.
+    restraint: f64,
+    complained_at: Instant,
+    /// When the casts that it has heard will have been borne.
+    borne_at: Instant,
 }
 
 impl Pace {
     pub fn new(air: Air, now: Instant) -> Self {
-        Self { air, debt: 0.0, counted_at: now, turn_at: Instant::ZERO, free_at: now }
+        Self {
+            air,
+            debt: 0.0,
+            counted_at: now,
+            turn_at: Instant::ZERO,
+            free_at: now,
+            restraint: FIRST_RESTRAINT,
+            complained_at: Instant::ZERO,
+            borne_at: now,
+        }
     }
 
     pub fn sample(&mut self, air: Air, now: Instant) {
@@ -53,6 +74,25 @@ impl Pace {
     pub fn spend(&mut self, bytes: usize, now: Instant) {
         self.earn(now);
         self.debt += bytes as f64 / self.air.frame_bytes as f64;
+    }
+
+    /// Returns whether to complain. On a modem, casts that crowd a radio collide, and its turns keep them few.
+    pub fn handle_heard(&mut self, bytes: usize, now: Instant) -> bool {
+        self.borne_at =
+            self.borne_at.max(now) + self.frames(bytes as f64 / self.air.frame_bytes as f64 / BEARABLE_SHARE);
+        let is_crowded = self.borne_at - now > BEARABLE_EXCESS + self.frames(2.0 * ON_CREDIT);
+        if is_crowded {
+            self.borne_at = now;
+        }
+        is_crowded && !self.air.is_modem
+    }
+
+    pub fn handle_complaint(&mut self, now: Instant) {
+        self.earn(now);
+        // All who hear the same casts complain together.
+        if now - std::mem::replace(&mut self.complained_at, now) > BEARABLE_EXCESS {
+            self.restraint /= 2.0;
+        }
     }
 
     /// The supplier has cast, and has so many `ticks` of its turn left.
@@ -90,11 +130,17 @@ impl Pace {
     }
 
     fn share(&self) -> f64 {
-        (SHARE_OF_FREE * f64::from(self.air.free)).clamp(LEAST_SHARE, MOST_SHARE)
+        ((SHARE_OF_FREE * f64::from(self.air.free)).min(MOST_SHARE) * self.restraint).max(LEAST_SHARE)
     }
 
     fn earn(&mut self, now: Instant) {
         let earned = (now - self.counted_at).div_duration_f64(self.air.frame) * self.share();
+        let change = (now - self.counted_at).div_duration_f64(self.frames(RECOVERY_FRAMES));
+        self.restraint = match earned < self.debt {
+            _ if self.air.is_modem => 1.0,
+            true => (self.restraint + change).min(1.0),
+            false => (self.restraint - change).max(self.restraint.min(FIRST_RESTRAINT)),
+        };
         (self.debt, self.counted_at) = ((self.debt - earned).max(0.0), now);
     }
 }

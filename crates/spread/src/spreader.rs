@@ -96,7 +96,10 @@ impl Spreader {
         self.paces.entry(air.radio).or_insert_with(|| Pace::new(air, now)).sample(air, now);
     }
 
-    pub fn hear(&mut self, from: NodeId, name: ShortName, talk: PartTalk) {
+    pub fn hear(&mut self, from: NodeId, name: ShortName, talk: PartTalk, now: Instant) {
+        if let (PartTalk::Crowded, Some(contact)) = (&talk, self.contacts.get(&from)) {
+            self.paces.entry(contact.air.radio).and_modify(|pace| pace.handle_complaint(now));
+        }
         let answer = match self.transfers.get_mut(&name) {
             _ if !self.contacts.contains_key(&from) => None,
             Some(transfer) => transfer.hear(from, talk),
@@ -106,7 +109,12 @@ impl Spreader {
         self.plan_soon();
     }
 
-    pub fn hear_cast(&mut self, cast: &Cast, now: Instant, store: &mut impl PartStore) {
+    pub fn hear_cast(&mut self, radio: usize, cast: &Cast, now: Instant, store: &mut impl PartStore) {
+        if self.paces.get_mut(&radio).is_some_and(|pace| pace.handle_heard(cast.symbols.bytes.len(), now)) {
+            let near = self.contacts.iter().filter(|(_, contact)| contact.air.radio == radio);
+            self.out.extend(near.map(|(&peer, _)| Output::Tell(peer, cast.symbols.object, PartTalk::Crowded)));
+            self.plan_soon();
+        }
         let leader = self.transfers.get(&cast.symbols.object).and_then(|transfer| transfer.leader);
         let contact = leader.filter(|&it| Cast::handle_of(it) == cast.sender).and_then(|it| self.contacts.get(&it));
         if let Some(pace) = contact.and_then(|contact| self.paces.get_mut(&contact.air.radio)) {

@@ -81,7 +81,7 @@ impl Field {
             let casts: Vec<_> = (0..self.nodes.len()).map(|node| self.send(node)).collect();
             for (cast, to) in self.links.iter().filter_map(|&(from, to)| Some((casts[from].as_ref()?, to))) {
                 let (spreader, disk) = &mut self.nodes[to];
-                spreader.hear_cast(cast, self.now, disk);
+                spreader.hear_cast(0, cast, self.now, disk);
             }
         }
     }
@@ -92,7 +92,7 @@ impl Field {
         for output in spreader.plan(now, disk) {
             let (spreader, disk) = &mut self.nodes[node];
             match output {
-                Output::Tell(to, name, talk) => self.nodes[to.0 as usize].0.hear(id(node), name, talk),
+                Output::Tell(to, name, talk) => self.nodes[to.0 as usize].0.hear(id(node), name, talk, now),
                 Output::Wake(to) => {
                     let Some(mut symbols) = spreader.pull(to, now, disk) else { continue };
                     symbols.bytes[0] ^= spoil;
@@ -199,11 +199,11 @@ fn nonsense_from_a_neighbour_stops_nothing() {
             embermesh_bundle::Reader::new(&bytes)
                 .get()
                 .into_iter()
-                .for_each(|it: PartTalk| spreader.hear(id(2), object, it));
+                .for_each(|it: PartTalk| spreader.hear(id(2), object, it, field.now));
             let (part, bytes) =
                 ([dice.random_range(0..14), u64::MAX][dice.random_range(0..2)], noise(dice.random_range(0..999)));
             let symbols = Symbols { object, part, first: dice.random(), bytes };
-            spreader.hear_cast(&Cast { sender: 0, ticks_left: dice.random(), symbols }, field.now, disk);
+            spreader.hear_cast(0, &Cast { sender: 0, ticks_left: dice.random(), symbols }, field.now, disk);
         }
         field.run_for(1);
     }

@@ -84,6 +84,7 @@ impl Transfer {
                 self.is_in_demand = true;
                 self.customers.hear_want(from, &parts.intersection(&self.layout.all()));
             }
+            PartTalk::Crowded => {}
             PartTalk::Unwant(parts) => self.customers.hear_unwant(from, &parts),
             PartTalk::Sent(parts) => return self.intake.hear_sent(from, &parts, &self.layout),
             PartTalk::Lack(lacks) => self.customers.hear_lack(from, &lacks, &self.layout),

@@ -59,7 +59,7 @@ impl Contact {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// For the same lane as the symbols.
+    /// It must keep its order with the symbols, unless it is `Crowded`.
     Tell(NodeId, ShortName, PartTalk),
     /// [`Spreader::pull`](crate::Spreader::pull) has something.
     Wake(NodeId),

@@ -113,6 +113,8 @@ pub enum PartTalk {
     Sent(Ranges),
     /// Answers `Sent` with the parts that are wanted still, and how many symbols each lacks.
     Lack(Vec<(u64, u8)>),
+    /// The sender hears more casts than its radio should bear, from nodes that may not hear each other.
+    Crowded,
 }
 wire_enum!(PartTalk {
     0 => Stock { stock, asks },
@@ -121,6 +123,7 @@ wire_enum!(PartTalk {
     3 => Unwant(parts),
     4 => Sent(parts),
     5 => Lack(parts),
+    6 => Crowded,
 });
 
 /// Consecutive symbols of one part, in a record or a cast.

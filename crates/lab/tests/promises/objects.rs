@@ -206,3 +206,34 @@ fn it_is_freed_when_it_is_cancelled_or_expires_also_by_a_node_that_was_away() {
         assert_eq!([1, 2, 3].map(|node| stored(&mut mesh, node)), [0; 3]);
     }
 }
+
+#[test]
+fn casters_that_cannot_hear_each_other_do_not_saturate_a_node_between_them() {
+    let mut workload = Harness::workload(&[[Post].as_slice(), &[Sensor; 13]].concat());
+    workload.radios[0].rate_bps = 100_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    join(&mut mesh, &[(1, 2), (2, 3), (2, 4), (2, 5)]);
+    let ids = send(&mut mesh, 2..=14, FILE_BYTES);
+    assert!(mesh.run_until(600.0, |mesh| has_arrived(mesh, &ids[..4])));
+    (6..=14).for_each(|member| mesh.connect(3 + member % 3, member));
+    assert!(mesh.run_until(600.0, |mesh| has_arrived(mesh, &ids)));
+    let busiest_s = mesh.into_mesh().finish().unwrap().0.air.iter().map(|row| row.busy_s).fold(0.0, f64::max);
+    assert!(busiest_s <= 9.0, "{busiest_s}");
+}
+
+#[test]
+fn under_a_duty_cycle_it_leaves_a_relay_the_airtime_for_its_readings() {
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
+    let radio = &mut workload.radios[0];
+    (radio.rate_bps, radio.mtu, radio.shared, radio.collisions, radio.duty_cycle) = (5500, 240, true, true, 0.1);
+    let mut mesh = Harness::of(workload, Options::default());
+    join(&mut mesh, &[(1, 2), (2, 3)]);
+    mesh.run_for(600.0);
+    let ids = send(&mut mesh, 2..=3, 100_000);
+    while !has_arrived(&mesh, &ids) {
+        assert!(mesh.mesh().now_s() < 4200.0);
+        let reading = mesh.send(3, 1, Class::Reading, &[7; 100], 3600.0).unwrap();
+        mesh.run_for(30.0);
+        assert!(has_arrived(&mesh, &[reading]), "a reading is late at {} s", mesh.mesh().now_s());
+    }
+}

@@ -33,9 +33,9 @@ impl Core {
         }
     }
 
-    pub fn hear_cast(&mut self, cast: &[u8]) {
+    pub fn hear_cast(&mut self, radio: usize, cast: &[u8]) {
         match Cast::from_bytes(cast) {
-            Ok(cast) => self.curator().hear_cast(&cast),
+            Ok(cast) => self.curator().hear_cast(radio, &cast),
             Err(_) => self.common.counters.rejected += 1,
         }
     }
@@ -87,7 +87,7 @@ impl Core {
             Record::Page { page, revoked } => return self.registrar().hear_page(from, *page, &revoked),
             Record::DecreeSums(sums) => return self.registrar().hear_decree_sums(from, &sums),
             Record::Charter(talk) => return self.objects.hear_charter(from, talk, &mut self.common),
-            Record::Parts { object, talk } => self.objects.hear_parts(from, object, talk),
+            Record::Parts { object, talk } => self.objects.hear_parts(from, object, talk, self.common.now()),
             Record::Symbols(symbols) => self.curator().hear_symbols(from, &symbols),
             record => return self.relaying().hear_record(from, record, input),
         }

@@ -26,7 +26,7 @@ const LIFETIME: Duration = Duration::from_secs(6 * 3600);
 const PARTS_A_MESSAGE: usize = MAX_PORT_MESSAGE_BYTES as usize / PART_BYTES - 3;
 
 #[derive(Debug)]
-enum Message {
+enum DetourTalk {
     Plea {
         content: Content,
         parts: Ranges,
@@ -37,10 +37,10 @@ enum Message {
         parts: Vec<(u64, Vec<u8>)>,
     },
 }
-wire_enum!(Message { 0 => Plea { content, parts }, 1 => Parts { content, parts } });
+wire_enum!(DetourTalk { 0 => Plea { content, parts }, 1 => Parts { content, parts } });
 
 #[derive(Debug)]
-struct Wait {
+struct Vigil {
     /// How many parts were here when it began.
     parts: u64,
     since: Instant,
@@ -50,7 +50,7 @@ struct Wait {
 #[derive(Debug, Default)]
 pub struct Detours {
     /// At a member.
-    waits: BTreeMap<Content, Wait>,
+    waits: BTreeMap<Content, Vigil>,
     /// At an issuer: the parts that each member has yet to be sent.
     owed: BTreeMap<(NodeId, Content), Ranges>,
     pub due_at: Option<Instant>,
@@ -79,15 +79,15 @@ impl Curator<'_> {
                 .stubs()
                 .any(|it| it.content == content && [it.flow.source, it.flow.destination] == ends)
         };
-        match Message::from_bytes(&message.body) {
-            Ok(Message::Plea { content, parts }) if has_stub(content, [common.me, from]) => {
+        match DetourTalk::from_bytes(&message.body) {
+            Ok(DetourTalk::Plea { content, parts }) if has_stub(content, [common.me, from]) => {
                 // What is on its way may be just what the plea lacked.
                 if !is_sending_to(from, common) {
                     self.objects.detours.owed.insert((from, content), parts.intersection(&Layout::of(content).all()));
                     self.objects.detours.due_at = Some(common.now());
                 }
             }
-            Ok(Message::Parts { content, parts }) if has_stub(content, [from, common.me]) => {
+            Ok(DetourTalk::Parts { content, parts }) if has_stub(content, [from, common.me]) => {
                 let (layout, (_, mut store)) = (Layout::of(content), self.split());
                 for (part, bytes) in parts {
                     if !store.held(content).contains(part)
@@ -127,7 +127,7 @@ impl Curator<'_> {
                 }
             }
             let read = parts.iter().flatten().filter_map(|part| Some((part, common.vault.get_part(content, part)?)));
-            let submission = submission(to, &Message::Parts { content, parts: read.collect() });
+            let submission = submission(to, &DetourTalk::Parts { content, parts: read.collect() });
             dispatches.extend((!parts.is_empty()).then_some(Dispatch { submission, content, parts }));
         }
         dispatches
@@ -147,7 +147,7 @@ impl Curator<'_> {
         waits.retain(|content, _| awaited.contains_key(content));
         for (content, stub) in awaited {
             let held = common.vault.objects.held(content);
-            let fresh = || Wait { parts: held.count(), since: now, pleas: 0 };
+            let fresh = || Vigil { parts: held.count(), since: now, pleas: 0 };
             let wait = waits.entry(content).or_insert_with(fresh);
             if wait.parts != held.count() {
                 *wait = fresh();
@@ -159,7 +159,7 @@ impl Curator<'_> {
             if wait.since + patience(wait.pleas) <= now {
                 (wait.since, wait.pleas) = (now, wait.pleas.saturating_add(1));
                 let parts = Layout::of(content).all().without(&held).split_lowest(MOST_RANGES);
-                let submission = submission(stub.flow.source, &Message::Plea { content, parts });
+                let submission = submission(stub.flow.source, &DetourTalk::Plea { content, parts });
                 let plea = Dispatch { submission, content, parts: Ranges::default() };
                 pleas.extend((!is_sending_to(stub.flow.source, common)).then_some(plea));
             }
@@ -169,7 +169,7 @@ impl Curator<'_> {
     }
 }
 
-fn submission(to: NodeId, message: &Message) -> PortSubmission {
+fn submission(to: NodeId, message: &DetourTalk) -> PortSubmission {
     PortSubmission { to, class: Class::Bulk, lifetime: LIFETIME, is_mirrored: false, body: message.to_bytes() }
 }
 
