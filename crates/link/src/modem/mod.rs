@@ -75,6 +75,8 @@ pub struct Modem {
     pub bulletin: Bulletin,
     /// From 0 to 1, and drawn anew after each datagram. It spreads what neighbours would otherwise send together.
     lot: f32,
+    /// When it last had the airtime for a full frame of the normal lane.
+    afforded_at: Instant,
     depth: Depth,
     peers: BTreeMap<NodeId, Box<Peer>>,
     handles: BTreeSet<(Handle, NodeId)>,
@@ -116,6 +118,7 @@ impl Modem {
             beacons: Beacons::new(role, now, &access, &mut dice),
             bulletin: Bulletin::new(radio),
             lot: dice.random(),
+            afforded_at: now,
             depth: if role == Role::Post { 0 } else { CUT_OFF },
             peers: BTreeMap::new(),
             handles: BTreeSet::new(),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use super::Modem;
 use super::beacons::first_pause;
@@ -20,6 +21,10 @@ use crate::{Lane, MIN_MTU, Outbound};
 /// Replies to the normal lane may spend what a duty cycle earns in this time out of the urgent lane's reserve, which is
 /// about a third of it. They tell the senders to hold back, and silence would only make them repeat.
 const REPLIES_BORROW: Duration = Duration::from_secs(60);
+
+/// Replies and urgent frames can spend a duty cycle as fast as it is earned, and calls and the normal lane would never have
+/// a full frame in hand. So after earning this many frames, the radio saves up one for them.
+const STARVED_AFTER: f32 = 5.0;
 
 /// What a modem can send. Of those that are due, the first goes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +43,15 @@ enum Move {
     },
 }
 
+impl Move {
+    fn needs_full_frame(self) -> bool {
+        matches!(
+            self,
+            Self::Response | Self::Beacon | Self::Ask { is_call: true, .. } | Self::Ask { lane: Lane::Normal, .. }
+        )
+    }
+}
+
 impl Modem {
     pub fn poll_deadline(&self, duty: &Duty) -> Option<Instant> {
         let mut deadline = self.meetings.values().filter_map(|meeting| meeting.give_up_at(&self.access)).min();
@@ -50,13 +64,15 @@ impl Modem {
         self.now = self.now.max(now);
         self.set_distance(source.distance());
         loop {
-            let mut next: Option<Move> = None;
+            let (mut next, mut starved, is_starved) = (None, Vec::new(), self.is_starved(duty));
             self.list_moves(duty, |at, one| {
                 if at <= self.now && next.is_none_or(|next| one < next) {
                     next = Some(one);
                 }
+                starved.extend((is_starved && at <= self.now && one.needs_full_frame()).then_some(one));
             });
-            let written = match next {
+            let is_afforded = !self.means(duty).is_short;
+            let written = match starved.choose(&mut self.dice).copied().or(next) {
                 None => return false,
                 Some(Move::Response) => {
                     self.responses.pop_front().and_then(|(id, it)| self.write_response(id, it, out))
@@ -72,9 +88,22 @@ impl Modem {
             };
             if written.is_some() {
                 self.lot = self.dice.random();
+                self.afforded_at = if is_afforded { self.now } else { self.afforded_at };
                 return true;
             }
         }
+    }
+
+    fn is_short(&self, duty: &Duty) -> bool {
+        self.now < duty.allowed(self.access.airtime(self.access.channel.frame_bytes))[Lane::Normal as usize]
+    }
+
+    fn is_starved(&self, duty: &Duty) -> bool {
+        self.is_short(duty)
+            && self.afforded_at + self.access.frames(STARVED_AFTER / self.access.share) <= self.now
+            && (!self.attempts.is_empty()
+                || !self.responses.is_empty()
+                || self.meetings.values().any(|one| one.exchange.due(Lane::Normal).is_some()))
     }
 
     fn means(&self, duty: &Duty) -> Means {
@@ -82,7 +111,7 @@ impl Modem {
         let bytes = duty.left(self.now).map_or(usize::MAX, |left| channel.bytes_within(left.as_nanos() as u64));
         let frame = self.access.airtime(channel.frame_bytes);
         Means {
-            is_short: self.now < duty.allowed(frame)[Lane::Normal as usize],
+            is_short: self.is_short(duty) && !self.is_starved(duty),
             room: bytes.min(channel.frame_bytes).saturating_sub(BARE_BYTES),
             frames: duty.frames_in_hand(self.now, frame),
         }
@@ -100,9 +129,13 @@ impl Modem {
     fn list_moves(&self, duty: &Duty, mut list: impl FnMut(Instant, Move)) {
         // Replies and urgent frames wait only for their own airtime. The normal lane saves up for a full frame, so as to
         // gather more in it, and so does a call, which a handshake may follow.
-        let allowed = self.paid_at(duty, usize::MAX);
-        let [free_at, call_at] = [self.paid_at(duty, BARE_BYTES), allowed]
-            .map(|paid_at| self.access.free_at.max(paid_at[Lane::Urgent as usize]));
+        let (mut least, mut allowed) = (self.paid_at(duty, BARE_BYTES), self.paid_at(duty, usize::MAX));
+        if self.is_starved(duty) {
+            allowed = [allowed[Lane::Urgent as usize]; 2];
+            least = allowed;
+        }
+        let [free_at, call_at] =
+            [least, allowed].map(|paid_at| self.access.free_at.max(paid_at[Lane::Urgent as usize]));
         let meetings = || self.meetings.iter().filter(|(_, meeting)| !meeting.is_spent(&self.access));
         if let Some((&peer, _)) = meetings().find(|(_, meeting)| meeting.turns.sequels > 0) {
             return list(free_at.max(self.access.sequel_gate()), Move::Invited(peer));

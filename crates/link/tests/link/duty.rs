@@ -136,3 +136,16 @@ fn a_short_urgent_record_waits_only_for_its_own_airtime() {
     mesh.run_until(mesh.seconds() + 20.0);
     assert_eq!(mesh.nodes[0].received.len(), 6);
 }
+
+#[test]
+fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog() {
+    let mut mesh = pair(LORA, 0.01);
+    let talker = mesh.add(Role::Truck, &[LORA]);
+    mesh.connect(1, talker, 0.0..FOREVER, 0.0);
+    mesh.run_until(600.0);
+    mesh.flood(talker, 1, Lane::Urgent);
+    mesh.run_until(1200.0);
+    mesh.send(1, 0, Lane::Normal, 200, 3);
+    mesh.run_until(4800.0);
+    assert_eq!(mesh.nodes[0].waits(Lane::Normal).len(), 3);
+}
