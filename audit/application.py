@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from .client import Client, Json, NoAnswer, Refused
-from .fleet import Fleet
+from .fleet import SENSORS, Fleet
 from .record import Recorder
 
 RETRY_S = 0.5
@@ -22,6 +22,8 @@ class Application:
         """0.2.0 has no bookings, owners or watchers, and does not bear rudeness."""
         self.ended: set[str] = set()
         self.unreported_tasks: list[str] = []
+        self.turns = {sensor: threading.Lock() for sensor in SENSORS}
+        """Held while a sensor is sent a task, so that the record has its tasks in the order of their issue."""
         self._fleet = fleet
         self._recorder = recorder
         self.awake.set()

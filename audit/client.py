@@ -12,6 +12,7 @@ from .record import Json, now
 TIMEOUT_S = 8
 WAIT_S = 2
 BEST_POST = "best_post"
+ANY_POST = "any_post"
 
 
 class NoAnswer(Exception):
@@ -36,17 +37,24 @@ class Message:
     receipt: bool = False
     books: bool = True
     shared_key: str | None = None
-    """Set if this is one post's part of an alert for all."""
+    """Set if this is one post's part of an alert for all, or one member's part of a group's message."""
+    name: str | None = None
     booking: str | None = None
     may_be_accepted: bool = False
     id: str | None = None
+
+    @property
+    def group(self) -> str | None:
+        return None if self.kind == "alert" else self.shared_key
 
     def offer(self) -> Json:
         return self.address() | {
             "key": self.key,
             "receipt": self.receipt,
             "books": self.books,
-            "for_all": bool(self.shared_key),
+            "for_all": bool(self.shared_key) and not self.group,
+            "group": self.group,
+            "name": self.name,
         }
 
     def address(self) -> Json:
@@ -77,6 +85,8 @@ class Client:
 
     def book(self, messages: list[Message]) -> list[Json]:
         """Gives `{"booking": ...}` or `{"refused": ...}` for each message."""
+        if messages and messages[0].group:
+            return self._book_group(messages)
         intents = {"messages": [message.intent() for message in messages]}
         return self._post("/v1/bookings", intents)["results"] if messages else []
 
@@ -84,6 +94,8 @@ class Client:
         """Gives `{"id": ...}` or `{"refused": ...}` for each message."""
         first = messages[0]
         try:
+            if first.group:
+                return self._submit_group(messages)
             if first.shared_key:
                 return self._alert_all_posts(messages)
             if len(messages) > 1:
@@ -136,6 +148,22 @@ class Client:
         posts = self._post("/v1/alerts", alert)["posts"]
         return [posts[str(part.to)] for part in parts]
 
+    def _book_group(self, parts: list[Message]) -> list[Json]:
+        try:
+            bookings = self._post("/v1/groups/bookings", parts[0].intent() | _group_of(parts))["bookings"]
+        except Refused as refusal:
+            return [{"refused": refusal.problem}] * len(parts)
+        by_member = {int(booking.split("-")[1]): booking for booking in bookings}
+        return [{"booking": by_member[int(part.to)]} for part in parts]
+
+    def _submit_group(self, parts: list[Message]) -> list[Json]:
+        message = parts[0].address() | _group_of(parts)
+        message["bookings"] = [part.booking for part in parts if part.booking]
+        message["first_try"] = not parts[0].may_be_accepted
+        message["base64"] = base64.b64encode(parts[0].body).decode()
+        members = self._post("/v1/groups/messages", message)["members"]
+        return [members[str(part.to)] for part in parts]
+
     def _get(self, path: str) -> Json:
         return json.loads(self._call("GET", path))
 
@@ -156,6 +184,10 @@ class Client:
         if problem["cause"] == "unavailable":
             raise NoAnswer(problem["message"])
         raise Refused(problem)
+
+
+def _group_of(parts: list[Message]) -> Json:
+    return {"to": [part.to for part in parts], "key": parts[0].group, "name": parts[0].name}
 
 
 def _query(fields: Json) -> str:

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import dropwhile
 
-from .client import BEST_POST, Json
+from .client import ANY_POST, BEST_POST, Json
 from .faults import OUTAGES, Fault, Faults
-from .fleet import NODES
+from .fleet import NODES, POSTS
 
 # For a reply to reach a busy client.
 SLACK_S = 2
@@ -45,6 +45,10 @@ class Story:
     def destination(self) -> int:
         to = self.offer["to"]
         return int(self.id.split("-")[1]) if to == BEST_POST else to
+
+    @property
+    def receivers(self) -> tuple[int, ...]:
+        return POSTS if self.offer["to"] == ANY_POST else (self.destination,)
 
     @property
     def is_task(self) -> bool:
@@ -111,7 +115,9 @@ class History:
             story = self.by_id.setdefault(name, story)
             if event.get("repeat") is False and self.faults.on(story.source, story.tried, at):
                 story.last_accepted = at
-        self.stories = list(self.by_id.values())
+        self.stories = [story for story in self.by_id.values() if story.offer["to"] != ANY_POST]
+        """Those that have one destination."""
+        self.for_any_post = [story for story in self.by_id.values() if story.offer["to"] == ANY_POST]
         self.task_chains: dict[tuple[int, int], list[Story]] = defaultdict(list)
         for story in self.stories:
             if story.is_task:

@@ -6,14 +6,14 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from .application import Application
-from .client import BEST_POST, NoAnswer
+from .client import ANY_POST, BEST_POST, NoAnswer
 from .duty_officer import DutyOfficer
 from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet
 from .history import History
 from .owner import Owner
 from .promises import CHECKS
 from .record import Recorder, now
-from .sender import ALL_POSTS, Sender, Stream
+from .sender import ALL_POSTS, GROUP, Sender, Stream
 from .watcher import Watcher
 
 # The promised 60 s and 30 s, and the same again for the reports to come back.
@@ -21,9 +21,16 @@ DRAIN_LIMIT_S = 180
 
 
 def streams_of(node: int) -> list[Stream]:
-    """About 130 readings and 12 tasks a second in all, with some alerts and files."""
+    """About 135 readings and 15 tasks a second in all, with some alerts and files."""
     if node in POSTS:
-        return [Stream(to, "task", 200, 1.0) for to in SENSORS]
+        roomy = tuple(each for each in NODES if each not in (*POSTS, *SMALL_STORES))
+        return [
+            *(Stream(to, "task", 200, 1.0) for to in SENSORS),
+            Stream(GROUP, "task", 200, 3.0, among=SENSORS),
+            # Both files are long enough to spread as objects.
+            Stream(GROUP, "bulk", 6_000, 8.0, among=SENSORS),
+            Stream(GROUP, "bulk", 150_000, 12.0, among=roomy),
+        ]
     if node not in SENSORS:
         return [Stream(SENSORS[node % len(SENSORS)], "reading", 300, 1.0)]
     streams = [
@@ -31,6 +38,7 @@ def streams_of(node: int) -> list[Stream]:
         Stream(POSTS[1], "reading", 300, 0.6, batch=9),
         Stream(POSTS[node % 2], "alert", 100, 5.0, books=False),
         Stream(BEST_POST, "reading", 300, 1.0),
+        Stream(ANY_POST, "reading", 300, 1.0),
         Stream(ALL_POSTS, "alert", 100, 5.0, books=node % 2 == 0),
         # Sensors are not issuers, so these must be refused.
         Stream(SENSORS[SENSORS.index(node) - 1], "task", 50, 20.0),

@@ -159,7 +159,7 @@ class Owner:
                 self._glimpse([entry])
                 raise
             source = entry["source"]
-            self._note("delivered", id=name, source=source, digest=body, asked=asked)
+            self._note("delivered", id=name, source=source, digest=body, asked=asked, name=entry.get("name"))
             self._had.add(name)
             if entry["class"] == "task":
                 self._application.unreported_tasks.append(name)

@@ -1,5 +1,6 @@
 """One check for each promise. Each yields what went wrong, and an example."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from math import inf
 
@@ -85,13 +86,13 @@ def at_most_once(history: History) -> Findings:
     seen = set()
     for event in history.of("delivered"):
         story = history.by_id.get(event["id"])
-        if event["id"] in seen:
+        if (event["id"], event["node"]) in seen:
             yield "delivered twice", story or event
-        seen.add(event["id"])
+        seen.add((event["id"], event["node"]))
         if story is None:
             if all(event["digest"] != each["digest"] for each in strays):
                 yield "delivered but never accepted", event
-        elif (event["node"], event["source"]) != (story.destination, story.source):
+        elif event["node"] not in story.receivers or event["source"] != story.source:
             yield "wrong destination or source", story
         elif event["digest"] != story.offer["digest"]:
             yield "wrong bytes", story
@@ -104,7 +105,7 @@ def at_most_once(history: History) -> Findings:
         if story is None:
             if not event["id"].startswith(stray_flows):
                 yield "word of a message that was never accepted", event
-        elif event["node"] != (story.source if "outcome" in event else story.destination):
+        elif event["node"] not in ((story.source,) if "outcome" in event else story.receivers):
             yield "word of another node's message", story
 
 
@@ -135,12 +136,55 @@ def batch_order(history: History) -> Findings:
     places = {key: place for place, key in enumerate(history.offers)}
     latest: dict[tuple[object, ...], int] = {}
     for story in history.stories:
-        stream = tuple(map(story.offer.get, ("node", "to", "class", "for_all")))
+        groups = (story.offer.get("group") or "").rpartition("-")[0]
+        stream = (*map(story.offer.get, ("node", "to", "class", "for_all")), groups)
         # A key that went with its disk makes a second message, which has no place.
         place = places.pop(story.offer["key"], latest.get(stream, 0))
         if place < latest.get(stream, 0):
             yield "accepted out of turn", story
         latest[stream] = place
+
+
+def groups_are_whole(history: History) -> Findings:
+    """A group is accepted for all its members or for none, and its file comes with its name."""
+    replies: dict[tuple[str, float], list[Json]] = defaultdict(list)
+    for event in history.of("accepted"):
+        if group := history.offers[event["key"]].get("group"):
+            replies[group, event["tried"]].append(event)
+    for (group, _), reply in replies.items():
+        since = reply[0]["node"], history.offers[reply[0]["key"]]["t"], reply[0]["t"]
+        if len({event["repeat"] for event in reply}) > 1 and not history.faults.losses(*since):
+            yield "a group was accepted in part", group
+    for event in history.of("delivered"):
+        story = history.by_id.get(event["id"])
+        if story and event.get("name") != story.offer.get("name"):
+            was_old = any(each.what == "upgrade" for each in history.faults.on(event["node"], story.tried, inf))
+            if event.get("name") or not was_old:
+                yield "wrong name", story
+
+
+def some_post_has_it(history: History) -> Findings:
+    """A message for any post reaches one, as promptly as any other, and its source hears the truth."""
+    for story in history.for_any_post:
+        expired, doubted = story.reported("expired"), story.reported("in_doubt")
+        if story.reported("delivered") < story.delivered:
+            yield "receipt before any post had it", story
+        if max(story.delivered, expired) < inf:
+            yield "at a post, and reported expired", story
+        if min(story.skipped, expired, story.reported("overdue")) < story.earliest_end - SLACK_S:
+            yield "ended early, for any post", story
+        if may_be_lost(history, story):
+            continue
+        # It waits at the nearest post, which a client cannot tell.
+        due = max(history.awake(post, deadline(history, story.source, post, story.accepted)) for post in POSTS)
+        if story.delivered == inf and history.ended <= story.earliest_end:
+            yield "reached no post", story
+        elif due <= story.earliest_end and story.closed > due:
+            yield "late at every post", story
+        is_owed_word = story.offer["receipt"] or story.delivered == inf or story.reported("overdue") < inf
+        final = min(expired, doubted, story.reported("delivered"))
+        if is_owed_word and final == inf and not history.source_forgot(story):
+            yield "no word from the posts", story
 
 
 def only_issuers(history: History) -> Findings:
@@ -392,6 +436,8 @@ CHECKS: list[Callable[[History], Findings]] = [
     at_most_once,
     refusals,
     batch_order,
+    groups_are_whole,
+    some_post_has_it,
     only_issuers,
     best_post_is_in_reach,
     reports_are_true,

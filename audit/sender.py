@@ -2,18 +2,20 @@
 
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterable
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
 from itertools import count, takewhile
 
 from .application import RETRY_S, Application
-from .client import Json, Message, NoAnswer, Refused
+from .client import ANY_POST, Json, Message, NoAnswer, Refused
 from .fleet import NODES, POSTS
 from .record import digest, now
 
 SHORT_LIFE_S = 8
 LONG_LIFE_S = 3600
 ALL_POSTS = "all_posts"
+GROUP = "group"
 STRANGER = max(NODES) + 1
 
 
@@ -22,12 +24,14 @@ class Stream:
     """Messages of one class, submitted in order."""
 
     to: int | str
-    """A node, `BEST_POST` or `ALL_POSTS`."""
+    """A node, `BEST_POST`, `ANY_POST`, `ALL_POSTS` or `GROUP`."""
     kind: str
     body_bytes: int
     every_s: float
     batch: int = 1
     books: bool = True
+    among: tuple[int, ...] = ()
+    """The nodes from which each group is drawn."""
 
 
 class Sender:
@@ -36,29 +40,39 @@ class Sender:
         self._stream = stream
         self._client = application.client()
         self._name = f"{application.node}-{stream.to}-{stream.kind}"
+        if stream.to == GROUP:
+            self._name += f"-{stream.body_bytes}"
         self._chance = application.chance(self._name)
         self._numbers = count()
 
     def send(self, stop: threading.Event) -> None:
         stream, chance = self._stream, self._chance
         last: list[Message] = []
+        if stream.to == ANY_POST and not self._application.upgraded.is_set():
+            # A fleet that an earlier release founded has no joint key.
+            return
         if isinstance(stream.to, str):
             self._application.upgraded.wait()
         while not stop.wait(chance.uniform(0.5, 1.5) * stream.every_s):
             messages = [self._compose() for _ in range(stream.batch)]
             if stream.to == ALL_POSTS:
-                messages = _for_each_post(*messages)
+                messages = _for_each(POSTS, *messages)
+            elif stream.to == GROUP:
+                members = chance.sample(stream.among, chance.randint(2, len(stream.among)))
+                messages = _for_each(sorted(members), *messages)
             was_cut_off = self._submit(messages)
             newest = messages[-1] if messages[-1].id else None
             # A booking must outlive the restart or the loss that has just been noticed.
             if last and (was_cut_off or chance.random() < 0.02):
                 self._repeat(last)
+            elif newest and stream.to == GROUP:
+                self._disturb_group(messages)
             elif newest and stream.kind == "task" and chance.random() < 0.05:
                 self._cancel(newest)
             elif newest and self._application.upgraded.is_set() and not newest.shared_key:
                 with suppress(NoAnswer):
                     self._misuse(newest)
-            tail = messages if stream.to == ALL_POSTS else messages[-1:]
+            tail = messages if stream.to in (ALL_POSTS, GROUP) else messages[-1:]
             last = tail if newest else []
 
     def _compose(self) -> Message:
@@ -72,6 +86,7 @@ class Sender:
             body=chance.randbytes(stream.body_bytes),
             receipt=stream.kind != "bulk" and chance.random() < 0.3,
             books=stream.books and self._application.upgraded.is_set(),
+            name=f"<é> {chance.random()}.bin" if (stream.to, stream.kind) == (GROUP, "bulk") else None,
         )
 
     def _repeat(self, messages: list[Message]) -> None:
@@ -87,6 +102,18 @@ class Sender:
         with suppress(NoAnswer, Refused):
             self._client.cancel(message.id)
 
+    def _disturb_group(self, parts: list[Message]) -> None:
+        """Now and then, cancels one member or all, or tries a group that must go to nobody."""
+        draw = self._chance.random()
+        if draw < 0.3:
+            time.sleep(self._chance.uniform(0, 0.5) if parts[0].kind == "bulk" else 0)
+            for part in parts if draw < 0.1 else [self._chance.choice(parts)]:
+                self._cancel(part)
+        elif draw < 0.4:
+            spoilt = _for_each([*self._stream.among, STRANGER], self._compose())
+            with suppress(NoAnswer):
+                self._expect("members_refused", *spoilt)
+
     def _misuse(self, message: Message) -> None:
         """Follows its acceptance at once, so that no loss of the disk can have freed its key."""
         if not self._stream.books:
@@ -101,10 +128,16 @@ class Sender:
             stray = replace(message, to=STRANGER, key="stray", books=False, booking=None)
             self._expect("unknown_node", stray)
 
-    def _expect(self, cause: str, message: Message) -> None:
-        self._application.note_misuse(cause, self._client.submit([message])[0])
+    def _expect(self, cause: str, *parts: Message) -> None:
+        self._application.note_misuse(cause, self._client.submit(list(parts))[0])
 
     def _submit(self, messages: list[Message]) -> bool:
+        with ExitStack() as turns:
+            for sensor in sorted({int(each.to) for each in messages if each.kind == "task"}):
+                turns.enter_context(self._application.turns[sensor])
+            return self._insist(messages)
+
+    def _insist(self, messages: list[Message]) -> bool:
         """Repeats until each is accepted or refused for good. Says whether a try got no answer."""
         note = self._application.note
         for message in messages:
@@ -160,9 +193,9 @@ class Sender:
         return results + [refusal] * (len(messages) - len(ready))
 
 
-def _for_each_post(alert: Message) -> list[Message]:
-    alert = replace(alert, shared_key=alert.key, receipt=True)
-    return [replace(alert, to=post, key=f"{alert.key}-{post}") for post in POSTS]
+def _for_each(nodes: Iterable[int], whole: Message) -> list[Message]:
+    whole = replace(whole, shared_key=whole.key, receipt=True)
+    return [replace(whole, to=node, key=f"{whole.key}-{node}") for node in nodes]
 
 
 def _with_another_body(message: Message) -> Message:

@@ -274,6 +274,49 @@ class Checks(unittest.TestCase):
         self.assertEqual(choosing(2, 110), {"the best post was out of reach"})
         self.assertEqual(choosing(3, 110), {"the best post is no post"})
 
+    def test_a_group_is_whole_and_each_member_has_its_file_by_name(self) -> None:
+        def part(member: int) -> list[Json]:
+            name = f"file-{member}"
+            offer, accepted = sent(40, name, "task")
+            return [
+                offer | {"class": "bulk", "to": member, "group": "file", "name": "v2.bin", "receipt": True},
+                accepted | {"repeat": False},
+                delivered(41, name) | {"node": member, "name": "v2.bin"},
+                report(42, name, "delivered"),
+            ]
+
+        offer, accepted, arrival, receipt = part(8)
+
+        def found(*events: Json) -> set[str]:
+            return findings([*part(7), offer, *events], [])
+
+        self.assertEqual(found(accepted, arrival, receipt), set())
+        self.assertEqual(found(accepted | {"repeat": True}, arrival, receipt), {"a group was accepted in part"})
+        self.assertEqual(found(), {"never accepted"})
+        self.assertEqual(found(accepted, arrival), {"no receipt"})
+        self.assertLessEqual({"never delivered", "receipt before delivery"}, found(accepted, receipt))
+        upgrade = fault("upgrade", 8, 50, 51)
+        self.assertEqual(found(accepted, arrival | {"name": None}, receipt), {"wrong name"})
+        self.assertEqual(found(accepted, arrival | {"name": None}, receipt, upgrade), set())
+        self.assertEqual(found(accepted, arrival | {"name": "v1.bin"}, receipt, upgrade), {"wrong name"})
+
+    def test_a_message_for_any_post_may_reach_both_but_each_only_once(self) -> None:
+        offer, accepted = sent(40, "roaming", "reading")
+        first = event(41, "delivered", 1, id="roaming", source=SENSOR, digest="roaming", asked=41)
+        receipt = report(42, "roaming", "delivered") | {"node": SENSOR}
+
+        def found(*events: Json) -> set[str]:
+            return findings([offer | {"to": "any_post", "receipt": True}, accepted, *events], [])
+
+        self.assertEqual(found(first, first | {"node": 2}, receipt), set())
+        self.assertEqual(found(first, first | {"t": 43}, receipt), {"delivered twice"})
+        self.assertEqual(found(first | {"node": 3}, receipt), {"wrong destination or source"})
+        self.assertEqual(found(first), {"no word from the posts"})
+        self.assertEqual(found(receipt), {"reached no post", "receipt before any post had it"})
+        self.assertEqual(found(first | {"t": 92}, receipt | {"t": 93}), {"late at every post"})
+        expired = found(first, receipt | {"outcome": "expired"})
+        self.assertEqual(expired, {"at a post, and reported expired", "ended early, for any post"})
+
     def test_a_watcher_sees_each_entry_or_is_told(self) -> None:
         def watching(items: list[str], missed: int = 0) -> set[str]:
             views = [

@@ -45,6 +45,10 @@ def _describe(history: History) -> None:
         "accepted": Counter(story.offer["class"] for story in history.stories),
         "best post": Counter(story.destination for story in history.stories if story.offer["to"] == BEST_POST),
         "alerts for all posts": Counter(story.destination for story in history.stories if story.offer.get("for_all")),
+        "members of groups": Counter(story.offer["class"] for story in history.stories if story.offer.get("group")),
+        "for any post, by posts reached": Counter(
+            sum(each["event"] == "delivered" for each in story.events) for story in history.for_any_post
+        ),
         "inboxes": {kind: len(history.of(kind)) for kind in ("delivered", "skipped")},
         "reports": Counter(event["outcome"] for event in history.of("report")),
         "refusals": Counter(event["cause"] for event in history.of("refused")),
