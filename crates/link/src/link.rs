@@ -210,6 +210,16 @@ impl Link {
         self.bulletin(radio).wake_by(by);
     }
 
+    /// Wakes the lane, unless its IP radio is *contested*: carriers are about, and its frames have lately queued behind others'.
+    /// There each frame takes air from a crowd, so the lane first waits for a ride for up to `patience`.
+    pub fn wake_within(&mut self, peer: NodeId, lane: Lane, patience: Duration, now: Instant) {
+        if !patience.is_zero() && self.ip.is_contested(peer, now) {
+            self.ip.wake_by(peer, lane, now + patience);
+        } else {
+            self.wake(peer, lane);
+        }
+    }
+
     /// A watched peer is probed sooner when it falls silent. The watch ends with the meeting.
     pub fn watch(&mut self, peer: NodeId, watched: bool) {
         self.ip.watch(peer, watched);

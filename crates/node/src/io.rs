@@ -10,14 +10,14 @@ use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges,
 use embermesh_clock::Clock;
 use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
-use embermesh_routing::{Demand, Router, Scheme};
+use embermesh_routing::{Demand, Haste, Router, Scheme};
 use embermesh_vault::{Ticket, Vault};
 use embermesh_wire::{Answer, Pending, Record, Tally};
 
 use crate::config::Tuning;
 use crate::flow::{Flow, Flows, Proof, port_of};
 use crate::neighbour::Neighbour;
-use crate::talk::Talk;
+use crate::talk::{Talk, haste_of};
 
 /// How soon to try again what a full store prevented.
 pub const STALL: Duration = Duration::from_secs(1);
@@ -27,6 +27,8 @@ pub enum LinkCall {
     /// What the lane has rides with any other frame until then.
     WakeBy(NodeId, Lane, Instant),
     WakeCasts(usize),
+    /// The same for as long as its haste allows if the channel is contested, and otherwise it goes at once.
+    Ride(NodeId, Lane, Haste),
     Watch(NodeId, bool),
     /// The peer is probed if its present silence lasts this long.
     Check(NodeId, Duration),
@@ -104,8 +106,8 @@ impl<'a> Surroundings<'a> {
 
     pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            self.link_calls.push(LinkCall::Ride(peer, lane, haste_of(&record, lane)));
             neighbour.queue(lane, record);
-            self.link_calls.push(LinkCall::Wake(peer, lane));
         }
     }
 }

@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_link::Air;
-use embermesh_routing::Pace;
+use embermesh_link::{Air, Lane};
+use embermesh_routing::{Haste, Pace};
+use embermesh_wire::Record;
 
 /// If all on a channel talk as much as they may, they take this share of the air that is free.
 const CROWDS_SHARE: f64 = 0.5;
@@ -24,6 +25,20 @@ const SAVED_FOR_S: f64 = 10.0;
 const NEWS_BYTES: usize = 100;
 /// A modem on which that takes longer, as one under about 10 kbit/s does, is *narrow*.
 const NARROW_FROM_S: f64 = 0.1;
+
+pub fn haste_of(record: &Record, lane: Lane) -> Haste {
+    match (record, lane) {
+        (Record::Answer(answer), _) if answer.wanted.is_empty() => Haste::Routine,
+        (Record::Query(_) | Record::GoAhead { .. } | Record::Parcel(_), _) | (Record::Answer(_), Lane::Normal) => {
+            Haste::Awaited
+        }
+        _ => usual_haste(lane),
+    }
+}
+
+pub fn usual_haste(lane: Lane) -> Haste {
+    if lane == Lane::Urgent { Haste::AtOnce } else { Haste::Routine }
+}
 
 #[derive(Debug, Default)]
 pub struct Talk {

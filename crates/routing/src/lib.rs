@@ -17,6 +17,6 @@ mod trails;
 
 pub use discoveries::Demand;
 pub use gossip::{Gossip, Lookup, Way};
-pub use pause::Pace;
+pub use pause::{Haste, Pace};
 pub use policy::{CopyRule, Encounter, LATE, Policy, Profile, Reach, Scheme, Selection, Visit};
 pub use router::{Hop, Router};

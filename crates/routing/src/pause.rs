@@ -25,6 +25,28 @@ pub struct Pace {
     pub is_narrow: bool,
 }
 
+/// How much it matters that a record goes at once. On a contested channel the others wait for a frame to share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    AtOnce,
+    /// A message may be waiting for it.
+    Awaited,
+    Routine,
+    Lesser,
+}
+
+impl Haste {
+    /// How long it waits there.
+    pub fn patience(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::AtOnce => 0,
+            Self::Awaited => 200,
+            Self::Routine => 1200,
+            Self::Lesser => 3000,
+        })
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Pause {
     length: Duration,

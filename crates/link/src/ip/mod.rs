@@ -144,6 +144,11 @@ impl IpLink {
         }
     }
 
+    pub fn is_contested(&self, peer: NodeId, now: Instant) -> bool {
+        let meeting = self.peers.get(&peer).and_then(|peer| peer.meeting.as_ref());
+        meeting.is_some_and(|meeting| meeting.is_up() && self.radios[meeting.send_radio].is_contested(now))
+    }
+
     pub fn watch(&mut self, peer: NodeId, watched: bool) {
         if let Some(known) = self.peers.get_mut(&peer).filter(|known| known.meeting.is_some()) {
             known.watched = watched;

@@ -187,6 +187,8 @@ impl Peer {
         let radio = &radios[meeting.send_radio];
         let is_full = radio.is_held_back(now);
         let missed = match radio.role {
+            // Among carriers, one that messages depend on has most likely moved out of range.
+            _ if is_full && self.watched && radio.is_contested(now) => 2,
             // A radio misses broadcasts while others have the channel, and probes would only fill it further.
             _ if is_full => MISSED_WHEN_FULL,
             // Chance loss must not make a throng probe its hub, or the hub probe them. Traffic finds a break by itself.

@@ -9,6 +9,7 @@ use super::chain::Holder;
 use super::exchange::Answered;
 use crate::io::LinkCall;
 use crate::neighbour::lane_of;
+use crate::talk::usual_haste;
 
 const FULL_FOR: Duration = Duration::from_secs(60);
 const FULL_OF_MINE_FOR: Duration = Duration::from_secs(30);
@@ -23,7 +24,7 @@ impl Holder<'_> {
             neighbour.mirror_asked_at = None;
         }
         neighbour.turns.note_answered(lane, answer.offered_bytes.into());
-        self.common.link_calls.push(LinkCall::Wake(from, lane));
+        self.common.link_calls.push(LinkCall::Ride(from, lane, usual_haste(lane)));
         // A notice may have ended the flow, or a parting the exchange, while the answer was on its way.
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let stale_below = answer.stale_below;

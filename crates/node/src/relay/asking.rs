@@ -5,10 +5,11 @@
 //! does not come, so a query can delay a piece but never stop it.
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges};
+use embermesh_routing::company::link_cost;
 use embermesh_wire::Query;
 
 use super::plan::{FRESH_FOR_MS, Planner};
-use super::queries::{OpenQuestion, Outgoing, PATIENCE, send_query};
+use super::queries::{OpenQuestion, Outgoing, send_query};
 
 impl Planner<'_> {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
@@ -17,6 +18,12 @@ impl Planner<'_> {
         let is_held = self.view().is_held_on_a_shared_channel(id);
         let flow =
             self.common.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.relay.cached.is_empty())?;
+        let rush = self.ways.rushes.of(id, now);
+        if rush.is_some() {
+            flow.relay.rush.get_or_insert_default().note_under_way(&flow.relay.still_wanted, flow.holdings.custody());
+        } else {
+            flow.relay.rush = None;
+        }
         let Some(hop) = self.common.router.route(id.destination) else {
             (flow.relay.still_wanted, flow.relay.asked, flow.relay.cleared) = Default::default();
             return None;
@@ -42,16 +49,28 @@ impl Planner<'_> {
         let young = flow.among(&owed).rev().take_while(|held| self.common.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
         flow.relay.still_wanted.add(&doubtful.extract(&young.union(&flow.relay.fresh)));
-        if self.common.keyring.ends_at(id, hop.via) {
+        let (is_last_hop, mut turn_at) = (self.common.keyring.ends_at(id, hop.via), None);
+        if let Some((rush, part)) = rush.zip(flow.relay.rush.as_ref()).filter(|_| !is_last_hop) {
+            let hops = self.common.neighbours.get(&hop.via).map_or(1, |next| hop.cost / link_cost(next.cost));
+            let spares =
+                if id.source == self.common.me { Ranges::default() } else { doubtful.without(&flow.counted_on()) };
+            turn_at = part.hold_back(rush, spares, hops, now, &mut doubtful);
+            let goes_on = if is_held { Ranges::default() } else { doubtful.extract(part.under_way()) };
+            flow.relay.still_wanted.add(&goes_on);
+        }
+        if is_last_hop {
             flow.relay.still_wanted.add(&doubtful);
         } else if !doubtful.is_empty() && !is_held {
-            let first =
-                OpenQuestion { pieces: Ranges::default(), until: now + PATIENCE * stretch, is_overtaken: false };
+            let first = OpenQuestion {
+                pieces: Ranges::default(),
+                until: now + flow.query_patience(stretch),
+                is_overtaken: false,
+            };
             flow.relay.asked.get_or_insert(first).pieces.add(&doubtful);
             let mut out = Outgoing::new();
             send_query(Query::new(id, doubtful), hop.via, &mut out);
             self.common.tell_all(id, out);
         }
-        self.common.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until)
+        self.common.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until).into_iter().chain(turn_at).min()
     }
 }

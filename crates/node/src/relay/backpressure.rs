@@ -239,11 +239,12 @@ impl View<'_> {
         };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, flow)| id.class == class && !is_stuck(flow));
         let movable = |flow: &Flow| {
-            flow.active().without(&if route.is_some() {
-                flow.blocked(self.now())
-            } else {
-                flow.relay.spent.pieces.clone()
-            })
+            let mut active = flow.active();
+            if route.is_some() && flow.relay.rush.is_some() {
+                // What waits for its turn is no queue.
+                active = active.intersection(&flow.relay.still_wanted.union(&flow.relay.sole_copy));
+            }
+            active.without(&if route.is_some() { flow.blocked(self.now()) } else { flow.relay.spent.pieces.clone() })
         };
         // One of a crowd gets only a small part of its link's rate.
         let most =

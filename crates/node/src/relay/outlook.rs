@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::any_post;
 use super::mirror::MIRROR_AFTER_MS;
 use super::plan::SHARES_REVIEWED_EVERY;
+use super::rush::Rush;
 use super::view::{ROUTES_SETTLE, View};
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;
@@ -53,7 +54,7 @@ pub struct Outlook<'a> {
     /// Its destination, or the likeliest of them.
     pub(super) first_choice: NodeId,
     to_post: bool,
-    /// Its destination is in earshot and is being called, so no other way is sought or taken just yet.
+    /// Its destination is in earshot and is being called, or its route is expected back, so no other way is sought or taken just yet.
     awaits_meeting: bool,
     pub uplink: Option<NodeId>,
     pub(super) mirror: Option<(NodeId, Ranges)>,
@@ -93,6 +94,9 @@ impl<'a> Outlook<'a> {
         outlook.awaits_meeting = called.is_some_and(|&until| !outlook.has_come(until));
         if outlook.awaits_meeting {
             outlook.hops.clear();
+        } else if view.ways.rushes.of(id, view.now).and_then(Rush::mended_by).is_some_and(|by| !outlook.has_come(by)) {
+            outlook.awaits_meeting = true;
+            outlook.choose_mirror();
         } else {
             let informant = || view.way_of_news(id.destination).filter(|&(_, from)| outlook.has_come(from));
             let uplink = lifts.then(|| view.ways.uplink().or_else(|| Some(informant()?.0))).flatten();
@@ -347,7 +351,9 @@ impl<'a> Outlook<'a> {
             true => self.active.without(&self.flow.only_cached().without(&self.flow.relay.still_wanted)),
             false => self.active.intersection(&self.flow.relay.still_wanted.union(&self.flow.relay.sole_copy)),
         };
-        (neighbour.node == best || is_large || best_refuses() || best_holds())
+        // In a rush all ways end on the post's channel, and a detour would only take more of it.
+        let may_detour = self.flow.relay.rush.is_none();
+        (neighbour.node == best || (may_detour && is_large) || best_refuses() || (may_detour && best_holds()))
             .then(|| (Purpose::Forward, worth_sending()))
     }
 

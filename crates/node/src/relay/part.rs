@@ -12,6 +12,7 @@ use embermesh_wire::piece::NO_SHARE;
 use super::exchange::Exchange;
 use super::patience::NextReceipt;
 use super::queries::{OpenQuestion, QueryTimers};
+use super::rush::RushPart;
 use crate::expiring::{DatedRanges, ExpiringRanges};
 use crate::flow::{Flow, Holdings, Proof};
 use crate::invariants::{Broken, require, require_within};
@@ -55,6 +56,7 @@ pub struct RelayPart {
     pub(super) lifted: DatedRanges,
     /// Known to be still wanted since the present route appeared.
     pub(super) still_wanted: Ranges,
+    pub(super) rush: Option<Box<RushPart>>,
     /// A go-ahead for these has just passed, so nobody else is sending them.
     pub(super) cleared: ExpiringRanges,
     pub(super) asked: Option<OpenQuestion>,

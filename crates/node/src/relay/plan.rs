@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
-use embermesh_routing::Demand;
+use embermesh_routing::{Demand, Haste};
 use embermesh_wire::Purpose;
 use smallvec::SmallVec;
 
@@ -165,10 +165,12 @@ impl Planner<'_> {
         }
         let (wake_at, demand) = (outlook.wake_at(), outlook.demand());
         let busy = outlook.busy_mirror();
+        // In a rush each trail would break in seconds, and have to be withdrawn.
+        let leaves_trail = flow.relay.rush.is_none();
         drop(outlook);
         busy.into_iter().for_each(|peer| self.await_mirror(id, peer));
         for (peer, tier, action, purpose) in turns {
-            if purpose == Purpose::Forward {
+            if purpose == Purpose::Forward && leaves_trail {
                 // It must be ahead of the pieces, or the next hop passes them on before it has a trail to leave.
                 self.common.router.leave_trail(id.source, peer);
             }
@@ -177,7 +179,13 @@ impl Planner<'_> {
             }
             let neighbour = self.common.neighbours.get_mut(&peer).expect("turns are found only for neighbours");
             if neighbour.turns.enlist(tier, action, id) {
-                self.common.link_calls.push(LinkCall::Wake(peer, tier.lane()));
+                let haste = match (tier, action) {
+                    (Tier::Urgent, _) => Haste::AtOnce,
+                    (_, Action::Offer) => Haste::Awaited,
+                    (Tier::Backlog | Tier::Bulk, _) if purpose != Purpose::Mirror => Haste::AtOnce,
+                    _ => Haste::Routine,
+                };
+                self.common.link_calls.push(LinkCall::Ride(peer, tier.lane(), haste));
             }
         }
         if let Some(demand) = demand.filter(|_| !self.common.keyring.is_for_me(id)) {
@@ -202,6 +210,10 @@ impl Planner<'_> {
         let now = self.common.now();
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let age = |stamp| self.common.clock.age(stamp).least;
+        if self.ways.rushes.of(id, now).is_some_and(|rush| now < rush.last_turn_at()) {
+            // They share the frames of the backlog, and are not due before it.
+            flow.send_oldest_first();
+        }
         let stale = flow.among(&flow.relay.fresh).take_while(|held| age(held.stamp) >= FRESH_FOR_MS).last();
         if let Some(seq) = stale.map(|held| held.seq) {
             flow.relay.fresh.remove(0..seq + 1);

@@ -9,12 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_routing::Router;
 
+use super::rush::Rushes;
 use crate::common::Common;
 
 #[derive(Default)]
 pub struct Ways {
     environs: seclusion::Environs,
     tracks: tracks::Tracks,
+    pub(super) rushes: Rushes,
     /// As it was when the flows were last planned.
     uplink: Option<NodeId>,
     /// The posts that can be reached now, and since when.
@@ -60,6 +62,7 @@ impl Ways {
             let posts: Vec<NodeId> =
                 common.router.reachable_posts().filter(|&post| common.keyring.is_post(post)).collect();
             common.scheme.reach(&posts, now);
+            self.rushes.handle_routes(&posts, now);
             self.lost_at
                 .extend(self.reachable_since.keys().filter(|post| !posts.contains(post)).map(|&post| (post, now)));
             let since = |post| self.reachable_since.get(&post).copied().unwrap_or(now);

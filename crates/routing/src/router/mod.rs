@@ -18,7 +18,7 @@ use crate::discoveries::Discoveries;
 use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
 use crate::lookups::Lookups;
-use crate::pause::{Pace, Pause};
+use crate::pause::{Haste, Pace, Pause};
 use crate::table::{Kind, Table};
 use crate::trails::Trails;
 
@@ -236,6 +236,10 @@ impl Router {
             trails_found: BTreeSet::new(),
             trails_lost: BTreeSet::new(),
         };
+        if self.role == Role::Post && self.neighbours.is_empty() {
+            // Whatever was sought meanwhile may now be in reach.
+            self.discoveries.restart(self.now);
+        }
         self.neighbours.insert(peer, neighbour);
         self.review_lookups(self.now);
         self.talkative.insert(peer);
@@ -340,6 +344,16 @@ impl Router {
     /// Neighbours for which [`Router::next_gossip`] may now have something.
     pub fn take_talkative(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.talkative)
+    }
+
+    /// Of the most pressing gossip that there may be for `peer`.
+    pub fn haste(&self, peer: NodeId) -> Haste {
+        let is_post = |node: &NodeId| self.gradients.get(*node).map_or(self.role, |one| one.role) == Role::Post;
+        match self.neighbours.get(&peer) {
+            Some(one) if one.stale.iter().chain(one.refreshes.keys()).any(is_post) => Haste::AtOnce,
+            Some(one) if self.lookups.has_unsent(peer) || !one.trails_found.is_empty() => Haste::Awaited,
+            _ => Haste::Lesser,
+        }
     }
 
     /// Any gossip at all. Lookups and trails come in bursts, so they should wait for urgent messages.

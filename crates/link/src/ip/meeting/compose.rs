@@ -44,7 +44,8 @@ impl Meeting {
         let allowed = lowest.map(|lowest| if normal_is_owed { Lane::Normal } else { lowest });
         let sendable = allowed.map_or([None, None], |allowed| self.sendable(now, number, allowed, &channel));
         let peer = session.certificate.node;
-        if probing && (radio.role.is_carrier() || session.certificate.role.is_carrier()) {
+        let can_part = radio.role.is_carrier() || session.certificate.role.is_carrier();
+        if probing && can_part {
             radio.links.to(now, peer).take_on_trust();
         }
         if index == self.send_radio {
@@ -102,13 +103,14 @@ impl Meeting {
         let has_urgent = has_segment[Lane::Urgent as usize];
         // A radio that has not been timed sends so slowly that a grant could last for half a minute, all of it lost.
         let is_batched = credited && radio.knows_rate();
+        let is_unhurried = !(has_urgent || self.is_lossy) && self.credit.is_ample(now);
         let reply = if probing || asking && !has_data {
             Reply::Now
         } else if !has_data {
             Reply::Never
         } else if is_batched && wants.is_some() && (wants == Some(Lane::Urgent) || !has_urgent) {
             Reply::AtGrant
-        } else if wants.is_none() && !(has_urgent || repeating || self.is_lossy) && self.credit.is_ample(now) {
+        } else if wants.is_none() && !repeating && (is_unhurried || radio.is_contested(now)) {
             Reply::AtLeisure
         } else {
             Reply::Soon
@@ -127,7 +129,7 @@ impl Meeting {
         if reply != Reply::Never || surveying {
             radio.airtime.governor.sent(now, channel.airtime(bytes), &channel);
         }
-        self.await_reply(now, reply, probing, radio);
+        self.await_reply(now, reply, probing, can_part, radio);
         if surveying {
             // The probe that follows shows both ends at once whether the padded frame has arrived.
             self.liveness.probe_due = true;
@@ -214,7 +216,7 @@ impl Meeting {
         self.credit.was_granted || self.recovery.bytes_in_flight >= 2 * channel.frame_bytes
     }
 
-    fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, radio: &mut Radio) {
+    fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, can_part: bool, radio: &mut Radio) {
         let channel = &{ radio.channel };
         let timeout = self.recovery.timeout(channel);
         match reply {
@@ -232,7 +234,10 @@ impl Meeting {
                 if !self.is_up() && self.liveness.probes > 0 && !is_repeat {
                     radio.repeated_opening(now, timeout);
                 }
-                let spacing = radio.probed(now, spacing, timeout, is_repeat);
+                let strained = radio.probed(now, spacing, timeout, is_repeat);
+                // Thrifty probes are few already. Stretched, they would leave messages with a peer that has long gone.
+                let thrifty = can_part && self.is_up() && radio.is_contested(now);
+                let spacing = if thrifty { spacing } else { strained };
                 self.liveness.probed(
                     now,
                     Pace {
@@ -241,6 +246,7 @@ impl Meeting {
                         spacing,
                         backlog,
                         lossy,
+                        thrifty,
                         untimed: self.recovery.round_trip.is_none(),
                     },
                 );

@@ -21,6 +21,9 @@ pub const EAGER_INTERVAL: Duration = Duration::from_millis(30);
 /// Where much is lost, and as the unit of backing off.
 const BRISK_INTERVAL: Duration = Duration::from_millis(45);
 const LAZIEST_INTERVAL: Duration = Duration::from_millis(450);
+/// Thrifty probes start this far apart, and each pause is as long as the silence before it and this.
+const THRIFTY_INTERVAL: Duration = Duration::from_millis(250);
+const THRIFTY_STALL_PROBES: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_millis(1500);
 
 /// What sets the pace of probing.
@@ -34,6 +37,8 @@ pub struct Pace {
     pub spacing: Duration,
     pub backlog: bool,
     pub lossy: bool,
+    /// The channel is contested, and a silent peer has most likely moved out of range.
+    pub thrifty: bool,
     /// Nothing is known yet of the radio's round trip, or its loss.
     pub untimed: bool,
 }
@@ -177,16 +182,18 @@ impl Liveness {
         }
         // One of the first two is nearly always answered, so no third goes before that could have happened.
         let overlap = if pace.backlog || self.probes > 1 { Duration::ZERO } else { pace.round_trip * 9 / 16 };
-        self.probe_at = Some(now + interval.max(spacing).max(overlap));
+        let thrift = if pace.thrifty { (THRIFTY_INTERVAL + silence).min(LONGEST_PAUSE) } else { Duration::ZERO };
+        self.probe_at = Some(now + interval.max(spacing).max(overlap).max(thrift));
         if self.probes == 0 {
             self.overdue_at = now + if pace.untimed { LONGEST_ROUND_TRIP } else { pace.timeout };
         }
         self.probes += 1;
-        if self.probes == STALL_PROBES * if pace.lossy { 3 } else { 1 } && !pace.untimed {
+        let usual_stall = STALL_PROBES * if pace.lossy { 3 } else { 1 };
+        if self.probes == (if pace.thrifty { THRIFTY_STALL_PROBES } else { usual_stall }) && !pace.untimed {
             self.stalls_at = Some((now + pace.timeout).max(self.overdue_at + SHORTEST_STALL));
         }
         // One unanswered probe is ordinary loss, and so are a few where much is lost.
-        self.suspects_cut = self.probes >= 2 << u8::from(pace.lossy) && now >= self.overdue_at;
+        self.suspects_cut = self.probes >= 2 << u8::from(pace.lossy && !pace.thrifty) && now >= self.overdue_at;
         (self.probe_due, self.trial_radio) = (false, None);
     }
 

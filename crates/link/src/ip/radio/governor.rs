@@ -183,6 +183,10 @@ impl Governor {
         self.grows_from = now + (now - sent_at).min(MEMORY);
     }
 
+    pub fn has_cut_within(&self, now: Instant, span: Duration) -> bool {
+        self.suspects_sharing(now) && now < self.cut_at + span
+    }
+
     pub fn has_cut_lately(&self, now: Instant) -> bool {
         self.share < 1.0 && now < self.cut_at + 4 * MEMORY
     }

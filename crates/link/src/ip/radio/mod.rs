@@ -47,6 +47,11 @@ const FULL_QUEUE: Duration = Duration::from_millis(200);
 /// The share of a channel below which it counts as full of others' traffic.
 const HELD_BACK_BELOW: f32 = 0.15;
 
+/// Saving frames ends the queue that called for it, so it goes on for this long after the last.
+const CONTESTED_FOR: Duration = Duration::from_secs(60);
+/// As a share of its time.
+const BUSY_HUB_FROM: f32 = 0.25;
+
 /// A hub that polls awaits this many frames beyond those of a round trip, so that its channel is never idle.
 const POLLED_AHEAD: u64 = 2;
 const MOST_OTHER_HUBS: u32 = 2;
@@ -306,6 +311,17 @@ impl Radio {
     /// Whether others leave this radio only a small part of its channel just now.
     pub fn is_held_back(&self, now: Instant) -> bool {
         self.airtime.governor.has_cut_lately(now) && self.airtime.governor.share(now) < HELD_BACK_BELOW
+    }
+
+    /// Whether frames are worth saving at the price of some delay. That adds up along a path, and only among carriers are paths
+    /// short and the talk that keeps them heavy.
+    pub fn is_contested(&self, now: Instant) -> bool {
+        let has_carriers = self.beacons.hubs[1] > 0 || self.role.is_carrier();
+        // The hub of a throng takes its queues for its own doing, and so makes no cuts.
+        let is_busy_hub = || self.crowd > THRONG && self.airtime.load(now, Duration::from_secs(1)) > BUSY_HUB_FROM;
+        has_carriers
+            && self.crowd.max(self.beacons.largest_crowd(now)) > FEW
+            && (self.airtime.governor.has_cut_within(now, CONTESTED_FOR) || is_busy_hub())
     }
 
     /// How many contend for the channel, or none if it is not known to be full. Where a node hears only a few, most

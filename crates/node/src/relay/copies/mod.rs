@@ -117,6 +117,9 @@ impl Copies {
 
     /// A flow has been planned. Returns when it will have more to offer, just by growing older.
     pub fn handle_flow(&mut self, view: &View, id: FlowId) -> Option<Instant> {
+        if let Some(until) = view.ways.rushes.left_to_issuer_until(id, view.now) {
+            return Some(until);
+        }
         let flow = view.flows.get(&id).filter(|_| pages::is_stranded(view, &id))?;
         let swaps = &self.swaps[Cargo::Urgent as usize];
         let lacks = |partner| !pages::lacked_by(view, partner, swaps, id, flow).is_empty();

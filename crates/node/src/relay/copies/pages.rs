@@ -13,6 +13,7 @@ use super::swaps::Swaps;
 use super::{Bulletins, depots};
 use crate::flow::{Flow, Held, flows_to};
 use crate::relay::any_post::first_choice;
+use crate::relay::rush::Rush;
 use crate::relay::view::View;
 
 /// A search on a connected mesh takes about this long, and makes copies needless.
@@ -26,7 +27,10 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
     let is_for_island = view.role == Role::Sensor && partner.hops() > 1 && link.spare_air.is_narrow();
     let reach = Reach { hops: partner.hops(), cost: link.spare_air.price(if is_for_island { 0 } else { link.cost })? };
     let is_out_of_reach = |&post: &NodeId| {
-        ![view.me, partner.node()].contains(&post) && view.keyring.is_post(post) && view.router.route(post).is_none()
+        ![view.me, partner.node()].contains(&post)
+            && view.keyring.is_post(post)
+            && view.router.route(post).is_none()
+            && view.ways.rushes.to(post, view.now).and_then(Rush::mended_by).is_none_or(|by| by <= view.now)
     };
     let mut page = Vec::new();
     let any_post = (![view.role, partner.role].contains(&Role::Post)).then_some(NodeId::ANY_POST);
@@ -98,6 +102,7 @@ pub fn is_stranded(view: &View, id: &FlowId) -> bool {
         && !view.keyring.is_for_me(*id)
         && view.router.route(id.destination).is_none()
         && !awaits_meeting()
+        && view.ways.rushes.left_to_issuer_until(*id, view.now).is_none()
 }
 
 /// When the next piece of an urgent flow will be old enough to list.

@@ -78,7 +78,8 @@ impl Ways {
         let (now, around) = (common.now(), &mut self.environs);
         let nearby: Vec<_> =
             common.router.hubs().map(|(hub, _)| hub).filter(|&hub| !common.keyring.is_post(hub)).collect();
-        if nearby.iter().any(|carrier| !around.nearby.contains(carrier)) {
+        for &carrier in nearby.iter().filter(|carrier| !around.nearby.contains(carrier)) {
+            self.rushes.note_newcomer(carrier, now);
             around.carrier_came_at = now;
         }
         around.nearby = nearby;
