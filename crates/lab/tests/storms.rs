@@ -25,10 +25,12 @@ fn the_heal_storm_keeps_every_promise() {
 
 #[test]
 fn every_message_has_arrived_by_the_end_of_copy_pressure() {
-    let (record, _) = play(Path::new("../../scenarios/copy-pressure.toml"));
+    let (record, summary) = play(Path::new("../../scenarios/copy-pressure.toml"));
     let count = |kind| record.events.iter().filter(|event| event.kind == kind).count();
     let (accepted, delivered) = (count(EventKind::Accepted), count(EventKind::Delivered));
     assert!(accepted > 24_000 && delivered == accepted, "{delivered} delivered, {accepted} accepted");
+    let are_few_late_readings = summary.failings().all(|one| one.what.starts_with("reading late") && one.count < 2000);
+    assert!(are_few_late_readings, "{summary}");
 }
 
 /// A hundred lone sensors hear a mast, which is the post or a truck beside it. The post has tasks for 300 devices that are

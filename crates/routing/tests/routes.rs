@@ -508,3 +508,15 @@ fn a_copy_whose_issuer_was_heard_to_look_waits_for_the_whole_minute() {
     assert_eq!(records_by_half_a_minute(true), 0);
     assert!(records_by_half_a_minute(false) > 0);
 }
+
+#[test]
+fn a_post_that_was_alone_looks_for_its_devices_as_soon_as_it_has_company() {
+    let mut mesh = Mesh::new(vec![Role::Post, Role::Truck, Role::Truck, Role::Sensor]);
+    mesh.toggle(1, 2, 400);
+    mesh.toggle(2, 3, 400);
+    mesh.look_up(0, 3, true);
+    mesh.run_for(90);
+    mesh.toggle(0, 1, 400);
+    mesh.run_for(2);
+    assert!(mesh.leads(0, 3));
+}
