@@ -220,3 +220,32 @@ fn a_task_with_a_route_passes_the_copies_of_those_with_none() {
     assert!((10..200).contains(&copies), "the copies must still be coming, but there are {copies}");
     assert!(delay_s < 8.0, "{delay_s} s");
 }
+
+/// Sensor 2 gives a reading to drone 3, which then flies off, and is passed by so many `others`. The drone then gets a route
+/// to post 1 through truck 4. Returns how long the reading takes from then.
+fn spares_delay_s(others: u32) -> f64 {
+    let roles = [vec![Role::Post, Role::Sensor, Role::Drone, Role::Truck], vec![Role::Drone; others as usize]];
+    let mut mesh = Harness::new(&roles.concat());
+    let pass = |mesh: &mut Harness, other| {
+        mesh.connect(3, other);
+        mesh.run_for(8.0);
+        mesh.cut(3, other);
+    };
+    (5..5 + others).for_each(|other| pass(&mut mesh, other));
+    let reading = mesh.send(2, 1, Class::Reading, &[7; 300], DAY_S).unwrap();
+    pass(&mut mesh, 2);
+    mesh.run_for(40.0);
+    // Once it has been copied, the drone cannot tell who else has it.
+    pass(&mut mesh, 5);
+    mesh.run_for(10.0);
+    mesh.connect(1, 4);
+    mesh.run_for(5.0);
+    mesh.connect(3, 4);
+    delay_s(&mut mesh, reading, 90.0).expect("it is late")
+}
+
+#[test]
+fn a_spare_waits_for_its_source_only_in_a_swarm_and_never_beyond_the_promise() {
+    let (on_patrol_s, in_a_swarm_s) = (spares_delay_s(4), spares_delay_s(16));
+    assert!(on_patrol_s < 5.0 && (50.0..62.0).contains(&in_a_swarm_s), "{on_patrol_s}, {in_a_swarm_s}");
+}

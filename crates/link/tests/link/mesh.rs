@@ -266,6 +266,14 @@ impl Mesh {
         self.serve(from);
     }
 
+    /// The same, if the channel is contested.
+    pub fn send_thriftily(&mut self, from: usize, to: usize, bytes: usize, patience: f64) {
+        let node = &mut self.nodes[from];
+        node.outbox.queues.entry((id(to), Lane::Normal)).or_default().push_back((bytes, 1, self.now));
+        node.link.wake_within(id(to), Lane::Normal, Duration::from_secs_f64(patience), self.now);
+        self.serve(from);
+    }
+
     pub fn broadcast(&mut self, from: usize, record: Vec<u8>, patience: f64) {
         self.nodes[from].outbox.broadcasts.push_back(record);
         self.nodes[from].link.wake_broadcast(0, self.now + Duration::from_secs_f64(patience));

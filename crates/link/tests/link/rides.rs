@@ -89,3 +89,24 @@ fn the_free_air_falls_under_a_backlog() {
         within("free under a backlog", mesh.nodes[1].link.air(0, mesh.now).free.into(), ..0.3);
     }
 }
+
+/// Node 0 is a hub with 30 sensors, the first two of which fill its radio if it `is_busy`.
+fn throng(hub: Role, is_busy: bool) -> Mesh {
+    let mut mesh = Mesh::star(FIELD, [hub, Role::Sensor], 30, 0.0);
+    mesh.run_until(100.0);
+    (1..=2).filter(|_| is_busy).for_each(|sensor| mesh.flood(sensor, 0, Lane::Normal));
+    mesh.run_until(110.0);
+    mesh
+}
+
+#[test]
+fn only_a_busy_radio_among_carriers_keeps_a_record_waiting_for_a_ride() {
+    for (hub, is_busy, wait) in
+        [(Role::Drone, true, 2.0..2.2), (Role::Drone, false, 0.0..0.2), (Role::Post, true, 0.0..0.2)]
+    {
+        let mut mesh = throng(hub, is_busy);
+        mesh.send_thriftily(0, 9, 20, 2.0);
+        mesh.run_until(115.0);
+        within("wait", mesh.nodes[9].received[0].wait, wait);
+    }
+}

@@ -8,7 +8,7 @@ use super::liveness::Pace;
 use super::receipts::{LEISURE, milliseconds};
 use super::recovery::Sent;
 use super::{Meeting, OPENING_SPACING};
-use crate::ip::radio::{Channel, Radio, Turn};
+use crate::ip::radio::{Channel, HEAVY_LOSS, Radio, Turn};
 use crate::lane::{order, streak_after};
 use crate::session::Session;
 use crate::wire::{Ack, AckForm, Detail, Flags, Level, Reply, Segment, TAG_BYTES, Truncated};
@@ -129,7 +129,10 @@ impl Meeting {
         if reply != Reply::Never || surveying {
             radio.airtime.governor.sent(now, channel.airtime(bytes), &channel);
         }
-        self.await_reply(now, reply, probing, can_part, radio);
+        // Beacons go missing on a busy channel, so only data shows whether a few probes are enough.
+        let few_probes_do =
+            probing && can_part && radio.links.get(peer).is_none_or(|link| link.loss() < 2.0 * HEAVY_LOSS);
+        self.await_reply(now, reply, probing, few_probes_do, radio);
         if surveying {
             // The probe that follows shows both ends at once whether the padded frame has arrived.
             self.liveness.probe_due = true;
@@ -216,7 +219,7 @@ impl Meeting {
         self.credit.was_granted || self.recovery.bytes_in_flight >= 2 * channel.frame_bytes
     }
 
-    fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, can_part: bool, radio: &mut Radio) {
+    fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, few_probes_do: bool, radio: &mut Radio) {
         let channel = &{ radio.channel };
         let timeout = self.recovery.timeout(channel);
         match reply {
@@ -236,7 +239,7 @@ impl Meeting {
                 }
                 let strained = radio.probed(now, spacing, timeout, is_repeat);
                 // Thrifty probes are few already. Stretched, they would leave messages with a peer that has long gone.
-                let thrifty = can_part && self.is_up() && radio.is_contested(now);
+                let thrifty = few_probes_do && self.is_up() && radio.is_contested(now);
                 let spacing = if thrifty { spacing } else { strained };
                 self.liveness.probed(
                     now,

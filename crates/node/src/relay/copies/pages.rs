@@ -25,7 +25,8 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
     let link = partner.first_link(view)?;
     // On a narrow link these take only the air that first copies leave, and are the only ones that cross the island.
     // Carriers that stand together have the same chances, so there they would gain nothing.
-    let is_for_island = view.role == Role::Sensor && partner.hops() > 1 && link.spare_air.is_narrow() && !view.scheme.is_gathered();
+    let is_for_island =
+        view.role == Role::Sensor && partner.hops() > 1 && link.spare_air.is_narrow() && !view.scheme.is_gathered();
     let reach = Reach { hops: partner.hops(), cost: link.spare_air.price(if is_for_island { 0 } else { link.cost })? };
     let is_out_of_reach = |&post: &NodeId| {
         ![view.me, partner.node()].contains(&post)
