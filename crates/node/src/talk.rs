@@ -131,6 +131,10 @@ impl Talk {
         Some(self.air(self.radio_to(peer)?))
     }
 
+    pub fn is_on_a_modem(&self, peer: NodeId) -> bool {
+        self.air_to(peer).is_some_and(|air| air.is_modem)
+    }
+
     /// When `radio` may next talk, which may be past. That moves as the free air does, so ask again then.
     pub fn ready_at(&self, radio: usize) -> Instant {
         self.allowances[radio].usual.ready_at()

@@ -22,6 +22,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// Why a node wants a route, which decides how soon it asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Demand {
+    /// For a spare copy that every hub in reach is given too, where air is scarce. A carrier need not look while it moves.
+    Shared,
     /// For a spare copy whose issuer is in reach, and would find the same routes.
     Backup,
     /// For a spare copy, whose custodian is looking too.
@@ -46,6 +48,8 @@ struct Discovery {
     owed_since: Option<Instant>,
     occasion: Occasion,
     due: Instant,
+    /// Nothing but a [shared](Demand::Shared) copy has asked for it.
+    is_shared: bool,
 }
 
 #[derive(Debug, Default)]
@@ -68,22 +72,26 @@ impl Discoveries {
     }
 
     pub fn begin(&mut self, destination: NodeId, demand: Demand, now: Instant) {
+        let is_shared = demand == Demand::Shared;
         let is_enough = |discovery: &Discovery| demand < Demand::Owed || discovery.owed_since.is_some();
-        if self.by_destination.get(&destination).is_some_and(is_enough) {
+        if let Some(known) = self.by_destination.get_mut(&destination).filter(|known| is_enough(known)) {
+            known.is_shared &= is_shared;
             return;
         }
         let is_urgent = self.urgent.remove(&destination).is_some_and(|at| now - at < RETRY_AFTER);
         let discovery = match demand {
-            Demand::Owed if is_urgent => Discovery { owed_since: Some(now), occasion: Occasion::Urgent, due: now },
+            Demand::Owed if is_urgent => {
+                Discovery { owed_since: Some(now), occasion: Occasion::Urgent, due: now, is_shared }
+            }
             Demand::Owed => {
                 if self.repair_at < now {
                     self.repair_at = now.max(self.repair_at + REPAIRS_APART);
                 }
-                Discovery { owed_since: Some(now), occasion: Occasion::Repair, due: self.repair_at }
+                Discovery { owed_since: Some(now), occasion: Occasion::Repair, due: self.repair_at, is_shared }
             }
-            Demand::Spare | Demand::Backup => {
+            Demand::Spare | Demand::Backup | Demand::Shared => {
                 let due = self.beat_after(now, if demand == Demand::Spare { FIRST_BEAT_MS } else { BEAT_MS });
-                Discovery { owed_since: None, occasion: Occasion::Beat, due }
+                Discovery { owed_since: None, occasion: Occasion::Beat, due, is_shared }
             }
         };
         let soonest = discovery.due.max(self.last_sent + BATCH);
@@ -127,8 +135,13 @@ impl Discoveries {
         discoveries.filter(move |(_, discovery)| discovery.due <= now).map(|(&destination, _)| destination)
     }
 
-    /// What to ask for now and how, of the destinations that are `still_wanted`.
-    pub fn take_due(&mut self, now: Instant, mut still_wanted: impl FnMut(NodeId) -> bool) -> Vec<(Occasion, NodeId)> {
+    /// What to ask for now and how, of the destinations that are `still_wanted`. One that `is_passing` skips the shared.
+    pub fn take_due(
+        &mut self,
+        now: Instant,
+        is_passing: bool,
+        mut still_wanted: impl FnMut(NodeId) -> bool,
+    ) -> Vec<(Occasion, NodeId)> {
         let mut asked = Vec::new();
         if self.due.is_none_or(|due| due > now) {
             return asked;
@@ -141,7 +154,7 @@ impl Discoveries {
             if !still_wanted(destination) {
                 return false;
             }
-            asked.push((discovery.occasion, destination));
+            asked.extend((!(is_passing && discovery.is_shared)).then_some((discovery.occasion, destination)));
             // A beat that follows close on the first lookup may be lost with it.
             let is_young = discovery.owed_since.is_some_and(|since| now - since < Duration::from_millis(FIRST_BEAT_MS));
             discovery.due = if discovery.occasion == Occasion::Beat && !is_young { next_beat } else { first_beat };

@@ -22,6 +22,7 @@ mod needless_doubt;
 mod objects;
 mod old_sources;
 mod overdue;
+mod passing;
 mod ports;
 mod questions;
 mod readers;

@@ -91,7 +91,8 @@ impl Modem {
             self.access.load.at(self.now) < CALM && self.access.pace(self.now) == 1.0 && self.attempts.is_empty();
         let is_due = has_session || peer.role.is_carrier() || self.leisure_at <= self.now;
         // A peer that is met and has no session has restarted.
-        let (is_unasked, is_shortcut) = (is_met || is_calm && is_due && self.is_among_few(peer), self.is_shortcut(id));
+        let is_unasked = is_met || is_calm && is_due && self.is_among_few(peer) || self.flags_down(id);
+        let is_shortcut = self.is_shortcut(id);
         if is_unasked || is_shortcut || peer.is_wanted {
             self.leisure_at = self.now + leisure(&self.access, &mut self.dice);
             let at = self.now + self.call_pause(id);

@@ -19,6 +19,9 @@ use crate::{Heard, MAX_PEERS, Oddity};
 
 /// A handshake, two hellos and the short frames around them take about so many full frames.
 const MEETING_FRAMES: f32 = 3.0;
+/// Every sensor calls a carrier that could meet all whom it hears in this time, unless it has met so many others.
+const ALL_MET_WITHIN: Duration = Duration::from_secs(5);
+const MOST_FLAGGED_DOWN: usize = 3;
 /// A crowd slows its neighbours, so a lie about one is bounded.
 const LARGEST_CROWD: u32 = 960;
 /// Until its first beacon, a node is taken to beacon every so many frames.
@@ -41,7 +44,7 @@ impl Modem {
                 role: peer.session.as_ref().map_or(peer.role, |session| session.certificate.role),
                 banner: &peer.banner,
                 cost: self.cost_to(id),
-                is_met_unasked: self.is_among_few(peer),
+                is_met_unasked: self.is_among_few(peer) || self.flags_down(id),
                 is_fresh: peer.is_fresh(self.now),
                 round: self.access.frames(MEETING_FRAMES * peer.rivals().max(self.crowd as f32)),
             })
@@ -75,6 +78,16 @@ impl Modem {
 
     pub(super) fn is_among_few(&self, peer: &Peer) -> bool {
         self.crowd.max(peer.crowd) <= FEW
+    }
+
+    /// Whether this sensor calls a carrier at once, however busy the channel is. The pass may be over before it is calm.
+    pub(super) fn flags_down(&self, id: NodeId) -> bool {
+        let peer = &self.peers[&id];
+        let others = self.meetings.keys().filter(|&&other| other != id && self.peers[&other].role.is_carrier());
+        self.role == Role::Sensor
+            && peer.role.is_carrier()
+            && self.access.frames(MEETING_FRAMES * peer.rivals() / self.access.share) < ALL_MET_WITHIN
+            && others.count() < MOST_FLAGGED_DOWN
     }
 
     /// The most that this radio or a neighbour's has to bear.

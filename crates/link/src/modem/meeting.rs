@@ -21,6 +21,9 @@ const DEAD_CHANCE: f32 = 0.0003;
 const SILENT_TRIES: u8 = 7;
 const SILENT_FRAMES: f32 = 30.0;
 const SILENT_FOR: Duration = Duration::from_secs(4);
+/// Where one end can move, leaving is likelier than any run of losses, and so many tries are enough whatever the loss.
+/// Routes lead into the gap until then, and a meeting that was ended wrongly resumes with one short call.
+const MOVING_TRIES: u8 = 4;
 /// The same for one that is heard, and may be deaf.
 const DEAF_TRIES: u8 = 28;
 const DEAF_FOR: Duration = Duration::from_secs(15);
@@ -37,6 +40,8 @@ pub struct Meeting {
     /// When a frame or call last came that is known to be the peer's.
     pub proven_at: Instant,
     pub is_watched: bool,
+    /// One of its ends is a carrier.
+    pub can_move: bool,
     /// The peer's beacon has suggested that the meeting is over. Handles are shared, so only a probe can tell.
     pub is_doubted: bool,
 }
@@ -80,6 +85,7 @@ impl Meeting {
             probe_at: now,
             proven_at: now,
             is_watched: false,
+            can_move: false,
             is_doubted: false,
         }
     }
@@ -141,7 +147,9 @@ impl Meeting {
             let is_dead = asks.silent_tries >= SILENT_TRIES
                 && self.chance_of_silence(access) < DEAD_CHANCE
                 && asks.last_at - asks.silent_since >= patience().mul_f32(access.stretch());
-            is_dead || asks.tries >= DEAF_TRIES && asks.last_at - asks.since >= DEAF_FOR
+            let has_left =
+                self.can_move && asks.silent_tries >= MOVING_TRIES && asks.last_at - asks.silent_since >= patience();
+            has_left || is_dead || asks.tries >= DEAF_TRIES && asks.last_at - asks.since >= DEAF_FOR
         };
         self.exchange.is_out_of_numbers() || self.unanswered.is_some_and(is_in_vain)
     }

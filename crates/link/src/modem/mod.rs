@@ -262,7 +262,8 @@ impl Modem {
     fn begin_meeting(&mut self, id: NodeId) -> Option<&mut Meeting> {
         let peer = self.peers.get_mut(&id)?;
         let certificate = peer.session.as_ref()?.certificate.clone();
-        let meeting = Meeting::new(peer.proposed_at.take().unwrap_or(self.now), self.now);
+        let can_move = peer.role.is_carrier() || self.role.is_carrier();
+        let meeting = Meeting { can_move, ..Meeting::new(peer.proposed_at.take().unwrap_or(self.now), self.now) };
         (peer.calls, peer.closes_left, peer.offer, peer.answer) = (0, 0, None, None);
         self.attempts.remove(&id);
         self.strangers.forget(crate::Oddity::Unanswering { node: id });

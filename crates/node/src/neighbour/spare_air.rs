@@ -34,6 +34,11 @@ impl SpareAir {
     pub const ALL: Self = Self { share: 1.0, since_full: Duration::MAX, is_uncontested: false, clean_cost: None };
     pub const SAMPLED_EVERY: Duration = Duration::from_secs(1);
 
+    /// A new meeting on a modem has its radio's clean cost, and a carrier's pass cannot wait for the first sample to know that.
+    pub fn on_a_modem(cost: u32) -> Self {
+        Self { clean_cost: Some(cost), ..Self::ALL }
+    }
+
     pub fn sample(&mut self, radio: &RadioReport, since_last: Duration) {
         let is_full = radio.load > BUSY_FROM || radio.pace < HELD_BACK_BELOW;
         self.since_full = if is_full { Duration::ZERO } else { self.since_full.saturating_add(since_last) };

@@ -16,6 +16,7 @@ impl Planner<'_> {
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
         let (now, stretch) = (self.common.now(), self.common.stretch());
         let is_held = self.view().is_held_on_a_shared_channel(id);
+        let (waiting, waits_until) = self.view().waiting_backlog(id, self.common.flows.get(&id)?).unzip();
         let flow =
             self.common.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.relay.cached.is_empty())?;
         let rush = self.ways.rushes.of(id, now);
@@ -37,6 +38,7 @@ impl Planner<'_> {
             flow.relay.still_wanted.add(&unanswered.pieces);
         }
         let mut doubtful = flow.active().without(&flow.relay.still_wanted).without(&flow.relay.sole_copy);
+        doubtful.subtract(&waiting.unwrap_or_default());
         if id.class.is_urgent() {
             // Only a depot's copies can afford to wait, and most of those are stale.
             doubtful = doubtful.intersection(&flow.only_cached());
@@ -71,6 +73,6 @@ impl Planner<'_> {
             send_query(Query::new(id, doubtful), hop.via, &mut out);
             self.common.tell_all(id, out);
         }
-        self.common.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until).into_iter().chain(turn_at).min()
+        self.common.flows.get(&id)?.relay.asked.iter().map(|asked| asked.until).chain(turn_at).chain(waits_until).min()
     }
 }

@@ -129,7 +129,7 @@ impl Holds {
         }
         let review = self.intake.is_review_due(bytes, neighbour);
         let is_full = || self.holding.contains_key(&queue) || (review && view.queue_percent(queue) > 100);
-        let must_hold = self.must_yield(view, from, queue.class) || (!view.trickles_in(from, queue) && is_full());
+        let must_hold = self.must_yield(view, from, queue.class) || (!view.is_never_held(from, queue) && is_full());
         if must_hold {
             self.hold(view, from, queue);
         }
@@ -153,7 +153,7 @@ impl Holds {
         let queue = Queue::of(id, false);
         let must_hold = view.neighbours.get(&from).is_some_and(|one| is_contested(one, id.class))
             && view.onward(id.destination).is_some_and(|next| is_contested(next, id.class))
-            && !view.trickles_in(from, queue)
+            && !view.is_never_held(from, queue)
             && (self.holding.contains_key(&queue) || view.queue_percent(queue) > 100);
         must_hold && view.now < self.hold(view, from, queue) + HOLD_HEARD_WITHIN
     }
@@ -215,11 +215,12 @@ impl View<'_> {
                 .all(|one| holds(one))
     }
 
-    /// Whether readings come by a much slower radio than they leave by. Held in turn with faster neighbours, they would
-    /// be the last to drain, and then at the slow radio's pace.
-    fn trickles_in(&self, from: NodeId, Queue { destination, class, .. }: Queue) -> bool {
+    /// Readings that come by a much slower radio than they leave by are not held, or they would be the last to drain, and
+    /// then at the slow radio's pace. Nor are those that a [passing](super::passing) carrier would leave behind.
+    fn is_never_held(&self, from: NodeId, Queue { destination, class, .. }: Queue) -> bool {
         let links = self.neighbours.get(&from).zip(self.onward(destination));
-        class == Class::Reading && links.is_some_and(|(inward, onward)| inward.cost / SAME_RADIO_WITHIN > onward.cost)
+        let trickles_in = links.is_some_and(|(inward, onward)| inward.cost / SAME_RADIO_WITHIN > onward.cost);
+        class == Class::Reading && (trickles_in || (self.is_passing() && self.talk.is_on_a_modem(from)))
     }
 
     fn onward(&self, destination: NodeId) -> Option<&Neighbour> {

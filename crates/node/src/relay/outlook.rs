@@ -349,12 +349,18 @@ impl<'a> Outlook<'a> {
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
             true => self.active.without(&self.flow.only_cached().without(&self.flow.relay.still_wanted)),
-            false => self.active.intersection(&self.flow.relay.still_wanted.union(&self.flow.relay.sole_copy)),
+            false => self.ready().intersection(&self.flow.relay.still_wanted.union(&self.flow.relay.sole_copy)),
         };
         // In a rush all ways end on the post's channel, and a detour would only take more of it.
         let may_detour = self.flow.relay.rush.is_none();
         (neighbour.node == best || (may_detour && is_large) || best_refuses() || (may_detour && best_holds()))
             .then(|| (Purpose::Forward, worth_sending()))
+    }
+
+    /// The active pieces that are not waiting for their route to last.
+    fn ready(&self) -> Ranges {
+        let waiting = self.view.waiting_backlog(self.id, self.flow).filter(|&(_, until)| !self.has_come(until));
+        self.active.without(&waiting.unwrap_or_default().0)
     }
 
     /// A hold stops no mirror, and a file's destination may be the only second disk that it can have. But the backlog that the

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 use embermesh_routing::{Demand, Haste};
 use embermesh_wire::Purpose;
 use smallvec::SmallVec;
@@ -190,7 +190,12 @@ impl Planner<'_> {
         }
         if let Some(demand) = demand.filter(|_| !self.common.keyring.is_for_me(id)) {
             let is_backup = demand == Demand::Spare && self.ways.reachable_since(id.source).is_some();
-            let demand = if is_backup { Demand::Backup } else { demand };
+            let is_shared = id.class == Class::Task && self.view().shares_tasks();
+            let demand = match demand {
+                Demand::Spare if is_shared => Demand::Shared,
+                _ if is_backup => Demand::Backup,
+                _ => demand,
+            };
             self.common.router.seek(id.destination, self.common.keyring.is_post(id.destination), demand, now);
         }
         wake_at

@@ -5,12 +5,16 @@ mod seclusion;
 mod tracks;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_routing::Router;
 
 use super::rush::Rushes;
 use crate::common::Common;
+
+/// No route over a narrow radio carries 1,000 bytes in this much airtime.
+const QUICK_KILOBYTE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Ways {
@@ -23,6 +27,8 @@ pub struct Ways {
     reachable_since: BTreeMap<NodeId, Instant>,
     /// When the route to each of the others ended.
     lost_at: BTreeMap<NodeId, Instant>,
+    /// When each post last came within a quick route, which would take a carrier's whole load.
+    quickly_reached_at: BTreeMap<NodeId, Instant>,
     /// The neighbours that [ties](super::ties) have asked for a meeting, and until when what is bound for them waits for it.
     pub(super) called: BTreeMap<NodeId, Instant>,
 }
@@ -38,6 +44,10 @@ impl Ways {
 
     pub fn reachable_since(&self, post: NodeId) -> Option<Instant> {
         self.reachable_since.get(&post).copied()
+    }
+
+    pub fn quickly_reached_at(&self, post: NodeId) -> Option<Instant> {
+        self.quickly_reached_at.get(&post).copied()
     }
 
     /// Whether a post that could be reached when the routes last changed no longer can.
@@ -63,6 +73,11 @@ impl Ways {
                 common.router.reachable_posts().filter(|&post| common.keyring.is_post(post)).collect();
             common.scheme.reach(&posts, now);
             self.rushes.handle_routes(&posts, now);
+            let is_quick = |&&post: &&NodeId| {
+                common.router.route(post).is_some_and(|hop| hop.via == post || hop.airtime(1000) < QUICK_KILOBYTE)
+            };
+            self.quickly_reached_at
+                .extend(posts.iter().filter(|_| common.role.is_carrier()).filter(is_quick).map(|&post| (post, now)));
             self.lost_at
                 .extend(self.reachable_since.keys().filter(|post| !posts.contains(post)).map(|&post| (post, now)));
             let since = |post| self.reachable_since.get(&post).copied().unwrap_or(now);

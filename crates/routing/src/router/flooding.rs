@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::Router;
-use super::outlets::Outlets;
+use super::outlets::{Outlets, ways_to_unknown_sensors};
 use crate::company::scatter;
 use crate::discoveries::{Demand, Occasion};
 use crate::gossip::{Gossip, Lookup, Name, Nodes};
@@ -20,6 +20,8 @@ const BATCH: Duration = Duration::from_millis(80);
 const HUBS_FIRST_MS: [u16; 2] = [250, 2000];
 /// How often at most a node looks for better routes than those that it has.
 const DOUBTS_APART: Duration = Duration::from_secs(30);
+/// A carrier that has begun no meeting for this long has stopped.
+const MOVING_FOR: Duration = Duration::from_secs(30);
 
 impl Router {
     /// Asks for a route to `destination`, until one is found or it is no longer wanted.
@@ -27,7 +29,8 @@ impl Router {
         // Every reachable post advertises itself, unless nearer ones crowd it out.
         if !is_post || (self.is_vast() && destination != NodeId::ANY_POST) {
             // The issuer may have lost its disk or handed the task on, so it counts only if it has been heard to look.
-            let demand = if self.lookups.is_wanted(destination) { demand } else { demand.max(Demand::Spare) };
+            let is_alone = demand == Demand::Backup && !self.lookups.is_wanted(destination);
+            let demand = if is_alone { Demand::Spare } else { demand };
             self.discoveries.begin(destination, demand, now);
         }
     }
@@ -60,7 +63,11 @@ impl Router {
             && self.hubs().next().is_none()
             && self.island().next().is_some()
             && self.knows_whole_island();
-        for (occasion, destination) in self.discoveries.take_due(now, still_wanted) {
+        // A hub has a route to all of each small island that it touches, and the hubs beyond have their own copies.
+        let is_passing = self.discoveries.due().is_some_and(|due| due <= now)
+            && self.neighbours.values().any(|one| now - one.met_at < MOVING_FOR)
+            && ways_to_unknown_sensors(&self.gradients).is_empty();
+        for (occasion, destination) in self.discoveries.take_due(now, is_passing, still_wanted) {
             let way = match (occasion, self.route(destination)) {
                 (Occasion::Beat, None) if is_marooned => continue,
                 // A task that cannot be delivered changes hands often, and its new custodian can wait for the beat.
@@ -203,5 +210,31 @@ impl Router {
     fn is_sure_of(&self, destination: NodeId) -> bool {
         self.answers_to(destination)
             || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds at which a drone looks up a device, if it meets another hub every 20 s for the first 200.
+    fn looks_up_at(demands: &[Demand]) -> Vec<u64> {
+        let (mut router, mut times) = (Router::new(NodeId(1), Role::Drone, 0), Vec::new());
+        demands.iter().for_each(|&demand| router.seek(NodeId(999), false, demand, Instant::ZERO));
+        for second in 0..310 {
+            let now = Instant::ZERO + Duration::from_secs(second);
+            router.handle_timeout(now, |_| true);
+            if second % 20 == 0 && second <= 200 {
+                router.meet(NodeId(2 + second as u32), Role::Truck, 8000);
+            }
+            times.extend(router.next_lookup(NodeId(2), now).map(|_| second));
+        }
+        times
+    }
+
+    #[test]
+    fn a_carrier_looks_up_shared_copies_only_once_it_has_stopped() {
+        assert_eq!(looks_up_at(&[Demand::Shared]), [241, 301]);
+        assert_eq!(looks_up_at(&[Demand::Shared, Demand::Spare]), [61, 121, 181, 241, 301]);
     }
 }

@@ -94,13 +94,22 @@ impl<'a> Outlets<'a> {
     }
 }
 
-/// The neighbours that lead to a hub or a narrow link, or that know more sensors than they have room to advertise.
+/// The neighbours beyond which a lookup may find something.
 fn doors(gradients: &Table) -> Vec<NodeId> {
-    let ways_to = |kind| gradients.of(kind).flat_map(|(_, gradient)| &gradient.candidates).map(|one| one.via);
-    let mut ways: Vec<NodeId> = ways_to(Kind::Sensor).collect();
+    let to_hubs = ways_to(gradients, Kind::Post).chain(ways_to(gradients, Kind::Carrier));
+    to_hubs.chain(ways_to_unknown_sensors(gradients)).collect()
+}
+
+/// The neighbours that lead to a narrow link, or that know more sensors than they have room to advertise.
+pub(super) fn ways_to_unknown_sensors(gradients: &Table) -> Vec<NodeId> {
+    let mut ways: Vec<NodeId> = ways_to(gradients, Kind::Sensor).collect();
     ways.sort_unstable();
     let crowded = ways.chunk_by(NodeId::eq).filter(|same| same.len() > Kind::Sensor.places());
     let stand_ins = gradients.of(Kind::Sensor).filter(|&(node, _)| is_stand_in(node));
     let to_narrows = stand_ins.flat_map(|(_, gradient)| &gradient.candidates).map(|one| one.via);
-    ways_to(Kind::Post).chain(ways_to(Kind::Carrier)).chain(to_narrows).chain(crowded.map(|same| same[0])).collect()
+    to_narrows.chain(crowded.map(|same| same[0])).collect()
+}
+
+fn ways_to(gradients: &Table, kind: Kind) -> impl Iterator<Item = NodeId> {
+    gradients.of(kind).flat_map(|(_, gradient)| &gradient.candidates).map(|one| one.via)
 }

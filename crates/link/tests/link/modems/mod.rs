@@ -1,6 +1,7 @@
 //! Radios whose frames collide.
 
 mod bursts;
+mod carriers;
 mod load;
 mod meetings;
 mod security;

@@ -28,15 +28,19 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
     let is_for_island =
         view.role == Role::Sensor && partner.hops() > 1 && link.spare_air.is_narrow() && !view.scheme.is_gathered();
     let reach = Reach { hops: partner.hops(), cost: link.spare_air.price(if is_for_island { 0 } else { link.cost })? };
+    let is_free = partner.role != Role::Sensor && !view.talk.is_on_a_modem(link.node);
     let is_out_of_reach = |&post: &NodeId| {
         ![view.me, partner.node()].contains(&post)
             && view.keyring.is_post(post)
-            && view.router.route(post).is_none()
             && view.ways.rushes.to(post, view.now).and_then(Rush::mended_by).is_none_or(|by| by <= view.now)
+            && (view.router.route(post).is_none() || (is_free && view.route_on_trial_until(post).is_some()))
+    };
+    let is_worth_the_air = |&post: &NodeId| {
+        !(partner.role == Role::Sensor && view.talk.is_on_a_modem(link.node) && view.expects_to_reach(post))
     };
     let mut page = Vec::new();
     let any_post = (![view.role, partner.role].contains(&Role::Post)).then_some(NodeId::ANY_POST);
-    for post in view.keyring.posts().into_iter().chain(any_post).filter(is_out_of_reach) {
+    for post in view.keyring.posts().into_iter().chain(any_post).filter(is_out_of_reach).filter(is_worth_the_air) {
         let Some(selection) = view.scheme.readings_for(post, partner.encounter(), reach, view.now) else { continue };
         for (&id, flow) in view.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
             let mut pieces = unoffered(partner, swaps, id, flow);

@@ -43,8 +43,9 @@ pub fn chase_limit(class: Class) -> Duration {
 
 #[derive(Default)]
 pub struct Summaries {
-    /// The urgent pieces and notices that have been here lately, even if they are gone.
+    /// The urgent pieces that have been here lately, even if they are gone, and likewise their notices.
     seen: BTreeMap<Key, Instant>,
+    notices_seen: BTreeMap<Key, Instant>,
     /// The notices that are still chasing copies of urgent pieces, and until when.
     chasing: BTreeMap<FlowId, (SharedNotice, Instant)>,
     /// When each hub or depot was last sent a summary, and through which neighbour. Where air is short, the time is later.
@@ -54,9 +55,14 @@ pub struct Summaries {
 }
 
 impl Summaries {
-    /// Returns whether it is new.
-    pub fn note_seen(&mut self, key: Key, until: Instant) -> bool {
-        self.seen.len() < MOST_SEEN && self.seen.insert(key, until).is_none()
+    pub fn note_seen(&mut self, key: Key, until: Instant) {
+        if self.has_room() {
+            self.seen.insert(key, until);
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.seen.len() + self.notices_seen.len() < MOST_SEEN
     }
 
     pub fn forget_seen(&mut self, key: Key) {
@@ -68,13 +74,14 @@ impl Summaries {
     }
 
     pub fn chase(&mut self, notice: &SharedNotice, until: Instant) {
-        if self.note_seen(Key::of_notice(&notice.0), until) {
+        if self.has_room() && self.notices_seen.insert(Key::of_notice(&notice.0), until).is_none() {
             self.chasing.insert(notice.0.flow, (notice.clone(), until));
         }
     }
 
     pub fn forget_old(&mut self, now: Instant) {
         self.seen.retain(|_, until| *until > now);
+        self.notices_seen.retain(|_, until| *until > now);
         self.chasing.retain(|_, (_, until)| *until > now);
         self.sent.retain(|_, (at, _)| now - *at < RENEW_AFTER);
     }
@@ -129,8 +136,10 @@ impl Summaries {
             let last = notice.tally.arrived().last().unwrap_or(0);
             (last.saturating_sub(LATEST_PIECES)..=last).any(|seq| seen.has(Key::new(&notice.flow, seq)))
         };
+        // On a modem a notice costs nearly as much as the copy that it would stop, so only its issuer is worth it.
         let is_wanted = |notice: &Notice| {
             notice.flow.destination != asker.node()
+                && (notice.flow.source == asker.node() || !view.talk.is_on_a_modem(link.node))
                 && !seen.has(Key::of_notice(notice))
                 && (!view.scheme.is_gathered() || notice.flow.class == Class::Bulk || has_had(notice))
         };
@@ -146,7 +155,10 @@ impl Summaries {
         let pause = modem.map(|air| (air.frame * RENEW_AFTER_FRAMES).div_f32(air.free.max(LEAST_FREE)));
         let counts_from = view.now + pause.unwrap_or_default().saturating_sub(RENEW_AFTER);
         self.sent.insert(way[way.len() - 1], (counts_from, way[1]));
-        orders.push_back(Order::Introduce(way, summarise(view, self.seen.keys().copied())));
+        // Over a modem a hub is sent only the notices of its own messages, and a carrier has few of those.
+        let may_get_notices = view.role == Role::Post || !view.talk.is_on_a_modem(way[1]);
+        let seen = self.seen.keys().chain(self.notices_seen.keys().filter(|_| may_get_notices));
+        orders.push_back(Order::Introduce(way, summarise(view, seen.copied())));
     }
 
     fn is_due(&self, view: &View, hub: NodeId, via: NodeId) -> bool {

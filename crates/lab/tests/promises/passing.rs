@@ -1,0 +1,96 @@
+//! A carrier's pass over modems is short, so it is spent on what no other carrier has.
+
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_workload::Radio;
+
+use crate::*;
+
+const POST: u32 = 1;
+const DRONE: u32 = 2;
+const OTHER_DRONE: u32 = 3;
+/// Two lone sensors, and a chain that begins at the post.
+const FAR: u32 = 4;
+const NEAR: u32 = 5;
+const CHAIN: [u32; 4] = [6, 7, 8, 9];
+
+fn ground() -> Harness {
+    let mut workload = Harness::workload(&[Post, Drone, Drone, Sensor, Sensor, Sensor, Sensor, Sensor, Sensor]);
+    workload.radios =
+        vec![Radio { shared: true, collisions: true, overhead_us: 2000.0, ..Radio::ideal("field", 50_000, 20.0, 240) }];
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.connect(POST, CHAIN[0]);
+    CHAIN.windows(2).for_each(|pair| mesh.connect(pair[0], pair[1]));
+    mesh.run_for(120.0);
+    mesh
+}
+
+/// It has come straight from the post.
+fn drone_with_a_load(count: usize) -> (Harness, Vec<MessageId>) {
+    let mut mesh = ground();
+    mesh.meet(DRONE, POST, 20.0);
+    let load = mesh.readings(FAR, POST, count);
+    mesh.meet(DRONE, FAR, 120.0);
+    assert!(load.iter().all(|&id| mesh.holds(DRONE, id)));
+    (mesh, load)
+}
+
+#[test]
+fn a_heavy_load_is_not_strewn_along_a_brief_route_and_takes_one_that_lasts() {
+    let (mut mesh, load) = drone_with_a_load(300);
+    mesh.meet(DRONE, CHAIN[3], 40.0);
+    assert!(!load.iter().any(|&id| mesh.holds(CHAIN[2], id)));
+    mesh.run_for(60.0);
+    mesh.connect(DRONE, CHAIN[3]);
+    assert!(mesh.run_until(90.0, |mesh| !mesh.delivered(POST).is_empty()));
+    assert!(mesh.run_until(600.0, |mesh| mesh.delivered(POST).len() == load.len()));
+}
+
+#[test]
+fn a_ferry_that_has_only_brief_routes_uses_them() {
+    let (mut mesh, _) = drone_with_a_load(300);
+    mesh.run_for(1800.0);
+    mesh.meet(DRONE, CHAIN[3], 40.0);
+    assert!(mesh.delivered(POST).len() > 20);
+}
+
+#[test]
+fn a_light_load_takes_a_brief_route() {
+    let (mut mesh, load) = drone_with_a_load(10);
+    mesh.meet(DRONE, CHAIN[3], 30.0);
+    assert_eq!(mesh.delivered(POST).len(), load.len());
+}
+
+#[test]
+fn a_loaded_carrier_with_a_slow_route_leaves_nothing_behind() {
+    let (mut mesh, _) = drone_with_a_load(300);
+    let waiting = mesh.readings(NEAR, POST, 100);
+    mesh.run_for(60.0);
+    mesh.connect(DRONE, CHAIN[3]);
+    mesh.run_for(5.0);
+    mesh.meet(DRONE, NEAR, 35.0);
+    assert!(waiting.iter().all(|&id| mesh.holds(DRONE, id)));
+}
+
+#[test]
+fn a_new_route_first_takes_the_readings_that_no_carrier_has_had() {
+    let (mut mesh, carried) = drone_with_a_load(20);
+    let waiting = mesh.readings(FAR, POST, 20);
+    mesh.run_for(60.0);
+    mesh.connect(FAR, POST);
+    mesh.run_for(90.0);
+    let delivered = mesh.delivered(POST);
+    assert_eq!(delivered.chunks(20).map(|half| sorted(half.to_vec())).collect::<Vec<_>>(), [waiting, carried]);
+}
+
+#[test]
+fn a_tasks_receipt_is_carried_to_its_issuer_and_not_to_every_carrier() {
+    let mut mesh = ground();
+    let id = mesh.task(POST, FAR, DAY_S);
+    [DRONE, OTHER_DRONE].into_iter().for_each(|drone| mesh.meet(POST, drone, 30.0));
+    mesh.meet(DRONE, FAR, 30.0);
+    mesh.run_for(120.0);
+    mesh.meet(DRONE, OTHER_DRONE, 30.0);
+    assert!(mesh.holds(OTHER_DRONE, id));
+    mesh.meet(DRONE, POST, 30.0);
+    assert_eq!(mesh.outcomes(id), [embermesh_api::Outcome::Delivered]);
+}
