@@ -17,6 +17,9 @@ const MOST_EXAMPLE_BYTES: usize = 12 << 10;
 const OLDEST_EXAMPLE: u64 = 128;
 /// What carrying a pattern adds to its length: its cipher's tag, and the bytes that name it.
 const PATTERN_OVERHEAD_BYTES: usize = 20;
+/// A new pattern must repay its length so many times, since a long message holds up others on a narrow radio. A flow's
+/// first need repay only half of that, as its messages are long without one.
+const REPAID_TIMES: usize = 3;
 const LONGEST_TRIAL: usize = 12;
 /// At most so many bodies pass between two tries at a new pattern.
 const LONGEST_PAUSE: usize = 128;
@@ -118,7 +121,9 @@ impl Packer {
             len_now as isize - if known.has_room_for(len) { len.min(body.len()) } else { body.len() } as isize;
         let (tried, price) = (self.since_learning, known.bytes.len() + PATTERN_OVERHEAD_BYTES);
         let saved = usize::try_from(known.saved_bytes).unwrap_or(0);
-        let has_won = 8 * saved >= price && saved * self.served.clamp(4, LONGEST_HORIZON) >= price * tried * 3 / 2;
+        let repaid_halves = if self.in_use.is_some() { 2 * REPAID_TIMES } else { REPAID_TIMES };
+        let has_won =
+            8 * saved >= price && saved * self.served.clamp(4, LONGEST_HORIZON) >= price * tried * repaid_halves / 2;
         self.on_trial.take_if(|_| !has_won && tried >= LONGEST_TRIAL);
         has_won
     }

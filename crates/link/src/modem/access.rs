@@ -25,14 +25,14 @@ const SHARED_WINDOW: f32 = 2.0;
 const LOADED_WINDOW: f32 = 24.0;
 /// Those who have waited for the same reply are spread over so many frames, and so many more times the pressure.
 const SCATTER: f32 = 0.5;
-const LOADED_SCATTER: f32 = 24.0;
+const LOADED_SCATTER: f32 = 10.0;
 /// Those who have waited for a burst are spread over their back-off, within these bounds.
 const SCATTER_AFTER_BURST: [f32; 2] = [3.0, 24.0];
 /// The urgent lane waits out only this part of that.
 const URGENT_PART: f32 = 0.25;
 /// A neighbour that is nearer to a post and is sending is left this many frames, times the pressure. It hears more than this
 /// node does, and would otherwise be given more than it could pass on.
-const RIGHT_OF_WAY: f32 = 12.0;
+const RIGHT_OF_WAY: f32 = 7.0;
 /// The pressure is the load times this, and times the load again up to this.
 const STEEPNESS: f32 = 3.6;
 const HEAVY: f32 = 0.36;
@@ -294,7 +294,8 @@ impl Access {
     pub fn ask(&mut self, peer: NodeId, reply_bytes: usize, dice: &mut impl Rng) {
         let (window, load) = (self.window(self.free_at), self.pressure(self.free_at));
         (self.asked, self.scatter) = (Some((peer, self.free_at)), None);
-        let lot: f32 = dice.random();
+        // Short frames are less likely to collide again, and do less harm if they do.
+        let lot = dice.random::<f32>() * (reply_bytes as f32 / self.channel.frame_bytes as f32).min(1.0).sqrt();
         let [shared, own] = [window.min(SHARED_WINDOW), window].map(|window| {
             // Until a round trip has been timed, a reply that has not come may only be far away.
             let lag = if self.lags[0].is_some() {

@@ -19,6 +19,8 @@ const GROWTH: f32 = 4.0;
 const CARRIER_PAUSE: f32 = 96.0;
 const CUT_OFF_PAUSE: f32 = 64.0;
 const SETTLED_PAUSE: f32 = 1000.0;
+/// A sensor with a route pauses for so many frames, times the load. Whoever has missed its news will ask.
+const BUSY_PAUSE: f32 = 1000.0;
 /// A carrier whose company has not changed is parked, and pauses for this part of the time for which it has been.
 const STILL_PART: u32 = 32;
 /// Frames stand in for a settled node's beacons for up to so many pauses.
@@ -110,6 +112,9 @@ impl Beacons {
                 .min(TIMELY_PAUSE),
             false => access.frames(if is_cut_off { CUT_OFF_PAUSE } else { SETTLED_PAUSE }).max(TIMELY_PAUSE),
         };
+        if !is_cut_off && self.role == Role::Sensor {
+            self.pause = self.pause.max(access.frames(BUSY_PAUSE * access.load.peak(now)));
+        }
         let pause = self.pause.min(longest).max(self.bearable(access, crowd));
         if self.regular <= now {
             self.pause = longest.min(self.pause.mul_f32(GROWTH));

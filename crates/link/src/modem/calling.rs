@@ -41,8 +41,14 @@ const SHORT_REST: f32 = 240.0;
 /// that it could call, or so many for one that will be as near and have fewer followers.
 const NEARER_WITHIN: f32 = 100.0;
 const IDLER_WITHIN: f32 = 60.0;
+/// In a crowd, a sensor lets at least so many frames pass after another's long exchange before it calls a sensor that it has
+/// never met. It stops doing so when it has heard that one for so many.
+const JOINING_GAP: f32 = 12.0;
+const JOINED_WITHIN: f32 = 300.0;
 /// A call that has been put off is considered again after so many frames.
 const REVIEW: f32 = 16.0;
+
+const LEAST_CROWD: u32 = 3;
 
 /// The calls that are to go to one peer.
 pub struct Attempt {
@@ -138,6 +144,19 @@ impl Modem {
         let is_new = self.now < self.shook_hands_at + self.access.frames(SHORT_REST);
         let mut peers = self.attempts.keys().chain(self.meetings.keys().filter(|_| is_new)).map(|id| &self.peers[id]);
         peers.any(|peer| peer.depth != CUT_OFF && peer.calls < HOPEFUL_CALLS)
+    }
+
+    /// A handshake or a backlog has been overheard. Sensors that join one after another are all through sooner than if they
+    /// contend, and each is on time from then on.
+    pub(super) fn put_off_handshakes(&mut self) {
+        let gap = self.access.frames(JOINING_GAP * (1.0 + 2.0 * self.lot));
+        for (id, attempt) in &mut self.attempts {
+            let peer = &self.peers[id];
+            let is_in_a_crowd = [self.role, peer.role] == [Role::Sensor; 2] && peer.crowd >= LEAST_CROWD;
+            if is_in_a_crowd && peer.session.is_none() && peer.offer.is_none() {
+                attempt.at = attempt.at.max((self.now + gap).min(peer.heard_since + self.access.frames(JOINED_WITHIN)));
+            }
+        }
     }
 
     pub(super) fn hears_one_joining(&self) -> bool {

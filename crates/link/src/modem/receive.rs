@@ -46,6 +46,9 @@ impl Modem {
                 Purpose::Greeting { word, .. } => {
                     self.peers.entry(call.node).and_modify(|peer| peer.is_serving |= matches!(word, Word::Answer(_)));
                     self.access.hush(self.now, word.reply_bytes(), &mut self.dice);
+                    if !matches!(word, Word::Hello(..)) {
+                        self.put_off_handshakes();
+                    }
                 }
             }
             if self.responses.is_empty() {
@@ -69,6 +72,9 @@ impl Modem {
             self.access.hush(self.now, bytes, &mut self.dice);
         }
         self.access.overheard(self.now, header, datagram.len().min(self.spec.mtu), &mut self.dice);
+        if !matches!(header.cue, Cue::Ask | Cue::Done) {
+            self.put_off_handshakes();
+        }
         let is_near = |id: &NodeId| self.now < self.peers[id].heard_at + 4 * self.peers[id].interval;
         let mut near = senders.into_iter().filter(is_near);
         let near = (near.next(), near.next());

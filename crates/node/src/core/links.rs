@@ -135,7 +135,8 @@ impl Core {
         {
             return decree.encode(out);
         }
-        self.common.router.set_pace(peer, self.common.talk.pace(peer, self.common.clock.now()));
+        let pace = self.relay.pace(&self.common, peer);
+        self.common.router.set_pace(peer, pace);
         self.relay.giver(&mut self.common, self.parts.decrees.digest()).serve_tiers(peer, lane, out);
         if lane == Lane::Urgent {
             self.pay_for_routing(peer, &out[start..]);

@@ -7,14 +7,15 @@ mod tracks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId};
-use embermesh_routing::Router;
+use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_routing::{Pace, Router};
 
 use super::rush::Rushes;
 use crate::common::Common;
 
 /// No route over a narrow radio carries 1,000 bytes in this much airtime.
 const QUICK_KILOBYTE: Duration = Duration::from_millis(100);
+const JOINED_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Ways {
@@ -48,6 +49,19 @@ impl Ways {
 
     pub fn quickly_reached_at(&self, post: NodeId) -> Option<Instant> {
         self.quickly_reached_at.get(&post).copied()
+    }
+
+    /// How fast routing may talk to `peer`. Sensors on modems tell each other of no further sensors while a post has been in
+    /// reach from the start. Only carriers that call at an island need that, and it is a tenth of what a new mesh says.
+    pub fn pace(&self, common: &Common, peer: NodeId) -> Pace {
+        let (now, uptime) = (common.now(), common.clock.uptime());
+        let mut pace = common.talk.pace(peer, now);
+        pace.is_narrow |= common.role == Role::Sensor
+            && common.talk.air_to(peer).is_some_and(|air| air.is_modem)
+            && common.neighbours.get(&peer).is_some_and(|one| one.role == Role::Sensor)
+            && self.lost_at.is_empty()
+            && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN);
+        pace
     }
 
     /// Whether a post that could be reached when the routes last changed no longer can.

@@ -253,6 +253,8 @@ impl Router {
             neighbour.stale.extend(self.gradients.of(Kind::Sensor).map(|(node, _)| node).chain(self.stand_in));
             if pace.is_narrow {
                 self.note_narrow_link();
+            } else {
+                self.note_widened_link();
             }
         }
     }

@@ -31,10 +31,22 @@ impl Router {
     pub(super) fn note_narrow_link(&mut self) {
         let stand_in = NodeId(self.me.0 | STAND_IN_BITS);
         if self.role == Role::Sensor && self.stand_in.replace(stand_in).is_none() {
-            for (&peer, neighbour) in &mut self.neighbours {
-                neighbour.stale.insert(stand_in);
-                self.talkative.insert(peer);
-            }
+            self.tell_all_of(stand_in);
+        }
+    }
+
+    /// Each neighbour is spoken to, which shows whether its link has widened too. The last withdraws the stand-in.
+    pub(super) fn note_widened_link(&mut self) {
+        if let Some(stand_in) = self.stand_in {
+            self.stand_in.take_if(|_| !self.neighbours.values().any(Neighbour::is_narrow));
+            self.tell_all_of(stand_in);
+        }
+    }
+
+    fn tell_all_of(&mut self, stand_in: NodeId) {
+        for (&peer, neighbour) in &mut self.neighbours {
+            neighbour.stale.insert(stand_in);
+            self.talkative.insert(peer);
         }
     }
 
