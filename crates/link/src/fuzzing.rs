@@ -17,7 +17,7 @@ const MOST_STEPS: usize = 500;
 const MOST_DATAGRAMS: usize = 1000;
 
 static PAIR: LazyLock<[Credentials; 2]> = LazyLock::new(|| {
-    [0, 1].map(|node| Authority::from_seed([1; 32]).enrol(NodeId(node), Role::Truck, false, 0, &Roster::default()))
+    [1, 2].map(|node| Authority::from_seed([1; 32]).enrol(NodeId(node), Role::Truck, false, 0, &Roster::default()))
 });
 
 /// How many more records there are to send, and how long each is.
@@ -46,7 +46,7 @@ pub fn converse(radios: &[RadioSpec], bytes: &[u8]) -> usize {
         match dice.below(8) {
             0 => {
                 supplies[from] = Supply(dice.below(8), 1 << dice.below(15));
-                links[from].wake(NodeId(to as u32), Lane::ALL[dice.below(2)]);
+                links[from].wake(NodeId(to as u32 + 1), Lane::ALL[dice.below(2)]);
             }
             2 if dice.below(8) == 0 => links[from].wake_broadcast(0, now),
             1 => now += Duration::from_millis(1 << dice.below(13)),

@@ -95,7 +95,8 @@ impl Modem {
         }
         let is_calm =
             self.access.load.at(self.now) < CALM && self.access.pace(self.now) == 1.0 && self.attempts.is_empty();
-        let is_due = has_session || peer.role.is_carrier() || self.leisure_at <= self.now;
+        let has_enough = self.role == Role::Sensor && self.meetings.len() >= 2 && self.depth.max(peer.depth) != CUT_OFF;
+        let is_due = has_session || peer.role.is_carrier() || self.leisure_at <= self.now && !has_enough;
         // A peer that is met and has no session has restarted.
         let is_unasked = is_met || is_calm && is_due && self.is_among_few(peer) || self.flags_down(id);
         let is_shortcut = self.is_shortcut(id);
@@ -111,6 +112,18 @@ impl Modem {
                     depth: self.peers[&id].depth,
                 },
             );
+        }
+    }
+
+    /// A newcomer that is receiving bursts hears nobody else, except just after its own beacon.
+    pub(super) fn call_between_bursts(&mut self, id: NodeId) {
+        let peer = &self.peers[&id];
+        let received_until = self.access.receiving_until(peer.handle, 0.0);
+        let is_receiving = received_until > Instant::ZERO && self.now < received_until + self.access.frames(REVIEW);
+        if is_receiving && self.meetings.is_empty() && self.widest_crowd() < LEAST_CROWD {
+            let (at, depth) = (self.now, peer.depth);
+            self.attempts.insert(id, Attempt { at, unasked: UNASKED_CALLS, is_farewell: false, depth });
+            self.access.take_floor();
         }
     }
 

@@ -153,6 +153,9 @@ impl Modem {
         }
         let is_looking = is_newcomer && (call.depth == CUT_OFF || call.role.is_carrier()) && !self.beacons.is_mute();
         let is_met = self.meetings.contains_key(&call.node) || self.elsewhere.contains(&call.node);
+        if !is_met {
+            self.call_between_bursts(call.node);
+        }
         if !is_met
             && (is_looking
                 || self.depth.saturating_add(1) < call.depth

@@ -42,6 +42,11 @@ impl NextReceipt {
         self.held_back_until(now).is_some()
     }
 
+    /// The same for all that a relay knows, since a flow that seems to have stopped may be going another way.
+    pub fn may_be_held_back_until(self, now: Instant) -> Option<Instant> {
+        Some(self.since? + self.patience.span()).filter(|&until| now < until)
+    }
+
     /// When the destination sends it. Each flow has its own turn, or those that began together would stay in step.
     pub fn turn(self, id: FlowId) -> Option<Instant> {
         let (since, period_ms) = (self.since?, self.least.span().as_millis() as u64);

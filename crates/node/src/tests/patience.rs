@@ -106,3 +106,34 @@ fn a_black_hole_is_noticed_once_patience_has_run_out() {
     }
     assert_eq!(mesh.hosts[&1].inbox.len(), 26);
 }
+
+#[test]
+fn a_relay_that_a_flow_has_left_waits_for_its_receipt_without_suspicion() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 4), (4, 3)]);
+    mesh.refit(RadioSpec::modem(50_000, 240, Duration::from_millis(2)));
+    mesh.run_for(10);
+    send_unasked(&mut mesh, DAY_S, 30);
+    mesh.run_for(2);
+    assert_eq!(mesh.hosts[&1].inbox.len(), 1);
+    mesh.connect(1, 3);
+    for _ in 0..30 {
+        mesh.run_for(30);
+        send_unasked(&mut mesh, DAY_S, 30);
+        assert!(mesh.suspects(4).is_empty());
+    }
+}
+
+#[test]
+fn sensors_on_modems_learn_their_island_only_once_they_lose_the_post() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)]);
+    mesh.refit(RadioSpec::modem(50_000, 240, Duration::from_millis(2)));
+    let knows_it = |mesh: &mut Mesh| {
+        let router = &mesh.core(2).common().router;
+        (router.route(NodeId(4)).is_some(), router.knows_whole_island())
+    };
+    mesh.run_for(60);
+    assert_eq!(knows_it(&mut mesh), (false, false));
+    mesh.cut(1, 2);
+    mesh.run_for(400);
+    assert_eq!(knows_it(&mut mesh), (true, true));
+}
