@@ -1,5 +1,7 @@
 //! What a link on a modem costs. The price moves seldom and in large steps, since each change sets off adverts.
 
+use embermesh_bundle::Instant;
+
 use super::access::{Access, average_loss};
 use super::wire::BARE_BYTES;
 
@@ -12,6 +14,8 @@ const LOSS_MEMORY: f32 = 32.0;
 /// The price doubles as the loss passes each of the first, and halves as it falls below each of the second.
 const DEARER_FROM: [f32; 2] = [0.55, 0.75];
 const CHEAPER_BELOW: [f32; 2] = [0.3, 0.55];
+/// The price also doubles once a relay has been short of airtime for so many frames, so that those with another way take it.
+const SHORT_FOR: f32 = 300.0;
 
 #[derive(Default)]
 pub struct Price {
@@ -23,6 +27,9 @@ pub struct Price {
     /// The share of frames with data that are lost.
     pub loss: f32,
     doublings: usize,
+    /// When a relay first and last said that it was short of airtime, in its present spell of that.
+    shortage: Option<(Instant, Instant)>,
+    is_overworked: bool,
 }
 
 impl Price {
@@ -53,12 +60,23 @@ impl Price {
         std::mem::replace(&mut self.doublings, doublings) != doublings
     }
 
+    /// A relay's reply has said whether it `is_short` of airtime. Returns whether the price has changed.
+    pub fn heard_means(&mut self, now: Instant, is_short: bool, access: &Access) -> bool {
+        let spell = access.frames(SHORT_FOR);
+        self.shortage.take_if(|(_, last)| now - *last > 2 * spell);
+        if is_short {
+            self.shortage.get_or_insert((now, now)).1 = now;
+        }
+        let is_overworked = self.shortage.is_some_and(|(first, last)| last - first > spell);
+        std::mem::replace(&mut self.is_overworked, is_overworked) != is_overworked
+    }
+
     pub fn is_poor(&self) -> bool {
         self.doublings == DEARER_FROM.len()
     }
 
     pub fn cost(&self, access: &Access) -> u32 {
-        clean_cost(access).saturating_mul(1 << self.doublings)
+        clean_cost(access).saturating_mul(1 << self.doublings.max(self.is_overworked.into()))
     }
 }
 

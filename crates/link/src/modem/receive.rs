@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::Modem;
 use super::access::GATHER;
@@ -198,7 +198,9 @@ impl Modem {
         if has_arrived && meeting.price.tries > 0 {
             self.host.passed_on(arrived);
         }
-        if meeting.price.answered(arrived.max(has_arrived.into())) {
+        let is_relay = self.peers[&id].role == Role::Sensor && self.peers[&id].depth < self.depth;
+        let has_changed = meeting.price.heard_means(now, is_short && is_relay, &self.access);
+        if meeting.price.answered(arrived.max(has_arrived.into())) || has_changed {
             self.events.push_back(Event::Cost { peer: id, cost: meeting.price.cost(&self.access) });
         }
         Some(())

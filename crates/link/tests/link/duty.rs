@@ -149,3 +149,25 @@ fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog() {
     mesh.run_until(4800.0);
     assert_eq!(mesh.nodes[0].waits(Lane::Normal).len(), 3);
 }
+
+#[test]
+fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
+    let mut mesh = pair(LORA, 0.1);
+    let sensor = mesh.add(Role::Sensor, &[LORA]);
+    mesh.connect(1, sensor, 0.0..FOREVER, 0.0);
+    mesh.run_until(30.0);
+    mesh.set_hops(1, 1);
+    mesh.run_until(100.0);
+    mesh.set_hops(sensor, 2);
+    // The relay takes about a quarter of an hour to earn the airtime for these.
+    mesh.send(1, 0, Lane::Normal, 200, 200);
+    let mut cost_after = |minutes| {
+        for _ in 0..2 * minutes {
+            mesh.send(sensor, 1, Lane::Normal, 40, 1);
+            mesh.run_until(mesh.seconds() + 30.0);
+        }
+        *mesh.nodes[sensor].costs.last().unwrap()
+    };
+    let usual = cost_after(1);
+    assert_eq!([cost_after(10), cost_after(20)], [2 * usual, usual]);
+}

@@ -47,6 +47,11 @@ impl NextReceipt {
         Some(self.since? + self.patience.span()).filter(|&until| now < until)
     }
 
+    /// Whether it is in no hurry, and more pieces are likely to come soon.
+    pub fn can_ride(self, now: Instant) -> bool {
+        self.patience > Patience::NONE && now < self.active_at + IDLE_AFTER / 2
+    }
+
     /// When the destination sends it. Each flow has its own turn, or those that began together would stay in step.
     pub fn turn(self, id: FlowId) -> Option<Instant> {
         let (since, period_ms) = (self.since?, self.least.span().as_millis() as u64);
