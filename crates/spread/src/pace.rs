@@ -31,8 +31,8 @@ const TURN_FRAMES: f64 = 10.0;
 /// A cast says in such parts of a frame how much of its turn is left.
 const TICKS_A_FRAME: f64 = 8.0;
 /// From one wave to the next. It varies by this part, so that two trees do not stay in each other's way.
-const WAVE_FRAMES: f64 = 34.0;
-const JITTER: f64 = 0.1;
+const WAVE_FRAMES: f64 = 38.0;
+const JITTER: f64 = 0.15;
 /// A node that has not heard its supplier for so long starts waves of its own.
 const LED_FOR: f64 = 80.0;
 

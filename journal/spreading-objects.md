@@ -1,0 +1,79 @@
+# Spreading a group's file
+
+## The problem
+
+Each member got its own copy, end to end. On `firmware` (500 kB for 240 sensors on colliding modems), 7 sensors had theirs after an hour. The target is 1,000 s for the last, with
+150 MB on air, readings' p99 of 15 s and tasks' of 5 s. One hop needs 96 s of frames, and a chain three times that. Copies over each link of a tree would be 120 MB before any
+header or loss, so broadcasts are needed for the bytes as well.
+
+## The shape
+
+[The manual](../docs/internals/objects.md) describes it. These were the choices:
+
+- **A stub for each member** keeps ledgers, receipts, doubt and cancelling as they are. The inbox gained one condition: a stub waits for its object.
+- **Charters follow from the stored stubs.** A refused group, a cancellation, a rollback and new keys therefore need no code of their own.
+- **All talk goes over meetings, and only symbols are cast.** Deluge's adverts and requests by broadcast were not built. They need timers that never stop, and fail for a sleeping
+  sensor or a network with no broadcast. Here a failed cast only falls back to the lane.
+- **The beacons' broadcast records were not used.** They hold 212 bytes on any radio, and rest for four times the crowd, which is 2% of the air at a hub with 13 neighbours.
+- It is a part of the node and no service on a port, since its parts share the store and its file goes through the inbox. It added two notes, one timer and the room in `room/objects.rs`.
+
+## Repair symbols, or repeating what was lost
+
+`experiments/fountain.py` counts the frames for a part of 20 symbols under independent loss, with an ideal code. A unit test shows that RaptorQ needs at most one symbol more.
+Repeating lost symbols was measured only in that model.
+
+| listeners | loss | repeating | repair symbols |
+| --- | --- | --- | --- |
+| 1 | 20% | 25.1 | 25.0 |
+| 12 | 2% | 24.4 | 21.7 |
+| 12 | 20% | 48.7 | 29.5 |
+
+Hubs have about 12 listeners, and collisions make the loss 10 to 30%. Repair symbols can also go before anybody asks, which saves a round at every hop.
+
+## Who casts when
+
+Seed 1 of `firmware`. The link changed under these trials, so differences of 100 s mean little. The waits are the p99 of messages accepted while the file spread.
+
+| design | last, s | readings, s | tasks, s |
+| --- | --- | --- | --- |
+| casts for two or more, and the lane for one | 2,786 | 137 | 7.2 |
+| casts for all, a whole part at a time, 18% of the time | 1,589 | 9.4 | 7.3 |
+| + no cast waits in the modem's queue | 1,489 | 7.1 | 7.2 |
+| the same at 13% | 1,537 | 5.2 | 6.3 |
+| the same at 30% | 2,813 | 542 | 5.2 |
+| turns of 8 casts, each after the supplier's | 1,268 | 6.1 | 4.3 |
+| + a margin of repairs that follows the losses, at 24% | 1,264 | 6.8 | 6.2 |
+| **turns that end at a fixed time, whatever interrupts them** | 1,064 | 7.0 | 3.5 |
+| the same, once the link had bursts | 1,157 | 5.3 | 3.5 |
+
+We guessed that a higher share would be faster. It only made more collisions: at 18%, relays in plain chains already sent 1.5 to 2 times the file. The first turns were counted in casts.
+Readings stretched them to 14 frames, so three turns no longer fitted between two waves. Giving each turn a fixed end mended that.
+
+None of these gained enough on seeds 2 and 3, where the design above took 1,244 and 1,259 s:
+
+| trial | last, s | cost |
+| --- | --- | --- |
+| starting waves of its own after 48 frames of silence, not 80 | 1,244; 1,220 | tasks 8 to 10 s |
+| the same, and casting during the link's back-off | 1,186; 1,246 | tasks 7 to 8 s |
+| turns of 14 frames | 1,269; 1,324 | 107 late readings |
+| the lane for a neighbour that loses a sixth | 1,202; over 1,480 | 120 late readings |
+| the lane, with bursts, for a lone neighbour | 1,206; 1,235 | readings 11 to 19 s |
+| hardly slowing down under load | 1,159; 1,302 | 102 late readings |
+| waves every 39 frames, not 34 | 1,242; 1,262 | none, and a little less air. We took 38 |
+
+The median sensor has the file after about 780 s. The last are behind a node that hears two relays which take the same turn. A fourth turn in each wave, for a relay whose neighbour
+loses much, is the next thing to try.
+
+## Other costs that showed
+
+- The post asked after each waiting stub every 40 s, and the signed answers took 4.8 MB, mostly near the post. Those queries now wait in proportion to the object, and take 0.75 MB.
+- On an IP radio, three casters that could not hear each other kept the node between them busy for all of 10 s. Complaints alone did not mend it. Casts also had to begin slowly
+  and speed up over 2,000 frames, with the complaint in the urgent lane.
+- Two files that did not fit together evicted each other for ever, because room comes back only with a commit. An evicted object is no longer fetched as a spare.
+- The fault search found that a stub which was kept for watchers kept its object too (281 of 1,400 seeds), and that a member with a full store never took a small file.
+
+## Tests and checker rules that changed
+
+- The checker's "owed by no synced disk" counted a file's pieces, which a stub does not have. For a stub it now demands the stub on a synced disk, and every part of its object on one.
+- A stub is recorded as `held` only if every part of its object is on some disk.
+- The search now also demands that objects are freed, once no file is held anywhere and no issuer of a group has lost its disk.
