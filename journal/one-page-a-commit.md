@@ -30,3 +30,9 @@ Damage falls on other bytes now, so the open seeds 3000710847 and 3002001017 pas
 
 **At a post** with its bridge on, 100 live sensors and 133 readings a second, a reading now writes 8.0 kB, against 56 kB that was measured for 0.4.0 with 400. The target is 4 kB.
 It makes 1.4 syncs a reading, 0.9 of them in the node's store, so only commits that wait for company could go lower. That would delay every custody signal, and was not tried.
+
+**A second reading** added random histories (`crates/store/tests/store/copies.rs`). Power cuts that bring back any older `synced` changed no record, on full disks and under lowered caps too, and neither did a backup with a newer note. One bad page did take both copies of a note, in two new ways:
+- A record of over 8 kB that reached into the page made the gap look like an old backup, so the echo was ignored. The gap is now measured from that record's end.
+- A second copy moved to the next segment, and compaction then copied its first to just beside it. Compaction now looks for twins in the log's last page. Padding each commit that ends a segment mends it too, but 1,000 commits in small segments then wrote 4 MB.
+
+Compaction can still bring a message near its outline, and in 3 of 200 histories a page took both copies of a tombstone. With the echo switched off both happen too, the second in most histories. Each has a test that is expected to fail.

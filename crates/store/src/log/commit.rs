@@ -98,6 +98,7 @@ impl LogStore {
         if !retired.iter().any(|&segment| self.segments.has_live_records(segment)) {
             return Vec::new();
         }
+        self.note_last_page(twins, batch.head().address);
         let logged = self.index.ids().filter_map(|id| Some((self.index.find(id)?.address()?, id)));
         let mut survivors: Vec<_> = logged.filter(|(old, _)| retired.binary_search(&old.segment()).is_ok()).collect();
         survivors.sort_unstable();

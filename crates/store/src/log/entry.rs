@@ -144,6 +144,11 @@ pub fn read(address: Address, bytes: &[u8]) -> Option<Entry> {
     unverified(address, bytes).and_then(|(entry, syndrome)| (syndrome == 0).then_some(entry))
 }
 
+/// How long the entry at the start of `bytes` says that it is, though its body may be damaged.
+pub fn claimed_bytes(address: Address, bytes: &[u8]) -> Option<u64> {
+    unverified(address, bytes).map(|(entry, _)| entry.body().end as u64)
+}
+
 /// Where `read` failed because of one flipped bit, flips it back. A 64-bit checksum has the strength to spare.
 pub fn repair(address: Address, bytes: &mut [u8]) -> Option<Entry> {
     let suspects = match unverified(address, bytes) {

@@ -87,6 +87,20 @@ impl LogStore {
         (ending, vacated)
     }
 
+    /// A second copy may have moved to the next segment, and compaction must not copy its first to just beside it.
+    pub(super) fn note_last_page(&mut self, twins: &mut Twins, head: Address) {
+        let page_bytes = self.disk.page_bytes();
+        if self.budget.echo_bytes() == 0 {
+            return;
+        }
+        for id in self.index.ids() {
+            let end = self.index.find(id).and_then(|slot| Some(slot.address()?.plus(slot.entry_bytes())));
+            if let Some(end) = end.filter(|end| end.plus(page_bytes) > head) {
+                _ = self.read(id, &mut Reader::new(0), |record| twins.note(record, end));
+            }
+        }
+    }
+
     /// Has the first commit write the copies at the end of the log again, since only memory knew which were yet to move.
     pub(super) fn take_over(&mut self, Unspaced { from, rescued, tombstones }: Unspaced) {
         let has_room = self.apart_bytes(self.spare_bytes(self.disk.available_bytes())) == self.disk.page_bytes();

@@ -16,16 +16,20 @@ pub struct Twins {
 }
 
 impl Twins {
+    /// Takes in a record of an earlier commit, whose twin may follow.
+    pub fn note(&mut self, record: &[u8], end: Address) {
+        self.ends.insert(checksum(record), end);
+    }
+
     /// Returns the record's address, unless it is held back. One that `is_apart` describes some earlier record.
     pub fn append(&mut self, id: RecordId, record: &[u8], is_apart: bool, batch: &mut Batch) -> Option<Address> {
-        let mut checksum = crc64fast::Digest::new();
-        checksum.write(record);
-        if let Some(end) = is_apart.then(|| batch.head().address).or_else(|| self.ends.remove(&checksum.sum64())) {
+        let checksum = checksum(record);
+        if let Some(end) = is_apart.then(|| batch.head().address).or_else(|| self.ends.remove(&checksum)) {
             self.seconds.push((id, record.to_vec(), end));
             return None;
         }
         let address = batch.append(Kind::Record, record);
-        self.ends.insert(checksum.sum64(), batch.head().address);
+        self.ends.insert(checksum, batch.head().address);
         Some(address)
     }
 
@@ -45,4 +49,10 @@ impl Twins {
         }
         self.seconds.into_iter().map(|(id, record, _)| (id, batch.append(Kind::Record, &record))).collect()
     }
+}
+
+fn checksum(record: &[u8]) -> u64 {
+    let mut checksum = crc64fast::Digest::new();
+    checksum.write(record);
+    checksum.sum64()
 }

@@ -1,5 +1,6 @@
 //! The store's promises, one file each.
 
+mod copies;
 mod damage;
 mod folder;
 mod full_disk;
