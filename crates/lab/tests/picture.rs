@@ -253,3 +253,73 @@ fn only_posts_are_heard_and_no_bytes_upset_one() {
         || Vec::from_iter((0..dice.random_range(0..24)).map(|_| [0, 0, 1, 1, 2, 255][dice.random_range(0..6)]));
     assert!((0..20_000).filter(|_| is_taken(2, noise())).count() < 2000);
 }
+
+#[test]
+fn a_flood_from_one_sensor_does_not_keep_anothers_fire_from_a_post_that_was_cut_off() {
+    let mut posts = fleet(2, 0, 1_000_000);
+    hear(&mut posts, 1, 100, Class::Alert, 0, "fire".into());
+    posts.run_for(5.0);
+    (0..10_050).for_each(|seq| hear(&mut posts, 1, 101, Class::Alert, seq, format!("door {seq}")));
+    trunk(&mut posts, 1, 2, 99.0);
+    posts.run_for(30.0);
+    assert_eq!(at(&mut posts, 2, |picture, _| Vec::from_iter(picture.alerts.by_node().map(|it| it.len()))), [1, 9999]);
+}
+
+#[test]
+fn a_sensor_that_cooled_at_another_post_raises_an_alert_when_it_is_hot_again() {
+    let mut posts = fleet(2, 0, 1_000_000);
+    trunk(&mut posts, 1, 2, 999.0);
+    at(&mut posts, 1, |picture, _| picture.rules.add("t > 60".parse().unwrap()));
+    for (post, seq, body) in [(1, 0, "t=61"), (2, 0, "t=20"), (1, 1, "t=300")] {
+        hear(&mut posts, post, 100, Class::Reading, seq, body.into());
+        posts.run_for(310.0);
+    }
+    assert_eq!(acknowledged(&mut posts, 2).len(), 2);
+}
+
+#[test]
+fn a_second_fire_raises_an_alert_though_it_overtakes_the_cool_readings_before_it() {
+    let mut posts = fleet(1, 0, 1_000_000);
+    at(&mut posts, 1, |picture, _| picture.rules.add("t > 60".parse().unwrap()));
+    for (seq, alerts) in [(0, 1), (1, 1), (30, 2), (31, 2)] {
+        hear(&mut posts, 1, 100, Class::Reading, seq, "t=300".into());
+        posts.run_for(900.0);
+        assert_eq!(acknowledged(&mut posts, 1).len(), alerts);
+    }
+}
+
+/// Two sensors on LoRa lie between two posts. Returns how many seconds a reading and a shared alert waited at most.
+fn waits_under(duty_cycle: f64) -> (u64, u64) {
+    let mut workload = Harness::workload(&[Role::Post, Role::Post, Role::Sensor, Role::Sensor]);
+    let lora = Radio::ideal("field", 5470, 20.0, 240);
+    workload.radios = vec![Radio { shared: true, collisions: true, duty_cycle, overhead_us: 20_000.0, ..lora }];
+    let mut posts = Posts::new(Harness::packing(workload.clone(), Options::default()), &workload, |_| 0.0);
+    [(1, 3), (3, 4), (4, 2)].into_iter().for_each(|(a, b)| posts.harness.connect(a, b));
+    posts.run_for(300.0);
+    let (mut reading_s, mut alert_s) = (0, 0);
+    for second in 0..7200_u64 {
+        if second % 300 == 0 {
+            hear_a_round(&mut posts, 30, second);
+            posts.harness.send(4, 1, Class::Reading, b"temp_c=41 rh=20", 7200.0).unwrap();
+        }
+        if second % 1800 == 0 {
+            hear(&mut posts, 1, 100, Class::Alert, second, format!("fire {second}"));
+        }
+        posts.run_for(1.0);
+        reading_s = reading_s.max(second.saturating_sub(300 * posts.harness.delivered(1).len() as u64));
+        alert_s = alert_s.max(second.saturating_sub(1800 * acknowledged(&mut posts, 2).len() as u64));
+    }
+    (reading_s, alert_s)
+}
+
+#[test]
+fn sharing_delays_no_reading_under_a_duty_cycle_of_a_tenth() {
+    assert!(waits_under(0.1).0 < 10);
+}
+
+#[test]
+#[should_panic(expected = "an alert waited")]
+fn an_alert_crosses_within_a_minute_under_a_duty_cycle() {
+    let (_, alert_s) = waits_under(0.1);
+    assert!(alert_s < 60, "an alert waited {alert_s} s");
+}

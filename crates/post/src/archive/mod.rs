@@ -24,7 +24,7 @@ use self::database::{Database, Reading};
 use crate::Post;
 use crate::clock::Moment;
 use crate::picture::fields::{MOST_FIELDS, fields_in};
-use crate::picture::nodes::Heard;
+use crate::picture::nodes::{Heard, is_after};
 use crate::troubles::Part;
 
 pub const DEFAULT_CAP_BYTES: u64 = 8 << 30;
@@ -40,8 +40,8 @@ const LEFT_FREE_BYTES: u64 = 1 << 30;
 /// It may have this much on any disk.
 const LEAST_BYTES: u64 = 16 << 20;
 
-/// Each node's fields, each with its last value and the moment of that.
-pub type Latest = BTreeMap<NodeId, BTreeMap<String, (Moment, f64)>>;
+/// Each node's fields, each with its last value, and the reading and moment of that.
+pub type Latest = BTreeMap<NodeId, BTreeMap<String, (MessageId, Moment, f64)>>;
 
 /// It is cheap to clone.
 #[derive(Clone)]
@@ -103,9 +103,9 @@ impl Archive {
             fields.retain(|(name, value)| {
                 let has_room = known.len() < 2 * MOST_FIELDS;
                 match known.get_mut(name) {
-                    Some(last) if last.0 <= *at => *last = (*at, *value),
+                    Some(last) if is_after((*id, *at), (last.0, last.1)) => *last = (*id, *at, *value),
                     Some(_) => {}
-                    None if has_room => _ = known.insert(name.clone(), (*at, *value)),
+                    None if has_room => _ = known.insert(name.clone(), (*id, *at, *value)),
                     None => return false,
                 }
                 true
@@ -188,4 +188,19 @@ async fn watch(post: &Post, batch: &mut Batch) -> bool {
         _ => None,
     }));
     is_long
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_later_reading_of_a_flow_is_the_latest_though_its_age_is_greater() {
+        let archive = Archive::new(Path::new(""), 0);
+        for (seq, at) in [(1, 5000), (2, 4000), (0, 6000)] {
+            let id = format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap();
+            archive.note_latest(&mut Reading { id, at: Moment(at), fields: vec![("t".into(), seq.into())] });
+        }
+        assert_eq!(archive.with_latest(|latest| latest[&NodeId(2)]["t"].2), 2.0);
+    }
 }

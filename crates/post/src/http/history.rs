@@ -87,7 +87,7 @@ pub(crate) async fn fields(State(post): State<Post>) -> Json<FieldList> {
 )]
 pub(crate) async fn values(State(post): State<Post>, Path(name): Path<String>) -> Json<FieldValues> {
     let now = post.now();
-    let value = |node, &(at, value)| FieldValue { node, value, s_ago: now.seconds_since(at) };
+    let value = |node, &(_, at, value)| FieldValue { node, value, s_ago: now.seconds_since(at) };
     let latest: Vec<_> = post
         .archive
         .with_latest(|latest| latest.iter().filter_map(|(&node, it)| Some((node, *it.get(&name)?))).collect());
@@ -137,8 +137,7 @@ pub(crate) async fn csv(
         read(post.clone(), node, stretch.clone(), now, move |series| {
             let mut rows = csv::Writer::from_writer(Vec::new());
             for (name, points) in series {
-                // A spreadsheet would run such a name as a formula, and any sensor can choose one.
-                let name = if name.starts_with(['=', '+', '-', '@']) { format!("'{name}") } else { name };
+                let name = without_formulas(&name);
                 for Point { at, summary: it } in points {
                     let time = rfc3339((today - now.since(at)).max(std::time::UNIX_EPOCH));
                     rows.serialize((node, &name, time, it.count, it.least.0, it.mean(), it.most.0))?;
@@ -152,6 +151,13 @@ pub(crate) async fn csv(
     let first = parts.next().await.transpose().map_err(unreadable)?.unwrap_or_default();
     let body = Body::from_stream(stream::iter([Ok([CSV_HEADING, &first].concat())]).chain(parts));
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body))
+}
+
+/// Any sensor can choose a name that a spreadsheet would run. Some trim a cell first, or begin one at each semicolon.
+fn without_formulas(name: &str) -> String {
+    let is_formula =
+        |cell: &str| cell.trim_start_matches(|c: char| c.is_whitespace() || c == '"').starts_with(['=', '+', '-', '@']);
+    name.split_inclusive(';').flat_map(|cell| [if is_formula(cell) { "'" } else { "" }, cell]).collect()
 }
 
 type Series = BTreeMap<String, Vec<Point>>;
@@ -181,4 +187,12 @@ fn unreadable(failure: anyhow::Error) -> Failure {
         "unavailable",
         format!("the post cannot read its history: {failure:#}"),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_part_of_a_name_passes_for_a_formula() {
+        assert_eq!(["a-b", "=1", " =1", "a;@1; b"].map(super::without_formulas), ["a-b", "'=1", "' =1", "a;'@1; b"]);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use ciborium::Value as Cbor;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::Value;
 
@@ -25,8 +26,9 @@ pub fn fields_in(body: &[u8]) -> Fields {
             _ = read(&with_bare_words_as_null(&text), &mut fields);
         }
     } else if let Some(0xa0..=0xbf) = body.first() {
-        let object: serde_json::Map<_, _> = ciborium::from_reader(body).unwrap_or_default();
-        object.into_iter().for_each(|(name, value)| add(name, value, &mut fields));
+        if let Ok(Value::Object(object)) = ciborium::from_reader(body).map(numbers_in) {
+            object.into_iter().for_each(|(name, value)| add(name, value, &mut fields));
+        }
     } else {
         let words = text.split(|c: char| c.is_whitespace() || ",;&\0".contains(c));
         for (name, value) in words.filter_map(|word| word.split_once('=')) {
@@ -34,6 +36,18 @@ pub fn fields_in(body: &[u8]) -> Fields {
         }
     }
     fields
+}
+
+/// Leaves out what JSON cannot hold, such as bytes, tagged values and keys that are not text.
+fn numbers_in(cbor: Cbor) -> Value {
+    match cbor {
+        Cbor::Integer(number) => (i128::from(number) as f64).into(),
+        Cbor::Float(number) => number.into(),
+        Cbor::Map(all) => {
+            all.into_iter().filter_map(|(name, it)| Some((name.into_text().ok()?, numbers_in(it)))).collect()
+        }
+        _ => Value::Null,
+    }
 }
 
 impl Excerpt {
@@ -97,6 +111,7 @@ mod tests {
             (b"{\"a\": 1, \"rh\": NaN, \"unit\": \"\xb0C\", \"t\": 61}\0", "a:1 t:61"),
             (b"smoke=4, t=41.5;name=ridge rh=nan", "smoke:4 t:41.5"),
             (b"\xa2\x61t\xf9\x3e\x00\x62rh\x18\x34", "rh:52 t:1.5"),
+            (b"\xa4\x62id\x42\x00\xff\x01\x02\x62at\xc1\x05\x61t\x18\x46", "t:70"),
             (b"41 C", ""),
             (b"\xff\x00=5", ""),
         ] {

@@ -128,7 +128,7 @@ impl Picture {
         heard.place.inspect(|&fix| self.alerts.learn_place(source, moves, fix));
         let body = message.body.as_deref();
         let reading = body.filter(|_| message.id.flow.class == Class::Reading);
-        if let Some(words) = reading.and_then(|body| self.rules.judge(source, heard.at, body)) {
+        if let Some(words) = reading.and_then(|body| self.rules.judge(heard.id, heard.at, body)) {
             heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
             heard.body = Excerpt { bytes: words.len() as u64, text: Some(words) };
             self.alerts.raise(heard, None, in_doubt, now);

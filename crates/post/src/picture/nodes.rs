@@ -102,7 +102,7 @@ pub struct Known<'a> {
 }
 
 /// Within one flow the numbers are exact, where ages are only bounds.
-fn is_after((id, at): (MessageId, Moment), (old_id, old_at): (MessageId, Moment)) -> bool {
+pub(crate) fn is_after((id, at): (MessageId, Moment), (old_id, old_at): (MessageId, Moment)) -> bool {
     if id.flow == old_id.flow { old_id.seq < id.seq } else { old_at < at }
 }
 

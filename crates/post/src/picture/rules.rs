@@ -6,10 +6,11 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{MessageId, NodeId, pieces_in};
 use serde::{Deserialize, Serialize};
 
-use super::fields::{fields_in, is_name};
+use super::fields::{Fields, fields_in, is_name};
+use super::nodes::Heard;
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
@@ -49,6 +50,10 @@ impl fmt::Display for Rule {
 }
 
 impl Rule {
+    fn value_in(&self, fields: &Fields) -> Option<f64> {
+        fields.iter().find(|(name, _)| *name == self.field).map(|&(_, value)| value)
+    }
+
     fn is_met_by(&self, value: f64) -> bool {
         let is_beyond = if self.sign.starts_with('>') { value > self.limit } else { value < self.limit };
         is_beyond || (self.sign.ends_with('=') && value == self.limit)
@@ -67,8 +72,10 @@ pub struct Rules {
 struct Spell {
     from: Moment,
     to: Moment,
-    /// The latest reading that did not meet the rule.
+    /// The latest moment at which a reading may not have met the rule.
     clear_at: Moment,
+    /// The reading that follows the last to be judged.
+    next: Option<MessageId>,
 }
 
 impl Rules {
@@ -108,34 +115,56 @@ impl Rules {
     }
 
     /// Returns the words of an alert, if this reading begins a spell beyond any rule.
-    pub fn judge(&mut self, node: NodeId, at: Moment, body: &[u8]) -> Option<String> {
+    pub fn judge(&mut self, id: MessageId, at: Moment, body: &[u8]) -> Option<String> {
+        let next = Some(MessageId { seq: id.seq.saturating_add(pieces_in(body.len() as _)), ..id });
         let (fields, mut words) = (if self.parsed.is_empty() { Vec::new() } else { fields_in(body) }, Vec::new());
         for (text, rule) in &self.parsed {
-            let Some(&(_, value)) = fields.iter().find(|(name, _)| *name == rule.field) else { continue };
-            let key = (text.clone(), node);
+            let key = (text.clone(), id.flow.source);
+            // The readings between may be late, lost or at another post, and may not have met the rule.
+            if let Some(spell) = self.spells.edit(&key)
+                && std::mem::replace(&mut spell.next, next) != Some(id)
+            {
+                spell.clear(at);
+            }
+            let Some(value) = rule.value_in(&fields) else { continue };
             let is_new = match (self.spells.edit(&key), rule.is_met_by(value)) {
                 (Some(spell), true) => spell.stretch(at),
                 (Some(spell), false) => {
-                    spell.clear_at = spell.clear_at.max(at);
+                    spell.clear(at);
                     false
                 }
-                (None, is_met) => is_met.then(|| self.spells.insert(key, Spell::at(at))).is_some(),
+                (None, is_met) => is_met.then(|| self.spells.insert(key, Spell { next, ..Spell::at(at) })).is_some(),
             };
             is_new.then(|| words.push(format!("{} is {value} (rule: {text})", rule.field)));
         }
         (!words.is_empty()).then(|| words.join("; "))
     }
+
+    /// Takes in a reading that another post has judged, and that may end a spell here.
+    pub fn overhear(&mut self, reading: &Heard) {
+        for (text, rule) in &self.parsed {
+            if let Some(spell) = self.spells.edit(&(text.clone(), reading.id.flow.source))
+                && !rule.value_in(&reading.body.fields()).is_some_and(|value| rule.is_met_by(value))
+            {
+                spell.clear(reading.at);
+            }
+        }
+    }
 }
 
 impl Spell {
     fn at(at: Moment) -> Self {
-        Self { from: at, to: at, clear_at: Moment(0) }
+        Self { from: at, to: at, clear_at: Moment(0), next: None }
+    }
+
+    fn clear(&mut self, at: Moment) {
+        self.clear_at = self.clear_at.max(at);
     }
 
     /// Takes in a reading that meets the rule. Returns whether it deserves an alert, as an earlier peak in a backlog does.
     fn stretch(&mut self, at: Moment) -> bool {
         if self.clear_at > self.to && at.since(self.to) > CLEAR_FOR {
-            *self = Self { clear_at: self.clear_at, ..Self::at(at) };
+            (self.from, self.to) = (at, at);
             return true;
         }
         let is_earlier = self.from.since(at) > CLEAR_FOR;
@@ -152,8 +181,11 @@ mod tests {
     fn alerts(readings: &[(u64, f64)]) -> Vec<u64> {
         let mut rules = Rules::load(&[]).unwrap();
         rules.add("t>60".parse().unwrap());
-        let mut raises =
-            |minute, value| rules.judge(NodeId(2), Moment(minute * 60_000), format!("t={value}").as_bytes());
+        let mut raises = |minute, value| {
+            let seq = readings.iter().filter(|reading| reading.0 < minute).count();
+            let id = format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap();
+            rules.judge(id, Moment(minute * 60_000), format!("t={value}").as_bytes())
+        };
         readings.iter().filter_map(|&(minute, value)| raises(minute, value).and(Some(minute))).collect()
     }
 

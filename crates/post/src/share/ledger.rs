@@ -1,5 +1,6 @@
 //! The newest version of each fact, and how much of each writer's work that amounts to.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
@@ -34,8 +35,8 @@ pub struct Ledger {
     pub(super) last_pressing: u64,
     /// Only the writers of facts that still stand, so restarts do not add up.
     writers: BTreeMap<Writer, Tally>,
-    /// The kinds of fact that would grow without end, each by age.
-    bounded: [BTreeSet<(Moment, Key)>; 4],
+    /// The kinds of fact that would grow without end.
+    bounded: [Bounded; 4],
     unsaved: BTreeSet<Key>,
     unsaved_writers: BTreeSet<Writer>,
     /// The facts that have more than one row on the shelf.
@@ -46,6 +47,32 @@ pub struct Ledger {
 struct Tally {
     claimed: u64,
     facts: u64,
+}
+
+/// The facts of one kind, by age. Alerts are kept apart by source, so that one noisy sensor cannot push out another's fire.
+#[derive(Default)]
+struct Bounded {
+    by_source: BTreeMap<Option<NodeId>, BTreeSet<(Moment, Key)>>,
+    count: usize,
+}
+
+impl Bounded {
+    fn beside(&mut self, fact: &Fact) -> &mut BTreeSet<(Moment, Key)> {
+        let source = if let Value::Alert { said, .. } = &fact.value { Some(said.id.flow.source) } else { None };
+        self.by_source.entry(source).or_default()
+    }
+
+    /// Returns the fact that must go, if there are now more than `most`.
+    fn insert(&mut self, fact: &Fact, most: usize) -> Option<Key> {
+        self.count += usize::from(self.beside(fact).insert((fact.at, fact.key.clone())));
+        let sources = (self.count > most).then_some(self.by_source.values())?;
+        let (_, key) = sources.max_by_key(|facts| (facts.len(), Reverse(facts.first())))?.first()?;
+        Some(key.clone())
+    }
+
+    fn remove(&mut self, fact: &Fact) {
+        self.count -= usize::from(self.beside(fact).remove(&(fact.at, fact.key.clone())));
+    }
 }
 
 impl Ledger {
@@ -172,19 +199,16 @@ impl Ledger {
         self.remove(&fact.key);
         self.last_turn += 1;
         self.by_turn.insert((fact.key.topic(), self.last_turn), fact.key.clone());
-        let oldest = self.peers_of(&fact).and_then(|(kind, most)| {
-            kind.insert((fact.at, fact.key.clone()));
-            kind.first().filter(|_| kind.len() > most).cloned()
-        });
+        let oldest = self.peers_of(&fact).and_then(|(kind, most)| kind.insert(&fact, most));
         self.facts.insert(fact.key.clone(), (self.last_turn, fact));
-        oldest.inspect(|(_, key)| self.remove(key));
+        oldest.inspect(|key| self.remove(key));
     }
 
     fn remove(&mut self, key: &Key) {
         self.unsaved.insert(key.clone());
         let Some((turn, fact)) = self.facts.remove(key) else { return };
         self.by_turn.remove(&(key.topic(), turn));
-        self.peers_of(&fact).map(|(kind, _)| kind.remove(&(fact.at, key.clone())));
+        self.peers_of(&fact).into_iter().for_each(|(kind, _)| kind.remove(&fact));
         self.unsaved_writers.insert(fact.writer);
         match self.writers.get_mut(&fact.writer) {
             Some(tally) if tally.facts > 1 => tally.facts -= 1,
@@ -193,7 +217,7 @@ impl Ledger {
     }
 
     /// The facts that share a bound with this one, and that bound. The fleet and its operators bound the rest.
-    fn peers_of(&mut self, fact: &Fact) -> Option<(&mut BTreeSet<(Moment, Key)>, usize)> {
+    fn peers_of(&mut self, fact: &Fact) -> Option<(&mut Bounded, usize)> {
         let (kind, most) = match fact.value {
             Value::Alert { .. } => (0, MOST_ALERTS),
             Value::Acknowledgement(_) => (1, 2 * MOST_ALERTS),

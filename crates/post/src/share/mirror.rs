@@ -207,6 +207,7 @@ impl Picture {
             (&Key::Reading(node), Value::Reading(said)) => {
                 let reading = said.heard(at, None);
                 self.hearsay.add(&reading);
+                self.rules.overhear(&reading);
                 self.nodes.adopt_reading(node, reading);
             }
             (&Key::Place(node), Value::Place(fix)) => self.nodes.adopt_place(node, fix.place(at)),

@@ -1,0 +1,58 @@
+"""What posts that share show of a message that reaches two of them, and after a clock has leapt."""
+
+import shutil
+
+import pytest
+from rig import eventually
+from test_post_clock import FAULTS, restart
+from test_sharing import MEMBERS, start_beside
+
+from embermesh import Outgoing
+
+
+@pytest.mark.xfail(reason="an open bug: other posts keep the age that they were told", raises=AssertionError)
+def test_an_alert_ages_at_every_post_when_its_own_learns_how_long_it_was_off(rig):
+    rig.enrol(MEMBERS)
+    first = rig.start(1, f"battery_clock = false\n[post]\n{FAULTS}")
+    rig.start(4, f"battery_clock = true\n{FAULTS}").send(Outgoing(1, "fire", "alert"))
+    eventually(first.alerts)
+    first.set_group("saved", [4])
+    rig.kill(1)
+    rig.kill(4)
+    restart(rig, 1, 0)
+    second = rig.start(2, f"battery_clock = false\n[post]\n{FAULTS}")
+    eventually(second.alerts)
+    restart(rig, 4, 1800).send(Outgoing(1, "smoke", "alert"))
+    eventually(lambda: len(second.alerts()) == 2)
+    assert [max(it["raised_s_ago"] for it in post.alerts()) > 1700 for post in (first, second)] == [True, True]
+
+
+def test_what_reaches_two_posts_is_shown_and_remembered_once(rig):
+    first = rig.enrol(MEMBERS).start(1, "[post]")
+    second = start_beside(rig, 2, [1], "[post]")
+    rig.run("post", "add-rule", "t>60", "--socket", rig.home(1) / "api.sock")
+    eventually(lambda: second.call("GET", "/v1/post/rules")["rules"])
+    second.set_group("saved", [4])
+    rig.kill(1)
+    rig.kill(2)
+    sensor = start_beside(rig, 4, [1, 2])
+    sensor.send_batch([Outgoing("any_post", "t=70"), Outgoing("any_post", "fire", "alert")])
+    rig.kill(4)
+    shutil.copytree(rig.home(4) / "data", rig.folder / "backup")
+    for node, post in (1, first), (2, second):
+        shutil.rmtree(rig.home(4) / "data")
+        shutil.copytree(rig.folder / "backup", rig.home(4) / "data")
+        rig.restart(node)
+        rig.restart(4)
+        eventually(lambda post=post: len(post.alerts()) == 2 and post.history(4, "t"))
+        if node == 1:
+            post.acknowledge_alerts(post.alerts()[0]["number"])
+        rig.kill(4)
+        rig.kill(node)
+    rig.restart(1)
+    rig.restart(2)
+    eventually(lambda: [it["acknowledged"] for it in second.alerts()] == [True, True])
+    rig.restart(4).send(Outgoing("any_post", "t=20"))
+    for post in first, second:
+        eventually(lambda post=post: post.history(4, "t")[-1]["mean"] == 20)
+        assert ([point["mean"] for point in post.history(4, "t")], len(post.alerts())) == ([70, 20], 2)
