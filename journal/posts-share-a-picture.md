@@ -47,6 +47,14 @@ The hub of a star misses the target. It must tell eleven posts, and only a broad
 - A metered link's penalty in a route was taken for 50 s of airtime for each kB, and an alert waited minutes for its budget. The status now gives the two apart.
 - An id does not name an alert, since one for all posts has twelve. Matching by body and sequence number could take tomorrow's "fire" for today's acknowledged one. So only a sealed date joins copies, and undated ones stay apart.
 
+## What a second reader found
+
+- The ledger forgot its oldest alert, where the picture forgets the noisiest node's. So 10,000 alerts from one sensor kept another's fire from a post that was cut off.
+- A rule raised nothing for a second fire if the cool readings before it were late, or went to another post. A gap in a flow's numbers and another post's cool reading now end the spell. The price is a repeated alert, ten minutes or more after the last hot reading.
+- The map's colours went by ages alone, and showed reading 7997 of a burst in place of 7999. A CBOR reading with bytes or a tag in it gave no fields. A field named `a;=1` was a formula where a spreadsheet splits at semicolons.
+- With two LoRa sensors between two posts and an alert every half hour, alerts took 6 to 15 s, and under a duty cycle 48 minutes or more. Their budget takes every duty cycle for 1%. Raising it was not tried, since at 1% one reading already waited 119 s, against 1 s without sharing.
+- Another post's facts fix the clock of a post that has yet to learn its time off. That is open too.
+
 ## A silent node's path
 
 A list of hops in each reading would cost bytes on every hop of every reading, and could not be sealed. Naming the next hop in the node's health costs one to five bytes every 5 to 20 minutes, which readings earn like the rest of the report.
