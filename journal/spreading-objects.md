@@ -64,6 +64,13 @@ None of these gained enough on seeds 2 and 3, where the design above took 1,244 
 The median sensor has the file after about 780 s. The last are behind a node that hears two relays which take the same turn. A fourth turn in each wave, for a relay whose neighbour
 loses much, is the next thing to try.
 
+## Where it ended
+
+The last sensor's time is missed on every unused seed, at 1,258 to 1,934 s; [the figures](../docs/figures.md#a-file-for-a-group) have each. We tuned on seeds 1 to 3, which turned out to be easy ones.
+
+On seed 4, 396 readings are late, and without the file none is. We guessed that the casts around a relay with a backlog were to blame, and had such a relay's neighbours halve
+their pace (`experiments/objects-yield-to-late-readings.patch`). That left 421 late, so the cause is still unknown.
+
 ## Other costs that showed
 
 - The post asked after each waiting stub every 40 s, and the signed answers took 4.8 MB, mostly near the post. Those queries now wait in proportion to the object, and take 0.75 MB.
