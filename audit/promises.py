@@ -171,7 +171,14 @@ def some_post_has_it(history: History) -> Findings:
             yield "receipt before any post had it", story
         if max(story.delivered, expired) < inf:
             yield "at a post, and reported expired", story
-        if min(story.skipped, expired, story.reported("overdue")) < story.earliest_end - SLACK_S:
+        # A post skips its own copy once another post has delivered the message.
+        had = {each["node"]: each["t"] for each in story.events if each["event"] == "delivered"}
+        skips = [
+            each["t"]
+            for each in story.events
+            if each["event"] == "skipped" and each["t"] < had.get(sum(POSTS) - each["node"], inf)
+        ]
+        if min(*skips, expired, story.reported("overdue")) < story.earliest_end - SLACK_S:
             yield "ended early, for any post", story
         if may_be_lost(history, story):
             continue

@@ -314,6 +314,10 @@ class Checks(unittest.TestCase):
         self.assertEqual(found(first), {"no word from the posts"})
         self.assertEqual(found(receipt), {"reached no post", "receipt before any post had it"})
         self.assertEqual(found(first | {"t": 92}, receipt | {"t": 93}), {"late at every post"})
+        skip = event(43, "skipped", 2, id="roaming")
+        self.assertEqual(found(first, receipt, skip), set())
+        for early in skip | {"t": 40.5}, skip | {"node": 1}:
+            self.assertEqual(found(first, receipt, early), {"ended early, for any post"})
         expired = found(first, receipt | {"outcome": "expired"})
         self.assertEqual(expired, {"at a post, and reported expired", "ended early, for any post"})
 

@@ -25,7 +25,23 @@ A task is still stored once for each member, at about 300 bytes beyond its text.
 | at the post, until the member's receipt (chosen) | Nothing waits behind it, and the node is unchanged. | It takes a round trip more, and needs a post. |
 
 A held task has no booking that its caller can keep. Any later task for that device would lapse the booking, and after a restart the retry could be skipped as overtaken.
-So an order with `after` is not safe to repeat once both the post's folder and its node's disk are lost. The manual says so.
+
+### When the folder or the disk is lost
+
+At first the post trusted its folder. On real nodes, a restored folder then showed `expired` for a task that had run, and could not cancel one that was on its way.
+A replaced post sent the task again when the commands were repeated. `tests/post/test_held_tasks.py` has each case.
+
+| option | verdict |
+| --- | --- |
+| A flow of its own for the task, named after its file's id | Not built. The device would take it for a later start of the issuer, and close that issuer's other tasks. |
+| The device remembers which file each task followed | Not built. It alone covers every case, but needs a new note and a new outcome in the inbox. |
+| The post gives up its held tasks at every restart | Rejected. A power cut would end a rollout that takes days. |
+| The post asks for its node's keys, once in each start (chosen) | Keys last as long as their tasks. They answer only on the disk that sent the file, so on any other the post says `unknown`. |
+
+A folder that is current beside a new disk cannot be told from an old one, so it too gives up. A folder and a disk that are restored together look like a restart, and still send the task again.
+
+A disk that was lost while a file spread, beside a folder that was not, left every member without the file: the folder had ids for all, so repeating the order sent nothing.
+A repeat now submits, under the caller's bookings and for the rest of the lifetime, the files that the node no longer knows.
 
 ## Choosing members
 
@@ -33,6 +49,8 @@ Ranges, roles and areas are words in the order's existing `group` field, which t
 of 0.4.0 changes its meaning.
 
 ## Tests
+
+The audit sends tasks and files to random groups, and cancels some. Its first runs showed a file of 6 kB that reached a full member 100 s late, before a small object could wait in memory.
 
 `repeating_an_order_sends_only_to_the_members_that_a_full_store_refused` required that a full store accept part of an order. It is replaced by
 `an_order_that_a_full_store_refuses_goes_to_nobody_until_it_is_repeated`, which requires that it accept none, and still checks that a repeat after a restart sends nothing twice.

@@ -238,3 +238,10 @@ A third reader checked these:
 | Seed 5000000456 | It passes now, and no fix for it is known. Its line stays, but no longer shows its bug. |
 | `a_retry_under_a_booking_arrives_once…` | As strict: it still waits for all of the application's messages, and counts each arrival. Only control messages may stay owed. |
 | The airtime snapshots | As strict, since only figures changed. Three rises went unremarked: mirrors of readings on islands by 16%, the crowd's receipts for readings by 21%, and its link by 5%, which has since fallen by 10%. |
+
+## Groups
+
+| test | verdict |
+| --- | --- |
+| `an_order_that_a_full_store_refuses_goes_to_nobody_until_it_is_repeated` | As strict, for the new rule: it counts the accepted tasks exactly, before and after the restart. It no longer repeats an order of which only some members were refused, which `test_a_repeat_goes_only_to_the_member_that_was_refused` now does. |
+| The audit's `at_most_once` and `batch_order` | As strict: a delivery is counted for each node, and one at a wrong node is a finding of its own. Each stream of groups has its own order. |

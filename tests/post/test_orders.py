@@ -115,3 +115,14 @@ def test_a_post_whose_data_was_restored_can_cancel_what_its_own_folder_remembers
     with pytest.raises(Refused):
         post.cancel(task["id"] + "1")
     post.cancel(task["id"])
+
+
+def test_a_repeat_goes_only_to_the_member_that_was_refused(rig):
+    post, devices = rig.enrol().start(1, "[post]"), {2: rig.start(2), 3: rig.start(3)}
+    bookings = post.book_order("2,3", "climb", lifetime_s=600, key="one")
+    post.send(Outgoing(3, "first", "task"))
+    before = post.send_order("2,3", "climb", lifetime_s=600, key="one", bookings=bookings)
+    assert (before.ids.keys(), before.members[3]) == ({2}, "refused")
+    rig.kill(1)
+    assert rig.restart(1).send_order("2,3", "climb", lifetime_s=600, key="one").ids[2] == before.ids[2]
+    assert bodies_up_to_a_last_task(post, devices) == [["climb", "last"], ["first", "climb", "last"]]

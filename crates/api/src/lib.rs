@@ -56,6 +56,10 @@ pub enum Request {
     /// Replies `Submitted`, in order of member, once the messages to all are synced. After `Refused`, this try has sent nothing.
     /// Only in a retry, whose first try may have been accepted for all, can a result be a refusal; then try again.
     SubmitGroup { group: Group, body: Vec<u8> },
+    /// Replies `Keyed` with the messages that have been accepted under any of these keys, and whose keys still last.
+    RecallKeys(Vec<String>),
+    /// Replies `Starts`, once the next start is sure to know this one.
+    RecallStarts(Vec<Epoch>),
     /// Starts a message that is too large to hold in memory. Replies `Uploading`, or `Submitted` at once.
     BeginUpload { envelope: Envelope, len: u64 },
     /// Replies `Uploading` until the last byte is in or the upload fails, and then `Submitted`.
@@ -164,6 +168,12 @@ pub enum Reply {
     Booked(Vec<Result<Booking, Refusal>>),
     /// One result for each submission, in order.
     Submitted(Vec<Result<Accepted, Refusal>>),
+    Keyed(Vec<MessageId>),
+    /// Which of the starts that were asked about are among this disk's latest.
+    Starts {
+        known: Vec<Epoch>,
+        present: Epoch,
+    },
     Uploading(MessageId),
     Inbox(Page<Entry>),
     Body(Vec<u8>),

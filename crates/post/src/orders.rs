@@ -2,6 +2,7 @@
 
 mod areas;
 pub mod held;
+mod recall;
 mod recipients;
 mod submitting;
 
@@ -208,14 +209,21 @@ pub async fn send(
     bookings: Option<&[Booking]>,
 ) -> Result<(), Failure> {
     let attempt = contents.attempt(desk, &key);
-    let (is_new, unsent) = desk.with(|picture, now| {
-        let (new, unsent) = plan(picture, now, to, &attempt)?;
-        let is_new = new.map(|order| picture.groups.add_order(key.clone(), order, &picture.tasks)).is_some();
-        Ok::<_, Failure>((is_new, unsent))
-    })?;
+    let (new, unsent) = desk.with(|picture, now| plan(picture, now, to, &attempt))?;
+    let is_new = new.is_some();
+    if let Some(order) = new {
+        if let Some(file) = &contents.after {
+            recall::check_disk(desk, file, &unsent).await?;
+        }
+        desk.with(|picture, _| picture.groups.add_order(key.clone(), order, &picture.tasks));
+    }
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
-    if contents.after.is_some() || unsent.is_empty() {
+    if contents.after.is_some() {
+        return recall::check_held_orders(desk).await;
+    }
+    recall::send_lost_files(contents.attempt(desk, &key), bookings.unwrap_or_default()).await?;
+    if unsent.is_empty() {
         return Ok(());
     }
     let answers = attempt.submit(&unsent, bookings).await?;
@@ -236,6 +244,7 @@ pub async fn send(
 
 /// Ends the lifetime of each of the order's messages that has no outcome yet, or of `only` one member's.
 pub async fn cancel(desk: &impl Desk, key: &String, only: Option<NodeId>) -> Result<(), Failure> {
+    recall::check_held_orders(desk).await?;
     let is_meant = |member: &NodeId| only.is_none_or(|only| only == *member);
     let open: Vec<_> = desk.with(|picture, now| {
         let order = picture.groups.orders.edit(key).ok_or_else(|| unknown("order", key))?;
@@ -245,6 +254,7 @@ pub async fn cancel(desk: &impl Desk, key: &String, only: Option<NodeId>) -> Res
         let unsent: Vec<_> =
             order.unsent().filter(|it| is_meant(it) && (only.is_some() || order.after.is_some())).collect();
         order.cancelled |= only.is_none();
+        order.given_up.extend(only);
         held::give_up(picture, key, &unsent, now);
         let order = &picture.groups.orders[key];
         let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
@@ -293,7 +303,13 @@ fn plan<D>(
         cancelled: false,
         members: nodes.iter().map(|&node| (node, None)).collect(),
         file: contents.file.clone(),
-        after: contents.after.clone().map(|order| After { order, until, task: Base64(contents.body.clone()) }),
+        after: contents.after.clone().map(|order| After {
+            order,
+            until,
+            task: Base64(contents.body.clone()),
+            unsure: BTreeSet::new(),
+            is_checked: false,
+        }),
         given_up: BTreeSet::new(),
     };
     Ok((Some(order), nodes.into_iter().collect()))

@@ -16,6 +16,13 @@ impl Core {
             Request::Submit(batch) => Ok(self.source().submit(id, batch)),
             Request::BookGroup { group, len, body } => groups::book(&mut self.source(), id, &group, len, body),
             Request::SubmitGroup { group, body } => groups::submit(&mut self.source(), id, &group, &body),
+            Request::RecallKeys(keys) => at_once(Reply::Keyed(self.source().accepted_under(&keys))),
+            Request::RecallStarts(mut known) => {
+                let mut io = self.common.io();
+                known.retain(|&start| io.clock.place(start, 0).is_some());
+                let reply = Reply::Starts { known, present: io.epoch };
+                Ok(if io.vault.has_committed() { Some(reply) } else { io.reply_when_synced(id, reply) })
+            }
             Request::BeginUpload { envelope, len } => Ok(self.source().begin_upload(id, envelope, len)),
             Request::ContinueUpload { upload, bytes } => Ok(self.source().continue_upload(id, upload, &bytes)),
             Request::AbortUpload(upload) => {

@@ -11,7 +11,7 @@ use embermesh_bundle::NodeId;
 use embermesh_daemon::http::Failure;
 
 use super::submitting::{Attempt, member_key};
-use super::{Contents, Desk};
+use super::{Contents, Desk, recall};
 use crate::Post;
 use crate::clock::Moment;
 use crate::picture::Picture;
@@ -19,9 +19,12 @@ use crate::picture::tasks::TaskState;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The shortest lifetime that a node takes.
-const LEAST_LIFETIME: Duration = Duration::from_secs(1);
+pub(super) const LEAST_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(crate) async fn keep_releasing(post: Post) -> anyhow::Result<()> {
+    while recall::learn_starts(&post).await.is_err() {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let _turn = post.sending.lock().await;
@@ -32,6 +35,7 @@ pub(crate) async fn keep_releasing(post: Post) -> anyhow::Result<()> {
 
 /// Sends the tasks whose files have arrived, the oldest order first.
 pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
+    recall::check_held_orders(desk).await?;
     let holding: Vec<String> = desk.with(|picture, _| {
         let oldest_first = picture.groups.newest_orders().into_iter().rev();
         oldest_first.filter(|(_, order)| order.held().next().is_some()).map(|(key, _)| key.clone()).collect()
@@ -80,8 +84,7 @@ pub(super) fn give_up(picture: &mut Picture, key: &String, members: &[NodeId], n
         let Some(order) = picture.groups.orders.edit(key) else { return };
         // A crash may have come between a task's acceptance and the record of it.
         if let Some(booking) = picture.bookings.get(&member_key(key, &order.digest, member), now) {
-            order.members.insert(member, Some(Ok(booking.id())));
-            picture.tasks.join_order(booking.id(), order.number);
+            recall::note_sent(picture, key, booking.id());
         } else {
             order.given_up.insert(member);
         }

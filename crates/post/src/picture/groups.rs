@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use embermesh_api::{MAX_LIFETIME, Refusal};
-use embermesh_bundle::{MessageId, NodeId};
+use embermesh_bundle::{Epoch, MessageId, NodeId};
 use embermesh_client::json::Base64;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -23,6 +23,7 @@ pub struct Groups {
     pub members: Table<String, BTreeSet<NodeId>>,
     /// By key.
     pub orders: Table<String, Order>,
+    starts: Table<(), Vec<Epoch>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +42,7 @@ pub struct Order {
     /// Its name, if it is a file and not a task.
     pub file: Option<String>,
     pub after: Option<After>,
-    /// The members that have not been sent it, and will not be.
+    /// The members that will not be sent it.
     #[serde(default)]
     pub given_up: BTreeSet<NodeId>,
 }
@@ -54,6 +55,12 @@ pub struct After {
     /// The end of the task's lifetime.
     pub until: Moment,
     pub task: Base64,
+    /// Those of the members that are given up that may have been sent it, for all that the post can tell.
+    #[serde(default)]
+    pub unsure: BTreeSet<NodeId>,
+    /// Since the post started, the node has confirmed that the members that are held have not been sent it.
+    #[serde(skip)]
+    pub is_checked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -71,12 +78,23 @@ pub enum OrderState {
 
 impl Groups {
     pub fn load(saved: &[Row]) -> Result<Self> {
-        Ok(Self { members: Table::load("groups", saved)?, orders: Table::load("orders", saved)? })
+        let (members, orders) = (Table::load("groups", saved)?, Table::load("orders", saved)?);
+        Ok(Self { members, orders, starts: Table::load("starts", saved)? })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.members.take_rows(which, out);
         self.orders.take_rows(which, out);
+        self.starts.take_rows(which, out);
+    }
+
+    /// The starts of the node's present disk that sent an order's file, and then the latest.
+    pub fn starts(&self) -> &[Epoch] {
+        self.starts.get(&()).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn set_starts(&mut self, starts: Vec<Epoch>) {
+        self.starts.insert((), starts);
     }
 
     /// Sets all of these groups, or says why it sets none.
@@ -177,6 +195,7 @@ impl Order {
         match self.members.get(&member).and_then(Option::as_ref) {
             Some(Ok(id)) => tasks.get(id).map_or(TaskState::Unknown, |task| task.state),
             Some(Err(_)) => TaskState::Refused,
+            None if self.after.iter().any(|after| after.unsure.contains(&member)) => TaskState::Unknown,
             None if self.given_up.contains(&member) => TaskState::Expired,
             None if self.after.is_some() => TaskState::Held,
             None => TaskState::Unknown,

@@ -1,0 +1,154 @@
+//! Squaring the orders in the post's folder with its node's disk, since either can be lost or restored without the other.
+//!
+//! A held task has no booking, and the folder may be an old copy or a new one. So the post asks for the node's keys, which
+//! last as long as their tasks. They answer for a member only if its file was sent from the node's present disk.
+
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use embermesh_api::{Booking, Reply, Request};
+use embermesh_bundle::{MessageId, NodeId};
+use embermesh_daemon::http::Failure;
+
+use super::Desk;
+use super::held::LEAST_LIFETIME;
+use super::submitting::{Attempt, member_key};
+use crate::clock::Moment;
+use crate::picture::Picture;
+use crate::picture::groups::Order;
+use crate::picture::tasks::TaskState;
+use crate::watch;
+
+/// The radios are served between one batch and the next.
+const KEYS_PER_BATCH: usize = 512;
+
+/// Gives the node an order's file again, for the members whose message it may have lost. No other disk need have had it whole.
+pub(super) async fn send_lost_files(attempt: Attempt<'_, impl Desk>, bookings: &[Booking]) -> Result<(), Failure> {
+    let (open, lifetime): (Vec<_>, _) = attempt.desk.with(|picture, now| {
+        let order = &picture.groups.orders[attempt.key];
+        let is_wanted = |id: &MessageId| {
+            file_id(picture, attempt.key, id.flow.destination) == Some(*id)
+                && !order.given_up.contains(&id.flow.destination)
+                && picture.tasks.get(id).is_some_and(|task| task.state.is_open() && !task.cancelled)
+        };
+        let booked = bookings.iter().map(Booking::id).filter(|_| order.file.is_some() && !order.cancelled);
+        (booked.filter(is_wanted).collect(), order.ends.unwrap_or(now).since(now))
+    });
+    watch::trace(attempt.desk, &open).await?;
+    let lost: Vec<_> = attempt.desk.with(|picture, _| {
+        let is_lost = |id: &&MessageId| picture.tasks.get(id).is_some_and(|task| task.state == TaskState::Unknown);
+        open.iter().filter(is_lost).map(|id| id.flow.destination).collect()
+    });
+    if lost.is_empty() || lifetime < LEAST_LIFETIME {
+        return Ok(());
+    }
+    let answers = Attempt { lifetime, ..attempt }.submit(&lost, Some(bookings)).await?;
+    Ok(answers.into_values().try_for_each(|answer| answer.map(drop))?)
+}
+
+/// Checks each order with held tasks that has not been checked since the post started.
+pub(super) async fn check_held_orders(desk: &impl Desk) -> Result<(), Failure> {
+    let unchecked: Vec<String> = desk.with(|picture, _| {
+        let is_due = |order: &Order| order.held().next().is_some() && !order.after.iter().any(|it| it.is_checked);
+        picture.groups.orders.iter().filter(|(_, order)| is_due(order)).map(|(key, _)| key.clone()).collect()
+    });
+    if !unchecked.is_empty() {
+        learn_starts(desk).await?;
+    }
+    for key in &unchecked {
+        check(desk, key).await?;
+    }
+    Ok(())
+}
+
+/// Refuses a new task that is to follow a file from a lost disk, which may have sent that task too.
+pub(super) async fn check_disk(desk: &impl Desk, file: &str, members: &[NodeId]) -> Result<(), Failure> {
+    learn_starts(desk).await?;
+    if desk.with(|picture, _| members.iter().any(|&member| is_from_a_lost_disk(picture, file, member))) {
+        let advice = format!(
+            "the file of the order {file:?} was first sent from a disk that this post has lost, so it cannot tell who has \
+             had a task that waited for that file; once they have the file, send a plain task to those that need it"
+        );
+        return Err(Failure::new(StatusCode::CONFLICT, "in_doubt", advice));
+    }
+    Ok(())
+}
+
+/// Brings up to date which starts are of the node's present disk. The node knows only its latest, so each start calls this.
+pub(super) async fn learn_starts(desk: &impl Desk) -> Result<(), Failure> {
+    let (before, of_files): (Vec<_>, BTreeSet<_>) = desk.with(|picture, _| {
+        let files = picture.groups.orders.values().filter(|order| order.file.is_some());
+        (picture.groups.starts().to_vec(), files.flat_map(Order::ids).map(|id| id.flow.epoch).collect())
+    });
+    let asked = of_files.iter().chain(before.last()).copied().collect();
+    let (known, present) = match desk.call(Request::RecallStarts(asked)).await? {
+        Reply::Starts { known, present } => (known, present),
+        other => return Err(other.into()),
+    };
+    let is_same_disk = before.last().is_some_and(|last| known.contains(last));
+    let earlier =
+        of_files.into_iter().filter(|start| known.contains(start) || (is_same_disk && before.contains(start)));
+    let starts = Vec::from_iter(earlier.filter(|&start| start != present).chain([present]));
+    if starts != before {
+        desk.with(|picture, _| picture.groups.set_starts(starts));
+        // Tasks must not wait for a failing folder, and an old list only makes the post less sure.
+        let _ = desk.save().await;
+    }
+    Ok(())
+}
+
+async fn check(desk: &impl Desk, key: &String) -> Result<(), Failure> {
+    let (keys, mut to_trace): (Vec<_>, Vec<_>) = desk.with(|picture, _| {
+        let order = &picture.groups.orders[key];
+        let file_of = |member| file_id(picture, &order.after.as_ref()?.order, member);
+        let keys = order.held().map(|member| member_key(key, &order.digest, member));
+        (keys.collect(), order.held().filter_map(file_of).collect())
+    });
+    for keys in keys.chunks(KEYS_PER_BATCH) {
+        let sent = match desk.call(Request::RecallKeys(keys.to_vec())).await? {
+            Reply::Keyed(ids) => ids,
+            other => return Err(other.into()),
+        };
+        desk.with(|picture, _| sent.iter().for_each(|&id| note_sent(picture, key, id)));
+        to_trace.extend(sent);
+    }
+    watch::trace(desk, &to_trace).await?;
+    desk.with(|picture, now| set_aside_the_unsure(picture, key, now));
+    Ok(())
+}
+
+/// Enters a task that the node may have accepted without the post's knowing.
+pub(super) fn note_sent(picture: &mut Picture, key: &String, id: MessageId) {
+    let Some(order) = picture.groups.orders.edit(key) else { return };
+    order.members.insert(id.flow.destination, Some(Ok(id)));
+    picture.tasks.adopt(id, |task| task.body = Some(order.body.clone()));
+    picture.tasks.join_order(id, order.number);
+}
+
+fn set_aside_the_unsure(picture: &mut Picture, key: &String, now: Moment) -> Option<()> {
+    let order = picture.groups.orders.get(key)?;
+    let after = order.after.as_ref()?;
+    let may_have_been_sent = |&member: &NodeId| match picture.groups.file_for(order, member, &picture.tasks) {
+        Some(TaskState::Expired) => false,
+        _ if is_from_a_lost_disk(picture, &after.order, member) => true,
+        // The node still awaits the file's receipt.
+        Some(state) if state < TaskState::Unknown => false,
+        // Its key would be gone by now.
+        _ => after.until <= now,
+    };
+    let unsure: Vec<_> = order.held().filter(may_have_been_sent).collect();
+    let order = picture.groups.orders.edit(key)?;
+    order.given_up.extend(&unsure);
+    let after = order.after.as_mut()?;
+    after.unsure.extend(unsure);
+    after.is_checked = true;
+    Some(())
+}
+
+fn is_from_a_lost_disk(picture: &Picture, file: &str, member: NodeId) -> bool {
+    file_id(picture, file, member).is_some_and(|id| !picture.groups.starts().contains(&id.flow.epoch))
+}
+
+fn file_id(picture: &Picture, file: &str, member: NodeId) -> Option<MessageId> {
+    picture.groups.orders.get(file)?.members.get(&member)?.clone()?.ok()
+}

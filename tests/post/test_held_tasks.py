@@ -1,0 +1,132 @@
+"""A file and a task that waits for it, when the post's folder or its node's disk is lost or restored."""
+
+import json
+import shutil
+import time
+
+import pytest
+from rig import eventually
+from test_groups import group, inbox
+
+from embermesh import Outgoing, Refused
+
+
+def send_file(rig):
+    (rig.folder / "v2.bin").write_bytes(b"image")
+    group(rig, "send", "2,3", "--file", "v2.bin", "-k", "image")
+
+
+def send_task(post, lifetime_s=600):
+    return post.send_order("2,3", "install", after="image", key="go", lifetime_s=lifetime_s)
+
+
+def hold_and_copy(rig, lifetime_s=600):
+    post = rig.enrol().start(1, "[post]")
+    send_file(rig)
+    send_task(post, lifetime_s)
+    rig.kill(1)
+    for folder in "data", "post":
+        shutil.copytree(rig.home(1) / folder, rig.folder / f"old-{folder}")
+    return rig.restart(1)
+
+
+def install(rig, post):
+    device, handed = rig.start(2), []
+    eventually(lambda: handed.extend(inbox(device)) or post.order("go").members[2] == "delivered")
+    assert handed == ["v2.bin", "install"]
+    return device
+
+
+def restore(rig, *folders):
+    rig.kill(1)
+    for folder in folders:
+        shutil.rmtree(rig.home(1) / folder)
+        (rig.folder / f"old-{folder}").rename(rig.home(1) / folder)
+    rig.restart(1)
+
+
+def handed_since(post, device):
+    """All that the device is handed, once the post has had time to look at its held tasks."""
+    time.sleep(3)
+    post.send(Outgoing(2, "last", "task"))
+    handed = []
+    eventually(lambda: handed.extend(inbox(device)) or "last" in handed)
+    return handed[:-1]
+
+
+def test_a_restored_folder_does_not_call_a_task_expired_that_it_has_sent(rig):
+    post = hold_and_copy(rig)
+    install(rig, post)
+    ids = post.order("go").ids
+    restore(rig, "post")
+    order = post.cancel_order("go")
+    assert (order.members, order.ids) == ({2: "delivered", 3: "expired"}, ids)
+
+
+def test_nor_does_one_that_is_restored_after_the_lifetime(rig):
+    post, end = hold_and_copy(rig, lifetime_s=20), time.monotonic() + 20
+    install(rig, post)
+    time.sleep(max(0, end - time.monotonic()))
+    restore(rig, "post")
+    eventually(lambda: post.order("go").state != "waiting")
+    assert post.order("go").members == {2: "delivered", 3: "expired"}
+
+
+def test_the_orders_can_be_repeated_after_the_folder_is_lost(rig):
+    post = hold_and_copy(rig)
+    device = install(rig, post)
+    rig.kill(1)
+    shutil.rmtree(rig.home(1) / "post")
+    rig.restart(1)
+    send_file(rig)
+    assert send_task(post).members == {2: "delivered", 3: "held"}
+    assert handed_since(post, device) == []
+
+
+def test_a_post_that_has_been_replaced_refuses_a_task_that_it_may_have_sent(rig):
+    post = hold_and_copy(rig)
+    device = install(rig, post)
+    rig.replace_post()
+    send_file(rig)
+    with pytest.raises(Refused, match="a disk that this post has lost"):
+        send_task(post)
+    assert handed_since(post, device) == []
+
+
+def test_an_old_folder_beside_a_new_disk_says_that_it_cannot_tell(rig):
+    post = hold_and_copy(rig)
+    device = install(rig, post)
+    rig.replace_post()
+    restore(rig, "post")
+    assert handed_since(post, device) == []
+    order = json.loads(group(rig, "cancel", "go", "--json"))
+    assert order["counts"] == {"unknown": 2} and "cannot tell" in order["members"][0]["why"]
+
+
+def test_repeating_a_files_order_sends_what_went_with_the_disk_unless_it_is_cancelled(rig):
+    post = hold_and_copy(rig)
+    ids = post.order("image").ids
+    rig.replace_post()
+    restore(rig, "post")
+    assert post.cancel_order("image", node=3).members == {2: "unknown", 3: "unknown"}
+    send_file(rig)
+    order, device = post.order("image"), rig.start(2)
+    assert (order.members, order.ids) == ({2: "accepted", 3: "unknown"}, ids)
+    assert eventually(lambda: inbox(device)) == ["v2.bin"]
+
+
+def test_a_task_stays_held_through_more_restarts_than_the_node_remembers(rig):
+    post = hold_and_copy(rig)
+    for _ in range(10):
+        assert send_task(post).members == {2: "held", 3: "held"}
+        restore(rig)
+    install(rig, post)
+
+
+@pytest.mark.xfail(reason="a limit: nothing is left at the post that remembers the task", raises=AssertionError)
+def test_a_folder_and_a_disk_that_are_restored_together_do_not_send_the_task_again(rig):
+    post = hold_and_copy(rig)
+    device = install(rig, post)
+    restore(rig, "data", "post")
+    eventually(lambda: post.order("image").members[2] == "delivered")
+    assert handed_since(post, device) == []
