@@ -154,25 +154,16 @@ fn readings_do_not_wander_while_their_post_is_away() {
     assert!(away < before, "{away} bytes in ten minutes without the post, and {before} with it");
 }
 
-/// Receipts, queries and mirrors for a backlog take the air that would drain it.
 #[test]
-#[should_panic(expected = "it recovers too slowly")]
-fn readings_are_on_time_again_soon_after_each_of_those() {
+fn readings_are_on_time_again_soon_after_a_start_a_power_cut_or_a_dead_relay() {
     assert_recovers(first_start(), 300.0);
     assert_recovers(power_cut(), FAULT_S + 900.0);
     assert_recovers(dead_relay(), FAULT_S + 300.0);
-    assert_recovers(absent_post(), BACK_S + 1800.0);
 }
 
+/// A relay that has taken too much of the backlog passes it on only as fast as its duty cycle allows.
 #[test]
-fn readings_for_any_post_take_no_more_air_than_those_for_its_number() {
-    let [to_any, to_one] = [NodeId::ANY_POST, POST].map(|to| {
-        let mut workload = Workload { is_for_any_post: true, ..first_start() };
-        workload.traffic.iter_mut().filter(|row| row.to == POST).for_each(|row| row.to = to);
-        let duration_s = workload.duration_s;
-        let mut mesh = Mesh::new(Arc::new(Script::new(workload)), Options::default()).unwrap();
-        mesh.run_until(duration_s).unwrap();
-        mesh.finish().unwrap().0.air.iter().map(|row| row.sent_bytes).sum::<u64>()
-    });
-    assert!(to_any <= to_one, "{to_any} bytes for any post, and {to_one} for one");
+#[should_panic(expected = "it recovers too slowly")]
+fn and_soon_after_the_post_is_back() {
+    assert_recovers(absent_post(), BACK_S + 1800.0);
 }

@@ -26,6 +26,9 @@ const LOADED_WINDOW: f32 = 24.0;
 /// Those who have waited for the same reply are spread over so many frames, and so many more times the pressure.
 const SCATTER: f32 = 0.5;
 const LOADED_SCATTER: f32 = 10.0;
+/// In a dense crowd the second is so many for each in earshot, up to so many of them.
+const SCATTER_FOR_EACH: f32 = 0.8;
+const LARGEST_CROWD: u32 = 60;
 /// Those who have waited for a burst are spread over their back-off, within these bounds.
 const SCATTER_AFTER_BURST: [f32; 2] = [3.0, 24.0];
 /// The urgent lane waits out only this part of that.
@@ -66,6 +69,8 @@ pub struct Access {
     /// The share of the time for which its duty cycle lets it send.
     pub share: f32,
     pub load: Load,
+    /// How many it hears.
+    pub crowd: u32,
     /// When this radio's last datagram should have left.
     pub free_at: Instant,
     /// Whose reply is awaited, and when the frame that asked for it should have left.
@@ -102,6 +107,7 @@ impl Access {
             channel,
             share: sustained_share(spec.duty_cycle) as f32,
             load: Load::new(Duration::from_nanos(channel.frame), now),
+            crowd: 0,
             free_at: now,
             asked: None,
             overdue_at: now,
@@ -271,7 +277,13 @@ impl Access {
             self.lent_until = over_at;
         }
         let left = self.scatter.and_then(|left| left.checked_sub(self.heard_from - self.hushed_until));
-        let mut draw = || self.frames((SCATTER + LOADED_SCATTER * self.pressure(now)) * dice.random::<f32>());
+        let mut draw = || {
+            self.frames(
+                (SCATTER
+                    + LOADED_SCATTER.max(SCATTER_FOR_EACH * self.crowd.min(LARGEST_CROWD) as f32) * self.pressure(now))
+                    * dice.random::<f32>(),
+            )
+        };
         (self.hushed_until, self.scatter) = (self.hushed_until.max(over_at), Some(left.unwrap_or_else(&mut draw)));
     }
 

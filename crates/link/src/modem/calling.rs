@@ -42,7 +42,7 @@ const SHORT_REST: f32 = 240.0;
 const NEARER_WITHIN: f32 = 100.0;
 const IDLER_WITHIN: f32 = 60.0;
 /// In a crowd, a sensor lets at least so many frames pass after another's long exchange before it calls a sensor that it has
-/// never met. It stops doing so when it has heard that one for so many.
+/// never met. It stops doing so when it has heard that one for so many, and longer in a larger crowd.
 const JOINING_GAP: f32 = 12.0;
 const JOINED_WITHIN: f32 = 300.0;
 /// A call that has been put off is considered again after so many frames.
@@ -167,7 +167,10 @@ impl Modem {
             let peer = &self.peers[id];
             let is_in_a_crowd = [self.role, peer.role] == [Role::Sensor; 2] && peer.crowd >= LEAST_CROWD;
             if is_in_a_crowd && peer.session.is_none() && peer.offer.is_none() {
-                attempt.at = attempt.at.max((self.now + gap).min(peer.heard_since + self.access.frames(JOINED_WITHIN)));
+                attempt.at = attempt.at.max(
+                    (self.now + gap)
+                        .min(peer.heard_since + self.access.frames(JOINED_WITHIN) * (peer.crowd / FEW).max(1)),
+                );
             }
         }
     }

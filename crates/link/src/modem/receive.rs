@@ -20,6 +20,7 @@ impl Modem {
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         self.now = self.now.max(now);
         let bytes = datagram.len().min(self.spec.mtu);
+        self.access.crowd = self.crowd;
         self.access.heard(self.now, bytes);
         if let Some(header) = Header::parse(datagram) {
             self.hear_frame(header, datagram);
