@@ -147,8 +147,9 @@ impl Meeting {
             let is_dead = asks.silent_tries >= SILENT_TRIES
                 && self.chance_of_silence(access) < DEAD_CHANCE
                 && asks.last_at - asks.silent_since >= patience().mul_f32(access.stretch());
+            let missed_since = self.unpolled_since(asks).unwrap_or(asks.silent_since);
             let has_left =
-                self.can_move && asks.silent_tries >= MOVING_TRIES && asks.last_at - asks.silent_since >= patience();
+                self.can_move && asks.silent_tries >= MOVING_TRIES && asks.last_at - missed_since >= patience();
             has_left || is_dead || asks.tries >= DEAF_TRIES && asks.last_at - asks.since >= DEAF_FOR
         };
         self.exchange.is_out_of_numbers() || self.unanswered.is_some_and(is_in_vain)
@@ -156,8 +157,16 @@ impl Meeting {
 
     pub fn give_up_at(&self, access: &Access) -> Option<Instant> {
         self.is_spent(access).then(|| {
-            self.unanswered
-                .map_or(Instant::ZERO, |asks| (asks.last_at + access.round_trip()).max(asks.since + SILENT_FOR))
+            self.unanswered.map_or(Instant::ZERO, |asks| {
+                (asks.last_at + access.round_trip()).max(self.unpolled_since(asks).unwrap_or(asks.since) + SILENT_FOR)
+            })
         })
+    }
+
+    /// Where one end can move, the wait for a poll that never came counts as silence too, once many tries have failed.
+    fn unpolled_since(&self, asks: Unanswered) -> Option<Instant> {
+        let was_declined = self.turns.yields_until > self.proven_at;
+        let is_silent = asks.silent_tries >= SILENT_TRIES.max(asks.tries);
+        (self.can_move && was_declined && is_silent).then_some(self.proven_at)
     }
 }
