@@ -76,6 +76,8 @@ pub fn agreement(views: &[View], quiet_s: f64, findings: &mut Findings) {
 pub struct Truth {
     /// The most that the posts' links can be expected to carry in time.
     pub largest_layer: usize,
+    /// The words of the alerts that no fault excuses the posts from showing.
+    pub owed_alerts: Vec<String>,
     /// By the number that a body or a group was given.
     times_s: Vec<f64>,
     /// Every value that each has been given, with the time of that.
@@ -112,6 +114,9 @@ impl Truth {
         let difference = difference(at_the_end);
         demand(difference.is_none(), "posts disagree at the end", &difference);
         let Some(end) = at_the_end.first() else { return };
+        for words in &self.owed_alerts {
+            demand(end.alerts.contains_key(words), "an alert is never shown", words);
+        }
         for (words, shown) in &end.alerts {
             demand(shown.len() == 1, "an alert is shown twice", words);
             let is_true = shown.iter().flatten().all(|&by| self.acknowledged.contains(&(words.clone(), by)));

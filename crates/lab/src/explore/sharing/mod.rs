@@ -46,7 +46,11 @@ pub(super) fn play(case: &Case) -> (Mesh, Findings) {
         posts.run_for(wait_s);
         match turn {
             Turn::Fault(step) => posts.act(step.node, step.action),
-            Turn::Send(row) => posts.request(row.from, submission(row, &ids, truth.number(at_s))),
+            Turn::Send(row) => {
+                let number = truth.number(at_s);
+                truth.owed_alerts.extend(is_an_owed_alert(row, at_s, &ids, workload).then(|| number.to_string()));
+                posts.request(row.from, submission(row, &ids, number));
+            }
             Turn::Operator(post) => operate(&mut posts, post, &mut truth, &mut dice),
         }
     }
@@ -76,6 +80,13 @@ fn agenda<'a>(case: &'a Case, posts: &[NodeId], dice: &mut ChaCha8Rng) -> Vec<(f
     }
     agenda.sort_by(|one, other| one.0.total_cmp(&other.0));
     agenda
+}
+
+/// Whether it outlives the case, and no fault strikes its source or one of its posts.
+fn is_an_owed_alert(row: &Traffic, at_s: f64, posts: &[NodeId], workload: &Workload) -> bool {
+    let is_spared = |node: &NodeId| workload.faults.iter().all(|fault| fault.node != *node);
+    let has_a_post = if row.to == Traffic::BEST_POST { posts.iter().any(is_spared) } else { is_spared(&row.to) };
+    row.kind == Class::Alert && at_s + row.lifetime_s > workload.duration_s && is_spared(&row.from) && has_a_post
 }
 
 /// A row for the best post stands for a message to each post.
