@@ -245,3 +245,13 @@ A third reader checked these:
 | --- | --- |
 | `an_order_that_a_full_store_refuses_goes_to_nobody_until_it_is_repeated` | As strict, for the new rule: it counts the accepted tasks exactly, before and after the restart. It no longer repeats an order of which only some members were refused, which `test_a_repeat_goes_only_to_the_member_that_was_refused` now does. |
 | The audit's `at_most_once` and `batch_order` | As strict: a delivery is counted for each node, and one at a wrong node is a finding of its own. Each stream of groups has its own order. |
+
+## One page a commit, and the shared picture
+
+| test | verdict |
+| --- | --- |
+| `two_bad_pages_in_a_row_cause_no_doubt`, and the caps of the store's model | Stricter: both keep their old cases and add more. |
+| Seeds 3000710847 and 3002001017, which now pass by chance | Looser in one way. Seed 3000900064 shows the first one's needless doubt, but no seed now shows its message that is neither delivered nor reported after damage. |
+| `test_health.py` | As strict: it matches the whole new wording. |
+| The seeds from 9,000,000,000 skip `check_outcomes` | Other ranges are unchanged. This one let an alert pass that no post ever showed, and now demands each that no fault excuses. It still does not demand that readings and tasks arrive. |
+| The tests of `picture/rules.rs` | Their readings now have ids, in order of time. What they expect is unchanged. |
