@@ -145,6 +145,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
+- [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Metered radios](metered-radios.md)
