@@ -102,7 +102,7 @@ to how full the air is. On a channel that is known to be shared, acknowledgement
 | those answers for 1 s, and other answers, queries and parcels for 300 ms | | 13,130; 847 | |
 
 On seed 2, at 683af273, the last row but one left 10,678 late in place of 11,109. Frames fall by 3 to 7%, and the rest is noise, so none of it landed. The two that I left out were gossip that waits a second, and grants of eight frames, which had ruined the heal storm.
-Routing sends half of the records in that drain, so try these again once it is quieter. They are in `experiments/fewer-frames.patch`.
+Routing sends half of the records in that drain. These have since been kept [together with other changes](copy-pressure-together.md).
 
 At a2d24239 the slow crowd of `crowds.rs` had 3 late seeds of 16, where its test allows 2. Letting answers wait 1 or 2 s passed it, but raised the mean delivered after 80 s only from 578 to 583, with a
 standard deviation of 15. That is chance, so I did not take it. The post delivers about 115 readings in the 40 s that it needs to meet everyone, and then 12 a second, which leaves no margin.

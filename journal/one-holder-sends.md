@@ -20,4 +20,4 @@ A rest of 55 s would cost a lone drone its whole pass. So the finished version a
 12,387, 12,949 and 8,633 readings late, and three tasks on the first. A build without it left 12,036 and no task on that seed. That comparison is not clean: the table and the build without it had
 routing's paced talk, and the finished version did not yet.
 
-It was not kept, and is in `experiments/one-holder-sends.patch`. It is worth another run with paced routing and pooled receipts.
+It was not kept then. It has since been kept [together with other changes](copy-pressure-together.md).
