@@ -29,7 +29,9 @@ pub struct Radio {
     overhead_us: Option<u64>,
     /// The share of any hour for which it may send.
     duty_cycle: Option<f64>,
-    /// Each byte is paid for.
+    /// Each byte is paid for. It cuts an idle link from about 220 MB a month to 3, and makes any free path win. It is off
+    /// because a link that comes back then takes up to 80 s to be noticed. Turn it on for a satellite or cellular link.
+    /// See journal/metered-radios.md.
     metered: Option<bool>,
     pub kiss: Option<KissLine>,
     /// The speed of the serial port.

@@ -10,7 +10,7 @@ use embermesh_bundle::{Instant, NodeId};
 use rand::Rng;
 
 use super::load::Load;
-use super::wire::{BARE_BYTES, Body, Handle, Header};
+use super::wire::{BARE_BYTES, Body, Cue, Handle, Header};
 use crate::channel::Channel;
 use crate::ip::LONGEST_ROUND_TRIP;
 use crate::{Lane, RadioSpec, sustained_share};
@@ -205,6 +205,10 @@ impl Access {
             // Nothing can be received beside it.
             self.lent_until = now + self.burst(header.follows) + self.turnaround() + self.airtime(BARE_BYTES);
             self.hushed_until = self.hushed_until.max(self.lent_until);
+        } else if header.cue == Cue::More && header.wants > 1 && bytes >= LENT_BYTES {
+            // If the next burst is invited, its first frame is the first that this radio will hear of that.
+            let known_at = now + 2 * self.turnaround() + self.airtime(BARE_BYTES) + self.burst(1);
+            self.hushed_until = self.hushed_until.max(known_at);
         } else if header.follows > 1 {
             // Those who cannot hear the burst find the air idle, and their back-offs would all end while it lasts.
             let [least, most] = SCATTER_AFTER_BURST;

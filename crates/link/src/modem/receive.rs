@@ -197,7 +197,7 @@ impl Modem {
             self.access.hush(now, 2 * self.access.channel.frame_bytes, &mut self.dice);
         }
         if has_arrived && meeting.price.tries > 0 {
-            self.host.passed_on(arrived);
+            self.host.passed_on(arrived, self.crowd);
         }
         let is_relay = self.peers[&id].role == Role::Sensor && self.peers[&id].depth < self.depth;
         let has_changed = meeting.price.heard_means(now, is_short && is_relay, &self.access);

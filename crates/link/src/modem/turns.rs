@@ -20,11 +20,12 @@ const LONGEST_TURN: f32 = 40.0;
 /// One invitation is for about this long. Its frames must leave enough numbers for the tries that may follow them.
 const BURST_S: f32 = 0.45;
 const LONGEST_BURST: f32 = 12.0;
-/// For each frame that it passes on, a relay with a backlog takes this part of one.
-const CREDIT: f32 = 0.5;
+/// For each frame that it passes on, a relay with a backlog takes one, which keeps a chain's queues filled.
+/// In a crowd it takes only this part of one, since its senders drown other relays.
+const CROWDED_CREDIT: f32 = 0.5;
 /// Below this load it takes a backlog whatever it has itself, since the air would go unused.
 const IDLE: f32 = 0.25;
-/// Among more neighbours than this, that falls with the square of their number. What collides is not heard as load.
+/// More neighbours than this are a crowd, and that load falls with the square of their number. What collides is not heard as load.
 const SPARSE: u32 = 4;
 /// A backlog begins no turn while another has waited so many frames longer for its poll.
 const SENIORITY: f32 = 100.0;
@@ -98,9 +99,10 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn passed_on(&mut self, frames: u8) {
+    pub fn passed_on(&mut self, frames: u8, crowd: u32) {
+        let each = if crowd > SPARSE { CROWDED_CREDIT } else { 1.0 };
         let most = SHORTEST_TURN.max(2.0 * f32::from(frames)).max(self.credit);
-        self.credit = (self.credit + CREDIT * f32::from(frames)).min(most);
+        self.credit = (self.credit + each * f32::from(frames)).min(most);
     }
 
     pub fn invited(&mut self, frames: u8) {
