@@ -66,7 +66,8 @@ The last two made tasks late on seed 1, and were not kept. A custodian that is s
 Seeds 40002 and 40003 also have 175 and 88 that are late from a holder. No task is late. **The targets of none late, 65 s and 15 s are missed,** and the slowest tasks are 5 s slower in the mean.
 
 An hour of `real-day` (seed 5) has the same waits with the rules as without, and 1% more bytes. On seed 40001 `valley`, `flap`, `echo` and `fringe` keep their promises, and their readings' p99. `fringe`'s tasks took 2.6 s, from 1.2.
-On that seed `chaos` has one reading that is 3 s late, where it had none, and its readings' p99 is 41 s, from 17. Other changes came between those builds, and `chaos` has too few carriers for a rush.
+On that seed `chaos` has [one reading that is 3 s late](bugs/paused-carrier-swallows-readings.md), where it had none, and its readings' p99 is 41 s, from 17. Other changes came between those builds, and `chaos` has too few carriers for a rush. Seeds 40002 to 40004 keep every promise, with 1 to 10% more bytes.
+In the first 300 s of `joined-day` (seed 30001) the readings' p99 rose from 5.3 to 6.5 s and the tasks' from 4.1 to 5.1, for the same bytes. `scenarios/heal-storm.toml` still drains in 58 s.
 
 ## What failed, and wrong guesses
 
@@ -79,7 +80,8 @@ On that seed `chaos` has one reading that is 3 s late, where it had none, and it
 ## Staging and chaos
 
 `staging` had become 3 to 15 s slower than in 0.4.0. Sensors listed [further copies](copies-on-narrow-radios.md) for carriers that stood beside them, and those copies raced once the post came.
-A gathering now gets none: on seeds 1 to 4 the p99 is 81 to 85 s, from 83 to 98. The post's radio is then full: readings take 39 s of it, frames and acknowledgements 16, and handshakes 6. To reach 60 s, leaders must collect the readings beforehand, which is not built.
+A gathering now gets none: on seeds 1 to 4 the p99 is 81 to 85 s, from 83 to 98. On seeds 40001 to 40005 it is 82 to 91 s, from 86 to 98, and the first still has 13 late readings.
+The post's radio is then full: readings take 39 s of it, frames and acknowledgements 16, and handshakes 6. To reach 60 s, leaders must collect the readings beforehand, which is not built.
 
 On seed 30001 of `chaos` the tasks' p99 was 70 s, against 5 in 0.4.0. Fourteen tasks missed one pass of a carrier at 241 s. We did not trace why. On seeds 1 to 4 the two versions give 2.9 to 6.3 s and 3.2 to 8.3, so we take it for chance.
 
