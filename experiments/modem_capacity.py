@@ -45,7 +45,8 @@ def p99_s(binary: str, radio: str, seconds: int, sensors: int) -> float:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         write_workload(folder, radio, seconds, sensors)
-        subprocess.run([binary, "sim", folder, "--out", folder / "run", "--jobs", "1"], stdout=subprocess.DEVNULL)
+        command = [binary, "sim", name, "--out", f"{name}/run", "--jobs", "1"]
+        subprocess.run(command, check=False, stdout=subprocess.DEVNULL)
         events = list(csv.DictReader((folder / "run" / "events.csv").read_text().splitlines()))
     accepted, delivered = (
         {row["msg"]: float(row["t_s"]) for row in events if row["event"] == kind} for kind in ("accepted", "delivered")
