@@ -144,6 +144,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## Narrow radios
 
+- [Starting a mesh on modems](cold-starts-on-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)

@@ -27,6 +27,8 @@ The rows for `order` and `quiet-night` were measured just before 9109ac53 was me
 A valley has 24 tasks, so their p99 is nearly the slowest. It is under 10 s on four seeds. The fifth, which was not traced, also has the slowest start.
 After the first five minutes the valley's p99 is 6.5 s, and `order`'s is 0.8 s after its first 30 s.
 
+On real processes, the first ten minutes of seed 40001 delivered all 480 readings, 24 of them late, and had caught up after 150 s.
+
 ## What each change gains
 
 The figure is how many readings of the first five minutes take over 8 s, as a mean of 48 or 96 runs. It is good to about 3. Each row adds to those above it.
@@ -54,6 +56,7 @@ so it holds only while a post has been in reach from the start.
 - **Preferring a relay with few followers** gains 0 to 1, which is within the noise. It takes two spare bits, and was kept for the relays' duty cycles, on which its effect was not measured.
 - **A search over some twenty constants** found a flat landscape, but for the gap.
 - **The shorter waits were too short for a dense crowd.** With 160 sensors that each hear up to 55, at 50 kbit/s, the start never ended, as at 1017b966. The scatter and the time for joining now grow with the crowd, and it takes about 110 s.
+  With 240 of them, or 200 under a duty cycle of 10%, it had still not ended after 11 minutes. That remains open.
 - **Sharing a pattern's text between flows** would save a quarter of the post's air in the start. It would let a captured sensor confirm a guess at another's text, so it was not built.
 
 ## What bounds it now
@@ -81,5 +84,4 @@ which would take more of the post's duty cycle than its acknowledgements leave.
 
 - `lora.rs` had one expected failure for four recoveries. Three are now a plain test, with the same limits.
 - Three cases moved from `tests/bugs/cases` to the passing ones, and seeds 5000020525, 5000020270, 5000000456 and 5000000488 left `seeds.txt`. The last two passed after changes of timing, and were not traced.
-- Seed 5000000311 is still a file on its way at the end, and may now also say that it is on air.
 - The link's fuzzer numbered its nodes 0 and 1. Node 0 now stands for any post and is refused, so they are 1 and 2.
