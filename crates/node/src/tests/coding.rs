@@ -340,3 +340,31 @@ fn the_members_of_a_group_get_the_same_bytes_and_each_can_read_only_its_own_piec
         assert_eq!(embermesh_keyring::plain_body(&piece).as_deref(), Some(&b"raise sample rate"[..]));
     }
 }
+
+#[test]
+fn a_member_that_knows_a_groups_key_cannot_change_anothers_task() {
+    let mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    let ([mut post, mut victim], flow) = ([1, 2].map(|node| Keyring::new(mesh.credentials(node))), flow_of(1, Task));
+    let flow = FlowId { destination: NodeId(2), ..flow };
+    let (seal, order) = (post.seal_kind(&flow), Some(Default::default()));
+    let head = Head { seal, order, extensions: vec![embermesh_wire::piece::Extension::of_group()], ..bare_head() };
+    let mut buffer = Vec::new();
+    let mut real = post.make_piece(&flow, 0, head, Body::Plain(b"stay"), &mut buffer);
+    real.coding.key = None;
+    let shared = mesh.credentials(1).key_for_body(real.head.date_s(), b"stay");
+    let real_tag = real.head.group_tag().unwrap().try_into().unwrap();
+    assert_eq!(shared.decrypt(0, &[], real.body(), real_tag).unwrap(), b"stay");
+
+    let mut sealed = [b"flee", real.seal()].concat();
+    let tag = shared.encrypt(0, &[], &mut sealed[..4]);
+    let mut rewritten = Piece { sealed: &sealed, ..real.clone() };
+    rewritten.head.set_group_tag(&tag);
+    let (mut unsigned, mut unreadable) = (rewritten.clone(), real.clone());
+    unsigned.head.seal = embermesh_wire::piece::SealKind::Tag;
+    unreadable.coding.tag_start[0] ^= 1;
+    let is_taken = |mut piece: Piece| {
+        victim.find_key(&flow, &mut piece);
+        victim.is_genuine(&flow, &piece)
+    };
+    assert_eq!([real, rewritten, unsigned, unreadable].map(is_taken), [true, false, false, false]);
+}
