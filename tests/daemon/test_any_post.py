@@ -7,7 +7,7 @@ import pytest
 from rig import BINARY, eventually
 from test_mixed_fleet import POST, SENSOR, TRUCK, Line
 
-from embermesh import Outgoing, Refused
+from embermesh import Alert, Outgoing, Refused
 
 # The rig's hub is node 1, so it relays between the sensor and the posts.
 MEMBERS = "1,sensor,,\n2,post,,\n3,post,,\n4,sensor,,\n"
@@ -93,3 +93,10 @@ def test_an_old_fleet_gets_a_joint_key_and_its_old_relay_carries_the_messages_an
     assert sent.items() < receive(line.clients[POST], 4).items()
     eventually(lambda: not any(line.owes(node) for node in line.clients))
     assert not line.stores_plain_text(TRUCK)
+
+
+def test_a_post_that_is_added_later_announces_itself_to_the_sources_that_it_serves(rig):
+    sensor = rig.enrol(MEMBERS).start(1)
+    post = rig.enrol_more("5,post,,\n").start(5)
+    eventually(lambda: 5 in sensor.send_alert(Alert("flames")))
+    assert b"flames" in receive(post, 1).values()

@@ -42,6 +42,12 @@ impl Keyring {
         if flow.is_for_any_post() { self.other_posts() } else { vec![flow.destination] }
     }
 
+    /// Whether this post has heard of a later joint key than its credentials have.
+    pub fn lacks_joint_key(&self) -> bool {
+        let own = self.credentials.as_any_post().map(|joint| joint.certificate().generation);
+        self.certificates(NodeId::ANY_POST).map(|one| one.generation).max() > own
+    }
+
     /// `None` at a relay.
     pub(crate) fn pairing(&self, flow: &FlowId) -> Option<Pairing> {
         let as_destination = Pairing { peer: flow.source, is_joint: flow.is_for_any_post() };

@@ -12,6 +12,16 @@ pub struct DatedRanges {
     pub at: Instant,
 }
 
+impl DatedRanges {
+    /// Adds `pieces`. The set begins afresh once it is a `period` old.
+    pub fn gather(&mut self, pieces: &Ranges, now: Instant, period: Duration) {
+        if self.pieces.is_empty() || now >= self.at + period {
+            *self = Self { pieces: Ranges::default(), at: now };
+        }
+        self.pieces.add(pieces);
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct ExpiringRanges {
     pieces: Ranges,

@@ -21,6 +21,8 @@ pub enum Gossip {
     Trails(Vec<Way>),
     /// The sender has no trail to these.
     TrailsLost(Vec<NodeId>),
+    /// Of the posts that the sender advertises, just these cannot now deliver messages for any post.
+    Stalled(Vec<NodeId>),
 }
 wire_enum!(Gossip {
     0 => Adverts(adverts),
@@ -29,6 +31,7 @@ wire_enum!(Gossip {
     3 => Lookup(lookup),
     4 => Trails(ways),
     5 => TrailsLost(destinations),
+    225 => Stalled(posts),
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

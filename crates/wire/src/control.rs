@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embermesh_api::{TaskResult, Visit};
 use embermesh_bundle::{
-    Epoch, FlowId, Malformed, MessageId, Ranges, Reader, Seq, Variant, Wire, wire_enum, wire_struct,
+    Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Seq, Variant, Wire, wire_enum, wire_struct,
 };
 use embermesh_clock::RunName;
 
@@ -56,8 +56,13 @@ pub enum Control {
     AskTime,
     /// The least that the monotonic clocks of its sender's runs show.
     Time(Vec<(RunName, u64)>),
-    /// From one post to another: I have only these pieces of some messages for any post. Send their `Outcomes` if you know them.
+    /// From one post to another: I have only these pieces of some messages for any post. Send their `Outcomes` if you know them,
+    /// or else your `Parts`.
     Leftovers { flow: FlowId, pieces: Ranges },
+    /// `Outcomes` of a flow for any post. Each of `posts` may have delivered its messages, even if their source has not heard of it.
+    OutcomesAtPost { notice: SharedNotice, posts: Vec<NodeId> },
+    /// From one post to another: a run of pieces that its `Leftovers` lacked.
+    Parts { flow: FlowId, run: Vec<u8> },
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -74,6 +79,8 @@ wire_enum!(Control {
     81 => AskTime,
     82 => Time(runs),
     225 => Leftovers { flow, pieces },
+    226 => OutcomesAtPost { notice, posts },
+    227 => Parts { flow, run },
 });
 
 impl Control {

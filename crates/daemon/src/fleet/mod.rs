@@ -30,6 +30,7 @@ use crate::enrol::{create_data_folder, mark_data_folder};
 use crate::settings::Settings;
 
 const AUTHORITY: &str = "authority";
+const DECREES: &str = "decrees";
 const MEMBERS: &str = "members.csv";
 const SETTINGS: &str = "node.toml";
 /// A node's folder takes several syncs, and a disk does many at once about as fast as one.
@@ -247,14 +248,17 @@ impl Fleet {
     }
 
     fn write_decree_file(&self, file: &DecreeFile) -> Result<PathBuf> {
-        let folder = self.folder.join("decrees");
+        let (folder, path) = (self.folder.join(DECREES), self.path_of(&file.decree.ruling));
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
-        let path = folder.join(match &file.decree.ruling {
-            Ruling::Revoke { node, up_to_generation } => format!("revoke-{node}-{up_to_generation}"),
-            Ruling::Announce(certificate) => format!("announce-{}-{}", certificate.node, certificate.generation),
-        });
         file.save(&path)?;
         Ok(path)
+    }
+
+    fn path_of(&self, ruling: &Ruling) -> PathBuf {
+        self.folder.join(DECREES).join(match ruling {
+            Ruling::Revoke { node, up_to_generation } => format!("revoke-{node}-{up_to_generation}"),
+            Ruling::Announce(certificate) => format!("announce-{}-{}", certificate.node, certificate.generation),
+        })
     }
 
     fn write_folder(&self, member: &Member, register: &Register) -> Result<()> {
@@ -271,10 +275,17 @@ impl Fleet {
         let (folder, names) = (self.folder_of(member.node), Settings::default());
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         let mut credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
+        let mut decrees = revocations.clone();
         if let Some(joint) = &self.joint {
             credentials = self.authority.give_joint_key(&credentials, joint.generation);
+            // It delivers messages for any post from its first start, so their sources must hear that it is to be asked.
+            let announcement = Ruling::Announce(self.certify(member, member.generation));
+            let is_added_now = !self.members.is_empty() && !self.members.contains_key(&member.node);
+            if member.role == Role::Post && (is_added_now || self.path_of(&announcement).exists()) {
+                decrees.push(self.authority.decree(announcement));
+            }
         }
-        credentials.with_decrees(revocations.clone()).save(&folder.join(names.credentials))?;
+        credentials.with_decrees(decrees).save(&folder.join(names.credentials))?;
         if member.role != Role::Sensor {
             replace_file(&folder.join(names.members), list)?;
         }

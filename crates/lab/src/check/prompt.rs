@@ -23,6 +23,8 @@ pub const WITHIN_S: f64 = 30.0;
 /// Links are shortened by this at both ends, so that a path which changes has an overlap in which to do it.
 const HANDOVER_S: f64 = 2.0;
 const LARGE_S: f64 = 3.0;
+/// A post whose application is down is passed over within this.
+const STALL_S: f64 = 90.0;
 /// After a source's disk is lost, for the other holder to notice and take over.
 const TAKEOVER_S: f64 = 120.0;
 /// For a device to see that a task is held up, before its word sets out for the issuer.
@@ -102,8 +104,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
         let allowed_s = |begin_s| {
             if duty.is_large { load.put_off(begin_s..begin_s + WITHIN_S) } else { begin_s + WITHIN_S }
         };
-        let limit_on = |route| match case.script.is_for_any_post(duty.msg) {
-            true => duty.limit_s(&while_posts_are_read(case, &paths[&route]), allowed_s),
+        let limit_on = |route: Route| match case.script.is_for_any_post(duty.msg) {
+            true => {
+                let while_read_at = |posts| while_posts_are_read(case, posts, &paths[&route]);
+                let by_any = duty.limit_s(&while_read_at(case.script.posts()), allowed_s);
+                let by_this = duty
+                    .limit_s(&while_read_at(std::slice::from_ref(&route.1)), |begin_s| allowed_s(begin_s + STALL_S));
+                by_any.into_iter().chain(by_this).reduce(f64::min)
+            }
             false => duty.limit_s(&paths[&route], allowed_s),
         };
         let Some(limit_s) = routes_of(duty).filter_map(limit_on).reduce(f64::min) else { continue };
@@ -122,11 +130,12 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
 
 /// A message for any post waits at the nearest that runs, though its application may be down. One that stops is given up on
 /// within the time that a new path has.
-fn while_posts_are_read(case: &Case, paths: &[Span]) -> Vec<Span> {
+fn while_posts_are_read(case: &Case, read: &[NodeId], paths: &[Span]) -> Vec<Span> {
     let pauses = || {
         case.script.posts().iter().flat_map(|&post| {
             let stops = case.troubles.outages(post).map(|outage| outage.start..outage.start);
-            case.troubles.unread(post).chain(stops)
+            let pause = move |unread: Span| unread.start..if read.contains(&post) { unread.end } else { unread.start };
+            case.troubles.unread(post).map(pause).chain(stops)
         })
     };
     paths.iter().flat_map(|path| without(path.clone(), pauses())).collect()

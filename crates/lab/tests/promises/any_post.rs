@@ -117,6 +117,99 @@ fn a_post_that_was_cut_off_with_part_of_a_file_drops_it_on_the_word_of_the_post_
     assert_eq!(holds(&mesh, 1, id), 0);
 }
 
+/// The posts are at the two ends of a line, or post 2 lies beyond post 1, next to it or behind a relay.
+const LAYOUTS: [[(u32, u32); 4]; 3] =
+    [[(1, 3), (3, 4), (4, 5), (5, 2)], [(2, 1), (1, 4), (4, 3), (3, 5)], [(2, 5), (5, 1), (1, 4), (4, 3)]];
+
+fn send_one_of_each(mesh: &mut Harness) -> Vec<MessageId> {
+    let sizes = [(Reading, 40), (Alert, 40), (Bulk, 50_000)];
+    sizes.map(|(class, bytes)| mesh.send(3, ANY, class, &vec![7; bytes], DAY_S).unwrap()).into()
+}
+
+fn sorted(mut ids: Vec<MessageId>) -> Vec<MessageId> {
+    ids.sort();
+    ids
+}
+
+#[test]
+fn it_goes_on_to_another_post_for_as_long_as_the_nearest_ones_application_is_down() {
+    for (links, restarts) in LAYOUTS.into_iter().flat_map(|links| [(links, false), (links, true)]) {
+        let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Sensor, Sensor]);
+        links.into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(20.0);
+        mesh.act(1, [StopApplication]);
+        let mut sent = send_one_of_each(&mut mesh);
+        mesh.run_for(20.0);
+        mesh.act(1, [Kill, Start].into_iter().filter(|_| restarts));
+        mesh.run_for(100.0);
+        assert_eq!(mesh.delivered(2).len(), 3, "{links:?}");
+        mesh.run_for(900.0);
+        sent.extend(send_one_of_each(&mut mesh));
+        mesh.run_for(15.0);
+        assert_eq!(sorted(mesh.delivered(2)), sorted(sent.clone()), "{links:?}");
+        for &id in &sent {
+            assert_eq!((mesh.outcomes(id), holds(&mesh, 1, id)), (vec![Outcome::Delivered], 0), "{id} in {links:?}");
+        }
+        mesh.act(1, [StartApplication]);
+        mesh.run_for(40.0);
+        let later = send_one_of_each(&mut mesh);
+        mesh.run_for(15.0);
+        assert_eq!((sorted(mesh.delivered(1)), mesh.inbox(1).len()), (sorted(later), 3), "{links:?}");
+        assert_eq!(mesh.delivered(2).len(), 6, "{links:?}");
+    }
+}
+
+#[test]
+fn while_every_application_is_down_it_waits_for_the_first_to_come_back() {
+    for (links, first) in LAYOUTS.into_iter().flat_map(|links| [(links, 1), (links, 2)]) {
+        let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Sensor, Sensor]);
+        links.into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        [1, 2].into_iter().for_each(|post| mesh.act(post, [StopApplication]));
+        let mut sent = send_one_of_each(&mut mesh);
+        mesh.run_for(600.0);
+        sent.extend(send_one_of_each(&mut mesh));
+        mesh.run_for(600.0);
+        mesh.act(first, [StartApplication]);
+        mesh.run_for(60.0);
+        assert_eq!(sorted(mesh.delivered(first)), sorted(sent), "post {first} in {links:?}");
+    }
+}
+
+#[test]
+fn a_file_for_which_the_nearest_post_has_no_room_goes_to_another() {
+    let mut workload = Harness::workload(&[Post, Post, Sensor, Sensor, Sensor]);
+    workload.nodes[0].storage_bytes = 200_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    LAYOUTS[0].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(20.0);
+    let file = mesh.send(3, ANY, Bulk, &vec![7; 400_000], DAY_S).unwrap();
+    mesh.run_for(150.0);
+    assert_eq!(mesh.delivered(2), [file]);
+    mesh.run_for(400.0);
+    let reading = mesh.send(3, ANY, Reading, b"41", DAY_S).unwrap();
+    mesh.run_for(10.0);
+    assert_eq!(mesh.delivered(1), [reading]);
+}
+
+#[test]
+fn what_a_post_has_left_unread_outlasts_that_post_and_its_source() {
+    for (order, apart_s) in [[1, 3], [3, 1]].into_iter().flat_map(|order| [(order, 0.0), (order, 60.0)]) {
+        let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Sensor]);
+        [(1, 3), (3, 4)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(20.0);
+        mesh.act(1, [StopApplication]);
+        let sent = send_one_of_each(&mut mesh);
+        mesh.run_for(30.0);
+        for node in order {
+            burn(&mut mesh, node);
+            mesh.run_for(apart_s);
+        }
+        mesh.connect(4, 2);
+        mesh.run_for(120.0);
+        assert_eq!(sorted(mesh.delivered(2)), sorted(sent), "{order:?} burnt {apart_s} s apart");
+    }
+}
+
 /// Post 1 delivers a reading and is cut off before its receipt leaves. Post 2 is reached only after the lifetime.
 fn delivered_unknown_to_its_source() -> (Harness, MessageId) {
     let mut mesh = Harness::new(&[Post, Post, Sensor]);

@@ -76,6 +76,9 @@ impl Core {
         let between = |flow: &FlowId, source, destination| {
             flow.source == source && self.common.keyring.ends_at(*flow, destination)
         };
+        let between_posts = |flow: &FlowId| {
+            flow.is_for_any_post() && self.common.role == Role::Post && self.common.keyring.is_post(sender)
+        };
         match Control::read(body) {
             Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
                 if between(&flow, sender, self.common.me) =>
@@ -114,21 +117,33 @@ impl Core {
                 self.destination().hear_former_self(&notice);
                 true
             }
-            Ok(Control::Leftovers { flow, pieces })
-                if flow.is_for_any_post() && self.common.keyring.is_post(sender) =>
-            {
+            Ok(Control::Leftovers { flow, pieces }) if between_posts(&flow) => {
                 let notice = self.destination().own_notice(flow);
                 if let Some(notice) = notice.filter(|it| !it.0.tally.closed().intersection(&pieces).is_empty()) {
                     // If this finds no room, that post asks again.
                     _ = self.source().send_control(sender, &Control::Outcomes(notice));
                 }
+                for part in self.destination().parts_for(sender, flow, &pieces) {
+                    let run = self.relaying().write_copies(flow, &part);
+                    if self.source().send_parts(sender, flow, run).is_err() {
+                        break;
+                    }
+                }
                 true
             }
-            Ok(Control::Outcomes(notice))
-                if notice.0.flow.is_for_any_post()
-                    && self.common.role == Role::Post
-                    && notice.0.most_ranges() <= MOST_RANGES =>
+            Ok(Control::Parts { flow, run }) if between_posts(&flow) => {
+                let transit_ms = self.common.clock.age(sent).most;
+                let is_malformed = self.relaying().taker().unpack(sender, flow, transit_ms, &run).is_err();
+                self.common.counters.rejected += u64::from(is_malformed);
+                true
+            }
+            Ok(Control::OutcomesAtPost { notice, posts })
+                if between(&notice.0.flow, self.common.me, sender) && notice.0.most_ranges() <= MOST_RANGES =>
             {
+                self.source().hear_of_posts(notice.0.flow, sender, posts);
+                self.hear_outcomes(sender, notice)
+            }
+            Ok(Control::Outcomes(notice)) if between_posts(&notice.0.flow) && notice.0.most_ranges() <= MOST_RANGES => {
                 let me = self.common.me;
                 self.relaying().herald().hear_notice(me, notice, None);
                 true

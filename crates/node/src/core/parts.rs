@@ -90,6 +90,11 @@ impl Ends for Parts {
 
     fn hear_former_self(&mut self, common: &mut Common, notice: &SharedNotice) {
         self.destination(common).hear_former_self(notice);
+        self.destination(common).hear_other_post(notice);
+    }
+
+    fn note_no_room_for_any_post(&mut self, now: Instant) {
+        self.inbox.standstill.note_refusal(now);
     }
 
     fn conclude(&mut self, common: &mut Common, from: NodeId, notice: &SharedNotice) -> Result<(), NoRoom> {

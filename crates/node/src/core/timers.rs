@@ -96,6 +96,8 @@ impl Timer {
                 core.relaying().holder().check_on_partners();
                 core.relaying().holder().adopt_orphans();
                 core.destination().review_stranded();
+                let is_stalled = core.destination().review_standstill();
+                core.common.router.set_stalled(is_stalled);
                 core.relaying().do_chores();
                 core.objects.review_soon();
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_api::{Delivery, Read, Reader, Refusal, RequestId, Watch};
-use embermesh_bundle::{FlowId, MessageId, Seq};
+use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Role, Seq};
 use embermesh_clock::Stamp;
 use embermesh_vault::{NoRoom, Permit};
 use embermesh_wire::{SharedNotice, Tally};
@@ -15,6 +15,8 @@ use super::books::ports::Ports;
 use super::clerk::Clerk;
 use super::desk::Desk;
 use super::desk::bodies::About;
+use super::leftovers;
+use super::standstill::Standstill;
 use super::stranded::Strays;
 use super::turns::Turns;
 use super::unannounced::Unannounced;
@@ -30,12 +32,13 @@ pub struct Destination<'a> {
     pub(super) ports: &'a mut Ports,
     pub(super) strays: &'a mut Strays,
     pub(super) unannounced: &'a mut Unannounced,
+    standstill: &'a mut Standstill,
 }
 
 impl<'a> Destination<'a> {
     pub fn new(inbox: &'a mut Inbox, io: Io<'a>, outbox: &'a mut dyn OutboxHandle) -> Self {
-        let Inbox { books, turns, desk, ports, strays, unannounced } = inbox;
-        Self { clerk: Clerk::new(books, io, outbox), turns, desk, ports, strays, unannounced }
+        let Inbox { books, turns, desk, ports, strays, unannounced, standstill } = inbox;
+        Self { clerk: Clerk::new(books, io, outbox), turns, desk, ports, strays, unannounced, standstill }
     }
 
     pub fn handle_timeout(&mut self) {
@@ -45,6 +48,29 @@ impl<'a> Destination<'a> {
 
     pub fn review_stranded(&mut self) {
         self.strays.review_stranded(&mut self.clerk);
+    }
+
+    /// Returns whether this is a post that is stalled.
+    pub fn review_standstill(&mut self) -> bool {
+        self.clerk.io.role == Role::Post && self.standstill.review(&self.clerk)
+    }
+
+    /// A stalled post lets go of what another has delivered. With no room, a later notice says the same.
+    pub fn hear_other_post(&mut self, notice: &SharedNotice) {
+        let (id, tally, io) = (notice.0.flow, &notice.0.tally, &self.clerk.io);
+        let flow = io.flows.get(&id).filter(|_| id.is_for_any_post() && io.mesh.router().is_stalled());
+        let over = flow.map(|flow| flow.held().intersection(&tally.closed())).unwrap_or_default();
+        if !over.is_empty() && io.keyring.verify_notice(notice).is_some() {
+            self.desk.mark_delivered_elsewhere(&mut self.clerk, id, &tally.delivered);
+            if !over.without(&tally.delivered).intersection(&tally.known_to_source()).is_empty() {
+                _ = self.hear_floor(id, tally.floor, &tally.forgotten);
+            }
+        }
+    }
+
+    /// The pieces to give to `post`, whose unfinished messages have `theirs`.
+    pub fn parts_for(&mut self, post: NodeId, id: FlowId, theirs: &Ranges) -> Vec<Ranges> {
+        leftovers::parts_for(&mut self.clerk, post, id, theirs)
     }
 
     pub fn forget_old(&mut self) {

@@ -28,6 +28,7 @@ mod ports;
 mod recollection;
 mod recover;
 mod reserve;
+mod standstill;
 mod stranded;
 #[cfg(test)]
 mod tests;
@@ -52,6 +53,7 @@ use books::ledgers::Ledgers;
 use books::ports::Ports;
 use books::stalled::Stalled;
 use desk::Desk;
+use standstill::Standstill;
 use stranded::Strays;
 use turns::Turns;
 use unannounced::Unannounced;
@@ -75,12 +77,13 @@ pub struct Inbox {
     ports: Ports,
     strays: Strays,
     pub unannounced: Unannounced,
+    pub standstill: Standstill,
 }
 
 impl Inbox {
     pub fn new(me: NodeId, epoch: Epoch) -> Self {
-        let (turns, desk, ports, strays, unannounced) = Default::default();
-        Self { books: Books::new(me, epoch), turns, desk, ports, strays, unannounced }
+        let (turns, desk, ports, strays, unannounced, standstill) = Default::default();
+        Self { books: Books::new(me, epoch), turns, desk, ports, strays, unannounced, standstill }
     }
 
     pub fn room(&self) -> &dyn InboxRoom {

@@ -17,6 +17,8 @@ pub struct Respondent {
     expired: Ranges,
     /// The same, and those of which it cannot tell.
     pub answered: Ranges,
+    /// The posts that it knew of when it last answered.
+    pub knows_of: Vec<NodeId>,
     pub times_asked: u32,
     pub repeat_at: Instant,
 }
@@ -42,8 +44,11 @@ impl Canvass {
     }
 
     /// What the answers so far settle. Those of `all_posts` that are not `in_force` can no longer be asked, and may have
-    /// delivered anything.
+    /// delivered anything. Nothing is settled while an answer names a post whose announcement has yet to come here.
     pub fn verdict(&self, all_posts: &[NodeId], in_force: &[NodeId]) -> Tally {
+        if self.0.values().flat_map(|one| &one.knows_of).any(|post| !all_posts.contains(post)) {
+            return Tally::default();
+        }
         let common_to = |posts: &[NodeId], set: fn(&Respondent) -> &Ranges| {
             let sets = posts.iter().map(|post| self.0.get(post).map(set).cloned().unwrap_or_default());
             sets.reduce(|all, one| all.intersection(&one)).unwrap_or_default()

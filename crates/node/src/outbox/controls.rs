@@ -37,6 +37,12 @@ impl Source<'_> {
         self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
     }
 
+    /// Gives another post a run of pieces, unless that would take the room of questions and answers.
+    pub fn send_parts(&mut self, post: NodeId, flow: FlowId, run: Vec<u8>) -> Result<(), Refusal> {
+        self.admit_lasting_control(post, run.len() as u64)?;
+        self.send_control(post, &Control::Parts { flow, run }).map(|_| ())
+    }
+
     pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
         let cancels_for = control.cancels_for();
         let (lifetime, mirrors) = match control {
@@ -45,7 +51,11 @@ impl Source<'_> {
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
             Control::Returned(_) => (MAX_LIFETIME, 0),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
-            Control::Lodge(_) | Control::AskTime | Control::Time(_) | Control::Leftovers { .. } => (BRIEF_LIFETIME, 0),
+            Control::Lodge(_)
+            | Control::AskTime
+            | Control::Time(_)
+            | Control::Leftovers { .. }
+            | Control::Parts { .. } => (BRIEF_LIFETIME, 0),
             _ => (QUESTION_LIFETIME, 0),
         };
         let body = control.to_bytes();

@@ -137,6 +137,15 @@ impl Source<'_> {
             canvass.forget(&given_up.in_doubt);
         }
         self.outbox.inquiries.canvasses.insert(id, canvass);
+        // The last post that had yet to answer may have been revoked. With no room, the next review tries again.
+        _ = self.report_verdict(id);
+    }
+
+    /// An answer `from` one post says that these are all that it knows of.
+    pub fn hear_of_posts(&mut self, id: FlowId, from: NodeId, posts: Vec<NodeId>) {
+        if self.outbox.fates.lowest_awaited(id).is_some() {
+            self.outbox.inquiries.canvasses.entry(id).or_default().of(from).knows_of = posts;
+        }
     }
 
     /// Reports what the answer of one of a flow's destinations settles.
@@ -151,7 +160,15 @@ impl Source<'_> {
         let canvass = self.outbox.inquiries.canvasses.entry(id).or_default();
         canvass.hear(from, tally);
         canvass.forget(&tally.delivered.union(&tally.known_to_source()));
+        self.report_verdict(id)
+    }
+
+    fn report_verdict(&mut self, id: FlowId) -> Result<(), NoRoom> {
+        let canvass = &self.outbox.inquiries.canvasses[&id];
         let verdict = canvass.verdict(&self.io.keyring.posts(), &self.io.keyring.other_posts());
+        if verdict.arrived().is_empty() {
+            return Ok(());
+        }
         self.reporter().conclude(id, &verdict)?;
         self.outbox.inquiries.canvasses.entry(id).and_modify(|canvass| canvass.forget(&verdict.arrived()));
         Ok(())

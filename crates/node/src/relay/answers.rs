@@ -60,7 +60,9 @@ impl Holder<'_> {
             flow.relay.seals_refused_at.take_if(|_| self.common.keyring.ends_at(id, from));
             // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
             flow.relay.sole_copy.subtract(&taken);
-            if purpose.moves_custody() {
+            if purpose.moves_custody() && self.common.keyring.is_for_me(id) {
+                flow.open_exchange(from, self.rounds.current()).note_passed_on(&taken, now);
+            } else if purpose.moves_custody() {
                 flow.holdings.hand_over_to_neighbour(&taken);
                 // The right to make a first mirror has gone with them.
                 flow.holdings.set_mirrors(&taken.without(flow.kept()), |_| 0);

@@ -1,15 +1,52 @@
 //! What a relay does differently for a flow that ends at every post.
 //!
-//! Posts do not join their parts of a message. So its pieces take one way together, and each second disk has all of them.
+//! Posts join their parts of a message only slowly. So its pieces take one way together, and each second disk has all of them.
+//! A post that is stalled passes what it holds toward another, and keeps it until either has delivered it.
 
-use embermesh_bundle::{FlowId, NodeId, Ranges};
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_wire::Queue;
 
 use super::exchange::Exchange;
+use super::outlook::Outlook;
 use super::view::View;
 use crate::common::Common;
 use crate::flow::{Flow, Held};
+use crate::neighbour::Neighbour;
+
+/// The receipt may go back another way. And a relay of release 0.4.0 hands the pieces straight back, which must not make a tight loop.
+const PASSED_ON_AGAIN_AFTER: Duration = Duration::from_secs(300);
+
+impl Outlook<'_> {
+    /// What this post has for its next hop toward another, while it is stalled.
+    pub(super) fn to_pass_on(&self, neighbour: &Neighbour) -> Option<Ranges> {
+        let is_held = !self.id.class.is_urgent() && neighbour.holds.contains(&Queue::of(self.id, false));
+        if self.view.router.nearest_post().is_none() || self.next_hop() != Some(neighbour.node) || is_held {
+            return None;
+        }
+        let passed = self.flow.exchange(neighbour.node).map(|exchange| &exchange.passed_on);
+        let recent = passed.filter(|it| !it.pieces.is_empty() && !self.has_come(it.at + PASSED_ON_AGAIN_AFTER));
+        let mut pieces = self.flow.sendable().without(&self.flow.too_old);
+        recent.into_iter().for_each(|passed| pieces.subtract(&passed.pieces));
+        // What has been served stays past its lifetime, but no neighbour would store it.
+        let is_live = |held: &&Held| self.view.clock.age(held.stamp).least < held.lifetime_ms.into();
+        Some(self.flow.among(&pieces).filter(is_live).map(|held| held.seq).collect())
+    }
+}
+
+/// Whether a post has signed that messages of the flow wait there unread. It is then no second disk for a neighbour, since
+/// one fire can take both.
+pub(super) fn waits_unread(flow: &Flow) -> bool {
+    flow.whole_messages(&flow.relay.attested.pieces.intersection(flow.held())).next().is_some()
+}
 
 impl Exchange {
+    pub(super) fn note_passed_on(&mut self, pieces: &Ranges, now: Instant) {
+        self.succeeds.subtract(pieces);
+        self.passed_on.gather(pieces, now, PASSED_ON_AGAIN_AFTER);
+    }
+
     pub(super) fn is_with_destination(&self, id: FlowId) -> bool {
         self.peer == id.destination || self.is_with_any_post
     }
@@ -64,6 +101,8 @@ pub(super) fn check_turn(common: &mut Common, from: NodeId, id: FlowId, pieces: 
     if exchanges.any(|one| !one.handed_on().intersection(pieces).is_empty()) {
         common.router.correct_adverts(from);
     }
+    // The post that signed for them may be stalled, and is then no longer where the route leads.
+    common.flow_mut(id).relay.at_destination.subtract(pieces);
     // Only a lookup from a relay of release 0.4.0 lays a trail to any post.
     if common.keyring.may_meet_old_releases() && common.router.route(id.destination).is_none_or(|hop| hop.via == from) {
         common.router.check_turn(from, id.destination);

@@ -35,8 +35,10 @@ pub trait Ends {
     fn check_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason>;
     /// This destination's signed notice of a flow.
     fn own_notice(&mut self, common: &mut Common, id: FlowId) -> Option<SharedNotice>;
-    /// A notice that this destination once signed has come back, perhaps from before a lost disk.
+    /// A notice that this destination once signed has come back, perhaps from before a lost disk. Or another post has signed it.
     fn hear_former_self(&mut self, common: &mut Common, notice: &SharedNotice);
+    /// This post has refused custody of a piece for any post.
+    fn note_no_room_for_any_post(&mut self, now: Instant);
     /// Has this source report the outcomes in a verified notice, which came `from` that node.
     fn conclude(&mut self, common: &mut Common, from: NodeId, notice: &SharedNotice) -> Result<(), NoRoom>;
     /// This source's copies of what such a notice settled are gone.

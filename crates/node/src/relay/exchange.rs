@@ -43,6 +43,8 @@ pub struct Exchange {
     pub spares: Ranges,
     /// The part of `spares` that it has had since that time.
     pub spares_checked: DatedRanges,
+    /// This node is a stalled post, which has passed it these since that time, and keeps them too.
+    pub(super) passed_on: DatedRanges,
     /// It gave this node custody of these.
     pub precedes: Ranges,
     /// It has been asked for these, so nobody else is.
@@ -70,6 +72,7 @@ impl Exchange {
             mirrors: Ranges::default(),
             spares: Ranges::default(),
             spares_checked: DatedRanges::default(),
+            passed_on: DatedRanges::default(),
             precedes: Ranges::default(),
             expected: ExpiringRanges::default(),
             awaits_notice: ExpiringRanges::default(),
@@ -184,7 +187,7 @@ impl Exchange {
             self.stale_below = 0;
         }
         let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.precedes];
-        sets.into_iter().for_each(|set| set.subtract(pieces));
+        sets.into_iter().chain([&mut self.passed_on.pieces]).for_each(|set| set.subtract(pieces));
         [&mut self.expected, &mut self.awaits_notice, &mut self.awaits_go_ahead]
             .into_iter()
             .for_each(|set| set.subtract(pieces));

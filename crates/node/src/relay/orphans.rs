@@ -38,10 +38,7 @@ impl Exchange {
     }
 
     pub(super) fn note_spares(&mut self, pieces: &Ranges, now: Instant) {
-        if self.spares_checked.pieces.is_empty() || now >= self.spares_checked.at + SPARES_CHECKED_EVERY {
-            self.spares_checked = DatedRanges { pieces: Ranges::default(), at: now };
-        }
-        self.spares_checked.pieces.add(pieces);
+        self.spares_checked.gather(pieces, now, SPARES_CHECKED_EVERY);
         self.spares.add(pieces);
     }
 }

@@ -230,7 +230,8 @@ impl<'a> Outlook<'a> {
         if self.view.keyring.is_for_me(self.id) {
             let spare = self.spare.as_ref().filter(|(peer, _)| *peer == neighbour.node);
             let spare = || attempt(Purpose::Copy, &spare?.1, Duration::ZERO);
-            return (tier != Tier::Fresh).then(|| mirror().or_else(spare))?;
+            let onward = || attempt(Purpose::Forward, &self.to_pass_on(neighbour)?, Duration::ZERO);
+            return (tier != Tier::Fresh).then(|| onward().or_else(mirror).or_else(spare))?;
         }
         let copy = || {
             let (purpose, pieces, min_age) = self.copies_for(neighbour)?;

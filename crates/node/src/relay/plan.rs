@@ -70,10 +70,13 @@ impl Planner<'_> {
         move_alarm(self.alarms, id, flow, Some(alarm));
     }
 
-    /// Queues the mirrors of what waits here, at its destination. Returns when to look again.
+    /// Queues the mirrors of what waits here, at its destination, and what a stalled post passes on. Returns when to look again.
     pub fn plan_mirrors(&mut self, id: FlowId) -> Option<Instant> {
+        let passes_on = id.is_for_any_post() && self.common.router.nearest_post().is_some();
         let is_mirroring = |flow: &Flow| {
-            !flow.relay.repairable.is_empty() || flow.relay.exchanges.iter().any(|one| !one.transfers.is_empty())
+            passes_on
+                || !flow.relay.repairable.is_empty()
+                || flow.relay.exchanges.iter().any(|one| !one.transfers.is_empty())
         };
         self.common.flows.get(&id).is_some_and(is_mirroring).then(|| self.plan_turns(id)).flatten()
     }

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use embermesh_bundle::{FlowId, Instant, Ranges};
+use embermesh_wire::Purpose;
+use embermesh_wire::piece::DateForm;
 
 use super::backpressure::Holds;
 use super::board::NoticeBoard;
@@ -105,6 +107,13 @@ impl Relaying<'_> {
         self.common.flow_mut(id).holdings.lift_embargo(pieces);
         heard_alerts::note_stored(self.common, id, pieces);
         self.courier().copying(|copies, view| copies.handle_stock(view, id));
+    }
+
+    /// A run of copies of `pieces`, for a node of this release.
+    pub fn write_copies(&mut self, id: FlowId, pieces: &Ranges) -> Vec<u8> {
+        let mut run = Vec::new();
+        self.courier().pack(id, Purpose::Copy, pieces, DateForm::Short, &mut run);
+        run
     }
 
     pub fn do_chores(&mut self) {

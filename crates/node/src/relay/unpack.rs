@@ -115,7 +115,8 @@ impl Taker<'_> {
         self.courier().copying(|copies, view| copies.handle_wanted(view, way, &manifest, want));
     }
 
-    fn unpack(&mut self, giver: NodeId, id: FlowId, transit_ms: u64, run: &[u8]) -> Result<(), Malformed> {
+    /// Stores a run of copies that has come from afar.
+    pub fn unpack(&mut self, giver: NodeId, id: FlowId, transit_ms: u64, run: &[u8]) -> Result<(), Malformed> {
         let (mut run, mut stored) = (RunReader::new(Reader::new(run)), Ranges::default());
         let needless = self.board.known_outcomes(self.common, self.ends, id).union(&self.already_here(id));
         while let Some((mut piece, mut age)) = run.next_piece()? {

@@ -1,6 +1,7 @@
 //! Tests that must speak the node's own records. The other promises are tested from outside, in the simulator.
 
 mod ages;
+mod any_post;
 mod bad_input;
 mod black_holes;
 mod chains;

@@ -222,6 +222,10 @@ impl Router {
     /// The gossip that keeps the gradients, which should go ahead of all else.
     pub fn next_advice(&mut self, peer: NodeId) -> Option<Gossip> {
         let neighbour = self.neighbours.get_mut(&peer)?;
+        if neighbour.told_stalled != self.stalled {
+            neighbour.told_stalled.clone_from(&self.stalled);
+            return Some(Gossip::Stalled(self.stalled.clone()));
+        }
         if !neighbour.stale.is_empty() {
             neighbour.release_gathered(self.now);
         }

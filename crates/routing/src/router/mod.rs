@@ -64,6 +64,9 @@ struct Neighbour {
     /// The destinations whose trails it has yet to hear of.
     trails_found: BTreeSet<NodeId>,
     trails_lost: BTreeSet<NodeId>,
+    /// The posts that it calls stalled, and those that it has been told are.
+    stalled: Vec<NodeId>,
+    told_stalled: Vec<NodeId>,
 }
 
 impl Neighbour {
@@ -96,6 +99,8 @@ pub struct Router {
     gradients: Table,
     nearest_carrier: Option<NodeId>,
     nearest_post: Option<NodeId>,
+    /// The posts in reach that cannot now deliver messages for any post. This node can be one.
+    stalled: Vec<NodeId>,
     trails: Trails,
     /// The neighbours that have been told that this node is next to them.
     told_of_me: BTreeSet<NodeId>,
@@ -133,6 +138,7 @@ impl Router {
             gradients: Table::default(),
             nearest_carrier: None,
             nearest_post: None,
+            stalled: Vec::new(),
             trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
             told_of_me: BTreeSet::new(),
             discoveries: Discoveries::default(),
@@ -235,6 +241,8 @@ impl Router {
             refreshes: BTreeMap::new(),
             trails_found: BTreeSet::new(),
             trails_lost: BTreeSet::new(),
+            stalled: Vec::new(),
+            told_stalled: Vec::new(),
         };
         if self.role == Role::Post && self.neighbours.is_empty() {
             // Whatever was sought meanwhile may now be in reach.
@@ -300,6 +308,7 @@ impl Router {
             Gossip::Adverts(adverts) => self.hear_adverts(from, link_cost, adverts, now),
             Gossip::Retractions(destinations) => self.hear_retractions(from, destinations),
             Gossip::Refresh { destination, serial, .. } => self.hear_refresh(from, destination, serial),
+            Gossip::Stalled(posts) => self.hear_stalled(from, posts),
             Gossip::Lookup(lookup) => self.hear_lookup(from, &lookup, now),
             Gossip::Trails(ways) => {
                 for Way { destination, cost } in ways {

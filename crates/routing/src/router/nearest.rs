@@ -1,14 +1,17 @@
 //! The route to [`NodeId::ANY_POST`]. It has no gradient of its own, and so costs no air: each node follows that of its nearest post.
 //!
 //! Each hop is then nearer to some post than the last, so the route cannot loop while adverts are true.
+//!
+//! A post that cannot deliver is *stalled*, and is passed over while any other is not. Word of that follows its gradient.
 
 use embermesh_bundle::{NodeId, Role};
 
 use super::Router;
+use crate::gossip::MAX_ENTRIES;
 use crate::table::Kind;
 
 impl Router {
-    /// The post that a message for any post would go to now. A post has none.
+    /// The post that a message for any post would go to now. A post has one only while it is stalled.
     pub fn nearest_post(&self) -> Option<NodeId> {
         self.nearest_post
     }
@@ -26,14 +29,50 @@ impl Router {
         destination == self.me || (destination == NodeId::ANY_POST && self.role == Role::Post)
     }
 
+    /// Says whether this post is stalled.
+    pub fn set_stalled(&mut self, is_stalled: bool) {
+        if is_stalled != self.is_stalled() {
+            self.stalled = is_stalled.then_some(self.me).into_iter().collect();
+            self.talkative.extend(self.neighbours.keys());
+            self.choose_nearest_post();
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled.contains(&self.me)
+    }
+
+    pub(super) fn hear_stalled(&mut self, from: NodeId, mut posts: Vec<NodeId>) {
+        posts.truncate(MAX_ENTRIES);
+        self.neighbours.entry(from).and_modify(|neighbour| neighbour.stalled = posts);
+        self.choose_nearest_post();
+    }
+
+    /// Only the next hop toward a post is believed, so that the word cannot go round a loop after the post has withdrawn it.
+    fn review_stalled(&mut self) {
+        let says_so = |via, post| self.neighbours.get(&via).is_some_and(|one| one.stalled.contains(&post));
+        let others = self.gradients.reachable(Kind::Post).filter(|&(post, way)| says_so(way.via, post));
+        let all = self.is_stalled().then_some(self.me).into_iter().chain(others.map(|(post, _)| post));
+        let stalled: Vec<NodeId> = all.take(MAX_ENTRIES).collect();
+        if stalled != self.stalled {
+            self.stalled = stalled;
+            self.talkative.extend(self.neighbours.keys());
+        }
+    }
+
     /// The present choice has an advantage of half its first hop. One of a whole hop would allow loops.
     pub(super) fn choose_nearest_post(&mut self) {
-        let posts = self.gradients.reachable(Kind::Post).filter(|_| self.role != Role::Post);
+        self.review_stalled();
+        let may_choose = |post| match self.role {
+            Role::Post => self.is_stalled() && !self.stalled.contains(&post),
+            _ => true,
+        };
+        let posts = self.gradients.reachable(Kind::Post).filter(|&(post, _)| may_choose(post));
         let costs = posts.map(|(post, way)| {
             let advantage = if Some(post) == self.nearest_post { way.link_cost / 2 } else { 0 };
-            (way.distance().cost - advantage, post)
+            (self.stalled.contains(&post), way.distance().cost - advantage, post)
         });
-        let nearest = costs.min().map(|(_, post)| post);
+        let nearest = costs.min().map(|(.., post)| post);
         let is_another = std::mem::replace(&mut self.nearest_post, nearest) != nearest;
         if is_another || nearest.is_some_and(|post| self.changed.contains(&post)) {
             self.changed.insert(NodeId::ANY_POST);

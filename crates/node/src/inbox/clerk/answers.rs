@@ -30,7 +30,12 @@ impl Clerk<'_> {
         ledger.untold.add(&tally.expired.extract(&unread).union(&tally.in_doubt.extract(&unread)));
         let end = tally.in_doubt.last().map_or(0, |last| last + 1);
         let notice = self.io.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD), end);
-        self.send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
+        let notice = SharedNotice(Arc::new(notice));
+        let answer = match id.is_for_any_post() {
+            true => Control::OutcomesAtPost { notice, posts: self.io.keyring.posts() },
+            false => Control::Outcomes(notice),
+        };
+        self.send_control(id.source, &answer).map(|_| ())
     }
 
     /// Has their issuer told of those of the tasks that were skipped in doubt, once the application has read that.

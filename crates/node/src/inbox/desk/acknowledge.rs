@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_api::Position;
-use embermesh_bundle::{FlowId, Ranges};
+use embermesh_api::{MAX_INLINE_BYTES, Position};
+use embermesh_bundle::{FlowId, PIECE_BYTES, Ranges};
 use embermesh_vault::NoRoom;
 
 use super::Desk;
@@ -99,13 +99,32 @@ impl Desk {
     }
 
     pub fn mark_delivered(&mut self, clerk: &mut Clerk, id: FlowId, pieces: &Ranges) -> Result<(), NoRoom> {
+        let messages = clerk.io.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
+        self.record_delivery(clerk, id, pieces)?;
+        clerk.io.counters.delivered += messages as u64;
+        Ok(())
+    }
+
+    /// Another post has `delivered` these, so they need wait here no longer.
+    pub fn mark_delivered_elsewhere(&mut self, clerk: &mut Clerk, id: FlowId, delivered: &Ranges) {
+        let Some(flow) = clerk.io.flows.get(&id) else { return };
+        let mut messages = clerk.messages_among(id, &flow.sendable().intersection(delivered));
+        // The application fetches a large body after its page, and may be doing so now.
+        messages.retain(|one| {
+            (one.end - one.start) * PIECE_BYTES as u64 <= MAX_INLINE_BYTES || !clerk.served_in(id).contains(one.start)
+        });
+        let pieces: Ranges = messages.into_iter().collect();
+        if !pieces.is_empty() && self.record_delivery(clerk, id, &pieces).is_ok() {
+            clerk.tell_acknowledged(id, &pieces);
+        }
+    }
+
+    fn record_delivery(&mut self, clerk: &mut Clerk, id: FlowId, pieces: &Ranges) -> Result<(), NoRoom> {
         if pieces.is_empty() {
             return Ok(());
         }
-        let messages = clerk.io.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
         let permit = clerk.io.vault.permit_to_free(clerk.ledger_bytes(id, pieces.iter().len()))?;
         self.retain_for_watchers(clerk, id, pieces);
-        clerk.io.counters.delivered += messages as u64;
         clerk.amend(&permit, id, |tally| {
             tally.delivered.add(pieces);
             tally.raise_floor(tally.floor);

@@ -196,6 +196,8 @@ impl Desk {
             Some(tally) if tally.in_doubt.contains(seq) && !is_held => return EntryState::Skipped,
             Some(tally) if tally.delivered.contains(seq) || tally.in_doubt.contains(seq) => return EntryState::Passed,
             Some(tally) if !tally.is_closed(seq) => {}
+            // Its source knows the outcome, and not from here. So another post has had it.
+            Some(tally) if id.is_for_any_post() && !tally.expired.contains(seq) => return EntryState::Passed,
             _ => return EntryState::Skipped,
         }
         if clerk.books.ahead.is_late(index) {

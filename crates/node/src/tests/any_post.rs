@@ -1,0 +1,103 @@
+//! Messages for any post, where the posts change or have different parts of them.
+
+use embermesh_api::{Entry, Outcome, Request};
+use embermesh_bundle::Class::{Bulk, Reading};
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::{MessageId, NodeId};
+use embermesh_clock::Age;
+use embermesh_trust::Ruling;
+use embermesh_wire::Purpose;
+use embermesh_wire::piece::Piece;
+
+use super::keys::revocation;
+use super::mesh::Mesh;
+use super::rogue::silent;
+
+const ANY: u32 = NodeId::ANY_POST.0;
+
+/// `post` delivers a reading of sensor 2, and is cut off before its receipt leaves. The sensor then cancels it at post 1.
+fn cancel_what_was_delivered_at(post: u32, mesh: &mut Mesh) -> MessageId {
+    mesh.set_application_stuck(post, true);
+    mesh.connect(2, post);
+    let id = mesh.send(2, ANY, Reading, b"41");
+    mesh.run_for(20);
+    mesh.cut(2, post);
+    mesh.set_application_stuck(post, false);
+    mesh.run_for(120);
+    mesh.call(2, Request::Cancel(id));
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    assert_eq!((mesh.bodies(post), mesh.outcomes(id)), (vec!["41"], Vec::new()));
+    id
+}
+
+#[test]
+fn it_does_not_expire_while_a_post_that_its_source_has_not_heard_of_may_have_had_it() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let post = mesh.authority.certify(NodeId(3), Post, true, 0);
+    mesh.roster.insert(post.clone());
+    [1, 3].into_iter().for_each(|node| mesh.start(node));
+    let id = cancel_what_was_delivered_at(3, &mut mesh);
+    mesh.connect(1, 3);
+    mesh.publish(3, Ruling::Announce(post));
+    mesh.run_for(120);
+    assert_eq!(mesh.outcomes(id), [Outcome::Delivered]);
+}
+
+#[test]
+fn it_is_in_doubt_as_soon_as_the_only_post_that_has_not_answered_is_revoked() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Post], &[]);
+    let id = cancel_what_was_delivered_at(3, &mut mesh);
+    mesh.publish(1, revocation(3));
+    mesh.run_for(60);
+    assert_eq!(mesh.outcomes(id), [Outcome::InDoubt]);
+    mesh.start(2);
+    mesh.run_for(600);
+    let sent = mesh.status(2).counters.pieces_sent;
+    mesh.run_for(3600);
+    assert_eq!(mesh.outcomes(id), [Outcome::InDoubt]);
+    assert!(mesh.status(2).counters.pieces_sent < sent + 10);
+}
+
+#[test]
+fn three_posts_join_their_parts_of_a_file() {
+    let mut mesh = Mesh::new(&[Post, Post, Post, Sensor, Sensor], &[(1, 5), (2, 5), (3, 5)]);
+    mesh.capture(&[1, 2, 3], silent);
+    let body: String = (0..9000).map(|line| format!("{line} ")).collect();
+    let flow = mesh.send(4, ANY, Bulk, body.as_bytes()).flow;
+    mesh.run_for(30);
+    for held in mesh.core(4).common().flows[&flow].all().copied().collect::<Vec<_>>() {
+        let Piece { seq, head, travel, coding, sealed } =
+            mesh.core(4).common_mut().vault.get_piece(held.record).unwrap().piece;
+        let piece = Piece { seq, head, travel, coding, sealed: &sealed.to_vec() };
+        mesh.rogue().voice.pass(NodeId(3 - seq as u32 % 3), flow, Purpose::Forward, piece, Age::default());
+    }
+    mesh.run_for(600);
+    assert_eq!([1, 2, 3].map(|post| mesh.bodies(post)).concat(), [body]);
+    for post in 1..=3 {
+        assert!(mesh.core(post).common().flows.iter().all(|(_, flow)| flow.held().is_empty()));
+    }
+}
+
+#[test]
+fn a_post_does_not_call_skipped_what_another_has_delivered() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Post], &[(1, 2)]);
+    mesh.set_application_stuck(1, true);
+    for body in [b"1", b"2"] {
+        mesh.send(2, ANY, Reading, body);
+        mesh.run_for(10);
+    }
+    for (gone, met) in [(1, 3), (3, 1)] {
+        mesh.cut(2, gone);
+        mesh.run_for(120);
+        mesh.connect(2, met);
+        mesh.run_for(60);
+    }
+    let (flow, floor) = (mesh.send(2, ANY, Reading, b"3").flow, 2);
+    mesh.run_for(10);
+    mesh.core(1).destination().hear_floor(flow, floor, &Default::default()).unwrap();
+    mesh.set_application_stuck(1, false);
+    mesh.run_for(10);
+    assert_eq!((mesh.bodies(3), mesh.bodies(1).last()), (vec!["1", "2"], Some(&"3")));
+    assert!(mesh.hosts[&1].inbox.iter().all(|entry| matches!(entry, Entry::Message(_))));
+}
