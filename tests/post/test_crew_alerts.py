@@ -54,3 +54,14 @@ def test_its_console_and_tak_show_the_alert_once_through_a_restart(rig, page):
     sensor.send(Outgoing("any_post", "flames 100 m north", "alert"))
     eventually(lambda: any("100 m" in alert["body"]["text"] for alert in truck.alerts()))
     assert len(truck.alerts()) == 2
+
+
+def test_a_drone_has_no_list_of_places_and_still_places_an_alert(rig):
+    drone = rig.enrol("1,drone,,\n2,post,,\n4,sensor,38.51,-122.71\n5,sensor,38.99,-122.99\n").start(1, "[post]")
+    files = [path for node in (1, 4) for path in rig.home(node).iterdir() if path.is_file()]
+    assert not any(b"38.99" in path.read_bytes() for path in files)
+    rig.start(4).send_alert(Alert("flames 200 m north"))
+    [line] = eventually(lambda: listed(rig))
+    assert line.startswith("node 4 at 38.51,-122.71, ")
+    [alert] = eventually(drone.alerts)
+    assert (alert["place"]["latitude"], alert["place"]["longitude"]) == (38.51, -122.71)

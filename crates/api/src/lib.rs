@@ -4,6 +4,7 @@ mod address;
 mod booking;
 mod group;
 mod health;
+mod location;
 mod ports;
 pub mod position;
 pub mod status;
@@ -27,6 +28,7 @@ pub use address::Address;
 pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
 pub use group::{Group, MAX_FILE_NAME_BYTES, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, is_file_name};
 pub use health::{Gauges, Health, are_sound};
+pub use location::Location;
 pub use ports::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortRequest, PortSubmission};
 pub use position::{Position, Vantage};
 use status::{Status, Trace};
@@ -593,6 +595,8 @@ pub struct HeardAlert {
     pub alert: Delivery,
     /// Its source has signed it. Otherwise it is from release 0.4.0 or an earlier one, or is a forgery.
     pub is_checked: bool,
+    /// Where its source says that it stands. Only a sensor does.
+    pub source_location: Option<Location>,
 }
 
 impl Delivery {

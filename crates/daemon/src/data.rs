@@ -4,6 +4,8 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
+use embermesh_api::Location;
+use embermesh_bundle::Role;
 use embermesh_bundle::{Instant, Now};
 use embermesh_node::{Config, Node, OpenError};
 use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site};
@@ -11,6 +13,7 @@ use embermesh_trust::Credentials;
 use tracing::warn;
 
 use crate::Clock;
+use crate::fleet::read_members;
 use crate::settings::Settings;
 
 pub struct DataFolder {
@@ -19,6 +22,15 @@ pub struct DataFolder {
     site: Site,
     /// Since when the store has been away, with nothing to run on.
     away_since: Option<Instant>,
+}
+
+/// A sensor's place, if the list of members has it. A list that cannot be read must not keep its alerts from going.
+fn own_location(settings: &Settings, credentials: &Credentials) -> Option<Location> {
+    let me = credentials.certificate();
+    let members = (me.role == Role::Sensor && settings.members.exists()).then(|| read_members(&settings.members))?;
+    let members = members.inspect_err(|cause| warn!("alerts will not say where this sensor stands: {cause}")).ok()?;
+    let position = members.iter().find(|member| member.node == me.node)?.position?;
+    Some(Location::new(position.latitude, position.longitude))
 }
 
 impl DataFolder {
@@ -34,6 +46,7 @@ impl DataFolder {
             credentials: credentials.clone(),
             enrolled_ms: written.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as i64),
             has_battery_clock: settings.battery_clock.unwrap_or_else(Clock::has_battery),
+            location: own_location(settings, credentials),
             radios,
             tuning: settings.tuning,
             memory_bytes: crate::memory::budget_bytes(),

@@ -9,14 +9,14 @@ mod objects;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use embermesh_api::{Refusal, Revocation};
+use embermesh_api::{Location, Refusal, Revocation};
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Signature, Tag};
 use embermesh_wire::parcel::{Bulletin, Watermarks};
 use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
-pub use self::alerts::{Authorship, digest_of_alert};
+pub use self::alerts::{Authorship, digest_of_alert, location_in};
 use self::bodies::decrypt_body;
 pub use self::bodies::{Body, plain_body};
 use self::ends::{Pairing, misuses_joint_key};
@@ -74,6 +74,7 @@ pub struct Keyring {
     revoked: BTreeMap<NodeId, u16>,
     /// In a fleet that admits old releases, the nodes that are known to run none of them.
     upgraded: BTreeSet<NodeId>,
+    location: Option<Location>,
     scratch: Vec<u8>,
 }
 
@@ -85,6 +86,7 @@ impl Keyring {
             announced: Default::default(),
             revoked: BTreeMap::new(),
             upgraded: BTreeSet::new(),
+            location: None,
             scratch: Vec::new(),
         }
     }

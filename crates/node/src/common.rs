@@ -84,7 +84,7 @@ impl Common {
             tuning: config.tuning,
             memory_bytes: config.memory_bytes,
             calendar_slot: NoteSlot::default(),
-            keyring: Keyring::new(config.credentials),
+            keyring: Keyring::new(config.credentials).standing_at(config.location),
             releases: Releases::default(),
             vault,
             router: Router::new(me, role, (random >> 48) as u16),

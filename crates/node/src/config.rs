@@ -1,5 +1,6 @@
 //! All that a node is told. It learns everything else on air.
 
+use embermesh_api::Location;
 use embermesh_bundle::named;
 use embermesh_link::RadioSpec;
 use embermesh_routing::Policy;
@@ -13,6 +14,8 @@ pub struct Config {
     pub enrolled_ms: i64,
     /// Whether the wall clock runs while the machine is switched off.
     pub has_battery_clock: bool,
+    /// Where a sensor stands. Its alerts say so, for crews that have no list of the members.
+    pub location: Option<Location>,
     pub radios: Vec<RadioSpec>,
     pub tuning: Tuning,
     /// What its backlog may take of memory.

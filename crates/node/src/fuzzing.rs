@@ -139,6 +139,7 @@ impl Mesh {
             expiry_reports: true,
             enrolled_ms: 0,
             has_battery_clock: true,
+            location: None,
         };
         let store = LogStore::open(self.disks[node].0.clone(), MIN_CAP_BYTES).unwrap();
         Core::open(config, Box::new(store), self.clocks(), &[self.starts; 32]).unwrap()

@@ -6,10 +6,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_api::{Delivery, HeardAlert};
+use embermesh_api::{Delivery, HeardAlert, Location};
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_clock::{Clock, Stamp};
-use embermesh_keyring::{Authorship, Keyring, digest_of_alert};
+use embermesh_keyring::{Authorship, Keyring, digest_of_alert, location_in};
 use embermesh_wire::piece::Piece;
 
 use crate::common::Common;
@@ -26,6 +26,7 @@ struct Noted {
     alert: Delivery,
     stamp: Stamp,
     authorship: Authorship,
+    source_location: Option<Location>,
     heard_at: Instant,
 }
 
@@ -55,7 +56,8 @@ impl HeardAlerts {
         let authorship = keyring.authorship(&flow, piece);
         if authorship != Authorship::False && alert.is_an_alarm() {
             self.make_room(keyring, clock);
-            let noted = Noted { digest, alert, stamp, authorship, heard_at: clock.now() };
+            let noted =
+                Noted { digest, alert, stamp, authorship, source_location: location_in(head), heard_at: clock.now() };
             self.0.entry(flow.source).or_default().push(noted);
         }
     }
@@ -66,7 +68,11 @@ impl HeardAlerts {
         let listed = self.0.values().flatten().filter(is_wanted).map(|one| {
             let age = Duration::from_millis(clock.age(one.stamp).most).min(one.alert.lifetime);
             let is_checked = one.authorship != Authorship::Unsigned;
-            HeardAlert { alert: Delivery { age, ..one.alert.clone() }, is_checked }
+            HeardAlert {
+                alert: Delivery { age, ..one.alert.clone() },
+                is_checked,
+                source_location: one.source_location,
+            }
         });
         let mut listed: Vec<HeardAlert> = listed.collect();
         listed.sort_by_key(|one| one.alert.age);

@@ -8,7 +8,7 @@ use anyhow::Result;
 use axum::Router;
 use axum::extract::State;
 use axum::routing::get;
-use embermesh_api::{Delivery, HeardAlert, Reply, Request};
+use embermesh_api::{Delivery, HeardAlert, Location, Reply, Request};
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::fleet::Member;
 use embermesh_daemon::http::{Failure, Json};
@@ -73,11 +73,12 @@ pub fn serve(daemon: &mut Daemon) {
     responses((status = 200, body = HeardAlertList), Failure),
 )]
 pub(crate) async fn list(State(lookout): State<Lookout>) -> Result<Json<HeardAlertList>, Failure> {
-    let view = |HeardAlert { alert, is_checked }| {
+    let view = |HeardAlert { alert, is_checked, source_location }| {
         let source = lookout.members.get(&alert.id.flow.source);
         let enrolled = source.filter(|it| !it.role.is_carrier()).and_then(|it| it.position);
         let given = Heard::of(&alert, Moment(0)).place.map(|at| (at.latitude, at.longitude));
-        let (latitude, longitude) = given.or(enrolled.map(|at| (at.latitude, at.longitude))).unzip();
+        let (latitude, longitude) =
+            given.or(enrolled.map(|at| (at.latitude, at.longitude))).or(source_location.map(Location::degrees)).unzip();
         HeardAlertView {
             id: alert.id,
             node: alert.id.flow.source.0,
@@ -105,9 +106,11 @@ pub(crate) async fn follow(post: Post) -> Result<()> {
         last_asked = None;
         if let Ok(Reply::HeardAlerts(all)) = reply {
             last_asked = Some(now).filter(|asked| asked.elapsed() < ASK_EVERY);
-            for HeardAlert { alert, .. } in all.iter().filter(|one| one.is_checked) {
+            for HeardAlert { alert, source_location, .. } in all.iter().filter(|one| one.is_checked) {
                 post.clock.fix();
-                post.with(|picture, now| (!is_shown(alert, picture, now)).then(|| picture.hear(alert, false, now)));
+                post.with(|picture, now| {
+                    (!is_shown(alert, picture, now)).then(|| picture.hear_from(*source_location, alert, false, now))
+                });
             }
         }
         sleep(ASK_EVERY).await;

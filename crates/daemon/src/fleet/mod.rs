@@ -5,7 +5,7 @@
 //! members.csv    who is enrolled, with which keys
 //! any_post       the generation of the posts' joint key, once that has been rotated
 //! decrees/       changes to the fleet, signed, for `embermesh publish`
-//! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, but for a sensor, members.csv
+//! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, but for a drone, members.csv
 //! ```
 
 mod joint;
@@ -206,10 +206,14 @@ impl Fleet {
         let register = self.register(&members)?;
         let has_new_keys =
             |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
-        // Every node holds the posts' certificates, and posts hold everyone's. Crews place alerts by the list of members.
+        // Every node holds the posts' certificates, and posts hold everyone's.
         let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
-        let is_concerned =
-            |it: &&Member| !it.is_vacant() && (posts_changed || it.role != Role::Sensor || has_new_keys(it));
+        let has_new_list = |it: &Member| match it.role {
+            Role::Post | Role::Truck => true,
+            Role::Sensor => self.members.get(&it.node).is_some_and(|old| old.position != it.position),
+            Role::Drone => false,
+        };
+        let is_concerned = |it: &&Member| !it.is_vacant() && (posts_changed || has_new_list(it) || has_new_keys(it));
         let concerned: Vec<&Member> = members.values().filter(is_concerned).collect();
         let writers = ThreadPoolBuilder::new().num_threads(WRITERS).build()?;
         writers.install(|| concerned.par_iter().try_for_each(|member| self.write_folder(member, &register)))?;
@@ -286,10 +290,14 @@ impl Fleet {
             }
         }
         credentials.with_decrees(decrees).save(&folder.join(names.credentials))?;
-        if member.role != Role::Sensor {
-            replace_file(&folder.join(names.members), list)?;
+        // Whoever captures a node that has no crew must not learn where the others stand.
+        match member.role {
+            Role::Post | Role::Truck => replace_file(&folder.join(names.members), list),
+            Role::Sensor if member.position.is_some() => {
+                replace_file(&folder.join(names.members), &member::to_csv([member].into_iter())?)
+            }
+            Role::Sensor | Role::Drone => Ok(()),
         }
-        Ok(())
     }
 
     fn write_settings(&self, node: NodeId) -> Result<()> {

@@ -280,6 +280,7 @@ impl<'a> World<'a> {
             expiry_reports: true,
             enrolled_ms: 0,
             has_battery_clock: true,
+            location: None,
         };
         let store = Box::new(LogStore::open(disk.clone(), CAP_BYTES).unwrap());
         Host { core: Core::open(config, store, self.clocks(), &[self.starts; 32]).unwrap(), disk, commit: None }

@@ -157,6 +157,7 @@ impl Mesh {
             expiry_reports: true,
             enrolled_ms: self.enrolled_ms,
             has_battery_clock: true,
+            location: None,
         };
         let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));

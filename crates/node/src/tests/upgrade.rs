@@ -59,6 +59,7 @@ fn open(disk: &SimDisk, credentials: &Credentials, now: Now) -> Option<Node> {
         expiry_reports: true,
         enrolled_ms: 0,
         has_battery_clock: true,
+        location: None,
     };
     let store = LogStore::open(disk.clone(), CAP_BYTES).ok()?;
     let mut node = Node::open(config, Box::new(store), now, [1; 32]).ok()?;

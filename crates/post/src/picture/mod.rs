@@ -14,7 +14,7 @@ pub mod rules;
 pub mod tasks;
 
 use anyhow::Result;
-use embermesh_api::{Delivery, Outcome, Position, Report, Vantage};
+use embermesh_api::{Delivery, Location, Outcome, Position, Report, Vantage};
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::Member;
 use serde::{Deserialize, Serialize};
@@ -121,6 +121,11 @@ impl Picture {
 
     /// Messages come out of order, and more than once. Neither changes the outcome.
     pub fn hear(&mut self, message: &Delivery, in_doubt: bool, now: Moment) {
+        self.hear_from(None, message, in_doubt, now);
+    }
+
+    /// The same, for an alert whose source has said where it stands.
+    pub fn hear_from(&mut self, location: Option<Location>, message: &Delivery, in_doubt: bool, now: Moment) {
         let (source, mut heard) = (message.id.flow.source, Heard::of(message, now));
         self.nodes.hear(&heard);
         message.health.iter().for_each(|health| self.nodes.hear_health(heard.id, heard.at, health));
@@ -136,7 +141,8 @@ impl Picture {
             // An alert is small, and its last words may be those that matter.
             heard.body.text = message.body.clone().and_then(|body| String::from_utf8(body).ok());
             let borrowed = || self.nodes.place_at(source, heard.at).filter(|_| heard.may_borrow_place(moves));
-            heard.place = heard.place.or_else(borrowed);
+            let fixed = |(latitude, longitude)| nodes::Place { latitude, longitude, reported: None, given_by: None };
+            heard.place = heard.place.or_else(borrowed).or(location.map(Location::degrees).map(fixed));
             self.alerts.raise(heard, message.source_date_s.zip(body), in_doubt, now);
         }
     }

@@ -67,6 +67,7 @@ impl Device {
             credentials,
             enrolled_ms: 0,
             has_battery_clock: true,
+            location: None,
             radios: Vec::new(),
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,

@@ -89,6 +89,7 @@ impl Alone {
             expiry_reports: true,
             enrolled_ms: 0,
             has_battery_clock: true,
+            location: None,
         };
         let vault = Vault::new(Box::new(LogStore::open(SimDisk::default(), 128 << 10).unwrap()), 0);
         let (clock, _) = Clock::start(Past::default(), Epoch::new(1), clocks(Instant::ZERO));
