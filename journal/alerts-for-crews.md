@@ -32,4 +32,5 @@ That is 82 bytes for each alert, since the certificate is abridged after the fir
 ## Where the list lives
 
 The node keeps it in memory, and fills it from its store at a start, so there is no new note and no new claim on room. The console's folder already keeps alerts through restarts.
-An alert in plain words has no position, so carriers are now given `members.csv`. A drone's captor then learns where the sensors stand, and the manual says so.
+An alert in plain words has no position, so at first every carrier was given `members.csv`, and a drone's captor learnt where all the sensors stand.
+Now a sensor signs its own place into each alert, for 8 bytes, and a drone gets no list. Trucks keep it, since they have crews, and their maps and names need it.

@@ -37,7 +37,6 @@ Letting the floor pass it sooner would have let a post forget the outcome before
 
 Parts of one file at two posts are of no use. So a holder takes back the parts that went another way than its route now does, and a second disk counts only with the whole message.
 The first search left a part on a post for good in 7 of 1,500 seeds. A post now asks the others about a part that has stopped growing, and 12,000 seeds since have shown none.
-Carriers that bring different parts to different posts are still not joined up.
 
 ## A wrong guess
 
@@ -72,3 +71,22 @@ The other two pass with them, and are of known kinds too: a modem that is busy f
   `expired` is due only once the whole mesh is joined, and not if a post has burnt. One rule is new: a live message that is on some disk must reach a post.
 - Two tests of credentials' files now expect format 4 where they expected 3, and use 5 for the unknown format.
 - With the taking back of parts, the asking about leftovers and the need for every post's word all removed, five of the scripted tests failed.
+
+## What a second reading mended
+
+Each of these had a test that failed first.
+
+| fault | mend | what was turned down |
+| --- | --- | --- |
+| A post that its source had not heard of delivered a message, and the others' answers made it `expired`. | Answers name the posts that their senders know, and a later post's credentials carry its own announcement. | A new post could deliver nothing until an older one knew of it. That closes the last gap, but loses every message once the older posts have burnt. |
+| A post showed `skipped` for what another had delivered, once the source's floor had passed it. | Such an entry is passed over. | |
+| A message waited for good at a post that was unread or full. | The post says that it is stalled, and routes pass it over. It costs no air in fair weather. | A penalty in its advertised cost would swamp the routes' relative thresholds, and divert what is for its number. Tunnelling everything between posts would cross the sensors twice, in the urgent lane. |
+| A source and the post beside it burnt, with the messages unread. | A post that signs for an unread message stops counting as the second disk. | Never counting it would add mirrors in fair weather wherever receipts are held back. |
+| Parts of a file at different posts were never joined. | The smaller part goes to the larger in control messages, at a tenth of the air. | Stalling the post with the smaller part would divert all its traffic for one file. |
+| When the last silent post was revoked, `in_doubt` still took a week. | The verdict is taken at each review, and not only on an answer. | |
+
+A stalled post marks what it has passed on apart from custody, and offers it again only after five minutes. A relay of 0.4.0 hands the pieces straight back, and custody alone would have made that a tight loop.
+At first a file took 40 s a hop to leave a stalled post, because each holder still believed that post's signature for it. Being handed the file again now ends that belief.
+
+Seeds 8000042104 and 8000043594 shrink to faults that are not in these rules. In the first, a truck that relays a backlog of tasks over a modem also sends two files, and is busy for 9.2 s of 10.
+In the second, a post refuses its own readings for another post's number, and the two small messages for any post only shift the timing.

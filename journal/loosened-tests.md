@@ -255,3 +255,13 @@ A third reader checked these:
 | `test_health.py` | As strict: it matches the whole new wording. |
 | The seeds from 9,000,000,000 skip `check_outcomes` | Other ranges are unchanged. This one let an alert pass that no post ever showed, and now demands each that no fault excuses. It still does not demand that readings and tasks arrive. |
 | The tests of `picture/rules.rs` | Their readings now have ids, in order of time. What they expect is unchanged. |
+
+## Any post
+
+| test | verdict |
+| --- | --- |
+| `skipped` and lateness are judged at each post | As strict: `expired` is still held against a delivery anywhere. |
+| Any post's lost disk excuses a doubt | Sound, since that post must answer too. It also excuses the delivery itself, which is the manual's limit for a wiped post. |
+| The 60 s begin again when a post or its application stops | Looser than the promise: one post that was unread excused a message for as long as that lasted. It now excuses 90 s, and seeds from 8,500,000,000 keep applications down for minutes. |
+| `expired` is not due if a post has burnt | Sound: it cannot be known, and `overdue` is still due. |
+| One source's readings for any post are one flow | Sound: they are one flow in the node. |

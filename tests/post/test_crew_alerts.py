@@ -64,4 +64,4 @@ def test_a_drone_has_no_list_of_places_and_still_places_an_alert(rig):
     [line] = eventually(lambda: listed(rig))
     assert line.startswith("node 4 at 38.51,-122.71, ")
     [alert] = eventually(drone.alerts)
-    assert (alert["place"]["latitude"], alert["place"]["longitude"]) == (38.51, -122.71)
+    assert (alert["latitude"], alert["longitude"]) == (38.51, -122.71)

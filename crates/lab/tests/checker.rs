@@ -589,3 +589,11 @@ fn a_path_to_any_post_counts_and_one_that_has_burnt_excuses_nothing() {
     let run = seen_at(for_any_post().without(Delivered, READING), 102.0, Delivered, POST);
     assert_eq!(run.broken(), ["reading late on a connected path"]);
 }
+
+#[test]
+fn another_posts_application_being_down_excuses_only_the_time_to_pass_it_over() {
+    for (at_s, is_late) in [(150.0, false), (200.0, true)] {
+        let run = for_any_post().moved(at_s, Delivered, READING).fault(0.0, POST, FaultKind::AppDown, 250.0);
+        assert_eq!(run.broken().contains(&"reading late on a connected path"), is_late, "at {at_s} s");
+    }
+}

@@ -58,6 +58,8 @@ impl Case {
             *STARTS.choose_weighted(&mut dice, |(_, weight)| *weight).map(|(starts, _)| starts).expect("not empty");
         let heal_s =
             [20.0f64, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty").max(starts as f64 * BOOT_EVERY_S);
+        let has_stalls = (super::FIRST_STALLED..AFTER_ANY_POST).contains(&seed);
+        let heal_s = if has_stalls { heal_s.max(any_post::STALLS_S) } else { heal_s };
         let mut draw = Draw { dice, heal_s, settled_s: 0.0, workload: Workload { seed, ..Workload::default() } };
         draw.mesh();
         let orders = if (FIRST_DRILL..FIRST_OVERLOAD).contains(&seed) { draw.orders() } else { Vec::new() };
@@ -81,6 +83,9 @@ impl Case {
             draw.readings_for_the_best_post();
         }
         draw.faults();
+        if has_stalls {
+            draw.stall_posts();
+        }
         if is_for_any_post {
             draw.burn_ends();
         }

@@ -48,6 +48,8 @@ pub const FIRST_GROUP: u64 = 7_000_000_000;
 pub const FIRST_OBJECT: u64 = 7_500_000_000;
 /// The seeds from here on give meshes with several posts, which often burn, and messages for any of them.
 pub const FIRST_ANY_POST: u64 = 8_000_000_000;
+/// The same, with posts whose applications are down for minutes.
+pub const FIRST_STALLED: u64 = 8_500_000_000;
 /// The seeds from here on give cases in which posts share their picture.
 pub const FIRST_SHARED: u64 = 9_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].

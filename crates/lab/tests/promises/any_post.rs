@@ -4,7 +4,7 @@ use embermesh_api::{Outcome, Refusal, Reply, Request};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{MessageId, NodeId};
-use embermesh_lab::explore::{FIRST_ANY_POST, search};
+use embermesh_lab::explore::{FIRST_ANY_POST, FIRST_STALLED, search};
 use embermesh_lab::faults::Action::{Erase, Kill, LoseUnsynced, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::{Harness, Options};
 use embermesh_node::Tuning;
@@ -275,6 +275,8 @@ fn tasks_posts_and_fleets_with_no_joint_key_are_refused() {
 
 #[test]
 fn the_first_seeds_find_nothing() {
-    let found = search(FIRST_ANY_POST..FIRST_ANY_POST + 40, Tuning::default(), |_| {});
-    assert!(found.failures.is_empty(), "{:#?}", found.failures);
+    for first in [FIRST_ANY_POST, FIRST_STALLED] {
+        let found = search(first..first + 40, Tuning::default(), |_| {});
+        assert!(found.failures.is_empty(), "{:#?}", found.failures);
+    }
 }

@@ -26,7 +26,8 @@ impl Router {
     }
 
     pub(super) fn answers_to(&self, destination: NodeId) -> bool {
-        destination == self.me || (destination == NodeId::ANY_POST && self.role == Role::Post)
+        let is_any_post = self.role == Role::Post && self.nearest_post.is_none();
+        destination == self.me || (destination == NodeId::ANY_POST && is_any_post)
     }
 
     /// Says whether this post is stalled.
@@ -73,6 +74,13 @@ impl Router {
             (self.stalled.contains(&post), way.distance().cost - advantage, post)
         });
         let nearest = costs.min().map(|(.., post)| post);
+        if self.role == Role::Post && nearest.is_some() != self.nearest_post.is_some() {
+            // Relays of release 0.4.0 must look up any post again.
+            self.drop_trail(NodeId::ANY_POST);
+            for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
+                self.tell_of_trail(peer, NodeId::ANY_POST, false);
+            }
+        }
         let is_another = std::mem::replace(&mut self.nearest_post, nearest) != nearest;
         if is_another || nearest.is_some_and(|post| self.changed.contains(&post)) {
             self.changed.insert(NodeId::ANY_POST);
@@ -115,6 +123,17 @@ mod tests {
                 pair[1 - from].settle(Instant::ZERO);
             }
         }
+    }
+
+    #[test]
+    fn a_stalled_post_ends_the_trails_to_itself_once_it_can_reach_another() {
+        let (mut post, relay) = (Router::new(NodeId(1), Role::Post, 0), NodeId(3));
+        post.meet(relay, Role::Sensor, 100);
+        post.set_stalled(true);
+        assert!(post.answer(relay, NodeId::ANY_POST, Instant::ZERO));
+        hear_of(&mut post, 2, 3, Distance { serial: Serial::default(), cost: 10 });
+        assert_eq!(post.next_trails(relay), Some(Gossip::TrailsLost(vec![NodeId::ANY_POST])));
+        assert!(!post.answer(relay, NodeId::ANY_POST, Instant::ZERO));
     }
 
     #[test]

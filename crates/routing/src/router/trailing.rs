@@ -68,7 +68,7 @@ impl Router {
         (!ways.is_empty()).then_some(Gossip::Trails(ways))
     }
 
-    fn tell_of_trail(&mut self, peer: NodeId, destination: NodeId, exists: bool) {
+    pub(super) fn tell_of_trail(&mut self, peer: NodeId, destination: NodeId, exists: bool) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         if exists {
             neighbour.trails_found.insert(destination);

@@ -5,6 +5,9 @@ use embermesh_workload::{Fault, FaultKind, Traffic};
 
 use super::{DAY_S, Draw, HOUR_S, milliseconds};
 
+/// Long enough for one post after another to be passed over.
+pub(super) const STALLS_S: f64 = 600.0;
+
 impl Draw {
     /// Every other node becomes a post, and the rest are not.
     pub(super) fn messages_for_any_post(&mut self) {
@@ -42,6 +45,14 @@ impl Draw {
                 every_s,
                 group: None,
             });
+        }
+    }
+
+    pub(super) fn stall_posts(&mut self) {
+        for node in self.workload.posts() {
+            let at_s = milliseconds(self.moment() * self.pick(&[0.0, 0.5]));
+            let for_s = milliseconds((self.heal_s - at_s) * self.pick(&[0.0, 0.5, 0.9, 1.0]));
+            self.workload.faults.push(Fault { at_s, node, kind: FaultKind::AppDown, for_s, value: 0.0 });
         }
     }
 
