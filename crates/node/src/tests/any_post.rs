@@ -69,7 +69,8 @@ fn three_posts_join_their_parts_of_a_file() {
     for held in mesh.core(4).common().flows[&flow].all().copied().collect::<Vec<_>>() {
         let Piece { seq, head, travel, coding, sealed } =
             mesh.core(4).common_mut().vault.get_piece(held.record).unwrap().piece;
-        let piece = Piece { seq, head, travel, coding, sealed: &sealed.to_vec() };
+        let sealed = sealed.to_vec();
+        let piece = Piece { seq, head, travel, coding, sealed: &sealed };
         mesh.rogue().voice.pass(NodeId(3 - seq as u32 % 3), flow, Purpose::Forward, piece, Age::default());
     }
     mesh.run_for(600);
