@@ -150,6 +150,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
+- [Backlogs on modems go in bursts](bursts-on-modems.md)
 - [Metered radios](metered-radios.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
 
