@@ -3,7 +3,7 @@
 ## The problem
 
 On `frugal-day` the p99 over the floor was 1,070 to 1,570 s for readings and 900 to 1,690 s for tasks (seeds 1 to 4), with tasks late on connected paths. The targets are 400 s and 100 s.
-**Both are still missed by far.** The changes below remove most of the late tasks and some of the air, and move the readings' p99 very little.
+**Both are still missed by far.** The changes below removed the late tasks on the seeds that were tuned on, but only a third of them on others. They move the p99s little.
 
 ## The bounds
 
@@ -53,6 +53,19 @@ These are half an hour of traffic on seeds 1 to 4, which were tuned on. *Tail* i
 | that, with tasks copied only when they have no route | 172; 923 | 57; 746 | 36 | 2 |
 
 The best trial had two rules that are unsafe. Its loads always waited, and its sensors sent no lookup toward a neighbour that advertised no hub, though a third carrier can be hidden there.
+
+## On unused seeds
+
+These are whole runs of seeds 40001 to 40005. The difference includes the link's bursts, which came at the same time.
+
+| | at 1017b966 | at 490d926a |
+| --- | --- | --- |
+| readings' p99 over the floor, s | 1,263; 1,845; 1,625; 2,108; 1,350 | 1,347; 1,470; 1,613; 1,288; 1,112 |
+| tasks' | 1,350; 1,136; 1,156; 1,290; 1,064 | 1,384; 1,137; 1,006; 1,081; 1,062 |
+| tasks late | 19; 26; 31; 3; 36 | 26; 25; 18; 0; 7 |
+| bytes a message and hop | 881; 983; 781; 572; 733 | 1,134; 981; 739; 566; 707 |
+
+Four half-length runs were too few to tune on: they had far fewer late tasks to begin with. We did not trace why these are late, or why seed 40001 takes more air.
 
 ## What failed, and wrong guesses
 
