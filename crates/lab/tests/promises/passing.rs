@@ -71,6 +71,19 @@ fn a_loaded_carrier_with_a_slow_route_leaves_nothing_behind() {
     assert!(waiting.iter().all(|&id| mesh.holds(DRONE, id)));
 }
 
+/// A sensor that has a mirror already gives nothing for a second disk, so a hold would stop it after a dozen readings.
+#[test]
+fn a_loaded_carrier_with_a_slow_route_asks_no_sensor_to_hold() {
+    let (mut mesh, _) = drone_with_a_load(300);
+    mesh.connect(NEAR, FAR);
+    let waiting = mesh.readings(NEAR, POST, 100);
+    mesh.run_for(120.0);
+    mesh.connect(DRONE, CHAIN[3]);
+    mesh.run_for(5.0);
+    mesh.meet(DRONE, NEAR, 35.0);
+    assert!(waiting.iter().filter(|&&id| mesh.holds(DRONE, id)).count() > 30);
+}
+
 #[test]
 fn a_new_route_first_takes_the_readings_that_no_carrier_has_had() {
     let (mut mesh, carried) = drone_with_a_load(20);
