@@ -144,6 +144,9 @@ impl Modem {
         if let Some((_, response)) = self.responses.front() {
             list(call_at.max(self.access.reply_gate(matches!(response, Response::Proceed))), Move::Response);
         }
+        // A reply saves up for its urgent bytes too, or a long record would go a few bytes at a time.
+        let urgent_at =
+            |peer| self.paid_at(duty, BARE_BYTES + self.meetings[&peer].exchange.urgent_bytes())[Lane::Urgent as usize];
         for (&peer, Owed { cue, lane, is_pressing, at }) in
             meetings().filter_map(|(peer, meeting)| Some((peer, meeting.owed?)))
         {
@@ -153,14 +156,13 @@ impl Modem {
             let at =
                 if is_pressing || reserved_until <= at { at } else { reserved_until + self.access.frames(self.lot) };
             let paid_at = Instant::ZERO + (allowed[lane as usize] - Instant::ZERO).saturating_sub(REPLIES_BORROW);
-            list(free_at.max(at).max(paid_at), Move::Reply(peer));
+            list(free_at.max(at).max(paid_at).max(urgent_at(peer)), Move::Reply(peer));
         }
         let gate = gates[Lane::Normal as usize].max(call_at);
         let turn = |peer: NodeId| peer.0.wrapping_sub(self.last_asked.0).wrapping_sub(1);
         for (&peer, meeting) in meetings() {
             let (rested_at, mut allowed) = (self.access.rested_at(peer), allowed);
-            allowed[Lane::Urgent as usize] =
-                self.paid_at(duty, BARE_BYTES + meeting.exchange.urgent_bytes())[Lane::Urgent as usize];
+            allowed[Lane::Urgent as usize] = urgent_at(peer);
             let rested_at = rested_at.max(self.access.receiving_until(self.peers[&peer].handle, self.lot));
             if let Some(at) = self.poll_at(peer) {
                 let poll = Move::Ask { is_failing: false, lane: Lane::Normal, turn: turn(peer), peer, is_call: false };
