@@ -150,6 +150,13 @@ impl Identity {
         for party in if offering { [self.party, peer] } else { [peer, self.party] } {
             (party.node, party.incarnation).encode(&mut prologue);
         }
+        if let Some(theirs) = &known {
+            // Noise binds only their keys, which certificates with different rights can share.
+            let own = self.credentials.certificate();
+            for certificate in if offering { [own, theirs] } else { [theirs, own] } {
+                certificate.encode(&mut prologue);
+            }
+        }
         let (secret, fleet_key) = (self.credentials.exchange_secret(), self.credentials.fleet_key());
         let resolver = Box::new(Seeded(ChaCha20Rng::from_rng(&mut self.secrets)));
         let their_key = known.as_ref().map(Certificate::exchange_key);
@@ -296,5 +303,17 @@ mod tests {
         assert!(captured.answer_acquainted(honest.party, &honests, &offer.datagram).is_none());
         let answer = victim.answer_acquainted(honest.party, &honests, &offer.datagram).unwrap();
         assert!(honest.conclude(victim.party, &mut offer, &answer.datagram).is_some());
+    }
+
+    /// A node that is enrolled again in the same generation keeps its key.
+    #[test]
+    fn nobody_can_swap_a_certificate_for_another_with_the_same_key() {
+        let (mut a, mut b) = (identity(1), identity(2));
+        let former = Authority::from_seed([1; 32]).certify(NodeId(1), Role::Post, true, 0).to_bytes();
+        let of_b = b.credentials.certificate().to_bytes();
+        let offer = a.offer_acquainted(b.party, &of_b).unwrap();
+        assert!(b.answer_acquainted(a.party, &former, &offer.datagram).is_none());
+        let offer = b.offer_acquainted(a.party, &former).unwrap();
+        assert!(a.answer_acquainted(b.party, &of_b, &offer.datagram).is_none());
     }
 }

@@ -3,6 +3,7 @@
 mod bursts;
 mod carriers;
 mod load;
+mod meddling;
 mod meetings;
 mod security;
 
