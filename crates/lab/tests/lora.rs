@@ -167,3 +167,16 @@ fn readings_are_on_time_again_soon_after_a_start_a_power_cut_or_a_dead_relay() {
 fn and_soon_after_the_post_is_back() {
     assert_recovers(absent_post(), BACK_S + 1800.0);
 }
+
+#[test]
+fn readings_for_any_post_take_no_more_air_than_those_for_its_number() {
+    let [to_any, to_one] = [NodeId::ANY_POST, POST].map(|to| {
+        let mut workload = Workload { is_for_any_post: true, ..first_start() };
+        workload.traffic.iter_mut().filter(|row| row.to == POST).for_each(|row| row.to = to);
+        let duration_s = workload.duration_s;
+        let mut mesh = Mesh::new(Arc::new(Script::new(workload)), Options::default()).unwrap();
+        mesh.run_until(duration_s).unwrap();
+        mesh.finish().unwrap().0.air.iter().map(|row| row.sent_bytes).sum::<u64>()
+    });
+    assert!(to_any <= to_one, "{to_any} bytes for any post, and {to_one} for one");
+}
