@@ -80,6 +80,28 @@ and one relay then spent half an hour on its share at the pace of its duty cycle
 A black hole still takes 13 to 21 minutes to notice. Only a signed receipt can show one, and each costs as much air as two readings. Noticing within 3 minutes would need one for every four readings,
 which would take more of the post's duty cycle than its acknowledgements leave.
 
+## What a review found
+
+**The handshake bound keys, but not certificates.** A key depends only on its node and generation. Had the authority signed two roles for one generation, any holder of the fleet key could have shown the other certificate.
+Both are now in the prologue, which costs no air. In 1,500 seeds of `meddling.rs` no record was spoilt, repeated or out of order, and a temporary check in `Session::seal` saw no nonce twice.
+
+**Joining makes second copies late. This is open.** Each of 40 runs starts a square of 24 sensors, which send a reading every 30 s, and destroys one sensor some time after its first. The figures are the runs that lost a reading.
+
+| destroyed after | LoRa, at 1017b966 | now | LoRa with no post, at 1017b966 | now |
+| --- | --- | --- | --- | --- |
+| 36 s | 12 | 10 | 16 | 9 |
+| 60 s | 4 | 1 | 11 | 6 |
+| 100 s | 0 | 0 | 6 | 2 |
+
+At 50 kbit/s none was lost after 36 s. The fault search's meshes are too small to show it, so it is kept as `second-copy-late-while-a-valley-joins`.
+
+**Three lesser faults are open too.**
+
+- Seed 5000601097 fails at 15 timings of 60, and is kept as `reading-in-doubt-behind-a-late-hello`. Its reading is 25 s newer than the post's lost disk, and at 1% a meeting on its way takes 29 s to open, so its age is that unsure.
+  The same reading is in doubt if it is 32 s newer, and delivered if it is 37 s newer.
+- Seed 5000000456 fails at 22 timings of 60, and is kept as `source-waits-for-a-modem-that-has-left`. The source refuses until it gives up a truck, 36 s after that left.
+- A node goes on calling a revoked carrier that stays in earshot, and refuses it only after a whole handshake. On LoRa that happened about every 15 s. It could refuse the certificate as soon as it hears it.
+
 ## Tests that were changed
 
 - `lora.rs` had one expected failure for four recoveries. Three are now a plain test, with the same limits.

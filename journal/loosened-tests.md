@@ -265,3 +265,16 @@ A third reader checked these:
 | The 60 s begin again when a post or its application stops | Looser than the promise: one post that was unread excused a message for as long as that lasted. It now excuses 90 s, and seeds from 8,500,000,000 keep applications down for minutes. |
 | `expired` is not due if a post has burnt | Sound: it cannot be known, and `overdue` is still due. |
 | One source's readings for any post are one flow | Sound: they are one flow in the node. |
+
+## The modem link
+
+| test | verdict |
+| --- | --- |
+| Three recoveries in `lora.rs` became a plain test | Stricter: the limits and seeds are the same, and the fourth no longer hides them. |
+| `readings_for_any_post_take_no_more_air_than_those_for_its_number` | Looser: 903b049b deleted it and did not say so. It is back unchanged, and passes. |
+| Three open cases moved to `found.rs` | Stricter: the scripts are the same, and must pass at 20 timings. |
+| Seeds 5000020525, 5000020270, 5000101592, 5000300194 and 5000102142 left `seeds.txt` | Stricter: each passes, and is a case in `found.rs`. |
+| Seed 5000000456 left it | Looser: it passed by chance, and fails at 22 timings of 60. It is an open case again. |
+| Seeds 5000000488 and 5000020205 left it | Sound: each passes at 60 timings. CI's range has the first, and `found.rs` now has the second. |
+| The link's fuzzer numbers its nodes from 1 | As strict: it still demands that over 1,000 records arrive. |
+| `what_a_driver_adds_to_short_frames_is_paid_for` sends one record at a time | As strict: its range is the same, and padding that went unpaid would give a share of 1. |

@@ -104,6 +104,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    a_mesh_of_modems_settles_in_the_end: [5_000_020_205],
     lookups_leave_most_of_a_small_duty_cycle_to_messages: [5_000_500_249],
     a_retry_is_dated_by_its_last_refusal: [853_004_825, 860_010_198],
     a_booking_is_dated_by_the_earlier_of_two_readings_of_the_clock: [860_002_531],
