@@ -22,9 +22,8 @@ impl Holder<'_> {
     pub(super) fn inquire(&mut self, id: FlowId) -> Option<Instant> {
         let (now, via) = (self.common.now(), self.common.router.route(id.destination).map(|hop| hop.via));
         let stretch = stretch_of(id, self.common);
-        let is_in_a_rush = self.common.flows.get(&id)?.relay.rush.is_some();
         let may_spare_air = id.class == Class::Reading
-            && (is_in_a_rush
+            && (self.common.flows.get(&id)?.relay.rush.is_some()
                 || via
                     .and_then(|via| self.common.neighbours.get(&via))
                     .is_some_and(|one| one.spare_air.was_full_lately()))
