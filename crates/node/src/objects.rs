@@ -22,6 +22,7 @@ use self::charters::{Bond, Charters};
 use self::detours::Detours;
 pub use self::on_disk::ObjectsOnDisk;
 use crate::common::Common;
+use crate::flow::Flow;
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::LinkCall;
 use crate::room::{Clearing, Tenure};
@@ -105,6 +106,14 @@ impl Objects {
 
     pub fn hear_parts(&mut self, from: NodeId, object: ShortName, talk: PartTalk, now: Instant) {
         self.spreader.hear(from, object, talk, now);
+    }
+
+    /// Those of the flow's stubs whose object is whole at no neighbour.
+    pub fn on_one_disk(&self, flow: &Flow, common: &Common) -> Ranges {
+        let is_alone = |stub: &HeldStub| !self.spreader.is_whole_at_a_neighbour(stub.content);
+        let pieces = if self.tenures.is_empty() { Ranges::default() } else { flow.sendable() };
+        let stubs = flow.among(&pieces).filter(|held| common.vault.objects.stub_in(held.record).is_some_and(is_alone));
+        stubs.map(|held| held.seq).collect()
     }
 
     /// Whether symbols go ahead of whatever else the neighbour's normal lane has.
@@ -194,7 +203,13 @@ impl<'a> Curator<'a> {
         charters.tend(&peers, common);
 
         let mut uncovered: BTreeMap<Content, Vec<HeldStub>> = BTreeMap::new();
-        for stub in common.vault.objects.stubs().filter(|stub| stub.origin != Origin::Received) {
+        // A stub that came back after a lost disk counts once its object has too, which took a genuine charter.
+        let is_own = |stub: &&HeldStub| {
+            stub.origin != Origin::Received
+                || stub.flow.source == common.me
+                    && common.vault.objects.held(stub.content) == Layout::of(stub.content).all()
+        };
+        for stub in common.vault.objects.stubs().filter(is_own) {
             if !charters.covers(stub, common) {
                 uncovered.entry(stub.content).or_default().push(*stub);
             }
@@ -228,6 +243,11 @@ impl<'a> Curator<'a> {
             listed.extend(note.charter().members.contains(me.0.into()).then_some(note.charter().content));
         }
         let chartered: BTreeSet<_> = rights.keys().copied().collect();
+        // Whoever has promised to keep a stub may be its last disk, and a stub is of no use without its object.
+        let is_kept =
+            |stub: &&HeldStub| premises.common.flows.get(&stub.flow).is_some_and(|flow| flow.kept().contains(stub.seq));
+        let kept = index.stubs().filter(|stub| chartered.contains(&stub.content)).filter(is_kept);
+        rights.extend(kept.map(|stub| (stub.content, Tenure::Guarded)));
         let claimed = index.stubs().filter(|stub| [stub.flow.source, stub.flow.destination].contains(&me));
         rights.extend(claimed.map(|stub| (stub.content, Tenure::Claimed)));
         objects

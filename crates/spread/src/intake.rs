@@ -39,6 +39,10 @@ impl Intake {
             tell_all(former, parts, PartTalk::Unwant);
         }
         let Some(supplier) = supplier else { return };
+        if self.asked.is_none() {
+            // A new supplier must not be blamed for the symbols of the last.
+            self.heaps.retain(|&part, _| !self.spoilt.contains(part));
+        }
         let (_, asked) = self.asked.get_or_insert((supplier, Ranges::default()));
         let needless = asked.without(&self.wanted);
         if needless.count() >= OVERHEARD_WORTH_TELLING {

@@ -91,6 +91,11 @@ impl Spreader {
         self.contacts.keys().copied()
     }
 
+    /// Whether a neighbour has said that it has every part.
+    pub fn is_whole_at_a_neighbour(&self, content: Content) -> bool {
+        self.transfers.get(&content.short_name()).is_some_and(Transfer::has_whole_neighbour)
+    }
+
     /// Takes a radio's present state.
     pub fn sample(&mut self, air: Air, now: Instant) {
         self.paces.entry(air.radio).or_insert_with(|| Pace::new(air, now)).sample(air, now);

@@ -4,7 +4,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Ranges, Wire};
 use embermesh_link::Air;
 use embermesh_trust::FlowKey;
-use embermesh_wire::object::{Cast, Content, PartTalk, SYMBOL_BYTES, Symbols};
+use embermesh_wire::object::{Cast, Content, PartTalk, Remoteness, SYMBOL_BYTES, Stock, Symbols};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -162,6 +162,41 @@ fn a_forger_gets_nothing_stored_and_is_passed_by_if_there_is_another_way() {
     [(0, 2), (2, 3), (3, 4)].into_iter().for_each(|(a, b)| field.join(a, b, MODEM));
     field.run_for(200);
     assert!(field.is_whole_at(4));
+}
+
+#[test]
+fn what_a_forger_leaves_behind_is_not_blamed_on_the_next_supplier() {
+    let mut field = Field::new(3, 50_000);
+    field.forger = Some(1);
+    field.join(0, 1, MODEM);
+    field.run_for(200);
+    field.join(1, 2, MODEM);
+    _ = [1, 2].map(|node| field.send(node));
+    // It sends one wrong part, and the start of another.
+    let (object, (spreader, disk)) = (field.object.layout.content.short_name(), &mut field.nodes[2]);
+    for (first, len) in [(0, PART_BYTES), (5000, SYMBOL_BYTES)] {
+        spreader.hear_symbols(Some(id(1)), &Symbols { object, part: 0, first, bytes: noise(len) }, disk);
+    }
+    spreader.part(id(1));
+    field.nodes[1].0.part(id(2));
+    field.join(0, 2, MODEM);
+    field.run_for(400);
+    assert!(field.is_whole_at(2));
+}
+
+#[test]
+#[should_panic(expected = "it waits for ever")]
+fn a_supplier_that_sends_nothing_is_passed_by() {
+    let mut field = Field::new(5, 50_000);
+    // Node 1 claims a whole copy, and never hears what it is asked.
+    let (object, spreader) = (field.object.layout.content.short_name(), &mut field.nodes[4].0);
+    spreader.meet(id(1), Contact { air: MODEM, is_poor: false, is_metered: false }, field.now);
+    let stock = Stock::Supplied { remoteness: Remoteness::default(), is_filling: true };
+    spreader.hear(id(1), object, PartTalk::Stock { stock, asks: false }, field.now);
+    [(0, 2), (2, 3), (3, 4)].into_iter().for_each(|(a, b)| field.join(a, b, MODEM));
+    field.run_for(1200);
+    assert!(field.is_whole_at(3));
+    assert!(field.is_whole_at(4), "it waits for ever");
 }
 
 #[test]

@@ -125,6 +125,10 @@ impl Transfer {
         self.passing.get(&part).cloned().or_else(|| store.read(self.layout.content, part))
     }
 
+    pub fn has_whole_neighbour(&self) -> bool {
+        self.way.has_whole_neighbour()
+    }
+
     pub fn in_stock(&self) -> Ranges {
         self.held.union(&self.passing.keys().copied().collect())
     }
@@ -146,10 +150,11 @@ impl Transfer {
         let mut tell = |peer, talk| out.push(Output::Tell(peer, name, talk));
         self.held = store.held(self.layout.content);
         let (missing, parts) = (self.layout.all().without(&self.held), self.held.count() as u32);
+        let first_missing = missing.first().unwrap_or_default() as u32;
         let mut choose_at = None;
         match missing.is_empty() {
             true => self.way.hold_whole(),
-            false => choose_at = self.way.choose(now, parts, contacts),
+            false => choose_at = self.way.choose(now, (first_missing, parts), contacts),
         }
         self.leader = self.way.supplier.or(self.leader);
         let is_in_need = self.is_in_demand || self.stance.interest == Interest::Needed;
@@ -164,7 +169,7 @@ impl Transfer {
 
         let stock = match self.way.remoteness {
             Some(remoteness) => Stock::Supplied { remoteness, is_filling },
-            None => Stock::CutOff { parts, is_in_need: is_in_need && self.way.is_stranded(now) },
+            None => Stock::CutOff { first_missing, parts, is_in_need: is_in_need && self.way.is_stranded(now) },
         };
         let advertise_at = self.way.advertise(now, stock, contacts, &mut tell);
         self.intake.ask(self.way.supplier, &mut tell);

@@ -1,4 +1,4 @@
-//! Who supplies this node with an object: the neighbour that is nearest to a whole copy, or else the one with most parts.
+//! Who supplies this node with an object: the neighbour that is nearest to a whole copy, or else one that has got further.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -63,8 +63,12 @@ impl Way {
         (self.supplier, self.remoteness, self.lost) = (None, Some(Remoteness::default()), None);
     }
 
-    /// For a node that has only `parts`. Returns when to choose again.
-    pub fn choose(&mut self, now: Instant, parts: u32, contacts: &Contacts) -> Option<Instant> {
+    pub fn has_whole_neighbour(&self) -> bool {
+        self.heard.values().any(|stock| matches!(stock, Stock::Supplied { remoteness, .. } if remoteness.hops == 0))
+    }
+
+    /// `progress` is the first part that this node lacks, and how many it has. Returns when to choose again.
+    pub fn choose(&mut self, now: Instant, progress: (u32, u32), contacts: &Contacts) -> Option<Instant> {
         self.lost.take_if(|(_, until)| *until <= now);
         let bound = self.remoteness.or(self.lost.map(|(remoteness, _)| remoteness));
         let way_through = |peer: NodeId| {
@@ -88,8 +92,11 @@ impl Way {
         if let Some(remoteness) = self.remoteness.take() {
             self.lost = Some((remoteness, now + slowest * PAUSES_TO_SETTLE));
         }
+        // By their counts alone, neighbours that lack different parts would never complete each other.
         let richer = self.heard.iter().filter_map(|(&peer, stock)| match *stock {
-            Stock::CutOff { parts: theirs, .. } if theirs > parts => Some((self.supplier == Some(peer), theirs, peer)),
+            Stock::CutOff { first_missing, parts, .. } if (first_missing, parts) > progress => {
+                Some((first_missing > progress.0, self.supplier == Some(peer), parts, peer))
+            }
             _ => None,
         });
         self.supplier = richer.max().map(|(.., peer)| peer);

@@ -93,10 +93,10 @@ wire_struct!(Remoteness { cost, hops });
 pub enum Stock {
     /// It has every part, or can get them. `is_filling` says that it keeps them whether or not anybody asks.
     Supplied { remoteness: Remoteness, is_filling: bool },
-    /// It knows of no whole copy, and has so many parts.
-    CutOff { parts: u32, is_in_need: bool },
+    /// It knows of no whole copy, and has so many parts, among them all before `first_missing`.
+    CutOff { first_missing: u32, parts: u32, is_in_need: bool },
 }
-wire_enum!(Stock { 0 => Supplied { remoteness, is_filling }, 1 => CutOff { parts, is_in_need } });
+wire_enum!(Stock { 0 => Supplied { remoteness, is_filling }, 1 => CutOff { first_missing, parts, is_in_need } });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PartTalk {

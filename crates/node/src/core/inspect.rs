@@ -60,7 +60,8 @@ impl Core {
                 continue;
             }
             if id.source == self.common.me && id.class != Class::Control && flow.port().is_none() {
-                on_one_disk += messages_in(flow, &flow.on_one_disk());
+                on_one_disk +=
+                    messages_in(flow, &flow.on_one_disk().union(&self.objects.on_one_disk(flow, &self.common)));
             }
             if !pieces.is_empty() && flow.relay.seals_refused_at().is_some_and(|at| now - at < REFUSAL_STANDS_FOR) {
                 seals_refused_by.extend((id.source == self.common.me).then_some(id.destination));

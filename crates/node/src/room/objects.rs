@@ -12,7 +12,7 @@ const SPARE_OBJECTS: u64 = 76;
 pub enum Tenure {
     /// A stub from or for this node names it.
     Claimed,
-    /// This node is its issuer's second disk.
+    /// This node may be its second disk: it has met the issuer, or has promised to keep a stub.
     Guarded,
     Spare,
 }

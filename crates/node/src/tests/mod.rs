@@ -14,6 +14,7 @@ mod heard_alerts;
 mod keys;
 mod later_releases;
 pub(crate) mod mesh;
+mod objects;
 mod patience;
 mod ports;
 mod proofs;

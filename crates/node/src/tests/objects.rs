@@ -1,0 +1,228 @@
+//! A group's file outlasts what any other file does: new keys, lost disks, damage and full disks.
+
+use std::time::Duration;
+
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::{Group, Reply, Request};
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_trust::Ruling;
+
+use super::keys::{revocation, rotate};
+use super::mesh::Mesh;
+
+/// The first comes with its entry in the inbox. The second takes several seconds a hop.
+const SHORT: usize = 60_000;
+const LONG: usize = 600_000;
+const MEMBERS: [u32; 2] = [4, 5];
+const LINE: [(u32, u32); 4] = [(1, 2), (2, 3), (3, 4), (4, 5)];
+
+fn five(links: &[(u32, u32)], caps: &[(u32, u64)]) -> Mesh {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor, Sensor, Sensor], links, caps);
+    mesh.run_for(10);
+    mesh
+}
+
+fn file(len: usize) -> String {
+    (0..len / 8).map(|line| format!("{line:07}\n")).collect()
+}
+
+fn send(mesh: &mut Mesh, len: usize) -> Vec<MessageId> {
+    let group = Group::new(MEMBERS.map(NodeId), Class::Bulk, Duration::from_secs(86_400));
+    match mesh.call(1, Request::SubmitGroup { group, body: file(len).into() }) {
+        Reply::Submitted(results) => results.into_iter().map(|result| result.unwrap().id).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn stored(mesh: &mut Mesh, node: u32) -> usize {
+    mesh.status(node).store_use.group_files as usize
+}
+
+fn has_come_once(mesh: &Mesh) -> bool {
+    MEMBERS.iter().all(|&member| mesh.bodies(member) == [file(SHORT)])
+}
+
+fn is_readable(mesh: &mut Mesh, id: MessageId) -> bool {
+    match mesh.call(id.flow.destination.0, Request::ReadBody { id, offset: 0, max_bytes: LONG }) {
+        Reply::Body(body) => assert!(body == file(LONG).as_bytes(), "the bytes are wrong"),
+        _ => return false,
+    }
+    true
+}
+
+/// Spoils the node's disk at so many hundredths of its data.
+fn spoil(mesh: &Mesh, node: u32, places: &[u64]) {
+    let disk = &mesh.hosts[&node].disk;
+    places.iter().for_each(|place| disk.scramble_at(disk.data_bytes() * place / 100, 64));
+}
+
+fn rekey(mesh: &mut Mesh, node: u32, at: u32) {
+    let new = rotate(mesh, node);
+    mesh.publish(at, Ruling::Announce(new));
+    mesh.publish(at, revocation(node));
+}
+
+#[test]
+fn it_comes_once_whoever_gets_new_keys_while_it_spreads() {
+    for (node, at) in [(1, 1), (1, 5), (3, 1), (4, 1), (4, 4)] {
+        let mut mesh = five(&LINE, &[]);
+        let ids = send(&mut mesh, LONG);
+        mesh.run_for(4);
+        assert!((1..LONG).contains(&stored(&mut mesh, 4)));
+        rekey(&mut mesh, node, at);
+        mesh.run_for(300);
+        for id in ids {
+            assert_eq!(mesh.outcomes(id), [Delivered], "{node} at {at}");
+            assert_eq!(mesh.hosts[&id.flow.destination.0].inbox.len(), 1);
+        }
+        assert!((1..=5).all(|node| stored(&mut mesh, node) == 0), "{node} at {at}");
+    }
+}
+
+#[test]
+fn a_revoked_issuers_file_is_not_served_and_is_freed() {
+    for run_s in [4, 60] {
+        let mut mesh = five(&LINE, &[]);
+        for member in MEMBERS {
+            mesh.set_application_stuck(member, true);
+            mesh.send(3, member, Class::Reading, b"first");
+        }
+        mesh.run_for(30);
+        send(&mut mesh, LONG);
+        mesh.run_for(run_s);
+        mesh.publish(3, revocation(1));
+        mesh.run_for(20);
+        MEMBERS.into_iter().for_each(|member| mesh.set_application_stuck(member, false));
+        mesh.run_for(120);
+        assert!(MEMBERS.iter().all(|&member| mesh.bodies(member) == ["first"]), "{run_s}");
+        assert!((2..=5).all(|node| stored(&mut mesh, node) == 0), "{run_s}");
+    }
+}
+
+#[test]
+fn an_issuer_that_has_lost_its_disk_still_spreads_it_under_new_keys() {
+    let mut mesh = five(&[(1, 2), (4, 5)], &[]);
+    send(&mut mesh, LONG);
+    mesh.run_for(60);
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.run_for(120);
+    rekey(&mut mesh, 1, 1);
+    mesh.run_for(120);
+    mesh.connect(2, 4);
+    mesh.run_for(300);
+    assert_eq!(MEMBERS.map(|member| (mesh.hosts[&member].inbox.len(), mesh.status(member).quarantined)), [(1, 0); 2]);
+    assert!((1..=5).all(|node| stored(&mut mesh, node) == 0));
+}
+
+#[test]
+#[should_panic(expected = "only its key is there")]
+fn a_revoked_issuers_file_is_in_the_quarantine() {
+    let mut mesh = five(&[(1, 2), (4, 5)], &[]);
+    send(&mut mesh, SHORT);
+    mesh.run_for(60);
+    mesh.publish(2, revocation(1));
+    mesh.connect(2, 4);
+    mesh.run_for(300);
+    let reply = mesh.call(4, Request::ListQuarantine { after: None, max_entries: 10 });
+    let Reply::Quarantine(page) = reply else { panic!("{reply:?}") };
+    assert_eq!(page[0].len, SHORT as u64, "only its key is there");
+}
+
+#[test]
+fn a_second_disk_that_is_left_alone_with_it_finds_another() {
+    let mut mesh = five(&[(1, 2), (2, 3), (4, 5)], &[]);
+    send(&mut mesh, SHORT);
+    for node in [1, 2] {
+        mesh.run_for(120);
+        mesh.cut(node, node + 1);
+        mesh.burn(node);
+    }
+    mesh.connect(3, 4);
+    mesh.run_for(300);
+    assert!(has_come_once(&mesh));
+}
+
+#[test]
+fn it_counts_as_on_one_disk_until_a_neighbour_has_all_of_it() {
+    let mut mesh = five(&[(1, 2)], &[(2, 200_000)]);
+    send(&mut mesh, LONG);
+    mesh.run_for(120);
+    assert_eq!((stored(&mut mesh, 2), mesh.status(1).on_one_disk), (0, 2));
+    mesh.connect(1, 3);
+    mesh.run_for(60);
+    assert!(stored(&mut mesh, 3) > LONG && mesh.status(1).on_one_disk == 0);
+}
+
+#[test]
+fn two_copies_that_are_damaged_in_different_places_mend_each_other() {
+    let mut mesh = five(&[(1, 2), (4, 5)], &[]);
+    send(&mut mesh, SHORT);
+    mesh.run_for(60);
+    for (node, place) in [(1, 30), (2, 70)] {
+        spoil(&mesh, node, &[place]);
+        mesh.start(node);
+        assert!(stored(&mut mesh, node) < SHORT);
+    }
+    mesh.connect(2, 4);
+    mesh.run_for(300);
+    assert!(has_come_once(&mesh));
+}
+
+#[test]
+fn a_part_that_is_damaged_on_its_way_is_fetched_again() {
+    for (node, place) in [1, 2].into_iter().flat_map(|node| (1..100).step_by(7).map(move |place| (node, place))) {
+        let mut mesh = five(&[(1, 2), (4, 5)], &[]);
+        send(&mut mesh, SHORT);
+        mesh.run_for(60);
+        spoil(&mesh, node, &[place]);
+        mesh.connect(node, 4);
+        mesh.run_for(200);
+        assert!(has_come_once(&mesh), "{node} at {place}");
+    }
+}
+
+#[test]
+fn a_part_that_is_damaged_in_the_inbox_is_fetched_again() {
+    for restarts in [false, true] {
+        let mut mesh = five(&LINE, &[]);
+        mesh.set_application_stuck(5, true);
+        let id = send(&mut mesh, LONG)[1];
+        mesh.run_for(60);
+        assert!(is_readable(&mut mesh, id));
+        spoil(&mesh, 5, &[50]);
+        if restarts {
+            mesh.start(5);
+            assert!(mesh.hosts[&5].inbox.is_empty(), "it was served though it is not whole");
+            mesh.set_application_stuck(5, true);
+        }
+        assert!(!is_readable(&mut mesh, id));
+        mesh.run_for(200);
+        assert!(is_readable(&mut mesh, id) && mesh.outcomes(id).is_empty(), "{restarts}");
+        mesh.set_application_stuck(5, false);
+        mesh.run_for(60);
+        assert_eq!((mesh.hosts[&5].inbox.len(), mesh.outcomes(id)), (1, vec![Delivered]), "{restarts}");
+    }
+}
+
+#[test]
+fn a_spare_copy_makes_way_on_a_disk_that_is_full_before_its_cap() {
+    for limit in [700_000, 1_500_000] {
+        let readings_accepted = |len| {
+            let mut mesh = five(&LINE[..3], &[(4, 100_000_000)]);
+            send(&mut mesh, len);
+            mesh.run_for(90);
+            assert!(stored(&mut mesh, 4) > len);
+            mesh.cut(3, 4);
+            mesh.hosts[&4].disk.set_size_limit(Some(limit));
+            let round = |_| {
+                mesh.run_for(60);
+                (0..).take_while(|_| mesh.try_send(4, 1, Class::Reading, &[7; 2000]).is_ok()).count()
+            };
+            (0..3).map(round).sum::<usize>()
+        };
+        let [with, without] = [LONG, 8000].map(readings_accepted);
+        assert!(with >= without * 9 / 10, "{with} against {without} in {limit} bytes");
+    }
+}
