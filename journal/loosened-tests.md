@@ -278,3 +278,9 @@ A third reader checked these:
 | Seeds 5000000488 and 5000020205 left it | Sound: each passes at 60 timings. CI's range has the first, and `found.rs` now has the second. |
 | The link's fuzzer numbers its nodes from 1 | As strict: it still demands that over 1,000 records arrive. |
 | `what_a_driver_adds_to_short_frames_is_paid_for` sends one record at a time | As strict: its range is the same, and padding that went unpaid would give a share of 1. |
+
+## Groups' files
+
+| test | verdict |
+| --- | --- |
+| A stub is owed, or `held`, only if every part of its object is on some disk | As strict: pieces were also joined across disks, and parts in memory do not count. It does not ask for a charter, so a file that is stored but cannot move shows only as undelivered. |

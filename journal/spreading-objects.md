@@ -66,10 +66,42 @@ loses much, is the next thing to try.
 
 ## Where it ended
 
-The last sensor's time is missed on every unused seed, at 1,258 to 1,934 s; [the figures](../docs/figures.md#a-file-for-a-group) have each. We tuned on seeds 1 to 3, which turned out to be easy ones.
+The last sensor's time is missed on every unused seed, at 1,304 to 1,712 s; [the figures](../docs/figures.md#a-file-for-a-group) have each. We tuned on seeds 1 to 3, which turned out to be easy ones.
 
 On seed 4, 396 readings are late, and without the file none is. We guessed that the casts around a relay with a backlog were to blame, and had such a relay's neighbours halve
-their pace (`experiments/objects-yield-to-late-readings.patch`). That left 421 late, so the cause is still unknown.
+their pace (`experiments/objects-yield-to-late-readings.patch`). That left 421 late, since the casts were not the cause.
+
+All the late readings came from behind one trunk link, from 275 s on. Sensor 71's first reading had passed relays 86, 6 and 2 at 5.703, 5.863 and 5.866 s. Each of them suspected its next hop
+exactly 270 s later, while the receipt was still held back, and 100 sensors were routed round the trunk over modems. Commit 5be8308c had already mended that, and
+`a_relay_that_a_flow_has_left_waits_for_its_receipt_without_suspicion` tests it. With that rule taken out again, seed 4 has eight false suspicions, though in that run they made nothing late.
+With it, seed 4 and seeds 40001 to 40005 have no suspicion and no late reading.
+
+### What the last sensors wait for
+
+On seeds 4, 5 and 40004 they end chains of 14 to 29 modem hops, and most of the time is lost in the first three. Those relays carry the whole chain's readings, which take the place of casts in a turn.
+A relay that is led cannot make up for a turn that it missed. In 600 s of seed 4, the hub sent 2,542 casts in 354 turns, the first relay 1,635 in 286, and the third 1,216 in 223.
+
+| trial on seed 4 | last, s | tasks' p99, s |
+| --- | --- | --- |
+| none | 1,734 | 4.9 |
+| turns of 14 frames, every 46 | 1,586 | 7.7 |
+| turns of 20 frames, every 66 | 1,582 | 7.7 |
+| four times the share of free air | 1,702 | 5.3 |
+
+None was kept. Gathering the readings into the quiet between waves has not been tried.
+
+## Promises that held for the stub and not for its object
+
+The tests are in `crates/node/src/tests/objects.rs` and `crates/spread/src/tests.rs`.
+
+- Only the issuer's neighbours guarded the object. After the issuer burnt, the stubs found a new mirror and the object did not. Now whoever has promised to keep a stub guards it.
+  We first let spare stubs count too, and a node with a nearly full disk then accepted no readings, where it had accepted 252.
+- `status` counted the stub's mirror as the file's second disk, even if that had no room for the object.
+- With no whole copy in reach, a node asked only a neighbour with more parts. So two copies that had each lost a different part never mended each other. Nodes now also tell their first missing part.
+- An issuer signed no charter for stubs that came back after a lost disk, so a later rotation ended the spreading for good.
+- A forger's leftover symbols spoilt the next supplier's part, and that one was shunned for the rest of the meeting.
+
+Two stay open, with tests that are expected to fail: a supplier that sends nothing, and the quarantine. The first needs a timer that an honest relay under a duty cycle does not trip.
 
 ## Other costs that showed
 
