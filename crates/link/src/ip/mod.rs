@@ -119,7 +119,7 @@ impl IpLink {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.now = self.now.max(now);
+        self.advance(now);
         // A node runs for months, and would keep the room of its worst burst.
         self.events.shrink_to(16);
         self.scratch.clear();
@@ -269,6 +269,14 @@ impl IpLink {
         let early = self.radios.iter().zip(&self.bulletins).filter_map(|(radio, it)| early_beacon_at(radio, it));
         let radios = self.radios.iter().map(|radio| radio.deadline(self.now)).chain(early);
         radios.chain(self.timers.first().map(|(at, _)| *at)).min()
+    }
+
+    /// A timer that is so late that peers will have given up shows that this node has been paused.
+    fn advance(&mut self, now: Instant) {
+        if self.timers.first().is_some_and(|&(due, _)| now > due.max(self.now) + meeting::PATIENCE) {
+            self.radios.iter_mut().for_each(|radio| radio.woke_at = now);
+        }
+        self.now = self.now.max(now);
     }
 
     fn expire(&mut self, id: NodeId) {

@@ -17,7 +17,7 @@ const LONGEST_DATAGRAM: usize = u16::MAX as usize;
 impl IpLink {
     /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
     pub fn handle_datagram(&mut self, now: Instant, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
-        self.now = self.now.max(now);
+        self.advance(now);
         let Some(receiver) = self.radios.get_mut(radio).filter(|_| datagram.len() <= LONGEST_DATAGRAM) else { return };
         let airtime = receiver.channel.airtime(datagram.len());
         receiver.airtime.heard(self.now, airtime);

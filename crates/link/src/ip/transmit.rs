@@ -11,7 +11,7 @@ use crate::{Copies, Outbound, Transmit};
 
 impl IpLink {
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
-        self.now = self.now.max(now);
+        self.advance(now);
         let transmit = if let Some((transmit, datagram)) = self.marked.take() {
             datagram.clone_into(out);
             transmit

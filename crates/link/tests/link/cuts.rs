@@ -192,6 +192,21 @@ fn a_restart_is_noticed_at_once() {
     assert!(mesh.nodes[1].bytes_from(0, 20.0..21.0) > 0);
 }
 
+/// An answer waits out the pause in its socket, and must not pass for a long round trip.
+#[test]
+fn a_node_that_wakes_from_a_pause_soon_gives_up_a_peer_that_has_left() {
+    let mut mesh = apart([Role::Truck; 2]);
+    mesh.connect(0, 1, 0.0..15.0, 0.0);
+    mesh.run_until(10.0);
+    mesh.send(0, 1, Lane::Normal, 300, 1);
+    mesh.pause(0);
+    mesh.run_until(30.0);
+    mesh.resume(0);
+    mesh.send(0, 1, Lane::Normal, 300, 1);
+    mesh.run_until(90.0);
+    within("the end of the meeting", mesh.nodes[0].downs[0].0, 30.0..35.0);
+}
+
 #[test]
 fn a_paused_node_recovers() {
     for (pause, meetings) in [(1.5, 1), (20.0, 2), (5000.0, 2)] {

@@ -134,7 +134,7 @@ impl Recovery {
         let arrived = |frame: &Sent| ack.runs().has(largest - frame.number);
         let newest =
             self.in_flight.range(..covered).next_back().filter(|frame| frame.number == largest && arrived(frame));
-        let newest = newest.filter(|frame| [frame.radio, index] == [self.radio; 2]);
+        let newest = newest.filter(|frame| [frame.radio, index] == [self.radio; 2] && frame.at >= radio.woke_at);
         if let Some(newest) = newest.map(|frame| (frame.at, frame.bytes, frame.reply)) {
             self.time(now, newest, ack, radio);
         }

@@ -95,6 +95,8 @@ pub struct Radio {
     strain: Strain,
     /// The shortest round trip on any of its links.
     promptest: Duration,
+    /// When the node last woke from a pause. The round trips of frames from before then say nothing of the radio.
+    pub woke_at: Instant,
     /// The meetings that began on it. Only they can send to it.
     pub meetings: u32,
     /// How many batches of credit it has granted.
@@ -133,6 +135,7 @@ impl Radio {
             links: Links::new(now),
             strain: Strain::default(),
             promptest: LONGEST_ROUND_TRIP,
+            woke_at: Instant::ZERO,
             meetings: 0,
             grants: 0,
             airtime: Airtime::new(channel, now),
