@@ -249,3 +249,36 @@ fn a_spare_waits_for_its_source_only_in_a_swarm_and_never_beyond_the_promise() {
     let (on_patrol_s, in_a_swarm_s) = (spares_delay_s(4), spares_delay_s(16));
     assert!(on_patrol_s < 5.0 && (50.0..62.0).contains(&in_a_swarm_s), "{on_patrol_s}, {in_a_swarm_s}");
 }
+
+/// Drone 3 has sensor 2's reading. In each round it passes 16 other drones, and then spends 40 s beside truck 4, which
+/// meets post 1. Returns the round in which the reading arrives.
+fn round_of_arrival_through_a_swarm() -> Option<u32> {
+    let roles = [vec![Role::Post, Role::Sensor, Role::Drone, Role::Truck], vec![Role::Drone; 16]];
+    let mut mesh = Harness::new(&roles.concat());
+    let pass = |mesh: &mut Harness, other, seconds| {
+        mesh.connect(3, other);
+        mesh.run_for(seconds);
+        mesh.cut(3, other);
+    };
+    mesh.connect(1, 4);
+    let reading = mesh.send(2, 1, Class::Reading, &[7; 300], DAY_S).unwrap();
+    pass(&mut mesh, 2, 8.0);
+    (1..=5).find(|_| {
+        (5..21).for_each(|other| pass(&mut mesh, other, 8.0));
+        mesh.run_for(20.0);
+        pass(&mut mesh, 4, 40.0);
+        mesh.delivered(1).contains(&reading)
+    })
+}
+
+#[test]
+fn a_carrier_whose_routes_all_end_before_its_turn_stops_waiting_for_one() {
+    assert!(round_of_arrival_through_a_swarm().is_some_and(|round| round <= 2));
+}
+
+/// An open bug: it cannot tell a route that has just come to the swarm from one that it has flown to.
+#[test]
+#[should_panic(expected = "a pass was wasted")]
+fn such_a_carrier_uses_its_first_pass() {
+    assert_eq!(round_of_arrival_through_a_swarm(), Some(1), "a pass was wasted");
+}

@@ -24,6 +24,8 @@ const MENDED_WITHIN: Duration = Duration::from_secs(10);
 const LATER_EACH_HOP: Duration = Duration::from_secs(5);
 /// Every holder's turn has come by then, which is within the 60 s after which a path is promised to be used.
 const LAST_TURN: Duration = Duration::from_secs(55);
+/// A route that ends sooner may have left the last holders no time to send.
+const SERVES_ALL_AFTER: Duration = Duration::from_secs(90);
 /// A custodian that has flown out of earshot probably still has a route, and is given this long to use it.
 const LEFT_TO_CUSTODIAN_FOR: Duration = Duration::from_secs(15);
 /// The answer to a query takes about so many times as long as usual.
@@ -43,6 +45,8 @@ pub struct Rushes {
     by_post: BTreeMap<NodeId, Rush>,
     /// The last few carriers that came into reach, and when.
     newcomers: Vec<(NodeId, Instant)>,
+    /// By post, when a rush began that was cut short, unless a route has served all holders since.
+    unserved_since: BTreeMap<NodeId, Instant>,
 }
 
 /// What decides the turns of one flow's pieces.
@@ -65,10 +69,19 @@ impl Rushes {
         self.by_post.retain(|post, rush| {
             let broken_at = rush.broken_at.unwrap_or(now);
             rush.broken_at = (!reachable.contains(post)).then_some(broken_at);
-            now - broken_at < OUTLASTS
+            let is_over = now - broken_at >= OUTLASTS;
+            if is_over && broken_at - rush.began_at >= SERVES_ALL_AFTER {
+                self.unserved_since.remove(post);
+            } else if is_over && rush.is_in_a_swarm {
+                self.unserved_since.entry(*post).or_insert(rush.began_at);
+            }
+            !is_over
         });
         let is_in_a_swarm = self.newcomers.get(SWARM - 1).is_some_and(|&(_, at)| now - at < SWARM_WITHIN);
         for &post in reachable {
+            // Where routes are all brief, as on a carrier's rounds, a turn would never come.
+            let is_in_a_swarm =
+                is_in_a_swarm && self.unserved_since.get(&post).is_none_or(|&since| now - since < LASTS);
             self.by_post.entry(post).or_insert(Rush { began_at: now, broken_at: None, is_in_a_swarm });
         }
     }
