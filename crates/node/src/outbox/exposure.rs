@@ -36,6 +36,9 @@ const LEAVES_WITHIN: Duration = Duration::from_secs(6);
 const MIRROR_AFTER: Duration = Duration::from_millis(MIRROR_AFTER_MS);
 /// A refused application builds up a queue, which it would hand over all at once.
 const METERED_FOR: Duration = Duration::from_secs(60);
+/// A shorter wait than this may be only a cut, so the metering that follows it soon ends.
+const BRIEF_CUT: Duration = Duration::from_secs(4);
+const BRIEFLY_METERED_FOR: Duration = Duration::from_secs(10);
 /// Unless the channel is known to be full, a neighbour that has taken nothing for so long is not just slow.
 const DEAF_AFTER: Duration = Duration::from_secs(60);
 /// What a flow sends beyond this rate is backlog, however new it is.
@@ -165,7 +168,8 @@ impl Exposures {
             exposure.waiting.count() as f64 >= exposure.left * (pause + LEAVES_WITHIN).div_duration_f64(LEAVES_WITHIN);
         let is_behind = has_enough && (will_be_late || exposure.is_metered(now));
         if is_behind {
-            exposure.metered_until = now + METERED_FOR;
+            let span = if waited < pause + BRIEF_CUT { BRIEFLY_METERED_FOR } else { METERED_FOR };
+            exposure.metered_until = exposure.metered_until.max(now + span);
         }
         is_behind
     }

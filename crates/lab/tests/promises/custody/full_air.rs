@@ -94,6 +94,21 @@ fn a_source_with_nobody_to_copy_to_goes_on_accepting() {
 }
 
 #[test]
+fn a_brief_cut_does_not_get_later_batches_refused_on_idle_air() {
+    let mut mesh = channel(250_000, 2);
+    [1, 3].into_iter().for_each(|other| mesh.cut(2, other));
+    mesh.readings(2, 1, 100);
+    mesh.run_for(2.2);
+    // This one may be refused, since the source cannot yet tell the cut from a full channel.
+    _ = mesh.send(2, 1, Class::Reading, &[7; 300], DAY_S);
+    [1, 3].into_iter().for_each(|other| mesh.connect(2, other));
+    for _ in 0..3 {
+        mesh.run_for(20.0);
+        assert_eq!(mesh.readings(2, 1, 100).len(), 100);
+    }
+}
+
+#[test]
 fn a_backlog_from_a_time_alone_does_not_shut_out_fresh_readings() {
     let mut mesh = channel(20_000, 1);
     mesh.cut(1, 2);
@@ -212,6 +227,12 @@ fn assert_in_time(rate_bps: u64, sensors: u32, load: f64, timings: u64) {
 
 /// A source whose queue overflowed would take its link for poor, and its share of the air would fall to a third or less.
 #[test]
+fn nor_when_five_sources_share_the_channel() {
+    assert_in_time(50_000, 5, 2.0, 6);
+}
+
+#[test]
+#[ignore = "it takes four minutes of processor time, so CI runs it by itself"]
 fn nor_at_any_timing_when_five_sources_share_the_channel() {
     assert_in_time(50_000, 5, 2.0, 200);
 }
