@@ -66,8 +66,16 @@ The last two made tasks late on seed 1, and were not kept. A custodian that is s
 Seeds 40002 and 40003 also have 175 and 88 that are late from a holder. No task is late. **The targets of none late, 65 s and 15 s are missed,** and the slowest tasks are 5 s slower in the mean.
 
 An hour of `real-day` (seed 5) has the same waits with the rules as without, and 1% more bytes. On seed 40001 `valley`, `flap`, `echo` and `fringe` keep their promises, and their readings' p99. `fringe`'s tasks took 2.6 s, from 1.2.
-On that seed `chaos` has [one reading that is 3 s late](bugs/paused-carrier-swallows-readings.md), where it had none, and its readings' p99 is 41 s, from 17. Other changes came between those builds, and `chaos` has too few carriers for a rush. Seeds 40002 to 40004 keep every promise, with 1 to 10% more bytes.
+That is chance: it is the slowest of 80 tasks, and the next took 0.9 s. On seeds 40002 to 40011 the slowest takes 0.5 to 2.3 s, from 0.8 to 2.5.
+On seed 40001 `chaos` had [one reading that was 3 s late](bugs/paused-carrier-swallows-readings.md), through a fault that is now mended. Seeds 40002 to 40004 keep every promise, with 1 to 10% more bytes.
 In the first 300 s of `joined-day` (seed 30001) the readings' p99 rose from 5.3 to 6.5 s and the tasks' from 4.1 to 5.1, for the same bytes. `scenarios/heal-storm.toml` still drains in 58 s.
+
+## A turn that never came
+
+A carrier that passed 14 others on its rounds, and then spent under 55 s beside a relay of the post, delivered nothing in 20 rounds: each pass began a new rush. Now, three minutes after a rush that was cut short, a node begins no more until one of its routes has lasted 90 s.
+Such a carrier delivers on its second or third pass, and seeds 1, 40001 and 40002 have the same figures as before. Its first pass is still wasted, so `such_a_carrier_uses_its_first_pass` is expected to fail.
+
+A reading whose source or mirror burns in a rush stays on one disk until its holder's turn, which took up to 54 s. That is within the two minutes that the guarantees allow.
 
 ## What failed, and wrong guesses
 

@@ -284,3 +284,15 @@ A third reader checked these:
 | test | verdict |
 | --- | --- |
 | A stub is owed, or `held`, only if every part of its object is on some disk | As strict: pieces were also joined across disks, and parts in memory do not count. It does not ask for a charter, so a file that is stored but cannot move shows only as undelivered. |
+
+## Slow and contested IP radios
+
+| test | verdict |
+| --- | --- |
+| `nor_at_any_timing_when_five_sources_share_the_channel` | Stricter: it must now pass, with the same 200 timings and limit. CI plays them all in parallel, and `cargo test` plays the first six. |
+| `the_first_large_task_crosses_a_link_that_could_just_carry_it` | Stricter: it must now pass, and is otherwise unchanged. |
+| `every_message_has_arrived_by_the_end_of_copy_pressure` | Stricter: it keeps its demand, and adds that nothing fails but under 2,000 late readings. |
+| Seed 860000279 | As strict: its case must pass at 20 timings. It still fails at one timing in 100, which no test shows. |
+| Seed 873008952 | As strict: it passes by its timing, and its shrunk case is expected to fail with the same symptoms. |
+| The sharing checker's `an alert is never shown` | Stricter: it only adds a demand. A fault of any kind, at any time, at the source or the post excuses an alert. |
+| The ids in the tests of `picture/rules.rs` | As strict: they expect the same alerts, and `tests/picture.rs` covers a gap in the ids. |

@@ -1,9 +1,8 @@
-# Readings wait 30 s behind a carrier that was paused
+# Readings waited 30 s behind a carrier that was paused
 
-**Found** in the reference workload `chaos`, on seed 40001, where one reading is 3 s late. It has no test.
+**Found** in the reference workload `chaos`, on seed 40001, where one reading was 3 s late. Carrier 12 woke from a pause at 139 s. Its neighbour 13 had left at 128 s, but it kept that meeting until it lost power at 165 s.
 
-Sensor 50 has a fixed path to post 2 throughout. Carrier 12 wakes from a pause at 139 s and meets it again. From then on none of the sensor's readings arrives, until the carrier loses power and their meeting ends at 169 s.
+**Cause.** An acknowledgement that had waited out the pause in its socket was timed as a round trip of 6 s. That raised the timeout to about 10 s, and a link waits three timeouts before it gives up.
 
-**Likely cause,** which has not been proved: the carrier still offers a route through a neighbour that left during the pause, and does not give that meeting up in 26 s.
-A link gives a peer six or twelve probes, and spaces them by its radio's strain and queueing. Answers that waited out the pause look like a long queue.
-The same stretching [stalled tasks in a swarm](../copy-pressure-together.md), and has been taken out only for contested radios. The patience probably needs a bound on every fast radio.
+**Fix.** A link whose timer is 3 s overdue knows that it has been paused, and times no frame from before then. `a_node_that_wakes_from_a_pause_soon_gives_up_a_peer_that_has_left` took 32 s to give up, and now takes under 5.
+That seed keeps every promise again, and its readings' p99 is back from 41 to 16 s. A shorter pause is still taken for a long round trip.

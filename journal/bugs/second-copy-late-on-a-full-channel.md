@@ -26,6 +26,17 @@ It went by how fast its readings had left, and made no forecast while none had. 
 
 With only one neighbour it goes on accepting, since that may just have been cut off, and `live_readings_arrive_among_thousands_that_have_expired` rightly failed otherwise.
 
+A cut of 2 s looks the same, and each refusal began a minute of metering, which later batches renewed. A refusal in the first 4 s now meters for only 10 s.
+The table counts refusals among 7,452 readings at 250 kbit/s, on air that is 85% idle. A batch of 230 comes every 20 s, just as any cut begins, and nothing is retried.
+
+| metering after an early refusal | cuts of 1.5 s | cuts of 2.5 s | 30% loss |
+| --- | --- | --- | --- |
+| 60 s | 982 | 4,021 | 1,929 |
+| **10 s** | 6 | 3,265 | 1,166 |
+| none | 2 | 102 | 12 |
+
+With none, a second disk took 34 s at timing 113 of `nor_at_any_timing_when_five_sources_share_the_channel`, so we did not keep that.
+
 ## Lost frames were paid for twice
 
 That cause is in the same entry, whose patch failed three tests. All three were radios that need their margin: a hub among 200 strangers, and radios whose rate had not been timed. Without the margin one of those was 94% busy.
