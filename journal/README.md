@@ -149,6 +149,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
+- [Talk that starved tasks at a duty cycle of 1%](talk-at-one-percent.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
 - [Metered radios](metered-radios.md)

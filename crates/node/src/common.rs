@@ -10,7 +10,7 @@ use embermesh_api::{Reply, RequestId};
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, NodeId, Role, wire_struct};
 use embermesh_clock::{Calendar, Clock};
 use embermesh_keyring::Keyring;
-use embermesh_link::Lane;
+use embermesh_link::{Lane, RadioSpec};
 use embermesh_routing::{Router, Scheme};
 use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
 use embermesh_wire::piece::DateForm;
@@ -31,6 +31,21 @@ use crate::talk::Talk;
 /// The waits for answers suit radios whose frames take up to this long.
 const QUICK_FRAME: Duration = Duration::from_millis(70);
 const MOST_STRETCH: u32 = 8;
+/// They also suit duty cycles down to this. Under a shorter one, each hop waits in proportion to earn its frames.
+const AMPLE_DUTY_CYCLE: f64 = 0.1;
+
+fn modem_frame(radio: &RadioSpec) -> Option<Duration> {
+    radio.is_modem().then(|| Duration::from_secs_f64(8.0 * radio.mtu as f64 / radio.rate_bps as f64))
+}
+
+/// By radio, how many times longer than usual to wait for an answer that comes through it.
+fn stretches(radios: &[RadioSpec]) -> Vec<u32> {
+    let slowness =
+        |radio| modem_frame(radio).map_or(0.0, |frame| frame.div_duration_f64(QUICK_FRAME).min(MOST_STRETCH.into()));
+    // A path that begins on a fast radio may well go on over modems like this node's.
+    let least = radios.iter().map(slowness).fold(1.0, f64::max);
+    radios.iter().map(|radio| (slowness(radio) * (AMPLE_DUTY_CYCLE / radio.duty_cycle)).max(least) as u32).collect()
+}
 
 /// The clock's calendar.
 #[derive(Clone, Debug)]
@@ -50,6 +65,7 @@ pub struct Common {
     pub memory_bytes: u64,
     /// About how long a full frame takes on the slowest of this node's modems.
     pub modem_frame: Option<Duration>,
+    stretches: Vec<u32>,
     pub clock: Clock,
     calendar_slot: NoteSlot,
     pub keyring: Keyring,
@@ -75,9 +91,9 @@ impl Common {
     /// `random` names this start.
     pub fn new(config: Config, vault: Vault, clock: Clock, random: u64) -> Self {
         let (me, role) = (config.credentials.certificate().node, config.credentials.certificate().role);
-        let modems = config.radios.iter().filter(|radio| radio.is_modem());
         Self {
-            modem_frame: modems.map(|one| Duration::from_secs_f64(8.0 * one.mtu as f64 / one.rate_bps as f64)).max(),
+            modem_frame: config.radios.iter().filter_map(modem_frame).max(),
+            stretches: stretches(&config.radios),
             me,
             role,
             epoch: Epoch::new(random),
@@ -150,9 +166,10 @@ impl Common {
         self.clock.now()
     }
 
-    /// How many times longer than usual to wait for an answer from afar.
-    pub fn stretch(&self) -> u32 {
-        self.modem_frame.map_or(1, |frame| (frame.div_duration_f32(QUICK_FRAME) as u32).clamp(1, MOST_STRETCH))
+    /// How many times longer than usual to wait for an answer from `node`.
+    pub fn stretch(&self, node: NodeId) -> u32 {
+        let radio = self.router.route(node).and_then(|hop| self.talk.radio_to(hop.via));
+        radio.map_or_else(|| self.stretches.iter().copied().min().unwrap_or(1), |radio| self.stretches[radio])
     }
 
     /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.
@@ -216,5 +233,17 @@ impl Common {
 
     pub fn traits(&self) -> Traits {
         Traits { date_form: DateForm::Short, timekeeping: self.clock.timekeeping() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_duty_cycle_stretches_only_the_waits_on_its_own_modem() {
+        let lora = |duty_cycle| RadioSpec { duty_cycle, ..RadioSpec::modem(5470, 240, Duration::from_millis(20)) };
+        let beside_ip = |duty_cycle| stretches(&[lora(duty_cycle), RadioSpec::ip(1_000_000, 1200)]);
+        assert_eq!([1.0, 0.1, 0.01].map(beside_ip), [[5, 5], [5, 5], [50, 5]]);
     }
 }

@@ -55,6 +55,8 @@ pub struct Owed {
     pub lane: Lane,
     /// It may cost another's burst a frame.
     pub is_pressing: bool,
+    /// When the peer first asked for it.
+    pub since: Instant,
     pub at: Instant,
 }
 

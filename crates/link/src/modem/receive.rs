@@ -163,7 +163,8 @@ impl Modem {
                 _ => now,
             };
             let is_pressing = is_urgent || (cue, wish) == (Cue::Ask, Cue::Ask);
-            meeting.owed = Some(Owed { cue: wish, lane, is_pressing, at });
+            let since = meeting.owed.map_or(now, |owed| owed.since);
+            meeting.owed = Some(Owed { cue: wish, lane, is_pressing, since, at });
         }
         if cue.invites() {
             meeting.turns.invited(now + self.access.round_trip() / 2, header.follows);

@@ -119,10 +119,14 @@ impl Modem {
 
     /// By lane, when the duty cycle allows a datagram of this length. What belongs to no lane counts as urgent.
     fn paid_at(&self, duty: &Duty, bytes: usize) -> [Instant; 2] {
-        let bytes = bytes.clamp(CALL_BYTES, self.access.channel.frame_bytes);
         // Neighbours earn airtime at one rate, and would otherwise spend it in step.
         let spread = |at| if at == Instant::ZERO { at } else { at + self.access.frames(self.lot) };
-        duty.allowed(self.access.airtime(bytes)).map(spread)
+        duty.allowed(self.price(bytes)).map(spread)
+    }
+
+    /// The airtime that must be in hand for a datagram of this length.
+    fn price(&self, bytes: usize) -> Duration {
+        self.access.airtime(bytes.clamp(CALL_BYTES, self.access.channel.frame_bytes))
     }
 
     /// Names each thing that there is to send, with the earliest that it may go.
@@ -145,11 +149,15 @@ impl Modem {
             list(call_at.max(self.access.reply_gate(matches!(response, Response::Proceed))), Move::Response);
         }
         // A reply saves up for its urgent bytes too, or a long record would go a few bytes at a time.
-        let urgent_at =
-            |peer| self.paid_at(duty, BARE_BYTES + self.meetings[&peer].exchange.urgent_bytes())[Lane::Urgent as usize];
-        for (&peer, Owed { cue, lane, is_pressing, at }) in
-            meetings().filter_map(|(peer, meeting)| Some((peer, meeting.owed?)))
-        {
+        let bytes_for = |peer| BARE_BYTES + self.meetings[&peer].exchange.urgent_bytes();
+        let replies = || meetings().filter_map(|(&peer, meeting)| Some((peer, meeting.owed?)));
+        let first = replies().min_by_key(|(_, owed)| (owed.lane, owed.since)).map(|(peer, _)| peer);
+        // Frames for others leave what the oldest reply is saving, or its peer would never have one.
+        let urgent_at = |peer| match first.filter(|&first| first != peer) {
+            Some(first) => duty.allowed(self.price(bytes_for(first)) + self.price(bytes_for(peer))),
+            None => self.paid_at(duty, bytes_for(peer)),
+        }[Lane::Urgent as usize];
+        for (peer, Owed { cue, lane, is_pressing, at, .. }) in replies() {
             let at = at.max(self.access.reply_gate(matches!(cue, Cue::Knock | Cue::More)));
             gates = gates.map(|gate| gate.max(at));
             let reserved_until = self.access.reserved_until();

@@ -171,3 +171,54 @@ fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
     let usual = cost_after(1);
     assert_eq!([cost_after(10), cost_after(20)], [2 * usual, usual]);
 }
+
+#[test]
+fn long_urgent_records_both_ways_go_in_long_frames() {
+    let mut mesh = pair(LORA, 0.01);
+    mesh.run_until(60.0);
+    mesh.flood(0, 1, Lane::Urgent);
+    mesh.flood(1, 0, Lane::Urgent);
+    mesh.run_until(600.0);
+    let before = mesh.sent_datagrams;
+    mesh.run_until(4200.0);
+    let carried = [0, 1].map(|node| mesh.nodes[node].bytes_from(1 - node, 600.0..4200.0) as f64);
+    let frames = (mesh.sent_datagrams - before) as f64;
+    within("the bytes of records in a frame", (carried[0] + carried[1]) / frames, 80.0..);
+}
+
+/// A relay at 1% whose three neighbours send it a short urgent record every minute. It has long ones for the first so
+/// many of them, and short ones for the rest.
+fn busy_relay(given_long: usize) -> Mesh {
+    let mut mesh = pair(LORA, 0.01);
+    for _ in 0..2 {
+        let other = mesh.add(Role::Sensor, &[LORA]);
+        mesh.nodes[other].specs = mesh.nodes[0].specs.clone();
+        mesh.restart(other);
+        mesh.connect(1, other, 0.0..FOREVER, 0.02);
+    }
+    mesh.run_until(60.0);
+    mesh.set_hops(1, 1);
+    mesh.run_until(1800.0);
+    assert_eq!(mesh.nodes[1].met.len(), 3);
+    let others = [0, 2, 3];
+    others[..given_long].iter().for_each(|&other| mesh.flood(1, other, Lane::Urgent));
+    for step in 0..720 {
+        others[given_long..].iter().for_each(|&other| mesh.send(1, other, Lane::Urgent, 20, 1));
+        if step % 6 == 0 {
+            others.iter().for_each(|&other| mesh.send(other, 1, Lane::Urgent, 20, 1));
+        }
+        mesh.run_until(mesh.seconds() + 10.0);
+    }
+    mesh
+}
+
+#[test]
+fn a_reply_that_saves_up_is_not_starved_by_frames_for_others() {
+    for given_long in [1, 3] {
+        let mesh = busy_relay(given_long);
+        for other in [0, 2, 3] {
+            // An even share is about 11,000.
+            within("the bytes for a neighbour", mesh.nodes[other].bytes_from(1, 0.0..FOREVER) as f64, 5000.0..);
+        }
+    }
+}

@@ -155,7 +155,7 @@ impl Curator<'_> {
             let is_chartered = objects.charters.in_force().any(|note| note.charter().content == content);
             let least =
                 Duration::from_millis(if is_chartered { stub.lifetime_ms / LIFETIMES_A_WAIT } else { 0 }.into());
-            let patience = |pleas| (PLEAS.wait(pleas) * common.stretch()).max(least);
+            let patience = |pleas| (PLEAS.wait(pleas) * common.stretch(stub.flow.source)).max(least);
             if wait.since + patience(wait.pleas) <= now {
                 (wait.since, wait.pleas) = (now, wait.pleas.saturating_add(1));
                 let parts = Layout::of(content).all().without(&held).split_lowest(MOST_RANGES);

@@ -14,7 +14,7 @@ use super::queries::{OpenQuestion, Outgoing, send_query};
 impl Planner<'_> {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
-        let (now, stretch) = (self.common.now(), self.common.stretch());
+        let (now, stretch) = (self.common.now(), self.common.stretch(id.destination));
         let is_held = self.view().is_held_on_a_shared_channel(id);
         let (waiting, waits_until) = self.view().waiting_backlog(id, self.common.flows.get(&id)?).unzip();
         let flow =

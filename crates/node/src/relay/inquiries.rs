@@ -60,7 +60,7 @@ impl Holder<'_> {
 
     pub(super) fn hear_go_ahead(&mut self, id: FlowId, pieces: &Ranges) {
         let (now, mut out) = (self.common.now(), Outgoing::new());
-        let stretch = self.common.stretch();
+        let stretch = self.common.stretch(id.destination);
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let wanted = flow.handle_go_ahead(id, pieces, (now, stretch), &mut out);
         self.common.dirty.insert(id);
@@ -98,7 +98,7 @@ impl Taker<'_> {
             let reply = if is_entrusted { Record::Returned { flow, pieces } } else { Record::GoAhead { flow, pieces } };
             return self.common.tell(from, lane_of(id.class), reply);
         }
-        let time = (now, self.common.stretch());
+        let time = (now, self.common.stretch(id.destination));
         self.common.flow_mut(id).note_query(from, round, &mut query, time);
         if self.common.keyring.is_for_me(id) {
             return self.answer_as_destination(from, query);
@@ -118,7 +118,7 @@ impl Taker<'_> {
     }
 
     fn answer_as_destination(&mut self, from: NodeId, mut query: Query) {
-        let (id, time) = (query.flow, (self.common.now(), self.common.stretch()));
+        let (id, time) = (query.flow, (self.common.now(), self.common.stretch(query.flow.destination)));
         self.distrust_ages(id);
         let here = self.already_here(id);
         if let Some(pending) = self.pending(&query, &query.pieces.without(&here)) {
@@ -132,7 +132,7 @@ impl Taker<'_> {
 
 /// How many times longer than usual to wait for word of a flow.
 pub(super) fn stretch_of(id: FlowId, common: &Common) -> u32 {
-    common.stretch().max(stretch_for_stubs(id, common).unwrap_or(1))
+    common.stretch(id.destination).max(stretch_for_stubs(id, common).unwrap_or(1))
 }
 
 /// A stub waits at its destination for as long as its object takes, and thousands may wait at once. So a flow that holds
