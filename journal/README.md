@@ -15,7 +15,6 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A file should not start again when its route changes](files-that-restart.md)
 - [What a finished start costs](finished-starts.md)
 - [A group is one message for each member, accepted in one commit](groups.md)
-- [Spreading a group's file](spreading-objects.md)
 - [A retry whose key was lost with the disk](lost-keys.md)
 - [What a source says from an old disk](old-disk-reports.md)
 - [One fate for each message](one-fate.md)
@@ -33,6 +32,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Second copies behind fresh readings](second-copies-behind-fresh-readings.md)
 - [Second copies behind large tasks](second-copies-behind-tasks.md)
 - [What was served, across a restore](served-across-a-restore.md)
+- [Spreading a group's file](spreading-objects.md)
 - [Part of a file that nobody will finish](stranded-parts.md)
 - [A lost disk holds up tasks for a minute at most](tasks-in-doubt.md)
 - [A second disk for unread reports](unread-reports.md)
@@ -70,6 +70,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Routing across gaps](routing-across-gaps.md)
 - [Readings run downhill](routing-downhill.md)
 - [Nothing waits for ever](stranding.md)
+- [Talk that starved tasks at a duty cycle of 1%](talk-at-one-percent.md)
 - [Tasks wait on islands](task-depots.md)
 - [What a copy is worth](what-a-copy-is-worth.md)
 - [When a path appears](when-a-path-appears.md)
@@ -144,14 +145,13 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## Narrow radios
 
-- [Starting a mesh on modems](cold-starts-on-modems.md)
-- [Calls that starve on modems](calls-that-starve-on-modems.md)
-- [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
-- [Keeping a duty cycle with no disk](duty-cycles.md)
-- [Talk that starved tasks at a duty cycle of 1%](talk-at-one-percent.md)
-- [A way of sending for radios whose frames collide](link-modems.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
+- [Calls that starve on modems](calls-that-starve-on-modems.md)
+- [Starting a mesh on modems](cold-starts-on-modems.md)
+- [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
+- [Keeping a duty cycle with no disk](duty-cycles.md)
+- [A way of sending for radios whose frames collide](link-modems.md)
 - [Metered radios](metered-radios.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
 

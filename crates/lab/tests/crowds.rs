@@ -236,17 +236,9 @@ fn an_overloaded_grid_goes_on_delivering_and_lets_tasks_through() {
     assert!(delivered[2] - delivered[1] > 60 * 24, "{delivered:?}");
 }
 
-/// A known failure. The next test holds the mesh to what it does today.
 #[test]
-#[should_panic(expected = "messages were late")]
 fn a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise() {
     (0..16).for_each(|seed| assert_eq!(bring_a_post_late_to_a_slow_crowd(seed), 0, "messages were late, seed {seed}"));
-}
-
-#[test]
-fn a_post_that_comes_late_to_a_slow_crowd_seldom_misses_the_promise() {
-    let late: Vec<usize> = (0..16).map(bring_a_post_late_to_a_slow_crowd).filter(|&late| late > 0).collect();
-    assert!(late.len() <= 2 && late.iter().all(|&late| late <= 20), "{late:?}");
 }
 
 /// Returns how many messages were late.
