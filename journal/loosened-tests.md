@@ -296,3 +296,12 @@ A third reader checked these:
 | Seed 873008952 | As strict: it passes by its timing, and its shrunk case is expected to fail with the same symptoms. |
 | The sharing checker's `an alert is never shown` | Stricter: it only adds a demand. A fault of any kind, at any time, at the source or the post excuses an alert. |
 | The ids in the tests of `picture/rules.rs` | As strict: they expect the same alerts, and `tests/picture.rs` covers a gap in the ids. |
+
+## The packed bodies' line waits for its first receipts
+
+`test_the_quarantine_keeps_them_through_a_restart[False]` failed in 2 runs of 200. Its fixture ended once the post owed nothing, which can be before the post has synced the receipts of the first tasks.
+The test then kills all three nodes and wipes the sensor, whose application keeps no record. Nobody then knows whether those tasks ran, so later ones wait, as the guarantees say. The fixture now waits for the post's reports too.
+
+## A slow crowd keeps its promise
+
+`a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise` now passes on its 16 seeds, and is a plain test. The test beside it, which allowed two of the same seeds to be late, could no longer fail alone and is gone.

@@ -36,3 +36,6 @@ It makes 1.4 syncs a reading, 0.9 of them in the node's store, so only commits t
 - A second copy moved to the next segment, and compaction then copied its first to just beside it. Compaction now looks for twins in the log's last page. Padding each commit that ends a segment mends it too, but 1,000 commits in small segments then wrote 4 MB.
 
 Compaction can still bring a message near its outline, and in 3 of 200 histories a page took both copies of a tombstone. With the echo switched off both happen too, the second in most histories. Each has a test that is expected to fail.
+
+**Accepts,** timed in turn with 0.4.0, three runs each: 1,890 to 2,222 a second one at a time, from 1,458 to 1,713. That includes packing and encryption, which 0.4.0 lacks.
+Batched accepts fell from 104,800 to 65,500, and a backlog from 91,800 to 66,900. The 6 µs more at the source and 5 at the destination are probably that coding, but were not profiled.

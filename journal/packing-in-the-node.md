@@ -69,7 +69,7 @@ What is kept for watchers is still judged by a message's first piece. Such a fil
 
 No promise was broken. `frugal-storm` misses its target of half the floor. At 17 bytes a reading, bodies and patterns would be about a fifth of its bytes; the rest was not traced.
 
-**Open:** `a_post_that_comes_late_to_a_slow_crowd_seldom_misses_the_promise` fails, and is unchanged. Its bodies do not pack, and its post's radio is saturated. It allows 2 late seeds of 16, and had exactly 2. Encrypting only tasks makes that 3, only
+**Open at the time:** `a_post_that_comes_late_to_a_slow_crowd_seldom_misses_the_promise` fails, and is unchanged. Its bodies do not pack, and its post's radio is saturated. It allows 2 late seeds of 16, and had exactly 2. Encrypting only tasks makes that 3, only
 readings 4, and both 9. Runs of up to 4,000 bytes leave 7, and rarer notices 6. It needs about 2% of the post's air back.
 
 ## Tests that changed

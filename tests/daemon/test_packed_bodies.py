@@ -103,6 +103,8 @@ def line(rig):
     line = Line(rig)
     line.send()
     eventually(lambda: line.has_delivered() and not any(map(line.owes, line.clients)))
+    # A task whose receipt the post has yet to sync would hold up later ones, once its device is wiped.
+    eventually(lambda: sum(one.outcome == "delivered" for one in line.clients[POST].read_reports(None).items) == 10)
     return line
 
 
