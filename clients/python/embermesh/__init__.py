@@ -1,10 +1,12 @@
 """A client of an embermesh node. It retries safely, and keeps its place in the inbox and the reports."""
 
 from .bookmark import Bookmark, FileBookmark
+from .device import run_tasks
 from .errors import Error, Refused, Unreachable
 from .groups import GroupMessage
 from .model import Accepted, Alert, Class, Message, Order, Outgoing, Page, Quarantined, Report, Result, Skipped, View
 from .node import Node
+from .outbox import Outbox
 from .record import Recorder
 
 __all__ = [
@@ -18,6 +20,7 @@ __all__ = [
     "Message",
     "Node",
     "Order",
+    "Outbox",
     "Outgoing",
     "Page",
     "Quarantined",
@@ -28,4 +31,5 @@ __all__ = [
     "Skipped",
     "Unreachable",
     "View",
+    "run_tasks",
 ]

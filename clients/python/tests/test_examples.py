@@ -11,7 +11,7 @@ import pytest
 from rig import eventually
 from test_client import PACKAGE, example
 
-from embermesh import FileBookmark, Message, Node, Outgoing, Recorder, Refused, Skipped
+from embermesh import FileBookmark, Message, Node, Outgoing, Recorder, Refused, Skipped, device
 
 
 def test_the_sensor_still_raises_an_alert_once_its_readings_are_refused(rig):
@@ -41,16 +41,15 @@ def test_a_result_that_is_refused_for_now_holds_up_none_for_another_issuer():
             if task.startswith("1-"):
                 raise Refused({"cause": "store_full", "message": "full", "retry": True})
 
-    runner, record = load("task_runner"), sqlite3.connect(":memory:")
-    record.executescript(runner.SCHEMA)
+    record = sqlite3.connect(":memory:")
+    record.executescript(device.SCHEMA)
     tasks = [("1-3-task-00c0ffee1234-0",), ("2-3-task-00c0ffee1234-0",)]
     record.executemany("INSERT INTO untold VALUES (?, 1, '')", tasks)
-    runner.tell_results(FullForOne(), record)
+    device.tell_results(FullForOne(), record)
     assert record.execute("SELECT task FROM untold").fetchall() == tasks[:1]
 
 
 def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
-    runner = load("task_runner")
     post, _ = rig.enrol().start(1), rig.start(3)
     post.send(Outgoing(3, "drop", "task"))
     has_started = threading.Event()
@@ -63,9 +62,9 @@ def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
             return super().read_inbox(position, **options)
 
     record, recorder = sqlite3.connect(":memory:"), Recorder(rig.folder / "ids")
-    record.executescript(runner.SCHEMA)
-    node, program = Vanishing(rig.home(3) / "api.sock"), ["touch", str(rig.folder / "started")]
-    eventually(lambda: runner.take_one(node, record, recorder, program) or has_started.is_set())
+    record.executescript(device.SCHEMA)
+    node, program = Vanishing(rig.home(3) / "api.sock"), lambda _: (rig.folder / "started").touch()
+    eventually(lambda: device.take_one(node, record, recorder, program, rig.folder) or has_started.is_set())
 
 
 def test_the_runner_has_saved_whatever_else_its_source_is_told_was_delivered(rig):
@@ -137,7 +136,6 @@ def test_the_sensor_keeps_every_alert_that_it_raised_while_its_node_was_away(rig
         yield 0
 
     monkeypatch.setattr(sensor, "measure", loads().__next__)
-    monkeypatch.setattr(sensor, "log_reports", lambda *_: None)
     options = [f"--socket={rig.home(2)}/api.sock", f"--state={rig.folder}/sensor", "--every-s=0", "--alert-above=5"]
     monkeypatch.setattr(sys, "argv", ["sensor.py", *options])
     with pytest.raises(StopIteration):

@@ -1,0 +1,129 @@
+"""A device's loop, which runs each task in order and never twice.
+
+A task is noted, with the inbox position, in one transaction before it starts. So a crash cannot run it again, and
+its issuer is told that it was interrupted.
+
+An inbox has one reader, and a source hears `delivered` of whatever that reader passes. So every message that is not a
+task is first saved as a file.
+"""
+
+import logging
+import math
+import os
+import sqlite3
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn
+
+from .errors import Refused, Unreachable
+from .model import Message, Result
+from .node import LONG_POLL_S, Node
+from .record import Recorder
+from .state import open_state
+
+CarryOut = Callable[[bytes], Result | str | None]
+
+MAX_RESULT_BYTES = 512
+SCHEMA = """
+    CREATE TABLE IF NOT EXISTS bookmark (only INTEGER PRIMARY KEY, position TEXT);
+    CREATE TABLE IF NOT EXISTS untold (task TEXT PRIMARY KEY, succeeded INTEGER, text TEXT);
+    INSERT OR IGNORE INTO bookmark VALUES (1, NULL);
+"""
+
+log = logging.getLogger("embermesh")
+
+
+def run_tasks(
+    path: str | os.PathLike[str],
+    carry_out: CarryOut,
+    *,
+    socket: str | os.PathLike[str] | None = None,
+    save_in: str | os.PathLike[str] | None = None,
+) -> NoReturn:
+    """Calls `carry_out` with the body of each task, for ever, and keeps its place in the file at `path`.
+
+    The task's issuer gets the text or `Result` that `carry_out` returns. If it raises, the task has failed.
+
+    Other messages are saved in the folder `save_in`, by default `PATH.received`. Each file is named by its message's id,
+    followed by the name that its source gave it, if any.
+    """
+    node, state = Node(socket, patience_s=math.inf), open_state(path := Path(path), SCHEMA)
+    recorder = Recorder(f"{path}.ids")
+    while True:
+        tell_results(Node(socket, patience_s=0), state)
+        take_one(node, state, recorder, carry_out, Path(save_in or f"{path}.received"))
+
+
+def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut, save_in: Path) -> None:
+    # One at a time, so that a task which expires or is cancelled while an earlier one runs is skipped.
+    (position,) = state.execute("SELECT position FROM bookmark").fetchone()
+    page = node.read_inbox(position, most=1, wait_s=LONG_POLL_S, recorder=recorder)
+    task = None
+    for entry in page.items:
+        if isinstance(entry, Message) and entry.class_ == "task":
+            task = entry
+        elif isinstance(entry, Message):
+            _save(node, entry, save_in)
+    recorder.save(page.next)
+    with state:
+        state.execute("UPDATE bookmark SET position = ?", (page.next,))
+        if task:
+            state.execute("INSERT INTO untold VALUES (?, 0, 'interrupted; it may have run in part')", (task.id,))
+    if task:
+        # The issuer gets its receipt however long the task takes, and the task starts however long the node is away.
+        acknowledging = threading.Thread(target=lambda: node.read_inbox(page.next, most=0), daemon=True)
+        acknowledging.start()
+        result = _result_of(carry_out, task)
+        with state:
+            state.execute("REPLACE INTO untold VALUES (?, ?, ?)", (task.id, result.succeeded, result.text))
+        acknowledging.join()
+
+
+def tell_results(node: Node, state: sqlite3.Connection) -> None:
+    """A result that the node cannot take now waits here, so that a full store stops no task."""
+    refused = set()
+    for task, succeeded, text in state.execute("SELECT * FROM untold").fetchall():
+        # The node has room for each issuer's results apart.
+        if (issuer := task.split("-")[0]) in refused:
+            continue
+        try:
+            node.finish(task, Result(bool(succeeded), text))
+        except Unreachable:
+            return
+        except Refused as refusal:
+            if refusal.retry:
+                refused.add(issuer)
+                continue
+            log.error("cannot tell the result of %s: %s", task, refusal)
+        with state:
+            state.execute("DELETE FROM untold WHERE task = ?", (task,))
+
+
+def _result_of(carry_out: CarryOut, task: Message) -> Result:
+    try:
+        said = carry_out(task.body or b"")
+    except Exception as error:
+        log.exception("task %s failed", task.id)
+        said = Result(False, str(error) or type(error).__name__)
+    result = said if isinstance(said, Result) else Result(True, "" if said is None else str(said))
+    return Result(result.succeeded, result.text.encode(errors="replace")[:MAX_RESULT_BYTES].decode(errors="ignore"))
+
+
+def _save(node: Node, message: Message, folder: Path) -> None:
+    """Returns once the file is whole and would survive a power cut."""
+    folder.mkdir(exist_ok=True)
+    draft = folder / ".draft"
+    with draft.open("wb") as file:
+        if message.body is None:
+            node.download(message, file)
+        else:
+            file.write(message.body)
+        file.flush()
+        os.fsync(file.fileno())
+    saved = draft.replace(folder / (f"{message.id}-{message.name}" if message.name else message.id))
+    for changed in folder, folder.parent:
+        descriptor = os.open(changed, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+    log.info("saved the %s message from node %d as %s", message.class_, message.source, saved)

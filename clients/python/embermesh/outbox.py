@@ -1,0 +1,161 @@
+"""A sensor's queue on disk, from which each reading and alert is given to the node exactly once."""
+
+import logging
+import math
+import os
+import sqlite3
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from .bookmark import FileBookmark
+from .errors import Error, Refused, Unreachable
+from .model import DAY_S, Class, Outgoing, Report, To
+from .node import Node
+from .state import open_state
+
+MOST_WAITING = 10_000  # Of each class. That is over three days of a reading every 30 s.
+MOST_BYTES = {"alert": 2 << 10, "reading": 64 << 10}
+RETRY_S = 1.0
+AFTER_A_FAULT_S = 10.0
+ALL_POSTS = "all_posts"
+# A message that the node has refused for good is tried again at each start, in case the cause has been mended.
+SCHEMA = """
+    PRAGMA journal_mode = WAL;
+    CREATE TABLE IF NOT EXISTS waiting (
+        number INTEGER PRIMARY KEY, destination, class TEXT, body BLOB, lifetime_s REAL, booking TEXT, refusal TEXT
+    );
+    UPDATE waiting SET refusal = NULL WHERE refusal NOT NULL;
+"""
+ADD = "INSERT INTO waiting (destination, class, body, lifetime_s)"
+FRONT_OF_EACH_LINE = """
+    SELECT min(number), destination, body, class, lifetime_s, booking FROM waiting WHERE refusal IS NULL
+    GROUP BY destination, class ORDER BY class = 'alert' DESC
+"""
+
+log = logging.getLogger("embermesh")
+
+
+def _log_report(report: Report) -> None:
+    level = logging.INFO if report.outcome == "delivered" else logging.WARNING
+    log.log(level, "%s is %s", report.id, report.outcome)
+
+
+class Outbox:
+    """Saves readings and alerts in the file at `path`, and gives them to the node while the program runs.
+
+    No call waits for the node. What is left when the program ends is sent after its next start. The outbox also reads
+    the node's reports, which would otherwise fill its store, and passes each to `on_report` on another thread.
+    """
+
+    def __init__(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        socket: str | os.PathLike[str] | None = None,
+        on_report: Callable[[Report], object] = _log_report,
+    ) -> None:
+        self._state, self._state_lock = open_state(Path(path), SCHEMA), threading.Lock()
+        # It makes each call once, so that a refused reading holds up no alert.
+        self._node = Node(socket, patience_s=0)
+        self._booked: dict[int, Outgoing] = {}
+        self._has_more = threading.Event()
+        reader, bookmark = Node(socket, patience_s=math.inf), FileBookmark(f"{os.fspath(path)}.reports")
+
+        def read_reports() -> None:
+            for report in reader.follow_reports(bookmark):
+                on_report(report)
+
+        for work in self._hand_over, read_reports:
+            threading.Thread(target=_keep_up, args=(work,), daemon=True).start()
+
+    def send(self, body: bytes | str, *, to: To = "any_post", lifetime_s: float = DAY_S) -> bool:
+        """Saves a reading. Returns False, and saves nothing, if 10,000 readings already wait for the node."""
+        return self._add(to, "reading", body, lifetime_s)
+
+    def alert(self, body: bytes | str, *, lifetime_s: float = DAY_S) -> bool:
+        """Like `send`, for an alert to every post. It passes the readings that wait."""
+        return self._add(ALL_POSTS, "alert", body, lifetime_s)
+
+    def _add(self, to: To | str, class_: Class, body: bytes | str, lifetime_s: float) -> bool:
+        body = body.encode() if isinstance(body, str) else body
+        if len(body) > MOST_BYTES[class_]:
+            raise ValueError(f"this {class_} has {len(body)} bytes, and may have {MOST_BYTES[class_]}")
+        if not 1 <= lifetime_s <= 30 * DAY_S:
+            raise ValueError("a lifetime must be from 1 s to 30 days")
+        [(waiting,)] = self._sql("SELECT count(*) FROM waiting WHERE class = ?", class_)
+        if waiting >= MOST_WAITING:
+            log.error("this %s was not saved, because %d already wait for the node", class_, waiting)
+            return False
+        self._sql(f"{ADD} VALUES (?, ?, ?, ?)", to, class_, body, lifetime_s)
+        self._has_more.set()
+        return True
+
+    def _hand_over(self) -> None:
+        has_warned = False
+        while True:
+            self._has_more.clear()
+            fronts, has_moved = self._sql(FRONT_OF_EACH_LINE), False
+            for number, to, body, class_, lifetime_s, booking in fronts:
+                try:
+                    if to == ALL_POSTS:
+                        has_moved |= self._address(number)
+                    else:
+                        has_moved |= self._offer(number, Outgoing(to, body, class_, lifetime_s, booking=booking))
+                except Unreachable as error:
+                    if not has_warned:
+                        log.warning("messages wait for the node: %s", error)
+                    has_warned = True
+            if not fronts:
+                has_warned = False
+            if not has_moved:
+                self._has_more.wait(RETRY_S if fronts else None)
+
+    def _address(self, number: int) -> bool:
+        """Replaces an alert with one for each post, if the node knows of any."""
+        if not (posts := self._node.posts()):
+            return False
+        with self._state_lock, self._state:
+            copy = f"{ADD} SELECT ?, class, body, lifetime_s FROM waiting WHERE number = ?"
+            self._state.executemany(copy, [(post, number) for post in posts])
+            self._state.execute("DELETE FROM waiting WHERE number = ?", (number,))
+        return True
+
+    def _offer(self, number: int, saved: Outgoing) -> bool:
+        """Makes one try, and returns whether the next message of its line may follow."""
+        try:
+            if not saved.booking:
+                booked = self._node.book(saved)
+                # Saved before any try, so that a try after a crash is the same message.
+                self._sql("UPDATE waiting SET booking = ? WHERE number = ?", booked.booking, number)
+                booked.tries["is_first"] = True
+                self._booked[number] = booked
+            self._node.send(self._booked.setdefault(number, saved))
+        except Refused as refusal:
+            if refusal.cause == "booking_lapsed":
+                self._sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
+                return False
+            if refusal.retry:
+                return False
+            log.error("the node refuses this %s, which is kept until the next start: %s", saved.class_, refusal)
+            self._sql("UPDATE waiting SET refusal = ? WHERE number = ?", refusal.cause, number)
+            self._booked.pop(number, None)
+            return True
+        self._sql("DELETE FROM waiting WHERE number = ?", number)
+        del self._booked[number]
+        return True
+
+    def _sql(self, statement: str, *values: object) -> list[Any]:
+        with self._state_lock, self._state:
+            return self._state.execute(statement, values).fetchall()
+
+
+def _keep_up(work: Callable[[], None]) -> None:
+    while True:
+        try:
+            work()
+        except (Error, OSError, sqlite3.Error) as error:
+            log.error("the outbox will try again: %s", error)
+        time.sleep(AFTER_A_FAULT_S)
