@@ -42,6 +42,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 - [The process around the node](daemon-event-loop.md)
 - [The client interface and enrolment](daemon-interface.md)
+- [A safe sensor and device in a few lines](safe-first-programs.md)
 - [What a node uses over a day, and in a fleet ten times the size](fleet-footprint.md)
 - [Backlogs that freeze or outgrow a node](huge-backlogs.md)
 - [Crates below the node](lower-crates.md)

@@ -1,7 +1,7 @@
 # Where the manual promises less than the brief
 
 A model that had not written the code listed 44 such places in the manual of 0.3.0, and ten limits that had been added to it after a failing run. Each is
-now *fixed*, a *known issue* in the README, or a *limit* that no design avoids. The numbers are that list's.
+now *fixed*, a [*known issue*](../docs/known-issues.md), or a *limit* that no design avoids. The numbers are that list's.
 
 ## Never dropped
 
@@ -63,5 +63,5 @@ now *fixed*, a *known issue* in the README, or a *limit* that no design avoids. 
 ## The limits that followed a failing run
 
 Nine of the ten are above: a crash at hand-over (16), a slow receipt (37), a slow second copy (1), a power cut of all nodes (34), a retry after a final
-report (21), a restore that looks like a restart (12), forgotten starts (17), "if the links can carry them" (30), and the table of known failures, which is now the README's list.
+report (21), a restore that looks like a restart (12), forgotten starts (17), "if the links can carry them" (30), and the table of known failures, which is now the list of known issues.
 The tenth, late delivery by a node that has met nobody, is fixed where clocks are right, and is otherwise part of 22.
