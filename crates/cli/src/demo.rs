@@ -1,19 +1,24 @@
 //! `embermesh demo`
 
+use std::fs;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::Context;
 use embermesh_lab::Script;
 use embermesh_node::Tuning;
 use embermesh_runner::demo::{Console, LiveView};
 use embermesh_runner::{Options, Share};
 use embermesh_workload::Workload;
 
+const SCENARIO: &str = include_str!("../../../scenarios/demo.toml");
+const READINGS: &str = include_str!("../../../scenarios/weather.jsonl");
+
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where the workload and the record go; by default, a new temporary folder
+    /// Where the scenario and the record go; by default, a new temporary folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 }
@@ -23,17 +28,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(out) => out,
         None => tempfile::Builder::new().prefix("embermesh-demo-").tempdir()?.keep(),
     };
-    let workload = out.join("jammed-valley");
-    Workload::demo().save(&workload)?;
+    let folder = out.join("demo-scenario");
+    let workload = folder.join("demo.toml");
+    fs::create_dir_all(&folder)
+        .and_then(|()| fs::write(&workload, SCENARIO))
+        .and_then(|()| fs::write(folder.join("weather.jsonl"), READINGS))
+        .with_context(|| format!("cannot write in {}", folder.display()))?;
     let script = Arc::new(Script::new(Workload::load(&workload)?));
     let (nodes, duration_s) = (script.workload.nodes.len(), script.workload.duration_s);
     let console = Console::new(&script.workload)?;
     writeln!(
         stdout(),
         "{nodes} nodes run for {duration_s} s, each a real process with its own disk.\n\
-         Readings flow to the post and tasks flow back, until a jammer cuts the valley.\n\
+         Real weather readings cross modems of 50 kbit/s, and one order goes to the whole valley.\n\
+         Then a jammer cuts the valley, and the forward post burns.\n\
          The record goes in {}\n\
-         While it runs, the post's own console is at\n{}\n",
+         While it runs, the base's own console is at\n{}\n",
         out.display(),
         console.url()
     )?;

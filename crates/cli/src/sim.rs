@@ -1,5 +1,6 @@
 //! `embermesh sim`: plays a workload in virtual time, or searches for faults.
 
+use std::io::Write;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -150,7 +151,7 @@ fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
         record: &record,
         summary: &summary,
     };
-    println!("{summary}\nReport: {}", run.write_report(out)?.display());
+    writeln!(io::stdout(), "{summary}\nReport: {}", run.write_report(out)?.display())?;
     Ok(summary.passed())
 }
 

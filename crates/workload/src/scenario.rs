@@ -25,17 +25,10 @@ use crate::source::Source;
 use crate::unnamed::Unnamed;
 use crate::{Error, Radio, Scene, Workload, limits};
 
-const DEMO: &str = include_str!("../../../scenarios/demo.toml");
-
 impl Workload {
     /// Compiles a scenario file, with its own seed unless another is given.
     pub fn compile(path: &Path, seed: Option<u64>) -> Result<Self, Error> {
         compile(&Source::read(path)?, seed)
-    }
-
-    /// The built-in demonstration: readings and tasks cross a jammed valley.
-    pub fn demo() -> Self {
-        compile(&Source::new(Path::new("demo.toml"), DEMO.to_owned()), None).expect("a test compiles the demo")
     }
 }
 

@@ -3,7 +3,7 @@
 use console::Style;
 use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_lab::Script;
-use embermesh_workload::{Point, Scene, Track};
+use embermesh_workload::{FaultKind, Point, Scene, Track};
 
 use super::story::Story;
 
@@ -18,6 +18,7 @@ enum Mark {
     Ridge,
     Jamming,
     Node(Role),
+    Burnt,
     /// A sensor with this many of its messages undelivered.
     Backlog(u32),
     /// A sensor for which a task is on its way.
@@ -34,6 +35,7 @@ impl Mark {
             Self::Node(Role::Drone) => ('D', Style::new().cyan().bold()),
             Self::Node(Role::Truck) => ('T', Style::new().cyan().bold()),
             Self::Node(Role::Post) => ('P', Style::new().reverse().bold()),
+            Self::Burnt => ('X', Style::new().red().reverse().bold()),
             Self::Backlog(count) => (char::from_digit(count, 10).unwrap_or('+'), Style::new().yellow().bold()),
             Self::Tasked => ('!', Style::new().magenta().bold()),
         };
@@ -47,9 +49,10 @@ pub fn legend() -> String {
         (Mark::Node(Role::Drone), "drone"),
         (Mark::Node(Role::Truck), "truck"),
         (Mark::Node(Role::Sensor), "sensor"),
-        (Mark::Backlog(3), "readings wait"),
-        (Mark::Tasked, "task waits"),
+        (Mark::Backlog(3), "readings"),
+        (Mark::Tasked, "task"),
         (Mark::Jamming, "jamming"),
+        (Mark::Burnt, "burnt"),
     ];
     entries.map(|(mark, meaning)| format!("{} {meaning}", mark.text())).join("  ")
 }
@@ -65,6 +68,10 @@ pub fn draw(scene: &Scene, script: &Script, story: &Story, t_s: f64, rows: usize
     let waiting: Vec<_> = story.waiting_since(t_s - WAITING_AFTER_S).collect();
     let mark = |node: NodeId, role| {
         let tasked = waiting.iter().any(|sent| sent.to == node && sent.kind == Class::Task);
+        let mut past = script.workload.faults.iter().filter(|fault| fault.node == node && fault.at_s <= t_s);
+        if past.any(|fault| fault.kind == FaultKind::Destroy) {
+            return Mark::Burnt;
+        }
         match (role, waiting.iter().filter(|sent| sent.from == node).count()) {
             (Role::Sensor, _) if tasked => Mark::Tasked,
             (Role::Sensor, count @ 1..) => Mark::Backlog(count as u32),

@@ -85,8 +85,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_view_follows_a_task_across_the_jamming_and_fits_the_terminal() {
-        let script = Arc::new(Script::new(Workload::demo()));
+    fn the_view_shows_the_order_the_jamming_and_the_fire_and_fits_the_terminal() {
+        let demo = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/demo.toml");
+        let script = Arc::new(Script::new(Workload::load(demo.as_ref()).unwrap()));
         let (msg, task) = (0..).zip(script.workload.messages()).find(|(_, sent)| sent.kind == Class::Task).unwrap();
         let event = |t_s, kind, node, value| Event { t_s, kind, node, msg: Some(msg), value };
         let mut view = LiveView::new(&script);
@@ -104,6 +105,14 @@ mod tests {
         assert!(jammed.contains("tasks 0/1"), "{jammed}");
 
         let delivered = text_at(46.0, &[event(45.5, EventKind::Delivered, task.to, 3.0)]);
-        assert!(delivered.contains("tasks 1/1") && delivered.contains("after 6.50 s and 3 hops"), "{delivered}");
+        assert!(delivered.contains("tasks 1/1") && delivered.contains("1 of 24 nodes after 6.50 s"), "{delivered}");
+
+        let (msg, reading) = (0..).zip(script.workload.messages()).find(|(_, it)| it.kind == Class::Reading).unwrap();
+        let event = |t_s, kind, node| Event { t_s, kind, node, msg: Some(msg), value: 3.0 };
+        let mut events = vec![event(47.0, EventKind::Accepted, reading.from)];
+        events.extend(script.posts().iter().map(|&post| event(53.5, EventKind::Delivered, post)));
+        let burnt = text_at(56.0, &events);
+        assert!(burnt.contains("readings 1/1") && burnt.contains("after 6.50 s and 3 hops"), "{burnt}");
+        assert!(burnt.contains("post 2 burns") && count(&burnt, 'X') == count(&calm, 'X') + 1, "{burnt}");
     }
 }

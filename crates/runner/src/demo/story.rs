@@ -1,6 +1,6 @@
 //! What the demo has to tell: the messages that wait, the totals, and a line for each thing worth seeing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId};
@@ -15,7 +15,10 @@ pub struct Story {
     pub news: Vec<String>,
     /// When each undelivered message was accepted.
     waiting: BTreeMap<Msg, f64>,
+    delivered: BTreeSet<Msg>,
     totals: BTreeMap<Class, Totals>,
+    /// How many members of each group have its message.
+    reached: BTreeMap<Msg, usize>,
     told_until_s: f64,
     reading_told_s: f64,
 }
@@ -28,8 +31,8 @@ struct Totals {
 
 impl Story {
     pub fn new(script: &Arc<Script>) -> Self {
-        let (news, waiting, totals, told_until_s, reading_told_s) = Default::default();
-        Self { script: Arc::clone(script), news, waiting, totals, told_until_s, reading_told_s }
+        let (news, waiting, delivered, totals, reached, told_until_s, reading_told_s) = Default::default();
+        Self { script: Arc::clone(script), news, waiting, delivered, totals, reached, told_until_s, reading_told_s }
     }
 
     pub fn advance(&mut self, t_s: f64, fresh: &[Event]) {
@@ -43,10 +46,14 @@ impl Story {
                     totals.accepted += 1;
                     self.waiting.insert(msg, event.t_s);
                 }
-                EventKind::Delivered => {
+                // A message for any post can reach two of them.
+                EventKind::Delivered if self.delivered.insert(msg) => {
                     totals.delivered += 1;
                     let wait_s = event.t_s - self.waiting.remove(&msg).unwrap_or(event.t_s);
-                    self.tell_of_delivery(event, sent, wait_s);
+                    match self.script.group_of(msg) {
+                        [] => self.tell_of_delivery(event, sent, wait_s),
+                        _ => self.tell_of_group(event, msg, wait_s),
+                    }
                 }
                 _ => {}
             }
@@ -78,6 +85,17 @@ impl Story {
         self.tell(event.t_s, format!("a {what} from {from} reached {to} after {wait_s:.2} s and {hops} hop{plural}"));
     }
 
+    /// A group's members are many, so only the first, the middle one and the last make the news.
+    fn tell_of_group(&mut self, event: &Event, msg: Msg, wait_s: f64) {
+        let (sent, group) = (self.script.message(msg), self.script.group_of(msg));
+        let (reached, members) = (*self.reached.entry(group[0]).and_modify(|n| *n += 1).or_insert(1), group.len());
+        if [1, members / 2, members].contains(&reached) {
+            let (what, from) = (noun(sent.kind), self.name(sent.from));
+            let line = format!("one {what} from {from} has reached {reached} of {members} nodes after {wait_s:.2} s");
+            self.tell(event.t_s, line);
+        }
+    }
+
     fn tell_of_troubles(&mut self, t_s: f64) {
         let script = Arc::clone(&self.script);
         let span = std::mem::replace(&mut self.told_until_s, t_s)..t_s;
@@ -86,12 +104,11 @@ impl Story {
             self.tell(from_s, format!("jamming, for {:.0} s", until_s - from_s));
         }
         for fault in script.workload.faults.iter().filter(|fault| span.contains(&fault.at_s)) {
-            let lasting =
-                if fault.kind == FaultKind::Destroy { String::new() } else { format!(", for {} s", fault.for_s) };
-            self.tell(
-                fault.at_s,
-                format!("{} at {}{lasting}", fault.kind.name().replace('_', " "), self.name(fault.node)),
-            );
+            let line = match (fault.kind, self.name(fault.node)) {
+                (FaultKind::Destroy, node) => format!("{node} burns, with its disk"),
+                (kind, node) => format!("{} at {node}, for {} s", kind.name().replace('_', " "), fault.for_s),
+            };
+            self.tell(fault.at_s, line);
         }
     }
 

@@ -1,5 +1,6 @@
 use embermesh_workload::{Error, Workload};
 
+use crate::scenarios::shipped;
 use crate::{Files, saved_and_loaded};
 
 pub const CLEAN: [(&str, &str); 5] = [
@@ -29,7 +30,7 @@ fn messages_are_numbered_by_expanding_rows_in_file_order() {
 
 #[test]
 fn a_saved_workload_loads_unchanged() {
-    for workload in [clean(), Workload::demo()] {
+    for workload in [clean(), shipped("demo.toml")] {
         assert_eq!(saved_and_loaded(&workload), workload);
     }
 }

@@ -28,7 +28,7 @@ fn passing(role: &str, moves: &str) -> String {
     format!("role = 'post'\nat = [0, 0]\n[[nodes]]\nrole = '{role}'\nmoves = [{moves}]\n")
 }
 
-fn shipped(name: &str) -> Workload {
+pub fn shipped(name: &str) -> Workload {
     Workload::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()
 }
 
@@ -134,8 +134,10 @@ fn a_mistake_names_its_line_and_cause() {
 
 #[test]
 fn every_shipped_scenario_compiles() {
-    for file in Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").read_dir().unwrap() {
-        let workload = shipped(file.unwrap().file_name().to_str().unwrap());
+    let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").read_dir().unwrap();
+    let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+    for name in names.filter(|name| name != "weather.jsonl") {
+        let workload = shipped(&name);
         assert!(!workload.contacts.is_empty() && workload.message_count() > 0);
     }
 }
