@@ -1,5 +1,6 @@
 //! A workload's radios and contacts in the radio model, addressed by node.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use embermesh_workload::{self as workload, Workload};
 use rustc_hash::FxHashMap;
 
 use crate::bottleneck::Bottleneck;
-use crate::{AirRow, after};
+use crate::{AirRow, Naps, after};
 
 /// A `channel` is an index into [`Workload::radios`]. Times count from the start of the run's clock.
 pub struct Airspace {
@@ -19,6 +20,8 @@ pub struct Airspace {
     owners: Arc<[(NodeId, usize)]>,
     least_delay: Duration,
     bottleneck: Bottleneck,
+    channels: usize,
+    naps: Naps,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +51,8 @@ impl Airspace {
             owners: owners.into(),
             least_delay,
             bottleneck: Bottleneck::default(),
+            channels: workload.radios.len(),
+            naps: Naps::default(),
         };
         workload.contacts.iter().for_each(|contact| airspace.add_contact(contact, false));
         airspace
@@ -104,6 +109,17 @@ impl Airspace {
         self.air.send(now, self.radios[&(from, channel)], to, datagram)
     }
 
+    /// Counts a sleep that has just ended, from when the node's radios had sent what they had queued.
+    pub(crate) fn count_nap(&mut self, node: NodeId, nap: Range<Instant>) {
+        let radios = (0..self.channels).filter_map(|channel| self.radios.get(&(node, channel)));
+        let start = radios.map(|&radio| self.air.drained_at(radio).unwrap_or(nap.end)).fold(nap.start, Instant::max);
+        self.naps.add(node, start..nap.end);
+    }
+
+    pub(crate) fn take_naps(&mut self) -> Naps {
+        std::mem::take(&mut self.naps)
+    }
+
     pub fn poll_deadline(&self) -> Option<Instant> {
         self.air.poll_deadline().into_iter().chain(self.bottleneck.deadline()).min()
     }
@@ -156,6 +172,7 @@ impl Airspace {
                 radios: Arc::clone(&self.radios),
                 owners: Arc::clone(&self.owners),
                 bottleneck: Bottleneck::default(),
+                naps: Naps::default(),
                 ..*self
             })
             .collect()
@@ -163,6 +180,7 @@ impl Airspace {
 
     pub(crate) fn join(&mut self, part: Self) {
         self.air.join(part.air);
+        self.naps.merge(part.naps);
     }
 
     /// Ends the run at `now`, and returns every window that has not been taken yet.
@@ -200,6 +218,7 @@ fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {
             dropped: usage.dropped as u32,
             overheard_s: usage.overheard.as_secs_f64(),
             sending_s: usage.sending.as_secs_f64(),
+            asleep_s: 0.0,
         }
     };
     usage.into_iter().map(row).collect()

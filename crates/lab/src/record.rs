@@ -16,6 +16,7 @@ const AIR_COLUMNS: [&str; 6] = ["start_s", "node", "radio", "busy_s", "sent_byte
 /// The last columns, which older records lack.
 const OVERHEARD: &str = "overheard_s";
 const SENDING: &str = "sending_s";
+const ASLEEP: &str = "asleep_s";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Record {
@@ -93,6 +94,14 @@ pub struct AirRow {
     pub overheard_s: f64,
     /// The part of `busy_s` in which it sent. It is infinite if the record does not say, which breaks any duty cycle.
     pub sending_s: f64,
+    pub asleep_s: f64,
+}
+
+impl AirRow {
+    pub fn unused(start_s: u32, node: NodeId, radio: u32) -> Self {
+        let (busy_s, sent_bytes, dropped, overheard_s, sending_s, asleep_s) = Default::default();
+        Self { start_s, node, radio, busy_s, sent_bytes, dropped, overheard_s, sending_s, asleep_s }
+    }
 }
 
 impl Record {
@@ -106,12 +115,12 @@ impl Record {
             self.events.iter().try_for_each(|event| write_event(out, event))
         })?;
         write_file(folder, "air.csv", |out| {
-            writeln!(out, "{},{OVERHEARD},{SENDING}", AIR_COLUMNS.join(","))?;
+            writeln!(out, "{},{OVERHEARD},{SENDING},{ASLEEP}", AIR_COLUMNS.join(","))?;
             self.air.iter().try_for_each(
-                |&AirRow { start_s, node, radio, busy_s, sent_bytes, dropped, overheard_s, sending_s }| {
+                |&AirRow { start_s, node, radio, busy_s, sent_bytes, dropped, overheard_s, sending_s, asleep_s }| {
                     let radio = &script.workload.radios[radio as usize].name;
                     write!(out, "{start_s},{node},{radio},{busy_s:.6},{sent_bytes},{dropped},")?;
-                    writeln!(out, "{overheard_s:.6},{sending_s:.6}")
+                    writeln!(out, "{overheard_s:.6},{sending_s:.6},{asleep_s:.6}")
                 },
             )
         })
@@ -177,6 +186,7 @@ fn read_air(script: &Script, row: &Row) -> Result<AirRow, Error> {
         dropped: row.whole("dropped")? as u32,
         overheard_s: row.optional(OVERHEARD).map_or(Ok(0.0), |_| row.number(OVERHEARD))?,
         sending_s: row.optional(SENDING).map_or(Ok(f64::INFINITY), |_| row.number(SENDING))?,
+        asleep_s: row.optional(ASLEEP).map_or(Ok(0.0), |_| row.number(ASLEEP))?,
     })
 }
 

@@ -55,6 +55,7 @@ fn faultless() -> Run {
         dropped: 0,
         overheard_s: 0.0,
         sending_s: 0.0,
+        asleep_s: 0.0,
     }];
     let mut run = Run { workload, record: Record { events: Vec::new(), air }, inside: Inside::default() };
     for (msg, sent) in (0..).zip(run.workload.messages()) {

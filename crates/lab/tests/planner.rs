@@ -47,6 +47,7 @@ fn busy(node: u32, radio: u32, busy_s: f64) -> impl Iterator<Item = AirRow> {
         dropped: 0,
         overheard_s: 0.0,
         sending_s: 0.0,
+        asleep_s: 0.0,
     };
     (0..600).step_by(10).map(move |start_s| AirRow { start_s, ..row })
 }

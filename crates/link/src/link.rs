@@ -3,6 +3,8 @@
 //! The IP radios rank first, and then the modems by their rates. When a neighbour is met on a better one, the meeting on
 //! the worse one ends. Both ends rank alike, so each sees that meeting end before it sees anything of the next.
 
+mod sleep;
+
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use crate::cast::Casts;
 use crate::duty::{Duty, ip_airtime, ip_burst, sustained_share};
 use crate::ip::IpLink;
 use crate::modem::Modem;
+use crate::rota::Rota;
 use crate::wire::FRAME_OVERHEAD;
 use crate::{
     Air, Broadcast, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec, Stranger,
@@ -43,6 +46,9 @@ pub struct Link {
     duties: Vec<Duty>,
     specs: Vec<RadioSpec>,
     casts: Casts,
+    rota: Rota,
+    /// The latest time that the caller has given.
+    now: Instant,
     events: VecDeque<Event>,
 }
 
@@ -58,6 +64,8 @@ impl Link {
         let ip = IpLink::new(credentials, &ips, now, seed);
         let mut link = Self {
             modems: modems.into_iter().map(|(radio, spec)| Modem::new(&ip.identity, radio, spec, now, seed)).collect(),
+            rota: Rota::new(&ip.identity, radios, now, seed),
+            now,
             ip,
             ip_radios: ips.into_iter().map(|(radio, _)| radio).collect(),
             places,
@@ -79,6 +87,7 @@ impl Link {
 
     /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
     pub fn handle_datagram(&mut self, now: Instant, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
+        self.now = self.now.max(now);
         match self.places.get(radio) {
             Some(&Place::Ip(place)) => self.ip.handle_datagram(now, place, from, datagram),
             Some(&Place::Modem(place)) => {
@@ -92,12 +101,14 @@ impl Link {
             None => {}
         }
         self.casts.hear(datagram);
+        self.hear_for_rota(radio, datagram);
         self.gather_events();
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
         // A node runs for months, and would keep the room of its worst burst.
         self.events.shrink_to(16);
+        self.now = self.now.max(now);
         self.ip.handle_timeout(now);
         self.modems.iter_mut().for_each(|modem| modem.handle_timeout(now));
         self.gather_events();
@@ -112,7 +123,13 @@ impl Link {
 
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
-        let transmit = self.compose(now, source, out).or_else(|| self.compose_cast(now, source, out))?;
+        self.now = self.now.max(now);
+        let reveille = self.compose_reveille(source, out);
+        let transmit =
+            reveille.or_else(|| self.compose(now, source, out)).or_else(|| self.compose_cast(now, source, out))?;
+        if reveille.is_none() && self.rota.is_kept() {
+            self.rota.sent(now);
+        }
         let bytes = out.len() + self.specs[transmit.radio].padding.of(out.len());
         let airtime = match self.places[transmit.radio] {
             Place::Ip(place) => ip_airtime(self.ip.channel(place), self.ip.is_measured(place), bytes),
@@ -165,7 +182,7 @@ impl Link {
     pub fn poll_deadline(&self) -> Option<Instant> {
         let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(&self.duties[modem.radio]));
         let casts = (0..self.places.len()).filter_map(|radio| self.cast_at(radio));
-        modems.chain(self.ip.poll_deadline()).chain(casts).min()
+        modems.chain(self.ip.poll_deadline()).chain(casts).chain(self.rota_deadline()).min()
     }
 
     pub fn has_events(&self) -> bool {
@@ -401,6 +418,7 @@ impl Link {
                 self.gather_from_modem(place);
             }
         }
+        self.tell_rota(&event);
         self.events.push_back(event);
     }
 }

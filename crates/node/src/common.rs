@@ -85,6 +85,8 @@ pub struct Common {
     pub effects: VecDeque<(Ticket, Effect)>,
     pub replies: VecDeque<(RequestId, Reply)>,
     pub link_calls: Vec<LinkCall>,
+    /// Whether this node or any that it hears may sleep.
+    pub keeps_a_rota: bool,
 }
 
 impl Common {
@@ -117,6 +119,7 @@ impl Common {
             effects: VecDeque::new(),
             replies: VecDeque::new(),
             link_calls: Vec::new(),
+            keeps_a_rota: false,
         }
     }
 

@@ -1,5 +1,7 @@
 //! All that a node is told. It learns everything else on air.
 
+use std::time::Duration;
+
 use embermesh_api::Location;
 use embermesh_bundle::named;
 use embermesh_link::RadioSpec;
@@ -22,6 +24,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Whether to report the readings and files that are overdue, in doubt or expired. Reports stay until they are read.
     pub expiry_reports: bool,
+    /// If it may sleep, how often it wakes. It should be within [`WAKE_EVERY`](crate::WAKE_EVERY).
+    pub wake_every: Option<Duration>,
 }
 
 /// Alternatives that are kept for comparison. The defaults are the ones to deploy.

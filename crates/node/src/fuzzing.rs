@@ -137,6 +137,7 @@ impl Mesh {
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
             expiry_reports: true,
+            wake_every: None,
             enrolled_ms: 0,
             has_battery_clock: true,
             location: None,

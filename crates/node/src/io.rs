@@ -34,6 +34,10 @@ pub enum LinkCall {
     Check(NodeId, Duration),
     Abandon(NodeId),
     Ban(NodeId, u16),
+    /// The sleepers on the way to this node, or else all who are near, are to stay awake.
+    Summon(Option<NodeId>),
+    /// A message has come to be passed on.
+    Relayed,
 }
 
 /// What may happen only after a sync.

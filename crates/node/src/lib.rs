@@ -44,14 +44,15 @@ mod talk;
 mod tap;
 #[cfg(test)]
 mod tests;
+mod wakefulness;
 
 pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OnDisk, OpenError, holdings_on, served_on};
-pub use embermesh_link::{Copies, RadioSpec, Transmit};
+pub use embermesh_link::{Copies, RadioSpec, Transmit, WAKE_EVERY};
 pub use embermesh_routing::Policy;
 pub use embermesh_wire::RecordKind;
 pub use inbox::ServedSoFar;
 pub use invariants::Broken;
-pub use node::Node;
+pub use node::{Node, PROMPT_WAKE_EVERY};
 pub use notes::version::check_store;
 pub use objects::ObjectsOnDisk;

@@ -31,6 +31,10 @@ impl Outbound for Tap<'_> {
         self.source.banner()
     }
 
+    fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {
+        self.source.next_hop(destination)
+    }
+
     fn distance(&mut self) -> Option<u64> {
         self.source.distance()
     }

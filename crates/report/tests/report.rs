@@ -46,6 +46,7 @@ fn record(delivered_at_s: &[f64]) -> Record {
         dropped: 0,
         overheard_s: 0.0,
         sending_s: 0.0,
+        asleep_s: 0.0,
     }];
     Record { events, air }
 }

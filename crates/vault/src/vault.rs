@@ -121,6 +121,10 @@ impl Vault {
         self.is_synced(Ticket(1))
     }
 
+    pub fn is_committing(&self) -> bool {
+        self.begun > self.synced
+    }
+
     pub fn demand(&mut self, ticket: Ticket) {
         self.demanded = self.demanded.max(ticket);
     }

@@ -4,6 +4,8 @@ pub const FILE_BYTES: u64 = 2 << 30;
 pub const MESSAGE_BYTES: u64 = 1 << 30;
 /// About three years, either side of the start of the run.
 pub const SECONDS: f64 = 1e8;
+/// The periods with which a node can sleep.
+pub const WAKE_EVERY_S: [f64; 2] = [2.0, 60.0];
 
 /// A few lines can ask for any number of things, so each kind has an allowance.
 #[derive(Clone, Copy)]

@@ -16,6 +16,8 @@ pub struct Workload {
     pub seed: u64,
     /// The links cannot carry the readings within the 30 s promise.
     pub capacity_bound: bool,
+    /// Each sensor may sleep for up to this long.
+    pub wake_every_s: Option<f64>,
     /// In order of name. Nodes and contacts refer to them by index.
     pub radios: Vec<Radio>,
     pub nodes: Vec<Node>,

@@ -82,6 +82,7 @@ impl Scenario<'_> {
 
 fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let spec: Spec = source.parse_toml()?;
+    let wake_every_s = source.wake_every_s(spec.wake_every_s.as_ref())?;
     let mut allowance = limits::RADIOS;
     let radios = spec.radios.iter().map(|(name, entry)| {
         let &spec::RadioSpec {
@@ -134,5 +135,5 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
     let rest =
         Workload { is_for_any_post: unnamed.is_for_any_post(), bodies, plans, targets, scene, ..Workload::default() };
-    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, ..rest })
+    Ok(Workload { duration_s, seed, capacity_bound, wake_every_s, radios, nodes, contacts, traffic, faults, ..rest })
 }

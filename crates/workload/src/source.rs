@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, Deserializer};
 
+use crate::model::within;
 use crate::{Error, limits};
 
 /// What comes with text that is pasted from a web page or a word processor.
@@ -58,6 +59,14 @@ impl Source {
 
     pub fn error_at(&self, offset: usize, cause: impl Display) -> Error {
         Error::at_line(&self.path, line_of(self.text.as_bytes(), offset), cause)
+    }
+
+    /// Checks the top-level key that workloads and scenarios share.
+    pub fn wake_every_s(&self, given: Option<&Spanned<f64>>) -> Result<Option<f64>, Error> {
+        let (Some(given), [least, most]) = (given, limits::WAKE_EVERY_S) else { return Ok(None) };
+        within("wake_every_s", *given.get_ref(), least, most)
+            .map_err(|cause| self.error_at(given.span().start, cause))?;
+        Ok(Some(*given.get_ref()))
     }
 
     pub fn parse_toml<T: DeserializeOwned>(&self) -> Result<T, Error> {

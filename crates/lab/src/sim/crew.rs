@@ -67,6 +67,11 @@ impl Crew {
         })
     }
 
+    /// Tells the air of the sleeps that have ended. Call it before what their hosts have sent since goes on air.
+    pub fn count_naps(&mut self, airspace: &mut Airspace) {
+        self.world.naps.drain(..).for_each(|(node, nap)| airspace.count_nap(node, nap));
+    }
+
     /// Deals each host to the part that `part_of` names for it. Each part has dice and a log of its own.
     pub fn split(&mut self, part_of: &[usize]) -> Vec<Self> {
         let mut groups = Vec::<Vec<Host>>::new();
@@ -82,6 +87,7 @@ impl Crew {
                 direct_replies: BTreeMap::new(),
                 outgoing: Vec::new(),
                 sent: Datagrams::default(),
+                naps: Vec::new(),
                 reopenings: Vec::new(),
                 spending: Spending::default(),
                 ..*whole

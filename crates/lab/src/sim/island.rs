@@ -94,6 +94,7 @@ impl Island {
     }
 
     fn transmit(&mut self) -> Result<(), Stuck> {
+        self.crew.count_naps(&mut self.airspace);
         (0..self.crew.world.sent.len()).try_for_each(|index| self.crew.transmit(index, &mut self.airspace))?;
         self.crew.world.sent.clear();
         Ok(())

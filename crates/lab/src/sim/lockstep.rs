@@ -73,6 +73,7 @@ fn run_shares(
 }
 
 fn transmit(shares: &mut [Share], airspace: &mut Airspace) -> Result<(), Stuck> {
+    shares.iter_mut().for_each(|share| share.crew.count_naps(airspace));
     let mut order = Vec::new();
     for (share, Share { crew, .. }) in shares.iter().enumerate() {
         order.extend(crew.world.sent.labels().enumerate().map(|(index, sent)| (sent.at, share, index)));

@@ -14,6 +14,7 @@ mod lockstep;
 mod mesh;
 mod ports;
 mod posts;
+mod sleep;
 mod spending;
 mod timers;
 mod whereabouts;

@@ -42,6 +42,9 @@ impl IpLink {
         if peer.path(route.radio).is_some_and(|path| path.is_replay(now, &call, in_meeting)) {
             return;
         }
+        self.speaker = Some(id);
+        // Beacons that fall in a sleep are not lost to the link.
+        let sleeps = peer.hours.is_some() || self.radios[route.radio].beacons.keeps_hours();
         let proven = match (call.purpose, peer.session_with(call.incarnation)) {
             (Purpose::Next { meeting, proof, intent }, Some(session)) => {
                 session.accepts(meeting, proof).then_some((meeting, intent))
@@ -74,7 +77,7 @@ impl IpLink {
                     self.bulletins[route.radio].hear(id, records);
                 }
                 let radio = &mut self.radios[route.radio];
-                radio.heard_beacon(now, &call, lost_beacons);
+                radio.heard_beacon(now, &call, if sleeps { 0 } else { lost_beacons });
                 if !in_meeting && call.crowd() <= FEW {
                     radio.beacons.beckon(now, heard_for, &radio.channel, radio.crowd, &mut self.dice);
                 }

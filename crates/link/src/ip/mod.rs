@@ -7,6 +7,7 @@
 //! | `meeting` | acknowledgements and credit between two nodes |
 //! | `peer` | what is known of one neighbour, in a meeting or not |
 //! | `radio` | one radio's airtime, beacons and queues |
+//! | `sleep` | holding back what is for a peer that sleeps |
 //! | `receive`, `transmit` | one datagram in, and one out |
 //!
 //! Radios are numbered here among the IP radios alone. [`Link`](crate::Link) documents the calls.
@@ -22,6 +23,7 @@ mod meeting;
 mod peer;
 mod radio;
 mod receive;
+mod sleep;
 mod transmit;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -74,11 +76,13 @@ pub struct IpLink {
     earshots: Vec<Earshot>,
     pub bulletins: Vec<Bulletin>,
     has_heard_news: bool,
-    // The hash maps are never iterated, so their order cannot show.
+    // The order of the hash maps must never show.
     peers: FxHashMap<NodeId, Box<Peer>>,
     routes: FxHashMap<Route, NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     absent: BTreeSet<(Instant, NodeId)>,
+    /// Who sent the last datagram, until the caller takes that.
+    pub speaker: Option<NodeId>,
     pub strangers: Strangers,
     flapping: Flapping,
     pub events: VecDeque<Event>,
@@ -110,6 +114,7 @@ impl IpLink {
             routes: FxHashMap::default(),
             timers: BTreeSet::new(),
             absent: BTreeSet::new(),
+            speaker: None,
             strangers: Strangers::default(),
             flapping: Flapping::default(),
             events: VecDeque::new(),
@@ -282,6 +287,9 @@ impl IpLink {
     fn expire(&mut self, id: NodeId) {
         let now = self.now;
         let peer = self.peers.get_mut(&id).expect("a peer's timer is removed with it");
+        if peer.asleep_until(now).is_some() {
+            return self.plan(id);
+        }
         let greeting_is_over = peer.greeting.as_mut().is_some_and(|greeting| greeting.tick(now));
         let meeting_is_over = peer.meeting.as_mut().is_some_and(|meeting| meeting.liveness.tick(now));
         peer.spread_probes(now);
@@ -319,6 +327,10 @@ impl IpLink {
     fn plan(&mut self, id: NodeId) {
         self.review_greeting(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        if let Some(until) = peer.asleep_until(self.now).filter(|_| peer.meeting.is_some() || peer.greeting.is_some()) {
+            peer.meeting.iter_mut().for_each(|meeting| meeting.liveness.suspend());
+            return refile(&mut self.timers, id, &mut peer.timer, Some(until));
+        }
         let silence = peer.silence(self.now, &self.radios, &self.earshots);
         if let Some((_, patience)) = silence.filter(|(overdue, _)| *overdue <= self.now)
             && let Some(meeting) = &mut peer.meeting

@@ -10,6 +10,7 @@ use crate::ip::earshot::{Earshot, THRONG};
 use crate::ip::greeting::Greeting;
 use crate::ip::meeting::{Meeting, PATIENCE};
 use crate::ip::radio::{Radio, Turn};
+use crate::rota::Hours;
 use crate::session::Session;
 use crate::strangers::Starts;
 use crate::wire::{COUNTER_LIFE, Call, Incarnation};
@@ -150,6 +151,8 @@ pub struct Peer {
     /// How many meetings in a row have ended before they were up.
     pub failed_openings: u8,
     pub watched: bool,
+    /// When it listens, if it sleeps.
+    pub hours: Option<Hours>,
     /// Its entry among the link's timers.
     pub timer: Option<Instant>,
     /// Its entry among the link's absent peers.
@@ -200,7 +203,10 @@ impl Peer {
         };
         let silent_since = path.silent_since(now, earshot);
         let (overdue, watched) = (silent_since + path.overdue_after(missed), silent_since + WATCHED_SILENCE);
-        Some(if self.watched && watched < overdue && !is_full {
+        Some(if self.hours.is_some() || radio.beacons.keeps_hours() {
+            // The silence may be only sleep, so it shortens no patience.
+            (overdue, PATIENCE)
+        } else if self.watched && watched < overdue && !is_full {
             (watched, CUT + Duration::from_millis(200))
         } else if meeting.is_lossy || self.paths.len() > 1 {
             (overdue, PATIENCE)

@@ -39,6 +39,7 @@ impl IpLink {
                 FIRST_FRAME.. => self.handle_frame(id, route, datagram, pair),
                 _ => return,
             }
+            self.speaker = Some(id);
             self.plan(id);
         } else if kind == HANDSHAKE_OFFER {
             self.handle_stray_offer(route, datagram, pair);

@@ -67,6 +67,9 @@ impl IpLink {
         let path = peer.path(index)?;
         path.leave(turn);
         let address = path.route.address;
+        if peer.asleep_until(self.now).is_some() {
+            return None;
+        }
         if turn == Turn::Greeting {
             return self.write_greeting(index, id, out);
         }

@@ -153,6 +153,11 @@ impl Access {
         self.lags.into_iter().flatten().min().unwrap_or(FIRST_LAG) + GATHER
     }
 
+    /// The modems' own delay one way, or nothing until that has been timed.
+    pub fn delay(&self) -> Duration {
+        self.lags.into_iter().flatten().min().unwrap_or_default().saturating_sub(GATHER) / 2
+    }
+
     /// How long a neighbour may take to begin its reply. A lag that was timed too long must not keep this radio hushed for good.
     fn turnaround(&self) -> Duration {
         (self.lag() / 2).min(FIRST_LAG)

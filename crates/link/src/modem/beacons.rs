@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::access::Access;
 use super::wire::CALL_BYTES;
+use crate::rota::Hours;
 
 /// Routes grow from the posts, so a sensor that has just started listens for up to so many frames before it speaks.
 const MUTE: f32 = 96.0;
@@ -44,6 +45,9 @@ pub struct Beacons {
     answer: Option<(Instant, u8)>,
     /// Somebody has been heard since the last beacon who may not know this node.
     pub is_owed: bool,
+    /// If this node sleeps: its period, and when the beacon that is due can first be heard.
+    period: Duration,
+    held_until: Instant,
 }
 
 impl Beacons {
@@ -54,10 +58,28 @@ impl Beacons {
             Role::Sensor => MUTE * dice.random_range(0.5..1.0),
         };
         let regular = now + access.frames(frames).min(TIMELY_PAUSE.mul_f32(dice.random_range(0.7..1.3)));
-        Self { role, regular, pause: first_pause(access), news_at: now, sent_at: None, answer: None, is_owed: true }
+        Self {
+            role,
+            regular,
+            pause: first_pause(access),
+            news_at: now,
+            sent_at: None,
+            answer: None,
+            is_owed: true,
+            period: Duration::ZERO,
+            held_until: now,
+        }
     }
 
     pub fn due(&self) -> Instant {
+        self.wanted_at().max(self.held_until)
+    }
+
+    pub fn keep_hours(&mut self, hours: &Hours, now: Instant, lot: f32) {
+        (self.period, self.held_until) = (hours.period, hours.beacon_at(self.wanted_at(), now, lot));
+    }
+
+    fn wanted_at(&self) -> Instant {
         self.answer.map_or(self.regular, |(at, _)| at.min(self.regular))
     }
 
@@ -122,7 +144,7 @@ impl Beacons {
         (self.regular, self.sent_at, self.answer) =
             (now + pause.mul_f32(dice.random_range(0.75..1.0)), Some(now), None);
         self.is_owed = is_cut_off || self.role.is_carrier();
-        pause
+        pause + self.period
     }
 
     fn soon(&self, now: Instant, access: &Access, crowd: u32, dice: &mut impl Rng) -> Instant {

@@ -173,7 +173,7 @@ impl Modem {
         if has_come && self.now - peer.heard_at > 2 * peer.interval {
             (peer.heard_since, peer.calls) = (self.now, 0);
         }
-        peer.heard_at = self.now;
+        (peer.heard_at, self.speaker) = (self.now, Some(id));
         if peer.live_session().is_some() {
             let asks = self.meetings.get_mut(&id).and_then(|meeting| meeting.unanswered.as_mut());
             asks.into_iter().for_each(|asks| asks.silent_tries = 0);

@@ -9,6 +9,7 @@
 //! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
 //! | `meeting`, `exchange`, `outgoing` | whose move it is in a meeting, and its lanes |
 //! | `turns`, `price` | the turns that backlogs take, and what a link costs |
+//! | `sleep` | holding back what is for a peer that sleeps |
 //! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
 
 mod access;
@@ -26,6 +27,7 @@ mod outgoing;
 mod peer;
 mod price;
 mod receive;
+mod sleep;
 mod transmit;
 mod turns;
 mod wire;
@@ -97,6 +99,8 @@ pub struct Modem {
     leisure_at: Instant,
     /// Those that are met on a better radio.
     elsewhere: BTreeSet<NodeId>,
+    /// Who sent the last datagram, until the caller takes that.
+    pub speaker: Option<NodeId>,
     pub strangers: Strangers,
     pub events: VecDeque<Event>,
 }
@@ -133,6 +137,7 @@ impl Modem {
             shook_hands_at: now,
             leisure_at: now + calling::leisure(&access, &mut dice),
             elsewhere: BTreeSet::new(),
+            speaker: None,
             strangers: Strangers::default(),
             events: VecDeque::new(),
             identity,

@@ -7,6 +7,7 @@ use embermesh_bundle::{Instant, Role};
 
 use super::wire::{CUT_OFF, Call, Depth, Handle};
 use crate::handshake::{Answer, Offer};
+use crate::rota::Hours;
 use crate::session::Session;
 use crate::strangers::Starts;
 use crate::wire::{COUNTER_LIFE, Incarnation};
@@ -52,6 +53,8 @@ pub struct Peer {
     pub is_wanted: bool,
     /// How many more of its frames are answered by saying that their meeting is over.
     pub closes_left: u8,
+    /// When it listens, if it sleeps.
+    pub hours: Option<Hours>,
 }
 
 impl Peer {
@@ -83,6 +86,7 @@ impl Peer {
             is_serving: false,
             is_wanted: false,
             closes_left: 0,
+            hours: None,
         }
     }
 

@@ -85,6 +85,11 @@ impl Turns {
         self.declines = (self.declines + 1).min(MOST_DECLINES);
     }
 
+    /// Whether the peer waits to be polled.
+    pub fn is_awaited(&self) -> bool {
+        self.waits_since.is_some()
+    }
+
     pub fn drained(&mut self) {
         self.declines = 0;
     }

@@ -7,7 +7,9 @@ use embermesh_wire::object::Cast;
 use embermesh_wire::{Hello, Record, Traits};
 
 use super::Core;
+use crate::io::LinkCall;
 use crate::neighbour::Neighbour;
+use crate::wakefulness::summons_for;
 
 impl Core {
     pub fn handle_link_event(&mut self, event: Event) {
@@ -72,6 +74,11 @@ impl Core {
             || matches!(&record, Record::Parcel(parcel) if !parcel.is_summary())
         {
             neighbour.used_at = self.common.clock.now();
+        }
+        if self.common.keeps_a_rota
+            && matches!(&record, Record::Run(run) if !self.common.keyring.is_for_me(run.terms.flow))
+        {
+            self.common.link_calls.extend((lane == Lane::Normal).then_some(LinkCall::Relayed));
         }
         match record {
             Record::Needed(is_needed) => neighbour.needs_meeting = is_needed,
@@ -140,6 +147,9 @@ impl Core {
         self.relay.giver(&mut self.common, self.parts.decrees.digest()).serve_tiers(peer, lane, out);
         if lane == Lane::Urgent {
             self.pay_for_routing(peer, &out[start..]);
+            if self.common.keeps_a_rota {
+                self.common.link_calls.extend(summons_for(&out[start..], peer));
+            }
         }
         if lane == Lane::Normal && out.len() == start {
             self.registrar().next_decree_for(peer).into_iter().for_each(|decree| decree.encode(out));
@@ -171,6 +181,10 @@ impl Outbound for Core {
 
     fn banner(&mut self) -> Vec<u8> {
         self.relay.banner(&mut self.common)
+    }
+
+    fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {
+        self.common.router.downhill(destination).first().copied()
     }
 
     fn distance(&mut self) -> Option<u64> {

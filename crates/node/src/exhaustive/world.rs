@@ -278,6 +278,7 @@ impl<'a> World<'a> {
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
             expiry_reports: true,
+            wake_every: None,
             enrolled_ms: 0,
             has_battery_clock: true,
             location: None,

@@ -155,6 +155,7 @@ impl Mesh {
             tuning: self.tuning,
             memory_bytes: u64::MAX,
             expiry_reports: true,
+            wake_every: None,
             enrolled_ms: self.enrolled_ms,
             has_battery_clock: true,
             location: None,

@@ -57,6 +57,7 @@ fn open(disk: &SimDisk, credentials: &Credentials, now: Now) -> Option<Node> {
         tuning: Tuning::default(),
         memory_bytes: u64::MAX,
         expiry_reports: true,
+        wake_every: None,
         enrolled_ms: 0,
         has_battery_clock: true,
         location: None,

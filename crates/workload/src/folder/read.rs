@@ -23,6 +23,7 @@ struct Settings {
     seed: u64,
     #[serde(default)]
     capacity_bound: bool,
+    wake_every_s: Option<Spanned<f64>>,
     radios: BTreeMap<String, Spanned<RadioSettings>>,
 }
 
@@ -79,7 +80,8 @@ impl Workload {
 }
 
 fn read_settings(source: &Source) -> Result<Workload, Error> {
-    let Settings { duration_s, seed, capacity_bound, radios } = source.parse_toml()?;
+    let Settings { duration_s, seed, capacity_bound, wake_every_s, radios } = source.parse_toml()?;
+    let wake_every_s = source.wake_every_s(wake_every_s.as_ref())?;
     within("duration_s", *duration_s.get_ref(), 0.001, limits::SECONDS)
         .map_err(|cause| source.error_at(duration_s.span().start, cause))?;
     let radios = radios.into_iter().map(|(name, settings)| {
@@ -114,7 +116,14 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
         Ok(radio)
     });
     let radios = radios.collect::<Result<_, Error>>()?;
-    Ok(Workload { duration_s: duration_s.into_inner(), seed, capacity_bound, radios, ..Workload::default() })
+    Ok(Workload {
+        duration_s: duration_s.into_inner(),
+        seed,
+        capacity_bound,
+        wake_every_s,
+        radios,
+        ..Workload::default()
+    })
 }
 
 fn read_nodes(table: &Table, known_radios: &[Radio]) -> Result<Vec<Node>, Error> {

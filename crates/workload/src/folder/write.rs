@@ -67,6 +67,7 @@ impl Workload {
     fn write_settings(&self, out: &mut Out) -> io::Result<()> {
         writeln!(out, "duration_s = {}\nseed = {}", self.duration_s, self.seed)?;
         writeln!(out, "capacity_bound = {}", self.capacity_bound)?;
+        self.wake_every_s.iter().try_for_each(|period_s| writeln!(out, "wake_every_s = {period_s}"))?;
         self.radios.iter().try_for_each(
             |Radio {
                  name,

@@ -18,6 +18,7 @@ pub struct Spec {
     pub seed: u64,
     #[serde(default)]
     pub capacity_bound: bool,
+    pub wake_every_s: Option<Spanned<f64>>,
     pub origin: Option<Coordinates>,
     pub radios: BTreeMap<String, Spanned<RadioSpec>>,
     #[serde(default)]

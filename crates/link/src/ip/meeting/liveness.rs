@@ -66,6 +66,8 @@ pub struct Liveness {
     pub probe_due: bool,
     /// Another radio to send the next probe on.
     pub trial_radio: Option<usize>,
+    /// When probes began that the peer's sleep has interrupted.
+    suspended: Option<Instant>,
 }
 
 impl Liveness {
@@ -127,6 +129,18 @@ impl Liveness {
     pub fn restart(&mut self, patience: Duration) {
         *self = Self::default();
         self.challenge(patience);
+    }
+
+    /// The peer has gone to sleep. Whatever it has left unanswered is asked afresh when it wakes.
+    pub fn suspend(&mut self) {
+        if !self.is_calm() {
+            *self = Self { suspended: self.asked_at(), probe_due: true, patience: self.patience, ..Self::default() };
+        }
+    }
+
+    /// When the first probe went that is still unanswered.
+    pub fn asked_at(&self) -> Option<Instant> {
+        self.suspended.or((self.probes > 0).then_some(self.began))
     }
 
     /// Whether answers are overdue from a peer that seems to be there. A backlog's probes only take the place of its

@@ -151,6 +151,13 @@ impl Meeting {
         self.rides_until.into_iter().flatten().min()
     }
 
+    /// Whether anything is on its way, or will be by then.
+    pub fn has_work(&self, by: Instant) -> bool {
+        let owes = self.receipts.ack_due.is_some() || self.grant.wanted.is_some();
+        let is_due = self.waiting().is_some() || self.rides_until.into_iter().flatten().any(|until| until <= by);
+        owes || is_due || !self.recovery.is_idle() || !self.liveness.is_calm()
+    }
+
     /// Grants a batch of credit, if the peer still wants it on this radio.
     pub fn grant(&mut self, now: Instant, index: usize, radio: &mut Radio) {
         if index == self.receive_radio && self.grant_is_due(&radio.channel).is_some() {

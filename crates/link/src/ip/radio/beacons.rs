@@ -8,6 +8,7 @@ use rand::Rng;
 use super::recent::RecentMax;
 use crate::channel::Channel;
 use crate::ip::earshot::FEW;
+use crate::rota::Hours;
 use crate::wire::{CALL_BYTES, Call, Level, Purpose};
 
 /// Carriers pass in seconds, and posts are what they look for.
@@ -74,6 +75,10 @@ pub struct Beacons {
     /// The largest crowds that neighbours have reported: their radios have to bear these beacons too.
     any_crowd: RecentMax<u32>,
     sensor_crowd: RecentMax<u32>,
+    /// If this node sleeps: its period, and when the beacon that is due can first be heard.
+    period: Duration,
+    pub held_until: Instant,
+    jitter: f32,
 }
 
 impl Beacons {
@@ -96,6 +101,9 @@ impl Beacons {
             hurried: Some((QUICK_INTERVAL / 2).max(Duration::from_nanos(channel.airtime(CALL_BYTES)) * 200)),
             any_crowd: RecentMax::default(),
             sensor_crowd: RecentMax::default(),
+            period: Duration::ZERO,
+            held_until: Instant::ZERO,
+            jitter: 0.0,
         }
     }
 
@@ -150,6 +158,19 @@ impl Beacons {
         }
     }
 
+    /// Beacons for a neighbour that may soon be asleep.
+    pub fn answer(&mut self, now: Instant, channel: &Channel, crowd: u32) {
+        self.set(self.due.min(now.max(self.sent_at + self.shortest(now, channel, crowd) / 2)));
+    }
+
+    pub fn keep_hours(&mut self, hours: &Hours, now: Instant) {
+        (self.period, self.held_until) = (hours.period, hours.beacon_at(self.due, now, self.jitter));
+    }
+
+    pub fn keeps_hours(&self) -> bool {
+        !self.period.is_zero()
+    }
+
     /// Sets the time of the next beacon. `jitter` is from 0 to 1; it keeps neighbours out of step.
     pub fn schedule(&mut self, now: Instant, channel: &Channel, crowd: u32, banner_bytes: usize, jitter: f32) {
         self.bytes = CALL_BYTES + banner_bytes;
@@ -165,7 +186,7 @@ impl Beacons {
         });
         let hurried = self.hurried.map(|hurried| hurried.max(shortest)).filter(|hurried| *hurried < settled);
         self.hurried = hurried.map(|hurried| 2 * hurried);
-        (self.sent_at, self.interval) = (now, Level::tenths(settled));
+        (self.sent_at, self.interval, self.jitter) = (now, Level::tenths(settled + self.period), jitter);
         let usual = if crowd == 0 && settled == SENSOR_INTERVAL { LONE_SENSOR_INTERVAL.max(shortest) } else { settled };
         self.set(now + hurried.unwrap_or(settled).min(usual).mul_f32(0.95 + 0.1 * jitter) / self.turns);
     }

@@ -484,7 +484,8 @@ impl Radio {
     }
 
     pub fn beacon_gate(&self) -> Instant {
-        self.beacons.due.max(self.next_beacon_allowed).max(self.allowed[Lane::Urgent as usize])
+        let due = self.beacons.due.max(self.beacons.held_until);
+        due.max(self.next_beacon_allowed).max(self.allowed[Lane::Urgent as usize])
     }
 
     pub fn beaconed(&mut self, now: Instant) {

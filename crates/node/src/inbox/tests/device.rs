@@ -72,6 +72,7 @@ impl Device {
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
             expiry_reports: true,
+            wake_every: None,
         };
         let vault = Vault::new(Box::new(LogStore::open(SimDisk::default(), 256_000).unwrap()), 0);
         let (clock, _) = Clock::start(Past::default(), Epoch::new(DEVICES_START), clocks_at(Duration::ZERO));

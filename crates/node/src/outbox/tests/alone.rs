@@ -87,6 +87,7 @@ impl Alone {
             tuning: Tuning { packing: false, ..Tuning::default() },
             memory_bytes: u64::MAX,
             expiry_reports: true,
+            wake_every: None,
             enrolled_ms: 0,
             has_battery_clock: true,
             location: None,

@@ -1,0 +1,112 @@
+//! Joins the [rota](crate::rota) to the radios.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+
+use super::{Link, Place};
+use crate::rota::Errand;
+use crate::wire::REVEILLE;
+use crate::{Event, Lane, Outbound, Transmit};
+
+impl Link {
+    /// Lets this node sleep, with a waking in each `period`. That is kept within [`WAKE_EVERY`](crate::WAKE_EVERY).
+    pub fn allow_sleep(&mut self, period: Duration, now: Instant) {
+        self.rota.allow_sleep(period, now);
+    }
+
+    /// Until when the link needs neither its radios nor [`Self::handle_timeout`]. Drain [`Self::poll_transmit`] first.
+    pub fn poll_sleep(&self, now: Instant) -> Option<Instant> {
+        self.rota.is_off_duty(now).then(|| self.rota.sleep_until(&self.errands(now), now))?
+    }
+
+    /// Whether this node or any that it hears keeps a rota. If not, [`Self::summon`] and [`Self::relayed`] do nothing.
+    pub fn keeps_a_rota(&self) -> bool {
+        self.rota.is_kept()
+    }
+
+    /// Keeps awake for a few seconds the sleepers on the route to a node, or else all who are near.
+    pub fn summon(&mut self, toward: Option<NodeId>, now: Instant) {
+        self.rota.summon(toward, now);
+    }
+
+    /// Says that a message has come to be passed on. The next few wakings wait as long for others.
+    pub fn relayed(&mut self, now: Instant) {
+        self.rota.relayed(now);
+    }
+
+    /// What is to be done now, or so soon that it is not worth a period's wait.
+    fn errands(&self, now: Instant) -> Vec<Errand> {
+        let by = now + self.rota.window() / 2;
+        let can_pay = |radio: usize| self.allowed(radio).map(|at| at <= by);
+        let mut errands: Vec<_> = self.ip.errands(by).collect();
+        errands.sort_unstable();
+        errands.extend(self.modems.iter().flat_map(|modem| modem.errands(by, can_pay(modem.radio))));
+        errands
+    }
+
+    /// Follows any datagram that a radio has been given.
+    pub(super) fn hear_for_rota(&mut self, radio: usize, datagram: &mut [u8]) {
+        let (speaker, delay) = match self.places.get(radio) {
+            Some(Place::Ip(_)) => (self.ip.speaker.take(), Duration::ZERO),
+            Some(&Place::Modem(place)) => (self.modems[place].speaker.take(), self.modems[place].delay()),
+            None => return,
+        };
+        if datagram.first() == Some(&REVEILLE)
+            && let Some(hearing) = self.rota.hear(radio, datagram, delay, self.now)
+        {
+            match self.places[radio] {
+                Place::Ip(place) if hearing.calls_for_beacon => self.ip.beacon_soon(place),
+                Place::Ip(_) => {}
+                Place::Modem(place) => self.modems[place].hear_reveille(&hearing),
+            }
+            self.post_hours(hearing.from);
+        } else if let Some(peer) = speaker.filter(|&peer| self.rota.hours_of(peer).is_some()) {
+            self.rota.heard(peer, self.now);
+            self.post_hours(peer);
+        }
+    }
+
+    pub(super) fn tell_rota(&mut self, event: &Event) {
+        match *event {
+            Event::Up { peer, min_round_trip, .. } => self.rota.meet(peer, min_round_trip, self.now),
+            Event::Down { peer } => self.rota.part(peer, self.now),
+            _ => {}
+        }
+    }
+
+    pub(super) fn compose_reveille(&mut self, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
+        let now = self.rota.is_kept().then_some(self.now)?;
+        if self.rota.review_at().is_some_and(|at| at <= now) {
+            self.rota.review(&self.errands(now), source, now);
+        }
+        self.ip.set_own_hours(self.rota.beacon_hours(), now);
+        self.modems.iter_mut().for_each(|modem| modem.set_own_hours(self.rota.beacon_hours(), now));
+        let radio = (0..self.places.len()).find(|&radio| self.reveille_at(radio).is_some_and(|at| at <= now))?;
+        *out = self.rota.write(radio, now);
+        match self.places[radio] {
+            Place::Ip(place) => self.ip.sent_cast(place, out.len()),
+            Place::Modem(place) => self.modems[place].sent_cast(out.len()),
+        }
+        Some(Transmit { radio, to: None })
+    }
+
+    pub(super) fn rota_deadline(&self) -> Option<Instant> {
+        let reveilles = (0..self.places.len()).filter_map(|radio| self.reveille_at(radio));
+        self.rota.is_kept().then(|| reveilles.chain(self.rota.review_at()).min())?
+    }
+
+    fn reveille_at(&self, radio: usize) -> Option<Instant> {
+        let due = self.rota.reveille_due(radio)?.max(self.allowed(radio)[Lane::Urgent as usize]);
+        Some(due.max(match self.places[radio] {
+            Place::Ip(place) => self.ip.reveille_gate(place),
+            Place::Modem(place) => self.modems[place].cast_gate(),
+        }))
+    }
+
+    fn post_hours(&mut self, peer: NodeId) {
+        let hours = self.rota.hours_of(peer);
+        self.ip.set_hours(peer, hours);
+        self.modems.iter_mut().for_each(|modem| modem.set_hours(peer, hours));
+    }
+}

@@ -1,0 +1,65 @@
+//! When one radio sends a reveille, and how many it can afford.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::channel::Channel;
+use crate::{RadioSpec, sustained_share};
+
+const USUAL_BYTES: usize = 28;
+/// Reveilles take an eighth of a duty cycle at most, and those of a whole crowd a quarter of the air.
+const DUTY_STRETCH: f64 = 8.0;
+const CROWD_STRETCH: f64 = 4.0;
+/// Those that nobody waits for all fall in one window, so a crowd's take far less.
+const ROUTINE_STRETCH: u32 = 60;
+/// So many that somebody waits for may go before they are paid for.
+const MOST_OWED: u32 = 8;
+
+pub struct Bugle {
+    pub due: Option<Instant>,
+    pub airtime: Duration,
+    share: f64,
+    is_metered: bool,
+    /// How many fellows were last heard on this radio.
+    pub crowd: u32,
+    sent_at: Option<Instant>,
+    paid_at: Instant,
+}
+
+impl Bugle {
+    pub fn new(spec: &RadioSpec) -> Self {
+        Self {
+            due: None,
+            airtime: Duration::from_nanos(Channel::new(*spec).airtime(USUAL_BYTES)),
+            share: sustained_share(spec.duty_cycle),
+            is_metered: spec.is_metered,
+            crowd: 0,
+            sent_at: None,
+            paid_at: Instant::ZERO,
+        }
+    }
+
+    /// Plans one that a neighbour waits for.
+    pub fn sound(&mut self, at: Instant) {
+        if !self.is_metered {
+            (at + (self.paid_at - at).saturating_sub(self.price() * MOST_OWED)).bring_forward(&mut self.due);
+        }
+    }
+
+    /// Plans one that nobody waits for, unless another has gone within `pause` or the air is dear.
+    pub fn sound_if_idle(&mut self, at: Instant, pause: Duration) {
+        let pause = pause.max(self.airtime * ROUTINE_STRETCH * (self.crowd + 1));
+        if self.paid_at <= at && self.sent_at.is_none_or(|sent_at| at - sent_at >= pause) {
+            self.sound(at);
+        }
+    }
+
+    pub fn sent(&mut self, now: Instant) {
+        (self.due, self.sent_at, self.paid_at) = (None, Some(now), self.paid_at.max(now) + self.price());
+    }
+
+    fn price(&self) -> Duration {
+        self.airtime.mul_f64((DUTY_STRETCH / self.share).max(CROWD_STRETCH * f64::from(self.crowd + 1)))
+    }
+}

@@ -1,0 +1,45 @@
+//! What a shell needs in order to let the machine sleep. docs/internals/sleep.md has the design.
+
+use std::time::Duration;
+
+use embermesh_api::status::FaultStatus;
+use embermesh_bundle::{Instant, Now};
+
+use super::Node;
+
+/// The longest period that keeps the promises of 30 s. A message may need two wakings, and a few seconds in the second.
+pub const PROMPT_WAKE_EVERY: Duration = Duration::from_secs(12);
+
+impl Node {
+    /// Until when the node needs neither processor nor radio. Ask once its replies, datagrams and commit are drained.
+    ///
+    /// It must be running again by then, with its radios on, and [`Node::poll_deadline`] does not bind meanwhile.
+    /// The monotonic clock must count the sleep. It is always safe to wake sooner, or not to sleep at all.
+    pub fn poll_sleep(&self, now: Now) -> Option<Instant> {
+        let common = self.core.common();
+        let is_idle =
+            || !common.vault.is_committing() && common.replies.is_empty() && common.survey.deadline().is_none();
+        self.link.poll_sleep(now.mono).filter(|_| is_idle())
+    }
+
+    /// Call it first when the machine has slept.
+    pub fn handle_woken(&mut self, now: Now, slept: Duration) {
+        self.core.common_mut().clock.tick(now);
+        self.slept += slept;
+    }
+
+    /// The share of the time since its start for which it has not slept.
+    pub fn awake_share(&self) -> f32 {
+        1.0 - self
+            .slept
+            .div_duration_f32(self.core.common().clock.uptime().max(self.slept).max(Duration::from_micros(1)))
+    }
+
+    pub(super) fn slow_waking(&self) -> Option<FaultStatus> {
+        let period = self.wake_every.filter(|period| *period > PROMPT_WAKE_EVERY)?;
+        let cause = format!(
+            "it wakes only every {period:?}, so delivery and a second disk can take over 30 s; {PROMPT_WAKE_EVERY:?} or less keeps them"
+        );
+        Some(FaultStatus { part: "power".into(), cause, for_s: self.core.common().clock.uptime().as_secs_f64() })
+    }
+}
