@@ -292,6 +292,10 @@ class Node:
         """Adds up to four numbers, such as `battery=71`, to the health that goes to the post, until the node stops."""
         self.call("PUT", "/v1/health", gauges)
 
+    def save_power(self, save: bool = True) -> None:
+        """Says whether this sensor is to relay and mirror only where no other will do, until the node stops."""
+        self.call("PUT", "/v1/power", {"save": save})
+
     def set_group(self, name: str, members: Iterable[int]) -> None:
         """This and the calls from here to `call` need a node with a `[post]` table."""
         self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})

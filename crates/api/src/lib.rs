@@ -137,6 +137,8 @@ pub enum Request {
     Trace(MessageId),
     /// Replaces what the application adds to this node's health, until the node stops. Replies `Done`.
     SetGauges(Gauges),
+    /// Says whether this sensor is to relay and mirror only where no other will do, until the node stops. Replies `Done`.
+    SavePower(bool),
     /// Replies `Health`, with what has reached this post outside readings since the last such request.
     TakeHealth,
     /// Replies `Revoked`.
@@ -401,6 +403,8 @@ pub enum Refusal {
     ToSelf,
     #[error("health takes at most 4 finite numbers, each named by 1 to 16 letters, digits or underscores")]
     BadGauges,
+    #[error("only a sensor can save power")]
+    NotASensor,
     #[error("a task must name its device by number")]
     NoDevice,
     #[error("this node knows of no post to send to")]

@@ -12,6 +12,9 @@ pub struct Status {
     /// Tells this fleet from any other. It is derived from the authority's public key.
     pub fleet: String,
     pub uptime_s: f64,
+    /// It has asked its neighbours to relay and mirror through it only where no other will do.
+    #[serde(default)]
+    pub saves_power: bool,
     pub store_capacity_bytes: u64,
     pub store_free_bytes: u64,
     #[serde(default)]
@@ -76,6 +79,7 @@ impl Status {
             role: credentials.certificate().role,
             fleet: credentials.fleet_name(),
             uptime_s: 0.0,
+            saves_power: false,
             store_capacity_bytes: 0,
             store_free_bytes: 0,
             store_use: StoreUse::default(),
@@ -188,6 +192,8 @@ pub struct NeighbourStatus {
     pub last_progress_s_ago: Option<f64>,
     /// It takes custody, claims a live route, and no delivery notice ever comes back through it.
     pub suspect: bool,
+    #[serde(default)]
+    pub saves_power: bool,
     /// What its wall clock reads, in seconds since 1970, going by its last hello.
     pub clock_s: Option<f64>,
     pub link: LinkStatus,
@@ -207,6 +213,18 @@ pub struct RadioStatus {
     pub pace: f64,
     /// Under a duty cycle, the airtime that it has saved and could use at once.
     pub airtime_left_s: Option<f64>,
+    /// The classes that a metered radio does not carry now, by its settings or because its allowance is running out.
+    #[serde(default)]
+    pub barred: Vec<Class>,
+    pub allowance: Option<AllowanceStatus>,
+}
+
+/// What a metered radio may send and receive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AllowanceStatus {
+    pub bytes_a_day: u64,
+    pub left_bytes: u64,
+    pub renewed_in_s: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -22,6 +22,7 @@ mod openapi;
 mod order;
 mod plan;
 mod post;
+mod power;
 mod progress;
 mod publish;
 mod quarantine;
@@ -105,6 +106,8 @@ enum Command {
     Status(status::Args),
     /// Add numbers, such as a battery's charge, to the health that this node sends its post
     Health(health::Args),
+    /// Have a sensor that is short of power relay and mirror only where no other node will do
+    Power(power::Args),
     /// Play a workload on simulated nodes in virtual time, or search for faults
     Sim(sim::Args),
     /// Turn a scenario into a workload folder, or just check it
@@ -143,6 +146,7 @@ fn main() -> ExitCode {
         Command::Doubt(args) => doubt::run(args),
         Command::Status(args) => status::run(args),
         Command::Health(args) => health::run(args),
+        Command::Power(args) => power::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Compile(args) => compile::run(args),
         Command::Import(args) => import::run(args),

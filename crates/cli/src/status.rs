@@ -57,6 +57,9 @@ fn describe(status: &Status) -> String {
     let posts = if status.role == Role::Post { "other posts" } else { "posts" };
     row("in reach", format!("{posts}: {}", list(&status.reachable_posts)));
 
+    if status.saves_power {
+        row("power", "saving: it relays and mirrors only where no other node will do".into());
+    }
     status.radios.iter().for_each(|radio| row("radio", describe_radio(radio)));
     if status.neighbours.is_empty() {
         row("neighbours", "none".into());
@@ -83,16 +86,26 @@ fn describe_radio(radio: &RadioStatus) -> String {
     let held =
         if radio.pace < 1.0 { format!("; held to {:.0}% by a full channel", 100.0 * radio.pace) } else { "".into() };
     let left = radio.airtime_left_s.map(|left_s| format!("; its duty cycle leaves {left_s:.1} s")).unwrap_or_default();
-    format!("{name}: set to {} kbit/s, {carries}; {:.0}% busy{held}{left}", configured_bps / 1000, 100.0 * radio.load)
+    let allowance = radio.allowance.as_ref().map_or(String::new(), |it| {
+        let (left, whole) = (ByteSize(it.left_bytes).display().si(), ByteSize(it.bytes_a_day).display().si());
+        format!("; {left} of {whole} left for the next {}", span(it.renewed_in_s))
+    });
+    let barred = if radio.barred.is_empty() { String::new() } else { format!("; closed to {}", list(&radio.barred)) };
+    format!(
+        "{name}: set to {} kbit/s, {carries}; {:.0}% busy{held}{left}{allowance}{barred}",
+        configured_bps / 1000,
+        100.0 * radio.load
+    )
 }
 
 fn describe_neighbour(neighbour: &NeighbourStatus) -> String {
     let progress = neighbour.last_progress_s_ago.map_or("none".into(), |ago| span(ago) + " ago");
     let suspect = if neighbour.suspect { "; SUSPECT: nothing that it takes is delivered" } else { "" };
+    let saving = if neighbour.saves_power { "; saves power" } else { "" };
     let NeighbourStatus { node, role, met_s_ago, .. } = *neighbour;
     let LinkStatus { loss, round_trip_ms, .. } = neighbour.link;
     let link = format!("round trip {round_trip_ms:.0} ms, loss {:.0}%", 100.0 * loss);
-    format!("{node} ({role}), met {} ago, {link}, last progress {progress}{suspect}", span(met_s_ago))
+    format!("{node} ({role}), met {} ago, {link}, last progress {progress}{saving}{suspect}", span(met_s_ago))
 }
 
 fn warnings(status: &Status) -> impl Iterator<Item = String> {

@@ -136,6 +136,11 @@ impl Client {
         self.0.send(hyper::Method::PUT, "/v1/health", gauges).await.map(|json::Done {}| ())
     }
 
+    /// Says whether this sensor is to relay and mirror only where no other will do, until the node stops.
+    pub async fn save_power(&self, save: bool) -> Result<(), Error> {
+        self.0.send(hyper::Method::PUT, "/v1/power", &json::Power { save }).await.map(|json::Done {}| ())
+    }
+
     pub async fn posts(&self) -> Result<Posts, Error> {
         self.0.get("/v1/posts", &()).await
     }
@@ -231,6 +236,7 @@ impl Client {
             }
             Request::Plan { carrier, visits } => self.plan(carrier, visits).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
+            Request::SavePower(save) => self.save_power(save).await.map(|()| Reply::Done),
             Request::SetGauges(gauges) => self.set_health(&gauges).await.map(|()| Reply::Done),
             Request::Posts => self.posts().await.map(Reply::Posts),
             Request::Status => self.status().await.map(|status| Reply::Status(Box::new(status))),

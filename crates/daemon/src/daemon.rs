@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use axum::Router;
 use embermesh_api::status::Status;
 use embermesh_api::{Reply, Request};
+use embermesh_bundle::Role;
 use embermesh_node::Node;
 use embermesh_trust::{Credentials, ensure_private};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -53,6 +54,8 @@ impl Daemon {
     pub fn check(settings: &Settings) -> Result<Credentials> {
         ensure_private(&settings.credentials)?;
         let credentials = Credentials::load(&settings.credentials)?;
+        let role = credentials.certificate().role;
+        ensure!(role == Role::Sensor || settings.power.is_default(), "`[power]` is for sensors, and this is a {role}");
         DataFolder::new(settings, &credentials)?;
         Server::check(&settings.api)?;
         Ok(credentials)
@@ -94,6 +97,7 @@ impl Daemon {
             disk,
             disk_space,
             served: None,
+            saves_power: settings.power.save,
         };
         let server = Server::bind(&settings.api, handle.clone())?;
         info!(node = %me.node, role = %me.role, socket = %settings.api.socket.display(), "started");

@@ -42,6 +42,7 @@ pub struct Surroundings {
     pub disk: Fault,
     pub disk_space: Fault,
     pub served: Option<ServedSoFar>,
+    pub saves_power: bool,
 }
 
 impl Surroundings {
@@ -86,7 +87,7 @@ pub struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(node: Node, world: &'a mut Surroundings) -> Self {
         let (incoming, outgoing) = (Box::new([0; BUFFER_BYTES]), Vec::new());
-        Self {
+        let mut driver = Self {
             node,
             world,
             waiting: HashMap::new(),
@@ -96,7 +97,11 @@ impl<'a> Driver<'a> {
             saves: Vec::new(),
             incoming,
             outgoing,
+        };
+        if driver.world.saves_power {
+            driver.request(Request::SavePower(true));
         }
+        driver
     }
 
     /// May be cancelled at any point, and followed by [`Self::finish`].
@@ -139,7 +144,9 @@ impl<'a> Driver<'a> {
     pub fn abandon(self, failure: Failed) -> Status {
         self.world.disk.fail(failure);
         self.world.served = Some(self.node.served_so_far());
-        self.node.status()
+        let status = self.node.status();
+        self.world.saves_power = status.saves_power;
+        status
     }
 
     /// Feeds the node all that is ready, so that one commit and one round of signals cover it.

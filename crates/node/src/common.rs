@@ -21,6 +21,7 @@ use crate::flow::{Flow, Flows, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::heard_alerts::HeardAlerts;
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
+use crate::meters::Meters;
 use crate::neighbour::{Neighbour, lane_of};
 use crate::passing_order::PassingOrder;
 use crate::releases::Releases;
@@ -63,6 +64,9 @@ pub struct Common {
     pub epoch: Epoch,
     pub tuning: Tuning,
     pub memory_bytes: u64,
+    /// This sensor would rather not relay or mirror.
+    pub saves_power: bool,
+    pub meters: Meters,
     /// About how long a full frame takes on the slowest of this node's modems.
     pub modem_frame: Option<Duration>,
     stretches: Vec<u32>,
@@ -96,6 +100,8 @@ impl Common {
         Self {
             modem_frame: config.radios.iter().filter_map(modem_frame).max(),
             stretches: stretches(&config.radios),
+            saves_power: false,
+            meters: Meters::new(&config.radios),
             me,
             role,
             epoch: Epoch::new(random),
@@ -235,7 +241,8 @@ impl Common {
     }
 
     pub fn traits(&self) -> Traits {
-        Traits { date_form: DateForm::Short, timekeeping: self.clock.timekeeping() }
+        let (timekeeping, saves_power) = (self.clock.timekeeping(), self.saves_power);
+        Traits { date_form: DateForm::Short, timekeeping, saves_power, ..Traits::default() }
     }
 }
 

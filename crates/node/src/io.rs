@@ -33,6 +33,7 @@ pub enum LinkCall {
     /// The peer is probed if its present silence lasts this long.
     Check(NodeId, Duration),
     Abandon(NodeId),
+    Close(NodeId),
     Ban(NodeId, u16),
     /// The sleepers on the way to this node, or else all who are near, are to stay awake.
     Summon(Option<NodeId>),

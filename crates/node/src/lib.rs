@@ -30,6 +30,7 @@ mod io;
 mod keys;
 mod link_status;
 mod log;
+mod meters;
 mod neighbour;
 mod node;
 mod notes;
@@ -48,7 +49,7 @@ mod wakefulness;
 
 pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OnDisk, OpenError, holdings_on, served_on};
-pub use embermesh_link::{Copies, RadioSpec, Transmit, WAKE_EVERY};
+pub use embermesh_link::{Copies, RadioSpec, Tariff, Transmit, WAKE_EVERY};
 pub use embermesh_routing::Policy;
 pub use embermesh_wire::RecordKind;
 pub use inbox::ServedSoFar;

@@ -15,6 +15,8 @@ pub fn radio_status(index: usize, report: RadioReport, airtime_left: Option<Dura
         load: report.load.into(),
         pace: report.pace.into(),
         airtime_left_s: airtime_left.map(|left| left.as_secs_f64()),
+        barred: Vec::new(),
+        allowance: None,
     }
 }
 

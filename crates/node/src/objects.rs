@@ -81,10 +81,12 @@ impl Objects {
         self.spreader.sample(air, now);
     }
 
-    /// A neighbour has said hello, or its link has changed. One of release 0.4.0 is left out.
+    /// A neighbour has said hello, or its link has changed. One of release 0.4.0 is left out, and one that files may not reach.
     pub fn meet(&mut self, peer: NodeId, common: &mut Common) {
         let Some((neighbour, air)) = common.neighbours.get(&peer).zip(common.talk.air_to(peer)) else { return };
-        if neighbour.last_hello.as_ref().is_some_and(|hello| hello.traits.is_after_0_4()) {
+        if neighbour.last_hello.as_ref().is_some_and(|hello| hello.traits.is_after_0_4())
+            && neighbour.bar().admits(embermesh_bundle::Class::Bulk)
+        {
             let contact = Contact { air, is_poor: neighbour.is_poor, is_metered: neighbour.is_metered };
             if !self.spreader.is_met(peer) {
                 self.charters.greet(peer, common);

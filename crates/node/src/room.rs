@@ -164,7 +164,7 @@ impl<'a> Room<'a> {
         } else if matches!(id.class, Class::Task | Class::Bulk) {
             // A full destination takes a task or file into its own buffer, and signals no custody until it is whole. So
             // the last relay must be able to hold all of it.
-            self.router.route(id.destination).is_some()
+            self.router.route_of(id).is_some()
         } else {
             self.may_trickle(id, first)
         };
@@ -187,7 +187,7 @@ impl<'a> Room<'a> {
 
     /// The flows that have lost their route, if `refused` has not and they may be taking its room in the escape buffer.
     pub fn stranded_in_the_way_of(&self, refused: FlowId) -> BTreeSet<FlowId> {
-        let can_move = |id: &FlowId| self.ends_here(*id) || self.router.route(id.destination).is_some();
+        let can_move = |id: &FlowId| self.ends_here(*id) || self.router.route_of(*id).is_some();
         let buffer = &self.vault.escape_buffer;
         if !can_move(&refused) || buffer.has_room_for_followers(WINDOW_PIECES * PIECE_BYTES as u64) {
             return BTreeSet::new();
@@ -222,7 +222,7 @@ impl<'a> Room<'a> {
         }
         let level = self.level_for(id, purpose, first);
         self.fits(level, bytes).or_else(|full| {
-            let is_on_its_way = purpose == Purpose::Forward && self.router.route(id.destination).is_some();
+            let is_on_its_way = purpose == Purpose::Forward && self.router.route_of(id).is_some();
             if self.may_unblock(id, first, is_on_its_way) || self.is_soon_read(id, bytes) {
                 self.fits(FINISHING, bytes)
             } else if is_on_its_way && self.may_trickle(id, first) {
@@ -390,7 +390,7 @@ impl<'a> Room<'a> {
     /// Whether there is a route, and no word that the destination will refuse piece `first`.
     fn can_move_on(&self, id: FlowId, first: u64) -> bool {
         let is_blocked = self.flows.get(&id).is_some_and(|flow| flow.blocked(self.clock.now()).contains(first));
-        self.router.route(id.destination).is_some() && !is_blocked
+        self.router.route_of(id).is_some() && !is_blocked
     }
 
     /// Whether a neighbour's piece `first` would soon be gone again.
@@ -405,7 +405,7 @@ impl<'a> Room<'a> {
             [Class::Bulk, one.class].contains(&id.class) || !matches!(one.class, Class::Bulk | Class::Task)
         });
         let owed = rivals.map(|(_, flow)| waiting_bytes(flow));
-        self.router.route(id.destination).is_some() && owed.sum::<u64>() < self.share(PASSING_SHARE)
+        self.router.route_of(id).is_some() && owed.sum::<u64>() < self.share(PASSING_SHARE)
     }
 
     /// Whether a whole message for this node may wait in memory. Only a reader that is waiting will soon take it out.

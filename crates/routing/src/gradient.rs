@@ -5,8 +5,8 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
-use crate::Hop;
 use crate::gossip::{Distance, Serial};
+use crate::{Hop, cost};
 
 /// A request that is repeated waits twice as long each time, since lateness must not add to what a node sends.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
@@ -32,7 +32,7 @@ pub(crate) struct Candidate {
 
 impl Candidate {
     pub fn distance(&self) -> Distance {
-        Distance { cost: self.advertised.cost.saturating_add(self.link_cost), ..self.advertised }
+        Distance { cost: cost::sum(self.advertised.cost, self.link_cost), ..self.advertised }
     }
 
     fn time_for(&self, bytes: u64, least: Duration) -> Duration {
@@ -105,8 +105,8 @@ impl Gradient {
             .map(|selected| (selected.distance().cost, now + selected.time_for(MENDING_BYTES, MENDED_WITHIN)));
         let present = self.selected.map(|selected| selected.via);
         let handicapped = |one: &&Candidate| {
-            let cost = u64::from(one.distance().cost);
-            (if Some(one.via) == present { cost * 9 } else { cost * 10 }, one.via)
+            let (bar, price) = (cost::bar(one.distance().cost), u64::from(cost::price(one.distance().cost)));
+            (bar, if Some(one.via) == present { price * 9 } else { price * 10 }, one.via)
         };
         self.selected = self.feasible().min_by_key(handicapped).copied();
         let may_mend = self.selected.is_none() && self.starved().is_some();
@@ -130,7 +130,7 @@ impl Gradient {
             let is_near = move |one: &&Candidate| {
                 one.via != best.via
                     && one.advertised.cost < cost
-                    && one.distance().cost <= cost.saturating_add(cost / 2)
+                    && one.distance().cost <= cost::sum(cost, cost::price(cost) / 2)
             };
             std::iter::once(best).chain(self.feasible().filter(is_near))
         })

@@ -4,6 +4,7 @@
 //! neighbours are worth a copy.
 
 pub mod company;
+mod cost;
 mod discoveries;
 mod gossip;
 mod gradient;

@@ -1,6 +1,6 @@
 //! What a node says of itself when it meets another.
 
-use embermesh_bundle::{NodeId, wire_struct};
+use embermesh_bundle::{Bar, NodeId, wire_struct};
 use embermesh_clock::{RunName, TimeReport, Timekeeping};
 use embermesh_routing::Profile;
 
@@ -25,6 +25,10 @@ pub struct Traits {
     /// The shortest that the sender reads.
     pub date_form: DateForm,
     pub timekeeping: Timekeeping,
+    /// The sender would rather not relay or mirror.
+    pub saves_power: bool,
+    /// What the sender's radio may not carry in this meeting, in either direction.
+    pub bar: Bar,
 }
 
 impl Traits {
@@ -34,7 +38,10 @@ impl Traits {
     }
 
     pub fn to_byte(self) -> u8 {
-        u8::from(self.date_form == DateForm::Short) | (self.timekeeping as u8) << 1
+        u8::from(self.date_form == DateForm::Short)
+            | (self.timekeeping as u8) << 1
+            | u8::from(self.saves_power) << 5
+            | (self.bar as u8) << 6
     }
 
     /// From what follows the record. A later release may add more.
@@ -46,7 +53,7 @@ impl Traits {
             2 => Timekeeping::Lost,
             _ => Timekeeping::WhileOn,
         };
-        Self { date_form, timekeeping }
+        Self { date_form, timekeeping, saves_power: bits >> 5 & 1 != 0, bar: Bar::from_bits(bits >> 6) }
     }
 }
 

@@ -36,6 +36,9 @@ fn a_mistake_is_named_by_file_line_and_cause() {
         (format!("{MODEM}duty_cycle = 10"), "such as 0.1 for 10%"),
         (format!("{MODEM}duty_cycle = 0.001"), "too small for frames as slow"),
         (format!("{RADIO}duty_cycle = 0.1"), "needs broadcast"),
+        (format!("{RADIO}bytes_a_day = 5000000"), "only for a radio with `metered = true`"),
+        (format!("{RADIO}metered = true\nbytes_a_day = 5"), "`bytes_a_day` must be at least"),
+        (format!("{RADIO}metered = true\nclasses = ['reading']"), "`classes` must list"),
         ("data = \"dtaa\"".to_owned(), "dtaa: there is no such data folder"),
     ] {
         fs::write(rig.path(1, "node.toml"), settings).unwrap();

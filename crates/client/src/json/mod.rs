@@ -29,6 +29,14 @@ pub use watching::*;
 #[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 pub struct Done {}
 
+/// How a sensor is to treat its power.
+#[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Power {
+    /// Whether it is to relay and mirror only where no other will do.
+    pub save: bool,
+}
+
 /// A decree is on the node's disk.
 #[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 pub struct Published {

@@ -56,6 +56,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/decrees", post(sending::publish))
         .route("/v1/plans", post(sending::plan))
         .route("/v1/health", put(state::set_health))
+        .route("/v1/power", put(state::save_power))
         .route("/v1/status", get(state::status))
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .route("/metrics", get(metrics::metrics))
@@ -95,6 +96,7 @@ fn routes(node: Handle) -> Router {
         sending::plan,
         sending::publish,
         state::set_health,
+        state::save_power,
         state::status,
         metrics::metrics,
     ),

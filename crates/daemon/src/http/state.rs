@@ -4,7 +4,7 @@ use axum::extract::State;
 use embermesh_api::status::{Status, Trace};
 use embermesh_api::{Gauges, Posts, Reply, Request};
 use embermesh_bundle::MessageId;
-use embermesh_client::json::Done;
+use embermesh_client::json::{Done, Power};
 
 use super::{Failure, Json, Path};
 use crate::Handle;
@@ -48,4 +48,12 @@ pub async fn posts(State(node): State<Handle>) -> Result<Json<Posts>, Failure> {
 )]
 pub async fn set_health(State(node): State<Handle>, Json(gauges): Json<Gauges>) -> Result<Json<Done>, Failure> {
     super::sending::done(node.call(Request::SetGauges(gauges)).await?)
+}
+
+/// Have this sensor relay and mirror only where no other will do, or end that
+///
+/// It overrides `save` in the `[power]` settings until the node stops.
+#[utoipa::path(put, path = "/v1/power", request_body = Power, responses((status = 200, body = Done), Failure))]
+pub async fn save_power(State(node): State<Handle>, Json(Power { save }): Json<Power>) -> Result<Json<Done>, Failure> {
+    super::sending::done(node.call(Request::SavePower(save)).await?)
 }

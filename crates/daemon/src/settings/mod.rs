@@ -3,6 +3,7 @@
 mod address;
 mod file;
 mod kiss;
+mod power;
 mod radio;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use embermesh_node::Tuning;
 use embermesh_store::MIN_CAP_BYTES;
 pub use file::{SettingsError, SettingsFile};
 pub use kiss::KissLine;
+pub use power::Power;
 pub use radio::{Emulator, Radio};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -38,6 +40,8 @@ pub struct Settings {
     pub api: Api,
     #[serde(deserialize_with = "radio::checked")]
     pub radios: BTreeMap<String, Radio>,
+    #[serde(skip_serializing_if = "Power::is_default")]
+    pub power: Power,
     pub tuning: Tuning,
     pub faults: Faults,
 }
@@ -54,6 +58,7 @@ impl Default for Settings {
             battery_clock: None,
             api: Api::default(),
             radios: BTreeMap::new(),
+            power: Power::default(),
             tuning: Tuning::default(),
             faults: Faults::default(),
         }

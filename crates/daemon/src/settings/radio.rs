@@ -5,7 +5,8 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embermesh_link::{MIN_MTU, Padding, RadioKind, RadioSpec};
+use embermesh_bundle::{Bar, Class};
+use embermesh_link::{MIN_MTU, Padding, RadioKind, RadioSpec, Tariff};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Address, KissLine};
@@ -15,6 +16,8 @@ const MTUS: RangeInclusive<usize> = MIN_MTU..=1472;
 const RATES_BPS: RangeInclusive<u64> = 1_000..=100_000_000_000;
 const DUTY_CYCLES: RangeInclusive<f64> = 0.001..=1.0;
 const MOST_OVERHEAD_US: u64 = 10_000_000;
+/// An idle link takes half of it.
+const LEAST_BYTES_A_DAY: u64 = 200_000;
 const USUAL_BAUD: u32 = 115_200;
 const USUAL_PORT: u16 = 4556;
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
@@ -33,6 +36,10 @@ pub struct Radio {
     /// because a link that comes back then takes up to 80 s to be noticed. Turn it on for a satellite or cellular link.
     /// See journal/metered-radios.md.
     metered: Option<bool>,
+    /// The only classes that a metered radio carries.
+    classes: Option<Vec<Class>>,
+    /// What a metered radio may send and receive.
+    bytes_a_day: Option<u64>,
     pub kiss: Option<KissLine>,
     /// The speed of the serial port.
     baud: Option<u32>,
@@ -68,6 +75,8 @@ impl Radio {
             overhead_us,
             duty_cycle: Some(spec.duty_cycle).filter(|&share| share < 1.0),
             metered: spec.is_metered.then_some(true),
+            classes: None,
+            bytes_a_day: None,
             kiss: None,
             baud: None,
             interface: None,
@@ -87,9 +96,17 @@ impl Radio {
         RadioSpec {
             duty_cycle: self.duty_cycle.unwrap_or(1.0),
             is_metered: self.metered == Some(true),
+            tariff: Tariff { bar: self.bar().unwrap_or_default(), bytes_a_day: self.bytes_a_day },
             padding,
             ..spec
         }
+    }
+
+    /// `None` if no bar lets just the listed classes pass.
+    fn bar(&self) -> Option<Bar> {
+        let Some(listed) = &self.classes else { return Some(Bar::Nothing) };
+        let fits = |bar: Bar, class| listed.contains(&class) == (bar.admits(class) && class != Class::Control);
+        [Bar::Nothing, Bar::Files, Bar::Readings].into_iter().find(|&bar| Class::ALL.iter().all(|&it| fits(bar, it)))
     }
 
     pub(crate) fn baud(&self) -> u32 {
@@ -161,6 +178,7 @@ impl Radio {
         }
         self.check_modem()?;
         self.check_duty_cycle()?;
+        self.check_tariff()?;
         if self.interface_names().any(|name| Some(name) != self.named_interface()) {
             return Err("a radio has one interface, and these settings name two".into());
         }
@@ -195,6 +213,23 @@ impl Radio {
             }
             _ => Ok(()),
         }
+    }
+
+    fn check_tariff(&self) -> Result<(), String> {
+        if (self.classes.is_some() || self.bytes_a_day.is_some()) && self.metered != Some(true) {
+            return Err("`classes` and `bytes_a_day` are only for a radio with `metered = true`".into());
+        }
+        if self.bar().is_none() {
+            return Err(
+                r#"`classes` must list "task" and "alert", and may add "reading", or both that and "bulk""#.into()
+            );
+        }
+        if self.bytes_a_day.is_some_and(|bytes| bytes < LEAST_BYTES_A_DAY) {
+            return Err(format!(
+                "`bytes_a_day` must be at least {LEAST_BYTES_A_DAY}, since an idle link takes half of that"
+            ));
+        }
+        Ok(())
     }
 
     fn check_duty_cycle(&self) -> Result<(), &'static str> {

@@ -23,7 +23,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use embermesh_bundle::NodeId;
-use embermesh_node::Tuning;
+use embermesh_node::{Tariff, Tuning};
 
 pub use self::footprint::Footprint;
 pub use self::harness::Harness;
@@ -50,6 +50,8 @@ pub struct Options {
     pub expiry_reports: bool,
     /// Whether the fleet is one that release 0.4.0 founded, in which nodes must learn that others are upgraded.
     pub admits_old_releases: bool,
+    /// The limits on one node's metered radios. The checker knows of none, so they are for scripted tests.
+    pub tariff: Option<(NodeId, Tariff)>,
 }
 
 impl Default for Options {
@@ -62,6 +64,7 @@ impl Default for Options {
             memory_bytes: u64::MAX,
             expiry_reports: true,
             admits_old_releases: false,
+            tariff: None,
         }
     }
 }

@@ -78,6 +78,7 @@ impl Core {
             met_s_ago: (now - neighbour.met_at).as_secs_f64(),
             last_progress_s_ago: neighbour.last_progress.map(|at| (now - at).as_secs_f64()),
             suspect: neighbour.suspicion.is_suspect(),
+            saves_power: neighbour.saves_power(),
             clock_s: neighbour
                 .last_hello
                 .as_ref()
@@ -88,6 +89,7 @@ impl Core {
             role: self.common.role,
             fleet: self.common.keyring.fleet_name(),
             uptime_s: self.common.clock.uptime().as_secs_f64(),
+            saves_power: self.common.saves_power,
             store_capacity_bytes: store.capacity_bytes(),
             store_free_bytes: store.free_bytes(),
             store_use: self.room().store_use(self.parts.decrees.quarantine.bytes()),
@@ -237,7 +239,7 @@ impl Core {
         }
         let pieces = flow.get(seq).map_or(seq..seq + 1, Held::onward);
         let successor = flow.relay.exchanges().iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
-        let reason = match (successor, self.common.router.route(id.flow.destination)) {
+        let reason = match (successor, self.common.router.route_of(id.flow)) {
             (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to {destination}, or a carrier"),

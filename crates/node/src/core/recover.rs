@@ -187,6 +187,7 @@ fn past_of(
             AnyNote::MergedStarts(MergedStartsNote(totals)) => past.totals.push(totals.clone()),
             AnyNote::Charter(charter) => _ = past.stamps.insert(charter.stamp.at),
             AnyNote::Outbox(OutboxNote::Fold(fold)) => _ = past.stamps.insert(fold.oldest.at),
+            AnyNote::Meter(meter) => _ = past.stamps.insert(meter.began.at),
             AnyNote::Outbox(OutboxNote::Awaited(awaited)) => _ = past.stamps.insert(awaited.stamp.at),
             _ => {}
         }
@@ -391,6 +392,7 @@ impl Core {
             AnyNote::Upgraded(note) => {
                 self.common.releases.recover(note, slot, &mut self.common.keyring, &mut self.common.vault)
             }
+            AnyNote::Meter(note) => self.common.meters.recover(note, slot, &mut self.common.vault),
             AnyNote::Charter(note) => self.objects.recover(note, slot, &mut self.common),
             AnyNote::Outline(_) | AnyNote::Shared(_) | AnyNote::Part(_) => {
                 unreachable!("these are set apart as the disk is read")

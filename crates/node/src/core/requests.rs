@@ -1,7 +1,7 @@
 //! Hands each of the application's requests to the part that answers it.
 
 use embermesh_api::{PortRequest, Reader, Refusal, Reply, Request, RequestId, Visit};
-use embermesh_bundle::{NodeId, Port};
+use embermesh_bundle::{NodeId, Port, Role};
 use embermesh_wire::control::Control;
 
 use super::Core;
@@ -113,6 +113,11 @@ impl Core {
             }
             Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
             Request::SetGauges(gauges) => self.source().set_gauges(gauges).map(|()| Some(Reply::Done)),
+            Request::SavePower(true) if self.common.role != Role::Sensor => Err(Refusal::NotASensor),
+            Request::SavePower(saves_power) => {
+                self.relaying().save_power(saves_power);
+                at_once(Reply::Done)
+            }
             Request::TakeHealth => at_once(Reply::Health(self.source().take_health_reports())),
             Request::ListRevoked => at_once(Reply::Revoked(self.common.keyring.revocations())),
             Request::ListHeardAlerts { within } => at_once(Reply::HeardAlerts(self.common.heard_alerts.list(

@@ -11,6 +11,7 @@ use crate::decrees::{
 use crate::flight_plan::FlightPlan;
 use crate::inbox::InboxNote;
 use crate::log::LogNote;
+use crate::meters::MeterNote;
 use crate::objects::CharterNote;
 use crate::outbox::OutboxNote;
 use crate::relay::{CarriedNote, KeepingNote};
@@ -36,6 +37,7 @@ note_kinds! {
         Dropped(Dropped),
         TurnedAway(TurnedAwayNote),
         Upgraded(UpgradedNote),
+        Meter(MeterNote),
         Charter(CharterNote),
         Part(PartNote),
         Shared(SharedNote),

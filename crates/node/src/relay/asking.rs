@@ -25,7 +25,7 @@ impl Planner<'_> {
         } else {
             flow.relay.rush = None;
         }
-        let Some(hop) = self.common.router.route(id.destination) else {
+        let Some(hop) = self.common.router.route_of(id) else {
             (flow.relay.still_wanted, flow.relay.asked, flow.relay.cleared) = Default::default();
             return None;
         };

@@ -152,7 +152,7 @@ impl Holds {
     pub(super) fn forestalls(&mut self, view: &View, from: NodeId, id: FlowId) -> bool {
         let queue = Queue::of(id, false);
         let must_hold = view.neighbours.get(&from).is_some_and(|one| is_contested(one, id.class))
-            && view.onward(id.destination).is_some_and(|next| is_contested(next, id.class))
+            && view.onward(id.class, id.destination).is_some_and(|next| is_contested(next, id.class))
             && !view.is_never_held(from, queue)
             && (self.holding.contains_key(&queue) || view.queue_percent(queue) > 100);
         must_hold && view.now < self.hold(view, from, queue) + HOLD_HEARD_WITHIN
@@ -197,7 +197,7 @@ pub(super) fn hear_hold(common: &mut Common, from: NodeId, queue: Queue, held: b
     } else {
         neighbour.holds.remove(&queue);
     }
-    let lifting = common.router.route(queue.destination).is_none();
+    let lifting = common.router.route_for(queue.class, queue.destination).is_none();
     let flows = common.flows.range(flows_to(queue.destination));
     common.dirty.extend(flows.filter(|(id, _)| id.class == queue.class || lifting).map(|(&id, _)| id));
 }
@@ -206,33 +206,28 @@ impl View<'_> {
     /// Whether every way onward holds a flow's backlog, on a shared channel.
     pub(super) fn is_held_on_a_shared_channel(&self, id: FlowId) -> bool {
         let holds = |next: &Neighbour| is_contested(next, id.class) && next.holds.contains(&Queue::of(id, false));
-        self.onward(id.destination).is_some_and(holds)
-            && self
-                .router
-                .downhill(id.destination)
-                .iter()
-                .filter_map(|hop| self.neighbours.get(hop))
-                .all(|one| holds(one))
+        self.onward(id.class, id.destination).is_some_and(holds)
+            && self.router.downhill_of(id).iter().filter_map(|hop| self.neighbours.get(hop)).all(|one| holds(one))
     }
 
     /// Readings that come by a much slower radio than they leave by are not held, or they would be the last to drain, and
     /// then at the slow radio's pace. Nor are those that a [passing](super::passing) carrier would leave behind.
     fn is_never_held(&self, from: NodeId, Queue { destination, class, .. }: Queue) -> bool {
-        let links = self.neighbours.get(&from).zip(self.onward(destination));
+        let links = self.neighbours.get(&from).zip(self.onward(class, destination));
         let trickles_in = links.is_some_and(|(inward, onward)| inward.cost / SAME_RADIO_WITHIN > onward.cost);
         class == Class::Reading && (trickles_in || (self.is_passing() && self.talk.is_on_a_modem(from)))
     }
 
-    fn onward(&self, destination: NodeId) -> Option<&Neighbour> {
-        let via = self.router.route(destination).map(|hop| hop.via).or(self.ways.uplink());
+    fn onward(&self, class: Class, destination: NodeId) -> Option<&Neighbour> {
+        let via = self.router.route_for(class, destination).map(|hop| hop.via).or(self.ways.uplink());
         let ends_here = self.flows.own_addresses().any(|own| own == destination);
         self.neighbours.get(&via.filter(|_| !ends_here)?).map(Box::as_ref)
     }
 
     /// How full the queue toward a destination is. With no way onward there is no queue, only storage.
     fn queue_percent(&self, Queue { destination, class, is_fresh }: Queue) -> u64 {
-        let route = self.router.route(destination);
-        let Some(next) = self.onward(destination) else { return 0 };
+        let route = self.router.route_for(class, destination);
+        let Some(next) = self.onward(class, destination) else { return 0 };
         // A service that takes nothing must not have the application's messages held.
         let is_stuck = |flow: &Flow| {
             flow.port().is_some()

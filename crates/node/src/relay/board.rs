@@ -76,8 +76,7 @@ impl NoticeBoard {
 
     /// The pieces of a flow that this node can prove need go no further, by its own ledger or by a notice.
     pub fn known_outcomes(&self, common: &Common, ends: &dyn Ends, id: FlowId) -> Ranges {
-        ends.published(id)
-            .unwrap_or_else(|| self.settled(id, common.router.route(id.destination).is_some(), common.now()))
+        ends.published(id).unwrap_or_else(|| self.settled(id, common.router.route_of(id).is_some(), common.now()))
     }
 
     /// The pieces that the flow's notice shows need go no further.

@@ -20,7 +20,7 @@ const MOST_STRETCH_FOR_STUBS: u32 = 14;
 impl Holder<'_> {
     /// Asks about what has brought no word, and returns when to look again.
     pub(super) fn inquire(&mut self, id: FlowId) -> Option<Instant> {
-        let (now, via) = (self.common.now(), self.common.router.route(id.destination).map(|hop| hop.via));
+        let (now, via) = (self.common.now(), self.common.router.route_of(id).map(|hop| hop.via));
         let stretch = stretch_of(id, self.common);
         let may_spare_air = id.class == Class::Reading
             && (self.common.flows.get(&id)?.relay.rush.is_some()
@@ -103,7 +103,7 @@ impl Taker<'_> {
         if self.common.keyring.is_for_me(id) {
             return self.answer_as_destination(from, query);
         }
-        let via = self.common.router.route(id.destination).map(|hop| hop.via);
+        let via = self.common.router.route_of(id).map(|hop| hop.via);
         if via.is_none() && query.is_entrusted {
             // The first to ask has a route. Either it wrongly leads here, or a lookup will now find it.
             self.common.router.check_turn(from, id.destination);

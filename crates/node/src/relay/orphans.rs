@@ -58,7 +58,7 @@ impl Outlook<'_> {
         };
         let willing = self.view.neighbours.values().map(Box::as_ref).filter(suits);
         let holds_some = |one: &Neighbour| self.flow.exchange(one.node).is_some_and(|it| !it.spares.is_empty());
-        let best = willing.max_by_key(|one| (holds_some(one), !one.role.is_carrier()))?;
+        let best = willing.max_by_key(|one| (holds_some(one), !one.role.is_carrier(), !one.saves_power()))?;
         // A neighbour of 0.4.0 takes no copy of what it believes delivered.
         due.remove(0..self.flow.exchange(best.node).map_or(0, |exchange| exchange.stale_below));
         (!due.is_empty()).then_some((best.node, due))
@@ -137,8 +137,7 @@ impl Holder<'_> {
         };
         let is_stuck = |id: &FlowId, flow: &Flow| {
             let refuses = |peer| flow.exchange(peer).is_some_and(|exchange| exchange.refusals.any());
-            !self.common.keyring.is_for_me(*id)
-                && self.common.router.route(id.destination).is_none_or(|hop| refuses(hop.via))
+            !self.common.keyring.is_for_me(*id) && self.common.router.route_of(*id).is_none_or(|hop| refuses(hop.via))
         };
         let stuck = self.common.flows.iter().filter(|(id, flow)| is_stuck(id, flow));
         let all = stuck.map(|(&id, flow)| (id, orphans_in(flow)));

@@ -68,7 +68,7 @@ pub struct Outlook<'a> {
 
 impl<'a> Outlook<'a> {
     pub fn new(view: &'a View<'a>, id: FlowId, flow: &'a Flow) -> Self {
-        let mut hops = view.router.downhill(id.destination);
+        let mut hops = view.router.downhill_of(id);
         let lifts = hops.is_empty() && view.role == Role::Sensor && view.scheme.drains_islands();
         let (active, wake_at) = (flow.active(), Cell::new(None));
         if any_post::has_one_way(id, flow, &active) {
@@ -131,9 +131,10 @@ impl<'a> Outlook<'a> {
         self.wake_at.get()
     }
 
-    /// Whether the neighbour has not lately refused this flow for this purpose.
+    /// Whether the link takes this flow, and the neighbour has not lately refused it for this purpose.
     pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
-        self.flow.exchange(peer).is_none_or(|exchange| self.has_come(exchange.refusals.retry_at(purpose)))
+        self.view.neighbours.get(&peer).is_none_or(|neighbour| neighbour.bar().admits(self.id.class))
+            && self.flow.exchange(peer).is_none_or(|exchange| self.has_come(exchange.refusals.retry_at(purpose)))
     }
 
     /// How hard to look for the destination, if that is up to this node.

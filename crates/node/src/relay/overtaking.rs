@@ -55,7 +55,7 @@ impl Taker<'_> {
         let last = if self.common.keyring.is_for_me(id) {
             self.ends.last_turned_away_in_doubt(self.common, id)
         } else {
-            let onward = self.common.router.route(id.destination).filter(|hop| hop.via != peer)?;
+            let onward = self.common.router.route_of(id).filter(|hop| hop.via != peer)?;
             self.common.flows.get(&id)?.exchange(onward.via)?.blocked(self.common.now()).last()
         };
         last.map(|last| last.saturating_add(1))

@@ -84,7 +84,7 @@ impl Planner<'_> {
     /// Forgets the exchanges that are over, and has the link watch each neighbour that the flow relies on.
     fn review_exchanges(&mut self, id: FlowId) {
         let now = self.common.now();
-        let is_live = !self.common.keyring.is_for_me(id) && self.common.router.route(id.destination).is_some();
+        let is_live = !self.common.keyring.is_for_me(id) && self.common.router.route_of(id).is_some();
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         if !flow.held().is_empty() {
             flow.relay.lingers_until = None;

@@ -32,7 +32,7 @@ impl Planner<'_> {
 
     fn sources_patience(&self, id: FlowId) -> Option<Patience> {
         let flow = self.common.flows.get(&id).filter(|_| id.class == Class::Reading)?;
-        let frame = match self.common.router.route(id.destination) {
+        let frame = match self.common.router.route_of(id) {
             Some(hop) => self.common.talk.air_to(hop.via).filter(|air| air.is_modem)?.frame,
             // Relays will send what it hands them now when a route appears, and air is then at its scarcest.
             None => self.common.modem_frame?,
@@ -46,7 +46,7 @@ impl Planner<'_> {
     /// Whether there is room to go on keeping the flow, and its way back is likely to last.
     fn can_wait(&self, id: FlowId) -> bool {
         let flow = &self.common.flows[&id];
-        let via = self.common.router.route(id.destination).map(|hop| hop.via);
+        let via = self.common.router.route_of(id).map(|hop| hop.via);
         let givers = flow.relay.exchanges.iter().filter(|one| !one.precedes.is_empty()).map(|one| one.peer);
         // A parked carrier can take itself to be roaming when others come and go.
         let has_lasted = |one: &Neighbour| self.common.now() - one.met_at > IDLE_AFTER;

@@ -7,7 +7,7 @@ mod tracks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_bundle::{Class, Instant, NodeId, Role};
 use embermesh_routing::{Pace, Router};
 
 use super::rush::Rushes;
@@ -66,7 +66,7 @@ impl Ways {
 
     /// Whether a post that could be reached when the routes last changed no longer can.
     pub fn has_lost_post(&self, router: &Router) -> bool {
-        self.reachable_since.keys().any(|&post| router.route(post).is_none())
+        self.reachable_since.keys().any(|&post| router.route_for(Class::Bulk, post).is_none())
     }
 
     /// Replans the flows that the `changed` routes concern.
@@ -83,8 +83,10 @@ impl Ways {
         }
         if changed.iter().any(|&destination| common.keyring.is_post(destination)) {
             // Anyone can advertise a post, so only those with a certificate count.
+            let posts = common.router.reachable_posts().filter(|&post| common.keyring.is_post(post));
+            // Behind a bar, a post must still be reached by carriers.
             let posts: Vec<NodeId> =
-                common.router.reachable_posts().filter(|&post| common.keyring.is_post(post)).collect();
+                posts.filter(|&post| common.router.route_for(Class::Bulk, post).is_some()).collect();
             common.scheme.reach(&posts, now);
             self.rushes.handle_routes(&posts, now);
             let is_quick = |&&post: &&NodeId| {

@@ -7,6 +7,7 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
 use super::Router;
+use crate::cost;
 use crate::gossip::{Advert, Distance, Gossip, MAX_ENTRIES, Serial};
 use crate::gradient::{Candidate, Gradient};
 use crate::table::Kind;
@@ -149,8 +150,10 @@ impl Router {
         // Where another sensor can take its place, a route to one is not worth a new serial.
         let is_replaceable = self.gradients.get(destination)?.role == Role::Sensor && self.knows_many_sensors();
         let gradient = self.gradients.get_mut(destination)?;
-        let had_route = gradient.selected.is_some();
+        let bar = |gradient: &Gradient| gradient.selected.map(|selected| cost::bar(selected.distance().cost));
+        let (had_route, old_bar) = (gradient.selected.is_some(), bar(gradient));
         gradient.select(now);
+        let has_new_bar = old_bar.zip(bar(gradient)).is_some_and(|(old, new)| old != new);
         let (has_route, kind) = (gradient.selected.is_some(), Kind::of(gradient.role));
         if is_replaceable && gradient.starved().is_some() {
             self.done_without.insert(destination);
@@ -170,7 +173,8 @@ impl Router {
                 // Posts seldom meet, so a partition has probably healed.
                 self.discoveries.restart(now);
             }
-        } else if had_route {
+        }
+        if has_new_bar || (had_route && !has_route) {
             // A lookup may have been answered from this gradient.
             self.drop_trail(destination);
         }
@@ -290,7 +294,7 @@ fn is_news(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient:
         (Some(told), Some(distance)) => {
             let answers = |&(owed, asked): &(NodeId, Serial)| owed == peer && !asked.is_after(distance.serial);
             let is_owed = told.serial != distance.serial && gradient.refresh_owed.iter().any(answers);
-            is_owed || told.cost.abs_diff(distance.cost) > told.cost / 4
+            is_owed || told.cost.abs_diff(distance.cost) > cost::price(told.cost) / 4
         }
         (Some(_), None) => !(gradient.exported && gradient.is_mending()),
         (None, distance) => distance.is_some(),

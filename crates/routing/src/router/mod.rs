@@ -10,10 +10,11 @@ mod trailing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_bundle::{Bar, Class, FlowId, Instant, NodeId, Role};
 use smallvec::SmallVec;
 
 use crate::company::link_cost;
+use crate::cost;
 use crate::discoveries::Discoveries;
 use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
@@ -35,7 +36,11 @@ pub struct Hop {
 impl Hop {
     /// About how much airtime `bytes` take over all the hops.
     pub fn airtime(self, bytes: u64) -> Duration {
-        Duration::from_micros(bytes.saturating_mul(self.cost.into()) / 10)
+        Duration::from_micros(bytes.saturating_mul(cost::price(self.cost).into()) / 10)
+    }
+
+    pub fn bar(self) -> Bar {
+        cost::bar(self.cost)
     }
 }
 
@@ -159,15 +164,38 @@ impl Router {
         }
     }
 
-    /// The best way to `destination`, if a path exists now.
+    /// The best way to `destination`, if a path exists now. It may [bar](Hop::bar) all but what is urgent.
     pub fn route(&self, destination: NodeId) -> Option<Hop> {
         self.gradient_or_trail(self.bound_for(destination))
     }
 
+    /// The best way that a message of `class` may take.
+    pub fn route_for(&self, class: Class, destination: NodeId) -> Option<Hop> {
+        self.routes(self.bound_for(destination)).find(|hop| hop.bar().admits(class))
+    }
+
+    pub fn route_of(&self, flow: FlowId) -> Option<Hop> {
+        self.route_for(flow.class, flow.destination)
+    }
+
     fn gradient_or_trail(&self, destination: NodeId) -> Option<Hop> {
+        self.routes(destination).next()
+    }
+
+    /// The gradient, and then the trail.
+    fn routes(&self, destination: NodeId) -> impl Iterator<Item = Hop> + '_ {
         let gradient = self.gradients.get(destination).and_then(|gradient| gradient.selected);
-        let along_trail = || self.trails.get(destination).map(|trail| Hop { via: trail.via, cost: trail.cost });
-        gradient.as_ref().map(hop).or_else(along_trail)
+        let along_trail = move || self.trails.get(destination).map(|trail| Hop { via: trail.via, cost: trail.cost });
+        gradient.as_ref().map(hop).into_iter().chain(std::iter::once_with(along_trail).flatten())
+    }
+
+    /// The same as [`Self::downhill`], but only over links that take the flow's class.
+    pub fn downhill_of(&self, flow: FlowId) -> SmallVec<[NodeId; 4]> {
+        match self.route(flow.destination) {
+            None => SmallVec::new(),
+            Some(hop) if hop.bar().admits(flow.class) => self.downhill(flow.destination),
+            Some(_) => self.route_of(flow).map(|hop| hop.via).into_iter().collect(),
+        }
     }
 
     /// The neighbours that are worth using toward `destination` and cannot loop, the best first.
@@ -213,7 +241,12 @@ impl Router {
 
     /// Adds a neighbour or changes its cost, given in µs of airtime for 1,000 bytes.
     pub fn meet(&mut self, peer: NodeId, role: Role, airtime_us: u32) {
-        let cost = link_cost(airtime_us);
+        self.meet_behind(Bar::Nothing, peer, role, airtime_us);
+    }
+
+    /// The same, for a link that may not take every class.
+    pub fn meet_behind(&mut self, bar: Bar, peer: NodeId, role: Role, airtime_us: u32) {
+        let cost = cost::new(bar, link_cost(airtime_us));
         if let Some(known) = self.neighbours.get_mut(&peer) {
             known.cost = cost;
             for (destination, gradient) in self.gradients.all_mut() {
@@ -312,7 +345,7 @@ impl Router {
             Gossip::Lookup(lookup) => self.hear_lookup(from, &lookup, now),
             Gossip::Trails(ways) => {
                 for Way { destination, cost } in ways {
-                    self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, now);
+                    self.hear_trail(Hop { via: from, cost: cost::sum(cost, link_cost) }, destination, now);
                 }
             }
             Gossip::TrailsLost(destinations) => {

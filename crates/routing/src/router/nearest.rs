@@ -7,6 +7,7 @@
 use embermesh_bundle::{NodeId, Role};
 
 use super::Router;
+use crate::cost;
 use crate::gossip::MAX_ENTRIES;
 use crate::table::Kind;
 
@@ -70,7 +71,7 @@ impl Router {
         };
         let posts = self.gradients.reachable(Kind::Post).filter(|&(post, _)| may_choose(post));
         let costs = posts.map(|(post, way)| {
-            let advantage = if Some(post) == self.nearest_post { way.link_cost / 2 } else { 0 };
+            let advantage = if Some(post) == self.nearest_post { cost::price(way.link_cost) / 2 } else { 0 };
             (self.stalled.contains(&post), way.distance().cost - advantage, post)
         });
         let nearest = costs.min().map(|(.., post)| post);

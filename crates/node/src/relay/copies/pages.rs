@@ -33,7 +33,8 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
         ![view.me, partner.node()].contains(&post)
             && view.keyring.is_post(post)
             && view.ways.rushes.to(post, view.now).and_then(Rush::mended_by).is_none_or(|by| by <= view.now)
-            && (view.router.route(post).is_none() || (is_free && view.route_on_trial_until(post).is_some()))
+            && (view.router.route_for(Class::Reading, post).is_none()
+                || (is_free && view.route_on_trial_until(post).is_some()))
     };
     let is_worth_the_air = |&post: &NodeId| {
         !(partner.role == Role::Sensor && view.talk.is_on_a_modem(link.node) && view.expects_to_reach(post))
@@ -70,7 +71,7 @@ pub fn of_others(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manife
     let entry = |(&id, flow): (&FlowId, &Flow)| {
         let to_post = view.keyring.is_post(id.destination);
         let rule = view.scheme.copy_rule(&id, to_post, partner.encounter(), view.now)?;
-        if view.keyring.is_for_me(id) || view.router.route(id.destination).is_some() {
+        if view.keyring.is_for_me(id) || view.router.route_of(id).is_some() {
             return None;
         }
         let mut pieces = flow.sendable().without(&flow.relay.at_destination);
@@ -106,7 +107,7 @@ pub fn is_stranded(view: &View, id: &FlowId) -> bool {
     let awaits_meeting = || view.ways.called.get(&first_choice(view, *id)).is_some_and(|&until| until > view.now);
     id.class.is_urgent()
         && !view.keyring.is_for_me(*id)
-        && view.router.route(id.destination).is_none()
+        && view.router.route_of(*id).is_none()
         && !awaits_meeting()
         && view.ways.rushes.left_to_issuer_until(*id, view.now).is_none()
 }
