@@ -1,5 +1,10 @@
 //! The `embermesh` command. Each subcommand is one file, with its `Args` and its `run`.
 
+// The standard macros panic on a closed pipe, as in `embermesh sim … | head`. These let the command finish its work.
+// Output that is acknowledged afterwards must go through `Target::print`, which fails instead.
+#[macro_use(eprint, eprintln, println)]
+extern crate anstream;
+
 mod alerts;
 mod bookmark;
 mod cancel;

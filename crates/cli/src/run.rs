@@ -1,6 +1,5 @@
 //! `embermesh run`
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -44,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 /// Prints the figures and then the verdict, which decides the exit code.
 pub fn conclude(outcome: &Outcome) -> anyhow::Result<ExitCode> {
     let Outcome { figures, summary, report } = outcome;
-    writeln!(std::io::stdout(), "{figures}replay    {}\n\n{summary}", report.display())?;
+    println!("{figures}replay    {}\n\n{summary}", report.display());
     if let Some(crash) = figures.crashes().next() {
         anyhow::bail!("{crash}");
     }

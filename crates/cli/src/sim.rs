@@ -1,6 +1,5 @@
 //! `embermesh sim`: plays a workload in virtual time, or searches for faults.
 
-use std::io::Write;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -151,7 +150,7 @@ fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
         record: &record,
         summary: &summary,
     };
-    writeln!(io::stdout(), "{summary}\nReport: {}", run.write_report(out)?.display())?;
+    println!("{summary}\nReport: {}", run.write_report(out)?.display());
     Ok(summary.passed())
 }
 

@@ -38,3 +38,15 @@ fn a_footprint_shows_a_backlog_growing_and_changes_no_result() {
     }
     assert!(figure(60, "control_mean") < figure(60, "sent_mean"));
 }
+
+#[test]
+fn a_command_whose_reader_has_gone_does_its_work_and_keeps_its_exit_status() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("plan.toml"), SCENARIO.replace("count = 120", "count = 12")).unwrap();
+    for line in ["sim --replay 1", "sim plan.toml --out record", "compile plan.toml", "init fleet", "openapi"] {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_embermesh"));
+        command.args(line.split(' ')).current_dir(&folder).stderr(closed.try_clone().unwrap()).stdout(closed);
+        assert_eq!(command.status().unwrap().code(), Some(0), "{line}");
+    }
+}
