@@ -57,3 +57,27 @@ shaking hands at time 0. At that size the emulator should have a machine of its 
   count now comes with each datagram (`SO_RXQ_OVFL`).
 - The emulator learns a radio's address from what it sends. A restarted node can be given a dead node's port, and would
   then hear that node's neighbours, so a claim on an address now removes its former owner. This was foreseen, not seen.
+
+## The whole fleet on one machine
+
+`scenarios/fleet-heal.toml` lost about 34,000 datagrams at the emulator's socket, and ran 195 ms late at the p99. Timing each
+pass showed that all of it falls in the first seconds, when 4,162 nodes meet at once. About 100,000 datagrams a second then
+arrive. The model's thread needs 6 µs for each, so one core would do, but among the busy nodes it got 45% of one.
+
+These are the first 25 s of that scenario, with the heal moved to 10 s, in the dev profile. The machine had other work (load
+average 50 to 100), and each row is one run.
+
+| design | late, p99 | dropped by the kernel |
+| --- | --- | --- |
+| one socket | 189 ms | 46,682 |
+| a socket for each 128 nodes on one port, read by one thread and sorted by arrival | 486 ms | 0 |
+| the same, with the emulator at nice -15 | 25 ms | 0 |
+
+Sockets alone turn drops into lateness. A thread for each socket was not built, since a reader that waits for a core would
+hand the model its senders' datagrams as a late burst. `recvmmsg` was not built, since the thread's cost was not the limit.
+
+## Ten times the fleet
+
+The question for more machines is whether 41,620 real processes keep every promise through the heal of
+`experiments/fleet-heal-x10.toml`. One machine cannot answer it. The plain fleet takes 6 cores on average and 13 at its peak,
+so ten times that needs 60 to 130, and the machine has only 32,768 process ids for some 83,000 threads.

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use super::socket::StampedSocket;
+use super::intake::Intake;
 use crate::figures::Lateness;
 
 /// Couriers go by nodes, not by cores. A full machine is shared equally among threads, and one courier among hundreds
@@ -39,12 +39,13 @@ struct Courier {
 }
 
 impl Couriers {
-    pub fn start(socket: &StampedSocket, nodes: usize) -> io::Result<Self> {
-        let start = |_| {
-            let (socket, (queue, batches)) = (socket.sender()?, mpsc::sync_channel(MAX_QUEUED_BATCHES));
+    pub fn start(intake: &Intake, nodes: usize) -> io::Result<Self> {
+        let start = |socket: io::Result<UdpSocket>| {
+            let (socket, (queue, batches)) = (socket?, mpsc::sync_channel(MAX_QUEUED_BATCHES));
             Ok(Courier { batch: Vec::new(), queue, thread: thread::spawn(move || deliver(&socket, batches)) })
         };
-        (0..nodes.div_ceil(NODES_PER_COURIER).clamp(1, MAX_COURIERS)).map(start).collect::<io::Result<_>>().map(Self)
+        let count = nodes.div_ceil(NODES_PER_COURIER).clamp(1, MAX_COURIERS);
+        intake.senders().take(count).map(start).collect::<io::Result<_>>().map(Self)
     }
 
     /// One address always gets the same courier, so its datagrams keep their order.

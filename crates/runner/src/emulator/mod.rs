@@ -1,6 +1,7 @@
 //! The link emulator: a process between the nodes' UDP sockets, which also keeps the shares of a run in step.
 
 mod courier;
+mod intake;
 mod socket;
 mod switchboard;
 #[cfg(test)]
@@ -19,7 +20,7 @@ use embermesh_node::Tuning;
 use embermesh_workload::Workload;
 use parking_lot::Mutex;
 
-use self::socket::StampedSocket;
+use self::intake::Intake;
 use self::switchboard::Switchboard;
 use crate::Share;
 use crate::control::{self, Join, ToEmulator, ToShare, Whole};
@@ -62,15 +63,15 @@ impl Emulator {
     pub fn bind(workload: &Workload, address: SocketAddr) -> Result<Self> {
         let cannot = || format!("cannot listen on {address}");
         let listener = TcpListener::bind(address).with_context(cannot)?;
-        let socket = StampedSocket::bind(address).with_context(cannot)?;
+        let intake = Intake::bind(address, workload.nodes.len()).with_context(cannot)?;
         let lobby = Lobby {
             origin: Instant::now(),
             fingerprint: control::fingerprint(workload),
             authority_seed: rand::random(),
-            datagram_port: socket.address()?.port(),
+            datagram_port: intake.address()?.port(),
             members: Mutex::default(),
         };
-        Ok(Self { listener, switchboard: Switchboard::new(workload, socket), lobby })
+        Ok(Self { listener, switchboard: Switchboard::new(workload, intake), lobby })
     }
 
     pub fn address(&self) -> Result<SocketAddr> {

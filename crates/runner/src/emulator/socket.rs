@@ -5,13 +5,13 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::errno::Errno;
-use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 use nix::sys::time::TimeSpec;
+use socket2::{Domain, Socket, Type};
 
 /// The kernel grants at most `net.core.rmem_max`.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -20,8 +20,10 @@ pub struct StampedSocket {
     socket: UdpSocket,
     control: Vec<u8>,
     overflows: u32,
+    latest: Instant,
 }
 
+#[derive(Clone, Copy)]
 pub struct Received {
     pub len: usize,
     pub from: SocketAddr,
@@ -30,12 +32,24 @@ pub struct Received {
 
 impl StampedSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
+        Self::stamp(UdpSocket::bind(address)?)
+    }
+
+    /// Another socket on the same port. The first was bound alone, so that it could not join a stranger's.
+    pub fn sibling(&self) -> io::Result<Self> {
+        let sibling = Socket::new(Domain::for_address(self.address()?), Type::DGRAM, None)?;
+        setsockopt(&self.socket, sockopt::ReusePort, &true)?;
+        setsockopt(&sibling, sockopt::ReusePort, &true)?;
+        sibling.bind(&self.address()?.into())?;
+        Self::stamp(sibling.into())
+    }
+
+    fn stamp(socket: UdpSocket) -> io::Result<Self> {
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         setsockopt(&socket, sockopt::RxqOvfl, &1)?;
         setsockopt(&socket, sockopt::RcvBuf, &BUFFER_BYTES)?;
         setsockopt(&socket, sockopt::SndBuf, &BUFFER_BYTES)?;
-        Ok(Self { socket, control: nix::cmsg_space!(TimeSpec, u32), overflows: 0 })
+        Ok(Self { socket, control: nix::cmsg_space!(TimeSpec, u32), overflows: 0, latest: Instant::now() })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -67,20 +81,20 @@ impl StampedSocket {
             }
         }
         let from = message.address.as_ref().and_then(socket_address).ok_or(Errno::EAFNOSUPPORT)?;
-        Ok(Some(Received { len: message.bytes, from, at: Instant::now() - age }))
-    }
-
-    /// Returns when there is a datagram, or after `limit`.
-    pub fn wait(&self, limit: Duration) -> io::Result<()> {
-        match ppoll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)], Some(limit.into()), None) {
-            Ok(_) | Err(Errno::EINTR) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        // Two clocks are read for the age, and the jitter between them must not reorder a sender's datagrams.
+        self.latest = self.latest.max(Instant::now() - age);
+        Ok(Some(Received { len: message.bytes, from, at: self.latest }))
     }
 
     /// How many datagrams the kernel had dropped for want of room, when it queued the last one received.
     pub fn overflows(&self) -> u64 {
         self.overflows.into()
+    }
+}
+
+impl AsFd for StampedSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

@@ -13,21 +13,22 @@ use embermesh_workload::Workload;
 use rustc_hash::FxHashMap;
 
 use super::courier::{Couriers, Parcel, Tally};
-use super::socket::{Received, StampedSocket};
+use super::intake::Intake;
+use super::socket::Received;
 use crate::clock::Clock;
 use crate::figures::EmulatorFigures;
 use crate::gauges;
 
 /// The least time between passes. Datagrams carry their time of arrival, so gathering them costs the model nothing.
 const GATHER: Duration = Duration::from_micros(200);
+/// Every node waits for this thread and its couriers, so they should not wait for a core behind the nodes.
+const NICENESS: i32 = -15;
 const LOOK_FOR_START_EVERY: Duration = Duration::from_millis(20);
-/// Longer than any radio's datagram in its envelope, so that one that is too large shows.
-const BUFFER_BYTES: usize = 2048;
 
 type Radio = (NodeId, usize);
 
 pub struct Switchboard {
-    socket: StampedSocket,
+    intake: Intake,
     airspace: Airspace,
     directory: Directory,
     nodes: usize,
@@ -38,9 +39,9 @@ pub struct Switchboard {
 }
 
 impl Switchboard {
-    pub fn new(workload: &Workload, socket: StampedSocket) -> Self {
+    pub fn new(workload: &Workload, intake: Intake) -> Self {
         Self {
-            socket,
+            intake,
             airspace: Airspace::new(workload),
             directory: Directory::default(),
             nodes: workload.nodes.len(),
@@ -52,10 +53,12 @@ impl Switchboard {
 
     /// Runs until the workload's time is up. Before `zero` no contact is up and nothing is counted.
     pub fn run(mut self, zero: &OnceLock<Instant>) -> Result<(Vec<AirRow>, EmulatorFigures)> {
+        // Only a privileged user may do this. For others, the run's figures say how late the emulator was.
+        rustix::process::setpriority_process(None, NICENESS).ok();
         let zero = self.await_start(zero)?;
         let (clock, end) = (Clock::from(zero), zero + self.duration);
-        let (cpu_before, overflows_before) = (gauges::own_cpu(), self.socket.overflows());
-        let mut couriers = Couriers::start(&self.socket, self.nodes)?;
+        let (cpu_before, overflows_before) = (gauges::own_cpu(), self.intake.overflows());
+        let mut couriers = Couriers::start(&self.intake, self.nodes)?;
         loop {
             let now = Instant::now().min(end);
             self.take_in(clock, now)?;
@@ -66,43 +69,38 @@ impl Switchboard {
             }
             thread::sleep(GATHER.saturating_sub(now.elapsed()));
             let deadline = self.airspace.poll_deadline().map_or(end, |at| clock.real(at).min(end));
-            self.socket.wait(deadline.saturating_duration_since(Instant::now()))?;
+            self.intake.wait(deadline.saturating_duration_since(Instant::now()))?;
         }
         for Tally { lateness, failed } in couriers.finish() {
             self.figures.lateness.merge(&lateness);
             self.figures.kernel_drops += failed;
         }
         self.figures.cores = (gauges::own_cpu() - cpu_before).as_secs_f64() / self.duration.as_secs_f64();
-        self.figures.kernel_drops += self.socket.overflows() - overflows_before;
+        self.figures.kernel_drops += self.intake.overflows() - overflows_before;
         Ok((self.airspace.finish(self.reached), self.figures))
     }
 
     fn await_start(&mut self, zero: &OnceLock<Instant>) -> Result<Instant> {
-        let mut buffer = [0; BUFFER_BYTES];
         loop {
             let left = zero.get().map_or(Duration::MAX, |zero| zero.saturating_duration_since(Instant::now()));
             if left.is_zero() {
                 return Ok(*zero.wait());
             }
-            match self.socket.receive(&mut buffer)? {
-                Some(Received { len, from, .. }) => drop(self.open(&buffer[..len], from)),
-                None => self.socket.wait(left.min(LOOK_FOR_START_EVERY))?,
+            for (Received { from, .. }, bytes) in self.intake.take(Instant::now())? {
+                self.open(&bytes, from);
             }
+            self.intake.wait(left.min(LOOK_FOR_START_EVERY))?;
         }
     }
 
     /// Gives the model everything that arrived by `until`.
     fn take_in(&mut self, clock: Clock, until: Instant) -> Result<()> {
-        let mut buffer = [0; BUFFER_BYTES];
-        while let Some(Received { len, from, at }) = self.socket.receive(&mut buffer)? {
-            self.reached = self.reached.max(clock.at(at));
-            if let Some((Envelope { channel, from, to }, datagram)) = self.open(&buffer[..len], from) {
+        for (Received { from, at, .. }, bytes) in self.intake.take(until)? {
+            self.reached = self.reached.max(clock.at(at.min(until)));
+            if let Some((Envelope { channel, from, to }, datagram)) = self.open(&bytes, from) {
                 self.figures.taken_in += 1;
                 let sent = self.airspace.send(self.reached, channel.into(), from, to, datagram);
                 self.figures.rejected += u64::from(sent.is_err());
-            }
-            if at > until {
-                break;
             }
         }
         Ok(())
