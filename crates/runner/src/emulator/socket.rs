@@ -105,6 +105,8 @@ fn socket_address(address: &SockaddrStorage) -> Option<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
+    use nix::poll::{PollFd, PollFlags, poll};
+
     use super::*;
 
     fn pair() -> (StampedSocket, UdpSocket) {
@@ -135,7 +137,7 @@ mod tests {
         let received = std::iter::from_fn(|| socket.receive(&mut [0; 1000]).unwrap()).count() as u64;
         assert!(received < 100);
         sender.send(b"brings the count").unwrap();
-        socket.wait(Duration::from_secs(60)).unwrap();
+        poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], 60_000_u16).unwrap();
         socket.receive(&mut [0; 1000]).unwrap().unwrap();
         assert_eq!(received + socket.overflows(), 100);
     }
