@@ -61,6 +61,8 @@ impl<'a> Destination<'a> {
         let flow = io.flows.get(&id).filter(|_| id.is_for_any_post() && io.mesh.router().is_stalled());
         let over = flow.map(|flow| flow.held().intersection(&tally.closed())).unwrap_or_default();
         if !over.is_empty() && io.keyring.verify_notice(notice).is_some() {
+            let doubted = self.clerk.open_doubts(id).intersection(&tally.delivered);
+            _ = self.clerk.settle_flow(id, &doubted, true);
             self.desk.mark_delivered_elsewhere(&mut self.clerk, id, &tally.delivered);
             if !over.without(&tally.delivered).intersection(&tally.known_to_source()).is_empty() {
                 _ = self.hear_floor(id, tally.floor, &tally.forgotten);

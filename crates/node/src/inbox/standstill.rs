@@ -20,6 +20,8 @@ pub struct Standstill {
     progress: (u64, u64),
     /// Since when a message for any post has waited, and the application has acknowledged nothing.
     unread_since: Option<Instant>,
+    /// Since when it has held one in doubt.
+    in_doubt_since: Option<Instant>,
     /// The first and the last of a series of refusals.
     refused: Option<(Instant, Instant)>,
     full_until: Instant,
@@ -40,13 +42,15 @@ impl Standstill {
         let (now, log) = (clerk.io.now(), &clerk.books.log);
         let progress = (log.acknowledged(), clerk.io.counters.delivered);
         let mut flows = clerk.io.flows.range(flows_to(NodeId::ANY_POST));
+        let has_doubts = flows.clone().any(|(_, flow)| !flow.destination.in_doubt.is_empty());
+        self.in_doubt_since = has_doubts.then(|| self.in_doubt_since.unwrap_or(now));
         let has_moved = std::mem::replace(&mut self.progress, progress) != progress;
         let is_read_out = log.is_open() && log.unread() == 0;
         self.unread_since.take_if(|_| has_moved || is_read_out);
         if !is_read_out && flows.any(|(_, flow)| flow.whole_messages(&flow.sendable()).next().is_some()) {
             self.unread_since.get_or_insert(now);
         }
-        self.unread_since.is_some_and(|since| now - since >= STALLED_AFTER)
+        [self.unread_since, self.in_doubt_since].into_iter().flatten().any(|since| now - since >= STALLED_AFTER)
             || now < self.full_until
             || clerk.io.keyring.lacks_joint_key()
     }

@@ -19,7 +19,7 @@ use crate::neighbour::Neighbour;
 const PASSED_ON_AGAIN_AFTER: Duration = Duration::from_secs(300);
 
 impl Outlook<'_> {
-    /// What this post has for its next hop toward another, while it is stalled.
+    /// What this post has for its next hop toward another, while it is stalled. What is in doubt here need not be so there.
     pub(super) fn to_pass_on(&self, neighbour: &Neighbour) -> Option<Ranges> {
         let is_held = !self.id.class.is_urgent() && neighbour.holds.contains(&Queue::of(self.id, false));
         if self.view.router.nearest_post().is_none() || self.next_hop() != Some(neighbour.node) || is_held {
@@ -27,7 +27,7 @@ impl Outlook<'_> {
         }
         let passed = self.flow.exchange(neighbour.node).map(|exchange| &exchange.passed_on);
         let recent = passed.filter(|it| !it.pieces.is_empty() && !self.has_come(it.at + PASSED_ON_AGAIN_AFTER));
-        let mut pieces = self.flow.sendable().without(&self.flow.too_old);
+        let mut pieces = self.flow.mirrorable().without(&self.flow.too_old);
         recent.into_iter().for_each(|passed| pieces.subtract(&passed.pieces));
         // What has been served stays past its lifetime, but no neighbour would store it.
         let is_live = |held: &&Held| self.view.clock.age(held.stamp).least < held.lifetime_ms.into();

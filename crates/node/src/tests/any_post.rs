@@ -96,3 +96,47 @@ fn a_post_does_not_call_skipped_what_another_has_delivered() {
     assert_eq!(mesh.bodies(1).last(), Some(&"3"));
     assert!(mesh.hosts[&1].inbox.iter().all(|entry| matches!(entry, Entry::Message(_))), "{:?}", mesh.bodies(1));
 }
+
+#[test]
+fn what_is_in_doubt_at_one_post_goes_on_to_another() {
+    for source_burns in [false, true] {
+        let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor, Post], &[(1, 3), (3, 4), (4, 5)]);
+        let file = "smoke ".repeat(1000);
+        let ids = [mesh.send(2, ANY, Reading, b"41"), mesh.send(2, ANY, Bulk, file.as_bytes())];
+        mesh.run_for(60);
+        mesh.burn(1);
+        mesh.start(1);
+        mesh.connect(1, 2);
+        mesh.run_for(30);
+        assert_eq!(mesh.status(1).in_doubt, 2);
+        if source_burns {
+            mesh.cut(1, 2);
+            mesh.burn(2);
+        }
+        mesh.run_for(300);
+        assert_eq!((mesh.bodies(1).len(), mesh.bodies(5)), (0, vec!["41", &file]));
+        assert_eq!(mesh.status(1).in_doubt, 0);
+        assert!(source_burns || ids.iter().all(|&id| mesh.outcomes(id).last() == Some(&Outcome::Delivered)));
+
+        mesh.send(3, ANY, Reading, b"42");
+        mesh.run_for(30);
+        assert_eq!(mesh.bodies(1), ["42"]);
+    }
+}
+
+#[test]
+fn what_is_in_doubt_at_every_post_lies_still() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Post], &[(1, 3), (3, 4)]);
+    mesh.send(2, ANY, Reading, b"41");
+    mesh.run_for(60);
+    for post in [1, 4] {
+        mesh.burn(post);
+        mesh.start(post);
+    }
+    mesh.connect(1, 2);
+    mesh.run_for(400);
+    assert_eq!([1, 4].map(|post| (mesh.status(post).in_doubt, mesh.bodies(post).len())), [(1, 0); 2]);
+    let sent = [1, 3, 4].map(|node| mesh.status(node).counters.pieces_sent);
+    mesh.run_for(1200);
+    assert_eq!([1, 3, 4].map(|node| mesh.status(node).counters.pieces_sent), sent);
+}
