@@ -18,6 +18,7 @@ mod customers;
 mod intake;
 mod layout;
 mod pace;
+mod silence;
 mod spreader;
 #[cfg(test)]
 mod tests;

@@ -185,7 +185,6 @@ fn what_a_forger_leaves_behind_is_not_blamed_on_the_next_supplier() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for ever")]
 fn a_supplier_that_sends_nothing_is_passed_by() {
     let mut field = Field::new(5, 50_000);
     // Node 1 claims a whole copy, and never hears what it is asked.
@@ -197,6 +196,26 @@ fn a_supplier_that_sends_nothing_is_passed_by() {
     field.run_for(1200);
     assert!(field.is_whole_at(3));
     assert!(field.is_whole_at(4), "it waits for ever");
+}
+
+#[test]
+fn so_it_is_by_a_chain_whose_every_node_takes_it_for_the_nearest() {
+    let mut field = Field::new(12, 50_000);
+    let (object, spreader) = (field.object.layout.content.short_name(), &mut field.nodes[11].0);
+    spreader.meet(id(1), Contact { air: MODEM, is_poor: false, is_metered: false }, field.now);
+    [(0, 2)].into_iter().chain((2..11).map(|node| (node, node + 1))).for_each(|(a, b)| field.join(a, b, MODEM));
+    let stock = Stock::Supplied { remoteness: Remoteness::default(), is_filling: true };
+    field.nodes[11].0.hear(id(1), object, PartTalk::Stock { stock, asks: false }, field.now);
+    field.run_for(400);
+    assert!((2..12).all(|node| field.is_whole_at(node)));
+}
+
+#[test]
+fn an_only_supplier_is_kept_however_slow_it_is() {
+    let mut field = Field::new(4, 12_000);
+    (1..4).for_each(|node| field.join(node - 1, node, Air { free: 0.0, ..MODEM }));
+    field.run_for(8000);
+    assert!(field.is_whole_at(3));
 }
 
 #[test]

@@ -106,6 +106,7 @@ impl Transfer {
             Some(true) => {
                 tracing::debug!(part, supplier = ?self.way.supplier, is_cast = from.is_none(), "a part has come");
                 self.intake.wanted.remove(part..part + 1);
+                self.way.handle_arrival();
                 self.stance.has_room = self.stance.has_room && store.keep(self.layout.content, part, &bytes);
                 self.passing.extend((!self.stance.has_room).then_some((part, bytes)));
             }
@@ -173,7 +174,8 @@ impl Transfer {
         };
         let advertise_at = self.way.advertise(now, stock, contacts, &mut tell);
         self.intake.ask(self.way.supplier, &mut tell);
-        [choose_at, advertise_at, self.customers.account(now, tell)].into_iter().flatten().min()
+        let silent_at = (!self.intake.wanted.is_empty()).then(|| self.way.await_parts(now, contacts)).flatten();
+        [choose_at, advertise_at, silent_at, self.customers.account(now, tell)].into_iter().flatten().min()
     }
 
     /// The first few parts that each customer wants, and those with which they are checked.

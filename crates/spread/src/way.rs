@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_wire::object::{PartTalk, Remoteness, Stock};
 
+use crate::silence::Silences;
 use crate::view::Contact;
 
 /// Nodes that have come to supply each other in a circle count up to this, and then give up.
@@ -31,6 +32,7 @@ pub struct Way {
     /// The way that was lost, and until when only neighbours that are nearer than that will do.
     lost: Option<(Remoteness, Instant)>,
     stranded_at: Option<Instant>,
+    silences: Silences,
 }
 
 impl Way {
@@ -48,6 +50,17 @@ impl Way {
     pub fn part(&mut self, peer: NodeId) {
         self.heard.remove(&peer);
         self.told.remove(&peer);
+        self.silences.forget(peer);
+    }
+
+    pub fn handle_arrival(&mut self) {
+        self.supplier.into_iter().for_each(|supplier| self.silences.forget(supplier));
+    }
+
+    /// The supplier has been asked for parts. Returns when to choose again if none comes.
+    pub fn await_parts(&mut self, now: Instant, contacts: &Contacts) -> Option<Instant> {
+        let (supplier, remoteness) = self.supplier.zip(self.remoteness).filter(|_| self.heard.len() > 1)?;
+        Some(self.silences.begin_wait(supplier, contacts.get(&supplier)?, remoteness.hops, now))
     }
 
     pub fn is_supplier_filling(&self) -> bool {
@@ -70,11 +83,15 @@ impl Way {
     /// `progress` is the first part that this node lacks, and how many it has. Returns when to choose again.
     pub fn choose(&mut self, now: Instant, progress: (u32, u32), contacts: &Contacts) -> Option<Instant> {
         self.lost.take_if(|(_, until)| *until <= now);
+        // The way through a silent supplier is lost for a while, since the others may lead through this node.
+        let is_silent = self.silences.end_wait(now);
+        let is_settling = is_silent || self.lost.is_some();
         let bound = self.remoteness.or(self.lost.map(|(remoteness, _)| remoteness));
         let way_through = |peer: NodeId| {
             let Stock::Supplied { remoteness: theirs, .. } = *self.heard.get(&peer)? else { return None };
             let is_in_use = self.supplier == Some(peer) && self.remoteness.is_some();
-            let cost = theirs.cost.saturating_add(contacts.get(&peer)?.cost());
+            let surcharge = Some(self.silences.surcharge(peer)).filter(|&it| it == 0 || !is_settling)?;
+            let cost = theirs.cost.saturating_add(contacts.get(&peer)?.cost()).saturating_add(surcharge);
             (theirs.hops < MOST_HOPS && (is_in_use || bound.is_none_or(|bound| theirs.cost < bound.cost.max(1))))
                 .then(|| (Remoteness { cost, hops: theirs.hops + 1 }, peer))
         };
