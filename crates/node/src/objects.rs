@@ -13,7 +13,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Instant, Malformed, NodeId, Ranges, Role, Wire};
 use embermesh_link::{Air, Lane};
 use embermesh_spread::{Contact, Interest, Layout, Output, PART_BYTES, PartStore, Spreader, Stance};
-use embermesh_vault::{HeldStub, NoteSlot, Origin};
+use embermesh_vault::{HeldStub, NoteSlot, ObjectIndex, Origin};
 use embermesh_wire::Record;
 use embermesh_wire::object::{Cast, CharterTalk, Content, PartTalk, ShortName, Symbols};
 
@@ -38,6 +38,10 @@ const RECORDS_A_TURN: u32 = 16;
 /// The room that so many parts take.
 pub fn room_for_parts(parts: u64) -> u64 {
     parts * (PART_BYTES as u64 + PART_OVERHEAD)
+}
+
+pub fn is_whole(index: &ObjectIndex, content: Content) -> bool {
+    index.held(content) == Layout::of(content).all()
 }
 
 pub struct Objects {
@@ -116,6 +120,10 @@ impl Objects {
         let pieces = if self.tenures.is_empty() { Ranges::default() } else { flow.sendable() };
         let stubs = flow.among(&pieces).filter(|held| common.vault.objects.stub_in(held.record).is_some_and(is_alone));
         stubs.map(|held| held.seq).collect()
+    }
+
+    pub fn lacks_room_for(&self, content: Content) -> bool {
+        self.spreader.lacks_room_for(content)
     }
 
     /// Whether symbols go ahead of whatever else the neighbour's normal lane has.
@@ -208,8 +216,7 @@ impl<'a> Curator<'a> {
         // A stub that came back after a lost disk counts once its object has too, which took a genuine charter.
         let is_own = |stub: &&HeldStub| {
             stub.origin != Origin::Received
-                || stub.flow.source == common.me
-                    && common.vault.objects.held(stub.content) == Layout::of(stub.content).all()
+                || stub.flow.source == common.me && is_whole(&common.vault.objects, stub.content)
         };
         for stub in common.vault.objects.stubs().filter(is_own) {
             if !charters.covers(stub, common) {
@@ -256,7 +263,9 @@ impl<'a> Curator<'a> {
             .served
             .extend(objects.tenures.iter().filter(|(_, tenure)| **tenure == Tenure::Claimed).map(|(it, _)| it));
         objects.served.retain(|content| rights.contains_key(content));
-        for content in index.contents().filter(|content| !rights.contains_key(content)).collect::<Vec<_>>() {
+        // A revoked charter moves no more parts, so the quarantine has no use for an object that lacks some.
+        let stays = |it: Content| rights.contains_key(&it) || index.is_quarantined(it) && is_whole(index, it);
+        for content in index.contents().filter(|&content| !stays(content)).collect::<Vec<_>>() {
             premises.common.vault.remove_object(content);
         }
         premises.common.vault.objects.evicted.retain(|content| rights.contains_key(content));

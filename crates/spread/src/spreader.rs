@@ -96,6 +96,10 @@ impl Spreader {
         self.transfers.get(&content.short_name()).is_some_and(Transfer::has_whole_neighbour)
     }
 
+    pub fn lacks_room_for(&self, content: Content) -> bool {
+        self.transfers.get(&content.short_name()).is_some_and(|transfer| !transfer.stance.has_room)
+    }
+
     /// Takes a radio's present state.
     pub fn sample(&mut self, air: Air, now: Instant) {
         self.paces.entry(air.radio).or_insert_with(|| Pace::new(air, now)).sample(air, now);

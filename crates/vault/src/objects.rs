@@ -109,6 +109,11 @@ impl ObjectIndex {
         self.claims.contains_key(&(node, content))
     }
 
+    /// Whether a stub in the quarantine names the object.
+    pub fn is_quarantined(&self, content: Content) -> bool {
+        self.stubs.values().any(|(stub, _)| (stub.content, stub.origin) == (content, Origin::Quarantined))
+    }
+
     /// The stub in `record` stays, but keeps its object no longer.
     pub fn give_up_claim(&mut self, record: RecordId) {
         let Some((stub, claims @ true)) = self.stubs.get_mut(&record) else { return };
@@ -122,10 +127,11 @@ impl ObjectIndex {
     /// `stub` is `None` for any other piece.
     pub fn add_piece(&mut self, record: RecordId, stub: Option<HeldStub>) {
         let Some(stub) = stub else { return };
-        for end in [stub.flow.source, stub.flow.destination] {
+        let claims = stub.origin != Origin::Quarantined;
+        for end in [stub.flow.source, stub.flow.destination].into_iter().filter(|_| claims) {
             *self.claims.entry((end, stub.content)).or_default() += 1;
         }
-        self.stubs.insert(record, (stub, true));
+        self.stubs.insert(record, (stub, claims));
         self.has_news = true;
     }
 
@@ -165,7 +171,7 @@ impl ObjectIndex {
 
     pub(crate) fn remove_piece(&mut self, record: RecordId) {
         self.give_up_claim(record);
-        self.stubs.remove(&record);
+        self.has_news |= self.stubs.remove(&record).is_some();
     }
 
     pub(crate) fn remove_part(&mut self, content: Content, part: u64) -> Option<RecordId> {
@@ -185,7 +191,7 @@ impl ObjectIndex {
 impl HeldStub {
     pub fn of(stored: &StoredPiece) -> Option<Self> {
         let (&StoredPiece { flow, origin, stamp, .. }, head) = (stored, &stored.piece.head);
-        let content = head.object().filter(|_| origin != Origin::Quarantined)?;
+        let content = head.object()?;
         Some(Self { content, flow, seq: stored.piece.seq, origin, stamp, lifetime_ms: head.lifetime_ms })
     }
 }

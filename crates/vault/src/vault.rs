@@ -201,7 +201,9 @@ impl Vault {
         stored.encode(&mut self.buffer);
         self.buffer.extend(self.dater.date_s(stored.stamp).to_be_bytes());
         self.untidy = true;
-        Ok((self.store.put(&self.buffer)?, self.buffer.len()))
+        let record = self.store.put(&self.buffer)?;
+        self.objects.add_piece(record, HeldStub::of(stored));
+        Ok((record, self.buffer.len()))
     }
 
     /// Like [`Vault::put_piece`], for a piece that passes through the escape buffer by itself.

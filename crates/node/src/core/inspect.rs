@@ -216,10 +216,17 @@ impl Core {
         let stub = flow.get(seq).and_then(|held| self.common.vault.objects.stub_in(held.record));
         if let Some(content) = stub.map(|stub| stub.content) {
             let percent = 100 * self.common.vault.objects.held(content).count() / Layout::of(content).parts();
-            if ends_here && percent < 100 {
+            if ends_here && percent < 100 && self.objects.lacks_room_for(content) {
+                let (len, cap) = (content.len, self.common.vault.store().capacity_bytes());
+                return (
+                    State::Arrived,
+                    Some(format!("room for the group's file of {len} bytes, in a store of {cap}")),
+                );
+            } else if ends_here && percent < 100 {
                 return (State::Arrived, Some(format!("the rest of the group's file, of which {percent}% is here")));
             } else if !ends_here && flow.relay.is_at_destination(seq) {
-                let reason = format!("{destination} to get the group's file from its neighbours, and to read it");
+                let reason =
+                    format!("{destination} to find room for the group's file, get it from its neighbours and read it");
                 return (fate.state().unwrap_or(State::HandedOn), Some(reason));
             }
         }

@@ -8,12 +8,16 @@ mod dropped;
 mod versions;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_api::{MAX_INLINE_BYTES, QuarantineName, Quarantined, Refusal};
 use embermesh_bundle::{FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, Wire, wire_struct};
 use embermesh_clock::{Age, Stamp};
+use embermesh_spread::Layout;
+use embermesh_trust::FlowKey;
 use embermesh_vault::{Note, NoteSlot, Origin, StoredPiece, Ticket, Vault};
+use embermesh_wire::object::Content;
 use embermesh_wire::piece::Piece;
 
 use self::dropped::DroppedPieces;
@@ -21,6 +25,7 @@ use self::versions::{Alleged, PieceDigest, Rival, Versions};
 use super::Warden;
 use crate::flow::Held;
 use crate::inbox::largest_of;
+use crate::objects::is_whole;
 use crate::relay::seals::may_be_quarantined;
 use crate::room::Footprint;
 
@@ -246,13 +251,21 @@ impl Warden<'_> {
     fn describe_quarantined(&self, (message, rank): (Alleged, usize)) -> Quarantined {
         let versions = &self.quarantine.versions;
         let age_ms = versions.pieces(message, rank).map(|rival| self.common.clock.age(rival.held.stamp).most).max();
+        let object = self.object_of(message, rank);
         Quarantined {
             name: QuarantineName { id: message.id, digest: versions.digest(message, rank) },
-            len: message.len,
-            is_whole: message.pieces().all(|seq| self.piece_of_quarantined(message, rank, seq).is_some()),
+            len: object.map_or(message.len, |content| content.len),
+            is_whole: message.pieces().all(|seq| self.piece_of_quarantined(message, rank, seq).is_some())
+                && object.is_none_or(|content| is_whole(&self.common.vault.objects, content)),
             body: None,
             age: Duration::from_millis(age_ms.unwrap_or(0)),
         }
+    }
+
+    /// The group's file that a version stands for, if it is a stub.
+    fn object_of(&self, message: Alleged, rank: usize) -> Option<Content> {
+        let first = self.piece_of_quarantined(message, rank, message.id.seq)?;
+        Some(self.common.vault.objects.stub_in(first.record)?.content)
     }
 
     /// Refuses if a piece of that part has not come.
@@ -263,9 +276,17 @@ impl Warden<'_> {
         max_bytes: usize,
     ) -> Result<Vec<u8>, Refusal> {
         let (message, rank) = self.quarantine.named(name).ok_or(Refusal::UnknownMessage)?;
+        let wanted = offset..offset.saturating_add((max_bytes as u64).min(MOST_REPLY_BYTES));
+        let Some(content) = self.object_of(message, rank) else { return self.read_version(message, rank, wanted) };
+        let key = FlowKey::from_bytes(&self.read_version(message, rank, 0..PIECE_BYTES as u64)?).ok();
+        let key = key.filter(|_| is_whole(&self.common.vault.objects, content));
+        let read = |part| self.common.vault.get_part(content, part);
+        key.and_then(|key| Layout::of(content).open(&key, wanted, read)).ok_or(Refusal::UnknownMessage)
+    }
+
+    fn read_version(&mut self, message: Alleged, rank: usize, wanted: Range<u64>) -> Result<Vec<u8>, Refusal> {
         let (Alleged { id, len }, piece_bytes) = (message, PIECE_BYTES as u64);
-        let offset = offset.min(len);
-        let end = len.min(offset + (max_bytes as u64).min(MOST_REPLY_BYTES));
+        let (offset, end) = (wanted.start.min(len), wanted.end.min(len));
         let mut body = Vec::new();
         for seq in id.seq + offset / piece_bytes..id.seq + end.div_ceil(piece_bytes) {
             let held = self.piece_of_quarantined(message, rank, seq).ok_or(Refusal::UnknownMessage)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::Outcome::Delivered;
-use embermesh_api::{Group, Reply, Request};
+use embermesh_api::{Group, Quarantined, Reply, Request};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_trust::Ruling;
@@ -96,6 +96,16 @@ fn a_revoked_issuers_file_is_not_served_and_is_freed() {
         MEMBERS.into_iter().for_each(|member| mesh.set_application_stuck(member, false));
         mesh.run_for(120);
         assert!(MEMBERS.iter().all(|&member| mesh.bodies(member) == ["first"]), "{run_s}");
+        mesh.start(5);
+        mesh.run_for(60);
+        for member in MEMBERS {
+            let Quarantined { name, len, is_whole, .. } = quarantined_file(&mut mesh, member);
+            assert_eq!((len, is_whole, stored(&mut mesh, member) > 0), (LONG as u64, run_s == 60, run_s == 60));
+            let reply = mesh.call(member, Request::ReadQuarantined { name, offset: 8, max_bytes: LONG });
+            assert_eq!(matches!(reply, Reply::Body(body) if body == file(LONG).as_bytes()[8..]), is_whole);
+            mesh.call(member, Request::DropQuarantined(vec![name]));
+        }
+        mesh.run_for(2);
         assert!((2..=5).all(|node| stored(&mut mesh, node) == 0), "{run_s}");
     }
 }
@@ -116,8 +126,14 @@ fn an_issuer_that_has_lost_its_disk_still_spreads_it_under_new_keys() {
     assert!((1..=5).all(|node| stored(&mut mesh, node) == 0));
 }
 
+fn quarantined_file(mesh: &mut Mesh, member: u32) -> Quarantined {
+    let reply = mesh.call(member, Request::ListQuarantine { after: None, max_entries: 10 });
+    let Reply::Quarantine(page) = reply else { panic!("{reply:?}") };
+    let [file] = page.try_into().unwrap();
+    file
+}
+
 #[test]
-#[should_panic(expected = "only its key is there")]
 fn a_revoked_issuers_file_is_in_the_quarantine() {
     let mut mesh = five(&[(1, 2), (4, 5)], &[]);
     send(&mut mesh, SHORT);
@@ -125,9 +141,20 @@ fn a_revoked_issuers_file_is_in_the_quarantine() {
     mesh.publish(2, revocation(1));
     mesh.connect(2, 4);
     mesh.run_for(300);
-    let reply = mesh.call(4, Request::ListQuarantine { after: None, max_entries: 10 });
-    let Reply::Quarantine(page) = reply else { panic!("{reply:?}") };
-    assert_eq!(page[0].len, SHORT as u64, "only its key is there");
+    let Quarantined { name, len, is_whole, body, .. } = quarantined_file(&mut mesh, 4);
+    assert_eq!((len, is_whole, body), (SHORT as u64, false, None));
+    assert!(matches!(mesh.call(4, Request::ReadQuarantined { name, offset: 0, max_bytes: SHORT }), Reply::Refused(_)));
+}
+
+#[test]
+fn a_member_that_can_never_hold_it_says_so() {
+    let mut mesh = five(&LINE, &[(5, 400_000)]);
+    let id = send(&mut mesh, LONG)[1];
+    mesh.run_for(300);
+    for (node, words) in [(5, "room for the group's file of 600000 bytes"), (1, "room")] {
+        let Reply::Trace(trace) = mesh.call(node, Request::Trace(id)) else { panic!() };
+        assert!(trace.waiting_for.as_ref().unwrap().contains(words), "{trace:?}");
+    }
 }
 
 #[test]
