@@ -1,5 +1,6 @@
 """What posts that share show of a message that reaches two of them, and after a clock has leapt."""
 
+import math
 import shutil
 
 import pytest
@@ -10,8 +11,7 @@ from test_sharing import MEMBERS, start_beside
 from embermesh import Outgoing
 
 
-@pytest.mark.xfail(reason="an open bug: other posts keep the age that they were told", raises=AssertionError)
-def test_an_alert_ages_at_every_post_when_its_own_learns_how_long_it_was_off(rig):
+def share_an_alert_after_half_an_hour_off(rig):
     rig.enrol(MEMBERS)
     first = rig.start(1, f"battery_clock = false\n[post]\n{FAULTS}")
     rig.start(4, f"battery_clock = true\n{FAULTS}").send(Outgoing(1, "fire", "alert"))
@@ -24,6 +24,21 @@ def test_an_alert_ages_at_every_post_when_its_own_learns_how_long_it_was_off(rig
     eventually(second.alerts)
     restart(rig, 4, 1800).send(Outgoing(1, "smoke", "alert"))
     eventually(lambda: len(second.alerts()) == 2)
+    return first, second
+
+
+def test_every_post_says_that_an_alert_may_be_older_if_its_own_was_off_for_an_unknown_time(rig):
+    def are_at_least(post):
+        beyond_s = post.call("GET", "/console/overview")["unsure_beyond_s"] or math.inf
+        return sorted(it["raised_s_ago"] > beyond_s for it in post.alerts())
+
+    posts = share_an_alert_after_half_an_hour_off(rig)
+    assert [are_at_least(post) for post in posts] == [[False, True]] * 2
+
+
+@pytest.mark.xfail(reason="an open bug: the age stays a lower bound, though it is now known", raises=AssertionError)
+def test_an_alert_ages_at_every_post_when_its_own_learns_how_long_it_was_off(rig):
+    first, second = share_an_alert_after_half_an_hour_off(rig)
     assert [max(it["raised_s_ago"] for it in post.alerts()) > 1700 for post in (first, second)] == [True, True]
 
 

@@ -246,7 +246,7 @@ fn only_posts_are_heard_and_no_bytes_upset_one() {
             least_age: Duration::ZERO,
             body,
         };
-        at(&mut posts, 1, |picture, now| Exchange::default().handle(&message, picture, now, || {}).is_ok())
+        at(&mut posts, 1, |picture, now| Exchange::default().handle(&message, picture, now, |_| {}).is_ok())
     };
     assert!(is_taken(2, vec![0]) && !is_taken(3, vec![0]));
     let mut noise =

@@ -123,6 +123,16 @@ impl Clock {
         self.state().phase = Phase::Fixed;
     }
 
+    /// Another post has told of what happened before `moment`, and may have left out time for which it was off.
+    pub fn doubt_before(&self, moment: Option<Moment>) {
+        let State { unsure_before, former, saved, .. } = &mut *self.state();
+        *unsure_before = moment.max(*unsure_before);
+        let is_news = saved.get(&()).is_some_and(|anchor| anchor.unsure_before < moment);
+        for anchor in former.iter_mut().chain(is_news.then(|| saved.edit(&())).flatten()) {
+            anchor.unsure_before = moment.max(anchor.unsure_before);
+        }
+    }
+
     pub fn take_rows(&self, which: Which, out: &mut Vec<Row>) {
         self.state().saved.take_rows(which, out);
     }

@@ -220,7 +220,7 @@ impl Running {
             Reply::Status(status) => self.exchange.survey(status, picture),
             Reply::PortMessages(messages) => {
                 for message in messages {
-                    let answer = self.exchange.handle(message, picture, now, || {}).expect("a post wrote it");
+                    let answer = self.exchange.handle(message, picture, now, |_| {}).expect("a post wrote it");
                     self.unsent.extend(answer.map(|answer| on_port(PortRequest::Send(answer))));
                 }
                 self.unsent

@@ -295,13 +295,14 @@ impl Exchange {
         }
     }
 
-    /// Returns the reply, if there is one. `before_dating` is called before any fact is given a moment.
+    /// Returns the reply, if there is one. `before_dating` is called before any fact is given a moment. It is told before
+    /// which moment the sender is unsure of their ages.
     pub fn handle(
         &mut self,
         message: &PortMessage,
         picture: &mut Picture,
         now: Moment,
-        before_dating: impl FnOnce(),
+        before_dating: impl FnOnce(Option<Moment>),
     ) -> Result<Option<PortSubmission>, Malformed> {
         let post = message.id.flow.source;
         let Some((_, start)) = picture.ledger.me.filter(|_| is_trusted(post, picture)) else {
@@ -328,7 +329,7 @@ impl Exchange {
                     return Ok(None);
                 }
                 let packed_at = now.minus(message.age).max(if is_awaited { peer.asked_at } else { Moment(0) });
-                let mut facts = unpack(&answer.facts, packed_at, now)?;
+                let (mut facts, unsure_before) = unpack(&answer.facts, packed_at, now)?;
                 let is_for_alerts = peer.pending.as_ref().is_some_and(|pending| pending.is_for_alerts);
                 if let Some(way) = peer.way {
                     self.budgets
@@ -337,7 +338,7 @@ impl Exchange {
                 }
                 self.awaited.take_if(|(awaited, _)| *awaited == post);
                 let Some(claims) = peer.follow(answer, &mut facts) else { return Ok(None) };
-                (!facts.is_empty()).then(before_dating);
+                (!facts.is_empty()).then(|| before_dating(unsure_before));
                 let was_told_all = peer.nudged >= last_alert(&picture.ledger);
                 facts.into_iter().for_each(|fact| picture.merge(fact, now));
                 claims.into_iter().for_each(|(writer, number)| picture.ledger.claim(writer, number));

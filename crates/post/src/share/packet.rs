@@ -69,6 +69,8 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
     }
     let (mut fixed, mut figures, mut lasts) = (<[Vec<u8>; FIXED_COLUMNS]>::default(), Vec::new(), Vec::<Last>::new());
     let [writers, keys, numbers, ages, ranks, rest, values, shapes] = &mut fixed;
+    let unsure_before = ledger.unsure_before.filter(|&before| facts.iter().any(|fact| fact.at < before));
+    unsure_before.map(|before| now.since(before).as_millis() as u64).encode(rest);
     for mut fact in facts {
         let index = lasts.iter().position(|last| last.writer == fact.writer).unwrap_or(lasts.len());
         index.encode(writers);
@@ -91,15 +93,17 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
     compress(&Vec::from_iter(fixed.into_iter().chain(figures)).to_bytes())
 }
 
-pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<Vec<Fact>, Malformed> {
+/// Returns the facts, and the moment before which they may be older than they look.
+pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<(Vec<Fact>, Option<Moment>), Malformed> {
     if packed.is_empty() {
-        return Ok(Vec::new());
+        return Ok((Vec::new(), None));
     }
     let columns = Vec::<Vec<u8>>::from_bytes(&expand(packed, MOST_EXPANDED_BYTES)?)?;
     let mut readers = columns.iter().map(|column| Reader::new(column));
     let [mut writers, mut keys, mut numbers, mut ages, mut ranks, mut rest, mut values, mut shapes] =
         array::from_fn::<_, FIXED_COLUMNS, _>(|_| readers.next().unwrap_or(Reader::new(&[])));
     let (mut figures, mut lasts, mut facts) = (Vec::from_iter(readers), Vec::new(), Vec::new());
+    let unsure_before = rest.get::<Option<u64>>()?.map(|age_ms| packed_at.minus(Duration::from_millis(age_ms)));
     while !keys.is_empty() {
         let index: usize = writers.get()?;
         if index == lasts.len() {
@@ -118,7 +122,7 @@ pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<Vec<Fact>
         let dated = (is_sure && age_ms <= packed_at.0).then_some(now);
         facts.push(Fact { key, value, writer: last.writer, number: last.number, rank, at, dated, replaces });
     }
-    Ok(facts)
+    Ok((facts, unsure_before))
 }
 
 fn text_of(value: &mut Value) -> Option<&mut String> {

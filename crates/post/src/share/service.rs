@@ -49,7 +49,10 @@ pub async fn run(post: Post) -> Result<()> {
 fn handle(post: &Post, exchange: &mut Exchange, message: &PortMessage) -> Option<PortSubmission> {
     let handled = post.with(|picture, now| {
         picture.ledger.unsure_before = post.clock.unsure_before();
-        exchange.handle(message, picture, now, || post.clock.fix())
+        exchange.handle(message, picture, now, |unsure_before| {
+            post.clock.fix();
+            post.clock.doubt_before(unsure_before);
+        })
     });
     handled.inspect_err(|fault| debug!("passed over {}: {fault}", message.id)).ok()?
 }
