@@ -238,8 +238,9 @@ def reports_are_true(history: History) -> Findings:
         if story.asked > story.latest_end and not history.was_given_again(story):
             yield "handed over after its lifetime", story
         glimpsed, expired = story.when("glimpsed"), story.reported("expired")
-        if max(glimpsed, expired) < inf and not history.destination_forgot(
-            story.destination, glimpsed - SLACK_S, expired
+        if max(glimpsed, expired) < inf and not (
+            history.destination_forgot(story.destination, glimpsed - SLACK_S, expired)
+            or glimpsed < history.settled(story) < expired
         ):
             yield "served, and reported expired", story
         doubted = story.reported("in_doubt")

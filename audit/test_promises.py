@@ -241,6 +241,12 @@ class Checks(unittest.TestCase):
         too_late = findings([fault("kill", SENSOR, 14.5, 14.9), doubt], [EXPIRED])
         self.assertIn("in doubt, with no disk lost", too_late)
 
+    def test_only_the_applications_word_lets_a_restored_disk_expire_what_it_has_served(self) -> None:
+        served = [event(3, "glimpsed", SENSOR, id="short"), fault("rollback", SENSOR, 9, 10) | {"since": 8}]
+        self.assertIn("served, and reported expired", findings(served, []))
+        self.assertIn("served, and reported expired", findings([*served, event(7, "recorded", SENSOR)], []))
+        self.assertNotIn("served, and reported expired", findings([*served, event(11, "recorded", SENSOR)], []))
+
     def test_no_crash_excuses_a_task_that_starts_late(self) -> None:
         late = [fault("kill", SENSOR, 5, 14), delivered(15, "short")]
         self.assertIn("handed over after its lifetime", findings(late, [SKIPPED]))
