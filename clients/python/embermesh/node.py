@@ -168,7 +168,7 @@ class Node:
                         continue
                 recorder.save_unsure()
             # The page may be that old, if this program was paused or its disk is slow.
-            if time.monotonic() - asked_at < _time_left_s(page):
+            if time.monotonic() - asked_at - page.get("waited_s", 0) < _time_left_s(page):
                 break
             wait_s = 0
         entries = [entry_from(entry) for entry in page["entries"]]

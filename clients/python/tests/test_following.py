@@ -1,10 +1,11 @@
 """How `follow_inbox` divides a device's inbox into pages, and when it asks for one again."""
 
+import threading
 import time
 
 from rig import eventually
 
-from embermesh import FileBookmark, Outgoing, Skipped
+from embermesh import FileBookmark, Message, Outgoing, Skipped
 from embermesh.transport import Transport
 
 
@@ -41,3 +42,18 @@ def test_a_task_that_ends_while_its_page_waits_for_a_paused_reader_comes_as_skip
     monkeypatch.setattr(Transport, "call", call_and_pause)
     entry = next(drone.follow_inbox(FileBookmark(rig.folder / "position")))
     assert (type(entry), entry.id) == (Skipped, task)
+
+
+def test_a_task_that_comes_after_a_wait_longer_than_its_lifetime_is_handed_over_from_its_first_page(rig, monkeypatch):
+    def call_and_cancel(*args):
+        reply = call(*args)
+        if b'"lifetime_s":5' in reply and tasks:
+            post.cancel(tasks.pop())
+            time.sleep(1)
+        return reply
+
+    post, drone, call, tasks = rig.enrol().start(1), rig.start(3), Transport.call, []
+    position = drone.read_inbox(None).next
+    monkeypatch.setattr(Transport, "call", call_and_cancel)
+    threading.Timer(6, lambda: tasks.append(post.send(Outgoing(3, "drop", "task", lifetime_s=5)))).start()
+    assert [type(entry) for entry in drone.read_inbox(position, wait_s=20).items] == [Message]

@@ -525,6 +525,8 @@ pub struct Continuity {
     pub follows_on: bool,
     /// Of the start that the page's positions name.
     pub uptime: Duration,
+    /// How long the read had waited at the node when the page was made.
+    pub waited: Duration,
     /// The node has not been shown a record since it started, or since it found its disk to be old.
     pub wants_record: bool,
     /// The node has at some time found its disk empty, old or badly damaged.

@@ -43,10 +43,11 @@ impl Client {
         loop {
             let (asked_at, query) = (Instant::now(), json::ReadQuery::from((self.1.clone(), read)));
             let page: json::Inbox = self.0.get("/v1/inbox", &query).await?;
-            // The page may have lain in the socket for all that time, if this program was paused.
+            // The page may have lain in the socket for the rest of that time, if this program was paused.
+            let made_at = asked_at + page.waited_s.map_or(Duration::ZERO, |waited| waited.0.min(read.wait));
             let may_be_over = |json::Entry { item, .. }: &json::Entry| {
                 let spans = item.age_s.zip(item.lifetime_s).filter(|_| item.id.flow.class == Class::Task);
-                spans.is_some_and(|(age, lifetime)| age.0 + asked_at.elapsed() >= lifetime.0)
+                spans.is_some_and(|(age, lifetime)| age.0 + made_at.elapsed() >= lifetime.0)
             };
             if !page.entries.iter().any(may_be_over) {
                 return Ok(page.into());

@@ -105,6 +105,7 @@ impl<B: Batch> Stored<B> {
 pub struct Waiter {
     pub request: RequestId,
     pub max_entries: usize,
+    pub since: Instant,
     pub until: Instant,
     revision: u64,
 }
@@ -306,7 +307,13 @@ impl<B: Batch> Log<B> {
     /// Returns the reader that the new one displaces.
     pub fn wait(&mut self, request: RequestId, read: &Read, now: Instant) -> Option<Waiter> {
         let max_entries = read.max_entries.min(MOST_PER_PAGE);
-        self.waiter.replace(Waiter { request, max_entries, until: now + read.wait, revision: self.marks.revision })
+        self.waiter.replace(Waiter {
+            request,
+            max_entries,
+            since: now,
+            until: now + read.wait,
+            revision: self.marks.revision,
+        })
     }
 
     /// Each batch with the items of it that are not acknowledged, counted within the batch.

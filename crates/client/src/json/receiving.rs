@@ -58,6 +58,8 @@ pub struct Inbox {
     pub follows_on: bool,
     /// How long the node has been running. The part of a position before its first dot names the start.
     pub uptime_s: Seconds,
+    /// How long the read had waited when the page was made. Its ages are as of then. Releases before 0.5.0 do not say.
+    pub waited_s: Option<Seconds>,
     /// The node has started, and has yet to be shown the application's record. An application that keeps none reads on.
     pub wants_record: bool,
     /// The node has at some time found its disk empty, old or badly damaged. Releases before 0.5.0 do not say.
@@ -195,6 +197,7 @@ impl From<Page<api::Entry>> for Inbox {
             next: page.next,
             follows_on: page.continuity.follows_on,
             uptime_s: Seconds(page.continuity.uptime),
+            waited_s: Some(Seconds(page.continuity.waited)),
             wants_record: page.continuity.wants_record,
             has_lost_a_disk: Some(page.continuity.has_lost_a_disk),
         }
@@ -209,6 +212,7 @@ impl From<Inbox> for Page<api::Entry> {
             continuity: Continuity {
                 follows_on: inbox.follows_on,
                 uptime: inbox.uptime_s.0,
+                waited: inbox.waited_s.map(|it| it.0).unwrap_or_default(),
                 wants_record: inbox.wants_record,
                 has_lost_a_disk: inbox.has_lost_a_disk.unwrap_or(inbox.wants_record),
             },

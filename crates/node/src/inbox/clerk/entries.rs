@@ -95,6 +95,7 @@ impl Clerk<'_> {
         Continuity {
             follows_on: recall.reader_follows_on(),
             uptime: self.io.clock.uptime(),
+            waited: self.books.log.waiter.as_ref().map(|waiter| self.io.now() - waiter.since).unwrap_or_default(),
             wants_record: !recall.is_presented(),
             has_lost_a_disk: self.books.lost_at().is_some(),
         }
