@@ -123,10 +123,13 @@ def test_a_task_stays_held_through_more_restarts_than_the_node_remembers(rig):
     install(rig, post)
 
 
-@pytest.mark.xfail(reason="a limit: nothing is left at the post that remembers the task", raises=AssertionError)
 def test_a_folder_and_a_disk_that_are_restored_together_do_not_send_the_task_again(rig):
     post = hold_and_copy(rig)
     device = install(rig, post)
     restore(rig, "data", "post")
     eventually(lambda: post.order("image").members[2] == "delivered")
-    assert handed_since(post, device) == []
+    assert handed_since(post, device) == ["skipped"]
+    eventually(lambda: post.order("go").members == {2: "in_doubt", 3: "held"})
+    late, handed = rig.start(3), []
+    eventually(lambda: handed.extend(inbox(late)) or post.order("go").members[3] == "delivered")
+    assert handed == ["v2.bin", "install"]

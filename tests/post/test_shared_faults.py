@@ -29,7 +29,7 @@ def share_an_alert_after_half_an_hour_off(rig):
 
 def test_every_post_says_that_an_alert_may_be_older_if_its_own_was_off_for_an_unknown_time(rig):
     def are_at_least(post):
-        beyond_s = post.call("GET", "/console/overview")["unsure_beyond_s"] or math.inf
+        beyond_s = post.call("GET", "/console/overview", history_s=0)["unsure_beyond_s"] or math.inf
         return sorted(it["raised_s_ago"] > beyond_s for it in post.alerts())
 
     posts = share_an_alert_after_half_an_hour_off(rig)

@@ -24,11 +24,21 @@ pub struct Group {
     pub bookings: Vec<Booking>,
     /// What a file is called. See [`is_file_name`].
     pub name: Option<String>,
+    /// The members remember a task's key too, so that it runs once even if its issuer forgets having sent it.
+    pub is_errand: bool,
 }
 
 impl Group {
     pub fn new(members: impl IntoIterator<Item = NodeId>, class: Class, lifetime: Duration) -> Self {
-        Self { members: members.into_iter().collect(), class, lifetime, key: None, bookings: Vec::new(), name: None }
+        Self {
+            members: members.into_iter().collect(),
+            class,
+            lifetime,
+            key: None,
+            bookings: Vec::new(),
+            name: None,
+            is_errand: false,
+        }
     }
 
     /// One for each member, in order. Each asks for a receipt.

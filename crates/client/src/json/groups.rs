@@ -24,6 +24,9 @@ pub struct GroupMessage {
     /// A retry under the same key yields the same messages, for an hour and on the same disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
+    /// The members remember a task's `key` for its lifetime. They skip any other task under it, which ends `in_doubt`.
+    #[serde(default, rename = "errand", skip_serializing_if = "std::ops::Not::not")]
+    pub is_errand: bool,
     /// From `/v1/groups/bookings`. A retry under them yields the same messages, whatever has become of the disk.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
@@ -49,10 +52,10 @@ pub struct GroupMessage {
 
 impl GroupMessage {
     /// It has no body yet.
-    pub fn of(api::Group { members, class, lifetime, key, bookings, name }: api::Group) -> Self {
+    pub fn of(api::Group { members, class, lifetime, key, bookings, name, is_errand }: api::Group) -> Self {
         let first_try = !bookings.is_empty() && bookings.iter().all(Booking::is_first_try);
         let (lifetime_s, (text, base64, bytes, sha256)) = (Seconds(lifetime), Default::default());
-        Self { to: members, class, lifetime_s, key, bookings, first_try, name, text, base64, bytes, sha256 }
+        Self { to: members, class, lifetime_s, key, is_errand, bookings, first_try, name, text, base64, bytes, sha256 }
     }
 
     pub fn into_submission(mut self) -> Result<(api::Group, Vec<u8>), String> {
@@ -70,9 +73,9 @@ impl GroupMessage {
     }
 
     fn into_group(self) -> Result<api::Group, String> {
-        let Self { to, class, lifetime_s, key, bookings, first_try, name, .. } = self;
+        let Self { to, class, lifetime_s, key, bookings, first_try, name, is_errand, .. } = self;
         check_key(key.as_deref())?;
-        let mut group = api::Group { members: to, class, lifetime: lifetime_s.0, key, bookings, name };
+        let mut group = api::Group { members: to, class, lifetime: lifetime_s.0, key, bookings, name, is_errand };
         group.set_first_try(first_try);
         Ok(group)
     }

@@ -78,6 +78,7 @@ impl<'a> Destination<'a> {
     pub fn forget_old(&mut self) {
         self.clerk.retire_ledgers();
         self.desk.review_watchers(&mut self.clerk);
+        self.turns.errands.forget_old(self.clerk.io.clock, self.clerk.io.vault);
         self.turns.listings.tidy_all(&mut self.clerk);
     }
 

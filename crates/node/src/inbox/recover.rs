@@ -15,6 +15,7 @@ use super::books::served::ServedNote;
 use super::border::Destination;
 use super::clerk::lacks::LackedNote;
 use super::desk::named::NamedNote;
+use super::turns::errands::ErrandNote;
 use super::turns::listed::ListedNote;
 use crate::flow::{Held, Proof};
 use crate::log::LogNote;
@@ -37,6 +38,7 @@ note_kinds! {
         Named(NamedNote),
         Served(ServedNote),
         MayHaveRun(MayHaveRunNote),
+        Errand(ErrandNote),
     }
 }
 
@@ -73,6 +75,7 @@ impl Destination<'_> {
             InboxNote::Moved(MovedNote(flow)) => books.issuers.recover_move(flow, slot, vault),
             InboxNote::InboxMarks(InboxMarksNote(marks)) => books.log.recover_marks(marks, slot, vault),
             InboxNote::InboxRun(InboxRunNote { index, run }) => books.log.recover_batch(index, run, slot),
+            InboxNote::Errand(note) => self.turns.errands.insert(note, slot, vault),
             InboxNote::Pack(pack) => books.ledgers.shelve(pack, slot),
             InboxNote::OutOfTurn(entries) => books.ahead.recover(entries, slot, vault),
             InboxNote::KeepsRecord(KeepsRecordNote) => books.keeper.recover(slot, vault),

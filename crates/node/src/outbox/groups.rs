@@ -107,6 +107,7 @@ fn write_portions(
     let is_stub = |len| len < body.len() as u64;
     let stub = new.iter().find(|to| is_stub(lens[to])).map(|&to| object::store(source, to, body)).transpose()?;
     admit(source, group.class, &new, &lens)?;
+    let errand = group.key.as_deref().filter(|_| group.is_errand).map(digest);
     for ((envelope, identity), (to, len)) in envelopes.iter().zip(identities).zip(lens) {
         portions.push(match identity {
             Identity::Repeat(id) => Portion::Repeat(id),
@@ -116,6 +117,7 @@ fn write_portions(
                 let mut draft = draft?;
                 let is_shared = group.class == Class::Task && group.members.len() > 1;
                 draft.head.extensions.extend(is_shared.then(Extension::of_group));
+                draft.head.extensions.extend(errand.map(|errand| Extension::naming_errand(&errand)));
                 let stub = stub.as_ref().filter(|_| is_stub(len));
                 draft.head.extensions.extend(stub.map(|stub| stub.extension.clone()));
                 write_named(source, &mut draft, group.name.as_deref(), stub.map_or(body, |stub| &stub.body))?;
@@ -151,6 +153,8 @@ fn check(source: &Source, group: &Group, len: u64) -> Result<(), Refusal> {
         bad("its members must be node numbers, and those start at 1")
     } else if group.class == Class::Alert {
         bad("an alert goes to one node or to all posts")
+    } else if group.is_errand && (group.class != Class::Task || group.key.is_none()) {
+        bad("only a task with a key can be an errand")
     } else if group.members.contains(&source.io.me) {
         Err(Refusal::ToSelf)
     } else if group.name.as_deref().is_some_and(|name| group.class != Class::Bulk || !is_file_name(name)) {

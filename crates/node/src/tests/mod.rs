@@ -8,6 +8,7 @@ mod chains;
 mod coding;
 mod decoding;
 mod decrees;
+mod errands;
 mod forgery;
 mod formats;
 mod heard_alerts;

@@ -153,7 +153,9 @@ fn why_missing(state: TaskState, file: Option<TaskState>, waits_for: Option<&Str
         (TaskState::Overdue, ..) => {
             "it was cancelled or its lifetime is over, and the member has yet to say if it came"
         }
-        (TaskState::InDoubt, ..) => "the member lost its disk, and cannot tell whether it had it",
+        (TaskState::InDoubt, ..) => {
+            "the member may have had it before it lost its disk, or before this post was restored"
+        }
         (TaskState::Unknown, Some(_), _) => "the post cannot tell whether it has sent it, and so does not send it now",
         (TaskState::Unknown, ..) => "the post did not see what became of it",
         (TaskState::Expired, ..) => "it was cancelled, or its lifetime ended first",

@@ -127,7 +127,10 @@ impl<D: Desk> Attempt<'_, D> {
 
     fn group_of(&self, members: BTreeSet<NodeId>) -> Group {
         let (key, name) = (Some(group_key(self.key, &self.digest)), self.contents.file.clone());
-        Group { key, name, ..Group::new(members, self.contents.class(), self.lifetime) }
+        // A held task has no booking that outlasts a restored post.
+        let is_errand =
+            self.desk.with(|picture, _| picture.groups.orders.get(self.key).is_some_and(|it| it.after.is_some()));
+        Group { key, name, is_errand, ..Group::new(members, self.contents.class(), self.lifetime) }
     }
 
     fn key_of(&self, member: NodeId) -> String {

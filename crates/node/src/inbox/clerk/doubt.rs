@@ -179,7 +179,7 @@ impl Clerk<'_> {
     }
 
     /// Tells the application that later tasks will pass these. Their issuer still hears only that they are in doubt.
-    fn skip_in_doubt(&mut self, id: FlowId, tasks: Vec<Range<Seq>>) -> Result<(), NoRoom> {
+    pub fn skip_in_doubt(&mut self, id: FlowId, tasks: Vec<Range<Seq>>) -> Result<(), NoRoom> {
         for batch in tasks.chunks(16) {
             let permit = self.permit_to_amend(id, 20 * batch.len())?;
             self.enter(id, batch.iter().cloned())?;

@@ -2,12 +2,13 @@
 //! has its place in the inbox, as a message or as skipped. No timer ends the wait for one that is alive.
 
 mod blockers;
+pub mod errands;
 pub mod listed;
 mod precedence;
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, Ranges};
+use embermesh_bundle::{FlowId, Instant, MessageId, Ranges};
 use embermesh_wire::piece::Span;
 
 use super::clerk::Clerk;
@@ -15,6 +16,7 @@ use super::deferred::Deferred;
 use crate::flow::Held;
 use crate::io::STALL;
 use blockers::Blockers;
+use errands::Errands;
 use listed::Listings;
 use precedence::{Candidate, Leave};
 
@@ -42,6 +44,7 @@ impl Turn {
 pub struct Turns {
     pub listings: Listings,
     pub blockers: Blockers,
+    pub errands: Errands,
 }
 
 impl Turns {
@@ -112,7 +115,14 @@ impl Turns {
         if !unlisted.is_empty() {
             return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| clerk.ask_issuer(id))));
         }
-        let permit = clerk.permit_to_amend(id, 32)?;
+        let message = MessageId { flow: id, seq: task.seq };
+        if claim.errand.is_some_and(|errand| self.errands.is_repeat(errand, message)) {
+            // `expired` would tell the operator that the order has not run here.
+            clerk.skip_in_doubt(id, vec![task.onward()])?;
+            clerk.tell_when_read(id, &task.onward().into());
+            return Ok(Turn::Taken);
+        }
+        let permit = clerk.permit_to_amend(id, if claim.errand.is_some() { 96 } else { 32 })?;
         if let Some(retry) = clerk.ledger_mut(id).vouching.retry_of(task.seq) {
             claim.descent.move_to(retry);
             clerk.books.issuers.note_move(id, &permit, clerk.io.vault);
@@ -125,6 +135,9 @@ impl Turns {
             clerk.enter_from_doubt(&permit, id, &[*task])?
         } else {
             clerk.enter(id, [task.onward()])?
+        }
+        if let Some(errand) = claim.errand {
+            self.errands.note_turn(errand, message, task, &permit, clerk.io.vault);
         }
         Ok(Turn::Taken)
     }

@@ -10,6 +10,7 @@ use embermesh_wire::piece::{Order, Retry};
 use crate::flow::{Held, every_epoch_of};
 use crate::inbox::books::issuers::{Descent, Precedence};
 use crate::inbox::clerk::Clerk;
+use crate::keys::Digest;
 
 /// A task that asks for its turn, with what it says of its own place.
 pub struct Candidate {
@@ -17,6 +18,7 @@ pub struct Candidate {
     task: Held,
     pub order: Box<Order>,
     pub descent: Descent,
+    pub errand: Option<Digest>,
     retry: Option<Retry>,
 }
 
@@ -56,8 +58,9 @@ impl Candidate {
     /// `None` if the task is damaged.
     pub fn read(vault: &mut Vault, id: FlowId, task: &Held) -> Option<Self> {
         let head = vault.get_piece(task.record)?.piece.head;
+        let errand = head.errand().and_then(|errand| errand.try_into().ok());
         let (order, retry) = (head.order?, head.retry);
-        Some(Self { flow: id, task: *task, descent: Descent::of(id, &order, retry.is_some()), order, retry })
+        Some(Self { flow: id, task: *task, descent: Descent::of(id, &order, retry.is_some()), order, errand, retry })
     }
 
     pub fn leave(&self, clerk: &mut Clerk) -> Leave {

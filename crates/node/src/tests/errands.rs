@@ -1,0 +1,57 @@
+//! A device runs one task on each errand, whatever its issuer has forgotten.
+
+use std::time::Duration;
+
+use embermesh_api::{Group, Outcome, Reply, Request};
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::{Class, MessageId, NodeId};
+
+use super::mesh::Mesh;
+
+fn send(mesh: &mut Mesh, members: &[u32], key: &str) -> Vec<MessageId> {
+    let group = Group::new(members.iter().copied().map(NodeId), Class::Task, Duration::from_secs(3600));
+    let group = Group { key: Some(key.into()), is_errand: true, ..group };
+    let Reply::Submitted(results) = mesh.call(1, Request::SubmitGroup { group, body: key.into() }) else { panic!() };
+    mesh.run_for(60);
+    results.into_iter().map(|result| result.unwrap().id).collect()
+}
+
+fn wipe_the_issuer(mesh: &mut Mesh) {
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.run_for(30);
+}
+
+#[test]
+fn a_second_task_on_an_errand_is_skipped_in_doubt_while_the_first_would_be_alive() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+    send(&mut mesh, &[3], "install");
+    wipe_the_issuer(&mut mesh);
+    mesh.start(3);
+    let again = send(&mut mesh, &[2, 3], "install");
+    send(&mut mesh, &[2, 3], "reboot");
+    assert_eq!(mesh.bodies(2), ["install", "reboot"]);
+    assert_eq!(mesh.bodies(3), ["install", "(skipped)", "reboot"]);
+    assert_eq!(mesh.outcomes(again[0]), [Outcome::Delivered]);
+    assert_eq!(mesh.outcomes(again[1]).last(), Some(&Outcome::InDoubt));
+    assert!(mesh.status(1).blocking_tasks.is_empty());
+
+    mesh.run_for(4000);
+    assert!(!mesh.outcomes(again[1]).contains(&Outcome::Expired));
+    assert!((1..=3).all(|node| !mesh.owes(node, again[1])));
+    wipe_the_issuer(&mut mesh);
+    send(&mut mesh, &[3], "install");
+    assert_eq!(mesh.bodies(3), ["install", "(skipped)", "reboot", "install"]);
+}
+
+#[test]
+fn so_it_is_if_both_were_sent_before_either_arrived() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2)]);
+    send(&mut mesh, &[3], "install");
+    wipe_the_issuer(&mut mesh);
+    send(&mut mesh, &[3], "install");
+    send(&mut mesh, &[3], "reboot");
+    mesh.connect(2, 3);
+    mesh.run_for(120);
+    assert_eq!(mesh.bodies(3), ["install", "(skipped)", "reboot"]);
+}
