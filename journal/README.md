@@ -5,6 +5,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## Custody, receipts, order and doubt
 
+- [The last known losses and wrong answers of 0.5.0](last-known-losses.md)
 - [An alert for all posts is one message to each, whose body crosses a link once](alerts-for-all-posts.md)
 - [Alerts that a crew can check](alerts-for-crews.md)
 - [A message for any post](any-post.md)

@@ -38,7 +38,7 @@ A replaced post sent the task again when the commands were repeated. `tests/post
 | The post gives up its held tasks at every restart | Rejected. A power cut would end a rollout that takes days. |
 | The post asks for its node's keys, once in each start (chosen) | Keys last as long as their tasks. They answer only on the disk that sent the file, so on any other the post says `unknown`. |
 
-A folder that is current beside a new disk cannot be told from an old one, so it too gives up. A folder and a disk that are restored together look like a restart, and still send the task again.
+A folder that is current beside a new disk cannot be told from an old one, so it too gives up. A folder and a disk that are restored together look like a restart, and send the task again. The device [now skips it](last-known-losses.md).
 
 A disk that was lost while a file spread, beside a folder that was not, left every member without the file: the folder had ids for all, so repeating the order sent nothing.
 A repeat now submits, under the caller's bookings and for the rest of the lifetime, the files that the node no longer knows.
