@@ -81,3 +81,21 @@ hand the model its senders' datagrams as a late burst. `recvmmsg` was not built,
 The question for more machines is whether 41,620 real processes keep every promise through the heal of
 `experiments/fleet-heal-x10.toml`. One machine cannot answer it. The plain fleet takes 6 cores on average and 13 at its peak,
 so ten times that needs 60 to 130, and the machine has only 32,768 process ids for some 83,000 threads.
+
+We ran it on 16 virtual machines of eight cores, with the emulator on a seventeenth, in the dev profile. **It did not
+answer the question.** All 41,620 nodes ran for the 270 s, in 20 cores and a median of 2 MB each, and accepted 2.2 million
+readings. But the emulator had 60 million datagrams to send, and its machine's network passed 14 million, or 50,000 a second.
+The interface dropped the rest, and the median datagram was 8 s late. Over such links 2,378 readings arrived. No promise but the
+30 s was broken, which says little when so few moved.
+
+The wrong guess was that only the first meetings would be too much for one emulator, so the scenario brings its links up in
+bands. The plain fleet needs 19,000 datagrams a second on average, so ten times that was never going to fit, and we could have
+measured the network first. What would answer it is an emulator on each machine, with shares cut by place, so that only the
+datagrams at their borders cross the network. That is not built.
+
+On the same machines, the plain fleet kept every promise while a quarter of them were cut off for 10 s in mid-drain. It drained
+in 41.5 s, and the emulator was 7.3 ms late at the p99, with no drops at its sockets. Power was not cut, since a run ends
+when it loses a share.
+
+The plain fleet also fails on one machine if it is starved. Beside eight builds it got under five cores and the emulator a fifth
+of one, and 853 of 212,255 readings arrived. With priority over those builds it drained in 24.8 s.
