@@ -1,6 +1,5 @@
 //! Writing and reading records, and the commits that make them durable.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Wire};
@@ -65,8 +64,6 @@ pub struct Vault {
     pub escape_buffer: EscapeBuffer,
     pub dater: Dater,
     pub objects: ObjectIndex,
-    /// The records of the pieces that have an [`Outline`], each with where that is.
-    outlines: BTreeMap<RecordId, RecordId>,
     shelf: Shelf,
     begun: Ticket,
     begun_at: Instant,
@@ -89,7 +86,6 @@ impl Vault {
             escape_buffer: EscapeBuffer::default(),
             dater: Dater::default(),
             objects: ObjectIndex::default(),
-            outlines: BTreeMap::new(),
             shelf: Shelf::default(),
             begun: none,
             begun_at: Instant::ZERO,
@@ -281,21 +277,21 @@ impl Vault {
         self.escape_buffer.remove(record);
         self.objects.remove_piece(record);
         self.shelf.remove(record, &mut *self.store);
-        self.outlines.remove(&record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
+        self.store.outline_of(record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
         self.untidy = true;
     }
 
     /// Writes the [`Outline`] of a piece, if it needs one and has none.
     pub fn outline(&mut self, flow: FlowId, held: Held) {
-        let outline = Outline::of(flow, held).filter(|_| !self.outlines.contains_key(&held.record));
+        let outline = Outline::of(flow, held).filter(|_| self.store.outline_of(held.record).is_none());
         if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&outline.to_record())) {
             self.attach_outline(held.record, outline);
         }
     }
 
     pub fn attach_outline(&mut self, piece: RecordId, outline: RecordId) {
-        self.store.keep_apart(outline);
-        self.outlines.insert(piece, outline).into_iter().for_each(|other| self.store.remove(other));
+        self.store.outline_of(piece).into_iter().for_each(|other| self.store.remove(other));
+        self.store.keep_apart(piece, outline);
     }
 
     /// Room for one step of bookkeeping, along with `extra_bytes` of notes whose size varies.

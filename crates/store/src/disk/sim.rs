@@ -22,8 +22,10 @@ pub struct DiskStats {
     pub writes: u64,
     /// Includes the zeros that files were extended with.
     pub bytes_written: u64,
-    /// Of files and of the folder.
+    /// Of files, of the folder and of the `synced` note.
     pub syncs: u64,
+    /// Of the note alone. No note from before the last of these can come back.
+    pub note_syncs: u64,
     /// The largest `size_bytes` there has been, even within a commit.
     pub peak_size_bytes: u64,
     /// A checksum of every write's place and bytes, in order.
@@ -92,7 +94,7 @@ impl SimDisk {
         mem::take(&mut state.unsynced).lose(&mut state.files, seed).expect("files in memory do not fail")
     }
 
-    /// As `power_loss`, somewhere within a commit. Between commits the store has nothing unsynced to lose.
+    /// As `power_loss`, somewhere within a commit. Between commits the store has nothing to lose.
     pub fn power_loss_during(&self, commit: Commit, seed: u64) -> Loss {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         // Most commits are one write and one sync, so aim between the two half of the time.
@@ -282,6 +284,19 @@ impl Disk for SimDisk {
         if state.faults.steps_until_cut != Some(0) {
             (state.synced, state.echo) = (synced, echo.to_vec());
         }
+    }
+
+    fn sync_note(&self, synced: Synced, echo: &[u8], _: u64) -> io::Result<bool> {
+        let state = &mut *self.step()?;
+        if mem::take(&mut state.faults.fail_next_sync) {
+            return Err(io::Error::other("the sync failed"));
+        }
+        state.stats.syncs += 1;
+        state.stats.note_syncs += 1;
+        if !state.faults.ignore_syncs {
+            (state.synced, state.echo) = (synced, echo.to_vec());
+        }
+        Ok(true)
     }
 
     fn synced(&self) -> Synced {

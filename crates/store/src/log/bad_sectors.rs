@@ -64,7 +64,7 @@ impl BadSectors {
 }
 
 /// The drive's own error, or that of a file system whose checksum does not hold.
-fn is_unreadable(error: &io::Error) -> bool {
+pub fn is_unreadable(error: &io::Error) -> bool {
     use rustix::io::Errno;
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }

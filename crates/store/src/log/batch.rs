@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use super::entry::{self, Address, HEADER_BYTES, Kind, MARK_BYTES, Mark};
+use super::redo;
 use crate::{Disk, Synced};
 
 /// A sync that does not lengthen its file spares the file system a journal commit, so small commits write over zeros.
@@ -41,6 +42,14 @@ struct Chunk {
     resize_to: Option<u64>,
 }
 
+/// What a commit syncs. See [`super::redo`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Syncs {
+    Log,
+    Note,
+    Both,
+}
+
 #[derive(Debug)]
 pub struct Batch {
     start: Address,
@@ -57,6 +66,7 @@ pub struct Batch {
     pub most_reserve_bytes: u64,
     /// See [`super::echo`].
     pub echo: Vec<u8>,
+    pub syncs: Syncs,
 }
 
 impl Batch {
@@ -73,6 +83,7 @@ impl Batch {
             log_bytes: 0,
             most_reserve_bytes: u64::MAX,
             echo: Vec::new(),
+            syncs: Syncs::Log,
         }
     }
 
@@ -119,10 +130,12 @@ impl Batch {
     /// Ends the commit, and its segment if that has reached `segment_bytes`. Zeros take no more than `spare_bytes`.
     pub fn finish(&mut self, segment_bytes: u64, spare_bytes: u64) {
         let end = self.head.address.offset() + MARK_BYTES;
-        self.mark(true, end >= segment_bytes);
-        if end < segment_bytes && end > self.head.file_bytes {
+        // Only a sync of the log can end a segment.
+        let ends_segment = end >= segment_bytes && self.syncs != Syncs::Note;
+        self.mark(true, ends_segment);
+        if !ends_segment && end > self.head.file_bytes {
             let wanted = if self.bytes() <= SMALL_COMMIT_BYTES { ZEROS_AHEAD_BYTES } else { 0 };
-            self.head.file_bytes = segment_bytes.min(end + wanted.min(spare_bytes.saturating_sub(MARK_BYTES)));
+            self.head.file_bytes = segment_bytes.min(end + wanted.min(spare_bytes.saturating_sub(MARK_BYTES))).max(end);
             self.last_chunk().resize_to = Some(self.head.file_bytes).filter(|&length| length > end);
         }
     }
@@ -131,6 +144,14 @@ impl Batch {
     pub fn body(&self, address: Address, length: usize) -> Option<&[u8]> {
         let chunk = self.chunks[..self.chunks.partition_point(|chunk| chunk.address <= address)].last()?;
         Some(&self.bytes[chunk.bytes.start + (address.0 - chunk.address.0) as usize + HEADER_BYTES..][..length])
+    }
+
+    /// Whether it only adds to one old segment, and with its mark will fit beside its echo in a note that has `echo_bytes`.
+    pub fn fits_note(&self, echo_bytes: u64) -> bool {
+        self.retired.is_empty()
+            && self.start.offset() > 0
+            && self.head.address.segment() == self.start.segment()
+            && (redo::FRAMING_BYTES + self.bytes.len() + self.echo.len()) as u64 + MARK_BYTES <= echo_bytes
     }
 
     /// Each chunk is durable before the next is begun. Recovery relies on it: only the last file can be torn.
@@ -147,13 +168,22 @@ impl Batch {
             if let Some(length) = chunk.resize_to {
                 unless_full(disk.resize(file, length))?;
             }
+            if self.syncs == Syncs::Note {
+                let before = Synced { end: self.start.0, bytes: self.log_bytes - self.bytes() };
+                if disk.sync_note(before, &redo::before_echo(self.start, &self.bytes, &self.echo), file)? {
+                    return keep_reserve(disk, reserve_bytes);
+                }
+            }
             disk.sync(file)?;
             if offset == 0 {
                 disk.sync_folder()?;
             }
         }
-        if !self.chunks.is_empty() {
-            disk.note_synced(Synced { end: self.head.address.0, bytes: self.log_bytes }, &self.echo);
+        if let Some(last) = self.chunks.last() {
+            let synced = Synced { end: self.head.address.0, bytes: self.log_bytes };
+            if self.syncs != Syncs::Both || !disk.sync_note(synced, &self.echo, last.address.segment())? {
+                disk.note_synced(synced, &self.echo);
+            }
         }
         for &file in &self.retired {
             disk.remove(file)?;

@@ -33,16 +33,24 @@ impl LogStore {
             batch.end_segment();
         }
         let spare_bytes = self.spare_bytes(available_bytes);
+        let has_survivors = retired.iter().any(|&segment| self.segments.has_live_records(segment));
+        if has_survivors {
+            self.take_back_seconds();
+        }
         let spare_holders = self.append_spare_tombstones(&retired, available_bytes, &mut batch);
+        // The tombstones for a retiring segment are needed only until it is deleted.
+        let outlasts = |dead: &Tombstone| retired.binary_search(&dead.start.segment()).is_err();
+        let spares_end = spare_holders.iter().flat_map(|holder| &holder.1).any(outlasts).then(|| batch.head().address);
         let mut twins = Twins::default();
-        let mut placed = self.copy_survivors(&retired, &mut twins, &mut batch);
+        let mut placed = if has_survivors { self.copy_survivors(&retired, &mut twins, &mut batch) } else { Vec::new() };
         if self.failure.is_some() {
             return Batch::new(self.head, 0, 0);
         }
         let pending = mem::take(&mut self.pending);
         for (id, offset) in pending.puts {
             if let Some(slot) = self.index.find(id).filter(|slot| slot.place() == Place::Pending(offset)) {
-                let address = twins.append(id, &pending.bytes[offset..][..slot.length()], slot.is_apart(), &mut batch);
+                let partner = self.partner_of(id, &retired, &batch);
+                let address = twins.append(id, &pending.bytes[offset..][..slot.length()], partner, &mut batch);
                 // At once: an empty record can share both its id and its offset with an earlier put.
                 self.index.set_place(id, address.map_or(Place::Lost, Place::Logged));
                 placed.extend(address.map(|address| (id, address)));
@@ -50,7 +58,8 @@ impl LogStore {
         }
         let apart_bytes = self.apart_bytes(spare_bytes.saturating_sub(batch.bytes()));
         let tombstones = self.tombstones_for(&retired, pending.tombstones);
-        let Ending { placed: seconds, holders } = self.append_ending(twins, tombstones, apart_bytes, &mut batch);
+        let Ending { placed: seconds, holders } =
+            self.append_ending(twins, tombstones, spares_end, apart_bytes, &mut batch);
         placed.extend(seconds);
         // A commit can span segments, and either copy must be written again when its segment goes.
         let apart =
@@ -62,6 +71,9 @@ impl LogStore {
         let room = self.budget.left_beside(self.segments.total_bytes()).saturating_sub(self.full_reserve_bytes());
         let room = room.min(self.budget.files_bytes().saturating_sub(self.segments.total_bytes()));
         let spare_bytes = room.min(available_bytes / 2).saturating_sub(batch.bytes());
+        let has_moved_any = has_survivors || self.segments.tombstones_in(&retired).any(|dead| outlasts(&dead));
+        batch.retired.clone_from(&retired);
+        self.choose_syncs(has_moved_any, &mut batch);
         batch.finish(self.budget.segment_bytes(self.used_bytes), spare_bytes);
 
         batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));
@@ -80,7 +92,6 @@ impl LogStore {
         }
         self.index.shrink();
         self.head = batch.head();
-        batch.retired = retired;
         batch
     }
 
@@ -95,22 +106,24 @@ impl LogStore {
 
     /// Appends the live records of the retiring segments, in their old order, and returns their new addresses.
     fn copy_survivors(&mut self, retired: &[u64], twins: &mut Twins, batch: &mut Batch) -> Vec<(RecordId, Address)> {
-        if !retired.iter().any(|&segment| self.segments.has_live_records(segment)) {
-            return Vec::new();
-        }
         self.note_last_page(twins, batch.head().address);
         let logged = self.index.ids().filter_map(|id| Some((self.index.find(id)?.address()?, id)));
         let mut survivors: Vec<_> = logged.filter(|(old, _)| retired.binary_search(&old.segment()).is_ok()).collect();
         survivors.sort_unstable();
 
         let mut reader = Reader::new(self.budget.floor_bytes);
-        let copy = |(_, id)| {
-            let is_apart = self.index.get(id).is_apart();
-            let address = self.read(id, &mut reader, |record| twins.append(id, record, is_apart, batch)).ok()?;
-            self.tails.iter_mut().for_each(|tail| tail.seconds.retain(|second| second.0 != id));
-            Some((id, address?))
+        let copy = |&(_, id)| {
+            let partner = self.partner_of(id, retired, batch);
+            let address = self.read(id, &mut reader, |record| twins.append(id, record, partner, batch)).ok()??;
+            self.index.set_place(id, Place::Logged(address));
+            Some((id, address))
         };
-        survivors.into_iter().filter_map(copy).collect()
+        let placed = survivors.iter().filter_map(copy).collect();
+        if self.failure.is_some() {
+            survivors.retain(|&(_, id)| self.index.get(id).address().is_some());
+            survivors.into_iter().for_each(|(old, id)| self.index.set_place(id, Place::Logged(old)));
+        }
+        placed
     }
 
     fn tombstones_for(&self, retired: &[u64], mut tombstones: Vec<Tombstone>) -> Vec<Tombstone> {

@@ -7,7 +7,7 @@ const OFF_DISK: u64 = 1 << 63;
 const LOST: u64 = u64::MAX;
 const VACANT: u32 = u32::MAX;
 /// A flag beside a slot's length.
-const APART: u32 = 1 << 31;
+const OUTLINE: u32 = 1 << 31;
 const NO_SLOT: u64 = u32::MAX as u64;
 /// Below this, an index is not worth shrinking.
 const SMALL_INDEX_SLOTS: usize = 64;
@@ -54,12 +54,12 @@ impl Slot {
     }
 
     pub fn length(self) -> usize {
-        (self.length & !APART) as usize
+        (self.length & !OUTLINE) as usize
     }
 
     /// See [`crate::Store::keep_apart`].
-    pub fn is_apart(self) -> bool {
-        self.length & APART != 0
+    pub fn is_outline(self) -> bool {
+        self.length & OUTLINE != 0
     }
 
     /// The size of the record's entry in the log.
@@ -75,6 +75,8 @@ impl Slot {
 #[derive(Debug)]
 pub struct Index {
     slots: Vec<Slot>,
+    /// By id, as far as the highest that has had a partner.
+    partners: Vec<u32>,
     first_vacant: u64,
     live: usize,
     /// The most records that were live since the last `shrink`.
@@ -83,7 +85,7 @@ pub struct Index {
 
 impl Index {
     pub fn new(slots: Vec<Slot>) -> Self {
-        Self { first_vacant: NO_SLOT, live: slots.len(), peak_live: slots.len(), slots }
+        Self { first_vacant: NO_SLOT, live: slots.len(), peak_live: slots.len(), slots, partners: Vec::new() }
     }
 
     pub fn live(&self) -> usize {
@@ -124,12 +126,22 @@ impl Index {
         self.slots[id.index()] = Slot { length: self.get(id).length, ..Slot::new(place, 0) };
     }
 
-    pub fn keep_apart(&mut self, id: RecordId) {
-        self.slots[id.index()].length = self.get(id).length | APART;
+    pub fn pair(&mut self, record: RecordId, outline: RecordId) {
+        self.slots[outline.index()].length = self.get(outline).length | OUTLINE;
+        self.partners.resize(self.partners.len().max(record.max(outline).index() + 1), VACANT);
+        (self.partners[record.index()], self.partners[outline.index()]) = (outline.0, record.0);
+    }
+
+    /// A record's outline, or an outline's record.
+    pub fn partner(&self, id: RecordId) -> Option<RecordId> {
+        self.partners.get(id.index()).copied().filter(|&partner| partner != VACANT).map(RecordId)
     }
 
     pub fn remove(&mut self, id: RecordId) -> Slot {
         let slot = self.get(id);
+        if let Some(partner) = self.partner(id) {
+            (self.partners[id.index()], self.partners[partner.index()]) = (VACANT, VACANT);
+        }
         self.live -= 1;
         self.vacate(id.index());
         slot
@@ -143,6 +155,8 @@ impl Index {
         self.peak_live = self.live;
         self.slots.truncate(self.slots.iter().rposition(|slot| slot.is_live()).map_or(0, |last| last + 1));
         self.slots.shrink_to_fit();
+        self.partners.truncate(self.slots.len());
+        self.partners.shrink_to_fit();
         self.first_vacant = NO_SLOT;
         for position in (0..self.slots.len()).rev() {
             if !self.slots[position].is_live() {

@@ -14,6 +14,7 @@ mod index;
 mod origin;
 mod reader;
 mod recovery;
+mod redo;
 mod segments;
 mod space;
 mod spacing;
@@ -78,6 +79,8 @@ pub struct LogStore {
     in_flight: Option<Arc<Batch>>,
     /// Oldest first.
     tails: Vec<echo::Tail>,
+    /// Whether the last commit had an echo, or `None` if it synced its note.
+    unsynced_echo: Option<bool>,
     /// Where the tails may have been when the store was opened.
     unspaced: Option<Range<Address>>,
     /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
@@ -125,6 +128,7 @@ impl LogStore {
             pending: Pending::default(),
             in_flight: None,
             tails: Vec::new(),
+            unsynced_echo: Some(false),
             unspaced: None,
             promised_available_bytes: Cell::new(0),
             bad_sectors: recovered.bad_sectors,
@@ -203,9 +207,13 @@ impl Store for LogStore {
         self.append(record)
     }
 
-    fn keep_apart(&mut self, id: RecordId) {
-        self.put_again_if_unspaced(id);
-        self.index.keep_apart(id);
+    fn keep_apart(&mut self, record: RecordId, outline: RecordId) {
+        self.put_again_if_unspaced(outline);
+        self.index.pair(record, outline);
+    }
+
+    fn outline_of(&self, record: RecordId) -> Option<RecordId> {
+        self.index.partner(record).filter(|&partner| self.index.get(partner).is_outline())
     }
 
     fn renew(&mut self) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::LogStore;
-use super::batch::Batch;
+use super::batch::{Batch, Syncs};
 use super::commit::{Holder, append_tombstones};
 use super::echo::{self, BLOCK_HEADER_BYTES, Tail};
 use super::entry::{Address, HEADER_BYTES, Kind, MARK_BYTES, MAX_TOMBSTONE_BYTES, Tombstone};
@@ -11,7 +11,7 @@ use super::index::Place;
 use super::reader::Reader;
 use super::recovery::Unspaced;
 use super::segments::merge_tombstones;
-use super::twins::Twins;
+use super::twins::{Partner, Twins};
 use crate::RecordId;
 
 /// The most that a tail takes beside its records and tombstones, if it spans two segments.
@@ -26,11 +26,13 @@ pub struct Ending {
 }
 
 impl LogStore {
-    /// Appends the second copies, the tombstones, and whatever earlier commits left to be set apart.
+    /// Appends the second copies, the tombstones, and whatever earlier commits left to be set apart. The other copies of
+    /// the tombstones end at `spares_end`.
     pub(super) fn append_ending(
         &mut self,
         twins: Twins,
         mut tombstones: Vec<Tombstone>,
+        spares_end: Option<Address>,
         apart_bytes: u64,
         batch: &mut Batch,
     ) -> Ending {
@@ -52,6 +54,11 @@ impl LogStore {
         let start = batch.head().address;
         let seconds = twins.finish(if is_echoed { 0 } else { apart_bytes }, batch);
         ending.placed.extend(&seconds);
+        if let Some(far) =
+            spares_end.map(|end| end.plus(apart_bytes)).filter(|&far| !is_echoed && far > batch.head().address)
+        {
+            batch.pad(far.0 - batch.head().address.0);
+        }
         ending.holders.splice(..0, append_tombstones(&tombstones, batch));
         ending.holders.extend(append_tombstones(&vacated, batch));
         if is_echoed && batch.head().address > start {
@@ -78,8 +85,8 @@ impl LogStore {
         let mut repeated: Vec<_> = tails.iter().flat_map(|tail| tail.tombstones.iter().cloned()).collect();
         repeated.retain(|dead| self.segments.contains(dead.start.segment()));
         [&mut vacated, &mut repeated].into_iter().for_each(merge_tombstones);
+        ending.holders = append_tombstones(&vacated, batch);
         if padding_bytes > 0 && !(vacated.is_empty() && repeated.is_empty()) {
-            ending.holders = append_tombstones(&vacated, batch);
             batch.pad(padding_bytes);
         }
         ending.placed.extend(moving.into_iter().map(|(id, record)| (id, batch.append(Kind::Record, record))));
@@ -87,12 +94,40 @@ impl LogStore {
         (ending, vacated)
     }
 
+    /// Has every second commit sync the note, while there is an echo. One that has moved older entries
+    /// always does, since they would go too if it were dropped as torn.
+    pub(super) fn choose_syncs(&mut self, has_moved_any: bool, batch: &mut Batch) {
+        let has_echo = !batch.echo.is_empty();
+        if self.unsynced_echo.is_some_and(|had_echo| had_echo || has_echo) || has_moved_any {
+            batch.syncs = if batch.fits_note(self.budget.echo_bytes()) { Syncs::Note } else { Syncs::Both };
+        }
+        self.unsynced_echo = (batch.syncs == Syncs::Log).then_some(has_echo);
+    }
+
+    pub(super) fn partner_of(&self, id: RecordId, retired: &[u64], batch: &Batch) -> Partner {
+        let Some(slot) = self.index.partner(id).map(|partner| self.index.get(partner)) else { return Partner::None };
+        let is_near = |end: &Address| {
+            end.plus(self.disk.page_bytes()) > batch.head().address && retired.binary_search(&end.segment()).is_err()
+        };
+        slot.address()
+            .map(|start| start.plus(slot.entry_bytes()))
+            .filter(is_near)
+            .map_or(Partner::Elsewhere, Partner::EndsAt)
+    }
+
+    /// Compaction may copy a first to where its second is about to move, so the tails' seconds are placed afresh.
+    pub(super) fn take_back_seconds(&mut self) {
+        let seconds: Vec<_> = self.tails.iter().flat_map(|tail| &tail.seconds).copied().collect();
+        for (id, address) in seconds {
+            if self.index.find(id).is_some_and(|slot| slot.address() == Some(address)) {
+                self.put_again(id);
+            }
+        }
+    }
+
     /// A second copy may have moved to the next segment, and compaction must not copy its first to just beside it.
     pub(super) fn note_last_page(&mut self, twins: &mut Twins, head: Address) {
         let page_bytes = self.disk.page_bytes();
-        if self.budget.echo_bytes() == 0 {
-            return;
-        }
         for id in self.index.ids() {
             let end = self.index.find(id).and_then(|slot| Some(slot.address()?.plus(slot.entry_bytes())));
             if let Some(end) = end.filter(|end| end.plus(page_bytes) > head) {
@@ -129,8 +164,14 @@ impl LogStore {
     }
 
     pub(super) fn put_again_if_unspaced(&mut self, id: RecordId) {
+        if self.may_be_unspaced(id) {
+            self.put_again(id);
+        }
+    }
+
+    fn put_again(&mut self, id: RecordId) {
         let slot = self.index.get(id);
-        if let Some(address) = slot.address().filter(|_| self.may_be_unspaced(id))
+        if let Some(address) = slot.address()
             && let Ok(record) = self.read(id, &mut Reader::new(0), <[u8]>::to_vec)
         {
             self.bury(address, slot);

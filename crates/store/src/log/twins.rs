@@ -6,6 +6,16 @@ use super::batch::Batch;
 use super::entry::{Address, HEADER_BYTES, Kind};
 use crate::RecordId;
 
+/// Where a record's outline is, or an outline's record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Partner {
+    /// The record has none, but may have a twin.
+    None,
+    /// It is over a page back, or yet to be placed.
+    Elsewhere,
+    EndsAt(Address),
+}
+
 /// Holds the second of each pair back until the end of its commit.
 #[derive(Default)]
 pub struct Twins {
@@ -21,15 +31,19 @@ impl Twins {
         self.ends.insert(checksum(record), end);
     }
 
-    /// Returns the record's address, unless it is held back. One that `is_apart` describes some earlier record.
-    pub fn append(&mut self, id: RecordId, record: &[u8], is_apart: bool, batch: &mut Batch) -> Option<Address> {
-        let checksum = checksum(record);
-        if let Some(end) = is_apart.then(|| batch.head().address).or_else(|| self.ends.remove(&checksum)) {
+    /// Returns the record's address, unless it is held back.
+    pub fn append(&mut self, id: RecordId, record: &[u8], partner: Partner, batch: &mut Batch) -> Option<Address> {
+        let checksum = (partner == Partner::None).then(|| checksum(record));
+        let first_end = match partner {
+            Partner::EndsAt(end) => Some(end),
+            _ => checksum.and_then(|checksum| self.ends.remove(&checksum)),
+        };
+        if let Some(end) = first_end {
             self.seconds.push((id, record.to_vec(), end));
             return None;
         }
         let address = batch.append(Kind::Record, record);
-        self.ends.insert(checksum, batch.head().address);
+        self.ends.extend(checksum.map(|checksum| (checksum, batch.head().address)));
         Some(address)
     }
 

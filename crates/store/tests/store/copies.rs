@@ -10,7 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::{commit, contents, open, record};
 
 const PAGE: usize = 4096;
-const OUTLINE: usize = 20;
+pub const OUTLINE: usize = 20;
+const SHORTEST_MESSAGE: usize = 200;
 
 /// What a node keeps of one thing.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +42,16 @@ fn records_of(items: &Items) -> Vec<Vec<u8>> {
     records
 }
 
+/// Tells a store that has opened which message each outline describes: the longest record that begins with it.
+pub fn pair_outlines(store: &mut LogStore, ids: &BTreeMap<Vec<u8>, Vec<RecordId>>) {
+    for (outline, id) in ids.iter().filter(|(record, _)| record.len() == OUTLINE) {
+        let longest = ids.range(outline.clone()..).take_while(|(record, _)| record.starts_with(outline)).last();
+        if let Some((_, message)) = longest.filter(|(record, _)| record.len() >= SHORTEST_MESSAGE) {
+            store.keep_apart(message[0], id[0]);
+        }
+    }
+}
+
 struct History {
     seed: u64,
     random: ChaCha8Rng,
@@ -53,6 +64,7 @@ struct History {
     serial: u64,
     /// Every `synced` that a power cut may bring back.
     notes: Vec<(Synced, Vec<u8>)>,
+    note_syncs: u64,
 }
 
 impl History {
@@ -63,14 +75,16 @@ impl History {
         let longest_message = *[400, 3000, 16_000].choose(&mut random).unwrap();
         let (store, notes) = (open(&disk, cap_bytes), vec![Default::default()]);
         let (items, ids) = Default::default();
-        Self { seed, random, disk, cap_bytes, longest_message, store, items, ids, serial: 0, notes }
+        Self { seed, random, disk, cap_bytes, longest_message, store, items, ids, serial: 0, notes, note_syncs: 0 }
     }
 
     fn change(&mut self) {
         let most = if self.random.random_ratio(1, 12) { 30 } else { 2 };
         for _ in 0..self.random.random_range(0..=most) {
-            let (note, message) =
-                (self.random.random_range(30..200), self.random.random_range(200..self.longest_message));
+            let (note, message) = (
+                self.random.random_range(30..SHORTEST_MESSAGE),
+                self.random.random_range(SHORTEST_MESSAGE..self.longest_message),
+            );
             let item =
                 *[Item::Note(note), Item::Own(message), Item::Relayed(message)].choose(&mut self.random).unwrap();
             if self.store.free_bytes() > 2 * message as u64 + 100 {
@@ -89,10 +103,11 @@ impl History {
     fn put(&mut self, item: Item) {
         self.serial += 1;
         self.items.insert(self.serial, item);
+        let mut previous = None;
         for record in item.lengths().into_iter().map(|length| record(self.serial, length)) {
             let id = self.store.put(&record).unwrap();
-            if record.len() == OUTLINE {
-                self.store.keep_apart(id);
+            if let Some(message) = previous.replace(id).filter(|_| record.len() == OUTLINE) {
+                self.store.keep_apart(message, id);
             }
             self.ids.entry(record).or_default().push(id);
         }
@@ -104,6 +119,7 @@ impl History {
         match self.random.random_range(0..20) {
             0 => {
                 self.disk.power_loss_during(self.store.begin_commit(), self.random.random());
+                self.forget_replaced_notes();
                 let (synced, echo) = self.notes.choose(&mut self.random).unwrap().clone();
                 self.disk.note_synced(synced, &echo);
                 self.notes = vec![(synced, echo)];
@@ -111,12 +127,21 @@ impl History {
             }
             1 => {
                 commit(&mut self.store);
+                self.forget_replaced_notes();
                 self.start(self.items.clone());
             }
             _ => {}
         }
         commit(&mut self.store);
         self.notes.push((self.disk.synced(), self.disk.echo()));
+        self.forget_replaced_notes();
+    }
+
+    /// Once a note is synced, no earlier one can come back.
+    fn forget_replaced_notes(&mut self) {
+        if std::mem::replace(&mut self.note_syncs, self.disk.stats().note_syncs) < self.note_syncs {
+            self.notes = vec![(self.disk.synced(), self.disk.echo())];
+        }
     }
 
     /// Opens the store as a node does. It must hold the items, or those from `before` the last commit.
@@ -124,10 +149,7 @@ impl History {
         self.store = open(&self.disk, self.cap_bytes);
         self.ids.clear();
         self.store.scan(&mut |id, record| self.ids.entry(record.to_vec()).or_default().push(id));
-        self.ids
-            .iter()
-            .filter(|(record, _)| record.len() == OUTLINE)
-            .for_each(|(_, ids)| self.store.keep_apart(ids[0]));
+        pair_outlines(&mut self.store, &self.ids);
         let found = contents(&mut self.store);
         if found != records_of(&self.items) {
             self.items = before;
@@ -201,7 +223,6 @@ fn one_bad_page_loses_no_note_after_any_history() {
 }
 
 #[test]
-#[should_panic(expected = "a message is lost with its outline")]
 fn compaction_never_brings_a_message_near_its_outline() {
     assert_after_bad_pages(30, "a message is lost with its outline", |history, found| {
         !history.lacks_any(found, |_, item| matches!(item, Item::Own(_)))
@@ -209,10 +230,49 @@ fn compaction_never_brings_a_message_near_its_outline() {
 }
 
 #[test]
-#[should_panic(expected = "a record has come back")]
 fn one_bad_page_never_takes_both_copies_of_a_tombstone() {
     assert_after_bad_pages(300, "a record has come back", |history, found| {
         let mut live = records_of(&history.items).into_iter();
         found.iter().all(|record| live.any(|one| one == *record))
     });
+}
+
+#[test]
+fn a_power_cut_and_a_bad_page_together_hide_no_commit_but_the_last() {
+    for mut history in (0..100).map(History::new) {
+        let mut earlier = 0;
+        for step in 0..100 {
+            let (serial, writes) = (history.serial, history.disk.stats().writes);
+            history.step();
+            if history.disk.stats().writes > writes {
+                earlier = serial;
+            }
+            if history.store.used_bytes() > history.cap_bytes / 3 {
+                break;
+            }
+            let (damaged, seed, end) = (history.disk.snapshot(), history.seed, history.disk.data_bytes().max(1));
+            damaged.power_loss(history.random.random());
+            damaged.note_synced(history.notes[0].0, &history.notes[0].1);
+            let position = history.random.random_range(end.saturating_sub(2 * PAGE as u64)..end);
+            damaged.scramble_at(position, PAGE);
+            let found = contents(&mut open(&damaged, history.cap_bytes));
+            let is_wanted = |serial, item| serial <= earlier && !matches!(item, Item::Relayed(_));
+            assert!(!history.lacks_any(&found, is_wanted), "seed {seed}, step {step}, byte {position} of {end}");
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_between_commits_loses_nothing() {
+    for mut history in (0..30).map(History::new) {
+        for step in 0..100 {
+            history.step();
+            let cut = history.disk.snapshot();
+            cut.power_loss(history.random.random());
+            cut.note_synced(history.notes[0].0, &history.notes[0].1);
+            let mut store = open(&cut, history.cap_bytes);
+            let is_whole = contents(&mut store) == records_of(&history.items) && store.damaged_records() == 0;
+            assert!(is_whole, "seed {}, step {step}", history.seed);
+        }
+    }
 }

@@ -141,8 +141,9 @@ fn one_bad_page_never_takes_both_copies_of_a_record_nor_a_record_and_what_descri
     disk.use_real_pages();
     let mut store = open(&disk, CAP);
     for serial in 0..60 {
-        let [.., outline, passing] = [30, 30, 300, 20, 900].map(|length| store.put(&record(serial, length)).unwrap());
-        store.keep_apart(outline);
+        let [.., message, outline, passing] =
+            [30, 30, 300, 20, 900].map(|length| store.put(&record(serial, length)).unwrap());
+        store.keep_apart(message, outline);
         commit(&mut store);
         store.remove(passing);
     }

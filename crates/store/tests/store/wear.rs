@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use embermesh_store::{Disk, LogStore, RecordId, SimDisk, Store};
 
+use crate::copies::{OUTLINE, pair_outlines};
 use crate::{commit, contents, open, record};
 
 const CAP: u64 = 4_000_000;
 const PAGE: usize = 4096;
 const NOTE: usize = 30;
 const MESSAGE: usize = 300;
-const OUTLINE: usize = 20;
 
 fn card() -> SimDisk {
     let disk = SimDisk::new();
@@ -22,15 +22,15 @@ fn card() -> SimDisk {
 fn start(disk: &SimDisk) -> (LogStore, BTreeMap<Vec<u8>, Vec<RecordId>>) {
     let (mut store, mut ids) = (open(disk, CAP), BTreeMap::<_, Vec<_>>::new());
     store.scan(&mut |id, record| ids.entry(record.to_vec()).or_default().push(id));
-    ids.iter().filter(|(record, _)| record.len() == OUTLINE).for_each(|(_, ids)| store.keep_apart(ids[0]));
+    pair_outlines(&mut store, &ids);
     (store, ids)
 }
 
 /// Commits a message and a note. Every other note replaces the one before it.
 fn accept(store: &mut LogStore, ids: &mut BTreeMap<Vec<u8>, Vec<RecordId>>, serial: u64) {
-    let [first, second, _, outline] =
+    let [first, second, message, outline] =
         [NOTE, NOTE, MESSAGE, OUTLINE].map(|len| store.put(&record(serial, len)).unwrap());
-    store.keep_apart(outline);
+    store.keep_apart(message, outline);
     ids.insert(record(serial, NOTE), vec![first, second]);
     if serial % 2 == 1 {
         ids.remove(&record(serial - 1, NOTE)).unwrap().into_iter().for_each(|id| store.remove(id));

@@ -1,0 +1,57 @@
+//! Small commits share a page of the log, and their [echo](super::echo) is no help if a power cut takes it. So they take
+//! turns: one syncs the log, and the next syncs the `synced` note, with its own bytes at the front of the echo.
+//!
+//! Each commit still writes one page, and the other page always covers the commits before it.
+
+use std::io;
+
+use super::bad_sectors::is_unreadable;
+use super::batch::drawing_on_reserve;
+use super::echo::{self, BLOCK_HEADER_BYTES};
+use super::entry::{self, Address, HEADER_BYTES, Kind, MARK_BYTES};
+use crate::{Disk, Synced};
+
+pub const FRAMING_BYTES: usize = BLOCK_HEADER_BYTES + HEADER_BYTES;
+
+/// The echo with a commit before it. That is one entry, so a torn note has all of it or none.
+pub fn before_echo(start: Address, commit: &[u8], echo: &[u8]) -> Vec<u8> {
+    let (mut whole, mut note) = (Vec::new(), Vec::with_capacity(FRAMING_BYTES + commit.len() + echo.len()));
+    entry::write(start, Kind::Mark, commit, &mut whole);
+    echo::write_block(start, &whole, &mut note);
+    note.extend_from_slice(echo);
+    note
+}
+
+/// The note, as if its commit had synced the log.
+pub struct Redone {
+    pub synced: Synced,
+    pub echo: Vec<u8>,
+    /// The segment that could not be read, and so did not get the commit.
+    pub unreadable: Option<(u64, io::Error)>,
+}
+
+/// Writes the commit that the note carries, if it has one, into the log.
+pub fn redo(disk: &dyn Disk, files: &[u64]) -> io::Result<Redone> {
+    let (synced, mut echo) = (disk.synced(), disk.echo());
+    let start = Address(synced.end);
+    let first = echo::entries_in(&echo).next().filter(|(place, kind, _)| place.start == start && *kind == Kind::Mark);
+    let Some((.., commit)) = first else { return Ok(Redone { synced, echo, unreadable: None }) };
+
+    let (file, length, mut unreadable) = (start.segment(), commit.len(), None);
+    if let Some(offset) = start.offset().checked_sub(MARK_BYTES).filter(|_| files.contains(&file)) {
+        let mut found = vec![0; MARK_BYTES as usize + length];
+        match disk.read(file, offset, &mut found) {
+            Err(error) if is_unreadable(&error) => unreadable = Some((file, error)),
+            Err(error) => return Err(error),
+            // A log that stops short of the commit is a backup, and older than its note.
+            Ok(()) if found[..MARK_BYTES as usize].iter().all(|&byte| byte == 0) => {}
+            Ok(()) => {
+                drawing_on_reserve(disk, || disk.write(file, start.offset(), commit))?;
+                disk.sync(file)?;
+            }
+        }
+    }
+    echo.drain(..FRAMING_BYTES + length);
+    let [end, bytes] = [synced.end, synced.bytes].map(|before| before.saturating_add(length as u64));
+    Ok(Redone { synced: Synced { end, bytes }, echo, unreadable })
+}
