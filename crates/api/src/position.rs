@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use embermesh_bundle::{BadName, Epoch, NodeId, wire_enum, wire_struct};
+use embermesh_bundle::{BadName, Epoch, NodeId, text_of, wire_enum, wire_struct};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,7 +54,7 @@ impl Origin {
 /// recent message, and which 0.3.0 passes over: class, source, start, mark, and two dates, here in an order that none has.
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let word: String = Self::LOGS.iter().filter(|(kind, _)| *kind == self.log).map(|(_, word)| *word).collect();
+        let (_, word) = Self::LOGS.iter().find(|(kind, _)| *kind == self.log).ok_or(fmt::Error)?;
         write!(f, "{word}.{}.{}.{}.{}.1", self.node.0, self.first, self.elder, self.forgotten.saturating_add(2))
     }
 }
@@ -135,7 +135,7 @@ impl FromStr for Position {
 
 impl From<Position> for String {
     fn from(position: Position) -> Self {
-        position.to_string()
+        text_of(position, 96)
     }
 }
 

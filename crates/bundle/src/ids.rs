@@ -233,9 +233,16 @@ impl FromStr for MessageId {
     }
 }
 
+/// Like `to_string`, with one allocation if `usual_bytes` are enough.
+pub fn text_of(name: impl fmt::Display, usual_bytes: usize) -> String {
+    let mut text = String::with_capacity(usual_bytes);
+    fmt::write(&mut text, format_args!("{name}")).expect("a string takes any text");
+    text
+}
+
 impl From<MessageId> for String {
     fn from(id: MessageId) -> Self {
-        id.to_string()
+        text_of(id, 48)
     }
 }
 

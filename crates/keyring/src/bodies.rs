@@ -138,16 +138,28 @@ impl Keyring {
     pub fn find_key(&mut self, flow: &FlowId, piece: &mut Piece) {
         let lacks_key = piece.coding.is_encrypted && piece.coding.key.is_none();
         let Some(pairing) = self.pairing(flow).filter(|_| lacks_key) else { return };
-        self.derive_keys(pairing);
-        let known = self.pair_keys.get(&pairing).into_iter().flatten().map(|shared| shared.key.flow_key(flow));
+        let known = self.fitting_key(flow, piece).map(|(_, key)| key);
         let enclosed = match &piece.head.seal {
             SealKind::Signature(Some(certificate)) if certificate.node == pairing.peer => Some(certificate),
             _ => None,
         };
         let introduced =
-            enclosed.into_iter().flat_map(|one| self.credentials.pair_keys(one)).map(|key| key.flow_key(flow));
-        let key = known.chain(introduced).find(|key| decrypt_body(piece, key).is_some());
-        piece.coding.key = key;
+            || enclosed.into_iter().flat_map(|one| self.credentials.pair_keys(one)).map(|key| key.flow_key(flow));
+        piece.coding.key = known.or_else(|| introduced().find(|key| decrypt_body(piece, key).is_some()));
+    }
+
+    /// The one of [`Self::flow_keys`] that decrypts the piece, and its index. A piece that arrives is asked about twice.
+    pub(crate) fn fitting_key(&mut self, flow: &FlowId, piece: &Piece) -> Option<(usize, FlowKey)> {
+        let context = context_of(piece);
+        self.scratch.clear();
+        ((piece.seq, piece.coding.tag_start), context.len()).encode(&mut self.scratch);
+        [&context[..], piece.sealed].iter().for_each(|part| self.scratch.extend_from_slice(part));
+        let proven = self.last_decrypted.0.filter(|_| self.last_decrypted.1 == self.scratch);
+        let mut keys = self.flow_keys(flow).iter().copied().enumerate();
+        let found @ (_, key) = keys.find(|&(_, key)| proven == Some(key) || decrypt_body(piece, &key).is_some())?;
+        self.last_decrypted.0 = Some(key);
+        self.last_decrypted.1.clone_from(&self.scratch);
+        Some(found)
     }
 
     /// A tag needs the keys that are in force. Under a signature, any of the destination's will do, and it has the
@@ -155,11 +167,21 @@ impl Keyring {
     fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
         self.derive_keys(Pairing::with(flow.destination));
         let all = self.pair_keys.get(&Pairing::with(flow.destination))?;
-        let oldest_in_force = all.iter().rev().find(|shared| {
+        let oldest_in_force = all.iter().rposition(|shared| {
             shared.own_generation == self.me().generation && !self.is_revoked(flow.destination, shared.peers_generation)
         });
-        Some(oldest_in_force.filter(|_| *seal != SealKind::Tag).or(all.first())?.key.flow_key(flow))
+        let index = oldest_in_force.filter(|_| *seal != SealKind::Tag).unwrap_or(0);
+        if flow.source == self.me().node {
+            self.flow_keys(flow).get(index).copied()
+        } else {
+            Some(all[index].key.flow_key(flow))
+        }
     }
+}
+
+/// Whether [`plain_body`] would give the bytes of a piece that has been through [`Keyring::find_key`].
+pub fn is_readable(piece: &Piece) -> bool {
+    matches!(piece.coding, Coding { key: Some(_), is_packed: false, pattern: None, .. }) || plain_body(piece).is_some()
 }
 
 /// The bytes that the application sent in this piece. `None` if it lacks its key, or its source packed it wrongly.
@@ -189,7 +211,7 @@ fn decrypted<'a>(piece: &'a Piece) -> Option<Decrypted<'a>> {
     Some(Decrypted { pattern, bytes: decrypt_body(piece, &key)?.into() })
 }
 
-pub(crate) fn decrypt_body(piece: &Piece, key: &FlowKey) -> Option<Vec<u8>> {
+fn decrypt_body(piece: &Piece, key: &FlowKey) -> Option<Vec<u8>> {
     if let Some(tag) = group_tag_of(piece) {
         let shared = key.mask(piece.seq, &context_of(piece), piece.coding.tag_start);
         return shared.decrypt(0, &[], piece.body(), tag.try_into().ok()?);

@@ -11,14 +11,13 @@ use std::sync::Arc;
 
 use embermesh_api::{Location, Refusal, Revocation};
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
-use embermesh_trust::{Certificate, Credentials, Decree, PairKey, RevocationPage, Signature, Tag};
+use embermesh_trust::{Certificate, Credentials, Decree, FlowKey, PairKey, RevocationPage, Signature, Tag};
 use embermesh_wire::parcel::{Bulletin, Watermarks};
 use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
 pub use self::alerts::{Authorship, digest_of_alert, location_in};
-use self::bodies::decrypt_body;
-pub use self::bodies::{Body, plain_body};
+pub use self::bodies::{Body, is_readable, plain_body};
 use self::ends::{Pairing, misuses_joint_key};
 
 const PIECE_DOMAIN: u8 = 1;
@@ -70,6 +69,10 @@ pub struct Keyring {
     credentials: Credentials,
     /// For each peer, a key for each of its generations with each of this node's, the newest pair first.
     pair_keys: BTreeMap<Pairing, Vec<SharedKey>>,
+    /// What each of those keys gives for the flow that was last asked about. A flow's pieces mostly come together.
+    flow_keys: Option<(FlowId, Vec<FlowKey>)>,
+    /// The key that last decrypted a piece, and all else that the cipher was given.
+    last_decrypted: (Option<FlowKey>, Vec<u8>),
     announced: announced::Announced,
     revoked: BTreeMap<NodeId, u16>,
     /// In a fleet that admits old releases, the nodes that are known to run none of them.
@@ -83,6 +86,8 @@ impl Keyring {
         Self {
             credentials,
             pair_keys: BTreeMap::new(),
+            flow_keys: None,
+            last_decrypted: Default::default(),
             announced: Default::default(),
             revoked: BTreeMap::new(),
             upgraded: BTreeSet::new(),
@@ -182,7 +187,6 @@ impl Keyring {
 
     /// Whether a piece for this node really comes from its flow's source, and that source may send it.
     pub fn is_genuine(&mut self, flow: &FlowId, piece: &Piece) -> bool {
-        self.describe(flow, piece);
         let is_task = flow.class == Class::Task;
         match &piece.head.seal {
             _ if misuses_joint_key(flow, &piece.head) => false,
@@ -195,7 +199,7 @@ impl Keyring {
             }
             SealKind::Signature(enclosed) => {
                 let Ok(signature) = Signature::from_bytes(piece.seal()) else { return false };
-                let digest = blake3::hash(&self.scratch);
+                let digest = self.digest_of(flow, piece);
                 let signer = self.signer(flow.source, enclosed.as_deref(), digest.as_bytes(), &signature);
                 signer.is_some_and(|signer| !is_task || (signer.issuer && piece.head.order.is_some()))
             }
@@ -207,14 +211,13 @@ impl Keyring {
         if !self.may_have_outdated_seals(flow) {
             return false;
         }
-        self.describe(flow, piece);
         let SealKind::Signature(enclosed) = &piece.head.seal else {
             return self.generations_of_tag(flow, piece).is_some_and(|(own, peers)| {
                 self.is_revoked(flow.destination, own) || self.is_revoked(flow.source, peers)
             });
         };
         let Ok(signature) = Signature::from_bytes(piece.seal()) else { return false };
-        let digest = blake3::hash(&self.scratch);
+        let digest = self.digest_of(flow, piece);
         let revoked = enclosed.as_deref().into_iter().chain(self.certificates(flow.source));
         revoked
             .filter(|one| one.node == flow.source && self.is_revoked(one.node, one.generation))
@@ -307,6 +310,7 @@ impl Keyring {
         for is_joint in [false, true] {
             self.pair_keys.remove(&Pairing { peer: announcement.ruling.node(), is_joint });
         }
+        self.flow_keys = None;
         self.announced.insert(announcement);
     }
 
@@ -386,14 +390,13 @@ impl Keyring {
 
     /// Which of its source's keys sealed a piece, if this node can tell. A relay takes an enclosed certificate's word.
     pub fn sources_generation(&mut self, flow: &FlowId, piece: &Piece) -> Option<u16> {
-        self.describe(flow, piece);
         let me = self.me().node;
         let SealKind::Signature(enclosed) = &piece.head.seal else {
             return self
                 .generations_of_tag(flow, piece)
                 .map(|(own, peers)| if flow.source == me { own } else { peers });
         };
-        let (digest, signature) = (blake3::hash(&self.scratch), Signature::from_bytes(piece.seal()).ok()?);
+        let (digest, signature) = (self.digest_of(flow, piece), Signature::from_bytes(piece.seal()).ok()?);
         if flow.source == me {
             return self.credentials.signing_generation(digest.as_bytes(), &signature);
         }
@@ -401,16 +404,29 @@ impl Keyring {
         enclosed.as_deref().or_else(signer).map(|one| one.generation)
     }
 
-    /// This node's generation and the other end's that give the tag of `piece`, which has just been described.
+    /// This node's generation and the other end's that give the tag of `piece`.
     fn generations_of_tag(&mut self, flow: &FlowId, piece: &Piece) -> Option<(u16, u16)> {
-        let pairing = self.pairing(flow)?;
-        self.derive_keys(pairing);
-        let tag = Tag::from_bytes(piece.seal()).ok()?;
-        let shared = self.pair_keys.get(&pairing)?.iter().find(|shared| match piece.coding.is_encrypted {
-            true => decrypt_body(piece, &shared.key.flow_key(flow)).is_some(),
-            false => tag == shared.key.tag(&self.scratch),
-        })?;
+        let (pairing, tag) = (self.pairing(flow)?, Tag::from_bytes(piece.seal()).ok()?);
+        let index = if piece.coding.is_encrypted {
+            self.fitting_key(flow, piece).map(|(index, _)| index)
+        } else {
+            self.derive_keys(pairing);
+            self.describe_with(flow, piece, piece.body());
+            self.pair_keys.get(&pairing)?.iter().position(|shared| tag == shared.key.tag(&self.scratch))
+        }?;
+        let shared = &self.pair_keys[&pairing][index];
         Some((shared.own_generation, shared.peers_generation))
+    }
+
+    /// The flow's key under each that its ends share, in their order. A relay has none.
+    fn flow_keys(&mut self, flow: &FlowId) -> &[FlowKey] {
+        let Some(pairing) = self.pairing(flow) else { return &[] };
+        if self.flow_keys.as_ref().is_none_or(|(last, _)| last != flow) {
+            self.derive_keys(pairing);
+            let keys = self.pair_keys.get(&pairing).into_iter().flatten().map(|shared| shared.key.flow_key(flow));
+            self.flow_keys = Some((*flow, keys.collect()));
+        }
+        self.flow_keys.as_ref().map_or(&[], |(_, keys)| keys)
     }
 
     /// Only a post is sent tags, and a post's certificate is what makes it one. So its keys can always be derived first.
@@ -434,8 +450,9 @@ impl Keyring {
         }
     }
 
-    fn describe(&mut self, flow: &FlowId, piece: &Piece) {
+    fn digest_of(&mut self, flow: &FlowId, piece: &Piece) -> blake3::Hash {
         self.describe_with(flow, piece, piece.body());
+        blake3::hash(&self.scratch)
     }
 
     /// A MAC or a signature is made over the long form, so that every release can check it.

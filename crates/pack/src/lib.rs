@@ -9,6 +9,7 @@ mod difference;
 mod field;
 mod layout;
 mod learn;
+mod noise;
 mod notation;
 mod packer;
 mod pattern;

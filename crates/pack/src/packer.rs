@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crate::difference::{self, Difference};
 use crate::learn::{Example, learn};
+use crate::noise::Noise;
 use crate::pattern::Pattern;
 use crate::symbols::{BYTE, cost_of, encode};
 use crate::{MAX_BODY_BYTES, pack_alone};
@@ -38,6 +39,7 @@ pub struct Packed {
 #[derive(Default)]
 pub struct Packer {
     is_series: bool,
+    noise: Noise,
     /// The oldest first.
     examples: Vec<Example>,
     in_use: Option<Known>,
@@ -66,7 +68,7 @@ impl Packer {
 
     /// `None` if the body is best left as it is. Counters and times pack best if `number` rises by one for each body.
     pub fn pack(&mut self, body: &[u8], number: u64) -> Option<Packed> {
-        if !(1..=MAX_BODY_BYTES).contains(&body.len()) {
+        if !(1..=MAX_BODY_BYTES).contains(&body.len()) || self.noise.passes_over(body) {
             return None;
         }
         let mut packed = self.pack_as_now(body, number);
@@ -89,7 +91,7 @@ impl Packer {
             self.on_trial = Known::learnt_from(&self.examples);
             (self.since_learning, self.excess_bytes) = (0, 0);
         }
-        packed
+        packed.inspect(|_| self.noise = Noise::default())
     }
 
     fn begin_series(&mut self, body: &[u8], number: u64, len_alone: usize) -> Option<Packed> {

@@ -14,7 +14,8 @@ pub trait Note: Wire {
     }
 
     fn to_record(&self) -> Vec<u8> {
-        let mut record = vec![Self::TAG];
+        let mut record = Vec::with_capacity(64);
+        record.push(Self::TAG);
         self.encode(&mut record);
         record
     }

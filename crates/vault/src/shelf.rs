@@ -85,6 +85,9 @@ impl Shelf {
 impl Shelf {
     /// How a piece of `piece_bytes` is to have its part. If that shelves the part, the piece is sure to fit too.
     pub(crate) fn place(&mut self, part: &[u8], piece_bytes: usize, store: &mut dyn Store) -> Use {
+        if let Some(&(name, _)) = self.last_read.as_ref().filter(|(_, last)| last == part) {
+            return Use::Names(name);
+        }
         let name = name_of(part);
         let is_due = |place: &&mut Place| place.holding >= MOST_UNSHELVED && !place.slot.is_written();
         if let Some(place) = self.parts.get_mut(&name).filter(is_due) {

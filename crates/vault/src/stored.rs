@@ -59,7 +59,10 @@ impl<'a> StoredPiece<'a> {
 
     /// What a coded piece has in common with others: its flow, its key and its pattern.
     pub(crate) fn shared_part(&self) -> Vec<u8> {
-        [&(self.flow, self.piece.coding.key).to_bytes(), self.piece.coding.pattern_bytes()].concat()
+        let (coding, mut part) = (&self.piece.coding, Vec::with_capacity(64));
+        (self.flow, coding.key).encode(&mut part);
+        part.extend_from_slice(coding.pattern_bytes());
+        part
     }
 
     pub(crate) fn set_shared_part(&mut self, part: &[u8]) -> Result<(), Malformed> {

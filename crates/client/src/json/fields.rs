@@ -109,7 +109,10 @@ impl de::Visitor<'_> for ToVisitor {
     }
 
     fn visit_u64<E: de::Error>(self, number: u64) -> Result<To, E> {
-        self.visit_str(&number.to_string())
+        match u32::try_from(number) {
+            Ok(number @ 1..) => Ok(To(NodeId(number).into())),
+            _ => self.visit_str(&number.to_string()),
+        }
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<To, E> {

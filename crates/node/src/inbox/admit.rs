@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 use embermesh_clock::Age;
-use embermesh_keyring::plain_body;
+use embermesh_keyring::is_readable;
 use embermesh_vault::NoRoom;
 use embermesh_wire::Reason;
 use embermesh_wire::piece::{Piece, SealKind};
@@ -45,8 +45,7 @@ impl Destination<'_> {
             return Err(Reason::Invalid);
         }
         let is_whole_file = id.class == Class::Bulk && piece.head.first.is_none() && piece.head.port().is_none();
-        if piece.head.is_understood() && plain_body(piece).is_none() || piece.head.object().is_some() && !is_whole_file
-        {
+        if piece.head.is_understood() && !is_readable(piece) || piece.head.object().is_some() && !is_whole_file {
             // Its source has sealed something that cannot be read, which would hold up the inbox.
             self.clerk.io.counters.rejected += 1;
             return Err(Reason::Invalid);

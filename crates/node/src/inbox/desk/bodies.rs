@@ -75,7 +75,6 @@ impl Desk {
                 clerk.io.lose_to_damage(id, &(seq..seq + 1).into());
                 return None;
             };
-            body.extend_from_slice(&plain);
             let (head, hops) = (&stored.piece.head, about.1.min(stored.piece.travel.hops));
             about = (
                 head.plain_len(&plain),
@@ -84,6 +83,7 @@ impl Desk {
                 about.3.max(head.date_s()),
                 about.4.or_else(|| name_in(head)),
             );
+            if body.is_empty() { body = plain.into_owned() } else { body.extend_from_slice(&plain) }
         }
         Some((body, about))
     }
