@@ -57,6 +57,7 @@ pub(crate) struct Discoveries {
     by_destination: BTreeMap<NodeId, Discovery>,
     /// When an urgent message for each was last accepted, if that was just now.
     urgent: BTreeMap<NodeId, Instant>,
+    expedited_at: Option<Instant>,
     due: Option<Instant>,
     last_sent: Instant,
     /// When the repairs last went out, or next will.
@@ -101,7 +102,10 @@ impl Discoveries {
 
     /// Makes the next [`Discoveries::begin`] for something owed urgent.
     pub fn expedite(&mut self, destination: NodeId, now: Instant) {
-        self.urgent.retain(|_, at| now - *at < RETRY_AFTER);
+        // A group's tasks all come in one instant.
+        if self.expedited_at.replace(now) != Some(now) {
+            self.urgent.retain(|_, at| now - *at < RETRY_AFTER);
+        }
         self.urgent.insert(destination, now);
         self.retry(destination, now);
     }

@@ -58,7 +58,8 @@ impl KeyPair {
             // A key that is no key shares nothing: nobody else can compute this one.
             return PairKey(Secret(derive("embermesh 1 unshared pair key", &self.exchange_secret())));
         };
-        let shared = point.to_montgomery().mul_clamped(self.exchange_secret()).to_bytes();
+        // This is X25519. Only on the Edwards curve does the library use vector instructions.
+        let shared = point.to_edwards().mul_clamped(self.exchange_secret()).to_montgomery().to_bytes();
         let own = self.public().0;
         let material = [shared, own.min(other.0), own.max(other.0)];
         PairKey(Secret(derive("embermesh 1 pair key", material.as_flattened())))
@@ -148,6 +149,16 @@ impl PartialEq for Tag {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pair_key_comes_from_x25519_as_in_earlier_releases() {
+        for seed in 0..50 {
+            let [own, other] = [seed, seed + 100].map(|seed| KeyPair::new(&Secret([seed; 32])));
+            let shared = other.0.verifying_key().to_montgomery().mul_clamped(own.exchange_secret()).to_bytes();
+            let material = [shared, own.public().0.min(other.public().0), own.public().0.max(other.public().0)];
+            assert_eq!(own.pair_key(&other.public()).0.0, derive("embermesh 1 pair key", material.as_flattened()));
+        }
+    }
 
     /// Every other test signs and checks in one process, and so is answered from memory.
     #[test]
