@@ -19,7 +19,7 @@ The `synced` note was already rewritten after every commit, and the system write
 | cut off, and mirroring a neighbour's readings too | 17,647 | 8,670 |
 
 **What it costs.** The echo is not synced. If the power fails and the log's last page goes bad too, the commits of the last half minute in that page can lose both copies. Before, only the last commit could.
-No layout that writes one page can avoid that. The simulated disk never loses the note, so the search does not play this case.
+We believed that no layout that writes one page could avoid that. It was wrong: see [Taking turns](#taking-turns).
 
 **Wrong guesses.**
 - Commits that retire a segment were at first padded, for fear of an echoed tombstone beside an older backup. With small segments the padding then caused the next retirement, and 1,000 commits still wrote 4.3 MB. Recovery now ignores only the echo's tombstones for whole segments.
@@ -35,7 +35,44 @@ It makes 1.4 syncs a reading, 0.9 of them in the node's store, so only commits t
 - A record of over 8 kB that reached into the page made the gap look like an old backup, so the echo was ignored. The gap is now measured from that record's end.
 - A second copy moved to the next segment, and compaction then copied its first to just beside it. Compaction now looks for twins in the log's last page. Padding each commit that ends a segment mends it too, but 1,000 commits in small segments then wrote 4 MB.
 
-Compaction can still bring a message near its outline, and in 3 of 200 histories a page took both copies of a tombstone. With the echo switched off both happen too, the second in most histories. Each has a test that is expected to fail.
+Compaction can still bring a message near its outline, and in 3 of 200 histories a page took both copies of a tombstone. With the echo switched off both happen too, the second in most histories. Both were [mended later](#compaction-and-tombstones).
 
 **Accepts,** timed in turn with 0.4.0, three runs each: 1,890 to 2,222 a second one at a time, from 1,458 to 1,713. That includes packing and encryption, which 0.4.0 lacks.
-Batched accepts fell from 104,800 to 65,500, and a backlog from 91,800 to 66,900. The 6 µs more at the source and 5 at the destination are probably that coding, but were not profiled.
+Batched accepts fell from 104,800 to 65,500, and a backlog from 91,800 to 66,900. The 6 µs more at the source and 5 at the destination are probably that coding, and were [profiled later](one-node-speed.md#after-packing-and-encryption).
+
+## Taking turns
+
+The loss above needs two faults, but they are not independent: a cut is most likely to spoil the very page that is being written.
+
+| option | pages a commit | verdict |
+| --- | --- | --- |
+| Sync `synced` after every commit | 2, and two syncs | Not built. It gives up the flash target and half of the single accepts. |
+| Sync it as well after every second commit | 1.5 | Kept only for commits that cannot take the next way. |
+| Sync it whenever 25 s have passed | about 1 | Not built. It helps only nodes that commit more rarely than that. |
+| Every second commit syncs `synced` in place of the log, with its own bytes in it | 1 | Chosen. |
+
+While either page is being written, the other covers every earlier commit. So a cut and a bad page together hide at most the last commit, as in 0.4.0. No design that writes
+one page a commit can do better: the only trace of the last commit is in the page that it wrote, so a disk that has lost that page looks the same as one on which the commit never ended.
+
+The commit is one entry in the note, under one checksum, so two torn tries at the same address cannot add up to a whole one. The note's header names the end of the *previous* commit,
+so a torn note does not pass for damage. The simulated disk tears the unsynced log at each cut, so the search now plays the copying back. It still never loses or tears the note.
+
+**Found on the way.** A commit that compacted, and whose mark then went bad before the note reached the disk, was dropped as torn although its originals had been deleted. Such a commit now syncs the note before it deletes.
+
+**Wrong guesses.** At first a commit synced both files whenever it added zeros, ended a segment or deleted one. A relay's test then counted 15 syncs where it allows 14. Zeros need no sync, a segment can end one commit later, and deleting an empty segment moves nothing.
+
+## Compaction and tombstones
+
+| fault | cause | remedy |
+| --- | --- | --- |
+| A message lay near its outline. | The store knew that an outline described "something earlier", and compaction changes the order. | It is told which record, and holds back whichever of the two comes second. That also replaced the vault's map of outlines. |
+| The same, for a second copy that was about to move | Compaction put the first where the second was going. | A commit that compacts places those seconds afresh. |
+| A removed record came back. | The tombstone for a moved copy was first written at the end of an echo, and its distance was measured from the start. | It is also written before the echo. |
+| The same, in a padded commit | Only records called for padding. | Tombstones do too. |
+
+Padding a page on each side of the copied records would have been simpler. It was not built: at 8 kB for each of a small store's 13 segments, it leaves more garbage than compaction aims for, so compaction would never end.
+
+Besides the tests' own histories, 1,200 passed for notes and for outlines, 1,500 for tombstones, and 3,000 for a cut with a bad page.
+
+**Tests that changed.** The two that were expected to fail are plain tests. `keep_apart` takes both records, so its callers in the tests name the message. A history no longer brings back a note from before one that was synced.
+`between_commits_nothing_is_unsynced` now allows the write and the zeros of a commit that the note has, and then requires that a cut changes no record.
