@@ -13,6 +13,9 @@ use super::sending::done;
 use super::{Failure, Json, Query};
 use crate::Handle;
 
+/// Such a page is encoded on another thread, while the node goes on receiving.
+const LONG_PAGE_ENTRIES: usize = 256;
+
 /// Read or follow the inbox
 ///
 /// Acknowledges everything before `from`. To follow, repeat with each reply's `next` and a `wait_s`. The inbox has
@@ -22,6 +25,9 @@ pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) ->
     let turn = PageTurn::take()?;
     let (reader, read) = read.into();
     match node.call(Request::ReadInboxAs(reader, read)).await? {
+        Reply::Inbox(page) if page.items.len() >= LONG_PAGE_ENTRIES => {
+            Ok(tokio::task::spawn_blocking(|| turn.reply(&Inbox::from(page))).await.map_err(|_| crate::Unavailable)?)
+        }
         Reply::Inbox(page) => Ok(turn.reply(&Inbox::from(page))),
         other => Err(other.into()),
     }

@@ -155,9 +155,18 @@ impl Batch {
     }
 
     /// Each chunk is durable before the next is begun. Recovery relies on it: only the last file can be torn.
-    pub fn write(&self, disk: &dyn Disk, reserve_bytes: u64) -> io::Result<()> {
+    ///
+    /// The commit before it is checked if it was only `noted`, since the note is about to lose it.
+    pub fn write(&self, disk: &dyn Disk, noted: Option<&Self>, reserve_bytes: u64) -> io::Result<()> {
         if disk.reserve_bytes() > self.most_reserve_bytes {
             disk.set_reserve(self.most_reserve_bytes)?;
+        }
+        if let Some(Self { start, bytes, .. }) = noted.filter(|_| !self.chunks.is_empty()) {
+            let mut found = vec![0; bytes.len()];
+            disk.read(start.segment(), start.offset(), &mut found)?;
+            if found != *bytes {
+                drawing_on_reserve(disk, || disk.write(start.segment(), start.offset(), bytes))?;
+            }
         }
         for chunk in &self.chunks {
             let (file, offset) = (chunk.address.segment(), chunk.address.offset());

@@ -27,7 +27,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bad_sectors::BadSectors;
-use batch::{Batch, Head};
+use batch::{Batch, Head, Syncs};
 use budget::Budget;
 pub use budget::MIN_CAP_BYTES;
 pub use entry::FORMAT_VERSION;
@@ -77,6 +77,10 @@ pub struct LogStore {
     used_bytes: u64,
     pending: Pending,
     in_flight: Option<Arc<Batch>>,
+    /// The last commit, if it synced only the note. Damage to it in the log then takes nothing, as at a start.
+    noted: Option<Arc<Batch>>,
+    /// That of `get`. It is dropped when a commit ends, since it may have read ahead to where that was writing.
+    reader: Option<Reader>,
     /// Oldest first.
     tails: Vec<echo::Tail>,
     /// Whether the last commit had an echo, or `None` if it synced its note.
@@ -127,6 +131,8 @@ impl LogStore {
             used_bytes,
             pending: Pending::default(),
             in_flight: None,
+            noted: None,
+            reader: None,
             tails: Vec::new(),
             unsynced_echo: Some(false),
             unspaced: None,
@@ -154,8 +160,8 @@ impl LogStore {
             Place::Pending(offset) => return Ok(take(&self.pending.bytes[offset..][..slot.length()])),
             Place::Lost => return Err(Damaged),
         };
-        let in_flight = self.in_flight.as_ref().and_then(|batch| batch.body(address, slot.length()));
-        if let Some(body) = in_flight.or_else(|| echo::body_in(&self.tails, address)) {
+        let in_batch = self.in_flight.iter().chain(&self.noted).find_map(|batch| batch.body(address, slot.length()));
+        if let Some(body) = in_batch.or_else(|| echo::body_in(&self.tails, address)) {
             return Ok(take(body));
         }
         match reader.read(&*self.disk, &self.bad_sectors, address, slot.length()) {
@@ -228,7 +234,11 @@ impl Store for LogStore {
 
     fn get(&mut self, id: RecordId, out: &mut Vec<u8>) -> Result<(), Damaged> {
         out.clear();
-        self.read(id, &mut Reader::new(0), |record| out.extend_from_slice(record))
+        let mut reader = self.reader.take().unwrap_or_else(|| Reader::new(0));
+        self.index.get(id).address().into_iter().for_each(|address| reader.follow(address));
+        let result = self.read(id, &mut reader, |record| out.extend_from_slice(record));
+        self.reader = Some(reader);
+        result
     }
 
     fn remove(&mut self, id: RecordId) {
@@ -292,13 +302,16 @@ impl Store for LogStore {
         let reserve_bytes = self.full_reserve_bytes().min(self.budget.left_beside(files_bytes));
         self.in_flight = Some(batch.clone());
         self.promised_available_bytes.set(0);
-        let disk = self.disk.clone();
+        let (disk, noted) = (self.disk.clone(), self.noted.clone());
         let failure = self.failure.as_ref().map(copy_of);
-        Commit::new(move || failure.map_or_else(|| batch.write(&*disk, reserve_bytes), Err))
+        Commit::new(move || failure.map_or_else(|| batch.write(&*disk, noted.as_deref(), reserve_bytes), Err))
     }
 
     fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {
-        self.in_flight = None;
+        if let Some(batch) = self.in_flight.take().filter(|batch| batch.bytes() > 0) {
+            self.noted = (batch.syncs == Syncs::Note).then_some(batch);
+        }
+        self.reader = None;
         self.peak_spare_bytes = self.peak_spare_bytes.max(self.disk.reserve_bytes());
         self.budget = self.budget.narrowed(self.limit, self.used_bytes);
         self.promised_available_bytes.set(0);

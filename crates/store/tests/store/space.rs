@@ -167,3 +167,16 @@ fn the_cap_holds_while_steps_that_free_room_use_all_of_theirs() {
     assert!(store.used_bytes() > store.capacity_bytes());
     assert!(disk.stats().peak_size_bytes <= MIN_CAP_BYTES);
 }
+
+#[test]
+fn records_that_are_read_in_order_while_more_are_committed_come_back_whole() {
+    let (mut store, mut found) = (open(&SimDisk::new(), LARGE_CAP), Vec::new());
+    for first in (0..600).step_by(30) {
+        let ids: Vec<_> = (first..first + 30).map(|serial| (serial, store.put(&record(serial, 40)).unwrap())).collect();
+        commit(&mut store);
+        for (serial, id) in ids {
+            store.get(id, &mut found).unwrap();
+            assert_eq!(found, record(serial, 40));
+        }
+    }
+}
