@@ -3,7 +3,7 @@
 //! It is asked for after every start. A position shows nothing of the page that followed it, so only the record can tell a
 //! restart from a return to a copy that was made before that page.
 
-use embermesh_api::Record;
+use embermesh_api::{Position, Record};
 use embermesh_bundle::wire_struct;
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_vault::{Note, NoteSlot, Permit, Vault};
@@ -64,6 +64,7 @@ pub struct Recall {
     reader: String,
     /// As [`embermesh_api::Continuity`] says it of the last read.
     reader_follows_on: bool,
+    last_position: Option<Position>,
     reads: u8,
 }
 
@@ -73,11 +74,14 @@ impl Recall {
     }
 
     /// One owner's record says nothing of what the next has had.
-    pub fn handle_read(&mut self, reader: &str, follows_on: bool, has_had_a_page: bool) {
+    pub fn handle_read(&mut self, reader: &str, from: Option<Position>, follows_on: bool, has_had_a_page: bool) {
         if self.reader != reader {
             *self = Self { reader: reader.to_owned(), ..Self::default() };
         }
-        self.reader_follows_on = follows_on;
+        // Only another position can acknowledge more. That matters for a lost disk's, whose index means nothing here.
+        let is_repeat = from.is_some() && from == self.last_position;
+        self.reader_follows_on = follows_on || (is_repeat && self.reader_follows_on);
+        self.last_position = from;
         self.reads = if has_had_a_page && self.reads > 0 { READS_TO_ANSWER } else { self.reads.saturating_add(1) };
     }
 

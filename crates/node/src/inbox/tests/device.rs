@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Entry, Position, Read, Reader, Refusal, Reply, Report, RequestId};
+use embermesh_api::{Entry, Page, Position, Read, Reader, Refusal, Reply, Report, RequestId};
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Now, Role, Seq};
 use embermesh_clock::{Age, Clock, Past};
 use embermesh_keyring::Keyring;
@@ -156,11 +156,16 @@ impl Device {
         self.call(|inbox| inbox.close(id, &[span], asked_at))
     }
 
-    /// Acknowledges the last page and takes the next. Returns how many entries it has.
-    pub fn read_page(&mut self) -> usize {
-        let read = Read { from: self.position, max_entries: 100, wait: Duration::ZERO };
+    pub fn read_from(&mut self, from: Option<Position>) -> Page<Entry> {
+        let read = Read { from, max_entries: 100, wait: Duration::ZERO };
         self.call(|inbox| inbox.read_inbox(RequestId(0), &Reader::default(), &read)).unwrap();
         let Some((_, Reply::Inbox(page))) = self.common.replies.pop_front() else { panic!("the read has no page") };
+        page
+    }
+
+    /// Acknowledges the last page and takes the next. Returns how many entries it has.
+    pub fn read_page(&mut self) -> usize {
+        let page = self.read_from(self.position);
         let start_of = |id: &MessageId| (0..DEVICES_START).find(|&start| Epoch::new(start) == id.flow.epoch).unwrap();
         self.seen.extend(page.items.iter().map(|(entry, _)| match entry {
             Entry::Message(message) => Seen::Message(start_of(&message.id), message.id.seq),

@@ -2,7 +2,7 @@
 
 use embermesh_api::Record;
 use embermesh_bundle::Class::Reading;
-use embermesh_bundle::{MessageId, Seq};
+use embermesh_bundle::{Epoch, MessageId, Seq};
 
 use super::device::Seen::Message;
 use super::device::{Device, flow};
@@ -47,4 +47,19 @@ fn the_applications_word_or_its_record_settles_a_doubt() {
         assert_eq!(device.seen, [Message(START, 2), Message(START, 1)]);
         assert_eq!(device.signed(id(0).flow).closed(), (0..3).into());
     }
+}
+
+#[test]
+fn a_lost_disks_position_follows_on_until_another_is_presented() {
+    let mut device = Device::new();
+    device.receive_reading(START, 0, 0);
+    device.read_all();
+    let mut lost = device.read_from(None).next;
+    (lost.place.epoch, lost.place.index, lost.page_end, lost.origin) = (Epoch::new(7), 0, 0, None);
+    let [first, repeat] = [(); 2].map(|()| device.read_from(Some(lost)));
+    assert!(first.continuity.has_lost_a_disk && first.continuity.follows_on);
+    assert!(repeat.continuity.follows_on);
+
+    device.read_from(Some(repeat.next));
+    assert!(!device.read_from(Some(lost)).continuity.follows_on);
 }
