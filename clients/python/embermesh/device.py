@@ -12,7 +12,7 @@ import math
 import os
 import sqlite3
 import threading
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Generator
 from pathlib import Path
 from typing import NoReturn
 
@@ -22,7 +22,7 @@ from .node import LONG_POLL_S, Node
 from .record import Recorder
 from .state import open_state
 
-CarryOut = Callable[[bytes], Result | str | None]
+CarryOut = Callable[[bytes], Result | str | bytes | bool | None]
 
 MAX_RESULT_BYTES = 512
 SCHEMA = """
@@ -43,7 +43,8 @@ def run_tasks(
 ) -> NoReturn:
     """Calls `carry_out` with the body of each task, for ever, and keeps its place in the file at `path`.
 
-    The task's issuer gets the text or `Result` that `carry_out` returns. If it raises, the task has failed.
+    The task's issuer gets the text or `Result` that `carry_out` returns. If it raises or returns False, the task has
+    failed.
 
     Other messages are saved in the folder `save_in`, by default `PATH.received`. Each file is named by its message's id,
     followed by the name that its source gave it, if any.
@@ -102,26 +103,41 @@ def tell_results(node: Node, state: sqlite3.Connection) -> None:
 
 def _result_of(carry_out: CarryOut, task: Message) -> Result:
     try:
-        said = carry_out(task.body or b"")
+        result = _as_result(carry_out(task.body or b""))
     except Exception as error:
         log.exception("task %s failed", task.id)
-        said = Result(False, str(error) or type(error).__name__)
-    result = said if isinstance(said, Result) else Result(True, "" if said is None else str(said))
+        result = Result(False, str(error) or type(error).__name__)
     return Result(result.succeeded, result.text.encode(errors="replace")[:MAX_RESULT_BYTES].decode(errors="ignore"))
+
+
+def _as_result(said: object) -> Result:
+    match said:
+        case Result():
+            return said
+        case None | True | False:
+            return Result(said is not False)
+        case bytes():
+            return Result(True, said.decode(errors="replace"))
+        case Awaitable() | Generator():
+            raise TypeError("the device's function returned before doing the work; it must not be async or yield")
+    return Result(True, str(said))
 
 
 def _save(node: Node, message: Message, folder: Path) -> None:
     """Returns once the file is whole and would survive a power cut."""
     folder.mkdir(exist_ok=True)
     draft = folder / ".draft"
-    with draft.open("wb") as file:
-        if message.body is None:
-            node.download(message, file)
-        else:
-            file.write(message.body)
-        file.flush()
-        os.fsync(file.fileno())
-    saved = draft.replace(folder / (f"{message.id}-{message.name}" if message.name else message.id))
+    try:
+        with draft.open("wb") as file:
+            if message.body is None:
+                node.download(message, file)
+            else:
+                file.write(message.body)
+            file.flush()
+            os.fsync(file.fileno())
+        saved = draft.replace(folder / (f"{message.id}-{message.name}" if message.name else message.id))
+    finally:
+        draft.unlink(missing_ok=True)  # A file that does not fit must not leave the disk full.
     for changed in folder, folder.parent:
         descriptor = os.open(changed, os.O_RDONLY)
         os.fsync(descriptor)

@@ -1,5 +1,6 @@
 """A sensor's queue on disk, from which each reading and alert is given to the node exactly once."""
 
+import atexit
 import logging
 import math
 import os
@@ -7,20 +8,25 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Final, Literal
 
 from .bookmark import FileBookmark
-from .errors import Error, Refused, Unreachable
-from .model import DAY_S, Class, Outgoing, Report, To
+from .errors import Error, Refused
+from .model import DAY_S, Accepted, Class, Outgoing, Report, To
 from .node import Node
 from .state import open_state
+
+Destination = To | Literal["all_posts"]
 
 MOST_WAITING = 10_000  # Of each class. That is over three days of a reading every 30 s.
 MOST_BYTES = {"alert": 2 << 10, "reading": 64 << 10}
 RETRY_S = 1.0
 AFTER_A_FAULT_S = 10.0
-ALL_POSTS = "all_posts"
+AT_EXIT_S = 5.0
+ALL_POSTS: Final = "all_posts"
+AWAITS_A_DECREE = {"no_post", "no_joint_key"}  # These refusals end when the mesh brings the node an announcement.
 # A message that the node has refused for good is tried again at each start, in case the cause has been mended.
 SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -46,8 +52,9 @@ def _log_report(report: Report) -> None:
 class Outbox:
     """Saves readings and alerts in the file at `path`, and gives them to the node while the program runs.
 
-    No call waits for the node. What is left when the program ends is sent after its next start. The outbox also reads
-    the node's reports, which would otherwise fill its store, and passes each to `on_report` on another thread.
+    No call waits for the node, unless the file cannot be written. A program that ends waits up to 5 s for the node to
+    take what is left, and sends the rest after its next start. The outbox also reads the node's reports, which would
+    otherwise fill its store, and passes each to `on_report` on another thread.
     """
 
     def __init__(
@@ -66,25 +73,36 @@ class Outbox:
 
         def read_reports() -> None:
             for report in reader.follow_reports(bookmark):
-                on_report(report)
+                try:
+                    on_report(report)
+                except Exception:
+                    log.exception("on_report failed for %s", report.id)
 
         for work in self._hand_over, read_reports:
             threading.Thread(target=_keep_up, args=(work,), daemon=True).start()
+        atexit.register(self._linger)
 
     def send(self, body: bytes | str, *, to: To = "any_post", lifetime_s: float = DAY_S) -> bool:
-        """Saves a reading. Returns False, and saves nothing, if 10,000 readings already wait for the node."""
+        """Saves a reading. Returns False if 10,000 readings already wait, or neither the file nor the node takes it."""
         return self._add(to, "reading", body, lifetime_s)
 
     def alert(self, body: bytes | str, *, lifetime_s: float = DAY_S) -> bool:
         """Like `send`, for an alert to every post. It passes the readings that wait."""
         return self._add(ALL_POSTS, "alert", body, lifetime_s)
 
-    def _add(self, to: To | str, class_: Class, body: bytes | str, lifetime_s: float) -> bool:
+    def _add(self, to: Destination, class_: Class, body: bytes | str, lifetime_s: float) -> bool:
         body = body.encode() if isinstance(body, str) else body
         if len(body) > MOST_BYTES[class_]:
             raise ValueError(f"this {class_} has {len(body)} bytes, and may have {MOST_BYTES[class_]}")
         if not 1 <= lifetime_s <= 30 * DAY_S:
             raise ValueError("a lifetime must be from 1 s to 30 days")
+        try:
+            return self._save(to, class_, body, lifetime_s)
+        except sqlite3.OperationalError as error:
+            log.error("this %s cannot be saved, so the node is offered it only once: %s", class_, error)
+            return self._offer_unsaved(to, class_, body, lifetime_s)
+
+    def _save(self, to: Destination, class_: Class, body: bytes, lifetime_s: float) -> bool:
         [(waiting,)] = self._sql("SELECT count(*) FROM waiting WHERE class = ?", class_)
         if waiting >= MOST_WAITING:
             log.error("this %s was not saved, because %d already wait for the node", class_, waiting)
@@ -92,6 +110,22 @@ class Outbox:
         self._sql(f"{ADD} VALUES (?, ?, ?, ?)", to, class_, body, lifetime_s)
         self._has_more.set()
         return True
+
+    def _offer_unsaved(self, to: Destination, class_: Class, body: bytes, lifetime_s: float) -> bool:
+        """The node has a disk of its own, so a full or broken one here need not silence the sensor."""
+        try:
+            destinations: list[To] = [*self._node.posts()] if to == ALL_POSTS else [to]
+            answers = self._node.send_batch([_message(one, class_, body, lifetime_s) for one in destinations])
+        except Error:
+            return False
+        return any(isinstance(answer, Accepted) for answer in answers)
+
+    def _linger(self) -> None:
+        """Without this, a program that sends one reading and ends might never hand any over."""
+        until = time.monotonic() + AT_EXIT_S
+        with suppress(sqlite3.Error):
+            while self._sql(FRONT_OF_EACH_LINE) and time.monotonic() < until:
+                time.sleep(0.05)
 
     def _hand_over(self) -> None:
         has_warned = False
@@ -103,8 +137,8 @@ class Outbox:
                     if to == ALL_POSTS:
                         has_moved |= self._address(number)
                     else:
-                        has_moved |= self._offer(number, Outgoing(to, body, class_, lifetime_s, booking=booking))
-                except Unreachable as error:
+                        has_moved |= self._offer(number, _message(to, class_, body, lifetime_s, booking))
+                except Error as error:
                     if not has_warned:
                         log.warning("messages wait for the node: %s", error)
                     has_warned = True
@@ -139,6 +173,8 @@ class Outbox:
                 return False
             if refusal.retry:
                 return False
+            if refusal.cause in AWAITS_A_DECREE:
+                raise
             log.error("the node refuses this %s, which is kept until the next start: %s", saved.class_, refusal)
             self._sql("UPDATE waiting SET refusal = ? WHERE number = ?", refusal.cause, number)
             self._booked.pop(number, None)
@@ -150,6 +186,10 @@ class Outbox:
     def _sql(self, statement: str, *values: object) -> list[Any]:
         with self._state_lock, self._state:
             return self._state.execute(statement, values).fetchall()
+
+
+def _message(to: To, class_: Class, body: bytes, lifetime_s: float, booking: str | None = None) -> Outgoing:
+    return Outgoing(to, body, class_, lifetime_s, receipt=class_ == "alert", booking=booking)
 
 
 def _keep_up(work: Callable[[], None]) -> None:
