@@ -308,3 +308,15 @@ The test then kills all three nodes and wipes the sensor, whose application keep
 
 A second reader accepted both of these changes. No test yet kills a post before it syncs a receipt and then wipes the device, so that coverage is gone from the first.
 The same reader found the replacement of `a_next_hop_on_lora_whose_way_is_full_…` **looser for backlogs**: it allows 301 readings 470 s, where their airtime would justify 310.
+
+## The Python helpers and the new demo
+
+| test | a second reader's verdict |
+| --- | --- |
+| `test_a_result_that_is_refused_for_now_holds_up_none_for_another_issuer` | As strict: it calls the same function in its new place. |
+| `test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone` | As strict: the acknowledgement still waits for the task's first act, which is now a function and not a process. |
+| `test_the_sensor_keeps_every_alert_that_it_raised_while_its_node_was_away` | As strict: it has the same demand, and one stub less. |
+| `the_view_shows_the_order_the_jamming_and_the_fire_and_fits_the_terminal` | Stricter: the line with a wait and hops is now demanded of a reading, beside the order, the fire, and a reading that two posts get. Nothing now demands that line of a task outside a group. |
+| `a_saved_workload_loads_unchanged` | As strict in its demand. Its input is the new demo, which gains samples, a group and `any_post`, and has no file, truck or power loss. |
+| `every_shipped_scenario_compiles` | As strict: it leaves out only the file of readings, by name. |
+| The demo's own targets | Not comparable, since the radios are twenty times slower. Readings: 95% of the meadow's in 60 s, where it was 99% of the camp's in 10 s. Tasks: all in 30 s, where it was 95% in 60 s. |

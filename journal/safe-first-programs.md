@@ -28,3 +28,34 @@ power there.
 
 **Tests changed.** In `test_examples.py`, two tests call `embermesh.device` where they called the same functions in the
 example, and one no longer stubs out `log_reports`, which is gone. No assertion changed.
+
+## What a second reader broke
+
+Two outboxes and a device shared one node, with two posts. For 70 s, about once a second, a program or a node was
+killed or paused, or the node's disk was emptied, restored or replaced. In eight runs of about 2,100 messages and 480
+tasks each, nothing was doubled or out of order. Seven messages were lost, each saved at most 0.13 s before its node's
+disk went, which the page allows.
+
+**Tasks stopped for good in two runs, although the record was whole.** A node that has dealt with a lost disk's position
+still compared that position's index with its own log. So when the position came a second time, an old disk with a longer
+log answered `follows_on: false`, and the record gave up all that it covered. `run_tasks` presents each position twice,
+and so does any client after a lost reply. A read that repeats the last position is now told the same. That is kept only
+in memory, so a restart between the two reads still causes the doubt. Believing the lost position always was rejected:
+another reader may have acknowledged more since, and a task could then run twice.
+
+They stopped in a third run, whose disk went before the program had begun its record. No design can tell there.
+In two other runs, tasks stood still for about 50 s after the last fault, and then went on. The cause was not traced.
+After the fix, every task was served in six runs of six, the last 11 to 31 s after the faults. Those runs let the device
+begin its record before the first fault.
+
+`test_helpers_in_trouble.py` has the rest:
+
+| found | mended by |
+| --- | --- |
+| A program that sent one reading and ended could hand nothing over, at every run. | It waits up to 5 s as it exits. |
+| A full application disk ended the sensor, so no alert went although the node was well. | The node is offered the message directly. |
+| Readings that were refused as `no_joint_key` waited for a restart. | They are retried. |
+| An exception in `on_report` ended the reading of reports, and alerts asked for no report. | It is logged, and they ask. |
+| A function that returned `False`, or was `async` and never ran, was reported as a success. | Both are failures. |
+| A file that did not fit left its draft, and so a full disk. | The draft is removed. The file still holds up later tasks. |
+| A message's age leaves out its wait in the outbox. | Open. The node cannot be told an age, and shortening the lifetime by a wall clock could delete a live alert. |

@@ -61,7 +61,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Watch a few dozen real nodes carry readings and tasks across a jammed valley
+    /// Watch 30 real nodes on narrow radios carry readings and an order, through jamming and a fire
     Demo(demo::Args),
     /// Play a workload on real processes, in real time, and judge it
     Run(run::Args),
