@@ -296,6 +296,10 @@ class Node:
         """Says whether this sensor is to relay and mirror only where no other will do, until the node stops."""
         self.call("PUT", "/v1/power", {"save": save})
 
+    def stay_awake(self, for_s: float) -> None:
+        """Wakes this sensor, and keeps it awake for so long in place of any earlier such call."""
+        self.call("PUT", "/v1/power/awake", {"for_s": for_s})
+
     def set_group(self, name: str, members: Iterable[int]) -> None:
         """This and the calls from here to `call` need a node with a `[post]` table."""
         self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})

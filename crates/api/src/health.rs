@@ -29,6 +29,8 @@ pub struct Health {
     pub gauges: Gauges,
     /// Its next hop toward a post, or else toward a carrier. Null if it has neither, or runs a release before 0.5.0.
     pub via: Option<NodeId>,
+    /// The share of the time since its start for which it has been awake. Null if it has not slept.
+    pub awake_percent: Option<u8>,
 }
 
 /// Its gauges are finite.
@@ -49,6 +51,7 @@ impl Wire for Health {
         self.gauges.iter().map(|(name, value)| (name.clone(), value.to_le_bytes())).collect::<Vec<_>>().encode(out);
         // No node has the number 0.
         self.via.map_or(0, |via| via.0).encode(out);
+        out.extend(self.awake_percent);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -56,7 +59,8 @@ impl Wire for Health {
         let gauges: Vec<(String, [u8; 4])> = input.get()?;
         let gauges = gauges.into_iter().map(|(name, bytes)| (name, f32::from_le_bytes(bytes))).collect();
         let via = if input.is_empty() { None } else { Some(NodeId(input.get()?)).filter(|via| via.0 != 0) };
-        Ok(Self { version, store_percent, backlog, oldest_s, neighbours, gauges, via })
+        let awake_percent = if input.is_empty() { None } else { Some(input.get()?) };
+        Ok(Self { version, store_percent, backlog, oldest_s, neighbours, gauges, via, awake_percent })
     }
 }
 

@@ -139,6 +139,8 @@ pub enum Request {
     SetGauges(Gauges),
     /// Says whether this sensor is to relay and mirror only where no other will do, until the node stops. Replies `Done`.
     SavePower(bool),
+    /// Keeps the machine awake for this long, in place of any earlier such request. Its shell sees to that. Replies `Done`.
+    StayAwake(Duration),
     /// Replies `Health`, with what has reached this post outside readings since the last such request.
     TakeHealth,
     /// Replies `Revoked`.

@@ -15,6 +15,8 @@ pub struct Status {
     /// It has asked its neighbours to relay and mirror through it only where no other will do.
     #[serde(default)]
     pub saves_power: bool,
+    /// For how much longer it needs neither processor nor radio. Null while it must be awake.
+    pub sleeps_for_s: Option<f64>,
     pub store_capacity_bytes: u64,
     pub store_free_bytes: u64,
     #[serde(default)]
@@ -80,6 +82,7 @@ impl Status {
             fleet: credentials.fleet_name(),
             uptime_s: 0.0,
             saves_power: false,
+            sleeps_for_s: None,
             store_capacity_bytes: 0,
             store_free_bytes: 0,
             store_use: StoreUse::default(),
@@ -289,6 +292,15 @@ pub struct Counters {
     pub spares_evicted: u64,
     /// Pieces, notices and records that were malformed or failed authentication.
     pub rejected: u64,
+    #[serde(default)]
+    pub asleep_ms: u64,
+}
+
+impl Counters {
+    /// `None` for a node that has not slept.
+    pub fn awake_percent(&self, uptime_s: f64) -> Option<u8> {
+        (self.asleep_ms > 0).then(|| (100.0 - self.asleep_ms as f64 / 10.0 / uptime_s).round() as u8)
+    }
 }
 
 /// Where one message is, as far as this node knows.

@@ -111,7 +111,7 @@ enum Command {
     Status(status::Args),
     /// Add numbers, such as a battery's charge, to the health that this node sends its post
     Health(health::Args),
-    /// Have a sensor that is short of power relay and mirror only where no other node will do
+    /// Spare a sensor's weak battery, or keep the sensor from sleeping
     Power(power::Args),
     /// Play a workload on simulated nodes in virtual time, or search for faults
     Sim(sim::Args),

@@ -226,6 +226,7 @@ fn describe_health(one: &NodeHealth) -> String {
             time(it.oldest_s.into()),
             it.neighbours
         ));
+        parts.extend(it.awake_percent.map(|percent| format!("awake {percent}%")));
         parts.extend(it.gauges.iter().map(|(name, value)| format!("{name} {value}")));
     }
     parts.join(", ")

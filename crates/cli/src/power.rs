@@ -9,7 +9,11 @@ use crate::target::Target;
 #[derive(clap::Args)]
 pub struct Args {
     /// It lasts until the node stops
-    mode: Mode,
+    #[arg(required_unless_present = "stay_awake")]
+    mode: Option<Mode>,
+    /// Keep the sensor from sleeping for this long, such as 10m. 0s lets it sleep again
+    #[arg(long, value_name = "TIME")]
+    stay_awake: Option<humantime::Duration>,
     #[command(flatten)]
     target: Target,
 }
@@ -22,9 +26,14 @@ enum Mode {
     Normal,
 }
 
-pub fn run(Args { mode, target }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { mode, stay_awake, target }: Args) -> anyhow::Result<ExitCode> {
     target.run(async |client| {
-        client.save_power(mode == Mode::Save).await?;
-        target.print(&Done {}, || "set; the neighbours are being told".into())
+        if let Some(mode) = mode {
+            client.save_power(mode == Mode::Save).await?;
+        }
+        if let Some(span) = stay_awake {
+            client.stay_awake(span.into()).await?;
+        }
+        target.print(&Done {}, || "set".into())
     })
 }

@@ -57,6 +57,10 @@ fn describe(status: &Status) -> String {
     let posts = if status.role == Role::Post { "other posts" } else { "posts" };
     row("in reach", format!("{posts}: {}", list(&status.reachable_posts)));
 
+    if let Some(percent) = counters.awake_percent(status.uptime_s) {
+        let state = status.sleeps_for_s.map_or(String::new(), |left| format!("; now asleep for {} more", span(left)));
+        row("sleep", format!("awake for {percent}% of the time{state}"));
+    }
     if status.saves_power {
         row("power", "saving: it relays and mirrors only where no other node will do".into());
     }

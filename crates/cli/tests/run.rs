@@ -251,3 +251,19 @@ fn alerts_for_all_posts_and_readings_for_the_best_arrive_once_under_load_while_p
     assert!(choices().any(|sent| sent.to.0 == 1), "it used the post beside it");
     assert!(choices().any(|sent| sent.to.0 != 1 && (15.0..45.0).contains(&sent.at_s)), "it moved on");
 }
+
+#[test]
+fn sensors_that_sleep_keep_every_promise_and_the_record_says_how_long_they_slept() {
+    let trial = Trial::new(3, 60, "25,2,1,reading,100,600,3,7\n30,1,3,task,100,600,2,9\n", "");
+    let settings = trial.path("workload").join("workload.toml");
+    fs::write(&settings, format!("wake_every_s = 4\n{}", fs::read_to_string(&settings).unwrap())).unwrap();
+    let output = trial.start("out", &[]).wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!([1, 3].map(|node| trial.events("out", "delivered", node).len()), [3, 2]);
+    let air = fs::read_to_string(trial.path("out").join("air.csv")).unwrap();
+    let asleep_s = ["1", "2", "3", "4"].map(|node| {
+        let rows = air.lines().filter(|row| row.split(',').nth(1) == Some(node));
+        rows.map(|row| row.rsplit(',').next().unwrap().parse::<f64>().unwrap()).sum::<f64>()
+    });
+    assert!(asleep_s[0] == 0.0 && asleep_s[1..].iter().all(|s| (15.0..50.0).contains(s)), "{asleep_s:?}");
+}

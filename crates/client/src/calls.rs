@@ -142,6 +142,12 @@ impl Client {
         self.0.send(hyper::Method::PUT, "/v1/power", &json::Power { save }).await.map(|json::Done {}| ())
     }
 
+    /// Wakes this sensor, and keeps it awake for `span` in place of any earlier such call.
+    pub async fn stay_awake(&self, span: std::time::Duration) -> Result<(), Error> {
+        let awake = json::Awake { for_s: json::Seconds(span) };
+        self.0.send(hyper::Method::PUT, "/v1/power/awake", &awake).await.map(|json::Done {}| ())
+    }
+
     pub async fn posts(&self) -> Result<Posts, Error> {
         self.0.get("/v1/posts", &()).await
     }
@@ -238,6 +244,7 @@ impl Client {
             Request::Plan { carrier, visits } => self.plan(carrier, visits).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
             Request::SavePower(save) => self.save_power(save).await.map(|()| Reply::Done),
+            Request::StayAwake(span) => self.stay_awake(span).await.map(|()| Reply::Done),
             Request::SetGauges(gauges) => self.set_health(&gauges).await.map(|()| Reply::Done),
             Request::Posts => self.posts().await.map(Reply::Posts),
             Request::Status => self.status().await.map(|status| Reply::Status(Box::new(status))),

@@ -23,6 +23,7 @@ use crate::handle::Call;
 use crate::http::{Server, Token};
 use crate::radio::Radio;
 use crate::settings::Settings;
+use crate::sleep::Sleeper;
 use crate::{Fault, Handle, Observer};
 
 /// It divides the wait for a late mount, which would otherwise last longer than the manual says.
@@ -98,6 +99,7 @@ impl Daemon {
             disk_space,
             served: None,
             saves_power: settings.power.save,
+            sleeper: Sleeper::new(&settings.power),
         };
         let server = Server::bind(&settings.api, handle.clone())?;
         info!(node = %me.node, role = %me.role, socket = %settings.api.socket.display(), "started");

@@ -51,7 +51,7 @@ impl DataFolder {
             tuning: settings.tuning,
             memory_bytes: crate::memory::budget_bytes(),
             expiry_reports: settings.expiry_reports,
-            wake_every: None,
+            wake_every: settings.power.wake_every,
         };
         Ok(Self { site, settings: settings.clone(), config, away_since: None })
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use embermesh_api::status::{FaultStatus, Status};
 use embermesh_api::{Reply, Request, RequestId};
+use embermesh_bundle::Now;
 use embermesh_node::Node;
 use embermesh_node::ServedSoFar;
 use embermesh_store::{Committed, Failed};
@@ -23,6 +24,7 @@ use crate::alarm::Alarm;
 use crate::clock::Clock;
 use crate::handle::{Call, Observer};
 use crate::radio::{BUFFER_BYTES, Radio};
+use crate::sleep::{Sleeper, Turn};
 
 /// A busy node always has something to commit, so a stop waits for only this many commits.
 const COMMITS_AT_STOP: usize = 3;
@@ -43,13 +45,15 @@ pub struct Surroundings {
     pub disk_space: Fault,
     pub served: Option<ServedSoFar>,
     pub saves_power: bool,
+    pub sleeper: Sleeper,
 }
 
 impl Surroundings {
     pub fn faults(&self) -> Vec<FaultStatus> {
         let of_disks = [&self.disk, &self.disk_space].into_iter().filter_map(Fault::status);
         let of_services = self.observers.iter().flat_map(|observer| observer.faults());
-        of_disks.chain(self.radios.iter().filter_map(Radio::fault)).chain(of_services).collect()
+        let of_radios = self.radios.iter().filter_map(Radio::fault);
+        of_disks.chain(of_radios).chain(self.sleeper.fault()).chain(of_services).collect()
     }
 
     fn watch_disk_space(&mut self, node: &Node) {
@@ -142,6 +146,7 @@ impl<'a> Driver<'a> {
 
     /// Closes a node whose commit has failed, and returns what it last knew.
     pub fn abandon(self, failure: Failed) -> Status {
+        self.world.sleeper.wake(self.world.clock.now().mono);
         self.world.disk.fail(failure);
         self.world.served = Some(self.node.served_so_far());
         let status = self.node.status();
@@ -159,7 +164,10 @@ impl<'a> Driver<'a> {
         }
         for (index, radio) in self.world.radios.iter_mut().enumerate() {
             fed |= radio.receive(cx, self.world.clock.now().mono, &mut self.incoming, |from, datagram| {
-                self.node.handle_datagram(self.world.clock.now(), index, from, datagram);
+                let now = self.world.clock.now();
+                if !self.world.sleeper.is_deaf(now.mono) {
+                    self.node.handle_datagram(now, index, from, datagram);
+                }
             })?;
         }
         while let Poll::Ready(Some(call)) = self.world.calls.poll_recv(cx) {
@@ -190,7 +198,34 @@ impl<'a> Driver<'a> {
             Some(deadline) if !fed => self.world.alarm.wake_by(deadline, cx)?,
             _ => {}
         }
-        if fed { Poll::Ready(Ok(())) } else { Poll::Pending }
+        if fed || self.poll_sleep(cx, now)? { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Call it when the node has nothing left to do. Returns whether a nap has begun or ended.
+    fn poll_sleep(&mut self, cx: &mut Context, now: Now) -> io::Result<bool> {
+        if let Some(turn) = self.world.sleeper.poll(cx, now.mono, self.node.poll_sleep(now)) {
+            self.follow(now, turn);
+            return Ok(true);
+        }
+        self.world.sleeper.deadline(now.mono).map_or(Ok(()), |at| self.world.alarm.wake_by(at, cx)).map(|()| false)
+    }
+
+    fn wake(&mut self, now: Now) {
+        if let Some(turn) = self.world.sleeper.wake(now.mono) {
+            self.follow(now, turn);
+        }
+    }
+
+    fn follow(&mut self, now: Now, turn: Turn) {
+        let span = match turn {
+            Turn::FallsAsleep { span } => span,
+            Turn::Wakes { slept } => {
+                self.node.handle_woken(now, slept);
+                Duration::ZERO
+            }
+        };
+        tracing::debug!("sleeps for {span:?}");
+        self.world.radios.iter_mut().for_each(|radio| radio.sleep_for(span));
     }
 
     fn take_call(&mut self, Call { request, reply }: Call) {
@@ -212,6 +247,9 @@ impl<'a> Driver<'a> {
         self.world.requests_made += 1;
         let id = RequestId(self.world.requests_made);
         self.world.observers.iter_mut().for_each(|observer| observer.request(id, &request));
+        if let Request::StayAwake(span) = request {
+            self.world.sleeper.stay_awake(self.world.clock.now().mono, span);
+        }
         let is_foreseen = matches!(request, Request::Submit(_)) && !self.world.observers.is_empty();
         self.node.handle_request(self.world.clock.now(), id, request);
         if let Some(reply) = is_foreseen.then(|| self.node.pending_reply(id)).flatten() {
@@ -225,12 +263,16 @@ impl<'a> Driver<'a> {
         let mut any = false;
         while let Some((id, mut reply)) = self.node.poll_reply() {
             any = true;
+            let now = self.world.clock.now().mono;
             if let Reply::Status(status) = &mut reply {
+                status.sleeps_for_s = self.world.sleeper.sleeps_for(now).map(|span| span.as_secs_f64());
                 self.world.watch_disk_space(&self.node);
                 let around = self.world.faults();
                 status.faults.retain(|own| around.iter().all(|other| other.part != own.part));
                 status.faults.extend(around);
                 status.radios.iter_mut().zip(&self.world.radio_names).for_each(|(it, name)| it.name.clone_from(name));
+            } else {
+                self.world.sleeper.handle_reply(now);
             }
             for observer in &mut self.world.observers {
                 observer.read_clock(&self.node);
@@ -250,6 +292,7 @@ impl<'a> Driver<'a> {
             self.outgoing.clear();
             let now = self.world.clock.now();
             let Some(transmit) = self.node.poll_transmit(now, &mut self.outgoing) else { return };
+            self.wake(now);
             if let Some(copies) = self.world.radios[transmit.radio].send(now.mono, transmit.to, &self.outgoing) {
                 self.node.handle_copies(transmit.radio, self.outgoing.len(), copies);
             }

@@ -1,6 +1,7 @@
 //! How a node and the link emulator wrap the datagrams that pass between them.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use embermesh_bundle::NodeId;
 
@@ -23,6 +24,12 @@ impl Envelope {
         out.extend(self.channel.to_be_bytes());
         out.extend(self.from.0.to_be_bytes());
         out.extend(self.to.map_or(0, |node| node.0).to_be_bytes());
+    }
+
+    /// What a node addresses to itself is no transmission either. It says for how many microseconds the node sleeps from now.
+    pub fn sleeps_for(self, datagram: &[u8]) -> Option<Duration> {
+        let micros = datagram.try_into().ok().filter(|_| self.to == Some(self.from))?;
+        Some(Duration::from_micros(u32::from_be_bytes(micros).into()))
     }
 
     /// The envelope, and the datagram that follows it.

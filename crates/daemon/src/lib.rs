@@ -18,6 +18,7 @@ mod memory;
 mod port;
 mod radio;
 pub mod settings;
+mod sleep;
 
 pub use clock::Clock;
 pub use daemon::Daemon;

@@ -105,6 +105,7 @@ impl Fire {
         let body = format!(r#"{{"station":"em-{node:04}","time":"{time}","seq":{seq},{}}}"#, fields.join(","));
         let health = Health {
             version: "0.5.0".into(),
+            awake_percent: None,
             store_percent: dice.random_range(0..9),
             backlog: dice.random_range(0..4),
             oldest_s: dice.random_range(0..30),

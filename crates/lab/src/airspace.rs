@@ -110,13 +110,13 @@ impl Airspace {
     }
 
     /// Counts a sleep that has just ended, from when the node's radios had sent what they had queued.
-    pub(crate) fn count_nap(&mut self, node: NodeId, nap: Range<Instant>) {
+    pub fn count_nap(&mut self, node: NodeId, nap: Range<Instant>) {
         let radios = (0..self.channels).filter_map(|channel| self.radios.get(&(node, channel)));
         let start = radios.map(|&radio| self.air.drained_at(radio).unwrap_or(nap.end)).fold(nap.start, Instant::max);
         self.naps.add(node, start..nap.end);
     }
 
-    pub(crate) fn take_naps(&mut self) -> Naps {
+    pub fn take_naps(&mut self) -> Naps {
         std::mem::take(&mut self.naps)
     }
 

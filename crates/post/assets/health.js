@@ -44,8 +44,8 @@ function row(node) {
   if (health) {
     const gauges = Object.entries(health.gauges).map(([name, value]) => `${name} ${value}`);
     const backlog = health.backlog ? `${number(health.backlog)}, oldest ${duration(health.oldest_s)}` : "none";
-    cells.push(`${health.store_percent}%`, backlog, number(health.neighbours), health.version, gauges.join(", "), note(ago(node.health_s_ago)));
+    cells.push(`${health.store_percent}%`, backlog, number(health.neighbours), `${health.awake_percent ?? 100}%`, health.version, gauges.join(", "), note(ago(node.health_s_ago)));
   }
-  const none = health ? null : element("td", { colSpan: 6 }, note("no figures have come"));
+  const none = health ? null : element("td", { colSpan: 7 }, note("no figures have come"));
   return element("tr", {}, ...cells.map((cell) => element("td", {}, cell)), none);
 }

@@ -45,9 +45,10 @@ function viewAt(replay, frame) {
 }
 
 // Each node stands where it started.
-function waitsOf(replay, kind) {
+function figuresOf(replay, view) {
+  const [figures, without] = view === "awake" ? [replay.awake, "never sleeps"] : [replay.waits[view], "no such messages"];
   const nodes = replay.nodes.map(({ id, role, path }, index) => {
-    const [level, anyArrived, words] = replay.waits[kind][index] ?? [null, true, "no such messages"];
+    const [level, anyArrived, words] = figures[index] ?? [null, true, without];
     return { id, role, place: path.slice(0, 2), level, crossed: !anyArrived, words };
   });
   return { nodes, links: [], jammers: [] };
@@ -130,7 +131,7 @@ class Player {
     for (const button of this.buttons) button.ariaPressed = button.dataset.view === view;
     for (const part of document.querySelectorAll("[data-for]")) part.hidden = part.dataset.for !== view;
     if (view === "replay") return this.show(this.slider.valueAsNumber);
-    this.view = waitsOf(this.replay, view);
+    this.view = figuresOf(this.replay, view);
     this.draw();
   }
 

@@ -2,6 +2,7 @@
 //!
 //! The figures and charts are plain HTML and SVG. Only the map needs a script.
 
+mod awake;
 mod chart;
 mod figures;
 mod frames;

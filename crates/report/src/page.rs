@@ -6,7 +6,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use crate::figures::{self, plural};
 use crate::places::Places;
 use crate::units::{bytes, count, percent, seconds, wait};
-use crate::{Played, Run, replay, stories};
+use crate::{Played, Run, awake, replay, stories};
 
 const WORST_NODES: usize = 5;
 const STYLE: &str = include_str!("../assets/report.css");
@@ -141,6 +141,7 @@ fn player(run: &Run, places: &[Places]) -> Markup {
         div #player .card.player {
             div.views {
                 @for places in places { button data-view=(places.kind) { (plural(places.kind)) } }
+                @if workload.wake_every_s.is_some() { button data-view=(awake::VIEW) { "Time awake" } }
                 button data-view="replay" { "Replay" }
             }
             div.stage {
@@ -160,6 +161,13 @@ fn player(run: &Run, places: &[Places]) -> Markup {
                     @for (level, &mark_s) in scale_s.iter().enumerate() { li { (swatch(level)) "to " (seconds(mark_s)) } }
                     li { (swatch(scale_s.len())) "longer" }
                     li { b.broken { "×" } "none arrived" }
+                }
+            }
+            @if workload.wake_every_s.is_some() {
+                ul.legend data-for=(awake::VIEW) hidden {
+                    li { "share of the time awake" }
+                    @for (level, &mark) in awake::SCALE.iter().enumerate() { li { (swatch(level)) "to " (percent(mark)) } }
+                    li { (swatch(awake::SCALE.len())) "more" }
                 }
             }
             div.controls data-for="replay" {

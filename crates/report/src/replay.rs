@@ -18,8 +18,8 @@ use serde::Serialize;
 
 use crate::frames::{Frames, Tally};
 use crate::places::Places;
-use crate::units::{count, wait};
-use crate::{Run, stage};
+use crate::units::{count, percent, wait};
+use crate::{Run, awake, stage};
 
 const MOST_FRAMES: usize = 900;
 const FEWEST_FRAMES: usize = 30;
@@ -47,6 +47,8 @@ struct Replay<'a> {
     areas: Vec<(&'a str, &'a [Point])>,
     /// For each kind, by node.
     waits: BTreeMap<Class, Vec<Option<Waited>>>,
+    /// By node. It is empty unless the sensors sleep.
+    awake: Vec<Option<Waited>>,
     /// By frame, over the whole mesh.
     waiting: Vec<u32>,
     delivered: Vec<u32>,
@@ -99,7 +101,7 @@ pub fn waits_during(frames: Frames, sent: &Message, life: &Life, done_s: f64) ->
 }
 
 impl<'a> Replay<'a> {
-    fn of(&Run { script, summary, .. }: &Run<'a>, places: &[Places]) -> Self {
+    fn of(run @ &Run { script, summary, .. }: &Run<'a>, places: &[Places]) -> Self {
         let workload = &script.workload;
         let frames = affordable_frames(workload);
         let (mut waiting, mut delivered) = (Tally::new(frames), Tally::new(frames));
@@ -143,6 +145,7 @@ impl<'a> Replay<'a> {
                 .map(|area| (&*area.name, &*area.outline))
                 .collect(),
             waits: places.iter().map(|places| (places.kind, waits(places))).collect(),
+            awake: workload.wake_every_s.map_or_else(Vec::new, |_| time_awake(run)),
             waiting: waiting.counts().collect(),
             delivered: delivered.counts().collect(),
         }
@@ -157,6 +160,14 @@ fn waits(places: &Places) -> Vec<Option<Waited>> {
         (due > 0).then(|| Waited(scale_s.partition_point(|&mark| mark < p99.seconds), delivered > 0, words))
     };
     places.nodes.iter().map(shown).collect()
+}
+
+fn time_awake(run: &Run) -> Vec<Option<Waited>> {
+    let shown = |share| {
+        let level = awake::SCALE.partition_point(|&mark| mark < share);
+        Waited(level, true, format!("awake for {} of the time", percent(share)))
+    };
+    awake::shares(run).into_iter().map(|share| share.map(shown)).collect()
 }
 
 /// With fewer frames, more of the brief contacts fall between two of them and cost nothing.

@@ -93,6 +93,16 @@ fn waits_are_given_by_area_and_node() {
 }
 
 #[test]
+fn the_time_awake_is_mapped_if_the_sensors_sleep() {
+    let mut record = record(&[47.0]);
+    assert!(!write("line", line_of_three(), &record).page.contains("Time awake"));
+    record.air.extend((0..9).map(|window| AirRow { asleep_s: 8.5, ..AirRow::unused(10 * window, NodeId(1), 0) }));
+    let page = write("line", Workload { wake_every_s: Some(10.0), ..line_of_three() }, &record).page;
+    assert!(page.contains("Time awake"));
+    assert_eq!(replay(&page)["awake"], json!([[2, true, "awake for 15% of the time"], null, null]));
+}
+
+#[test]
 fn a_message_that_never_arrives_is_not_left_out_of_the_headline() {
     let page = write("line", Workload { contacts: Vec::new(), ..line_of_three() }, &record(&[])).page;
     assert!(page.contains("Readings: p99 wait</dt><dd>≥ 70 s</dd>") && page.contains("No path."));

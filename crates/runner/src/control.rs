@@ -60,7 +60,7 @@ pub fn fingerprint(workload: &Workload) -> String {
     let Workload { duration_s, seed, capacity_bound, radios, nodes, traffic, faults, plans, contacts, .. } = workload;
     let facts = (env!("CARGO_PKG_VERSION"), duration_s, seed, capacity_bound, radios, nodes, traffic, faults, plans);
     let mut hasher = blake3::Hasher::new();
-    hasher.update(format!("{facts:?} {}", workload.is_for_any_post).as_bytes());
+    hasher.update(format!("{facts:?} {} {:?}", workload.is_for_any_post, workload.wake_every_s).as_bytes());
     // There can be millions of these, which would be slow to write as text.
     for &Contact { start_s, end_s, a, b, radio, loss } in contacts {
         let words = [start_s.to_bits(), end_s.to_bits(), a.0.into(), b.0.into(), radio as u64, loss.to_bits()];

@@ -59,12 +59,21 @@ mod tests {
     fn health_may_gain_fields_but_not_words_that_would_break_a_label() {
         let with = |version: &str, name: &str, value: f32| {
             let (version, gauges) = (version.to_owned(), [(name.to_owned(), value)].into());
-            Health { version, store_percent: 3, backlog: 4, oldest_s: 5, neighbours: 6, gauges, via: Some(NodeId(7)) }
+            Health {
+                version,
+                store_percent: 3,
+                backlog: 4,
+                oldest_s: 5,
+                neighbours: 6,
+                gauges,
+                via: Some(NodeId(7)),
+                awake_percent: Some(8),
+            }
         };
         let sound = with("0.4.0-rc.1", "battery", 71.5);
         assert_eq!(read([sound.to_bytes(), vec![9]].concat()), Some(Box::new(sound.clone())));
-        let of_0_4_0 = sound.to_bytes().split_last().unwrap().1.to_vec();
-        assert_eq!(read(of_0_4_0), Some(Box::new(Health { via: None, ..sound.clone() })));
+        let of_0_4_0 = sound.to_bytes().split_last_chunk::<2>().unwrap().0.to_vec();
+        assert_eq!(read(of_0_4_0), Some(Box::new(Health { via: None, awake_percent: None, ..sound.clone() })));
         assert_eq!(read(sound.to_bytes()[..12].to_vec()), None);
         for unsound in [with("0\"} 1", "a", 1.0), with("1", "a\n", 1.0), with("1", "", 1.0), with("1", "a", f32::NAN)] {
             assert_eq!(read(unsound.to_bytes()), None);

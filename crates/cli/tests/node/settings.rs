@@ -39,6 +39,11 @@ fn a_mistake_is_named_by_file_line_and_cause() {
         (format!("{RADIO}bytes_a_day = 5000000"), "only for a radio with `metered = true`"),
         (format!("{RADIO}metered = true\nbytes_a_day = 5"), "`bytes_a_day` must be at least"),
         (format!("{RADIO}metered = true\nclasses = ['reading']"), "`classes` must list"),
+        ("[power]\nwake_every = 10".to_owned(), "node.toml:2: `wake_every` must be a time from"),
+        ("[power]\nwake_every = '10m'".to_owned(), "node.toml:2: `wake_every` must be a time from"),
+        ("[power]\nsleep_command = ['nap', '{seconds}']".to_owned(), "node.toml:1: `sleep_command` needs `wake_every`"),
+        ("[power]\nwake_every = '9s'\nsleep_command = ['nap {seconds}']".to_owned(), "a program and its arguments"),
+        ("[power]\nwake_every = '9s'\nsleep_command = []".to_owned(), "a program and its arguments"),
         ("data = \"dtaa\"".to_owned(), "dtaa: there is no such data folder"),
     ] {
         fs::write(rig.path(1, "node.toml"), settings).unwrap();

@@ -37,6 +37,13 @@ pub struct Power {
     pub save: bool,
 }
 
+/// For how long a sensor is not to sleep.
+#[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Awake {
+    pub for_s: Seconds,
+}
+
 /// A decree is on the node's disk.
 #[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 pub struct Published {

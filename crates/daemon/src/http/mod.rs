@@ -57,6 +57,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/plans", post(sending::plan))
         .route("/v1/health", put(state::set_health))
         .route("/v1/power", put(state::save_power))
+        .route("/v1/power/awake", put(state::stay_awake))
         .route("/v1/status", get(state::status))
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .route("/metrics", get(metrics::metrics))
@@ -97,6 +98,7 @@ fn routes(node: Handle) -> Router {
         sending::publish,
         state::set_health,
         state::save_power,
+        state::stay_awake,
         state::status,
         metrics::metrics,
     ),

@@ -4,7 +4,7 @@ use axum::extract::State;
 use embermesh_api::status::{Status, Trace};
 use embermesh_api::{Gauges, Posts, Reply, Request};
 use embermesh_bundle::MessageId;
-use embermesh_client::json::{Done, Power};
+use embermesh_client::json::{Awake, Done, Power};
 
 use super::{Failure, Json, Path};
 use crate::Handle;
@@ -56,4 +56,12 @@ pub async fn set_health(State(node): State<Handle>, Json(gauges): Json<Gauges>) 
 #[utoipa::path(put, path = "/v1/power", request_body = Power, responses((status = 200, body = Done), Failure))]
 pub async fn save_power(State(node): State<Handle>, Json(Power { save }): Json<Power>) -> Result<Json<Done>, Failure> {
     super::sending::done(node.call(Request::SavePower(save)).await?)
+}
+
+/// Wake this sensor, and keep it awake for a while
+///
+/// It replaces any earlier such call, so 0 lets the sensor sleep again. More than a day counts as a day.
+#[utoipa::path(put, path = "/v1/power/awake", request_body = Awake, responses((status = 200, body = Done), Failure))]
+pub async fn stay_awake(State(node): State<Handle>, Json(Awake { for_s }): Json<Awake>) -> Result<Json<Done>, Failure> {
+    super::sending::done(node.call(Request::StayAwake(for_s.0)).await?)
 }

@@ -61,6 +61,13 @@ impl Radio {
         None
     }
 
+    /// Says that the machine sleeps for `span`, or has woken if that is zero. Only the emulator needs to know.
+    pub fn sleep_for(&mut self, span: Duration) {
+        if let Self::Emulated(radio) = self {
+            radio.send(Some(emulated::address_of(radio.node)), &(span.as_micros() as u32).to_be_bytes());
+        }
+    }
+
     /// Passes on the datagrams that wait. Returns whether there were any; if not, the task is woken when there are.
     pub fn receive(
         &mut self,

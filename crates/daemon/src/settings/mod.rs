@@ -16,6 +16,7 @@ use embermesh_store::MIN_CAP_BYTES;
 pub use file::{SettingsError, SettingsFile};
 pub use kiss::KissLine;
 pub use power::Power;
+pub(crate) use power::{MILLISECONDS, SECONDS};
 pub use radio::{Emulator, Radio};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -40,7 +41,7 @@ pub struct Settings {
     pub api: Api,
     #[serde(deserialize_with = "radio::checked")]
     pub radios: BTreeMap<String, Radio>,
-    #[serde(skip_serializing_if = "Power::is_default")]
+    #[serde(deserialize_with = "power::checked", skip_serializing_if = "Power::is_default")]
     pub power: Power,
     pub tuning: Tuning,
     pub faults: Faults,
@@ -126,6 +127,7 @@ impl Settings {
         if self.radios.is_empty() {
             warnings.push("there is no radio, so this node will meet no neighbour".into());
         }
+        warnings.extend(self.power.warning());
         warnings
     }
 

@@ -29,6 +29,7 @@ pub use self::footprint::Footprint;
 pub use self::harness::Harness;
 pub use self::mesh::Mesh;
 pub use self::posts::Posts;
+pub use self::sleep::{Ears, Nap};
 pub use self::spending::Spending;
 pub use self::whereabouts::Whereabouts;
 

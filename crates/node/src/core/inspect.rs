@@ -90,6 +90,7 @@ impl Core {
             fleet: self.common.keyring.fleet_name(),
             uptime_s: self.common.clock.uptime().as_secs_f64(),
             saves_power: self.common.saves_power,
+            sleeps_for_s: None,
             store_capacity_bytes: store.capacity_bytes(),
             store_free_bytes: store.free_bytes(),
             store_use: self.room().store_use(self.parts.decrees.quarantine.bytes()),

@@ -25,14 +25,7 @@ impl Node {
     /// Call it first when the machine has slept.
     pub fn handle_woken(&mut self, now: Now, slept: Duration) {
         self.core.common_mut().clock.tick(now);
-        self.slept += slept;
-    }
-
-    /// The share of the time since its start for which it has not slept.
-    pub fn awake_share(&self) -> f32 {
-        1.0 - self
-            .slept
-            .div_duration_f32(self.core.common().clock.uptime().max(self.slept).max(Duration::from_micros(1)))
+        self.core.common_mut().counters.asleep_ms += slept.as_millis() as u64;
     }
 
     pub(super) fn slow_waking(&self) -> Option<FaultStatus> {

@@ -118,6 +118,7 @@ impl Pulse {
             neighbours: io.mesh.neighbours().count() as u32,
             gauges: self.gauges.clone(),
             via: route.map(|hop| hop.via).or_else(|| io.mesh.router().uplink()),
+            awake_percent: io.counters.awake_percent(io.clock.uptime().as_secs_f64()),
         }
     }
 }

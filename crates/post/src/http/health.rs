@@ -182,6 +182,7 @@ pub(crate) async fn metrics(State(post): State<Post>) -> impl IntoResponse {
     let backlog = family("backlog_messages", "Messages that a node must keep");
     let oldest = family("backlog_oldest_seconds", "The age of the oldest of them");
     let neighbours = family("neighbours", "Nodes in contact with a node");
+    let awake = family("awake_percent", "How much of the time a sensor that sleeps has been awake");
     let gauge = family("gauge", "What a node's application adds");
     for one in nodes.iter().filter(|one| one.state != Liveness::NeverHeard) {
         let node = || vec![("node", one.node.to_string())];
@@ -195,6 +196,7 @@ pub(crate) async fn metrics(State(post): State<Post>) -> impl IntoResponse {
         backlog(node(), health.backlog as f64);
         oldest(node(), health.oldest_s.into());
         neighbours(node(), health.neighbours.into());
+        health.awake_percent.into_iter().for_each(|percent| awake(node(), percent.into()));
         health.gauges.iter().for_each(|(name, &value)| gauge(and("name", name), value.into()));
     }
     let mut text = String::new();

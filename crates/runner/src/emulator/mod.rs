@@ -2,6 +2,7 @@
 
 mod courier;
 mod intake;
+mod sleepers;
 mod socket;
 mod switchboard;
 #[cfg(test)]

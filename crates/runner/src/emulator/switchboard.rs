@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::courier::{Couriers, Parcel, Tally};
 use super::intake::Intake;
+use super::sleepers::Sleepers;
 use super::socket::Received;
 use crate::clock::Clock;
 use crate::figures::EmulatorFigures;
@@ -30,6 +31,7 @@ type Radio = (NodeId, usize);
 pub struct Switchboard {
     intake: Intake,
     airspace: Airspace,
+    sleepers: Sleepers,
     directory: Directory,
     nodes: usize,
     duration: Duration,
@@ -43,6 +45,7 @@ impl Switchboard {
         Self {
             intake,
             airspace: Airspace::new(workload),
+            sleepers: Sleepers::new(workload),
             directory: Directory::default(),
             nodes: workload.nodes.len(),
             duration: Duration::from_secs_f64(workload.duration_s),
@@ -77,7 +80,7 @@ impl Switchboard {
         }
         self.figures.cores = (gauges::own_cpu() - cpu_before).as_secs_f64() / self.duration.as_secs_f64();
         self.figures.kernel_drops += self.intake.overflows() - overflows_before;
-        Ok((self.airspace.finish(self.reached), self.figures))
+        Ok((self.sleepers.finish(self.reached, self.airspace), self.figures))
     }
 
     fn await_start(&mut self, zero: &OnceLock<Instant>) -> Result<Instant> {
@@ -97,7 +100,11 @@ impl Switchboard {
     fn take_in(&mut self, clock: Clock, until: Instant) -> Result<()> {
         for (Received { from, at, .. }, bytes) in self.intake.take(until)? {
             self.reached = self.reached.max(clock.at(at.min(until)));
-            if let Some((Envelope { channel, from, to }, datagram)) = self.open(&bytes, from) {
+            if let Some((envelope @ Envelope { channel, from, to }, datagram)) = self.open(&bytes, from) {
+                if let Some(span) = envelope.sleeps_for(datagram) {
+                    self.sleepers.hear(from, channel.into(), self.reached, span, &mut self.airspace);
+                    continue;
+                }
                 self.figures.taken_in += 1;
                 let sent = self.airspace.send(self.reached, channel.into(), from, to, datagram);
                 self.figures.rejected += u64::from(sent.is_err());
@@ -117,7 +124,12 @@ impl Switchboard {
 
     fn hand_out(&mut self, clock: Clock, couriers: &mut Couriers) {
         let mut datagram = Vec::new();
-        while let Some(Landing { at, channel, from, to }) = self.airspace.poll_landing(self.reached, &mut datagram) {
+        while let Some(landing @ Landing { at, channel, from, to }) =
+            self.airspace.poll_landing(self.reached, &mut datagram)
+        {
+            if !self.sleepers.is_heard(landing, datagram.len()) {
+                continue;
+            }
             let Some(&address) = self.directory.addresses.get(&(to, channel)) else { continue };
             let mut bytes = Vec::with_capacity(Envelope::BYTES + datagram.len());
             Envelope { channel: channel as u16, from, to: Some(to) }.write(&mut bytes);

@@ -3,10 +3,12 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_bundle::Role;
 use embermesh_daemon::enrol::mark_data_folder;
-use embermesh_daemon::settings::{Api, Emulator, Faults, Radio, Settings};
+use embermesh_daemon::settings::{Api, Emulator, Faults, Power, Radio, Settings};
 use embermesh_lab::{Script, data_sheet};
 use embermesh_trust::{Authority, Roster};
 use embermesh_workload::{FaultKind, Node};
@@ -60,6 +62,7 @@ impl<'a> Enroller<'a> {
         let hook = |kind, name| {
             workload.faults.iter().any(|fault| (fault.node, fault.kind) == (node.id, kind)).then(|| home.join(name))
         };
+        let wake_every = workload.wake_every_s.filter(|_| node.role == Role::Sensor).map(Duration::from_secs_f64);
         Settings {
             credentials: home.join("credentials"),
             data: home.join("data"),
@@ -68,6 +71,7 @@ impl<'a> Enroller<'a> {
             battery_clock: Some(true),
             api: Api { socket: self.site.sockets.join(node.id.to_string()), ..Api::default() },
             radios: node.radios.iter().map(radio).collect(),
+            power: Power { wake_every, ..Power::default() },
             tuning: self.options.tuning,
             faults: Faults {
                 clock_offset_file: hook(FaultKind::Clock, "clock-offset"),

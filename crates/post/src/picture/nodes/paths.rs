@@ -33,7 +33,16 @@ mod tests {
         let mut nodes = Nodes::load(roles, &[], &[]).unwrap();
         for (&(node, via), seq) in reports.iter().zip(0..) {
             let (version, store_percent, backlog, oldest_s, neighbours, gauges) = Default::default();
-            let health = Health { version, store_percent, backlog, oldest_s, neighbours, gauges, via: via.map(NodeId) };
+            let health = Health {
+                version,
+                store_percent,
+                backlog,
+                oldest_s,
+                neighbours,
+                gauges,
+                via: via.map(NodeId),
+                awake_percent: None,
+            };
             nodes.hear_health(format!("{node}-1-reading-00c0ffee1234-{seq}").parse().unwrap(), Moment(seq), &health);
         }
         nodes.path_of(NodeId(5)).iter().map(|hop| hop.node.0).collect()

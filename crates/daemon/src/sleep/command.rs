@@ -1,0 +1,82 @@
+//! The operator's command that suspends the machine. The node never waits for it, so one that fails or hangs costs only power.
+
+use std::pin::pin;
+use std::process::Stdio;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use tokio::process::{Child, Command};
+
+use crate::Fault;
+use crate::settings::{MILLISECONDS, SECONDS};
+
+pub struct SleepCommand {
+    /// The program, and then its arguments.
+    words: Vec<String>,
+    running: Option<Child>,
+    /// The one that runs has been told to end, so it may well end badly.
+    is_signalled: bool,
+    pub fault: Fault,
+}
+
+impl SleepCommand {
+    pub fn new(words: Vec<String>) -> Self {
+        Self { words, running: None, is_signalled: false, fault: Fault::new("sleep_command") }
+    }
+
+    /// Returns the time that it has been given, which is at most `span`, or `None` if it was not started.
+    pub fn run(&mut self, mut span: Duration) -> Option<Duration> {
+        if self.words.iter().any(|word| word.contains(SECONDS)) {
+            span = Some(Duration::from_secs(span.as_secs())).filter(|span| !span.is_zero())?;
+        }
+        let program = &self.words[0];
+        if self.running.is_some() {
+            self.fault.fail(format!("{program} has not returned from the last sleep"));
+            self.signal(Signal::KILL);
+            return None;
+        }
+        let (seconds, milliseconds) = (span.as_secs().to_string(), span.as_millis().to_string());
+        let fill_in = |word: &String| word.replace(SECONDS, &seconds).replace(MILLISECONDS, &milliseconds);
+        let mut command = Command::new(program);
+        command.args(self.words[1..].iter().map(fill_in)).stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
+        let started = command.spawn().inspect_err(|cause| self.fault.fail(format!("cannot run {program}: {cause}")));
+        (self.running, self.is_signalled) = (Some(started.ok()?), false);
+        Some(span)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Whether it has succeeded, if it has just ended.
+    pub fn poll_exit(&mut self, cx: &mut Context) -> Option<bool> {
+        let Poll::Ready(ended) = pin!(self.running.as_mut()?.wait()).poll(cx) else { return None };
+        self.running = None;
+        match &ended {
+            Ok(status) if status.success() => self.fault.clear(),
+            _ if self.is_signalled => {}
+            Ok(status) => self.fault.fail(format!("{} ended with {status}", self.words[0])),
+            Err(cause) => self.fault.fail(cause),
+        }
+        Some(ended.is_ok_and(|status| status.success()))
+    }
+
+    /// Asks it to end, so that it does not suspend a machine that has work.
+    pub fn interrupt(&mut self) {
+        self.signal(Signal::TERM);
+    }
+
+    fn signal(&mut self, signal: Signal) {
+        if let Some(group) = self.running.as_ref().and_then(|child| Pid::from_raw(child.id()?.try_into().ok()?)) {
+            self.is_signalled = true;
+            _ = kill_process_group(group, signal);
+        }
+    }
+}
+
+impl Drop for SleepCommand {
+    fn drop(&mut self) {
+        self.interrupt();
+    }
+}
