@@ -28,4 +28,5 @@ The count on disk leads by 1/256 to 2/256 of the allowance, which bounds the wri
 
 When a bar rises, a neighbour may already have agreed to 256 kB of each flow, which would eat the share kept for tasks. Ending the meeting takes that back with no new rule, and a task sent at that
 moment still keeps its 30 s. I guessed that 800 kB of allowance would then deliver 8 to 13 files of 60 kB. It delivered 4, on a link of 8 Mbit/s with a round trip of 600 ms and 2% loss.
-I take the rest to have been in flight or behind a lost frame when the meeting ended, but did not trace it. That happens once a day at most, and is left as it is.
+The rest was in flight, or behind a lost frame, when the meeting ended. I first accepted that and lowered the test's bound. Then its second day paid for 268 kB of files and delivered none.
+So both ends now stop sending what is barred at once, and the meeting ends at the first chores 10 s later. The test has its first bound again.

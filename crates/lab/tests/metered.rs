@@ -135,7 +135,7 @@ fn an_allowance_keeps_its_end_for_tasks_holds_through_restarts_and_is_renewed_af
     assert_eq!(mesh.delivered(2), [task]);
     assert_eq!(mesh.status(3).radios[SATELLITE].barred, [Class::Reading, Class::Bulk]);
     let (files, before) = (mesh.delivered(1).len(), left(&mut mesh));
-    assert!((1..14).contains(&files) && (150_000..200_000).contains(&before), "{files} files, {before} bytes left");
+    assert!((8..14).contains(&files) && (150_000..200_000).contains(&before), "{files} files, {before} bytes left");
 
     mesh.act(3, [Action::Kill, Action::LoseUnsynced, Action::Start]);
     mesh.run_for(120.0);

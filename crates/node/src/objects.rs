@@ -89,7 +89,7 @@ impl Objects {
     pub fn meet(&mut self, peer: NodeId, common: &mut Common) {
         let Some((neighbour, air)) = common.neighbours.get(&peer).zip(common.talk.air_to(peer)) else { return };
         if neighbour.last_hello.as_ref().is_some_and(|hello| hello.traits.is_after_0_4())
-            && neighbour.bar().admits(embermesh_bundle::Class::Bulk)
+            && neighbour.bar().admits(Class::Bulk)
         {
             let contact = Contact { air, is_poor: neighbour.is_poor, is_metered: neighbour.is_metered };
             if !self.spreader.is_met(peer) {
@@ -169,6 +169,9 @@ impl<'a> Curator<'a> {
     }
 
     pub fn pull(&mut self, peer: NodeId, out: &mut Vec<u8>) {
+        if self.premises.common.neighbours.get(&peer).is_some_and(|one| !one.bar().admits(Class::Bulk)) {
+            return;
+        }
         let (now, (spreader, mut store)) = (self.premises.common.now(), self.split());
         spreader.pull(peer, now, &mut store).into_iter().for_each(|symbols| Record::Symbols(symbols).encode(out));
     }

@@ -17,10 +17,10 @@ impl Core {
             Event::Up { peer, certificate, cost, min_round_trip } => {
                 let neighbour = Neighbour::new(certificate, cost, min_round_trip, self.common.now());
                 self.relaying().meet(peer, neighbour);
-                self.follow_meter(peer);
+                self.follow_meter(peer, false);
             }
             Event::Cost { peer, cost } => {
-                self.follow_meter(peer);
+                self.follow_meter(peer, false);
                 self.objects.meet(peer, &mut self.common);
                 self.relaying().handle_cost(peer, cost);
             }
@@ -40,15 +40,15 @@ impl Core {
     /// Brings each meeting into line with what its radio may carry now.
     pub fn follow_meters(&mut self) {
         for peer in Vec::from_iter(self.common.neighbours.keys().copied()) {
-            self.follow_meter(peer);
+            self.follow_meter(peer, true);
             self.objects.meet(peer, &mut self.common);
         }
     }
 
-    fn follow_meter(&mut self, peer: NodeId) {
+    fn follow_meter(&mut self, peer: NodeId, may_drain: bool) {
         let Some(radio) = self.common.talk.radio_to(peer) else { return };
         match self.common.meters.bar(radio) {
-            Some(bar) => self.relaying().set_bar(peer, bar),
+            Some(bar) => self.relaying().set_bar(peer, bar, may_drain),
             None => self.common.link_calls.push(LinkCall::Abandon(peer)),
         }
     }

@@ -93,6 +93,7 @@ impl Timer {
                 core.source().forget_gone_watchers();
                 core.parts.clearing(&mut core.common).trim_retained();
                 core.registrar().confirm_decrees();
+                core.relaying().end_drained_meetings();
                 core.relaying().refresh_hellos();
                 core.relaying().holder().check_on_partners();
                 core.relaying().holder().adopt_orphans();

@@ -87,7 +87,7 @@ pub(super) fn has_one_way(id: FlowId, flow: &Flow, active: &Ranges) -> bool {
 /// The parts of messages that went another way than the route now does, and so must follow the rest.
 pub(super) fn left_behind(common: &Common, id: FlowId) -> Option<Ranges> {
     let flow = common.flows.get(&id).filter(|_| id.is_for_any_post())?;
-    let via = common.router.route(id.destination)?.via;
+    let via = common.router.route_of(id)?.via;
     let mut parts = Ranges::default();
     for exchange in flow.relay.exchanges.iter().filter(|one| one.peer != via && !one.succeeds.is_empty()) {
         parts.add(&exchange.succeeds.without(&of_use_alone(id, flow, &exchange.handed_on())));
@@ -104,7 +104,7 @@ pub(super) fn check_turn(common: &mut Common, from: NodeId, id: FlowId, pieces: 
     // The post that signed for them may be stalled, and is then no longer where the route leads.
     common.flow_mut(id).relay.at_destination.subtract(pieces);
     // Only a lookup from a relay of release 0.4.0 lays a trail to any post.
-    if common.keyring.may_meet_old_releases() && common.router.route(id.destination).is_none_or(|hop| hop.via == from) {
+    if common.keyring.may_meet_old_releases() && common.router.route_of(id).is_none_or(|hop| hop.via == from) {
         common.router.check_turn(from, id.destination);
     }
 }

@@ -162,7 +162,7 @@ impl<'a> Outlook<'a> {
     }
 
     pub fn step(&self, neighbour: &Neighbour, tier: Tier) -> Option<Step> {
-        neighbour.last_hello.as_ref()?;
+        neighbour.last_hello.as_ref().filter(|_| neighbour.bar().admits(self.id.class))?;
         if tier == Tier::Fresh && self.flow.relay.fresh.is_empty() {
             return None;
         }
