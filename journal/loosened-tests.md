@@ -307,7 +307,7 @@ The test then kills all three nodes and wipes the sensor, whose application keep
 `a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise` now passes on its 16 seeds, and is a plain test. The test beside it, which allowed two of the same seeds to be late, could no longer fail alone and is gone.
 
 A second reader accepted both of these changes. No test yet kills a post before it syncs a receipt and then wipes the device, so that coverage is gone from the first.
-The same reader found the replacement of `a_next_hop_on_lora_whose_way_is_full_…` **looser for backlogs**: it allows 301 readings 470 s, where their airtime would justify 310.
+The same reader found the replacement of `a_next_hop_on_lora_whose_way_is_full_…` **looser for backlogs**: it allows 301 readings 470 s, where their airtime would justify 310. It now allows 310.
 
 ## The Python helpers and the new demo
 

@@ -209,7 +209,7 @@ fn a_burnt_sources_backlog_gets_its_second_disk_at_the_pace_of_the_link() {
     mesh.act(SOURCE, [Kill]);
     mesh.run_for(150.0);
     assert!(owes(&mesh, BYSTANDER, MessageId { seq: 50, ..last }));
-    mesh.run_for(2.0 * 160.0);
+    mesh.run_for(160.0);
     assert!(owes(&mesh, BYSTANDER, last));
 }
 
