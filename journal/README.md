@@ -34,6 +34,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Second copies behind large tasks](second-copies-behind-tasks.md)
 - [What was served, across a restore](served-across-a-restore.md)
 - [Spreading a group's file](spreading-objects.md)
+- [A tree of modems casts in common rounds](rounds-of-casts.md)
 - [Part of a file that nobody will finish](stranded-parts.md)
 - [A lost disk holds up tasks for a minute at most](tasks-in-doubt.md)
 - [A second disk for unread reports](unread-reports.md)
@@ -149,6 +150,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
+- [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [Starting a mesh on modems](cold-starts-on-modems.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embermesh_bundle::Instant;
+use embermesh_bundle::{Instant, NodeId};
 
 use crate::wire::{CAST, CallSeal};
 use crate::{Outbound, RadioSpec};
@@ -18,6 +18,17 @@ const MOST_UNREAD: usize = 64;
 /// About how long a modem pauses after each datagram, and how late it hands over one that it has heard.
 const MODEM_PAUSE: Duration = Duration::from_millis(8);
 const MODEM_DELAY: Duration = Duration::from_millis(20);
+
+/// The turns in which a neighbour on a modem casts. Those who would drown a frame for it, or its reply, are silent then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CastingTurns {
+    pub peer: NodeId,
+    /// When one of them began.
+    pub began_at: Instant,
+    pub length: Duration,
+    pub every: Duration,
+    pub until: Instant,
+}
 
 pub struct Casts {
     seal: CallSeal,

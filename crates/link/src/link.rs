@@ -20,8 +20,8 @@ use crate::modem::Modem;
 use crate::rota::Rota;
 use crate::wire::FRAME_OVERHEAD;
 use crate::{
-    Air, Broadcast, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec, Stranger,
-    Transmit,
+    Air, Broadcast, CastingTurns, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec,
+    Stranger, Transmit,
 };
 
 /// Back-offs and the waits for replies take the rest of a modem's time.
@@ -201,6 +201,13 @@ impl Link {
     /// Drain it after [`Self::handle_datagram`].
     pub fn poll_cast(&mut self) -> Option<Vec<u8>> {
         self.casts.heard.pop_front()
+    }
+
+    /// Says that a peer's cast has just come. The normal lane to it then waits for its turns, where that delays it little.
+    pub fn expect_casts(&mut self, radio: usize, turns: CastingTurns) {
+        if let Place::Modem(place) = self.places[radio] {
+            self.modems[place].expect_casts(turns);
+        }
     }
 
     /// Says that [`Outbound::pull_cast`] may have something.

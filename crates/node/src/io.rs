@@ -27,6 +27,7 @@ pub enum LinkCall {
     /// What the lane has rides with any other frame until then.
     WakeBy(NodeId, Lane, Instant),
     WakeCasts(usize),
+    ExpectCasts(usize, embermesh_link::CastingTurns),
     /// The same for as long as its haste allows if the channel is contested, and otherwise it goes at once.
     Ride(NodeId, Lane, Haste),
     Watch(NodeId, bool),

@@ -204,6 +204,7 @@ impl<'a> Curator<'a> {
                 }
                 Output::Wake(peer) => common.link_calls.push(LinkCall::Wake(peer, Lane::Normal)),
                 Output::WakeCasts(radio) => common.link_calls.push(LinkCall::WakeCasts(radio)),
+                Output::ExpectCasts(radio, turns) => common.link_calls.push(LinkCall::ExpectCasts(radio, turns)),
                 Output::Rejected => common.counters.rejected += 1,
             }
         }

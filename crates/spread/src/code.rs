@@ -79,6 +79,10 @@ impl Heap {
         self.0.len()
     }
 
+    pub fn has(&self, number: u16) -> bool {
+        self.0.contains_key(&number.into())
+    }
+
     /// Returns the part, once enough have come.
     pub fn add(&mut self, symbols: &Symbols, part_bytes: usize) -> Option<Vec<u8>> {
         let needed = symbols_in(part_bytes);

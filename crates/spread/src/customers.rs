@@ -24,6 +24,8 @@ const MOST_MARGIN: f32 = 8.0;
 /// A customer is told within so many frames that a part was sent, and at once of its last few.
 const ACCOUNT_FRAMES: u32 = 300;
 const LAST_PARTS: u64 = 3;
+/// On a modem it sees from the casts themselves that a part is over, and telling it takes an exchange.
+const MODEM_ACCOUNT_FRAMES: u32 = 900;
 
 #[derive(Debug, Default)]
 struct Customer {
@@ -81,6 +83,10 @@ impl Customers {
     pub fn hear_lack(&mut self, from: NodeId, lacks: &[(u64, u8)], layout: &Layout) {
         let customer = self.0.entry(from).or_default();
         for &(part, symbols) in lacks.iter().filter(|(part, _)| *part < layout.parts()) {
+            if customer.wants.contains(part) {
+                // It has overheard some that were for others, and has lost nothing.
+                continue;
+            }
             customer.wants.insert_one(part);
             customer.symbols_lost = customer.symbols_lost.saturating_add(symbols.into());
             if usize::from(symbols) < symbols_in(layout.part_bytes(part)) {
@@ -166,7 +172,13 @@ impl Customers {
                 if is_cast { consignment.lack.map_or(SYMBOLS_A_PART as u32, u32::from) } else { 0 };
             // Each hop that kept a loss to itself would hold up all those beyond it at the end.
             let is_pressing = customer.sent.count() >= MOST_SENT || customer.wants.count() < LAST_PARTS;
-            let frames = if is_pressing { 0 } else { ACCOUNT_FRAMES };
+            let frames = if is_pressing {
+                0
+            } else if contact.air.is_modem && is_cast {
+                MODEM_ACCOUNT_FRAMES
+            } else {
+                ACCOUNT_FRAMES
+            };
             (now + contact.air.frame * frames).bring_forward(&mut customer.tell_at);
         }
     }

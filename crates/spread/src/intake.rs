@@ -24,6 +24,8 @@ pub struct Intake {
     heaps: BTreeMap<u64, Heap>,
     /// Parts that came out wrong. Anybody can forge a cast, so these are taken only from the supplier's lane.
     spoilt: Ranges,
+    /// The part to which the supplier's last cast added.
+    being_cast: Option<u64>,
 }
 
 impl Intake {
@@ -68,6 +70,20 @@ impl Intake {
         };
         let lacks: Vec<_> = lacking.iter().flatten().take(4 * MOST_SENT as usize).map(lack).collect();
         (!lacks.is_empty()).then_some(PartTalk::Lack(lacks))
+    }
+
+    /// Returns the answer, if the supplier has gone on to these symbols from a part that is still wanted.
+    pub fn follow_casts(&mut self, from: NodeId, symbols: &Symbols, layout: &Layout) -> Option<PartTalk> {
+        let part = symbols.part;
+        let over = self.being_cast.take_if(|last| *last != part);
+        // A replayed cast adds nothing, and so draws no answer.
+        if self.wanted.contains(part)
+            && !self.heaps.get(&part).is_some_and(|heap| heap.has(symbols.first))
+            && !self.spoilt.contains(part)
+        {
+            self.being_cast = Some(part);
+        }
+        self.hear_sent(from, &Ranges::from_iter([over?]), layout)
     }
 
     /// Returns the part that these symbols complete, which has yet to be checked. A cast is `from` nobody.

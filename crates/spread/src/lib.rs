@@ -10,7 +10,7 @@
 //! | `way` | who supplies this node |
 //! | `intake` | what it has asked for, and has gathered |
 //! | `customers` | what it has been asked for, and how each part goes |
-//! | `pace` | how much of a radio that may take |
+//! | `pace`, `rounds` | how much of a radio that may take, and when |
 //! | `transfer`, `spreader` | one object, and all of them |
 
 mod code;
@@ -18,6 +18,7 @@ mod customers;
 mod intake;
 mod layout;
 mod pace;
+mod rounds;
 mod silence;
 mod spreader;
 #[cfg(test)]

@@ -1,14 +1,11 @@
 //! When the objects may use a radio. They slow down as the air that is free runs out.
-//!
-//! On a modem, a node's casts would collide at its supplier with those of the supplier's own supplier, which it cannot
-//! hear. So casts go in short *turns*, and each node takes its turn straight after its supplier's. The turns run down the
-//! tree as a wave, with quiet between one wave and the next. See journal/spreading-objects.md.
 
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
 use embermesh_link::Air;
-use rand::Rng;
+
+use crate::rounds::Rounds;
 
 /// The objects' share of a radio's time is the free air times this, within these bounds. Their own casts count as load.
 const SHARE_OF_FREE: f64 = 4.0;
@@ -25,16 +22,10 @@ const BEARABLE_EXCESS: Duration = Duration::from_millis(200);
 const FIRST_RESTRAINT: f64 = 0.35;
 const RECOVERY_FRAMES: f64 = 2000.0;
 
-/// The rest are in frames. So many may be sent before they have been earned.
+/// So many frames may be sent before they have been earned.
 const ON_CREDIT: f64 = 8.0;
-const TURN_FRAMES: f64 = 10.0;
-/// A cast says in such parts of a frame how much of its turn is left.
-const TICKS_A_FRAME: f64 = 8.0;
-/// From one wave to the next. It varies by this part, so that two trees do not stay in each other's way.
-const WAVE_FRAMES: f64 = 38.0;
-const JITTER: f64 = 0.15;
-/// A node that has not heard its supplier for so long starts waves of its own.
-const LED_FOR: f64 = 80.0;
+/// A modem that is casting leaves so many frames between its lanes' records, or one deaf neighbour would take its whole share.
+const LANE_PAUSE: f64 = 30.0;
 
 #[derive(Debug)]
 pub struct Pace {
@@ -42,14 +33,15 @@ pub struct Pace {
     /// Frames that have been spent and not yet earned, as of `counted_at`.
     debt: f64,
     counted_at: Instant,
-    /// When the latest turn begins or began, and when this node may begin one of its own accord.
-    turn_at: Instant,
-    free_at: Instant,
+    /// Only a modem keeps them.
+    pub rounds: Option<Rounds>,
     /// The part of its share that complaints have left it.
     restraint: f64,
     complained_at: Instant,
     /// When the casts that it has heard will have been borne.
     borne_at: Instant,
+    /// When it last sent symbols over a lane.
+    lane_used_at: Instant,
 }
 
 impl Pace {
@@ -58,11 +50,11 @@ impl Pace {
             air,
             debt: 0.0,
             counted_at: now,
-            turn_at: Instant::ZERO,
-            free_at: now,
+            rounds: air.is_modem.then(|| Rounds::new(air.frame)),
             restraint: FIRST_RESTRAINT,
             complained_at: Instant::ZERO,
             borne_at: now,
+            lane_used_at: Instant::ZERO,
         }
     }
 
@@ -71,7 +63,8 @@ impl Pace {
         self.air = air;
     }
 
-    pub fn spend(&mut self, bytes: usize, now: Instant) {
+    pub fn spend(&mut self, is_cast: bool, bytes: usize, now: Instant) {
+        self.lane_used_at = if is_cast { self.lane_used_at } else { now };
         self.earn(now);
         self.debt += bytes as f64 / self.air.frame_bytes as f64;
     }
@@ -95,34 +88,18 @@ impl Pace {
         }
     }
 
-    /// The supplier has cast, and has so many `ticks` of its turn left.
-    pub fn follow(&mut self, ticks: u8, now: Instant) {
-        self.turn_at = now + self.frames((f64::from(ticks) / TICKS_A_FRAME).min(TURN_FRAMES));
-        self.free_at = now + self.frames(LED_FOR);
-    }
-
-    /// A cast is going. Returns how many ticks of the turn will be left after it.
-    pub fn take_turn(&mut self, now: Instant, dice: &mut impl Rng) -> u8 {
-        if self.free_at <= now {
-            let wave = self.frames(WAVE_FRAMES * dice.random_range(1.0 - JITTER..1.0 + JITTER));
-            (self.turn_at, self.free_at) = (now, now + wave);
-        }
-        ((self.last_cast_at() - now).div_duration_f64(self.air.frame) * TICKS_A_FRAME) as u8
-    }
-
     /// When to ask again, unless symbols may go now.
     pub fn wait(&self, is_cast: bool, now: Instant) -> Option<Instant> {
         let owed_s = (self.debt - ON_CREDIT) * self.air.frame.as_secs_f64() / self.share();
         let mut ready_at = self.counted_at + Duration::from_millis((owed_s * 1000.0).ceil() as u64);
-        if is_cast && self.air.is_modem {
-            let is_over = ready_at.max(now) > self.last_cast_at();
-            ready_at = ready_at.max(if is_over { self.free_at } else { self.turn_at });
+        match &self.rounds {
+            Some(rounds) if is_cast => ready_at = rounds.turn_from(ready_at.max(now)),
+            Some(rounds) if rounds.is_casting(now) => {
+                ready_at = ready_at.max(self.lane_used_at + self.frames(LANE_PAUSE))
+            }
+            _ => {}
         }
         (ready_at > now).then(|| ready_at.min(now + LONGEST_WAIT.max(self.air.frame * LONGEST_WAIT_FRAMES)))
-    }
-
-    fn last_cast_at(&self) -> Instant {
-        self.turn_at + self.frames(TURN_FRAMES - 1.0)
     }
 
     fn frames(&self, count: f64) -> Duration {
@@ -142,5 +119,21 @@ impl Pace {
             false => (self.restraint - change).max(self.restraint.min(FIRST_RESTRAINT)),
         };
         (self.debt, self.counted_at) = ((self.debt - earned).max(0.0), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::MODEM;
+
+    #[test]
+    fn a_lane_rests_between_its_records_only_while_the_modem_is_casting() {
+        let now = Instant::ZERO + Duration::from_secs(100);
+        let mut pace = Pace::new(MODEM, now);
+        pace.spend(false, 900, now);
+        assert_eq!(pace.wait(false, now), None);
+        pace.rounds.as_mut().unwrap().beat(now);
+        assert!(pace.wait(false, now).is_some() && pace.wait(true, now).is_none());
     }
 }

@@ -17,6 +17,8 @@ use crate::way::Contacts;
 
 /// A record of symbols fills about so many frames, so that a reading does not wait long behind it.
 const FRAMES_A_RECORD: usize = 4;
+/// A part that lacks so many symbols has lost most of a turn.
+const LOST_IN_A_CLASH: u8 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Outlet {
@@ -109,6 +111,12 @@ impl Spreader {
         if let (PartTalk::Crowded, Some(contact)) = (&talk, self.contacts.get(&from)) {
             self.paces.entry(contact.air.radio).and_modify(|pace| pace.handle_complaint(now));
         }
+        if let (PartTalk::Lack(lacks), Some(contact)) = (&talk, self.contacts.get(&from))
+            && lacks.iter().any(|(_, symbols)| *symbols >= LOST_IN_A_CLASH)
+            && let Some(rounds) = self.paces.get_mut(&contact.air.radio).and_then(|pace| pace.rounds.as_mut())
+        {
+            rounds.handle_clash(now, &mut self.dice);
+        }
         let answer = match self.transfers.get_mut(&name) {
             _ if !self.contacts.contains_key(&from) => None,
             Some(transfer) => transfer.hear(from, talk),
@@ -124,13 +132,20 @@ impl Spreader {
             self.out.extend(near.map(|(&peer, _)| Output::Tell(peer, cast.symbols.object, PartTalk::Crowded)));
             self.plan_soon();
         }
-        let leader = self.transfers.get(&cast.symbols.object).and_then(|transfer| transfer.leader);
-        let contact = leader.filter(|&it| Cast::handle_of(it) == cast.sender).and_then(|it| self.contacts.get(&it));
-        if let Some(pace) = contact.and_then(|contact| self.paces.get_mut(&contact.air.radio)) {
-            pace.follow(cast.ticks_left, now);
-            pace.wait(true, now).unwrap_or(now).bring_forward(&mut self.deadline);
-        }
+        self.follow_cast(radio, cast, now);
         self.hear_symbols(None, &cast.symbols, store);
+    }
+
+    /// On a modem, a supplier's casts show when to cast, when to speak to it, and which of its parts are over.
+    fn follow_cast(&mut self, radio: usize, cast: &Cast, now: Instant) -> Option<()> {
+        let (name, rounds) = (cast.symbols.object, self.paces.get_mut(&radio)?.rounds.as_mut()?);
+        let transfer = self.transfers.get_mut(&name)?;
+        let leader = transfer.leader.filter(|&it| Cast::handle_of(it) == cast.sender)?;
+        self.contacts.get(&leader).filter(|contact| contact.air.radio == radio)?;
+        self.out.push(Output::ExpectCasts(radio, rounds.follow(leader, cast.beat, now)));
+        self.out.extend(transfer.follow_casts(leader, &cast.symbols).map(|lack| Output::Tell(leader, name, lack)));
+        self.plan_soon();
+        Some(())
     }
 
     /// A cast is `from` nobody.
@@ -149,8 +164,8 @@ impl Spreader {
 
     pub fn pull_cast(&mut self, radio: usize, room: usize, now: Instant, store: &mut impl PartStore) -> Option<Cast> {
         let symbols = self.next_symbols(Outlet::Casts(radio), room - Cast::HEADER_BYTES, now, store)?;
-        let ticks_left = self.paces.get_mut(&radio)?.take_turn(now, &mut self.dice);
-        Some(Cast { sender: Cast::handle_of(self.me), ticks_left, symbols })
+        let beat = self.paces.get_mut(&radio)?.rounds.as_mut().map(|rounds| rounds.beat(now)).unwrap_or_default();
+        Some(Cast { sender: Cast::handle_of(self.me), beat, symbols })
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -217,7 +232,7 @@ impl Spreader {
         let (mut volley, consignment) = self.under_way.remove(&outlet).or_else(|| self.begin(outlet, store))?;
         let symbols = volley.take(room)?;
         if let Some(pace) = self.paced_radio(outlet).and_then(|radio| self.paces.get_mut(&radio)) {
-            pace.spend(symbols.bytes.len(), now);
+            pace.spend(matches!(outlet, Outlet::Casts(_)), symbols.bytes.len(), now);
         }
         if volley.is_over() {
             let customers = &mut self.transfers.get_mut(&volley.object)?.customers;

@@ -4,7 +4,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Ranges, Wire};
 use embermesh_link::Air;
 use embermesh_trust::FlowKey;
-use embermesh_wire::object::{Cast, Content, PartTalk, Remoteness, SYMBOL_BYTES, Stock, Symbols};
+use embermesh_wire::object::{Beat, Cast, Content, PartTalk, Remoteness, SYMBOL_BYTES, Stock, Symbols};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,7 +12,7 @@ use crate::code::{Heap, Volley};
 use crate::{Contact, Interest, Output, PART_BYTES, PartStore, Sealed, Spreader, Stance};
 
 const FRAME: Duration = Duration::from_millis(43);
-const MODEM: Air =
+pub const MODEM: Air =
     Air { radio: 0, is_modem: true, frame: FRAME, frame_bytes: 240, bare_frame: FRAME, free: 1.0, rationed_to: None };
 /// What the link's seal leaves of the smallest datagram.
 const ROOM: usize = 235;
@@ -99,7 +99,7 @@ impl Field {
                     let (spreader, disk) = &mut self.nodes[to.0 as usize];
                     spreader.hear_symbols(Some(id(node)), &symbols, disk);
                 }
-                Output::WakeCasts(_) | Output::Rejected => {}
+                Output::WakeCasts(_) | Output::ExpectCasts(..) | Output::Rejected => {}
             }
         }
         let (spreader, disk) = &mut self.nodes[node];
@@ -228,6 +228,27 @@ fn in_a_chain_of_modems_no_node_casts_while_its_supplier_is_being_supplied() {
 }
 
 #[test]
+fn a_customer_says_what_it_lacks_once_the_casts_go_on_and_not_again_for_replays() {
+    let mut field = Field::new(2, 500_000);
+    field.join(0, 1, MODEM);
+    field.run_for(20);
+    let (object, now, (spreader, disk)) = (field.object.layout.content.short_name(), field.now, &mut field.nodes[1]);
+    let mut lacks_after = |part, first| {
+        let symbols = Symbols { object, part, first, bytes: noise(SYMBOL_BYTES) };
+        spreader.hear_cast(0, &Cast { sender: Cast::handle_of(id(0)), beat: Beat::default(), symbols }, now, disk);
+        spreader.plan(now, disk).into_iter().find_map(|output| match output {
+            Output::Tell(_, _, PartTalk::Lack(lacks)) => Some(lacks),
+            _ => None,
+        })
+    };
+    lacks_after(50, 0);
+    assert_eq!(lacks_after(50, 1), None);
+    assert_eq!(lacks_after(51, 0), Some(vec![(50, 18)]));
+    assert_eq!(lacks_after(50, 1), Some(vec![(51, 19)]));
+    assert_eq!([lacks_after(51, 0), lacks_after(50, 1)], [None, None]);
+}
+
+#[test]
 fn casts_slow_down_as_the_free_air_runs_out() {
     let casts = |free| {
         let mut field = Field::new(2, 500_000);
@@ -257,7 +278,7 @@ fn nonsense_from_a_neighbour_stops_nothing() {
             let (part, bytes) =
                 ([dice.random_range(0..14), u64::MAX][dice.random_range(0..2)], noise(dice.random_range(0..999)));
             let symbols = Symbols { object, part, first: dice.random(), bytes };
-            spreader.hear_cast(0, &Cast { sender: 0, ticks_left: dice.random(), symbols }, field.now, disk);
+            spreader.hear_cast(0, &Cast { sender: 0, beat: Beat { bits: dice.random() }, symbols }, field.now, disk);
         }
         field.run_for(1);
     }

@@ -92,6 +92,11 @@ impl Transfer {
         None
     }
 
+    /// Returns the answer to a cast that seems to be `from` that node, if it needs one.
+    pub fn follow_casts(&mut self, from: NodeId, symbols: &Symbols) -> Option<PartTalk> {
+        self.intake.follow_casts(from, symbols, &self.layout)
+    }
+
     /// Returns whether they completed a part, right or wrong.
     pub fn hear_symbols(
         &mut self,

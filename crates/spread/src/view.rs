@@ -1,7 +1,7 @@
 //! What a spreader is told of its node, and what it asks of it.
 
 use embermesh_bundle::{NodeId, Ranges};
-use embermesh_link::Air;
+use embermesh_link::{Air, CastingTurns};
 use embermesh_wire::object::{Content, PartTalk, SYMBOL_BYTES, ShortName};
 
 /// What these multiply a link's cost by.
@@ -65,6 +65,8 @@ pub enum Output {
     Wake(NodeId),
     /// [`Spreader::pull_cast`](crate::Spreader::pull_cast) has something for this radio.
     WakeCasts(usize),
+    /// The supplier on this modem casts in these turns.
+    ExpectCasts(usize, CastingTurns),
     /// A part did not match its hash, and was dropped.
     Rejected,
 }

@@ -151,16 +151,42 @@ impl Wire for Symbols {
     }
 }
 
+/// Where a modem's round of casts has got to: two bits for the sender's turn, two for its supplier's, and four for how much
+/// of the sender's has gone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Beat {
+    pub bits: u8,
+}
+wire_struct!(Beat { bits });
+
+impl Beat {
+    pub const TURNS: u8 = 4;
+    const TICKS: f32 = 16.0;
+
+    pub fn new([own, suppliers]: [u8; 2], gone: f32) -> Self {
+        Self { bits: own << 6 | suppliers << 4 | (gone * Self::TICKS).min(Self::TICKS - 1.0) as u8 }
+    }
+
+    /// The sender's turn, and its supplier's.
+    pub fn turns(self) -> [u8; 2] {
+        [self.bits >> 6, self.bits >> 4 & 3]
+    }
+
+    /// How far into the round the cast began.
+    pub fn turns_gone(self) -> f32 {
+        f32::from(self.turns()[0]) + (f32::from(self.bits & 15) + 0.5) / Self::TICKS
+    }
+}
+
 /// Symbols for all in earshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cast {
     /// See [`Cast::handle_of`].
     pub sender: u8,
-    /// How much of the sender's turn is left, in eighths of a frame.
-    pub ticks_left: u8,
+    pub beat: Beat,
     pub symbols: Symbols,
 }
-wire_struct!(Cast { sender, ticks_left, symbols });
+wire_struct!(Cast { sender, beat, symbols });
 
 impl Cast {
     /// What it adds to its symbols.

@@ -59,6 +59,8 @@ const STRETCH_AMID_BURSTS: f32 = 2.5;
 const MOST_RESERVATIONS: usize = 8;
 /// What a round trip is taken to add to its airtime, until one has been timed.
 const FIRST_LAG: Duration = Duration::from_millis(60);
+/// See [`Access::may_hurry`].
+const HURRIED_LOAD: f32 = 0.3;
 /// About how many tries the strain is averaged over.
 const STRAIN_MEMORY: f32 = 12.0;
 /// A start is when everybody may be talking at once.
@@ -161,6 +163,23 @@ impl Access {
     /// How long a neighbour may take to begin its reply. A lag that was timed too long must not keep this radio hushed for good.
     fn turnaround(&self) -> Duration {
         (self.lag() / 2).min(FIRST_LAG)
+    }
+
+    /// Whether a frame takes no longer than about the modems' delay, so that a round trip is dearer than a collision.
+    pub fn is_nimble(&self) -> bool {
+        self.frames(1.0) <= FIRST_LAG
+    }
+
+    /// Whether it is nimble, and its channel is idle enough for frames to go in the quickest order and not the safest.
+    pub fn may_hurry(&self, now: Instant) -> bool {
+        self.is_nimble() && self.load.at(now) < HURRIED_LOAD
+    }
+
+    /// The datagram that has just been sent or heard was a cast. A slower radio's frames do not wait for turns, and so contend with casts.
+    pub fn count_as_cast(&mut self, bytes: usize) {
+        if self.is_nimble() {
+            self.load.leave_out(self.airtime(bytes));
+        }
     }
 
     /// How long a full frame and its bare reply take.
@@ -392,6 +411,18 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn casts_use_up_the_free_air_but_lengthen_no_wait_on_a_nimble_modem() {
+        let mut access = Access::new(RadioSpec::modem(50_000, 240, Duration::from_millis(2)), Instant::ZERO);
+        let mut now = Instant::ZERO;
+        for _ in 0..200 {
+            now += access.frames(1.5);
+            access.heard(now, 240);
+            access.count_as_cast(240);
+        }
+        assert!(access.pressure(now) < 0.01 && access.load.with_casts(now) > 0.2);
+    }
 
     #[test]
     fn a_lag_that_was_timed_far_too_long_leaves_room_to_reply_between_overheard_invitations() {

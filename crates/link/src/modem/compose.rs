@@ -71,7 +71,10 @@ impl Modem {
         let affordable = means.frames[lane as usize].saturating_sub(1);
         let [behind, wanted] = [exchange.frames_behind(lane, burst_room), exchange.frames_wanted(lane, burst_room)]
             .map(|frames| frames * u8::from(is_urgent || may_send_normal && !is_pressed));
-        let sequels = behind.min(invited.saturating_sub(1)).min(affordable);
+        // A parcel of two frames can go whole without an invitation.
+        let is_pair =
+            wanted == 1 && !(is_reply || is_sequel || owes_poll || awaits_invitation) && self.access.may_hurry(now);
+        let sequels = behind.min(invited.saturating_sub(1).max(is_pair.into())).min(affordable);
         let wants = (wanted - sequels).saturating_add(awaits_invitation.into());
         let wants = wants.min((affordable - sequels).clamp(1, MOST_FRAMES));
 
@@ -130,7 +133,9 @@ impl Modem {
         if header.is_in_burst() {
             self.access.sent_in_burst(bytes);
         } else if cue.asks() {
-            self.access.ask(id, bytes + REPLY_MARGIN, &mut self.dice);
+            // A caster's reply waits behind the cast that its modem already has.
+            let cast_bytes = self.casting_turns_of(id).map_or(0, |_| self.access.channel.frame_bytes);
+            self.access.ask(id, bytes + REPLY_MARGIN + cast_bytes, &mut self.dice);
         }
     }
 }

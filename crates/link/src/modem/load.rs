@@ -12,16 +12,20 @@ const PEAK_FRAMES: u32 = 400;
 /// Once bursts have taken this share of the time, more are expected for so long.
 const MANY_BURSTS: f32 = 0.15;
 const BURSTS_REMEMBERED: Duration = Duration::from_secs(60);
+/// Casts need no back-offs and no waits for replies, so they fill a channel only this much as fast as frames do.
+const WEIGHT_OF_CASTS: f32 = 0.4;
 /// A radio keeps to this share of the time, and so under 90% of any 10 s.
 const FULL: f32 = 0.82;
 
 pub struct Load {
     frame: Duration,
-    /// These three are as of `counted_at`.
+    /// These four are as of `counted_at`.
     share: f32,
     peak: f32,
     /// The part of the share that went to bursts.
     reserved: f32,
+    /// The share that went to casts, and has been left out.
+    casts: f32,
     counted_at: Instant,
     bursts_until: Instant,
     /// When the pause that the last datagrams call for is over.
@@ -30,11 +34,25 @@ pub struct Load {
 
 impl Load {
     pub fn new(frame: Duration, now: Instant) -> Self {
-        Self { frame, share: 0.0, peak: 0.0, reserved: 0.0, counted_at: now, bursts_until: now, eased_at: now }
+        Self {
+            frame,
+            share: 0.0,
+            peak: 0.0,
+            reserved: 0.0,
+            casts: 0.0,
+            counted_at: now,
+            bursts_until: now,
+            eased_at: now,
+        }
     }
 
     pub fn at(&self, now: Instant) -> f32 {
         self.share * self.fading(now)
+    }
+
+    /// The load by which casts and the node's talk are paced.
+    pub fn with_casts(&self, now: Instant) -> f32 {
+        ((self.share + WEIGHT_OF_CASTS * self.casts) * self.fading(now)).min(1.0)
     }
 
     /// When it will be below `share`, if nothing more is heard.
@@ -55,9 +73,16 @@ impl Load {
     pub fn count(&mut self, now: Instant, began: Instant, airtime: Duration) {
         let share = (self.at(now) + airtime.div_duration_f32(self.span())).min(1.0);
         self.reserved *= self.fading(now);
+        self.casts *= self.fading(now);
         (self.share, self.peak, self.counted_at) = (share, self.peak(now).max(share), now);
         // Datagrams that were held up arrive in a bunch, and must not run up a long pause.
         self.eased_at = self.eased_at.clamp(began, began + 2 * self.frame) + airtime.div_f32(FULL);
+    }
+
+    /// The datagram that has just been counted was a cast. Casts make way for frames, which need not wait longer for them.
+    pub fn leave_out(&mut self, airtime: Duration) {
+        let part = airtime.div_duration_f32(self.span()).min(self.share);
+        (self.share, self.casts) = (self.share - part, self.casts + part);
     }
 
     /// The datagram that has just been counted was in a burst.

@@ -10,11 +10,13 @@
 //! | `meeting`, `exchange`, `outgoing` | whose move it is in a meeting, and its lanes |
 //! | `turns`, `price` | the turns that backlogs take, and what a link costs |
 //! | `sleep` | holding back what is for a peer that sleeps |
+//! | `casts` | how casts and frames keep out of each other's way |
 //! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
 
 mod access;
 mod beacons;
 mod calling;
+mod casts;
 mod compose;
 mod earshot;
 mod exchange;
@@ -53,7 +55,7 @@ use crate::channel::Channel;
 use crate::handshake::Identity;
 use crate::strangers::Strangers;
 use crate::wire::{CallSeal, MODEM_VERSION};
-use crate::{Dialect, Event, Lane, LinkReport, RadioReport, RadioSpec};
+use crate::{CastingTurns, Dialect, Event, Lane, LinkReport, RadioReport, RadioSpec};
 
 /// A peer that goes on in a meeting that has ended is told so this often. The frames may be another's, with its handle.
 const MOST_CLOSES: u8 = 4;
@@ -79,6 +81,7 @@ pub struct Modem {
     lot: f32,
     /// When it last had the airtime for a full frame of the normal lane.
     afforded_at: Instant,
+    casting_turns: Option<CastingTurns>,
     depth: Depth,
     peers: BTreeMap<NodeId, Box<Peer>>,
     handles: BTreeSet<(Handle, NodeId)>,
@@ -123,6 +126,7 @@ impl Modem {
             bulletin: Bulletin::new(radio),
             lot: dice.random(),
             afforded_at: now,
+            casting_turns: None,
             depth: if role == Role::Post { 0 } else { CUT_OFF },
             peers: BTreeMap::new(),
             handles: BTreeSet::new(),
@@ -228,7 +232,7 @@ impl Modem {
             measured_bps: None,
             frame_price: Duration::from_nanos(self.access.channel.price),
             clean_cost: clean_cost(&self.access),
-            load: self.access.load.at(now),
+            load: self.access.load.with_casts(now),
             pace: self.access.pace(now),
             contenders: self.contenders(),
         }
@@ -243,16 +247,6 @@ impl Modem {
             round_trip: self.access.round_trip(),
             is_poor: meeting.price.is_poor(),
         })
-    }
-
-    /// A cast waits for the replies that this radio owes or awaits, and for those that it has been asked to leave room for.
-    pub fn cast_gate(&self) -> Instant {
-        let owed = self.meetings.values().filter_map(|meeting| Some(meeting.owed?.at));
-        owed.fold(self.access.cast_gate(), Instant::max)
-    }
-
-    pub fn sent_cast(&mut self, bytes: usize) {
-        self.access.sent(self.now, bytes);
     }
 
     fn is_cut_off(&self) -> bool {

@@ -10,6 +10,7 @@ use super::greet::Response;
 use super::meeting::Owed;
 use super::wire::{Body, Call, Cue, Header, Purpose, Word, at_least};
 use crate::session::Session;
+use crate::wire::CAST;
 use crate::{Event, Lane};
 
 /// The room that is left for a reply that nobody has invited: enough for a few custody signals.
@@ -22,6 +23,9 @@ impl Modem {
         let bytes = datagram.len().min(self.spec.mtu);
         self.access.crowd = self.crowd;
         self.access.heard(self.now, bytes);
+        if datagram.first() == Some(&CAST) {
+            self.access.count_as_cast(bytes);
+        }
         if let Some(header) = Header::parse(datagram) {
             self.hear_frame(header, datagram);
         } else if let Some(body) = self.strangers.open_call(self.now, from, &self.seal, datagram)

@@ -7,10 +7,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Modem;
+use super::access::GATHER;
 use super::beacons::first_pause;
 use super::compose::Means;
 use super::greet::Response;
-use super::meeting::Owed;
+use super::meeting::{Meeting, Owed};
 use super::peer::Peer;
 use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, MOST_FOLLOWERS, Purpose};
 use crate::duty::Duty;
@@ -25,6 +26,9 @@ const REPLIES_BORROW: Duration = Duration::from_secs(60);
 /// Replies and urgent frames can spend a duty cycle as fast as it is earned, and calls and the normal lane would never have
 /// a full frame in hand. So after earning this many frames, the radio saves up one for them.
 const STARVED_AFTER: f32 = 5.0;
+
+/// The head start that a relay gives to what it passes on, over its reply.
+const HEAD_START: Duration = Duration::from_millis(1);
 
 /// What a modem can send. Of those that are due, the first goes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -160,7 +164,10 @@ impl Modem {
         }[Lane::Urgent as usize];
         for (peer, Owed { cue, lane, is_pressing, at, .. }) in replies() {
             let at = at.max(self.access.reply_gate(matches!(cue, Cue::Knock | Cue::More)));
-            gates = gates.map(|gate| gate.max(at));
+            let at = self.passes_on_until(peer).map(|until| until.max(at)).unwrap_or_else(|| {
+                gates = gates.map(|gate| gate.max(at));
+                at
+            });
             let reserved_until = self.access.reserved_until();
             let at =
                 if is_pressing || reserved_until <= at { at } else { reserved_until + self.access.frames(self.lot) };
@@ -173,6 +180,7 @@ impl Modem {
             let (rested_at, mut allowed) = (self.access.rested_at(peer), allowed);
             allowed[Lane::Urgent as usize] = urgent_at(peer);
             let rested_at = rested_at.max(self.access.receiving_until(self.peers[&peer].handle, self.lot));
+            let rested_at = self.passes_on_until(peer).map_or(rested_at, |until| until.max(rested_at));
             if let Some(at) = self.poll_at(peer) {
                 let poll = Move::Ask { is_failing: false, lane: Lane::Normal, turn: turn(peer), peer, is_call: false };
                 list(gate.max(at).max(rested_at).max(allowed[Lane::Normal as usize]), poll);
@@ -185,8 +193,9 @@ impl Modem {
                     list(at, Move::Invited(peer));
                 } else {
                     let is_failing = meeting.tries() > 1 && peer == self.last_asked;
+                    let at = gates[lane as usize].max(at).max(rested_at);
                     list(
-                        gates[lane as usize].max(at).max(rested_at),
+                        if lane == Lane::Normal { self.amid_casts(peer, at) } else { at },
                         Move::Ask { is_failing, lane, turn: turn(peer), peer, is_call: false },
                     );
                 }
@@ -203,6 +212,20 @@ impl Modem {
             let due = due + self.access.frames(self.lot * (1 + self.crowd.min(FEW)) as f32 / 2.0);
             list(gate.max(due).max(allowed[Lane::Normal as usize]), Move::Beacon);
         }
+    }
+
+    /// Until when the reply to a lone frame waits, so that a relay can pass on what the frame brought before it replies.
+    /// The reply then goes while the next hop's modem is still handing that over.
+    fn passes_on_until(&self, peer: NodeId) -> Option<Instant> {
+        let Owed { cue, since, at, .. } = self.meetings[&peer].owed?;
+        let has_new = |one: &Meeting| {
+            one.tries() == 0 && Lane::ALL.iter().any(|&lane| one.exchange.due(lane).is_some_and(|due| due <= self.now))
+        };
+        let passes_on = (cue, at) == (Cue::Ask, since + GATHER)
+            && self.access.free_at <= since
+            && self.access.may_hurry(since)
+            && self.meetings.iter().any(|(&other, one)| other != peer && has_new(one));
+        passes_on.then(|| at.max(self.access.load.eased_at) + HEAD_START)
     }
 
     fn write_beacon(&mut self, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<()> {

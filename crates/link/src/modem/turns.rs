@@ -53,7 +53,7 @@ pub struct Turns {
     pub wanted: u8,
     /// Since when the peer's backlog has gone uninvited.
     waits_since: Option<Instant>,
-    /// The number of the last frame that invited it, until the peer has acknowledged that.
+    /// The number of the last frame that invited it.
     invitation: Option<u64>,
 }
 
@@ -62,9 +62,9 @@ impl Turns {
         (self.waits_since, self.invitation) = (self.waits_since.map(|_| now), Some(number));
     }
 
-    /// The peer waits to be polled until it is known to have heard an invitation. No other frame of its shows that it does not.
+    /// The peer waits to be polled until it is known to have heard an invitation. Each frame of the burst that follows shows that.
     pub fn heard(&mut self, now: Instant, acked: u64, has_more: bool) {
-        let was_invited = self.invitation.take_if(|number| *number == acked).is_some();
+        let was_invited = self.invitation == Some(acked);
         self.waits_since = self.waits_since.filter(|_| !was_invited).or(has_more.then_some(now));
     }
 

@@ -55,16 +55,7 @@ fn a_carrier_takes_a_backlog_though_it_has_one_for_a_sensor_that_it_has_left() {
 
 #[test]
 fn a_long_chain_carries_over_a_tenth_of_the_rate() {
-    let mut mesh = Mesh::new(1);
-    for node in 0..9_usize {
-        mesh.add(if node == 0 { Role::Post } else { Role::Sensor }, &[SUB_GHZ]);
-        node.checked_sub(1).into_iter().for_each(|last| mesh.connect(last, node, 0.0..FOREVER, 0.02));
-    }
-    for node in 1..9 {
-        mesh.run_until(mesh.seconds() + 30.0);
-        mesh.set_hops(node, node as u64);
-        mesh.nodes[node].relays.insert(node + 1, node - 1);
-    }
+    let mut mesh = chain(9, 0.02);
     mesh.flood(8, 7, Lane::Normal);
     within("share of the rate", share_of_rate(&mut mesh, SUB_GHZ, 1..2), 0.1..);
 }

@@ -2,6 +2,7 @@
 
 mod bursts;
 mod carriers;
+mod haste;
 mod load;
 mod meddling;
 mod meetings;
@@ -26,5 +27,20 @@ fn met_pair(profile: Profile, loss: f64) -> Mesh {
     mesh.run_until(60.0);
     assert!(mesh.nodes.iter().all(|node| node.met.len() == 1));
     mesh.set_hops(1, 1);
+    mesh
+}
+
+/// A post and a row of sensors, each of which relays toward it.
+fn chain(nodes: usize, loss: f64) -> Mesh {
+    let mut mesh = Mesh::new(1);
+    for node in 0..nodes {
+        mesh.add(if node == 0 { Role::Post } else { Role::Sensor }, &[SUB_GHZ]);
+        node.checked_sub(1).into_iter().for_each(|last| mesh.connect(last, node, 0.0..FOREVER, loss));
+    }
+    for node in 1..nodes {
+        mesh.run_until(mesh.seconds() + 30.0);
+        mesh.set_hops(node, node as u64);
+        mesh.nodes[node].relays.insert(node + 1, node - 1);
+    }
     mesh
 }
