@@ -59,6 +59,14 @@ so a torn note does not pass for damage. The simulated disk tears the unsynced l
 
 **Found on the way.** A commit that compacted, and whose mark then went bad before the note reached the disk, was dropped as torn although its originals had been deleted. Such a commit now syncs the note before it deletes.
 
+**What it costs.** Nothing that was measured. Side by side, a sensor with a live path wrote 5,222 bytes a reading both before and after, and one alone 4,574 and 4,676, all with 1.03 syncs.
+A post at 133 readings a second wrote 5.8 kB and 5.6 kB. It was traced on a busy machine, so its commits were shared more than in the 8.0 kB above.
+
+**Two bugs that it bred.** The search found 3 seeds in 1,500 in which a running store lost a damaged message that a start would have found in the note. It now keeps that commit in memory, and the next commit mends the log from it.
+A test with real processes found the note written into a bare mount point. It is now opened through the folder's handle.
+
+**Filling pages.** One sync of the log in four writes two pages. Padding to the end of a nearly full page (`experiments/filled-pages.patch`) gave 4,437 bytes alone but 5,359 with a live path, and was left out.
+
 **Wrong guesses.** At first a commit synced both files whenever it added zeros, ended a segment or deleted one. A relay's test then counted 15 syncs where it allows 14. Zeros need no sync, a segment can end one commit later, and deleting an empty segment moves nothing.
 
 ## Compaction and tombstones
