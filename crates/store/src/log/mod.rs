@@ -134,7 +134,8 @@ impl LogStore {
             noted: None,
             reader: None,
             tails: Vec::new(),
-            unsynced_echo: Some(false),
+            // The note is the only sign of an overlay, so it must not change before the first commit is in the log.
+            unsynced_echo: (!recovered.was_overlaid).then_some(false),
             unspaced: None,
             promised_available_bytes: Cell::new(0),
             bad_sectors: recovered.bad_sectors,

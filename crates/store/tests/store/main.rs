@@ -6,6 +6,7 @@ mod folder;
 mod full_disk;
 mod model;
 mod power_cuts;
+mod redo;
 mod space;
 mod wear;
 
