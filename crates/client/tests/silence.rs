@@ -66,18 +66,33 @@ async fn a_read_on_a_dead_connection_ends_but_not_before_its_wait() {
     drop(connecting);
 }
 
+/// A page with one entry for a task. `more` has further fields of the page.
+fn page(kind: &str, more: &str) -> (u16, String) {
+    let (id, next) = ("1-3-task-00c0ffee1234-0", "00c0ffee1234.0.1");
+    let entry = format!(r#""id": "{id}", "source": 1, "class": "task", "next": "{next}", "kind": {kind}"#);
+    let rest = r#""follows_on": true, "uptime_s": 1, "wants_record": false"#;
+    (200, format!(r#"{{"entries": [{{{entry}}}], "next": "{next}", {rest}{more}}}"#))
+}
+
+fn task(age_s: f64) -> String {
+    format!(r#""message", "bytes": 0, "base64": "", "hops": 1, "age_s": {age_s}, "lifetime_s": 3600"#)
+}
+
 #[tokio::test]
 async fn a_page_is_asked_for_again_if_its_task_may_have_ended_on_the_way() {
-    let page = |kind: &str| {
-        let (id, next) = ("1-3-task-00c0ffee1234-0", "00c0ffee1234.0.1");
-        let entry = format!(r#""id": "{id}", "source": 1, "class": "task", "next": "{next}", "kind": {kind}"#);
-        let rest = r#""follows_on": true, "uptime_s": 1, "wants_record": false"#;
-        (200, format!(r#"{{"entries": [{{{entry}}}], "next": "{next}", {rest}}}"#))
-    };
     for (age_s, is_skipped) in [(0.0, false), (3_599.999_999, true)] {
-        let task = format!(r#""message", "bytes": 0, "base64": "", "hops": 1, "age_s": {age_s}, "lifetime_s": 3600"#);
-        let (_folder, client) = node(vec![page(&task), page(r#""skipped""#)]);
+        let (_folder, client) = node(vec![page(&task(age_s), ""), page(r#""skipped""#, "")]);
         let page = client.inbox(Read { from: None, max_entries: 1, wait: Duration::ZERO }).await.unwrap();
         assert_eq!(matches!(page.items[0].0, Entry::Skipped(_)), is_skipped);
+    }
+}
+
+#[tokio::test]
+async fn the_wait_at_the_node_does_not_age_a_page_but_counts_only_as_far_as_it_was_asked_for() {
+    for (wait_s, waited_s, is_skipped) in [(600, 600, false), (600, 0, true), (0, 600, true)] {
+        let first = page(&task(3_599.999_999), &format!(r#", "waited_s": {waited_s}"#));
+        let (_folder, client) = node(vec![first, page(r#""skipped""#, "")]);
+        let page = client.inbox(Read { from: None, max_entries: 1, wait: Duration::from_secs(wait_s) }).await.unwrap();
+        assert_eq!(matches!(page.items[0].0, Entry::Skipped(_)), is_skipped, "{wait_s}, {waited_s}");
     }
 }
