@@ -11,3 +11,6 @@ A sensor in the shade relayed and mirrored like any other. It should do neither 
 
 The price shows as airtime in `post_routes`, and a sensor behind a weak one sends its checkups as rarely as one that is eleven hops further out.
 Trails keep the cost at which they were learnt, so a change drops those through that neighbour.
+
+A trial build made a third of all sensors save power in the fault search. On 2,000 seeds from 60,001 and 61,001, none failed with it or without. On 2,000 with modems, from 5,000,060,001 and 5,000,061,001,
+10 failed with it, and each of those also fails without. The search itself draws neither saving nor limits on metered radios.

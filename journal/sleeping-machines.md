@@ -13,3 +13,19 @@ The node says until when it is not needed. These are the daemon's choices in act
 
 In `embermesh run`, a node tells the emulator of each nap by a datagram to itself. A process wakes at once, so the 50 ms of a waking are counted off the end of the nap.
 A node that is killed or paused in a nap counts as asleep until that nap's end.
+
+## Measured
+
+These are single runs, on the first design of the rota. The first ten minutes of `quiet-night`, seed 60,001, with bodies of 30 random bytes:
+
+| | median sensor awake | busiest | readings over the 30 s |
+| --- | --- | --- | --- |
+| `sim` | 14.5% | 37% | 15 |
+| `run` | 15.7% | 43% | 16 |
+
+With a command that takes whole seconds and wakes 0.4 to 1.3 s late, an idle sensor with a period of 10 s was awake for about 2 s of each. So `rtcwake` costs far more than a simulated waking of 50 ms.
+
+## What failed
+
+The first guess of 1.5 s stayed for 32 naps, and kept a punctual sensor awake for 3 s in 10. It now goes after 8. And a node that had overslept began its next nap before its command had returned,
+and killed that as hung. A command now has a second in which to return.
