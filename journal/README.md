@@ -153,6 +153,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [Starting a mesh on modems](cold-starts-on-modems.md)
+- [The collapse under several hubs](collapse-under-several-hubs.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
 - [A way of sending for radios whose frames collide](link-modems.md)

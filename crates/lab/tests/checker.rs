@@ -402,6 +402,12 @@ fn a_late_receipt_is_caught() {
 }
 
 #[test]
+fn a_late_receipt_does_not_hide_that_its_task_was_late() {
+    let run = faultless().moved(191.0, Delivered, NEXT_TASK).moved(222.0, ReportDelivered, NEXT_TASK);
+    assert_eq!(run.broken(), ["receipt late on a connected path", "task late on a connected path"]);
+}
+
+#[test]
 fn a_path_that_changes_still_counts() {
     let late = faultless().moved(191.0, Delivered, READING).with(|run| {
         run.workload.contacts[1].end_s = 150.0;

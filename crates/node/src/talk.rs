@@ -175,6 +175,7 @@ impl Talk {
             lesser: round(allowance.usual) + (allowance.usual.ready_at() - now),
             pressing: round(allowance.pressing),
             lookups_at: allowance.pressing.ready_at(),
+            is_modem: allowance.air.is_modem,
             is_narrow: allowance.air.is_modem && allowance.price(NEWS_BYTES) > NARROW_FROM_S,
         }
     }

@@ -28,7 +28,10 @@ pub enum Demand {
     Backup,
     /// For a spare copy, whose custodian is looking too.
     Spare,
-    /// For something that this node answers for.
+    /// For something that this node answers for on modems, but that was on no route when it came or was taken up again.
+    /// It changes hands at every pass of a carrier, and a flood at each hop would find nothing that the last had not.
+    Stranded,
+    /// For anything else that this node answers for.
     Owed,
 }
 
@@ -74,7 +77,7 @@ impl Discoveries {
 
     pub fn begin(&mut self, destination: NodeId, demand: Demand, now: Instant) {
         let is_shared = demand == Demand::Shared;
-        let is_enough = |discovery: &Discovery| demand < Demand::Owed || discovery.owed_since.is_some();
+        let is_enough = |discovery: &Discovery| demand < Demand::Stranded || discovery.owed_since.is_some();
         if let Some(known) = self.by_destination.get_mut(&destination).filter(|known| is_enough(known)) {
             known.is_shared &= is_shared;
             return;
@@ -89,6 +92,10 @@ impl Discoveries {
                     self.repair_at = now.max(self.repair_at + REPAIRS_APART);
                 }
                 Discovery { owed_since: Some(now), occasion: Occasion::Repair, due: self.repair_at, is_shared }
+            }
+            Demand::Stranded => {
+                let due = self.beat_after(now, FIRST_BEAT_MS);
+                Discovery { owed_since: Some(now), occasion: Occasion::Beat, due, is_shared }
             }
             Demand::Spare | Demand::Backup | Demand::Shared => {
                 let due = self.beat_after(now, if demand == Demand::Spare { FIRST_BEAT_MS } else { BEAT_MS });

@@ -23,6 +23,8 @@ pub struct Pace {
     pub lookups_at: Instant,
     /// There is never air for news of other sensors.
     pub is_narrow: bool,
+    /// Records can wait for seconds there, so an answer may be long out of date.
+    pub is_modem: bool,
 }
 
 /// How much it matters that a record goes at once. On a contested channel the others wait for a frame to share.

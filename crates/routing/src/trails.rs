@@ -8,6 +8,9 @@ use smallvec::SmallVec;
 
 /// Time for a moving hub to meet its next neighbour, and for a lookup to go there and back on full radios.
 const MENDED_WITHIN: Duration = Duration::from_secs(8);
+/// So many of the trails that were lost within this time are remembered.
+const MOST_LOST: usize = 128;
+const LOST_LATELY: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(crate) struct Trail {
@@ -24,11 +27,13 @@ pub(crate) struct Trails {
     limit: usize,
     /// The destinations whose trails have just broken, each with when it should be mended, the soonest first.
     broken: VecDeque<(NodeId, Instant)>,
+    /// The trails that have lately been lost, each with its cost and the time, the oldest first.
+    lost: VecDeque<(NodeId, u32, Instant)>,
 }
 
 impl Trails {
     pub fn new(limit: usize) -> Self {
-        Self { by_destination: BTreeMap::new(), limit, broken: VecDeque::new() }
+        Self { by_destination: BTreeMap::new(), limit, broken: VecDeque::new(), lost: VecDeque::new() }
     }
 
     pub fn get(&self, destination: NodeId) -> Option<&Trail> {
@@ -56,8 +61,20 @@ impl Trails {
         self.by_destination.get_mut(&destination).filter(untold).map(|trail| trail.told.push(neighbour)).is_some()
     }
 
-    pub fn remove(&mut self, destination: NodeId) -> Option<Trail> {
-        self.by_destination.remove(&destination)
+    pub fn remove(&mut self, destination: NodeId, now: Instant) -> Option<Trail> {
+        let trail = self.by_destination.remove(&destination)?;
+        while self.lost.len() >= MOST_LOST || self.lost.front().is_some_and(|&(.., at)| now - at >= LOST_LATELY) {
+            self.lost.pop_front();
+        }
+        self.lost.push_back((destination, trail.cost, now));
+        Some(trail)
+    }
+
+    /// Whether a trail is probably an old answer that goes round ahead of its withdrawal, and grows dearer with each lap.
+    pub fn is_circling(&self, destination: NodeId, cost: u32, now: Instant) -> bool {
+        let mut cheaper =
+            self.lost.iter().filter(|&&(node, old, at)| node == destination && old < cost && now - at < LOST_LATELY);
+        cheaper.nth(1).is_some()
     }
 
     pub fn note_break(&mut self, destination: NodeId, now: Instant) {

@@ -98,7 +98,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     let paths_at =
         |bps| lasting_paths(case.script, &case.troubles, routes.iter().copied().filter(|route| route.2 == bps), bps);
     let paths: FxHashMap<_, _> = rates.into_iter().flat_map(paths_at).collect();
-    let (mut found, mut limits) = (FxHashMap::default(), Vec::new());
+    let (mut found, mut limits) = (FxHashSet::default(), Vec::new());
     let load = LazyCell::new(|| Load::new(case));
     for duty in &duties {
         let allowed_s = |begin_s| {
@@ -118,7 +118,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
         if !duty.is_large && duty.done_s == case.lives[duty.msg as usize].delivered_s && limit_s < duty.until_s {
             limits.push((duty.msg, limit_s));
         }
-        if duty.done_s.min(duty.until_s) > limit_s && found.insert(duty.msg, duty.what).is_none() {
+        // Several duties may bound one delivery, which is late only once. Its receipt is another matter.
+        if duty.done_s.min(duty.until_s) > limit_s && found.insert((duty.msg, duty.done_s.to_bits())) {
             let from = duty.from.map_or("anywhere".to_owned(), |node| format!("node {node}"));
             let example = || format!("by {limit_s:.1} s from {from}, {}", case.story(duty.msg).describe());
             let over_capacity = duty.needs_capacity && case.script.workload.capacity_bound;

@@ -39,6 +39,11 @@ const RIGHT_OF_WAY: f32 = 7.0;
 /// The pressure is the load times this, and times the load again up to this.
 const STEEPNESS: f32 = 3.6;
 const HEAVY: f32 = 0.36;
+/// Amid carriers, failed tries stand for load that is not heard: so many times the strain, for each part that is, up to a limit.
+const UNHEARD_FOR_STRAIN: f32 = 2.0;
+const MOST_INFERRED: f32 = 0.5;
+/// About 20 kbit/s, with no duty cycle.
+const QUICK_FRAME: Duration = Duration::from_millis(100);
 /// The back-off halves in this many frames while the radio has nothing to ask.
 const HALF_LIFE: f32 = 64.0;
 /// A datagram of this length is worth holding up a reply for.
@@ -73,6 +78,8 @@ pub struct Access {
     pub load: Load,
     /// How many it hears.
     pub crowd: u32,
+    /// It is quick, and one end of one of its meetings is a carrier. Hubs hear the same sensors but not one another, so much collides there unheard.
+    pub is_amid_carriers: bool,
     /// When this radio's last datagram should have left.
     pub free_at: Instant,
     /// Whose reply is awaited, and when the frame that asked for it should have left.
@@ -110,6 +117,7 @@ impl Access {
             share: sustained_share(spec.duty_cycle) as f32,
             load: Load::new(Duration::from_nanos(channel.frame), now),
             crowd: 0,
+            is_amid_carriers: false,
             free_at: now,
             asked: None,
             overdue_at: now,
@@ -134,6 +142,11 @@ impl Access {
     /// The airtime of so many full frames.
     pub fn frames(&self, count: f32) -> Duration {
         Duration::from_nanos((self.channel.frame as f32 * count) as u64)
+    }
+
+    /// Whether much can cross it during a carrier's pass. The rules for passes would only add to a slower one's long waits.
+    pub fn is_quick(&self) -> bool {
+        self.frames(1.0 / self.share) < QUICK_FRAME
     }
 
     /// How long a burst of so many frames takes.
@@ -385,6 +398,8 @@ impl Access {
     /// What the random waits grow with: the square of a light load, and a little more than a heavy one.
     fn pressure(&self, now: Instant) -> f32 {
         let load = self.load.at(now);
+        let unheard = if self.is_amid_carriers { UNHEARD_FOR_STRAIN * self.strain * load } else { 0.0 };
+        let load = (load + unheard).min(load.max(MOST_INFERRED));
         load * load.min(HEAVY) * STEEPNESS
     }
 

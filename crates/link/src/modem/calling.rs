@@ -97,8 +97,15 @@ impl Modem {
             self.access.load.at(self.now) < CALM && self.access.pace(self.now) == 1.0 && self.attempts.is_empty();
         let has_enough = self.role == Role::Sensor && self.meetings.len() >= 2 && self.depth.max(peer.depth) != CUT_OFF;
         let is_due = has_session || peer.role.is_carrier() || self.leisure_at <= self.now && !has_enough;
+        // Carriers gather at a post, and each would repeat its lookups to the sensors that the post hears.
+        let doubles_the_post = self.role == Role::Sensor
+            && self.access.is_quick()
+            && self.depth <= 1
+            && peer.role.is_carrier()
+            && peer.depth == 0;
+        let is_of_use = is_calm && is_due && self.is_among_few(peer) || self.flags_down(id);
         // A peer that is met and has no session has restarted.
-        let is_unasked = is_met || is_calm && is_due && self.is_among_few(peer) || self.flags_down(id);
+        let is_unasked = is_met || is_of_use && !doubles_the_post;
         let is_shortcut = self.is_shortcut(id);
         if is_unasked || is_shortcut || peer.is_wanted {
             self.leisure_at = self.now + leisure(&self.access, &mut self.dice);

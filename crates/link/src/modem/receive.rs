@@ -22,6 +22,7 @@ impl Modem {
         self.now = self.now.max(now);
         let bytes = datagram.len().min(self.spec.mtu);
         self.access.crowd = self.crowd;
+        self.access.is_amid_carriers = self.access.is_quick() && self.meetings.values().any(|meeting| meeting.can_move);
         self.access.heard(self.now, bytes);
         if datagram.first() == Some(&CAST) {
             self.access.count_as_cast(bytes);

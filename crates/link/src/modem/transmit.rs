@@ -193,7 +193,10 @@ impl Modem {
                     list(at, Move::Invited(peer));
                 } else {
                     let is_failing = meeting.tries() > 1 && peer == self.last_asked;
-                    let at = gates[lane as usize].max(at).max(rested_at);
+                    // Amid carriers, urgent frames that kept breaking in would leave no burst whole, their own included.
+                    let waits_as =
+                        if self.access.is_amid_carriers && meeting.tries() > 0 { Lane::Normal } else { lane };
+                    let at = gates[waits_as as usize].max(at).max(rested_at);
                     list(
                         if lane == Lane::Normal { self.amid_casts(peer, at) } else { at },
                         Move::Ask { is_failing, lane, turn: turn(peer), peer, is_call: false },

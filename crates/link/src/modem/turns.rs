@@ -37,6 +37,8 @@ const YIELD: f32 = 80.0;
 const SHORT_YIELD: f32 = 12.0;
 /// Each time in a row doubles those waits, so many times at most.
 const MOST_DECLINES: u8 = 3;
+/// Amid carriers a backlog always waits only so many frames, or a whole pass could go by meanwhile.
+const YIELD_IN_A_PASS: f32 = 60.0;
 
 /// The normal lane's turns in one meeting, both ways.
 #[derive(Default)]
@@ -81,6 +83,7 @@ impl Turns {
     pub fn declined(&mut self, now: Instant, will_be_polled: bool, access: &Access, dice: &mut impl Rng) {
         let frames =
             if will_be_polled { YIELD * access.stretch() } else { SHORT_YIELD } * f32::from(self.declines).exp2();
+        let frames = if will_be_polled && access.is_amid_carriers { YIELD_IN_A_PASS } else { frames };
         self.yields_until = now + access.frames(frames * dice.random_range(1.0..2.0));
         self.declines = (self.declines + 1).min(MOST_DECLINES);
     }

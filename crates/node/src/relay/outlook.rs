@@ -141,8 +141,17 @@ impl<'a> Outlook<'a> {
     pub fn demand(&self) -> Option<Demand> {
         let is_lost = self.hops.is_empty() && !self.awaits_meeting && !self.active.is_empty();
         let is_owed = is_lost && !self.active.intersection(&self.flow.owed()).is_empty();
-        if is_owed || self.view.doubts_route(self.id, self.flow) {
+        let was_under_way = || {
+            self.id.source == self.view.me
+                || !self.active.intersection(&self.flow.relay.still_wanted).is_empty()
+                || self.view.router.mended_by(self.id.destination).is_some_and(|by| by > self.view.now)
+        };
+        let is_on_quick_modems = self.view.modem_frame.is_some() && self.view.stretch(self.id.destination) == 1;
+        let is_pressing = is_owed && (!is_on_quick_modems || was_under_way());
+        if is_pressing || self.view.doubts_route(self.id, self.flow) {
             Some(Demand::Owed)
+        } else if is_owed {
+            Some(Demand::Stranded)
         } else {
             // A device does not advertise itself, so only a lookup can bring the notice of what has arrived there.
             let awaits_notice = self.hops.is_empty() && !self.to_post && !self.flow.relay.at_destination.is_empty();

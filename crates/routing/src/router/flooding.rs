@@ -72,8 +72,14 @@ impl Router {
                 (Occasion::Beat, None) if is_marooned => continue,
                 // A task that cannot be delivered changes hands often, and its new custodian can wait for the beat.
                 (Occasion::Repair, None) if self.lookups.went_unanswered(destination, now) => continue,
+                // Each lookup would open another lap to an answer that may be going round.
+                (Occasion::Repair, _) if self.is_on_modems() && self.trails.is_circling(destination, u32::MAX, now) => {
+                    continue;
+                }
                 (_, None) => (self.root_for(occasion), HUBS_FIRST_MS[usize::from(occasion == Occasion::Beat)]),
                 (Occasion::Beat, Some(_)) if !may_doubt => continue,
+                // Full modems make many neighbours suspect, and each new trail through one would start another flood.
+                (Occasion::Repair, Some(_)) if !may_doubt && self.is_on_modems() => continue,
                 // The discovery is for a better route, and a tree has only one.
                 (_, Some(_)) => {
                     self.next_doubt_at = now + DOUBTS_APART;
@@ -230,6 +236,48 @@ mod tests {
             times.extend(router.next_lookup(NodeId(2), now).map(|_| second));
         }
         times
+    }
+
+    #[test]
+    fn what_is_stranded_is_looked_up_on_the_next_quarter_and_not_at_once() {
+        assert_eq!(looks_up_at(&[Demand::Owed])[0], 2);
+        assert_eq!(looks_up_at(&[Demand::Shared, Demand::Stranded])[..2], [16, 61]);
+    }
+
+    #[test]
+    fn a_route_that_stays_in_doubt_on_modems_starts_a_flood_only_twice_a_minute() {
+        let (mut router, peer, device) = (Router::new(NodeId(1), Role::Sensor, 0), NodeId(2), NodeId(9));
+        router.meet(peer, Role::Sensor, 200_000);
+        router.set_pace(peer, crate::Pace { is_modem: true, ..Default::default() });
+        let floods = (0..60).filter(|&second| {
+            let now = Instant::ZERO + Duration::from_secs(second.into());
+            router.hear(
+                peer,
+                Gossip::Trails(vec![crate::gossip::Way { destination: device, cost: 9000 - second / 6 }]),
+                now,
+            );
+            router.seek(device, false, Demand::Owed, now);
+            let before = router.last_name;
+            router.handle_timeout(now, |_| true);
+            router.last_name != before
+        });
+        assert_eq!(floods.count(), 2);
+    }
+
+    #[test]
+    fn a_trail_that_keeps_breaking_on_modems_is_mended_at_once_only_the_first_time() {
+        let (mut router, peer, device) = (Router::new(NodeId(1), Role::Sensor, 0), NodeId(2), NodeId(9));
+        router.meet(peer, Role::Sensor, 200_000);
+        router.set_pace(peer, crate::Pace { is_modem: true, ..Default::default() });
+        let floods = [3, 13].map(|second| {
+            let (now, before) = (Instant::ZERO + Duration::from_secs(second), router.last_name);
+            router.hear(peer, Gossip::Trails(vec![crate::gossip::Way { destination: device, cost: 9000 }]), now);
+            router.hear(peer, Gossip::TrailsLost(vec![device]), now);
+            router.seek(device, false, Demand::Owed, now);
+            router.handle_timeout(now, |_| true);
+            router.last_name != before
+        });
+        assert_eq!(floods, [true, false]);
     }
 
     #[test]

@@ -300,6 +300,11 @@ impl Router {
         }
     }
 
+    /// Narrow ones do not count, since every task depends on a trail there.
+    fn is_on_modems(&self) -> bool {
+        self.neighbours.values().any(|one| one.pace.is_modem && !one.is_narrow())
+    }
+
     /// Forgets the trails through `peer`, since nothing but a cheaper one would ever replace them.
     pub fn distrust(&mut self, peer: NodeId) {
         for destination in self.trails.through(peer) {

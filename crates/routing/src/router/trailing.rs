@@ -44,6 +44,9 @@ impl Router {
         if self.answers_to(destination) || (!self.lookups.is_wanted(destination) && self.trails.is_full()) {
             return;
         }
+        if self.is_on_modems() && self.trails.is_circling(destination, hop.cost, now) {
+            return;
+        }
         self.learn_trail(destination, hop, now);
         self.answer_lookups(destination, now);
     }
@@ -106,7 +109,7 @@ impl Router {
     }
 
     pub(super) fn drop_trail(&mut self, destination: NodeId) {
-        for peer in self.trails.remove(destination).into_iter().flat_map(|trail| trail.told) {
+        for peer in self.trails.remove(destination, self.now).into_iter().flat_map(|trail| trail.told) {
             self.tell_of_trail(peer, destination, false);
         }
         self.changed.insert(destination);
@@ -119,6 +122,23 @@ mod tests {
 
     use super::*;
     use crate::gossip::{Lookup, Name, Nodes};
+
+    #[test]
+    fn a_trail_that_keeps_coming_back_dearer_is_refused_for_a_while() {
+        let (peer, destination) = (NodeId(2), NodeId(9));
+        let mut router = Router::new(NodeId(1), Role::Sensor, 0);
+        router.meet(peer, Role::Sensor, 200_000);
+        router.set_pace(peer, crate::Pace { is_modem: true, ..Default::default() });
+        let laps = [(0, 2000), (5, 12_000), (10, 22_000), (11, 2000), (30, 22_000)];
+        let taken = laps.map(|(second, cost)| {
+            let now = Instant::ZERO + std::time::Duration::from_secs(second);
+            router.hear(peer, Gossip::Trails(vec![Way { destination, cost }]), now);
+            let is_taken = router.route(destination).is_some();
+            router.hear(peer, Gossip::TrailsLost(vec![destination]), now);
+            is_taken
+        });
+        assert_eq!(taken, [true, true, false, true, true]);
+    }
 
     #[test]
     fn the_echo_of_an_answer_does_not_turn_a_trail_round() {

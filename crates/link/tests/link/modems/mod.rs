@@ -3,6 +3,7 @@
 mod bursts;
 mod carriers;
 mod haste;
+mod hubs;
 mod load;
 mod meddling;
 mod meetings;
