@@ -128,7 +128,7 @@ impl Link {
         let transmit =
             reveille.or_else(|| self.compose(now, source, out)).or_else(|| self.compose_cast(now, source, out))?;
         if reveille.is_none() && self.rota.is_kept() {
-            self.rota.sent(now);
+            self.rota.sent(transmit.radio, now);
         }
         let bytes = out.len() + self.specs[transmit.radio].padding.of(out.len());
         let airtime = match self.places[transmit.radio] {

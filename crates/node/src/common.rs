@@ -89,8 +89,8 @@ pub struct Common {
     pub effects: VecDeque<(Ticket, Effect)>,
     pub replies: VecDeque<(RequestId, Reply)>,
     pub link_calls: Vec<LinkCall>,
-    /// Whether this node or any that it hears may sleep.
-    pub keeps_a_rota: bool,
+    /// The longest that this node or any that it has met may sleep, once it has heard of sleepers.
+    pub longest_sleep: Option<Duration>,
 }
 
 impl Common {
@@ -125,7 +125,7 @@ impl Common {
             effects: VecDeque::new(),
             replies: VecDeque::new(),
             link_calls: Vec::new(),
-            keeps_a_rota: false,
+            longest_sleep: None,
         }
     }
 

@@ -36,10 +36,15 @@ pub enum LinkCall {
     Abandon(NodeId),
     Close(NodeId),
     Ban(NodeId, u16),
-    /// The sleepers on the way to this node, or else all who are near, are to stay awake.
-    Summon(Option<NodeId>),
-    /// A message has come to be passed on.
-    Relayed,
+    /// The sleepers on the way to this node are to stay awake.
+    SummonRoute(NodeId),
+    /// The same, for as long as a backlog is leaving for it.
+    HoldRoute(NodeId),
+    SummonNear,
+    /// A destination may be in another mesh that sleeps.
+    SummonSearch,
+    /// A message has come to be passed on to this destination.
+    Relayed(NodeId),
 }
 
 /// What may happen only after a sync.

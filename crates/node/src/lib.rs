@@ -45,7 +45,6 @@ mod talk;
 mod tap;
 #[cfg(test)]
 mod tests;
-mod wakefulness;
 
 pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OnDisk, OpenError, holdings_on, served_on};

@@ -31,6 +31,10 @@ impl Outbound for Tap<'_> {
         self.source.banner()
     }
 
+    fn lacks_second_disk(&mut self) -> bool {
+        self.source.lacks_second_disk()
+    }
+
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {
         self.source.next_hop(destination)
     }

@@ -363,7 +363,8 @@ impl Case {
             Ok(if let Some(Some(Reply::Status(status))) = mesh.take_reply(id) {
                 status.counters.pieces_sent
             } else {
-                0
+                // A node that sleeps answers only once it has woken.
+                mesh.node(node).map_or(0, |node| node.counters().pieces_sent)
             })
         };
         self.workload.nodes.iter().map(|node| node.id).map(of_node).collect()

@@ -13,6 +13,7 @@ mod packing;
 mod script;
 mod sharing;
 mod shrink;
+mod sleep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -52,6 +53,8 @@ pub const FIRST_ANY_POST: u64 = 8_000_000_000;
 pub const FIRST_STALLED: u64 = 8_500_000_000;
 /// The seeds from here on give cases in which posts share their picture.
 pub const FIRST_SHARED: u64 = 9_000_000_000;
+/// The seeds from here on give cases of several of those kinds, whose sensors sleep.
+pub const FIRST_SLEEP: u64 = 10_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

@@ -21,6 +21,7 @@ enum Line {
     Mischief { duplicate: f64, reorder: f64, most_lateness_ms: u64 },
     Packable { admits_old_releases: bool },
     AnyPost,
+    WakeEveryS(f64),
     Radio(Radio),
     Node(Node),
     WithoutBattery(NodeId),
@@ -53,6 +54,7 @@ impl Case {
                     (case.is_packable, case.options.admits_old_releases) = (true, admits_old_releases);
                 }
                 Line::AnyPost => case.workload.is_for_any_post = true,
+                Line::WakeEveryS(period_s) => case.workload.wake_every_s = Some(period_s),
                 Line::Radio(radio) => case.workload.radios.push(radio),
                 Line::Node(node) => case.workload.nodes.push(node),
                 Line::WithoutBattery(node) => case.workload.without_battery.push(node),
@@ -80,6 +82,7 @@ impl Case {
         ];
         lines.extend(is_packable.then_some(Line::Packable { admits_old_releases: options.admits_old_releases }));
         lines.extend(workload.is_for_any_post.then_some(Line::AnyPost));
+        lines.extend(workload.wake_every_s.map(Line::WakeEveryS));
         lines.extend(radios.into_iter().map(Line::Radio));
         lines.extend(nodes.into_iter().map(Line::Node));
         lines.extend(without_battery.into_iter().map(Line::WithoutBattery));

@@ -15,24 +15,44 @@ impl Link {
         self.rota.allow_sleep(period, now);
     }
 
+    /// The shortest waking that its radios allow. With a period that is no longer, it never sleeps.
+    pub fn shortest_waking(&self) -> Duration {
+        self.rota.window()
+    }
+
     /// Until when the link needs neither its radios nor [`Self::handle_timeout`]. Drain [`Self::poll_transmit`] first.
     pub fn poll_sleep(&self, now: Instant) -> Option<Instant> {
         self.rota.is_off_duty(now).then(|| self.rota.sleep_until(&self.errands(now), now))?
     }
 
-    /// Whether this node or any that it hears keeps a rota. If not, [`Self::summon`] and [`Self::relayed`] do nothing.
-    pub fn keeps_a_rota(&self) -> bool {
-        self.rota.is_kept()
+    /// The longest period of this node and those that it has met. While it is `None`, the calls below do nothing.
+    pub fn longest_sleep(&self) -> Option<Duration> {
+        self.rota.is_kept().then_some(self.rota.longest_period)
     }
 
-    /// Keeps awake for a few seconds the sleepers on the route to a node, or else all who are near.
-    pub fn summon(&mut self, toward: Option<NodeId>, now: Instant) {
-        self.rota.summon(toward, now);
+    /// Keeps awake for a few seconds the sleepers on the route to a node.
+    pub fn summon_route(&mut self, destination: NodeId, now: Instant) {
+        self.rota.summon_route(destination, now);
+    }
+
+    /// The same, until a backlog for that node has left.
+    pub fn hold_route(&mut self, destination: NodeId, now: Instant) {
+        self.rota.hold_route(destination, now);
+    }
+
+    /// Keeps awake for a few seconds all sleepers within a few hops.
+    pub fn summon_near(&mut self, now: Instant) {
+        self.rota.summon_near(now);
+    }
+
+    /// Has all sleepers listen for a whole period, in case a mesh with another rota time has come into earshot.
+    pub fn summon_search(&mut self, now: Instant) {
+        self.rota.summon_search(now);
     }
 
     /// Says that a message has come to be passed on. The next few wakings wait as long for others.
-    pub fn relayed(&mut self, now: Instant) {
-        self.rota.relayed(now);
+    pub fn relayed(&mut self, destination: NodeId, now: Instant) {
+        self.rota.relayed(destination, now);
     }
 
     /// What is to be done now, or so soon that it is not worth a period's wait.
@@ -61,9 +81,13 @@ impl Link {
                 Place::Modem(place) => self.modems[place].hear_reveille(&hearing),
             }
             self.post_hours(hearing.from);
+            let round_trip = self.link_report(hearing.from).map(|link| link.round_trip).filter(|it| !it.is_zero());
+            round_trip.into_iter().for_each(|round_trip| self.rota.time(hearing.from, round_trip));
         } else if let Some(peer) = speaker.filter(|&peer| self.rota.hours_of(peer).is_some()) {
             self.rota.heard(peer, self.now);
             self.post_hours(peer);
+        } else if datagram.first() != Some(&REVEILLE) && speaker.is_none_or(|peer| self.rota.is_stranger(peer)) {
+            self.rota.heard_stranger(radio, self.now);
         }
     }
 
@@ -100,7 +124,7 @@ impl Link {
         let due = self.rota.reveille_due(radio)?.max(self.allowed(radio)[Lane::Urgent as usize]);
         Some(due.max(match self.places[radio] {
             Place::Ip(place) => self.ip.reveille_gate(place),
-            Place::Modem(place) => self.modems[place].cast_gate(),
+            Place::Modem(place) => self.modems[place].reveille_gate(),
         }))
     }
 

@@ -283,6 +283,11 @@ impl Access {
         self.reply_gate(true).max(self.hushed_until).max(self.reserved_until()).max(self.overdue_at + self.back_off)
     }
 
+    /// A reveille is short, and what it would wait for may last until its hearer sleeps.
+    pub fn reveille_gate(&self) -> Instant {
+        self.reply_gate(true).max(self.hushed_until).max(self.overdue_at)
+    }
+
     /// When it may reply. One that may invite a frame waits for the last that was invited.
     pub fn reply_gate(&self, may_invite: bool) -> Instant {
         let gate = self.free_at.max(self.lent_until);

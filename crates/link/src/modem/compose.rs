@@ -103,6 +103,9 @@ impl Modem {
         let number = meeting.exchange.write(!awaits_invitation, is_short, out);
         peer.session.as_ref().expect("a meeting has a session").seal(number, header.bytes(), out);
         tracing::trace!(len = out.len(), to = %id, ?cue, header.follows, wants, tries, is_reply, "sending");
+        if cue.asks() {
+            self.excuse_sleep(id);
+        }
         self.count_frame(id, header, is_sequel, out.len());
         if is_suspect {
             self.access.narrow(SUSPECT_WINDOW * self.access.stretch().powi(2));

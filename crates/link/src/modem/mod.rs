@@ -53,6 +53,7 @@ use self::wire::{BARE_BYTES, CUT_OFF, Depth, Handle};
 use crate::broadcast::Bulletin;
 use crate::channel::Channel;
 use crate::handshake::Identity;
+use crate::rota::Hours;
 use crate::strangers::Strangers;
 use crate::wire::{CallSeal, MODEM_VERSION};
 use crate::{CastingTurns, Dialect, Event, Lane, LinkReport, RadioReport, RadioSpec};
@@ -104,6 +105,8 @@ pub struct Modem {
     elsewhere: BTreeSet<NodeId>,
     /// Who sent the last datagram, until the caller takes that.
     pub speaker: Option<NodeId>,
+    /// Its own, if it sleeps.
+    hours: Option<Hours>,
     pub strangers: Strangers,
     pub events: VecDeque<Event>,
 }
@@ -142,6 +145,7 @@ impl Modem {
             leisure_at: now + calling::leisure(&access, &mut dice),
             elsewhere: BTreeSet::new(),
             speaker: None,
+            hours: None,
             strangers: Strangers::default(),
             events: VecDeque::new(),
             identity,

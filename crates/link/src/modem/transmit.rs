@@ -135,7 +135,8 @@ impl Modem {
 
     /// Names each thing that there is to send, with the earliest that it may go.
     fn list_moves(&self, duty: &Duty, mut list: impl FnMut(Instant, Move)) {
-        let mut list = |at, one| list(if let Move::Ask { peer, .. } = one { self.reach(peer, at) } else { at }, one);
+        let mut list =
+            |at, one| list(if let Move::Ask { peer, lane, .. } = one { self.reach(peer, lane, at) } else { at }, one);
         // Replies and urgent frames wait only for their own airtime. The normal lane saves up for a full frame, so as to
         // gather more in it, and so does a call, which a handshake may follow.
         let (mut least, mut allowed) = (self.paid_at(duty, BARE_BYTES), self.paid_at(duty, usize::MAX));

@@ -163,7 +163,8 @@ impl Modem {
 
     /// Of the backlogs that wait to be polled, and whose last polls did not fail.
     fn longest_wait(&self) -> Duration {
-        let waits = self.meetings.values().filter(|one| one.tries() == 0).filter_map(|one| one.turns.waits_since);
+        let waits = self.meetings.iter().filter(|(_, one)| one.tries() == 0);
+        let waits = waits.filter_map(|(&id, one)| one.turns.waits_since.filter(|_| self.is_listening(id)));
         self.now - waits.min().unwrap_or(self.now)
     }
 
@@ -173,7 +174,11 @@ impl Modem {
 
     /// Whether urgent bytes wait for another peer, which is probably still there. Backlogs make way for them.
     pub(super) fn is_pressed(&self, id: NodeId) -> bool {
-        let mut others = self.meetings.iter().filter(|(other, _)| **other != id).map(|(_, meeting)| meeting);
+        let mut others = self
+            .meetings
+            .iter()
+            .filter(|(other, _)| **other != id && self.is_listening(**other))
+            .map(|(_, meeting)| meeting);
         others
             .any(|one| one.exchange.due(Lane::Urgent).is_some_and(|at| at <= self.now) && !one.is_suspect(&self.access))
     }
@@ -184,7 +189,8 @@ impl Modem {
         let is_way_on = |other| self.role == Role::Sensor || self.peers[other].depth < self.depth;
         let mut backlogs =
             self.meetings.iter().filter(|(other, one)| **other != id && one.exchange.has_more(Lane::Normal));
-        let is_behind = self.host.credit < 1.0 && backlogs.any(|(other, _)| is_way_on(other));
+        let is_behind =
+            self.host.credit < 1.0 && backlogs.any(|(other, _)| is_way_on(other) && self.is_listening(*other));
         let idle = IDLE * (SPARSE as f32 / self.crowd.max(SPARSE) as f32).powi(2);
         (!self.is_pressed(id)).then(|| if is_behind { self.access.load.below_at(idle) } else { Instant::ZERO })
     }

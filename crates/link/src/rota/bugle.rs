@@ -17,7 +17,11 @@ const ROUTINE_STRETCH: u32 = 60;
 const MOST_OWED: u32 = 8;
 
 pub struct Bugle {
-    pub due: Option<Instant>,
+    /// When the next goes that a neighbour waits for, and the next that nobody does.
+    pressing: Option<Instant>,
+    routine: Option<Instant>,
+    /// All in earshot hear each of its frames.
+    is_modem: bool,
     pub airtime: Duration,
     share: f64,
     is_metered: bool,
@@ -30,7 +34,9 @@ pub struct Bugle {
 impl Bugle {
     pub fn new(spec: &RadioSpec) -> Self {
         Self {
-            due: None,
+            pressing: None,
+            routine: None,
+            is_modem: spec.is_modem(),
             airtime: Duration::from_nanos(Channel::new(*spec).airtime(USUAL_BYTES)),
             share: sustained_share(spec.duty_cycle),
             is_metered: spec.is_metered,
@@ -40,23 +46,40 @@ impl Bugle {
         }
     }
 
+    pub fn due(&self) -> Option<Instant> {
+        self.pressing.into_iter().chain(self.routine).min()
+    }
+
+    /// On a modem, a frame has shown that this node is there, so a routine reveille goes only after `pause`.
+    pub fn spare_routine(&mut self, now: Instant, pause: Duration) {
+        self.routine.take_if(|_| self.is_modem && self.sent_at.is_some_and(|at| now - at < pause));
+    }
+
+    /// Plans one that a neighbour may have a use for, if that is paid for and none has gone within `pause`.
+    pub fn sound_unless_lately(&mut self, now: Instant, pause: Duration) {
+        if self.paid_at <= now && self.sent_at.is_none_or(|at| now - at >= pause) {
+            self.sound(now);
+        }
+    }
+
     /// Plans one that a neighbour waits for.
     pub fn sound(&mut self, at: Instant) {
         if !self.is_metered {
-            (at + (self.paid_at - at).saturating_sub(self.price() * MOST_OWED)).bring_forward(&mut self.due);
+            (at + (self.paid_at - at).saturating_sub(self.price() * MOST_OWED)).bring_forward(&mut self.pressing);
         }
     }
 
     /// Plans one that nobody waits for, unless another has gone within `pause` or the air is dear.
     pub fn sound_if_idle(&mut self, at: Instant, pause: Duration) {
         let pause = pause.max(self.airtime * ROUTINE_STRETCH * (self.crowd + 1));
-        if self.paid_at <= at && self.sent_at.is_none_or(|sent_at| at - sent_at >= pause) {
-            self.sound(at);
+        if !self.is_metered && self.paid_at <= at && self.sent_at.is_none_or(|sent_at| at - sent_at >= pause) {
+            at.bring_forward(&mut self.routine);
         }
     }
 
     pub fn sent(&mut self, now: Instant) {
-        (self.due, self.sent_at, self.paid_at) = (None, Some(now), self.paid_at.max(now) + self.price());
+        (self.pressing, self.routine) = (None, None);
+        (self.sent_at, self.paid_at) = (Some(now), self.paid_at.max(now) + self.price());
     }
 
     fn price(&self) -> Duration {

@@ -6,15 +6,18 @@ use embermesh_bundle::{Instant, NodeId, Reader, Wire};
 use rand::Rng;
 
 use super::Rota;
-use super::fellow::{Fellow, Summons};
+use super::fellow::Fellow;
 use super::hours::Hours;
 use super::reveille::{MOST_NAMES, Request, Reveille, millis, span};
+use super::summons::{Scope, Summons};
 use crate::MAX_PEERS;
 
 /// A neighbour that is heard after this much silence is a newcomer.
 pub const GONE_AFTER: Duration = Duration::from_secs(150);
 /// Two that are new to each other stay awake for so many windows, in which the link can choose to meet.
 const WELCOME_WINDOWS: u32 = 4;
+/// They do so again this often, while only one of them has a route and they have not met.
+const WELCOMES_APART: Duration = Duration::from_secs(15);
 /// A neighbour is asked so many times in a row whether it knows this node's hours, and then once in each waking.
 const MOST_INTRODUCTIONS: u8 = 8;
 /// A node that never sleeps passes the rota time on when it hears a reveille, though no more often than this.
@@ -61,12 +64,16 @@ impl Rota {
             period,
             window,
             lead_us: lead_us.max(known.unwrap_or(lead_us)),
+            stay: span(reveille.stay_ms),
+            stay_at: now,
             awake_until,
             heard_at: now,
         };
         (fellow.hours, fellow.heard) = (reveille.period().map(hours), Some((now, radio)));
+        (fellow.way_out, fellow.height) =
+            reveille.way_out.map_or_else(Default::default, |(hop, ms)| (Some(hop), span(ms)));
         if reveille.answers.contains(&self.me.node) {
-            fellow.knows_me = true;
+            (fellow.knows_me, fellow.asked_at) = (true, None);
             fellow.granted = fellow.summons.take().or(fellow.granted);
         }
 
@@ -75,11 +82,19 @@ impl Rota {
         if needs_time {
             fellow.corrected_until = now + ECHO_PAUSE;
         }
+        let may_mend_a_route = !is_met && reveille.has_route != self.has_route && fellow.welcomed_until <= now;
+        let is_stranger = is_newcomer || !is_met && needs_time || may_mend_a_route;
+        if is_stranger {
+            fellow.welcomed_until = now + WELCOMES_APART;
+        }
         self.follow_time(lead_us, is_out_of_step, now);
-        if is_newcomer || needs_time {
+        if is_stranger || needs_time {
             self.sound_for(from, now);
         }
-        let is_stranger = !is_met && (is_newcomer || needs_time);
+        if is_stranger && !is_met && !self.has_route && (reveille.has_route || reveille.period().is_none()) {
+            // By the time that the two have met, the rest of the island would be asleep.
+            self.summon_near(now);
+        }
         match &mut self.sleeper {
             Some(sleeper) if is_stranger => sleeper.keep_company_until(now + sleeper.hours.window * WELCOME_WINDOWS),
             Some(_) => {}
@@ -108,13 +123,16 @@ impl Rota {
     }
 
     fn hear_request(&mut self, from: NodeId, request: &Request, now: Instant) {
-        let summons = Summons { until: now + span(request.for_ms), hops: request.hops, toward: request.toward };
+        let summons = Summons { until: now + span(request.for_ms), hops: request.hops, scope: request.scope };
         self.fellows.entry(from).and_modify(|fellow| {
             fellow.is_owed_an_answer = true;
-            if summons.toward.is_none() && summons.hops > 0 {
-                fellow.granted = Some(summons);
+            if matches!(summons.scope, Scope::Near | Scope::Search) {
+                fellow.granted = Some(Summons { hops: summons.hops.saturating_add(1), ..summons });
             }
         });
+        if summons.scope == Scope::Neighbour && now < summons.until {
+            self.supplier = Some((from, now + (summons.until - now) / 2));
+        }
         self.obey(summons, Some(from), now);
         self.sound_for(from, now);
     }
@@ -136,6 +154,14 @@ impl Rota {
         }
     }
 
+    /// The same, unless the last has had no time to be answered.
+    pub(super) fn sound_again_for(&mut self, peer: NodeId, now: Instant) {
+        let pause = self.window() / 4;
+        if self.fellows.get(&peer).is_none_or(|fellow| fellow.asked_at.is_none_or(|at| now - at >= pause)) {
+            self.sound_for(peer, now);
+        }
+    }
+
     fn sound(&mut self, radio: usize, now: Instant) {
         let bugle = &mut self.bugles[radio];
         let spread = (bugle.airtime * (SPREAD + bugle.crowd)).min(self.least_window / 8);
@@ -146,10 +172,9 @@ impl Rota {
     /// The reveille that is due on a radio.
     pub fn write(&mut self, radio: usize, now: Instant) -> Vec<u8> {
         let request = |(&to, fellow): (&NodeId, &Fellow)| {
-            let introduction =
-                || self.must_introduce(to, fellow).then_some(Summons { until: now, hops: 0, toward: None });
-            let Summons { until, hops, toward } = fellow.summons.or_else(introduction)?;
-            Some((fellow.introductions, Request { to, for_ms: millis(until - now), hops, toward }))
+            let introduction = || self.must_introduce(to, fellow).then_some(Summons::new(Scope::Neighbour, now));
+            let Summons { until, hops, scope } = fellow.summons.or_else(introduction)?;
+            Some((fellow.introductions, Request { to, for_ms: millis(until - now), hops, scope }))
         };
         let mut requests: Vec<_> = self.fellows.iter().filter_map(request).collect();
         requests.sort_by_key(|(introductions, _)| *introductions);
@@ -157,8 +182,10 @@ impl Rota {
         let mut answers = Vec::new();
         self.bugles[radio].sent(now);
         for (&peer, fellow) in &mut self.fellows {
-            let is_introduced = !fellow.knows_me && requests.iter().any(|request| request.to == peer);
-            fellow.introductions = fellow.introductions.saturating_add(is_introduced.into());
+            if requests.iter().any(|request| request.to == peer) {
+                fellow.introductions = fellow.introductions.saturating_add((!fellow.knows_me).into());
+                fellow.asked_at = Some(now);
+            }
             if fellow.is_owed_an_answer && fellow.heard.is_some_and(|(_, on)| on == radio) {
                 if answers.len() < MOST_NAMES {
                     fellow.is_owed_an_answer = false;
@@ -168,6 +195,7 @@ impl Rota {
                 }
             }
         }
+        self.told_height = self.height;
         self.reveilles_sent = self.reveilles_sent.wrapping_add(1);
         let hours = self.sleeper.as_ref().map(|sleeper| sleeper.hours);
         let reveille = Reveille {
@@ -177,7 +205,10 @@ impl Rota {
             time_ms: now.as_micros().saturating_add_signed(self.lead_us) / 1000,
             period_ms: hours.map_or(0, |hours| millis(hours.period)),
             window_ms: millis(self.window()),
+            stay_ms: hours.map_or(0, |hours| millis(hours.least_stay(now))),
             awake_for_ms: hours.map_or(0, |hours| millis(hours.sleeps_at(now) - now)),
+            way_out: self.way_out.map(|hop| (hop, millis(self.height))),
+            has_route: self.has_route,
             requests,
             answers,
         };

@@ -5,25 +5,8 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 
 use super::hours::Hours;
+use super::summons::Summons;
 use crate::strangers::Starts;
-
-/// A wish that neighbours stay awake.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Summons {
-    pub until: Instant,
-    /// How many hops further it is to go.
-    pub hops: u8,
-    /// It follows the route to this node, or else goes to all neighbours.
-    pub toward: Option<NodeId>,
-}
-
-impl Summons {
-    /// Whether it does most of what `other` would.
-    fn covers(&self, other: &Self, now: Instant) -> bool {
-        let goes_as_far = self.toward == other.toward && self.hops >= other.hops.div_ceil(2);
-        (other.hops == 0 || goes_as_far) && self.until - now >= (other.until - now) / 2
-    }
-}
 
 #[derive(Default)]
 pub struct Fellow {
@@ -32,6 +15,9 @@ pub struct Fellow {
     /// When its last reveille came, and on which radio.
     pub heard: Option<(Instant, usize)>,
     pub starts: Starts,
+    /// As its last reveille had them.
+    pub way_out: Option<NodeId>,
+    pub height: Duration,
     /// It has answered this node in the present meeting, and so knows this node's hours.
     pub knows_me: bool,
     /// How often it has been asked for that.
@@ -39,9 +25,13 @@ pub struct Fellow {
     /// What it has yet to answer, and the last that it has.
     pub summons: Option<Summons>,
     pub granted: Option<Summons>,
+    /// When it was last asked for either, if it has not answered.
+    pub asked_at: Option<Instant>,
     pub is_owed_an_answer: bool,
     /// When it may next be told that its rota time is behind.
     pub corrected_until: Instant,
+    /// When this node may next stay awake in the hope of meeting it.
+    pub welcomed_until: Instant,
 }
 
 impl Fellow {

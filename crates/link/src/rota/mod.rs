@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | `hours` | when one sleeper listens |
 //! | `sleeper` | how long this node stays awake of its own accord |
-//! | `fellow` | one neighbour, and the summons that keeps it awake |
+//! | `fellow` | one neighbour |
+//! | `summons`, `summoning` | keeping neighbours awake |
 //! | `reveille`, `bugle` | the rota's datagram, and when a radio sends one |
 //! | `exchange` | hearing and writing reveilles |
 //!
@@ -16,9 +17,11 @@ mod fellow;
 mod hours;
 mod reveille;
 mod sleeper;
+mod summoning;
+mod summons;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
@@ -27,9 +30,10 @@ use rand_chacha::ChaCha8Rng;
 
 use self::bugle::Bugle;
 pub use self::exchange::Hearing;
-use self::fellow::{Fellow, Summons};
+use self::fellow::Fellow;
 pub use self::hours::{Hours, reach};
 use self::sleeper::Sleeper;
+use self::summons::{Scope, Summons};
 use crate::channel::Channel;
 use crate::handshake::{Identity, Party};
 use crate::wire::{CallSeal, REVEILLE};
@@ -46,11 +50,8 @@ const WINDOW_ROUND_TRIPS: u32 = 4;
 const SHORTEST_SLEEP: Duration = Duration::from_millis(200);
 /// What is under way is looked at so many times in a window.
 const REVIEWS: u32 = 6;
-/// A summons that is passed on lasts for so many windows.
-const SUMMONS_WINDOWS: u32 = 5;
-/// How far one goes along a route, and how far in all directions.
-const ROUTE_HOPS: u8 = 64;
-const FLOOD_HOPS: u8 = 8;
+/// A frame stands in for the reveille of a sleeper that has a route, unless its last was this long ago.
+const LONGEST_QUIET: Duration = Duration::from_secs(25);
 /// A fellow that is not met is forgotten after this much silence.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
 
@@ -80,7 +81,25 @@ pub struct Rota {
     bugles: Vec<Bugle>,
     /// The summonses to be passed on at the next review, each with the neighbour that it came from.
     to_pass_on: Vec<(Summons, Option<NodeId>)>,
-    had_route: bool,
+    /// Where the last message that it passed on was bound.
+    relays_to: Option<NodeId>,
+    /// Who has last shown that more is coming, and until when.
+    supplier: Option<(NodeId, Instant)>,
+    /// From the first of the latest summonses for all who are near, to the end of the last.
+    unrest: Range<Instant>,
+    /// Where a backlog is bound, and since when it has been going.
+    held_route: Option<(NodeId, Instant)>,
+    /// A meeting or the route to a post has begun or ended since its last waking began.
+    is_unsettled: bool,
+    may_search_at: Instant,
+    searches_apart: Duration,
+    /// Its next hop toward a post or a carrier, if that sleeps.
+    way_out: Option<NodeId>,
+    /// How long a message takes to come here from the furthest node whose way out this is, and what was last told of that.
+    height: Duration,
+    told_height: Duration,
+    has_route: bool,
+    pub longest_period: Duration,
     review_at: Option<Instant>,
 }
 
@@ -99,7 +118,18 @@ impl Rota {
             met: BTreeMap::new(),
             bugles: radios.iter().map(Bugle::new).collect(),
             to_pass_on: Vec::new(),
-            had_route: false,
+            relays_to: None,
+            supplier: None,
+            unrest: now..now,
+            held_route: None,
+            is_unsettled: false,
+            may_search_at: now,
+            searches_apart: Duration::ZERO,
+            way_out: None,
+            height: Duration::ZERO,
+            told_height: Duration::ZERO,
+            has_route: false,
+            longest_period: Duration::ZERO,
             review_at: None,
         }
     }
@@ -107,12 +137,19 @@ impl Rota {
     pub fn allow_sleep(&mut self, period: Duration, now: Instant) {
         // Its neighbours are told it in milliseconds.
         let period = reveille::span(reveille::millis(period.clamp(*WAKE_EVERY.start(), *WAKE_EVERY.end())));
+        if period <= self.least_window {
+            return;
+        }
         (self.sleeper, self.review_at) = (Some(Sleeper::new(period, self.least_window, self.lead_us, now)), Some(now));
     }
 
     /// Whether anybody is known to sleep.
     pub fn is_kept(&self) -> bool {
         self.sleeper.is_some() || !self.fellows.is_empty()
+    }
+
+    pub fn is_stranger(&self, peer: NodeId) -> bool {
+        !self.fellows.contains_key(&peer)
     }
 
     pub fn hours_of(&self, peer: NodeId) -> Option<Hours> {
@@ -132,38 +169,33 @@ impl Rota {
     }
 
     pub fn reveille_due(&self, radio: usize) -> Option<Instant> {
-        self.bugles[radio].due
+        self.bugles[radio].due()
     }
 
     pub fn meet(&mut self, peer: NodeId, round_trip: Duration, now: Instant) {
         self.met.insert(peer, round_trip);
         if let Some(sleeper) = &mut self.sleeper {
-            sleeper.hours.window = sleeper.hours.window.max(round_trip * WINDOW_ROUND_TRIPS);
+            sleeper.hours.window = sleeper.hours.window.max(round_trip * WINDOW_ROUND_TRIPS).min(sleeper.hours.period);
             let fellow = self.fellows.entry(peer).or_default();
             (fellow.knows_me, fellow.introductions) = (false, 0);
-            self.summon(None, now);
+            self.unsettle(now);
         }
     }
 
     pub fn part(&mut self, peer: NodeId, now: Instant) {
         self.met.remove(&peer);
         if self.sleeper.is_some() {
-            self.summon(None, now);
-        }
-    }
-
-    /// Keeps awake the sleepers on the way to a node, or else all who are near.
-    pub fn summon(&mut self, toward: Option<NodeId>, now: Instant) {
-        let hops = if toward.is_some() { ROUTE_HOPS } else { FLOOD_HOPS };
-        if self.is_kept() {
-            self.obey(Summons { until: now + self.window() * SUMMONS_WINDOWS, hops, toward }, None, now);
+            self.unsettle(now);
         }
     }
 
     /// This node has sent a datagram that is no reveille.
-    pub fn sent(&mut self, now: Instant) {
+    pub fn sent(&mut self, radio: usize, now: Instant) {
         if let Some(sleeper) = &mut self.sleeper {
-            sleeper.stay_until(now + sleeper.hours.linger());
+            if self.has_route {
+                self.bugles[radio].spare_routine(now, LONGEST_QUIET);
+            }
+            sleeper.stay_until(now + sleeper.hours.linger(now));
         }
         (now + self.window() / REVIEWS).bring_forward(&mut self.review_at);
     }
@@ -172,11 +204,24 @@ impl Rota {
     pub fn heard(&mut self, peer: NodeId, now: Instant) {
         if let Some(hours) = self.fellows.get_mut(&peer).and_then(|fellow| fellow.hours.as_mut()) {
             (hours.awake_until, hours.heard_at) =
-                (hours.awake_until.max(now + (hours.linger() - hours.transit())), now);
+                (hours.awake_until.max(now + (hours.linger(now) - hours.transit())), now);
         }
     }
 
-    pub fn relayed(&mut self, now: Instant) {
+    /// A datagram has come from a node that is no fellow. It may keep another rota time, and is listening now.
+    pub fn heard_stranger(&mut self, radio: usize, now: Instant) {
+        if self.sleeper.as_ref().is_some_and(|sleeper| sleeper.hours.phase(now) > sleeper.hours.window) {
+            self.bugles[radio].sound_unless_lately(now, self.least_window);
+        }
+    }
+
+    /// A meeting's first round trip can be far too long.
+    pub fn time(&mut self, peer: NodeId, round_trip: Duration) {
+        self.met.entry(peer).and_modify(|least| *least = round_trip.min(*least));
+    }
+
+    pub fn relayed(&mut self, destination: NodeId, now: Instant) {
+        (self.relays_to, self.supplier) = (Some(destination), Some((self.me.node, now + self.window() / 2)));
         self.sleeper.iter_mut().for_each(|sleeper| sleeper.relayed(now));
     }
 
@@ -199,12 +244,15 @@ impl Rota {
     /// Plans this node's waking, and the reveilles that keep awake those whom it needs.
     pub fn review(&mut self, errands: &[Errand], source: &mut impl Outbound, now: Instant) {
         let distance = source.distance().map(Duration::from_micros);
-        if std::mem::replace(&mut self.had_route, distance.is_some()) != self.had_route {
-            self.summon(None, now);
+        if std::mem::replace(&mut self.has_route, distance.is_some()) != self.has_route {
+            self.unsettle(now);
         }
         self.take_roll(now);
-        self.begin_waking(distance, now);
+        self.review_height(source, now);
+        self.begin_waking(distance, source, now);
+        self.cry_if_searching(now);
         errands.iter().for_each(|&errand| self.follow(errand, now));
+        self.keep_way_open(errands, source, now);
         for (summons, from) in std::mem::take(&mut self.to_pass_on) {
             self.pass_on(summons, from, source, now);
         }
@@ -213,8 +261,8 @@ impl Rota {
         let mut is_busy = errands.iter().any(|&errand| self.reach(errand, now) <= now);
         for peer in awaited {
             let errand = errands.iter().find(|errand| errand.peer == peer);
-            if self.reach(errand.copied().unwrap_or(Errand { peer, asked_at: None }), now) <= now {
-                self.sound_for(peer, now);
+            if self.may_reach(errand.copied().unwrap_or(Errand { peer, asked_at: None }), now) {
+                self.sound_again_for(peer, now);
                 is_busy = true;
             }
         }
@@ -223,56 +271,48 @@ impl Rota {
 
     fn take_roll(&mut self, now: Instant) {
         self.fellows.retain(|peer, it| self.met.contains_key(peer) || !it.has_been_silent_for(FORGOTTEN_AFTER, now));
+        let hours = self.met.keys().filter_map(|&peer| self.hours_of(peer)).chain(self.beacon_hours());
+        self.longest_period = hours.map(|hours| hours.period).max().unwrap_or_default();
         self.bugles.iter_mut().for_each(|bugle| bugle.crowd = 0);
         for fellow in self.fellows.values_mut() {
-            fellow.summons.take_if(|summons| summons.until <= now);
+            let is_safe = fellow.hours.is_some_and(|hours| !hours.is_about_to_sleep(now));
+            fellow.summons.take_if(|summons| summons.until <= now || summons.scope == Scope::Neighbour && is_safe);
             if let Some((_, radio)) = fellow.heard.filter(|_| !fellow.has_been_silent_for(exchange::GONE_AFTER, now)) {
                 self.bugles[radio].crowd += 1;
             }
         }
     }
 
-    fn begin_waking(&mut self, distance: Option<Duration>, now: Instant) {
+    /// One that listens for a whole period also sends reveilles, in case it misses the only one of a neighbour's.
+    fn cry_if_searching(&mut self, now: Instant) {
+        if let Some(sleeper) = self.sleeper.as_ref().filter(|sleeper| sleeper.is_searching(now)) {
+            self.bugles.iter_mut().for_each(|bugle| bugle.sound_if_idle(now, sleeper.hours.window / 2));
+        }
+    }
+
+    fn begin_waking(&mut self, distance: Option<Duration>, source: &mut impl Outbound, now: Instant) {
         let Some(sleeper) = self.sleeper.as_mut().filter(|sleeper| sleeper.next_waking <= now) else { return };
         // Neighbours learn of a shorter window only by and by.
         let needed = self.met.values().map(|it| *it * WINDOW_ROUND_TRIPS).fold(self.least_window, Duration::max);
-        sleeper.hours.window = needed.max(sleeper.hours.window * 15 / 16);
-        sleeper.plan_waking(now, distance);
-        let at = now + (sleeper.hours.window / 2).mul_f32(self.dice.random());
+        sleeper.hours.window = needed.max(sleeper.hours.window * 15 / 16).min(sleeper.hours.period);
+        sleeper.plan_waking(now, distance, self.height, source.lacks_second_disk());
+        let at = now + sleeper.hours.window.mul_f32(self.dice.random_range(0.3..0.7));
         self.bugles.iter_mut().for_each(|bugle| bugle.sound_if_idle(at, Duration::ZERO));
-    }
-
-    /// Keeps the peer of an errand awake. If it has stopped answering, others will be needed to find another way.
-    fn follow(&mut self, errand: Errand, now: Instant) {
-        let (hours, window) = (self.hours_of(errand.peer), self.window());
-        let is_missing = |asked_at| hours.map_or(now - asked_at > 2 * window, |it| it.is_missing(now, asked_at));
-        if errand.asked_at.is_some_and(is_missing) {
-            self.summon(None, now);
-        }
-        if let Some(hours) = hours.filter(|hours| hours.sleeps_at(now) < now + hours.transit() * 5 / 2)
-            && self.reach(errand, now) <= now
-            && let Some(fellow) = self.fellows.get_mut(&errand.peer)
-        {
-            fellow.granted = fellow.granted.filter(|granted| granted.hops > 0);
-            fellow.summon(Summons { until: now + hours.window, hops: 0, toward: None }, now);
+        if std::mem::take(&mut self.is_unsettled) {
+            self.summon_near(now);
         }
     }
 
-    fn obey(&mut self, summons: Summons, from: Option<NodeId>, now: Instant) {
-        self.sleeper.iter_mut().for_each(|sleeper| sleeper.keep_company_until(summons.until));
-        if let Some(hops) = summons.hops.checked_sub(1) {
-            self.to_pass_on.push((Summons { hops, ..summons }, from));
-            self.review_at = Some(now);
-        }
-    }
-
-    fn pass_on(&mut self, summons: Summons, from: Option<NodeId>, source: &mut impl Outbound, now: Instant) {
-        let next_hop = summons.toward.map(|node| source.next_hop(node));
-        for (&peer, fellow) in &mut self.fellows {
-            let is_on_the_way = next_hop.map_or(fellow.hours.is_some(), |hop| hop == Some(peer));
-            if is_on_the_way && Some(peer) != from && self.met.contains_key(&peer) {
-                fellow.summon(summons, now);
-            }
+    /// Tells the next hop at once if it must stay much longer for what comes through this node.
+    fn review_height(&mut self, source: &mut impl Outbound, now: Instant) {
+        let behind = self.fellows.iter().filter(|(_, fellow)| fellow.way_out == Some(self.me.node));
+        let heights = behind.filter_map(|(peer, fellow)| Some(fellow.height + *self.met.get(peer)?));
+        let height = heights.max().unwrap_or_default().min(self.longest_period / 2);
+        let way_out = source.next_hop(NodeId::ANY_POST).filter(|&hop| self.hours_of(hop).is_some());
+        self.height = height;
+        if way_out != self.way_out || height > self.told_height + self.window() / 4 {
+            (self.way_out, self.told_height) = (way_out, height);
+            way_out.into_iter().for_each(|hop| self.sound_for(hop, now));
         }
     }
 
@@ -287,6 +327,12 @@ impl Rota {
 
     fn reach(&self, errand: Errand, now: Instant) -> Instant {
         reach(self.hours_of(errand.peer).as_ref(), now, now, errand.asked_at)
+    }
+
+    /// A peer is often awake for longer than is known here, and a reveille that finds it asleep does no harm.
+    fn may_reach(&self, errand: Errand, now: Instant) -> bool {
+        let lately = Instant::ZERO + (now - Instant::ZERO).saturating_sub(self.window());
+        self.reach(errand, now) <= now || self.reach(errand, lately) <= lately
     }
 
     /// Reviews follow one another while anybody is awake who may soon not be, and otherwise wait for the next window.

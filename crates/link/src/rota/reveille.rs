@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{NodeId, wire_struct};
 
 use super::WAKE_EVERY;
+use super::summons::Scope;
 use crate::wire::Incarnation;
 
 /// So many requests and so many answers fit the smallest MTU.
@@ -23,12 +24,30 @@ pub struct Reveille {
     /// Zero if the sender never sleeps.
     pub period_ms: u16,
     pub window_ms: u16,
+    pub stay_ms: u16,
     pub awake_for_ms: u16,
+    /// Its next hop toward a post, if that sleeps, and how long the furthest messages for that take to reach the sender.
+    pub way_out: Option<(NodeId, u16)>,
+    /// Whether the sender has a route to a post.
+    pub has_route: bool,
     pub requests: Vec<Request>,
     /// Those whose requests it has heard.
     pub answers: Vec<NodeId>,
 }
-wire_struct!(Reveille { node, incarnation, counter, time_ms, period_ms, window_ms, awake_for_ms, requests, answers });
+wire_struct!(Reveille {
+    node,
+    incarnation,
+    counter,
+    time_ms,
+    period_ms,
+    window_ms,
+    stay_ms,
+    awake_for_ms,
+    way_out,
+    has_route,
+    requests,
+    answers
+});
 
 /// "Stay awake for so long, pass this on for so many hops, and answer."
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,10 +55,9 @@ pub struct Request {
     pub to: NodeId,
     pub for_ms: u16,
     pub hops: u8,
-    /// It follows the route to this node, or else goes to all neighbours.
-    pub toward: Option<NodeId>,
+    pub scope: Scope,
 }
-wire_struct!(Request { to, for_ms, hops, toward });
+wire_struct!(Request { to, for_ms, hops, scope });
 
 impl Reveille {
     pub fn period(&self) -> Option<Duration> {

@@ -14,11 +14,10 @@ const FIRST_WATCH: Duration = Duration::from_secs(10);
 /// in so many periods, and any other once in so many.
 const SEARCH_EVERY: u32 = 5;
 const SETTLED_SEARCH_EVERY: u32 = 360;
-/// A relay waits for as long as messages have kept coming in any of so many wakings, up to this part of its period.
-const WAKINGS_REMEMBERED: usize = 6;
-const LONGEST_WAIT_PART: u32 = 4;
+/// A relay stays for as long as messages have lately kept coming, up to this part of its period.
+const LONGEST_STAY: f32 = 0.22;
 /// A summons comes from the post in about this part of the airtime that 1,000 bytes take.
-const SUMMONS_PART: u32 = 4;
+const SUMMONS_PART: u32 = 5;
 
 pub struct Sleeper {
     pub hours: Hours,
@@ -26,21 +25,23 @@ pub struct Sleeper {
     company_until: Instant,
     /// When it last began to listen for a whole period.
     searched_at: Instant,
+    searches_until: Instant,
     /// When the next waking is to be planned.
     pub next_waking: Instant,
-    /// For each of the last wakings, how far into it the last message came that was to be passed on.
-    relayed: [Duration; WAKINGS_REMEMBERED],
+    /// How far into this waking the last message came that was to be passed on.
+    relayed: Duration,
 }
 
 impl Sleeper {
     pub fn new(period: Duration, window: Duration, lead_us: i64, now: Instant) -> Self {
         let awake_until = now + period + window + FIRST_WATCH;
         Self {
-            hours: Hours { period, window, lead_us, awake_until, heard_at: now },
+            hours: Hours { period, window, stay: window, stay_at: now, lead_us, awake_until, heard_at: now },
             company_until: awake_until,
             searched_at: now,
+            searches_until: now,
             next_waking: now,
-            relayed: Default::default(),
+            relayed: Duration::ZERO,
         }
     }
 
@@ -66,23 +67,34 @@ impl Sleeper {
         self.next_waking = now + (self.next_waking - now).saturating_sub(step);
     }
 
-    /// `distance` is the airtime of 1,000 bytes to the nearest post.
-    pub fn plan_waking(&mut self, now: Instant, distance: Option<Duration>) {
+    /// `distance` is the airtime of 1,000 bytes to the nearest post, and `height` how long the furthest messages take to come.
+    pub fn plan_waking(&mut self, now: Instant, distance: Option<Duration>, height: Duration, lacks_second_disk: bool) {
         let Hours { period, window, .. } = self.hours;
-        let last_message = self.relayed.into_iter().max().unwrap_or_default();
-        let wait = (last_message + self.hours.linger()).max(distance.unwrap_or_default() / SUMMONS_PART);
-        self.stay_until(now + wait.min(period / LONGEST_WAIT_PART).saturating_sub(self.hours.phase(now)));
-        self.relayed.rotate_right(1);
-        (self.relayed[0], self.next_waking) = (Duration::ZERO, self.hours.next_window(now));
+        let slack = window * 2 / 3;
+        let for_the_rush = (self.relayed + slack).min(period.mul_f32(LONGEST_STAY));
+        let for_the_way = (height.max(distance.unwrap_or_default() / SUMMONS_PART) + slack).min(period / 2);
+        self.hours.stay = for_the_rush.max(for_the_way).max(self.hours.least_stay(now));
+        // A machine that has overslept its window may do so again, and its neighbours would then give it up.
+        let has_overslept = self.hours.phase(now) > window && now - self.next_waking > window;
+        (self.hours.stay_at, self.relayed, self.next_waking) = (now, Duration::ZERO, self.hours.next_window(now));
+        if has_overslept {
+            self.stay_until(self.next_waking);
+        }
         let periods = if distance.is_none() { SEARCH_EVERY } else { SETTLED_SEARCH_EVERY };
-        if now + window >= self.searched_at + period * periods {
-            self.searched_at = now;
+        if lacks_second_disk || now + window >= self.searched_at + period * periods {
+            (self.searched_at, self.searches_until) = (now, self.next_waking);
             self.stay_until(self.next_waking);
         }
     }
 
+    pub fn is_searching(&self, now: Instant) -> bool {
+        now < self.searches_until
+    }
+
     pub fn relayed(&mut self, now: Instant) {
-        self.relayed[0] = self.hours.phase(now);
+        if self.hours.phase(now) < self.hours.period / 2 && !self.is_searching(now) {
+            self.relayed = self.hours.phase(now);
+        }
     }
 
     /// When it must next be running, for a window that opens `at` that time.

@@ -9,7 +9,6 @@ use embermesh_wire::{Hello, Record, Traits};
 use super::Core;
 use crate::io::LinkCall;
 use crate::neighbour::Neighbour;
-use crate::wakefulness::summons_for;
 
 impl Core {
     pub fn handle_link_event(&mut self, event: Event) {
@@ -93,10 +92,12 @@ impl Core {
         {
             neighbour.used_at = self.common.clock.now();
         }
-        if self.common.keeps_a_rota
-            && matches!(&record, Record::Run(run) if !self.common.keyring.is_for_me(run.terms.flow))
+        if let Record::Run(run) = &record
+            && self.common.longest_sleep.is_some()
+            && lane == Lane::Normal
+            && !self.common.keyring.is_for_me(run.terms.flow)
         {
-            self.common.link_calls.extend((lane == Lane::Normal).then_some(LinkCall::Relayed));
+            self.common.link_calls.push(LinkCall::Relayed(run.terms.flow.destination));
         }
         match record {
             Record::Needed(is_needed) => neighbour.needs_meeting = is_needed,
@@ -122,7 +123,10 @@ impl Core {
     fn pay_for_routing(&mut self, peer: NodeId, record: &[u8]) {
         let now = self.common.now();
         match Reader::new(record).get() {
-            Ok(Record::Gossip(Gossip::Lookup(_))) => self.common.talk.spend_pressing(peer, record.len(), now),
+            Ok(Record::Gossip(Gossip::Lookup(_))) => {
+                self.common.talk.spend_pressing(peer, record.len(), now);
+                self.common.link_calls.extend(self.common.longest_sleep.map(|_| LinkCall::SummonNear));
+            }
             Ok(Record::Gossip(_) | Record::Hello(_)) => self.common.talk.spend_savings(peer, record.len(), now),
             _ => {}
         }
@@ -165,9 +169,6 @@ impl Core {
         self.relay.giver(&mut self.common, self.parts.decrees.digest()).serve_tiers(peer, lane, out);
         if lane == Lane::Urgent {
             self.pay_for_routing(peer, &out[start..]);
-            if self.common.keeps_a_rota {
-                self.common.link_calls.extend(summons_for(&out[start..], peer));
-            }
         }
         if lane == Lane::Normal && out.len() == start {
             self.registrar().next_decree_for(peer).into_iter().for_each(|decree| decree.encode(out));
@@ -201,8 +202,14 @@ impl Outbound for Core {
         self.relay.banner(&mut self.common)
     }
 
+    fn lacks_second_disk(&mut self) -> bool {
+        self.relay.lacks_second_disk(&self.common)
+    }
+
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {
-        self.common.router.downhill(destination).first().copied()
+        let router = &self.common.router;
+        let is_for_a_post = destination == NodeId::ANY_POST || self.common.keyring.is_post(destination);
+        router.downhill(destination).first().copied().or_else(|| router.uplink().filter(|_| is_for_a_post))
     }
 
     fn distance(&mut self) -> Option<u64> {

@@ -29,10 +29,16 @@ impl Node {
     }
 
     pub(super) fn slow_waking(&self) -> Option<FaultStatus> {
-        let period = self.wake_every.filter(|period| *period > PROMPT_WAKE_EVERY)?;
-        let cause = format!(
-            "it wakes only every {period:?}, so delivery and a second disk can take over 30 s; {PROMPT_WAKE_EVERY:?} or less keeps them"
-        );
+        let (period, waking) = (self.wake_every?, self.link.shortest_waking());
+        let cause = if period > PROMPT_WAKE_EVERY {
+            format!(
+                "it wakes only every {period:?}, so delivery and a second disk can take over 30 s; {PROMPT_WAKE_EVERY:?} or less keeps them"
+            )
+        } else if period <= waking {
+            format!("it cannot sleep, since a waking on its radios takes all of its {period:?}")
+        } else {
+            return None;
+        };
         Some(FaultStatus { part: "power".into(), cause, for_s: self.core.common().clock.uptime().as_secs_f64() })
     }
 }

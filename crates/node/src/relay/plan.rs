@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_link::Lane;
 use embermesh_routing::{Demand, Haste};
 use embermesh_wire::Purpose;
 use smallvec::SmallVec;
@@ -29,6 +30,8 @@ pub(super) const FRESH_FOR_MS: u64 = 28_000;
 pub(super) const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
 /// A better way than a poor link is usually found in seconds, and a backlog would waste the air meanwhile.
 const POOR_LINK_WAIT: Duration = Duration::from_secs(12);
+/// Less than this crosses a few hops within any sleeper's window.
+const WORTH_A_SUMMONS_BYTES: u64 = 1000;
 /// A flow with no pieces is remembered this long, to pass its notices back.
 const LINGER: Duration = Duration::from_secs(1800);
 
@@ -170,6 +173,8 @@ impl Planner<'_> {
         let busy = outlook.busy_mirror();
         // In a rush each trail would break in seconds, and have to be withdrawn.
         let leaves_trail = flow.relay.rush.is_none();
+        let is_among_sleepers = self.common.longest_sleep.is_some();
+        let is_backlog = is_among_sleepers && flow.bytes_of(&flow.active()) > WORTH_A_SUMMONS_BYTES;
         drop(outlook);
         busy.into_iter().for_each(|peer| self.await_mirror(id, peer));
         for (peer, tier, action, purpose) in turns {
@@ -189,9 +194,17 @@ impl Planner<'_> {
                     _ => Haste::Routine,
                 };
                 self.common.link_calls.push(LinkCall::Ride(peer, tier.lane(), haste));
+                if is_backlog && purpose == Purpose::Forward {
+                    self.common.link_calls.push(LinkCall::HoldRoute(id.destination));
+                } else if is_among_sleepers && tier.lane() == Lane::Urgent && purpose == Purpose::Forward {
+                    self.common.link_calls.push(LinkCall::SummonRoute(id.destination));
+                }
             }
         }
         if let Some(demand) = demand.filter(|_| !self.common.keyring.is_for_me(id)) {
+            if demand == Demand::Owed && is_among_sleepers && self.may_be_in_another_mesh() {
+                self.common.link_calls.push(LinkCall::SummonSearch);
+            }
             let is_backup = demand == Demand::Spare && self.ways.reachable_since(id.source).is_some();
             let is_shared = id.class == Class::Task && self.view().shares_tasks();
             let demand = match demand {
@@ -202,6 +215,13 @@ impl Planner<'_> {
             self.common.router.seek(id.destination, self.common.keyring.is_post(id.destination), demand, now);
         }
         wake_at
+    }
+
+    /// Sleepers that have no post look for others by themselves, so only two meshes with posts can miss each other.
+    fn may_be_in_another_mesh(&self) -> bool {
+        let (common, is_post) = (&self.common, self.common.role == Role::Post);
+        (is_post || common.router.nearest_post().is_some())
+            && common.keyring.other_posts().into_iter().any(|post| common.router.route(post).is_none())
     }
 
     /// A stalled link takes no record, so a mirror's time runs from now. One that is paced may yet wait for its share.
