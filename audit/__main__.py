@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from . import loopback, record
-from .fleet import Fleet
+from .fleet import MODEMS, Fleet, Kit
 from .history import History
 from .load import Load
 from .verdict import judge
@@ -25,6 +25,12 @@ def parser() -> argparse.ArgumentParser:
     local.add_argument("--outage-s", type=float, default=0, help="then stop a post so long, under load")
     local.add_argument("--reboots", action="store_true", help="give each start a boot id of its own")
     local.add_argument("--upgrade-from", type=Path, help="begin on this binary, and upgrade under load")
+    local.add_argument(
+        "--burnt-s", type=float, default=0, help="at last, burn a post, and start it empty so much later"
+    )
+    local.add_argument("--radio", choices=["ip", *MODEMS], default="ip", help="modems get a lighter load")
+    local.add_argument("--sleep", action="store_true", help="let the sensors sleep, under a lighter load")
+    local.add_argument("--varied", action="store_true", help="add bodies that pack, orders, and more for any post")
 
     enrol = commands.add_parser("enrol", help="enrol a fleet for separate machines")
     enrol.add_argument("embermesh", type=Path, help="the binary")
@@ -67,11 +73,13 @@ def main() -> int:
                 options.outage_s,
                 options.reboots,
                 options.upgrade_from,
+                options.burnt_s,
+                Kit(options.radio, options.sleep, options.varied),
             )
             loopback.run(binary, options.out, recorder, trial)
             return check([path])
         case "enrol":
-            Fleet.enrol(options.embermesh.resolve(), options.fleet, options.addresses)
+            Fleet.enrol(options.embermesh.resolve(), options.fleet, options.addresses, Kit())
         case "replace":
             Fleet(options.fleet).replace(options.embermesh.resolve(), options.node)
         case "load":

@@ -137,6 +137,18 @@ class Client:
     def status(self) -> Json:
         return self._get("/v1/status")
 
+    def book_order(self, order: Json) -> Json:
+        return self._post("/v1/post/bookings", order)
+
+    def give_order(self, order: Json) -> Json:
+        return self._post("/v1/post/orders", order)
+
+    def order(self, key: str) -> Json:
+        return self._get(f"/v1/post/orders/{key}")
+
+    def cancel_order(self, key: str, member: int) -> Json:
+        return json.loads(self._call("POST", f"/v1/post/orders/{key}/cancel?node={member}"))
+
     def _alert_all_posts(self, parts: list[Message]) -> list[Json]:
         first = parts[0]
         body = base64.b64encode(first.body).decode()

@@ -10,7 +10,7 @@ post 2 - 4 - 6 - 9
 
 import secrets
 import subprocess
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from .client import Client
@@ -24,6 +24,29 @@ LINKS = (
     *((5, 7), (5, 8), (7, 8), (7, 11), (8, 11), (6, 9), (6, 10), (9, 10), (10, 12)),
 )
 SMALL_STORES = {5: 1_000_000, 12: 128_000}
+
+# Shorter than a client's timeout, since the applications here are not suspended with their nodes.
+WAKE_EVERY_S = 6
+
+
+@dataclass(frozen=True)
+class Modem:
+    rate_bps: int
+    overhead_us: int
+    duty_cycle: float = 0
+
+
+MODEMS = {"sub-ghz": Modem(50_000, 2_000), "lora": Modem(5_470, 20_000, 0.1)}
+
+
+@dataclass(frozen=True)
+class Kit:
+    """What the nodes have, and what they are used for."""
+
+    radio: str = "ip"
+    sleeps: bool = False
+    is_varied: bool = False
+    """Bodies pack, files and alerts go to any post, and posts give orders."""
 
 
 def cap_bytes(node: int) -> int:
@@ -39,12 +62,13 @@ class Fleet:
     """The folder that `embermesh init` made, with the nodes' addresses and API token."""
 
     folder: Path
+    kit: Kit = Kit()
 
     @classmethod
-    def enrol(cls, binary: Path, folder: Path, addresses: list[str]) -> "Fleet":
+    def enrol(cls, binary: Path, folder: Path, addresses: list[str], kit: Kit) -> "Fleet":
         if len(addresses) != len(NODES):
             raise ValueError(f"give {len(NODES)} addresses, not {len(addresses)}")
-        fleet = cls(folder)
+        fleet = cls(folder, kit)
         _run(binary, "init", folder)
         (folder / "addresses").write_text("\n".join(addresses))
         _write_secret(folder / "token", secrets.token_hex(16))
@@ -53,12 +77,25 @@ class Fleet:
         (folder / "nodes.csv").write_text("node,role\n" + "".join(rows))
         _run(binary, "enrol", folder, "--list", folder / "nodes.csv")
         for node in NODES:
-            fleet._configure(node)
+            fleet.configure(node)
         return fleet
 
     def replace(self, binary: Path, node: int) -> None:
         _run(binary, "enrol", self.folder, "--replace", str(node))
-        self._configure(node)
+        self.configure(node)
+
+    def make_joint_key(self, binary: Path) -> None:
+        _run(binary, "rotate", self.folder, "any_post")
+
+    def announce_joint_key(self, binary: Path) -> None:
+        _run(binary, "publish", self.folder / "decrees/announce-0-0", "--socket", self.home(POSTS[0]) / "api.sock")
+
+    def naps(self, node: int) -> Path:
+        return self.folder.resolve() / f"naps-{node}"
+
+    def modem_address(self, node: int) -> tuple[str, int]:
+        host, port = self._address(node).split(":")
+        return host, int(port) + 1
 
     def home(self, node: int) -> Path:
         return self.folder / "nodes" / str(node)
@@ -74,18 +111,28 @@ class Fleet:
         """`HOST:PORT`, for its radio on UDP and its HTTP interface on TCP."""
         return (self.folder / "addresses").read_text().split()[NODES.index(node)]
 
-    def _configure(self, node: int) -> None:
-        peers = [self._address(peer) for peer in neighbours(node)]
+    def _radio(self, node: int) -> str:
+        if not (modem := MODEMS.get(self.kit.radio)):
+            peers = [self._address(peer) for peer in neighbours(node)]
+            return f'rate_bps = 4000000\nmtu = 1200\nbind = "{self._address(node)}"\npeers = {peers}'
+        host, port = self.modem_address(node)
+        keys = "".join(f"{key} = {value}\n" for key, value in asdict(modem).items() if value)
+        return f'{keys}mtu = 240\nkiss = "tcp://{host}:{port}"'
+
+    def _extras(self, node: int) -> str:
+        if node in SENSORS and self.kit.sleeps:
+            command = [str(Path(__file__).with_name("suspend")), "{seconds}", str(self.naps(node))]
+            return f'[power]\nwake_every = "{WAKE_EVERY_S}s"\nsleep_command = {command}'
+        return "[post]" if node in POSTS and self.kit.is_varied else ""
+
+    def configure(self, node: int, is_upgraded: bool = True) -> None:
         _write_secret(self.home(node) / "token", self._token())
         (self.home(node) / "clock").write_text("0")
         (self.home(node) / "node.toml").write_text(f"""\
 storage_bytes = {cap_bytes(node)}
 
 [radios.field]
-rate_bps = 4000000
-mtu = 1200
-bind = "{self._address(node)}"
-peers = {peers}
+{self._radio(node)}
 
 [api.tcp]
 listen = "{self._address(node)}"
@@ -93,6 +140,8 @@ token_file = "token"
 
 [faults]
 clock_offset_file = "clock"
+
+{self._extras(node) if is_upgraded else ""}
 """)
 
 

@@ -8,7 +8,7 @@ from itertools import dropwhile
 
 from .client import ANY_POST, BEST_POST, Json
 from .faults import OUTAGES, Fault, Faults
-from .fleet import NODES, POSTS
+from .fleet import NODES, POSTS, SENSORS, WAKE_EVERY_S
 
 # For a reply to reach a busy client.
 SLACK_S = 2
@@ -129,6 +129,10 @@ class History:
 
     def of(self, kind: str) -> list[Json]:
         return self._by_kind[kind]
+
+    def sleep_s(self, node: int) -> float:
+        """For how long the node may be asleep at a time."""
+        return WAKE_EVERY_S if node in SENSORS and any(kit["sleeps"] for kit in self.of("kit")) else 0
 
     def settled(self, story: Story) -> float:
         """When the application said whether it had this, by its id or by a record."""

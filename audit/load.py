@@ -4,11 +4,13 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 
 from .application import Application
 from .client import ANY_POST, BEST_POST, NoAnswer
+from .commander import Commander
 from .duty_officer import DutyOfficer
-from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet
+from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet, Kit
 from .history import History
 from .owner import Owner
 from .promises import CHECKS
@@ -20,7 +22,41 @@ from .watcher import Watcher
 DRAIN_LIMIT_S = 180
 
 
-def streams_of(node: int) -> list[Stream]:
+def streams_of(node: int, kit: Kit) -> list[Stream]:
+    if kit.radio == "lora":
+        return [replace(each, every_s=3 * each.every_s) for each in _light(node) if each.kind != "bulk"]
+    if _is_light(kit):
+        return _light(node)
+    streams = _heavy(node)
+    if kit.is_varied and node in SENSORS:
+        file_bytes = 6_000 if node in SMALL_STORES else 60_000
+        streams += [Stream(ANY_POST, "alert", 100, 5.0), Stream(ANY_POST, "bulk", file_bytes, 12.0)]
+    return streams
+
+
+def _is_light(kit: Kit) -> bool:
+    return kit.sleeps or kit.radio != "ip"
+
+
+def _light(node: int) -> list[Stream]:
+    """What modems of 50 kbit/s carry with room for a backlog, and what leaves a sensor time to sleep."""
+    if node in POSTS:
+        return [
+            *(Stream(to, "task", 60, 40.0) for to in SENSORS),
+            Stream(GROUP, "task", 120, 25.0, among=SENSORS),
+            Stream(GROUP, "bulk", 5_000, 70.0, among=SENSORS),
+        ]
+    if node not in SENSORS:
+        return []
+    return [
+        Stream(POSTS[node % 2], "reading", 60, 10.0),
+        Stream(ANY_POST, "reading", 60, 7.0),
+        Stream(ANY_POST if node % 2 else ALL_POSTS, "alert", 40, 40.0),
+        Stream(ANY_POST, "bulk", 3_000, 90.0),
+    ]
+
+
+def _heavy(node: int) -> list[Stream]:
     """About 135 readings and 15 tasks a second in all, with some alerts and files."""
     if node in POSTS:
         roomy = tuple(each for each in NODES if each not in (*POSTS, *SMALL_STORES))
@@ -53,12 +89,14 @@ class Load:
         self.applications = {node: Application(node, fleet, recorder, seed) for node in NODES}
         self._clients = {node: fleet.client(node) for node in NODES}
         self._recorder = recorder
+        self._kit = fleet.kit
         self._stop = threading.Event()
 
     def start(self, is_upgraded: bool = True) -> None:
         for node, application in self.applications.items():
             if is_upgraded:
                 application.upgraded.set()
+                application.has_joint_key.set()
             owner = Owner(application)
             watches = [Watcher(application, log).watch for log in ("inbox", "reports")]
             for call in (
@@ -67,12 +105,16 @@ class Load:
                 owner.finish_task,
                 *watches,
             ):
-                self._spawn(node, application.keep_calling, call)
+                self.spawn(node, application.keep_calling, call)
             if node in POSTS:
                 officer = DutyOfficer(application)
-                self._spawn(node, application.keep_calling, officer.release_tasks)
-            for stream in streams_of(node):
-                self._spawn(node, Sender(application, stream).send, self._stop)
+                self.spawn(node, application.keep_calling, officer.release_tasks)
+            if node in POSTS and self._kit.is_varied and self._kit.radio != "lora":
+                commander = Commander(application, 45 if _is_light(self._kit) else 6)
+                self.spawn(node, commander.give_orders, self._stop)
+                self.spawn(node, application.keep_calling, commander.follow_orders)
+            for stream in streams_of(node, self._kit):
+                self.spawn(node, Sender(application, stream).send, self._stop)
 
     def drain(self) -> None:
         """Stops sending, and listens until nothing is missing, twice in a row."""
@@ -88,7 +130,7 @@ class Load:
             is_clean = not any(any(check(history)) for check in CHECKS)
             clean_looks = clean_looks + 1 if is_clean else 0
 
-    def _spawn(self, node: int, work: Callable[..., None], *arguments: object) -> None:
+    def spawn(self, node: int, work: Callable[..., None], *arguments: object) -> None:
         def run() -> None:
             try:
                 work(*arguments)

@@ -1,22 +1,26 @@
 """Runs the fleet on this machine's loopback addresses, and breaks it under load."""
 
+import fcntl
 import os
 import random
 import shutil
 import signal
 import subprocess
-import threading
 import time
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from dataclasses import dataclass
+from contextlib import contextmanager, suppress
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from .air import Air
 from .faults import DISK_LOSSES, OUTAGES
-from .fleet import NODES, POSTS, RELAYS, SENSORS, SMALL_STORES, Fleet, neighbours
+from .fleet import MODEMS, NODES, POSTS, RELAYS, SENSORS, SMALL_STORES, Fleet, Kit, neighbours
 from .load import Load
+from .promises import DELIVERY_S
 from .record import Recorder, now
+from .secrecy import search_disks
 
 ROUND_S = 75
 DAY_S = 86_400
@@ -119,6 +123,7 @@ class Machine:
     def upgrade(self, binary: Path, chance: random.Random) -> None:
         """The first start of the new release is killed at some point of its opening."""
         self._binary = binary
+        self._fleet.configure(self._node)
         self.play([Step(0, "upgrade", 0.2)], now())
         self.play([Step(chance.uniform(0, 0.06), "kill", 0.2)], now())
         self._application.upgraded.set()
@@ -132,15 +137,13 @@ class Machine:
     def _suffer(self, step: Step) -> None:
         match step.fault:
             case "pause":
-                self._process.send_signal(signal.SIGSTOP)
-                time.sleep(step.for_s)
-                self._process.send_signal(signal.SIGCONT)
+                with self._stopped():
+                    time.sleep(step.for_s)
             case "copy":
                 self._copied_at = now()
-                self._process.send_signal(signal.SIGSTOP)
-                os.waitid(os.P_PID, self._process.pid, os.WSTOPPED)
-                shutil.copytree(self._data, self._old_data)
-                self._process.send_signal(signal.SIGCONT)
+                with self._stopped():
+                    os.waitid(os.P_PID, self._process.pid, os.WSTOPPED)
+                    shutil.copytree(self._data, self._old_data)
             case "clock":
                 self._set_clock(step.clock_step_s)
                 time.sleep(step.for_s)
@@ -157,6 +160,14 @@ class Machine:
                 self.kill()
                 self._change_disk(step.fault)
                 time.sleep(step.for_s)
+
+    @contextmanager
+    def _stopped(self) -> Iterator[None]:
+        with self._fleet.naps(self._node).open("a") as naps:
+            fcntl.flock(naps, fcntl.LOCK_EX)
+            self._process.send_signal(signal.SIGSTOP)
+            yield
+            self._process.send_signal(signal.SIGCONT)
 
     def _change_disk(self, fault: str) -> None:
         match fault:
@@ -211,15 +222,41 @@ def upgrade(
     binary: Path,
     recorder: Recorder,
     chance: random.Random,
+    released: Path,
 ) -> None:
-    """One node at a time, in any order. The two releases cannot talk, which is a partition."""
+    """One node at a time, in any order, while others crash. Releases before 0.3.0 cannot talk to later ones."""
+    version = subprocess.check_output([released, "--version"], text=True).split()[1]
     time.sleep(3 * UPGRADE_EVERY_S)
     order = chance.sample(NODES, len(NODES))
     for done, node in enumerate(order, 1):
         start = now()
         machines[node].upgrade(binary, chance)
         time.sleep(UPGRADE_EVERY_S)
-        recorder.note("fault", 0, what="partition", side=order[:done], start=start)
+        if done % 3 == 0:
+            machines[order[done % len(order)]].play([Step(0, "kill", 0.2)], now())
+            time.sleep(1)
+        if version.startswith(("0.1.", "0.2.")):
+            recorder.note("fault", 0, what="partition", side=order[:done], start=start)
+
+
+def add_joint_key(machines: dict[int, Machine], binary: Path, fleet: Fleet, load: Load) -> None:
+    """The steps of docs/any-post.md for a fleet that an earlier release founded."""
+    fleet.make_joint_key(binary)
+    for post in POSTS:
+        machines[post].play([Step(0, "kill", 0.2)], now())
+    time.sleep(UPGRADE_EVERY_S)
+    fleet.announce_joint_key(binary)
+    time.sleep(DELIVERY_S)
+    for application in load.applications.values():
+        application.has_joint_key.set()
+
+
+def watch_naps(fleet: Fleet, recorder: Recorder) -> None:
+    while True:
+        time.sleep(10)
+        for node in SENSORS:
+            with suppress(FileNotFoundError):
+                recorder.note("slept", node, total_s=sum(map(int, fleet.naps(node).read_text().split())))
 
 
 @dataclass(frozen=True)
@@ -230,6 +267,8 @@ class Trial:
     reboots: bool
     released: Path | None
     """The binary that enrols and starts the fleet, if that is to be upgraded first."""
+    burnt_s: float
+    kit: Kit
 
 
 def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
@@ -237,15 +276,23 @@ def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
     # Addresses made from the process id let several audits share a machine.
     high, low = divmod(os.getpid() % 0xFE00 + 0x100, 0x100)
     addresses = [f"127.{high}.{low}.{node}:{PORT}" for node in NODES]
-    fleet = Fleet.enrol(first, out / "fleet", addresses)
+    fleet = Fleet.enrol(first, out / "fleet", addresses, trial.kit)
+    recorder.note("kit", 0, **asdict(trial.kit))
+    for node in NODES:
+        fleet.configure(node, is_upgraded=not trial.released)
+    if trial.kit.radio in MODEMS:
+        Air(fleet, recorder, trial.seed)
     load = Load(fleet, recorder, trial.seed)
     machines = {node: Machine(node, first, fleet, load, recorder, trial.reboots) for node in NODES}
     try:
-        threading.Thread(target=watch_sizes, args=(fleet, recorder), daemon=True).start()
+        for watch in watch_sizes, watch_naps, search_disks:
+            load.spawn(0, watch, fleet, recorder)
         load.start(is_upgraded=not trial.released)
         chance = random.Random(trial.seed)
         if trial.released:
-            upgrade(machines, binary, recorder, chance)
+            upgrade(machines, binary, recorder, chance, trial.released)
+            if trial.kit.is_varied:
+                add_joint_key(machines, binary, fleet, load)
         for _ in range(trial.rounds):
             began = now()
             with ThreadPoolExecutor(len(NODES)) as pool:
@@ -256,6 +303,8 @@ def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
         if trial.outage_s:
             # The other post stays in reach, of a mesh that fills with what cannot arrive.
             machines[chance.choice(POSTS)].play([Step(0, "kill", trial.outage_s)], now())
+        if trial.burnt_s:
+            machines[chance.choice(POSTS)].play([Step(0, "wipe", trial.burnt_s)], now())
         load.drain()
     finally:
         for machine in machines.values():

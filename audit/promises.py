@@ -2,11 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import replace
 from math import inf
 
+from .air import duty_cycle_holds
 from .client import BEST_POST, Json
+from .faults import OUTAGES
 from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes
 from .history import DOUBT_MARGIN_S, NAMING_S, SLACK_S, Findings, History, Story
+from .orders import orders_are_true
+from .secrecy import relays_read_nothing
 from .watching import reports_outlive_disks, watchers_see_all
 
 SECOND_COPY_S = 30
@@ -83,13 +88,18 @@ def at_most_once(history: History) -> Findings:
         and history.faults.losses(event["node"], event["tried"], event["t"])
     ]
     stray_flows = tuple(f"{each['node']}-{each['to']}-{each['class']}" for each in strays)
+    # `orders_are_true` judges these.
+    ordered = {each["digest"]: each["members"] for each in history.of("order")}
+    ordered_ids = {each["as_id"] for each in history.of("order_shown")}
     seen = set()
     for event in history.of("delivered"):
         story = history.by_id.get(event["id"])
         if (event["id"], event["node"]) in seen:
             yield "delivered twice", story or event
         seen.add((event["id"], event["node"]))
-        if story is None:
+        if event["node"] in ordered.get(event["digest"], ()):
+            ordered_ids.add(event["id"])
+        elif story is None:
             if all(event["digest"] != each["digest"] for each in strays):
                 yield "delivered but never accepted", event
         elif event["node"] not in story.receivers or event["source"] != story.source:
@@ -103,7 +113,7 @@ def at_most_once(history: History) -> Findings:
     for event in history.of("skipped") + history.of("report"):
         story = history.by_id.get(event["id"])
         if story is None:
-            if not event["id"].startswith(stray_flows):
+            if not event["id"].startswith(stray_flows) and event["id"] not in ordered_ids:
                 yield "word of a message that was never accepted", event
         elif event["node"] not in ((story.source,) if "outcome" in event else story.receivers):
             yield "word of another node's message", story
@@ -180,10 +190,15 @@ def some_post_has_it(history: History) -> Findings:
         ]
         if min(*skips, expired, story.reported("overdue")) < story.earliest_end - SLACK_S:
             yield "ended early, for any post", story
+        yield from _retractions(story)
+        at_posts = [_at_post(story, post) for post in POSTS]
+        if any(each.asked > each.latest_end and not history.was_given_again(each) for each in at_posts):
+            yield "handed over after its lifetime", story
+        if doubted < inf and not any(_may_be_doubted(history, each, doubted) for each in at_posts):
+            yield "in doubt, with no disk lost", story
         if may_be_lost(history, story):
             continue
-        # It waits at the nearest post, which a client cannot tell.
-        due = max(history.awake(post, deadline(history, story.source, post, story.accepted)) for post in POSTS)
+        due = _due_at_some_post(history, story)
         if story.delivered == inf and history.ended <= story.earliest_end:
             yield "reached no post", story
         elif due <= story.earliest_end and story.closed > due:
@@ -192,6 +207,38 @@ def some_post_has_it(history: History) -> Findings:
         final = min(expired, doubted, story.reported("delivered"))
         if is_owed_word and final == inf and not history.source_forgot(story):
             yield "no word from the posts", story
+
+
+def _at_post(story: Story, post: int) -> Story:
+    events = [each for each in story.events if each["node"] in (story.source, post)]
+    return replace(story, offer=story.offer | {"to": post}, events=events)
+
+
+def _due_at_some_post(history: History, story: Story) -> float:
+    """It waits for the nearest post, which a client cannot tell, but not for one that has been down for 60 s."""
+
+    def due(post: int, since: float) -> float:
+        return history.awake(post, deadline(history, story.source, post, since))
+
+    detours = (
+        (due(sum(POSTS) - each.node, max(story.accepted, each.start + PATH_S)), each.end)
+        for each in history.faults.all
+        if each.node in POSTS and each.what in OUTAGES
+    )
+    return min([max(due(post, story.accepted) for post in POSTS), *(at for at, back in detours if at <= back)])
+
+
+def _may_be_doubted(history: History, story: Story, at: float) -> bool:
+    losses = history.faults.losses(story.destination, story.tried - DOUBT_MARGIN_S, at)
+    return bool(losses) or history.was_passed_over(story)
+
+
+def sensors_sleep(history: History) -> Findings:
+    """A sensor that may sleep does so."""
+    slept = {event["node"] for event in history.of("slept") if event["total_s"]}
+    for node in NODES:
+        if history.sleep_s(node) and node not in slept:
+            yield "never slept", node
 
 
 def only_issuers(history: History) -> Findings:
@@ -244,10 +291,7 @@ def reports_are_true(history: History) -> Findings:
         ):
             yield "served, and reported expired", story
         doubted = story.reported("in_doubt")
-        if doubted < inf and not (
-            history.faults.losses(story.destination, story.tried - DOUBT_MARGIN_S, doubted)
-            or history.was_passed_over(story)
-        ):
+        if doubted < inf and not _may_be_doubted(history, story, doubted):
             yield "in doubt, with no disk lost", story
         yield from _retractions(story)
         for event in story.events:
@@ -311,7 +355,7 @@ def reports_come(history: History) -> Findings:
             yield "overdue never settled", story
         elif final == inf and story.reported("in_doubt") < inf:
             yield "doubt never settled", story
-        due = story.latest_end + 2 * SLACK_S
+        due = story.latest_end + 2 * SLACK_S + history.sleep_s(story.source)
         if (
             min(story.delivered, history.ended, final) > due
             and story.reported("overdue") > due
@@ -445,7 +489,11 @@ CHECKS: list[Callable[[History], Findings]] = [
     refusals,
     batch_order,
     groups_are_whole,
+    orders_are_true,
     some_post_has_it,
+    relays_read_nothing,
+    duty_cycle_holds,
+    sensors_sleep,
     only_issuers,
     best_post_is_in_reach,
     reports_are_true,

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from itertools import count, takewhile
 
 from .application import RETRY_S, Application
+from .bodies import Bodies, noise, sample
 from .client import ANY_POST, Json, Message, NoAnswer, Refused
 from .fleet import NODES, POSTS
 from .record import digest, now
@@ -44,13 +45,14 @@ class Sender:
             self._name += f"-{stream.body_bytes}"
         self._chance = application.chance(self._name)
         self._numbers = count()
+        self._bodies = Bodies(application.chance(f"{self._name}-bodies"))
 
     def send(self, stop: threading.Event) -> None:
         stream, chance = self._stream, self._chance
         last: list[Message] = []
-        if stream.to == ANY_POST and not self._application.upgraded.is_set():
-            # A fleet that an earlier release founded has no joint key.
-            return
+        cancels = stream.kind == "task" or (stream.to == ANY_POST and self._application.is_varied)
+        if stream.to == ANY_POST:
+            self._application.has_joint_key.wait()
         if isinstance(stream.to, str):
             self._application.upgraded.wait()
         while not stop.wait(chance.uniform(0.5, 1.5) * stream.every_s):
@@ -67,7 +69,7 @@ class Sender:
                 self._repeat(last)
             elif newest and stream.to == GROUP:
                 self._disturb_group(messages)
-            elif newest and stream.kind == "task" and chance.random() < 0.05:
+            elif newest and cancels and chance.random() < 0.05:
                 self._cancel(newest)
             elif newest and self._application.upgraded.is_set() and not newest.shared_key:
                 with suppress(NoAnswer):
@@ -78,12 +80,13 @@ class Sender:
     def _compose(self) -> Message:
         stream, chance = self._stream, self._chance
         is_short_lived = stream.kind != "bulk" and chance.random() < 0.2
+        size = stream.body_bytes
         return Message(
             to=stream.to,
             kind=stream.kind,
             lifetime_s=SHORT_LIFE_S if is_short_lived else LONG_LIFE_S,
             key=f"{self._name}-{next(self._numbers)}",
-            body=chance.randbytes(stream.body_bytes),
+            body=self._bodies.make(stream.kind, size) if self._application.is_varied else noise(chance, size),
             receipt=stream.kind != "bulk" and chance.random() < 0.3,
             books=stream.books and self._application.upgraded.is_set(),
             name=f"<é> {chance.random()}.bin" if (stream.to, stream.kind) == (GROUP, "bulk") else None,
@@ -142,7 +145,7 @@ class Sender:
         note = self._application.note
         for message in messages:
             if not message.id:
-                note("offered", **message.offer(), digest=digest(message.body))
+                note("offered", **message.offer(), digest=digest(message.body), sample=sample(message.body))
         causes: set[str] = set()
         unanswered_since: float | None = None
         while messages:

@@ -49,6 +49,11 @@ def _describe(history: History) -> None:
         "for any post, by posts reached": Counter(
             sum(each["event"] == "delivered" for each in story.events) for story in history.for_any_post
         ),
+        "members of orders": Counter(
+            {(each["key"], each["member"]): each["state"] for each in history.of("order_shown")}.values()
+        ),
+        "bodies legible on a disk": Counter(event["node"] for event in history.of("legible")),
+        "seconds stopped in sleep": {event["node"]: event["total_s"] for event in history.of("slept")},
         "inboxes": {kind: len(history.of(kind)) for kind in ("delivered", "skipped")},
         "reports": Counter(event["outcome"] for event in history.of("report")),
         "refusals": Counter(event["cause"] for event in history.of("refused")),
