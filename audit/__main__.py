@@ -54,7 +54,7 @@ def parser() -> argparse.ArgumentParser:
 
 
 def check(files: list[Path]) -> int:
-    return 0 if judge(History(record.read(files))) else 1
+    return judge(History(record.read(files)))
 
 
 def main() -> int:

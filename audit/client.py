@@ -58,8 +58,8 @@ class Message:
         }
 
     def address(self) -> Json:
-        """Booked readings go without keys, of which a small store could not keep an hour's."""
-        is_keyless = self.shared_key or (self.books and self.kind == "reading")
+        """Booked readings, and all for any post, go without keys, of which a small store could not keep an hour's."""
+        is_keyless = self.shared_key or self.to == ANY_POST or (self.books and self.kind == "reading")
         key = {} if is_keyless else {"key": self.key}
         return {"to": self.to, "class": self.kind, "lifetime_s": self.lifetime_s} | key
 
@@ -133,6 +133,9 @@ class Client:
 
     def present(self, record: Json) -> None:
         self._post("/v1/record", record)
+
+    def state(self, message_id: str) -> str:
+        return self._get(f"/v1/messages/{message_id}")["state"]
 
     def status(self) -> Json:
         return self._get("/v1/status")

@@ -3,11 +3,14 @@
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from itertools import repeat
+from math import inf
 
 from .application import Application
-from .client import ANY_POST, BEST_POST, NoAnswer
+from .client import ANY_POST, BEST_POST, NoAnswer, Refused
 from .commander import Commander
 from .duty_officer import DutyOfficer
 from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet, Kit
@@ -129,6 +132,16 @@ class Load:
             history = History(list(self._recorder.events))
             is_clean = not any(any(check(history)) for check in CHECKS)
             clean_looks = clean_looks + 1 if is_clean else 0
+        missing = [story.id for story in history.by_id.values() if story.closed == inf]
+        with ThreadPoolExecutor(len(NODES)) as pool:
+            list(pool.map(self._note_held, NODES, repeat(missing if clean_looks < 2 else [])))
+
+    def _note_held(self, node: int, ids: list[str]) -> None:
+        """Tells what is only late from what is lost."""
+        for name in ids:
+            with suppress(NoAnswer, Refused):
+                if self._clients[node].state(name) in ("accepted", "handed_on", "arrived", "in_doubt"):
+                    self._recorder.note("held", node, id=name)
 
     def spawn(self, node: int, work: Callable[..., None], *arguments: object) -> None:
         def run() -> None:

@@ -174,6 +174,8 @@ class Machine:
             case "wipe":
                 shutil.rmtree(self._data)
                 self._data.mkdir()
+                # Without this, the node would wait 15 s for a late disk, and so outlast its fault.
+                (self._data / "lost").touch()
             case "rollback":
                 shutil.rmtree(self._data)
                 self._old_data.rename(self._data)
@@ -254,7 +256,7 @@ def add_joint_key(machines: dict[int, Machine], binary: Path, fleet: Fleet, load
 def watch_naps(fleet: Fleet, recorder: Recorder) -> None:
     while True:
         time.sleep(10)
-        for node in SENSORS:
+        for node in SENSORS if fleet.kit.sleeps else ():
             with suppress(FileNotFoundError):
                 recorder.note("slept", node, total_s=sum(map(int, fleet.naps(node).read_text().split())))
 

@@ -6,6 +6,7 @@ from .client import Json
 from .history import DOUBT_MARGIN_S, Findings, History
 
 HAS_IT = ("delivered", "done")
+WAITS = ("held", "accepted", "handed_on")
 
 
 def orders_are_true(history: History) -> Findings:
@@ -42,7 +43,7 @@ def orders_are_true(history: History) -> Findings:
             )
             member_forgot = history.faults.losses(member, order["t"] - DOUBT_MARGIN_S)
             if not times and not is_cancelled:
-                yield "an order never came", example
+                yield "an order is still on its way" if state in WAITS else "an order never came", example
             elif state not in (*HAS_IT, "expired") and not (
                 state == "in_doubt" and is_cancelled and (member_forgot or not times)
             ):

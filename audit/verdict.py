@@ -1,6 +1,7 @@
 """Prints what a record shows, and whether each promise was kept."""
 
 from collections import Counter, defaultdict
+from enum import IntEnum
 from math import inf
 
 from .client import BEST_POST
@@ -8,22 +9,43 @@ from .history import History, Story
 from .promises import CHECKS, DELIVERY_S, deadline, may_be_lost
 
 EXAMPLES = 3
+LATENESS = {
+    *("late on a connected path", "late at every post", "late receipt on a connected path", "left over at the end"),
+    *("no receipt", "no final expiry report", "no word from the posts", "result never reported"),
+    *("overdue never settled", "doubt never settled", "a blocker was not named", "never slept"),
+    *("an order is still on its way", "an order showed no outcome"),
+}
 
 
-def judge(history: History) -> bool:
+class Verdict(IntEnum):
+    """The command's exit code."""
+
+    kept = 0
+    BROKEN = 1
+    LATE = 3
+    """Nothing was lost or false, but something was late, or had yet to come at the end."""
+
+
+def weigh(what: str, example: object) -> Verdict:
+    is_held = isinstance(example, Story) and example.when("held") < inf
+    is_late = what in LATENESS or (what in ("never delivered", "reached no post") and is_held)
+    return Verdict.LATE if is_late else Verdict.BROKEN
+
+
+def judge(history: History) -> Verdict:
     _describe(history)
-    all_kept = True
+    verdicts = []
     for check in CHECKS:
         findings = defaultdict(list)
         for what, example in check(history):
-            findings[what].append(example)
-        print(f"{'BROKEN' if findings else 'kept':6}  {check.__doc__}")
-        for what, examples in findings.items():
-            all_kept = False
-            print(f"        {what}: {len(examples)}")
+            findings[weigh(what, example), what].append(example)
+        print(f"{min((verdict for verdict, _ in findings), default=Verdict.kept).name:6}  {check.__doc__}")
+        for (verdict, what), examples in findings.items():
+            verdicts.append(verdict)
+            print(f"        {what}: {len(examples)} ({verdict.name})")
             for each in examples[:EXAMPLES]:
                 print(" " * 9, history.tell(each) if isinstance(each, Story) else each)
-    return all_kept
+    return min(verdicts, default=Verdict.kept)
 
 
 def _describe(history: History) -> None:
