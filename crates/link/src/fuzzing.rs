@@ -30,10 +30,6 @@ impl Outbound for Supply {
             out.resize(out.len() + self.1, 7);
         }
     }
-
-    fn pull_broadcast(&mut self, _: usize, out: &mut Vec<u8>) {
-        self.pull(NodeId(0), Lane::Normal, out);
-    }
 }
 
 /// Panics if it finds a fault. Returns how many records arrived.
@@ -48,7 +44,6 @@ pub fn converse(radios: &[RadioSpec], bytes: &[u8]) -> usize {
                 supplies[from] = Supply(dice.below(8), 1 << dice.below(15));
                 links[from].wake(NodeId(to as u32 + 1), Lane::ALL[dice.below(2)]);
             }
-            2 if dice.below(8) == 0 => links[from].wake_broadcast(0, now),
             1 => now += Duration::from_millis(1 << dice.below(13)),
             _ => now += Duration::from_millis(5),
         }
@@ -67,7 +62,6 @@ pub fn converse(radios: &[RadioSpec], bytes: &[u8]) -> usize {
             let address = SocketAddr::from(([127, 0, 0, from as u8], 1));
             links[to].handle_datagram(now, transmit.radio, address, &mut datagram);
         }
-        while links[to].poll_broadcast().is_some() {}
         while let Some(event) = links[to].poll_event() {
             if let Event::Record { bytes, .. } = event {
                 assert!(bytes.len() <= MAX_RECORD_BYTES);

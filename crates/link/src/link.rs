@@ -12,7 +12,6 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_trust::Credentials;
 
-use crate::broadcast::Bulletin;
 use crate::cast::Casts;
 use crate::duty::{Duty, ip_airtime, ip_burst, sustained_share};
 use crate::ip::IpLink;
@@ -20,8 +19,8 @@ use crate::modem::Modem;
 use crate::rota::Rota;
 use crate::wire::FRAME_OVERHEAD;
 use crate::{
-    Air, Broadcast, CastingTurns, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec,
-    Stranger, Transmit,
+    Air, CastingTurns, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec, Stranger,
+    Transmit,
 };
 
 /// Back-offs and the waits for replies take the rest of a modem's time.
@@ -194,11 +193,6 @@ impl Link {
     }
 
     /// Drain it after [`Self::handle_datagram`].
-    pub fn poll_broadcast(&mut self) -> Option<Broadcast> {
-        (0..self.places.len()).find_map(|radio| self.bulletin(radio).heard.pop_front())
-    }
-
-    /// Drain it after [`Self::handle_datagram`].
     pub fn poll_cast(&mut self) -> Option<Vec<u8>> {
         self.casts.heard.pop_front()
     }
@@ -226,12 +220,6 @@ impl Link {
     pub fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
         self.ip.wake_by(peer, lane, by);
         self.modems.iter_mut().for_each(|modem| modem.wake_by(peer, lane, by));
-    }
-
-    /// Says that [`Outbound::pull_broadcast`] may have records. They ride in the radio's next beacon, which goes early
-    /// if that is after `by`. It can still be late, since the broadcasts in earshot keep to a quarter of the air.
-    pub fn wake_broadcast(&mut self, radio: usize, by: Instant) {
-        self.bulletin(radio).wake_by(by);
     }
 
     /// Wakes the lane, unless its IP radio is *contested*: carriers are about, and its frames have lately queued behind others'.
@@ -394,13 +382,6 @@ impl Link {
         match self.places[radio] {
             Place::Ip(place) => self.ip.report(place, now),
             Place::Modem(place) => self.modems[place].report(now),
-        }
-    }
-
-    fn bulletin(&mut self, radio: usize) -> &mut Bulletin {
-        match self.places[radio] {
-            Place::Ip(place) => &mut self.ip.bulletins[place],
-            Place::Modem(place) => &mut self.modems[place].bulletin,
         }
     }
 

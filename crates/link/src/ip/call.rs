@@ -5,23 +5,19 @@ use std::net::SocketAddr;
 use embermesh_bundle::{NodeId, Wire};
 use rand::Rng;
 
-use super::{IpLink, early_beacon_at};
+use super::IpLink;
 use crate::ip::greeting::{REOPENING_BYTES, Step};
 use crate::wire::{Call, Intent, Level, Purpose};
 use crate::{MAX_BANNER_BYTES, Outbound, Transmit};
 
 impl IpLink {
     pub(super) fn write_beacon(&mut self, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
-        let index = self.radios.iter().zip(&mut self.bulletins).position(|(radio, bulletin)| {
-            radio.beacon_gate() <= self.now
-                || early_beacon_at(radio, bulletin).is_some_and(|at| at <= self.now) && bulletin.has_record(source)
-        })?;
+        let index = self.radios.iter().position(|radio| radio.beacon_gate() <= self.now)?;
         let banner = self.take_roll(index).then(|| source.banner()).filter(|banner| banner.len() <= MAX_BANNER_BYTES);
         let (banner, radio) = (banner.unwrap_or_default(), &mut self.radios[index]);
         radio.beacons.schedule(self.now, &radio.channel, radio.crowd, banner.len(), self.dice.random());
         radio.beaconed(self.now);
-        let tail = self.bulletins[index].write_tail(self.now, (&radio.channel, radio.crowd), banner, source);
-        *out = self.call(index, Purpose::Beacon(self.role), &tail);
+        *out = self.call(index, Purpose::Beacon(self.role), &banner);
         Some(Transmit { radio: index, to: None })
     }
 

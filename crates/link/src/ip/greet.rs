@@ -13,7 +13,6 @@ use std::time::Duration;
 use embermesh_bundle::{NodeId, Role};
 
 use super::IpLink;
-use crate::broadcast::Tail;
 use crate::handshake::Party;
 use crate::ip::earshot::FEW;
 use crate::ip::greeting::{Greeting, REOPENING_BYTES, Step};
@@ -21,7 +20,7 @@ use crate::ip::meeting::PATIENCE;
 use crate::ip::peer::{Path, Route};
 use crate::session::Session;
 use crate::wire::{Call, Incarnation, Intent, Pair, Purpose};
-use crate::{MAX_PEERS, Oddity};
+use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 
 impl IpLink {
     pub(super) fn handle_call(&mut self, route: Route, call: Call, tail: &[u8]) {
@@ -69,12 +68,9 @@ impl IpLink {
             let Some(path) = self.locate(id, route, Some(call.crowd())) else { return };
             let (lost_beacons, heard_for) = (path.called(now, &call), now - path.heard_since);
             if call.is_beacon() {
-                if let Some(Tail { banner, records }) = Tail::parse(tail) {
-                    if path.banner != banner {
-                        banner.clone_into(&mut path.banner);
-                        self.has_heard_news = true;
-                    }
-                    self.bulletins[route.radio].hear(id, records);
+                if tail.len() <= MAX_BANNER_BYTES && path.banner != tail {
+                    tail.clone_into(&mut path.banner);
+                    self.has_heard_news = true;
                 }
                 let radio = &mut self.radios[route.radio];
                 radio.heard_beacon(now, &call, if sleeps { 0 } else { lost_beacons });

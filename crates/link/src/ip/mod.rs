@@ -38,7 +38,6 @@ use rustc_hash::FxHashMap;
 pub use self::earshot::FEW;
 use self::flapping::{EXCHANGES_TO_BE_OF_USE, Flapping};
 pub use self::meeting::LONGEST_ROUND_TRIP;
-use crate::broadcast::Bulletin;
 use crate::channel::Channel;
 use crate::handshake::{HANDSHAKE_BYTES, Identity};
 use crate::ip::earshot::{Earshot, THRONG};
@@ -74,7 +73,6 @@ pub struct IpLink {
     radios: Vec<Radio>,
     /// By radio.
     earshots: Vec<Earshot>,
-    pub bulletins: Vec<Bulletin>,
     has_heard_news: bool,
     // The order of the hash maps must never show.
     peers: FxHashMap<NodeId, Box<Peer>>,
@@ -107,7 +105,6 @@ impl IpLink {
             now,
             heard_at: now,
             earshots: radios.iter().map(|_| Earshot::default()).collect(),
-            bulletins: specs.iter().map(|(radio, _)| Bulletin::new(*radio)).collect(),
             has_heard_news: false,
             radios,
             peers: FxHashMap::default(),
@@ -271,8 +268,7 @@ impl IpLink {
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        let early = self.radios.iter().zip(&self.bulletins).filter_map(|(radio, it)| early_beacon_at(radio, it));
-        let radios = self.radios.iter().map(|radio| radio.deadline(self.now)).chain(early);
+        let radios = self.radios.iter().map(|radio| radio.deadline(self.now));
         radios.chain(self.timers.first().map(|(at, _)| *at)).min()
     }
 
@@ -495,11 +491,6 @@ impl IpLink {
             self.release(id, greeting.route);
         }
     }
-}
-
-/// When a beacon is to go for the sake of broadcast records.
-fn early_beacon_at(radio: &Radio, bulletin: &Bulletin) -> Option<Instant> {
-    bulletin.due().map(|due| due.max(radio.airtime.urgent_gate()).max(radio.allowed[Lane::Normal as usize]))
 }
 
 fn leave(id: NodeId, path: &mut Path, earshots: &mut [Earshot], radios: &mut [Radio]) {

@@ -12,10 +12,9 @@ use super::beacons::first_pause;
 use super::peer::Peer;
 use super::wire::{CUT_OFF, Call, Handle};
 use super::{Modem, handle_of};
-use crate::broadcast::Tail;
 use crate::ip::{FEW, MAX_ABSENT_PEERS};
 use crate::wire::Level;
-use crate::{Heard, MAX_PEERS, Oddity};
+use crate::{Heard, MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 
 /// A handshake, two hellos and the short frames around them take about so many full frames.
 const MEETING_FRAMES: f32 = 3.0;
@@ -136,18 +135,17 @@ impl Modem {
         true
     }
 
-    pub(super) fn hear_beacon(&mut self, call: &Call, interval: Level, tail: &[u8]) {
+    pub(super) fn hear_beacon(&mut self, call: &Call, interval: Level, banner: &[u8]) {
         let (now, crowd) = (self.now, self.widest_crowd());
-        let Some((peer, tail)) = self.peers.get_mut(&call.node).zip(Tail::parse(tail)) else { return };
+        let Some(peer) = self.peers.get_mut(&call.node).filter(|_| banner.len() <= MAX_BANNER_BYTES) else { return };
         let is_newcomer = peer.beaconed_at.replace(now).is_none_or(|at| at < peer.heard_since);
         peer.interval = Duration::from_millis(100) * interval.get();
         self.beacons.is_owed |= is_newcomer;
-        if is_newcomer || peer.banner != tail.banner {
-            tail.banner.clone_into(&mut peer.banner);
+        if is_newcomer || peer.banner != banner {
+            banner.clone_into(&mut peer.banner);
             self.has_heard_news = true;
         }
         self.plan_probe(call.node);
-        self.bulletin.hear(call.node, tail.records);
         if self.role == Role::Sensor && call.depth <= self.depth {
             self.beacons.heard_rival();
         }

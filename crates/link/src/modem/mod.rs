@@ -50,7 +50,6 @@ use self::peer::Peer;
 use self::price::clean_cost;
 use self::turns::Host;
 use self::wire::{BARE_BYTES, CUT_OFF, Depth, Handle};
-use crate::broadcast::Bulletin;
 use crate::channel::Channel;
 use crate::handshake::Identity;
 use crate::rota::Hours;
@@ -77,7 +76,6 @@ pub struct Modem {
     now: Instant,
     access: Access,
     beacons: Beacons,
-    pub bulletin: Bulletin,
     /// From 0 to 1, and drawn anew after each datagram. It spreads what neighbours would otherwise send together.
     lot: f32,
     /// When it last had the airtime for a full frame of the normal lane.
@@ -126,7 +124,6 @@ impl Modem {
             calls_made: 0,
             now,
             beacons: Beacons::new(role, now, &access, &mut dice),
-            bulletin: Bulletin::new(radio),
             lot: dice.random(),
             afforded_at: now,
             casting_turns: None,

@@ -39,11 +39,11 @@ impl Modem {
                 self.peers.entry(call.node).and_modify(|peer| peer.hear_certificate(certificate));
             }
             match call.purpose {
-                Purpose::Beacon { interval, parted, tail } => {
+                Purpose::Beacon { interval, parted, banner } => {
                     if let Some(meeting) = self.meetings.get_mut(&call.node) {
                         meeting.is_doubted |= parted == Some(self.handle);
                     }
-                    self.hear_beacon(&call, interval, tail);
+                    self.hear_beacon(&call, interval, banner);
                 }
                 Purpose::Greeting { to, word } if to == self.identity.party.node => {
                     self.hear_greeting(call.node, word, bytes);

@@ -15,9 +15,8 @@ use super::meeting::{Meeting, Owed};
 use super::peer::Peer;
 use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, MOST_FOLLOWERS, Purpose};
 use crate::duty::Duty;
-use crate::ip::FEW;
 use crate::wire::Level;
-use crate::{Lane, MIN_MTU, Outbound};
+use crate::{Lane, MAX_BANNER_BYTES, MIN_MTU, Outbound};
 
 /// Replies to the normal lane may spend what a duty cycle earns in this time out of the urgent lane's reserve, which is
 /// about a third of it. They tell the senders to hold back, and silence would only make them repeat.
@@ -212,10 +211,6 @@ impl Modem {
             list(gate.max(attempt.at).max(self.access.rested_at(peer)), call);
         }
         list(gate.max(self.beacons.due()), Move::Beacon);
-        if let Some(due) = self.bulletin.due() {
-            let due = due + self.access.frames(self.lot * (1 + self.crowd.min(FEW)) as f32 / 2.0);
-            list(gate.max(due).max(allowed[Lane::Normal as usize]), Move::Beacon);
-        }
     }
 
     /// Until when the reply to a lone frame waits, so that a relay can pass on what the frame brought before it replies.
@@ -237,16 +232,16 @@ impl Modem {
             // It would draw answers, and has no use for them.
             self.beacons.put_off(self.now + first_pause(&self.access));
         }
-        if self.now < self.beacons.due() && !self.bulletin.has_record(source) {
+        if self.now < self.beacons.due() {
             return None;
         }
         self.take_roll();
         let (crowd, banner) = (self.widest_crowd(), source.banner());
-        let tail = self.bulletin.write_tail(self.now, (&self.access.channel, crowd), banner, source);
+        let banner = if banner.len() <= MAX_BANNER_BYTES { &banner[..] } else { &[] };
         let is_cut_off = self.is_cut_off() || self.meetings.is_empty();
         let pause = self.beacons.sent(self.now, &self.access, crowd, is_cut_off, &mut self.dice);
         let parted = self.untold_parting();
-        self.say(Purpose::Beacon { interval: Level::tenths(pause), parted, tail: &tail }, out);
+        self.say(Purpose::Beacon { interval: Level::tenths(pause), parted, banner }, out);
         Some(())
     }
 

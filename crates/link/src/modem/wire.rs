@@ -229,7 +229,7 @@ pub enum Purpose<'a> {
         interval: Level,
         /// A peer whose meeting has ended at this end, and which may not know.
         parted: Option<Handle>,
-        tail: &'a [u8],
+        banner: &'a [u8],
     },
     Greeting {
         to: NodeId,
@@ -263,8 +263,8 @@ impl<'a> Call<'a> {
         let (node, incarnation, counter, crowd) = (input.get()?, input.get()?, input.get()?, input.get()?);
         let (depth, packed): (Depth, u8) = input.get()?;
         let purpose = match packed >> 2 & 7 {
-            0 => Purpose::Beacon { interval: input.get()?, parted: None, tail: input.rest() },
-            7 => Purpose::Beacon { interval: input.get()?, parted: Some(input.get()?), tail: input.rest() },
+            0 => Purpose::Beacon { interval: input.get()?, parted: None, banner: input.rest() },
+            7 => Purpose::Beacon { interval: input.get()?, parted: Some(input.get()?), banner: input.rest() },
             code => {
                 let to = input.get()?;
                 let word = match code {
@@ -286,8 +286,8 @@ impl<'a> Call<'a> {
 
     pub fn to_bytes(self) -> Vec<u8> {
         let (code, head, tail): (u8, _, &[u8]) = match self.purpose {
-            Purpose::Beacon { interval, parted: None, tail } => (0, interval.to_bytes(), tail),
-            Purpose::Beacon { interval, parted: Some(parted), tail } => (7, (interval, parted).to_bytes(), tail),
+            Purpose::Beacon { interval, parted: None, banner } => (0, interval.to_bytes(), banner),
+            Purpose::Beacon { interval, parted: Some(parted), banner } => (7, (interval, parted).to_bytes(), banner),
             Purpose::Greeting { to, ref word } => match *word {
                 Word::Hello(known, ref offer) => (1, (to, known).to_bytes(), offer.as_slice().as_flattened()),
                 Word::Offer(certificate, offer) => (2, (to, certificate.to_vec()).to_bytes(), offer),

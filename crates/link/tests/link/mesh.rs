@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_link::{Broadcast, Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
+use embermesh_link::{Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
 use embermesh_radio::{Air, Contact, Profile, RadioId, Usage};
 use embermesh_trust::{Authority, Credentials, Roster};
 
@@ -84,7 +84,6 @@ type Batch = (usize, usize, Instant);
 pub struct Outbox {
     queues: BTreeMap<(NodeId, Lane), VecDeque<Batch>>,
     pulled: BTreeMap<(NodeId, Lane), u32>,
-    broadcasts: VecDeque<Vec<u8>>,
     distance: Option<u64>,
 }
 
@@ -103,10 +102,6 @@ impl Outbound for Outbox {
         }
     }
 
-    fn pull_broadcast(&mut self, _: usize, out: &mut Vec<u8>) {
-        out.extend(self.broadcasts.pop_front().unwrap_or_default());
-    }
-
     fn distance(&mut self) -> Option<u64> {
         self.distance
     }
@@ -121,7 +116,6 @@ pub struct Node {
     pub stalls: Vec<f64>,
     pub costs: Vec<u32>,
     pub received: Vec<Received>,
-    pub broadcasts: Vec<(f64, Broadcast)>,
     /// Passes on what comes from the key to the value.
     pub relays: BTreeMap<usize, usize>,
     pub wake_ups: u64,
@@ -222,7 +216,6 @@ impl Mesh {
             stalls: Vec::new(),
             costs: Vec::new(),
             received: Vec::new(),
-            broadcasts: Vec::new(),
             relays: BTreeMap::new(),
             wake_ups: 0,
             credentials,
@@ -271,12 +264,6 @@ impl Mesh {
         let node = &mut self.nodes[from];
         node.outbox.queues.entry((id(to), Lane::Normal)).or_default().push_back((bytes, 1, self.now));
         node.link.wake_within(id(to), Lane::Normal, Duration::from_secs_f64(patience), self.now);
-        self.serve(from);
-    }
-
-    pub fn broadcast(&mut self, from: usize, record: Vec<u8>, patience: f64) {
-        self.nodes[from].outbox.broadcasts.push_back(record);
-        self.nodes[from].link.wake_broadcast(0, self.now + Duration::from_secs_f64(patience));
         self.serve(from);
     }
 
@@ -377,9 +364,6 @@ impl Mesh {
         }
         while let Some(event) = self.nodes[index].link.poll_event() {
             self.nodes[index].check(seconds(self.now), event);
-        }
-        while let Some(broadcast) = self.nodes[index].link.poll_broadcast() {
-            self.nodes[index].broadcasts.push((seconds(self.now), broadcast));
         }
         let (node, mut bytes) = (&mut self.nodes[index], Vec::with_capacity(1400));
         while let Some(transmit) = node.link.poll_transmit(self.now, &mut node.outbox, &mut bytes) {

@@ -1,7 +1,7 @@
-//! Records that wait for a ride, and records for all in earshot, on both kinds of radio.
+//! Records that wait for a ride, on both kinds of radio.
 
 use embermesh_bundle::Role;
-use embermesh_link::{Lane, MAX_BROADCAST_BYTES};
+use embermesh_link::Lane;
 use embermesh_radio::Profile;
 
 use crate::mesh::*;
@@ -36,43 +36,6 @@ fn a_patient_record_rides_with_another_or_with_an_acknowledgement() {
         within("wait", mesh.nodes[1].waits(Lane::Normal)[0], 5.0..5.2);
         let frames = mesh.tape.iter().flatten().filter(|datagram| datagram.from.0 == 0 && datagram.bytes[0] >= 0x40);
         assert_eq!(frames.count(), 1);
-    }
-}
-
-#[test]
-fn broadcast_records_reach_all_in_earshot_in_time() {
-    for profile in [FIELD, SUB_GHZ] {
-        let mut mesh = star(profile, 3);
-        let records = [vec![0xff], vec![2; MAX_BROADCAST_BYTES], vec![3; 30]];
-        mesh.broadcast(0, vec![9; MAX_BROADCAST_BYTES + 1], 0.1);
-        records.iter().for_each(|record| mesh.broadcast(0, record.clone(), 0.1));
-        mesh.run_until(102.0);
-        for node in &mesh.nodes[1..] {
-            within("the first's wait", node.broadcasts[0].0 - 100.0, ..0.3);
-            let heard: Vec<_> = node.broadcasts.iter().map(|(_, it)| (it.from, it.bytes.clone())).collect();
-            assert_eq!(heard, records.clone().map(|record| (id(0), record)));
-        }
-    }
-}
-
-#[test]
-fn a_patient_broadcast_takes_no_datagram_of_its_own() {
-    for profile in [FIELD, SUB_GHZ] {
-        let [mut with, mut without] = [star(profile, 1), star(profile, 1)];
-        with.broadcast(1, vec![1; 20], 60.0);
-        [&mut with, &mut without].into_iter().for_each(|mesh| mesh.run_until(200.0));
-        assert_eq!((with.nodes[0].broadcasts.len(), with.sent_datagrams), (1, without.sent_datagrams));
-    }
-}
-
-#[test]
-fn a_flood_of_broadcasts_leaves_most_of_the_air_free() {
-    for profile in [SLOW, SUB_GHZ] {
-        let mut mesh = star(profile, 1);
-        (0..4000).for_each(|record| mesh.broadcast(record % 2, vec![1; 100], 0.0));
-        mesh.usage();
-        mesh.run_until(160.0);
-        within("busiest 10 s", mesh.usage().iter().map(|usage| usage.busy).max().unwrap().as_secs_f64(), 1.5..3.0);
     }
 }
 
