@@ -158,6 +158,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Keeping a duty cycle with no disk](duty-cycles.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Metered radios](metered-radios.md)
+- [Sensors that sleep and still relay](sleep.md)
 - [Putting the machine to sleep](sleeping-machines.md)
 - [Sparing a sensor that is short of power](saving-power.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
