@@ -187,7 +187,9 @@ impl Exchange {
             self.stale_below = 0;
         }
         let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.precedes];
-        sets.into_iter().chain([&mut self.passed_on.pieces]).for_each(|set| set.subtract(pieces));
+        sets.into_iter().for_each(|set| set.subtract(pieces));
+        // A post that forgot having passed on its doubts would offer them again at every round trip.
+        self.passed_on.pieces.subtract(&over);
         [&mut self.expected, &mut self.awaits_notice, &mut self.awaits_go_ahead]
             .into_iter()
             .for_each(|set| set.subtract(pieces));

@@ -140,3 +140,18 @@ fn what_is_in_doubt_at_every_post_lies_still() {
     mesh.run_for(1200);
     assert_eq!([1, 3, 4].map(|node| mesh.status(node).counters.pieces_sent), sent);
 }
+
+#[test]
+fn a_backlog_in_doubt_is_offered_once_to_a_relay_that_already_mirrors_it() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Post, Sensor], &[(1, 3), (3, 4)]);
+    (0..100).for_each(|number| _ = mesh.send(2, ANY, Reading, number.to_string().as_bytes()));
+    mesh.run_for(60);
+    mesh.burn(1);
+    [1, 4].into_iter().for_each(|post| mesh.start(post));
+    mesh.connect(1, 2);
+    mesh.count_sent(1, "Offer");
+    mesh.run_for(130);
+    assert_eq!((mesh.status(1).in_doubt, mesh.bodies(4).len()), (0, 100));
+    let offers = mesh.count_sent(1, "Offer");
+    assert!((1..20).contains(&offers), "{offers}");
+}
