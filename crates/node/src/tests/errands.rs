@@ -55,3 +55,48 @@ fn so_it_is_if_both_were_sent_before_either_arrived() {
     mesh.run_for(120);
     assert_eq!(mesh.bodies(3), ["install", "(skipped)", "reboot"]);
 }
+
+#[test]
+fn a_first_task_that_is_still_unread_runs_although_its_issuer_has_forgotten_it() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+    mesh.set_application_stuck(3, true);
+    mesh.send(1, 3, Class::Reading, b"first");
+    mesh.run_for(30);
+    send(&mut mesh, &[3], "install");
+    wipe_the_issuer(&mut mesh);
+    send(&mut mesh, &[3], "install");
+    send(&mut mesh, &[3], "reboot");
+    mesh.set_application_stuck(3, false);
+    mesh.run_for(60);
+    assert_eq!(mesh.bodies(3), ["first", "install", "(skipped)", "reboot"]);
+}
+
+/// Cancels the second task on an errand, and returns what its issuer is told.
+fn cancel_the_second(has_arrived: bool) -> Vec<Outcome> {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+    send(&mut mesh, &[3], "install");
+    wipe_the_issuer(&mut mesh);
+    if !has_arrived {
+        mesh.cut(2, 3);
+    }
+    let again = send(&mut mesh, &[3], "install")[0];
+    mesh.call(1, Request::Cancel(again));
+    mesh.run_for(30);
+    mesh.connect(2, 3);
+    mesh.start(3);
+    send(&mut mesh, &[3], "reboot");
+    mesh.run_for(600);
+    assert_eq!(mesh.bodies(3), ["install", "(skipped)", "reboot"]);
+    mesh.outcomes(again)
+}
+
+#[test]
+fn a_second_task_that_is_cancelled_after_its_turn_stays_in_doubt() {
+    assert_eq!(cancel_the_second(true).last(), Some(&Outcome::InDoubt));
+}
+
+#[test]
+#[should_panic(expected = "a cancellation names no errand")]
+fn so_does_one_that_is_cancelled_before_it_arrives() {
+    assert_eq!(cancel_the_second(false).last(), Some(&Outcome::InDoubt), "a cancellation names no errand");
+}
