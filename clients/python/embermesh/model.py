@@ -35,11 +35,14 @@ class Outgoing:
     key: str | None = None
     booking: str | None = None
     """From `Node.book`, for a message that is stored and may be sent again by a later run of the program."""
+    age_s: float = 0
+    """How old it already is. Its reader is shown an age and a lifetime that are that much longer."""
     tries: Json = field(default_factory=dict, init=False, repr=False, compare=False)
     """The client's own notes of the booking that it has made."""
 
     def envelope(self) -> Json:
         envelope = {"to": self.to, "class": self.class_, "lifetime_s": self.lifetime_s, "receipt": self.receipt}
+        envelope |= {"age_s": self.age_s} if self.age_s else {}  # A node before 0.5.0 refuses the field.
         return {**envelope, "key": self.key, "booking": self.booking or self.tries.get("booking")}
 
 

@@ -9,12 +9,14 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Final, Literal
 
+from . import moments
 from .bookmark import FileBookmark
 from .errors import Error, Refused
-from .model import DAY_S, Accepted, Class, Outgoing, Report, To
+from .model import DAY_S, Accepted, Class, Json, Outgoing, Report, To
 from .node import Node
 from .state import open_state
 
@@ -31,13 +33,14 @@ AWAITS_A_DECREE = {"no_post", "no_joint_key"}  # These refusals end when the mes
 SCHEMA = """
     PRAGMA journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS waiting (
-        number INTEGER PRIMARY KEY, destination, class TEXT, body BLOB, lifetime_s REAL, booking TEXT, refusal TEXT
+        number INTEGER PRIMARY KEY, destination, class TEXT, body BLOB, lifetime_s REAL, booking TEXT, refusal TEXT,
+        saved_at TEXT
     );
     UPDATE waiting SET refusal = NULL WHERE refusal NOT NULL;
 """
-ADD = "INSERT INTO waiting (destination, class, body, lifetime_s)"
+ADD = "INSERT INTO waiting (destination, class, body, lifetime_s, saved_at)"
 FRONT_OF_EACH_LINE = """
-    SELECT min(number), destination, body, class, lifetime_s, booking FROM waiting WHERE refusal IS NULL
+    SELECT min(number), destination, body, class, lifetime_s, booking, saved_at FROM waiting WHERE refusal IS NULL
     GROUP BY destination, class ORDER BY class = 'alert' DESC
 """
 
@@ -67,7 +70,7 @@ class Outbox:
         self._state, self._state_lock = open_state(Path(path), SCHEMA), threading.Lock()
         # It makes each call once, so that a refused reading holds up no alert.
         self._node = Node(socket, patience_s=0)
-        self._booked: dict[int, Outgoing] = {}
+        self._tries: dict[int, Json] = {}
         self._has_more = threading.Event()
         reader, bookmark = Node(socket, patience_s=math.inf), FileBookmark(f"{os.fspath(path)}.reports")
 
@@ -107,7 +110,7 @@ class Outbox:
         if waiting >= MOST_WAITING:
             log.error("this %s was not saved, because %d already wait for the node", class_, waiting)
             return False
-        self._sql(f"{ADD} VALUES (?, ?, ?, ?)", to, class_, body, lifetime_s)
+        self._sql(f"{ADD} VALUES (?, ?, ?, ?, ?)", to, class_, body, lifetime_s, moments.now())
         self._has_more.set()
         return True
 
@@ -132,12 +135,12 @@ class Outbox:
         while True:
             self._has_more.clear()
             fronts, has_moved = self._sql(FRONT_OF_EACH_LINE), False
-            for number, to, body, class_, lifetime_s, booking in fronts:
+            for number, to, body, class_, lifetime_s, booking, saved_at in fronts:
                 try:
                     if to == ALL_POSTS:
                         has_moved |= self._address(number)
                     else:
-                        has_moved |= self._offer(number, _message(to, class_, body, lifetime_s, booking))
+                        has_moved |= self._offer(number, _message(to, class_, body, lifetime_s, booking), saved_at)
                 except Error as error:
                     if not has_warned:
                         log.warning("messages wait for the node: %s", error)
@@ -152,21 +155,21 @@ class Outbox:
         if not (posts := self._node.posts()):
             return False
         with self._state_lock, self._state:
-            copy = f"{ADD} SELECT ?, class, body, lifetime_s FROM waiting WHERE number = ?"
+            copy = f"{ADD} SELECT ?, class, body, lifetime_s, saved_at FROM waiting WHERE number = ?"
             self._state.executemany(copy, [(post, number) for post in posts])
             self._state.execute("DELETE FROM waiting WHERE number = ?", (number,))
         return True
 
-    def _offer(self, number: int, saved: Outgoing) -> bool:
+    def _offer(self, number: int, saved: Outgoing, saved_at: str) -> bool:
         """Makes one try, and returns whether the next message of its line may follow."""
         try:
             if not saved.booking:
-                booked = self._node.book(saved)
+                saved = self._node.book(saved)
                 # Saved before any try, so that a try after a crash is the same message.
-                self._sql("UPDATE waiting SET booking = ? WHERE number = ?", booked.booking, number)
-                booked.tries["is_first"] = True
-                self._booked[number] = booked
-            self._node.send(self._booked.setdefault(number, saved))
+                self._sql("UPDATE waiting SET booking = ? WHERE number = ?", saved.booking, number)
+                self._tries[number] = {"is_first": True}
+            age_s = min(moments.seconds_since(saved_at), 30 * DAY_S)
+            self._send_aged(number, saved, age_s if age_s >= 1 else 0)
         except Refused as refusal:
             if refusal.cause == "booking_lapsed":
                 self._sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
@@ -177,11 +180,22 @@ class Outbox:
                 raise
             log.error("the node refuses this %s, which is kept until the next start: %s", saved.class_, refusal)
             self._sql("UPDATE waiting SET refusal = ? WHERE number = ?", refusal.cause, number)
-            self._booked.pop(number, None)
+            self._tries.pop(number, None)
             return True
         self._sql("DELETE FROM waiting WHERE number = ?", number)
-        del self._booked[number]
+        del self._tries[number]
         return True
+
+    def _send_aged(self, number: int, saved: Outgoing, age_s: float) -> None:
+        message = replace(saved, age_s=age_s)
+        message.tries.update(self._tries.get(number, {}))
+        self._tries[number] = message.tries
+        try:
+            self._node.send(message)
+        except Refused as refusal:
+            if not (age_s and refusal.cause == "bad_request"):
+                raise
+            self._send_aged(number, saved, 0)  # A node before 0.5.0 takes no age.
 
     def _sql(self, statement: str, *values: object) -> list[Any]:
         with self._state_lock, self._state:

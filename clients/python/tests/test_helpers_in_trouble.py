@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from functools import partial
 
 import pytest
 from rig import eventually
@@ -102,7 +103,6 @@ def test_a_task_passes_a_file_that_does_not_fit(rig):
     assert results(post)
 
 
-@pytest.mark.xfail(reason="an open bug: a submission cannot give its age", raises=AssertionError, strict=True)
 def test_the_age_of_an_alert_includes_its_wait_in_the_outbox(rig):
     post = rig.enrol().start(1)
     program = start(rig, [OUTBOX + "print(outbox.alert('fire'), flush=True); time.sleep(600)"], stdout=subprocess.PIPE)
@@ -113,3 +113,14 @@ def test_the_age_of_an_alert_includes_its_wait_in_the_outbox(rig):
     eventually(lambda: bodies(post))
     waited_s = time.monotonic() - raised_at
     assert post.read_inbox(None).items[0].age_s >= waited_s
+
+
+def test_a_node_that_takes_no_age_still_gets_an_alert_that_has_waited(rig, released, monkeypatch):
+    monkeypatch.setattr("rig.BINARY", released)
+    post = rig.enrol().start(1)
+    program = start(rig, [OUTBOX + "print(outbox.alert('fire'), flush=True); time.sleep(600)"], stdout=subprocess.PIPE)
+    program.stdout.readline()
+    time.sleep(2)
+    rig.restart = partial(rig.restart, binary=released)
+    rig.start(2)
+    eventually(lambda: bodies(post) == [b"fire"])

@@ -51,6 +51,7 @@ impl Group {
             key: self.key.as_ref().map(|key| Self::key_of_member(key, to)),
             booking: bookings.get(&to).copied(),
             receipt: true,
+            age: Duration::ZERO,
         };
         self.members.iter().map(envelope_to).collect()
     }

@@ -218,6 +218,8 @@ pub struct Envelope {
     pub booking: Option<Booking>,
     /// Whether to raise a `Delivered` report. Tasks always do, and every class reports expiry.
     pub receipt: bool,
+    /// How old the message already is. Its reader is shown an age and a lifetime that are that much longer.
+    pub age: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -334,8 +336,15 @@ impl Alert {
     pub fn message_to(&self, to: NodeId) -> Submission {
         let key = self.key.as_ref().map(|key| format!("{key}/{to}"));
         let booking = self.bookings.iter().copied().find(|booking| booking.id().flow.destination == to);
-        let envelope =
-            Envelope { to: to.into(), class: Class::Alert, lifetime: self.lifetime, key, booking, receipt: true };
+        let envelope = Envelope {
+            to: to.into(),
+            class: Class::Alert,
+            lifetime: self.lifetime,
+            key,
+            booking,
+            receipt: true,
+            age: Duration::ZERO,
+        };
         Submission { envelope, body: self.body.clone() }
     }
 }
@@ -583,9 +592,9 @@ pub struct Delivery {
     pub body: Option<Vec<u8>>,
     /// Links crossed by the copy that arrived.
     pub hops: u8,
-    /// At most this long has passed since its source accepted it. It is its lifetime or more if it may be too old.
+    /// The most time since its source accepted it, plus [`Envelope::age`]. It is its lifetime or more if it may be too old.
     pub age: Duration,
-    /// From when its source accepted it.
+    /// It counts from the same moment as `age`.
     pub lifetime: Duration,
     /// The issuer's start that this task, or one after it, came from, if its id names an earlier one. A retry's does.
     pub later_start: Option<Epoch>,

@@ -38,6 +38,7 @@ fn flood(mesh: &mut Harness, to: u32, class: Class) {
         key: None,
         booking: None,
         receipt: false,
+        age: Duration::ZERO,
     };
     mesh.cut(NOISY, RELAY);
     assert!(mesh.run_until(120.0, |mesh| mesh.status(NOISY).neighbours.is_empty()));

@@ -32,8 +32,15 @@ fn alert(mesh: &mut Harness, node: u32, body: &[u8]) -> Vec<Submission> {
 
 fn reading(body: &[u8], key: Option<&str>) -> Submission {
     let key = key.map(str::to_owned);
-    let envelope =
-        Envelope { to: Address::BestPost, class: Class::Reading, lifetime: DAY, key, booking: None, receipt: false };
+    let envelope = Envelope {
+        to: Address::BestPost,
+        class: Class::Reading,
+        lifetime: DAY,
+        key,
+        booking: None,
+        receipt: false,
+        age: Duration::ZERO,
+    };
     Submission { envelope, body: body.to_vec() }
 }
 

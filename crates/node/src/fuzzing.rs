@@ -227,6 +227,7 @@ impl Mesh {
             key: None,
             booking: None,
             receipt: true,
+            age: Duration::ZERO,
         };
         let batch = vec![Submission { envelope, body: vec![7; 1 << dice.below(15)] }];
         self.act(node, |core| core.handle_request(RequestId(0), Request::Submit(batch)));

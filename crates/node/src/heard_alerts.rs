@@ -11,6 +11,7 @@ use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_keyring::{Authorship, Keyring, digest_of_alert, location_in};
 use embermesh_wire::piece::Piece;
+use embermesh_wire::prior_age_in;
 
 use crate::common::Common;
 
@@ -22,7 +23,7 @@ pub struct HeardAlerts(BTreeMap<NodeId, Vec<Noted>>);
 
 struct Noted {
     digest: [u8; 32],
-    /// Its age is worked out when it is listed.
+    /// Its age is that at its acceptance. The rest is added when it is listed.
     alert: Delivery,
     stamp: Stamp,
     authorship: Authorship,
@@ -46,8 +47,8 @@ impl HeardAlerts {
             len: body.len() as u64,
             body: Some(body.to_vec()),
             hops: piece.travel.hops,
-            age: Duration::ZERO,
-            lifetime: Duration::from_millis(head.lifetime_ms.into()),
+            age: prior_age_in(head),
+            lifetime: prior_age_in(head) + Duration::from_millis(head.lifetime_ms.into()),
             later_start: None,
             source_date_s: head.accepted_s,
             health: None,
@@ -66,7 +67,7 @@ impl HeardAlerts {
     pub fn list(&self, within: Duration, keyring: &Keyring, clock: &Clock) -> Vec<HeardAlert> {
         let is_wanted = |one: &&Noted| clock.now() - one.heard_at <= within && one.is_current(keyring, clock);
         let listed = self.0.values().flatten().filter(is_wanted).map(|one| {
-            let age = Duration::from_millis(clock.age(one.stamp).most).min(one.alert.lifetime);
+            let age = (one.alert.age + Duration::from_millis(clock.age(one.stamp).most)).min(one.alert.lifetime);
             let is_checked = one.authorship != Authorship::Unsigned;
             HeardAlert {
                 alert: Delivery { age, ..one.alert.clone() },
@@ -96,7 +97,7 @@ impl Noted {
             Authorship::Proven(generation) => Some(generation) <= keyring.revoked_up_to(self.alert.id.flow.source),
             Authorship::Unsigned | Authorship::False => false,
         };
-        !is_revoked && clock.least_age(self.stamp) < self.alert.lifetime
+        !is_revoked && self.alert.age + clock.least_age(self.stamp) < self.alert.lifetime
     }
 }
 

@@ -119,6 +119,7 @@ pub fn envelope(to: u32, class: Class) -> Envelope {
         key: None,
         booking: None,
         receipt: false,
+        age: Duration::ZERO,
     }
 }
 

@@ -30,6 +30,9 @@ pub struct Message {
     /// Whether to report delivery. Tasks always do, and every class reports expiry.
     #[serde(default)]
     pub receipt: bool,
+    /// How old the message already is, up to 30 days. That is added to the age and the lifetime that its reader is shown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_s: Option<Seconds>,
     /// Sent as UTF-8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
@@ -39,8 +42,8 @@ pub struct Message {
 
 impl From<Submission> for Message {
     fn from(Submission { envelope, body }: Submission) -> Self {
-        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt } = envelope.into();
-        Self { to, class, lifetime_s, key, booking, first_try, receipt, text: None, base64: Some(Base64(body)) }
+        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s } = envelope.into();
+        Self { to, class, lifetime_s, key, booking, first_try, receipt, age_s, text: None, base64: Some(Base64(body)) }
     }
 }
 
@@ -48,10 +51,13 @@ impl TryFrom<Message> for Submission {
     type Error = String;
 
     fn try_from(
-        Message { to, class, lifetime_s, key, booking, first_try, receipt, text, base64 }: Message,
+        Message { to, class, lifetime_s, key, booking, first_try, receipt, age_s, text, base64 }: Message,
     ) -> Result<Self, String> {
         let body = body_of(text, base64)?;
-        Ok(Self { envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt }.try_into()?, body })
+        Ok(Self {
+            envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s }.try_into()?,
+            body,
+        })
     }
 }
 
@@ -86,12 +92,17 @@ pub struct FileQuery {
     /// Whether to report delivery.
     #[serde(default)]
     pub receipt: bool,
+    /// How old the message already is, up to 30 days. That is added to the age and the lifetime that its reader is shown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<f64>)]
+    pub age_s: Option<Seconds>,
 }
 
 impl From<Envelope> for FileQuery {
-    fn from(Envelope { to, class, lifetime, key, booking, receipt }: Envelope) -> Self {
+    fn from(Envelope { to, class, lifetime, key, booking, receipt, age }: Envelope) -> Self {
         let first_try = booking.is_some_and(|booking| booking.is_first_try());
-        Self { to: To(to), class, lifetime_s: Seconds(lifetime), key, booking, first_try, receipt }
+        let age_s = (!age.is_zero()).then_some(Seconds(age));
+        Self { to: To(to), class, lifetime_s: Seconds(lifetime), key, booking, first_try, receipt, age_s }
     }
 }
 
@@ -99,11 +110,15 @@ impl TryFrom<FileQuery> for Envelope {
     type Error = String;
 
     fn try_from(
-        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt }: FileQuery,
+        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s }: FileQuery,
     ) -> Result<Self, String> {
         check_key(key.as_deref())?;
+        let age = age_s.unwrap_or_default().0;
+        if age > api::MAX_LIFETIME {
+            return Err("`age_s` must be at most 30 days".into());
+        }
         let booking = booking.map(|booking| booking.for_first_try(first_try));
-        Ok(Self { to: to.0, class, lifetime: lifetime_s.0, key, booking, receipt })
+        Ok(Self { to: to.0, class, lifetime: lifetime_s.0, key, booking, receipt, age })
     }
 }
 

@@ -271,6 +271,7 @@ impl Agent {
             booking: booked.as_ref().and_then(|booked| booked.booking.parse().ok()),
             receipt: self.awaits_receipt(parcel.ticket)
                 || (self.settings.status_reports && Subject::of(&bundle).wants_outcome()),
+            age: Duration::ZERO,
         };
         if !self.is_gateway(to) {
             return Ok(Submission { envelope, body: bundle.payload.data });

@@ -401,6 +401,7 @@ impl Waiting {
             key: self.has_key.then(|| self.msg.to_string()),
             booking: self.booking.map(|booking| booking.for_first_try(self.unanswered_try.is_none())),
             receipt: matches!(message.kind, Class::Task | Class::Bulk),
+            age: Duration::ZERO,
         }
     }
 

@@ -181,7 +181,15 @@ impl Harness {
         lifetime_s: f64,
     ) -> Result<MessageId, Refusal> {
         let lifetime = Duration::from_secs_f64(lifetime_s);
-        let envelope = Envelope { to: NodeId(to).into(), class, lifetime, key: None, booking: None, receipt: true };
+        let envelope = Envelope {
+            to: NodeId(to).into(),
+            class,
+            lifetime,
+            key: None,
+            booking: None,
+            receipt: true,
+            age: Duration::ZERO,
+        };
         match self.call(from, Request::Submit(vec![Submission { envelope, body: body.to_vec() }])) {
             Reply::Submitted(mut results) => results.remove(0).map(|accepted| accepted.id),
             other => panic!("a submit was answered with {other:?}"),

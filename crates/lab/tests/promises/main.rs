@@ -152,7 +152,15 @@ fn with_small_stores(roles: &[Role], small: &[u32]) -> Harness {
 
 fn envelope(to: u32, class: Class, key: Option<&str>) -> Envelope {
     let lifetime = Duration::from_secs_f64(DAY_S);
-    Envelope { to: NodeId(to).into(), class, lifetime, key: key.map(str::to_owned), booking: None, receipt: true }
+    Envelope {
+        to: NodeId(to).into(),
+        class,
+        lifetime,
+        key: key.map(str::to_owned),
+        booking: None,
+        receipt: true,
+        age: Duration::ZERO,
+    }
 }
 
 fn submit(envelope: Envelope) -> Request {

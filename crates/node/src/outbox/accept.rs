@@ -10,6 +10,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Se
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::Head;
+use embermesh_wire::prior_age_extension;
 
 use super::Source;
 use super::identity::{IdSource, Identity, Refused};
@@ -209,6 +210,7 @@ impl Source<'_> {
         if self.io.keyring.is_post(to) {
             draft.head.extensions.extend(self.outbox.pulse.health_for(to, class, len, &self.io));
         }
+        draft.head.extensions.extend(prior_age_extension(envelope.age));
         Ok(draft)
     }
 

@@ -271,8 +271,15 @@ impl Mesh {
     }
 
     pub fn try_send(&mut self, from: u32, to: u32, class: Class, body: &[u8]) -> Result<MessageId, Refusal> {
-        let envelope =
-            Envelope { to: NodeId(to).into(), class, lifetime: DAY, key: None, booking: None, receipt: true };
+        let envelope = Envelope {
+            to: NodeId(to).into(),
+            class,
+            lifetime: DAY,
+            key: None,
+            booking: None,
+            receipt: true,
+            age: Duration::ZERO,
+        };
         self.submit(from, envelope, body)
     }
 

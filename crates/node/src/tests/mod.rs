@@ -18,6 +18,7 @@ pub(crate) mod mesh;
 mod objects;
 mod patience;
 mod ports;
+mod prior_age;
 mod proofs;
 mod quarantine;
 mod revocation_list;

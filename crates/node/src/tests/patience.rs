@@ -25,8 +25,15 @@ fn line(rate_bps: u64, caps: &[(u32, u64)]) -> Mesh {
 fn send_unasked(mesh: &mut Mesh, lifetime_s: u64, bytes: usize) -> MessageId {
     let (lifetime, mut body) = (Duration::from_secs(lifetime_s), vec![0; bytes]);
     blake3::Hasher::new().update(&mesh.tape.len().to_le_bytes()).finalize_xof().fill(&mut body);
-    let envelope =
-        Envelope { to: NodeId(1).into(), class: Reading, lifetime, key: None, booking: None, receipt: false };
+    let envelope = Envelope {
+        to: NodeId(1).into(),
+        class: Reading,
+        lifetime,
+        key: None,
+        booking: None,
+        receipt: false,
+        age: Duration::ZERO,
+    };
     mesh.submit(3, envelope, &body).unwrap()
 }
 

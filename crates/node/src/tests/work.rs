@@ -24,7 +24,15 @@ fn post_of(devices: u32, cap_bytes: u64) -> Mesh {
 /// Submits one batch, and returns how many tasks were accepted and the work that it took.
 fn order(mesh: &mut Mesh, devices: impl Iterator<Item = u32>) -> (u32, u64) {
     let (class, lifetime) = (Class::Task, Duration::from_secs(7200));
-    let envelope = |to| Envelope { to: NodeId(to).into(), class, lifetime, key: None, booking: None, receipt: true };
+    let envelope = |to| Envelope {
+        to: NodeId(to).into(),
+        class,
+        lifetime,
+        key: None,
+        booking: None,
+        receipt: true,
+        age: Duration::ZERO,
+    };
     let batch = devices.map(|to| Submission { envelope: envelope(to), body: b"sample".to_vec() }).collect();
     let before = mesh.core(POST).common().flows.work();
     let Reply::Submitted(results) = mesh.call(POST, Request::Submit(batch)) else { panic!("no results") };
@@ -95,8 +103,15 @@ fn a_task_lists_the_same_predecessors_in_a_batch_as_alone() {
             // Lifetimes that fall for long enough leave too many spans, unless their ends are mixed.
             let lifetime = Duration::from_secs(if index < 100 { 600 + index * 37 % 11 } else { 9000 - index }.into());
             let to = NodeId(FIRST_ABSENT + u32::from(index.is_multiple_of(5)));
-            let envelope =
-                Envelope { to: to.into(), class: Class::Task, lifetime, key: None, booking: None, receipt: true };
+            let envelope = Envelope {
+                to: to.into(),
+                class: Class::Task,
+                lifetime,
+                key: None,
+                booking: None,
+                receipt: true,
+                age: Duration::ZERO,
+            };
             Submission { envelope, body: vec![7; if index % 40 == 3 { 5000 } else { 9 }] }
         };
         for batch in (0..600).map(task).collect::<Vec<_>>().chunks(batch_len) {

@@ -161,8 +161,15 @@ async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order, n
         return is_forgotten || orders::cancel(&desk, &key, None).await.is_ok();
     }
     let lifetime = Duration::from_secs_f64(order.lifetime_s);
-    let envelope =
-        Envelope { to: NodeId(0).into(), class: Class::Task, lifetime, key: None, booking: None, receipt: true };
+    let envelope = Envelope {
+        to: NodeId(0).into(),
+        class: Class::Task,
+        lifetime,
+        key: None,
+        booking: None,
+        receipt: true,
+        age: Duration::ZERO,
+    };
     let pattern = Submission { envelope, body: vec![number as u8; order.bytes] };
     let bookings = match &notebook {
         Some(notebook) => book(&desk, notebook, number, &order.members, &pattern).await,

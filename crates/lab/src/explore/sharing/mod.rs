@@ -97,8 +97,15 @@ fn submission(row: &Traffic, posts: &[NodeId], number: u32) -> Request {
     };
     let (class, lifetime) = (row.kind, Duration::from_secs_f64(row.lifetime_s));
     let to = |&to: &NodeId| {
-        let envelope =
-            Envelope { to: to.into(), class, lifetime, key: None, booking: None, receipt: class == Class::Task };
+        let envelope = Envelope {
+            to: to.into(),
+            class,
+            lifetime,
+            key: None,
+            booking: None,
+            receipt: class == Class::Task,
+            age: Duration::ZERO,
+        };
         Submission { envelope, body: body.clone().into() }
     };
     Request::Submit(if row.to == Traffic::BEST_POST { posts.iter().map(to).collect() } else { vec![to(&row.to)] })

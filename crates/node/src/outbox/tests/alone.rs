@@ -115,6 +115,7 @@ impl Alone {
             key: Some(key.into()),
             booking: None,
             receipt: false,
+            age: Duration::ZERO,
         };
         let at_once = self.source().submit(CALL, vec![Submission { envelope, body: vec![7; 1000] }]);
         let Some(Reply::Submitted(mut results)) = at_once.or_else(|| self.sync()) else { panic!("no reply") };
