@@ -66,3 +66,19 @@ An answer now says before which moment its sender is unsure, and the receiver ta
 ## Left
 
 Two forgeries of one file can still leave no version in the quarantine that is the real one. Pieces carry nothing that binds them to each other, so the quarantine would have to note who brought each piece, also when it already has it.
+
+## What a second reader broke
+
+| found | cause | outcome |
+| --- | --- | --- |
+| A wiped post offered 100 readings in doubt to its relay at every round trip, and none reached the healthy post beyond. With 50 they all did. | Announcing a doubt made the post forget what it had passed on. Each new offer began a new round at the relay, which then dropped the other post's answer. The first test counted pieces, and not offers. | The post remembers. |
+| A missing segment went unnoticed if the power failed during the next start's first commit. | That commit replaced the `synced` note, which is the only sign, before it was durable itself. | The first commit after an overlay syncs the log. |
+| A check of a data folder missed the last commit after a power cut. | It ignored what the note wrote beyond the end of the segment. | It counts that too. |
+| An alert that had waited in an `Outbox` looked new. | A node could not be told an age. | See below. |
+| A second task on an errand ends `expired` if it is cancelled before it arrives. | A cancellation names no errand. | Open. It widens the limit for a restored post, and has a test. |
+| A restart between two reads of a lost disk's position takes the record's coverage. | Only memory knows that nothing has been acknowledged since. | Open, with a test. It needs a new note, and ends in an honest doubt. |
+
+The age could have gone into the message's stamp. But a wiped post would then doubt an alert that no lost disk can have had, and a wrong clock in the application could expire one.
+So it travels in an even extension, only if it is a second or more, and is added to the age and the lifetime that a reader is shown. A carrier's view of an alert trusts it as it trusts the rest of the age, since the alert's signature covers neither.
+
+Torn notes, failed syncs followed by power cuts, and an errand whose first task was still unread broke nothing.

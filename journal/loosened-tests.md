@@ -320,3 +320,16 @@ The same reader found the replacement of `a_next_hop_on_lora_whose_way_is_full_â
 | `a_saved_workload_loads_unchanged` | As strict in its demand. Its input is the new demo, which gains samples, a group and `any_post`, and has no file, truck or power loss. |
 | `every_shipped_scenario_compiles` | As strict: it leaves out only the file of readings, by name. |
 | The demo's own targets | Not comparable, since the radios are twenty times slower. Readings: 95% of the meadow's in 60 s, where it was 99% of the camp's in 10 s. Tasks: all in 30 s, where it was 95% in 60 s. |
+
+## The store's turns and the last known losses
+
+| test | a second reader's verdict |
+| --- | --- |
+| `between_commits_nothing_is_unsynced_but_a_commit_that_the_note_has` | As strict in what it promises: it allows unsynced writes only if the note has them, and then demands the same records. |
+| The histories in `copies.rs` | Sound: a note that was synced cannot be undone. They never tear a note, so `redo.rs` now does. Two expected failures became plain tests. |
+| `damage.rs`, `wear.rs` and `only_posts_are_heard_and_no_bytes_upset_one` | As strict: only a call's arguments changed. |
+| `a_supplier_that_sends_nothing_is_passed_by`, `a_revoked_issuers_file_is_in_the_quarantine` | Stricter: they were expected to fail. |
+| `a_revoked_issuers_file_is_not_served_and_is_freed` | As strict: a whole file is now rightly freed only once it is dropped, and is read back first. |
+| `test_a_folder_and_a_disk_that_are_restored_together_do_not_send_the_task_again` | As strict about running once. The task is sent again and skipped, so its name promises more than it checks. |
+| `test_an_alert_ages_at_every_post_when_its_own_learns_how_long_it_was_off` | The same demand, and still expected to fail. |
+| Seeds 7500002410 and 5000000311 | Stricter. The first one's script was missing, and has been added. |

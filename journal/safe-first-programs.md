@@ -58,4 +58,4 @@ begin its record before the first fault.
 | An exception in `on_report` ended the reading of reports, and alerts asked for no report. | It is logged, and they ask. |
 | A function that returned `False`, or was `async` and never ran, was reported as a success. | Both are failures. |
 | A file that did not fit left its draft, and so a full disk. | The draft is removed. The file still holds up later tasks. |
-| A message's age leaves out its wait in the outbox. | Open. The node cannot be told an age, and shortening the lifetime by a wall clock could delete a live alert. |
+| A message's age leaves out its wait in the outbox. | The node is [told the wait](last-known-losses.md#what-a-second-reader-broke). |
