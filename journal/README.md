@@ -166,6 +166,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 ## Testing and measuring
 
 - [Auditing the promises from outside](audit.md)
+- [Checking the promises of 0.5.0 together](check-of-0.5.0.md)
 - [The baseline, and what was gained on it](baseline.md)
 - [What a lone reading costs on each hop](cost-of-a-hop.md)
 - [What closing the known losses cost](cost-of-closing-the-losses.md)

@@ -333,3 +333,8 @@ The same reader found the replacement of `a_next_hop_on_lora_whose_way_is_full_â
 | `test_a_folder_and_a_disk_that_are_restored_together_do_not_send_the_task_again` | As strict about running once. The task is sent again and skipped, so its name promises more than it checks. |
 | `test_an_alert_ages_at_every_post_when_its_own_learns_how_long_it_was_off` | The same demand, and still expected to fail. |
 | Seeds 7500002410 and 5000000311 | Stricter. The first one's script was missing, and has been added. |
+
+## The audit takes an application's word on a restored disk
+
+A second reader's verdict on 6dbec5cd: **looser, and rightly so.** A message that was served may now be reported `expired` only if its destination then lost a disk, and the application settled it or presented its record before the report.
+The application had dropped that entry unread, so the report is true, and the old rule was wrong. The excuse does not ask whether the application said `had` or `lacks`, but a message that it had still fails as "delivered, and reported expired", which has no excuse.

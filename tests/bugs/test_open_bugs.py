@@ -8,6 +8,7 @@ import json
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 from statistics import mean
 
@@ -16,6 +17,7 @@ from listing import BINARY, ROOT, allowed, at_timings, listed
 from playing import FINDS, BugShows, play, play_script
 
 TIMINGS = 20
+ONLY_LATE = 3  # The audit's exit code.
 
 pytestmark = pytest.mark.xfail(reason="an open bug", raises=BugShows)
 
@@ -74,6 +76,15 @@ def test_a_seed_of_the_fault_search_passes(seed):
 def test_a_kept_case_passes_at_every_timing(case, tmp_path):
     for varied in at_timings(case, range(TIMINGS), tmp_path):
         replay(varied, allowed("cases.txt")[case.stem])
+
+
+@pytest.mark.parametrize("options", ["--radio=sub-ghz", "--radio=lora --sleep"])
+def test_the_audit_is_prompt_on_modems(options, tmp_path):
+    audit = sys.executable, "-m", "audit", "local", BINARY, tmp_path / "out", "--varied"
+    done = play(*audit, *options.split(), PYTHONPATH=str(ROOT))
+    if done.returncode == ONLY_LATE:
+        raise BugShows("messages are late")
+    assert done.returncode == 0, done.stdout + done.stderr
 
 
 def test_a_sensors_heap_does_not_grow_in_a_day(tmp_path):
