@@ -82,3 +82,5 @@ The age could have gone into the message's stamp. But a wiped post would then do
 So it travels in an even extension, only if it is a second or more, and is added to the age and the lifetime that a reader is shown. A carrier's view of an alert trusts it as it trusts the rest of the age, since the alert's signature covers neither.
 
 Torn notes, failed syncs followed by power cuts, and an errand whose first task was still unread broke nothing.
+
+Ending the loop of offers has a cost. The loop also fetched a receipt that had gone another way, and the post now learns of that only at its repeat after 300 s. Seed 8000071129 passed before, and now has that repeat in its last minute.
