@@ -59,4 +59,6 @@ The lateness at 50 kbit/s needs no fault. These runs have seed 105, no faults, a
 | from one post | yes | 24 | 15 |
 | none | yes | 0 | 5 |
 
-So the likely cause is that casts collide at relays which hear two casters. It was not traced or mended. The mock modems spoil both frames in any overlap, which may be harsher than real ones.
+Seed 1, with only 75 s of load and no burnt post, kept every promise at 50 kbit/s.
+
+The likely cause is that casts collide at relays which hear two casters. It was not traced or mended. The mock modems spoil both frames in any overlap, which may be harsher than real ones.

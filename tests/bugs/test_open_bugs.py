@@ -78,9 +78,9 @@ def test_a_kept_case_passes_at_every_timing(case, tmp_path):
         replay(varied, allowed("cases.txt")[case.stem])
 
 
-@pytest.mark.parametrize("options", ["--radio=sub-ghz", "--radio=lora --sleep"])
+@pytest.mark.parametrize("options", ["--radio=sub-ghz --seed=205", "--radio=lora --sleep --seed=207"])
 def test_the_audit_is_prompt_on_modems(options, tmp_path):
-    audit = sys.executable, "-m", "audit", "local", BINARY, tmp_path / "out", "--varied"
+    audit = sys.executable, "-m", "audit", "local", BINARY, tmp_path / "out", "--varied", "--burnt-s=130"
     done = play(*audit, *options.split(), PYTHONPATH=str(ROOT))
     if done.returncode == ONLY_LATE:
         raise BugShows("messages are late")
