@@ -283,3 +283,35 @@ Two from other ranges are open too. In 40307242 two trucks offer each other the 
 is given up, because a lone issuer cannot prove that it was booked after its lost disk.
 
 Cases that still fail are kept, shrunk, in `experiments/open-cases/`. `embermesh sim --replay FILE` plays one.
+
+## The search before 0.5.0
+
+Unused seeds were played at 164e2852, and again at a9777459, before the last changes to the store, the modem link and sleep. None showed a loss, a repeat,
+a wrong order, a false report or a panic. The sample is small, so it rules out only a large rise in failures. The commits after 164e2852 met only CI's fixed ranges.
+
+| range | first seed | count | failed before | failed | how |
+| --- | --- | --- | --- | --- | --- |
+| plain | 23100000 | 1,000 | 0 | 0 | |
+| full stores | 873100000 | 600 | 0 | 0 | |
+| best post | 973100000 | 200 | 0 | 0 | |
+| drills | 1023100000 | 500 | 0 | 0 | |
+| damage | 3023100000 | 800 | 0 | 0 | |
+| jitter | 4023100000 | 300 | 0 | 0 | |
+| modems | 5023100000 | 600 | 4 | 5 | kept waiting by a source with room (5023100070, 5023100512), radio saturated (5023100276, 5023100383), still owed (5023100537) |
+| packed | 6023100000 | 300 | 0 | 0 | |
+| groups | 7023100000 | 300 | 1 | 1 | kept waiting by a source with room (7023100164) |
+| objects | 7523100000 | 300 | 0 | 0 | |
+| any post | 8023100000 | 300 | 0 | 0 | |
+| stalled posts | 8523100000 | 200 | 1 | 1 | the air never goes quiet (8523100103) |
+| shared pictures | 9023100000 | 200 | 1 | 0 | |
+| sleep | 10023100000 | 200 | no such range | 1 | a file is still owed at the end, at 3 kbit/s and 1% (10023100162) |
+
+- **5000061687 loses a file of 776 B.** Its source has one contact of 36 s before it is wiped. At 1%, that earns 0.36 s of airtime, and the copy needs over 1.1 s.
+  This is the known issue of [second copies under a duty cycle](bugs/second-copies-under-a-duty-cycle.md).
+- **The case `layer-late-across-seven-posts`** is what seed 10000000111 drew before the range for sleep existed. One map layer is 2 s late across seven posts with stores of 4 MB,
+  which matches the known issue of large layers. It passes at a9777459, where 9023100180 has the same symptom. The commit that moved it was not sought.
+- **A search and a replay seemed to grade seeds differently, but did not.** The search's "a loss or a wrong answer" includes wrong refusals. The three that it counted
+  from 5000061001 were 5000061687 and two sources that refused with room, 5000061369 and 5000062466.
+- **Thirteen listed seeds passed at 4a74dcaf.** Each was played at up to 200 other timings. The 12 that showed a listed symptom again are now kept, unshrunk, as cases at that timing.
+  These stay listed, since nothing shows that their bugs are mended: 863009950.
+  So do the cases `reading-in-doubt-behind-a-late-hello` and `uneven-delay-makes-a-fast-radio-seem-slow`, which pass at their 20 timings.
