@@ -5,17 +5,19 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## Custody, receipts, order and doubt
 
-- [The last known losses and wrong answers of 0.5.0](last-known-losses.md)
 - [An alert for all posts is one message to each, whose body crosses a link once](alerts-for-all-posts.md)
 - [Alerts that a crew can check](alerts-for-crews.md)
 - [A message for any post](any-post.md)
 - [Ids before messages](bookings.md)
 - [A chain in which nobody acts](chains-and-probes.md)
+- [Checking the promises of 0.5.0 together](check-of-0.5.0.md)
+- [The collapse under several hubs](collapse-under-several-hubs.md)
 - [Custody at every hop, or only where the path breaks](custody-where.md)
 - [A doubt is not final](doubt-is-not-final.md)
 - [A file should not start again when its route changes](files-that-restart.md)
 - [What a finished start costs](finished-starts.md)
 - [A group is one message for each member, accepted in one commit](groups.md)
+- [The last known losses and wrong answers of 0.5.0](last-known-losses.md)
 - [A retry whose key was lost with the disk](lost-keys.md)
 - [What a source says from an old disk](old-disk-reports.md)
 - [One fate for each message](one-fate.md)
@@ -30,11 +32,16 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Receipts, expiry and task order](receipts-and-order.md)
 - [Receipts that are held back, and the rolls that lost](receipts-held-back.md)
 - [Who owns a flow, and the relay's roles](relay-borders.md)
+- [A tree of modems casts in common rounds](rounds-of-casts.md)
+- [A safe sensor and device in a few lines](safe-first-programs.md)
+- [Sparing a sensor that is short of power](saving-power.md)
 - [Second copies behind fresh readings](second-copies-behind-fresh-readings.md)
 - [Second copies behind large tasks](second-copies-behind-tasks.md)
 - [What was served, across a restore](served-across-a-restore.md)
+- [Sensors that sleep and still relay](sleep.md)
+- [Putting the machine to sleep](sleeping-machines.md)
+- [What is slower than in 0.4.0](slower-than-0.4.0.md)
 - [Spreading a group's file](spreading-objects.md)
-- [A tree of modems casts in common rounds](rounds-of-casts.md)
 - [Part of a file that nobody will finish](stranded-parts.md)
 - [A lost disk holds up tasks for a minute at most](tasks-in-doubt.md)
 - [A second disk for unread reports](unread-reports.md)
@@ -44,7 +51,6 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 - [The process around the node](daemon-event-loop.md)
 - [The client interface and enrolment](daemon-interface.md)
-- [A safe sensor and device in a few lines](safe-first-programs.md)
 - [What a node uses over a day, and in a fleet ten times the size](fleet-footprint.md)
 - [Backlogs that freeze or outgrow a node](huge-backlogs.md)
 - [Crates below the node](lower-crates.md)
@@ -150,23 +156,18 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
-- [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [Starting a mesh on modems](cold-starts-on-modems.md)
-- [The collapse under several hubs](collapse-under-several-hubs.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
+- [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Metered radios](metered-radios.md)
-- [Sensors that sleep and still relay](sleep.md)
-- [Putting the machine to sleep](sleeping-machines.md)
-- [Sparing a sensor that is short of power](saving-power.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
 
 ## Testing and measuring
 
 - [Auditing the promises from outside](audit.md)
-- [Checking the promises of 0.5.0 together](check-of-0.5.0.md)
 - [The baseline, and what was gained on it](baseline.md)
 - [What a lone reading costs on each hop](cost-of-a-hop.md)
 - [What closing the known losses cost](cost-of-closing-the-losses.md)
