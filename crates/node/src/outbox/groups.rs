@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_api::{
-    Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId, is_file_name,
+    Accepted, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId, is_file_name,
 };
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges};
 use embermesh_wire::name_extension;
 use embermesh_wire::piece::Extension;
 
@@ -52,10 +52,23 @@ pub fn book(
 }
 
 pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8]) -> Result<Option<Reply>, Refusal> {
+    let mut written = Vec::new();
+    let results = accept_all(source, group, body, &BTreeMap::new(), &mut written)?;
+    Ok(source.confirm(request, results, written))
+}
+
+/// Returns a result for each member, whose head gets its one of `extras`. The caller must confirm what is `written`.
+pub(super) fn accept_all(
+    source: &mut Source,
+    group: &Group,
+    body: &[u8],
+    extras: &BTreeMap<NodeId, Extension>,
+    written: &mut Vec<(FlowId, Ranges)>,
+) -> Result<Vec<Result<Accepted, Refusal>>, Refusal> {
     check(source, group, body.len() as u64)?;
     let (envelopes, fingerprint) = (group.envelopes(), group.fingerprint(Fingerprint::of(body)));
     let mut portions = Vec::new();
-    if let Err(refusal) = write_portions(source, group, &envelopes, (body, fingerprint), &mut portions) {
+    if let Err(refusal) = write_portions(source, group, &envelopes, (body, fingerprint), extras, &mut portions) {
         for portion in &portions {
             if let Portion::Written(draft) = portion {
                 source.abandon(draft);
@@ -66,15 +79,13 @@ pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8
         return Err(refusal);
     }
     // From here on only a retry can fail, and its first try may have been accepted for all.
-    let mut written = Vec::new();
     let accept = |(portion, envelope): (&Portion, &Envelope)| match portion {
         &Portion::Repeat(id) => source.repeat(id, envelope),
         Portion::Written(draft) => source
             .accept(draft, envelope.key.as_deref().map(digest), Some(fingerprint))
             .inspect(|_| written.push((draft.id.flow, draft.pieces().into()))),
     };
-    let results = portions.iter().zip(&envelopes).map(accept).collect();
-    Ok(source.confirm(request, results, written))
+    Ok(portions.iter().zip(&envelopes).map(accept).collect())
 }
 
 /// The length of what each member's flow carries, for a body of `len` bytes.
@@ -94,6 +105,7 @@ fn write_portions(
     group: &Group,
     envelopes: &[Envelope],
     (body, fingerprint): (&[u8], Fingerprint),
+    extras: &BTreeMap<NodeId, Extension>,
     portions: &mut Vec<Portion>,
 ) -> Result<(), Refusal> {
     let lens = carried_lens(source, group, body.len() as u64);
@@ -118,6 +130,7 @@ fn write_portions(
                 let is_shared = group.class == Class::Task && group.members.len() > 1;
                 draft.head.extensions.extend(is_shared.then(Extension::of_group));
                 draft.head.extensions.extend(errand.map(|errand| Extension::naming_errand(&errand)));
+                draft.head.extensions.extend(extras.get(&to).cloned());
                 let stub = stub.as_ref().filter(|_| is_stub(len));
                 draft.head.extensions.extend(stub.map(|stub| stub.extension.clone()));
                 write_named(source, &mut draft, group.name.as_deref(), stub.map_or(body, |stub| &stub.body))?;
