@@ -32,8 +32,9 @@ def page():
 
 @pytest.fixture(scope="module")
 def released():
+    """Release 0.4.0, the last that knows nothing of packed bodies, groups or joint keys."""
     build = [Path(__file__).parents[1] / ".ci/released", "38d7da7"]
-    return os.environ.get("RELEASED") or subprocess.check_output(build, text=True).strip()
+    return subprocess.check_output(build, text=True).strip()
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-//! A service on real sockets and disks, with the last release as its relay and at first as its destination.
+//! A service on real sockets and disks, with release 0.4.0 as its relay and at first as its destination.
 //!
 //! `EMBERMESH_RELEASED` names that release's binary. Without it this build stands in. The daemons here take over the
 //! signals of their process, so this is a test program of its own.

@@ -85,7 +85,21 @@ async fn all_that_0_2_0_accepted_is_delivered_after_the_upgrade_once_and_in_orde
 
 #[tokio::test]
 async fn all_that_0_3_0_accepted_or_booked_is_delivered_after_the_upgrade_once_and_in_order() {
-    let fleet = Upgraded::start("0.3.0", &[1, 2, 3, 4, 5, 8]).await;
+    deliver_all_and_the_booked("0.3.0").await;
+}
+
+#[tokio::test]
+async fn all_that_0_4_0_accepted_or_booked_is_delivered_after_the_upgrade_once_and_in_order() {
+    deliver_all_and_the_booked("0.4.0").await;
+}
+
+#[tokio::test]
+async fn all_that_0_5_0_accepted_or_booked_is_delivered_after_the_upgrade_once_and_in_order() {
+    deliver_all_and_the_booked("0.5.0").await;
+}
+
+async fn deliver_all_and_the_booked(release: &str) {
+    let fleet = Upgraded::start(release, &[1, 2, 3, 4, 5, 8]).await;
     for name in ["booked-sent", "booked-unsent"] {
         let sent = json(&fleet.at(3), &format!("send --to 1 --lifetime 30d --booking {} {name}", fleet.id(name)));
         assert!(fleet.id(name).starts_with(sent["id"].as_str().unwrap()));
