@@ -49,12 +49,12 @@ impl NoteSlot {
         self.records[0].is_some()
     }
 
-    pub(crate) fn records(&self) -> impl Iterator<Item = RecordId> {
+    fn records(&self) -> impl Iterator<Item = RecordId> {
         self.records.into_iter().flatten()
     }
 
     /// Returns false if both copies are damaged.
-    pub(crate) fn read(&self, store: &mut dyn Store, out: &mut Vec<u8>) -> bool {
+    fn read(&self, store: &mut dyn Store, out: &mut Vec<u8>) -> bool {
         self.records().any(|record| store.get(record, out).is_ok())
     }
 }

@@ -1,5 +1,7 @@
 //! A damaged store starts, says so, gets what it lost from the second copy, and delivers nothing twice.
 
+mod lone_sources;
+
 use std::collections::BTreeMap;
 
 use embermesh_api::Outcome::{Delivered, Expired, Overdue};

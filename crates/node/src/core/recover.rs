@@ -131,7 +131,7 @@ impl DiskContents {
                     return;
                 }
                 if let Ok(pattern) = SharedNote::from_record(bytes) {
-                    return contents.surplus.extend(contents.shelf.recover_note(record, &pattern));
+                    return contents.shelf.recover_note(record, &pattern);
                 }
                 return contents.surplus.extend(contents.notes.entry(bytes.to_vec()).or_default().adopt(record));
             }

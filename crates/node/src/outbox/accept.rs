@@ -13,6 +13,7 @@ use embermesh_wire::piece::Head;
 use embermesh_wire::prior_age_extension;
 
 use super::Source;
+use super::identity::refill::Repeat;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
 use crate::flow::{Held, Proof};
@@ -66,7 +67,10 @@ impl Source<'_> {
             let key = envelope.key.as_deref().map(digest);
             let fingerprint = (key.is_some() || envelope.booking.is_some()).then(|| Fingerprint::of(body));
             let place = match refused.note(to, class, self.identify(envelope, key, len, fingerprint))? {
-                Identity::Repeat(id) => return refused.note(to, class, self.repeat(id, envelope)),
+                Identity::Repeat(id) => {
+                    refused.note(to, class, self.refill_from(&Repeat { id, envelope, len, extensions: &[] }, body))?;
+                    return refused.note(to, class, self.repeat(id, envelope));
+                }
                 Identity::New(place) => place,
             };
             match refused.holds_up(to, class) {

@@ -12,14 +12,22 @@ use sha2::{Digest as _, Sha256};
 use super::Draft;
 use super::Source;
 use super::identity::Identity;
+use super::identity::refill::Repeat;
 use crate::flow::Held;
 use crate::keys::digest;
+
+/// The lost pieces of a repeat wait in memory until its body has been checked, so one try mends no more than this.
+const MOST_REFILLED: usize = (4 << 20) / PIECE_BYTES;
 
 #[derive(Debug)]
 pub struct Upload {
     envelope: Envelope,
-    /// `None` for what looks like a repeat. Its body is only compared.
+    /// `None` for what looks like a repeat.
     pub(super) draft: Option<Draft>,
+    /// The message that it seems to repeat, and the number of the piece that is in `partial`.
+    repeats: Option<(MessageId, Seq)>,
+    /// The bodies of the pieces that damage has taken from that message.
+    lost: Vec<(Seq, Vec<u8>)>,
     len: u64,
     received: u64,
     hasher: Sha256,
@@ -52,13 +60,15 @@ impl Source<'_> {
             return self.gather(request, name, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);
         }
         let identity = self.identify(&envelope, envelope.key.as_deref().map(digest), len, None);
+        let repeats = if let Ok(Identity::Repeat(id)) = identity { Some((id, id.seq)) } else { None };
         let draft = match identity {
             Ok(Identity::New(place)) => self.check_envelope(&envelope, len, place).map(Some),
             other => other.map(|_| None),
         };
         match draft {
             Ok(draft) => {
-                let upload = Upload { envelope, draft, len, received: 0, hasher: Sha256::new(), partial: Vec::new() };
+                let (lost, hasher, partial) = Default::default();
+                let upload = Upload { envelope, draft, repeats, lost, len, received: 0, hasher, partial };
                 self.outbox.uploads.insert(name, upload);
                 self.continue_upload(request, name, &[])
             }
@@ -110,13 +120,18 @@ impl Source<'_> {
     }
 
     fn finish_upload(&mut self, upload: &mut Upload) -> Result<Accepted, Refusal> {
+        self.keep_if_lost(upload);
         let envelope = &upload.envelope;
         let (key, body) = (envelope.key.as_deref().map(digest), std::mem::take(&mut upload.hasher).into());
         let Some(draft) = &mut upload.draft else {
             return match self.identify(envelope, key, upload.len, Some(body))? {
-                Identity::Repeat(id) => self.repeat(id, envelope),
+                Identity::Repeat(id) if upload.repeats.is_some_and(|(first, _)| first == id) => {
+                    self.refill(&Repeat { id, envelope, len: upload.len, extensions: &[] }, &upload.lost)?;
+                    let is_whole = upload.lost.len() < MOST_REFILLED;
+                    if is_whole { self.repeat(id, envelope) } else { Err(Refusal::UploadInterrupted) }
+                }
                 // The first try has been forgotten meanwhile, so the upload must start again.
-                Identity::New(_) => Err(Refusal::UploadInterrupted),
+                _ => Err(Refusal::UploadInterrupted),
             };
         };
         if envelope.booking.is_some_and(|booking| booking.body != body) {
@@ -172,10 +187,13 @@ impl Source<'_> {
         if upload.envelope.key.is_some() || upload.envelope.booking.is_some() {
             upload.hasher.update(bytes);
         }
-        while let Some(draft) = upload.draft.as_mut().filter(|_| !bytes.is_empty()) {
+        while !bytes.is_empty() {
             if upload.partial.len() == PIECE_BYTES {
-                _ = self.io.vault.permit_to_note(PIECE_BYTES)?;
-                self.write_piece(draft, &upload.partial)?;
+                if let Some(draft) = &mut upload.draft {
+                    _ = self.io.vault.permit_to_note(PIECE_BYTES)?;
+                    self.write_piece(draft, &upload.partial)?;
+                }
+                self.keep_if_lost(upload);
                 upload.partial.clear();
             }
             let (taken, rest) = bytes.split_at(bytes.len().min(PIECE_BYTES - upload.partial.len()));
@@ -183,6 +201,15 @@ impl Source<'_> {
             bytes = rest;
         }
         Ok(())
+    }
+
+    /// Passes one piece of a repeat, and keeps its body if the first try's is lost.
+    fn keep_if_lost(&mut self, upload: &mut Upload) {
+        let Some((id, seq)) = &mut upload.repeats else { return };
+        if upload.lost.len() < MOST_REFILLED && self.has_lost(*id, *seq) {
+            upload.lost.push((*seq, upload.partial.clone()));
+        }
+        *seq += 1;
     }
 
     fn refuse_upload(&mut self, refusal: Refusal) -> Option<Reply> {

@@ -5,6 +5,7 @@
 //! exactly one that acts, and a break is mended by the node next to it.
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_store::RecordId;
 use embermesh_vault::{NoteSlot, Vault};
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
@@ -14,7 +15,7 @@ use super::patience::NextReceipt;
 use super::queries::{OpenQuestion, QueryTimers};
 use super::rush::RushPart;
 use crate::expiring::{DatedRanges, ExpiringRanges};
-use crate::flow::{Flow, Holdings, Proof};
+use crate::flow::{Flow, Held, Holdings, Proof};
 use crate::invariants::{Broken, require, require_within};
 use crate::neighbour::Stall;
 
@@ -226,6 +227,19 @@ impl Flow {
             (&mut self.relay.sole_copy, !piece.is_retry),
         ];
         optional.into_iter().filter(|(_, applies)| *applies).for_each(|(set, _)| set.insert_one(seq));
+    }
+
+    /// Puts a piece that its source has written again in the place of a lost one. Returns the record that stood there.
+    pub fn refill(&mut self, held: Held, may_split: bool) -> Option<RecordId> {
+        let (old, piece) = (self.holdings.replace(held), Ranges::from(held.seq..held.seq + 1));
+        if old.is_none() {
+            self.holdings.insert_own(held);
+        }
+        self.holdings.take_custody(&piece);
+        self.relay.repairable.add(&self.holdings.set_mirrors(&piece, |_| held.mirrors));
+        self.relay.spent.pieces.subtract(&piece);
+        self.set_share(held.seq, held.depth, may_split);
+        old
     }
 
     /// Fresh readings go newest first. Once the air is short, that would leave the oldest on one disk until it is stale.

@@ -1,0 +1,116 @@
+//! Damage at a source with no second copy takes only what lay there, and a retry puts that back.
+
+use embermesh_api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_bundle::Role::{Drone, Post};
+use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
+
+use super::{PAGE_BYTES, move_to_a_card, spoil_bytes};
+use crate::bookings::{book, booked, try_once};
+use crate::*;
+
+/// Node 1 has accepted a message for node 2, under a key or a booking.
+fn first_try(mesh: &mut Harness, class: Class, len: usize, is_booked: bool) -> (Submission, MessageId) {
+    let mut message = Submission { envelope: envelope(2, class, (!is_booked).then_some("key")), body: vec![7; len] };
+    message.envelope.booking = is_booked.then(|| book(mesh, &message).unwrap());
+    let id = answer(mesh, &message).unwrap().id;
+    (message, id)
+}
+
+#[test]
+fn a_retry_puts_back_what_damage_has_taken_and_that_gets_a_second_copy() {
+    let small = [Class::Reading, Class::Alert, Class::Task].map(|class| (class, 300, 100));
+    let large = [100, 3000, 4900].map(|at| [(Class::Task, 5000, at), (Class::Bulk, 100_000, at * 20 + 1000)]);
+    for (class, len, at) in small.into_iter().chain(large.into_iter().flatten()) {
+        for (is_booked, restarts) in [(false, true), (true, true), (false, false), (true, false)] {
+            let mut mesh = Harness::unpacked(&[Post, Post, Drone]);
+            let (message, id) = first_try(&mut mesh, class, len, is_booked);
+            spoil_bytes(&mesh, 1, id, at);
+            if restarts {
+                mesh.act(1, [Kill, Start]);
+            }
+            assert_eq!(answer(&mut mesh, &message).unwrap().id, id);
+            mesh.meet(1, 3, 40.0);
+            mesh.act(1, [Kill]);
+            mesh.meet(2, 3, 90.0);
+            assert_eq!(mesh.delivered(2), [id], "{class} {len} {at} {is_booked} {restarts}");
+        }
+    }
+}
+
+#[test]
+fn another_body_under_the_same_key_mends_nothing() {
+    let mut mesh = Harness::unpacked(&[Post, Post]);
+    let (message, id) = first_try(&mut mesh, Class::Bulk, 100_000, false);
+    spoil_bytes(&mesh, 1, id, 50_000);
+    mesh.act(1, [Kill, Start]);
+    let other = Submission { body: vec![8; 100_000], ..message };
+    assert_eq!(answer(&mut mesh, &other).unwrap_err(), Refusal::KeyInUse { id });
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.inbox(2), []);
+}
+
+#[test]
+fn a_mended_task_runs_between_those_of_earlier_and_later_starts() {
+    for is_booked in [false, true] {
+        let mut mesh = unpacked_pair();
+        let earlier = booked(&mut mesh, Class::Task, 200, DAY_S);
+        let first = try_once(&mut mesh, &earlier);
+        spoil_bytes(&mesh, 1, first, 100);
+        mesh.act(1, [Kill, Start]);
+        let (message, second) = first_try(&mut mesh, Class::Task, 1000, is_booked);
+        spoil_bytes(&mesh, 1, second, 500);
+        mesh.act(1, [Kill, Start]);
+        let third = mesh.task(1, 2, DAY_S);
+        mesh.run_for(0.6 * DAY_S);
+        answer(&mut mesh, &message).unwrap();
+        mesh.meet(1, 2, 90.0);
+        assert_eq!(mesh.inbox(2), []);
+        try_once(&mut mesh, &earlier);
+        mesh.meet(1, 2, 90.0);
+        assert_eq!(mesh.delivered(2), [first, second, third]);
+    }
+}
+
+#[test]
+fn a_mended_message_ends_when_its_first_try_would_have() {
+    let mut mesh = unpacked_pair();
+    let message = booked(&mut mesh, Class::Task, 300, 200.0);
+    let id = try_once(&mut mesh, &message);
+    spoil_bytes(&mesh, 1, id, 100);
+    mesh.act(1, [Kill, Start]);
+    mesh.run_for(150.0);
+    try_once(&mut mesh, &message);
+    mesh.run_for(60.0);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![], vec![Overdue, Expired]));
+}
+
+#[test]
+fn a_task_that_ran_is_reported_though_its_issuers_copy_is_damaged() {
+    let mut mesh = unpacked_pair();
+    mesh.act(2, [StopApplication]);
+    let (_, id) = first_try(&mut mesh, Class::Task, 1000, false);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, [StartApplication]);
+    mesh.run_for(60.0);
+    spoil_bytes(&mesh, 1, id, 500);
+    mesh.act(1, [Kill, Start]);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+}
+
+#[test]
+fn two_bad_pages_take_no_more_of_a_backlog_than_lay_there() {
+    const COUNT: usize = 200;
+    for page in 0..24 {
+        let mut mesh = unpacked_pair();
+        move_to_a_card(&mut mesh, 2);
+        mesh.readings(2, 1, COUNT);
+        mesh.act(2, [Kill]);
+        mesh.disk(2).scramble_at((page * PAGE_BYTES) as u64 % mesh.disk(2).data_bytes(), 2 * PAGE_BYTES);
+        mesh.act(2, [Start]);
+        mesh.meet(1, 2, 90.0);
+        let lost = COUNT - mesh.delivered(1).len();
+        assert!(lost <= 2 * PAGE_BYTES / READING.len() + 1, "{lost} are lost with page {page}");
+    }
+}
