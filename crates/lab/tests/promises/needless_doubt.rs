@@ -98,10 +98,11 @@ fn what_a_start_had_served_before_it_saw_its_disk_to_be_old_is_never_called_expi
 #[test]
 fn a_node_with_nothing_to_store_writes_the_time_down_ever_more_seldom() {
     let mut mesh = unpacked_pair();
+    let syncs_of_the_log = |mesh: &Harness| mesh.disk(2).stats().syncs - mesh.disk(2).stats().note_syncs;
     let syncs = [(); 2].map(|()| {
-        let before = mesh.disk(2).stats().syncs;
+        let before = syncs_of_the_log(&mesh);
         mesh.run_for(DAY_S);
-        mesh.disk(2).stats().syncs - before
+        syncs_of_the_log(&mesh) - before
     });
     assert!(syncs[0] < 120 && (1..15).contains(&syncs[1]), "{syncs:?}");
 }

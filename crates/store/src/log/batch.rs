@@ -4,7 +4,6 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use super::entry::{self, Address, HEADER_BYTES, Kind, MARK_BYTES, Mark};
-use super::redo;
 use crate::{Disk, Synced};
 
 /// A sync that does not lengthen its file spares the file system a journal commit, so small commits write over zeros.
@@ -42,14 +41,6 @@ struct Chunk {
     resize_to: Option<u64>,
 }
 
-/// What a commit syncs. See [`super::redo`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Syncs {
-    Log,
-    Note,
-    Both,
-}
-
 #[derive(Debug)]
 pub struct Batch {
     start: Address,
@@ -66,7 +57,6 @@ pub struct Batch {
     pub most_reserve_bytes: u64,
     /// See [`super::echo`].
     pub echo: Vec<u8>,
-    pub syncs: Syncs,
 }
 
 impl Batch {
@@ -83,7 +73,6 @@ impl Batch {
             log_bytes: 0,
             most_reserve_bytes: u64::MAX,
             echo: Vec::new(),
-            syncs: Syncs::Log,
         }
     }
 
@@ -130,8 +119,7 @@ impl Batch {
     /// Ends the commit, and its segment if that has reached `segment_bytes`. Zeros take no more than `spare_bytes`.
     pub fn finish(&mut self, segment_bytes: u64, spare_bytes: u64) {
         let end = self.head.address.offset() + MARK_BYTES;
-        // Only a sync of the log can end a segment.
-        let ends_segment = end >= segment_bytes && self.syncs != Syncs::Note;
+        let ends_segment = end >= segment_bytes;
         self.mark(true, ends_segment);
         if !ends_segment && end > self.head.file_bytes {
             let wanted = if self.bytes() <= SMALL_COMMIT_BYTES { ZEROS_AHEAD_BYTES } else { 0 };
@@ -146,27 +134,12 @@ impl Batch {
         Some(&self.bytes[chunk.bytes.start + (address.0 - chunk.address.0) as usize + HEADER_BYTES..][..length])
     }
 
-    /// Whether it only adds to one old segment, and with its mark will fit beside its echo in a note that has `echo_bytes`.
-    pub fn fits_note(&self, echo_bytes: u64) -> bool {
-        self.retired.is_empty()
-            && self.start.offset() > 0
-            && self.head.address.segment() == self.start.segment()
-            && (redo::FRAMING_BYTES + self.bytes.len() + self.echo.len()) as u64 + MARK_BYTES <= echo_bytes
-    }
-
     /// Each chunk is durable before the next is begun. Recovery relies on it: only the last file can be torn.
     ///
-    /// The commit before it is checked if it was only `noted`, since the note is about to lose it.
-    pub fn write(&self, disk: &dyn Disk, noted: Option<&Self>, reserve_bytes: u64) -> io::Result<()> {
+    /// The note is synced after them. Without it, a commit whose last page goes bad would pass for one that never ended.
+    pub fn write(&self, disk: &dyn Disk, reserve_bytes: u64) -> io::Result<()> {
         if disk.reserve_bytes() > self.most_reserve_bytes {
             disk.set_reserve(self.most_reserve_bytes)?;
-        }
-        if let Some(Self { start, bytes, .. }) = noted.filter(|_| !self.chunks.is_empty()) {
-            let mut found = vec![0; bytes.len()];
-            disk.read(start.segment(), start.offset(), &mut found)?;
-            if found != *bytes {
-                drawing_on_reserve(disk, || disk.write(start.segment(), start.offset(), bytes))?;
-            }
         }
         for chunk in &self.chunks {
             let (file, offset) = (chunk.address.segment(), chunk.address.offset());
@@ -177,12 +150,6 @@ impl Batch {
             if let Some(length) = chunk.resize_to {
                 unless_full(disk.resize(file, length))?;
             }
-            if self.syncs == Syncs::Note {
-                let before = Synced { end: self.start.0, bytes: self.log_bytes - self.bytes() };
-                if disk.sync_note(before, &redo::before_echo(self.start, &self.bytes, &self.echo), file)? {
-                    return keep_reserve(disk, reserve_bytes);
-                }
-            }
             disk.sync(file)?;
             if offset == 0 {
                 disk.sync_folder()?;
@@ -190,7 +157,7 @@ impl Batch {
         }
         if let Some(last) = self.chunks.last() {
             let synced = Synced { end: self.head.address.0, bytes: self.log_bytes };
-            if self.syncs != Syncs::Both || !disk.sync_note(synced, &self.echo, last.address.segment())? {
+            if !disk.sync_note(synced, &self.echo, last.address.segment())? {
                 disk.note_synced(synced, &self.echo);
             }
         }

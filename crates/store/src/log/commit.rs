@@ -71,9 +71,7 @@ impl LogStore {
         let room = self.budget.left_beside(self.segments.total_bytes()).saturating_sub(self.full_reserve_bytes());
         let room = room.min(self.budget.files_bytes().saturating_sub(self.segments.total_bytes()));
         let spare_bytes = room.min(available_bytes / 2).saturating_sub(batch.bytes());
-        let has_moved_any = has_survivors || self.segments.tombstones_in(&retired).any(|dead| outlasts(&dead));
         batch.retired.clone_from(&retired);
-        self.choose_syncs(has_moved_any, &mut batch);
         batch.finish(self.budget.segment_bytes(self.used_bytes), spare_bytes);
 
         batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));

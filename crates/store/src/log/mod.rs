@@ -27,7 +27,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bad_sectors::BadSectors;
-use batch::{Batch, Head, Syncs};
+use batch::{Batch, Head};
 use budget::Budget;
 pub use budget::MIN_CAP_BYTES;
 pub use entry::FORMAT_VERSION;
@@ -77,14 +77,10 @@ pub struct LogStore {
     used_bytes: u64,
     pending: Pending,
     in_flight: Option<Arc<Batch>>,
-    /// The last commit, if it synced only the note. Damage to it in the log then takes nothing, as at a start.
-    noted: Option<Arc<Batch>>,
     /// That of `get`. It is dropped when a commit ends, since it may have read ahead to where that was writing.
     reader: Option<Reader>,
     /// Oldest first.
     tails: Vec<echo::Tail>,
-    /// Whether the last commit had an echo, or `None` if it synced its note.
-    unsynced_echo: Option<bool>,
     /// Where the tails may have been when the store was opened.
     unspaced: Option<Range<Address>>,
     /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
@@ -131,11 +127,8 @@ impl LogStore {
             used_bytes,
             pending: Pending::default(),
             in_flight: None,
-            noted: None,
             reader: None,
             tails: Vec::new(),
-            // The note is the only sign of an overlay, so it must not change before the first commit is in the log.
-            unsynced_echo: (!recovered.was_overlaid).then_some(false),
             unspaced: None,
             promised_available_bytes: Cell::new(0),
             bad_sectors: recovered.bad_sectors,
@@ -161,7 +154,7 @@ impl LogStore {
             Place::Pending(offset) => return Ok(take(&self.pending.bytes[offset..][..slot.length()])),
             Place::Lost => return Err(Damaged),
         };
-        let in_batch = self.in_flight.iter().chain(&self.noted).find_map(|batch| batch.body(address, slot.length()));
+        let in_batch = self.in_flight.as_ref().and_then(|batch| batch.body(address, slot.length()));
         if let Some(body) = in_batch.or_else(|| echo::body_in(&self.tails, address)) {
             return Ok(take(body));
         }
@@ -303,15 +296,13 @@ impl Store for LogStore {
         let reserve_bytes = self.full_reserve_bytes().min(self.budget.left_beside(files_bytes));
         self.in_flight = Some(batch.clone());
         self.promised_available_bytes.set(0);
-        let (disk, noted) = (self.disk.clone(), self.noted.clone());
+        let disk = self.disk.clone();
         let failure = self.failure.as_ref().map(copy_of);
-        Commit::new(move || failure.map_or_else(|| batch.write(&*disk, noted.as_deref(), reserve_bytes), Err))
+        Commit::new(move || failure.map_or_else(|| batch.write(&*disk, reserve_bytes), Err))
     }
 
     fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {
-        if let Some(batch) = self.in_flight.take().filter(|batch| batch.bytes() > 0) {
-            self.noted = (batch.syncs == Syncs::Note).then_some(batch);
-        }
+        self.in_flight = None;
         self.reader = None;
         self.peak_spare_bytes = self.peak_spare_bytes.max(self.disk.reserve_bytes());
         self.budget = self.budget.narrowed(self.limit, self.used_bytes);

@@ -1,7 +1,5 @@
-//! Small commits share a page of the log, and their [echo](super::echo) is no help if a power cut takes it. So they take
-//! turns: one syncs the log, and the next syncs the `synced` note, with its own bytes at the front of the echo.
-//!
-//! Each commit still writes one page, and the other page always covers the commits before it.
+//! Release 0.5.0 synced every second small commit only in the `synced` note, at the front of its [echo](super::echo). A store
+//! that it left at a power cut may have its last commit nowhere else.
 
 use std::io;
 
@@ -11,16 +9,7 @@ use super::echo::{self, BLOCK_HEADER_BYTES};
 use super::entry::{self, Address, HEADER_BYTES, Kind, MARK_BYTES};
 use crate::{Disk, Synced};
 
-pub const FRAMING_BYTES: usize = BLOCK_HEADER_BYTES + HEADER_BYTES;
-
-/// The echo with a commit before it. That is one entry, so a torn note has all of it or none.
-pub fn before_echo(start: Address, commit: &[u8], echo: &[u8]) -> Vec<u8> {
-    let (mut whole, mut note) = (Vec::new(), Vec::with_capacity(FRAMING_BYTES + commit.len() + echo.len()));
-    entry::write(start, Kind::Mark, commit, &mut whole);
-    echo::write_block(start, &whole, &mut note);
-    note.extend_from_slice(echo);
-    note
-}
+const FRAMING_BYTES: usize = BLOCK_HEADER_BYTES + HEADER_BYTES;
 
 /// The note, as if its commit had synced the log.
 pub struct Redone {

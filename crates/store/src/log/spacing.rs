@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::LogStore;
-use super::batch::{Batch, Syncs};
+use super::batch::Batch;
 use super::commit::{Holder, append_tombstones};
 use super::echo::{self, BLOCK_HEADER_BYTES, Tail};
 use super::entry::{Address, HEADER_BYTES, Kind, MARK_BYTES, MAX_TOMBSTONE_BYTES, Tombstone};
@@ -92,16 +92,6 @@ impl LogStore {
         ending.placed.extend(moving.into_iter().map(|(id, record)| (id, batch.append(Kind::Record, record))));
         ending.holders.extend(append_tombstones(&repeated, batch));
         (ending, vacated)
-    }
-
-    /// Has every second commit sync the note, while there is an echo. One that has moved older entries
-    /// always does, since they would go too if it were dropped as torn.
-    pub(super) fn choose_syncs(&mut self, has_moved_any: bool, batch: &mut Batch) {
-        let has_echo = !batch.echo.is_empty();
-        if self.unsynced_echo.is_some_and(|had_echo| had_echo || has_echo) || has_moved_any {
-            batch.syncs = if batch.fits_note(self.budget.echo_bytes()) { Syncs::Note } else { Syncs::Both };
-        }
-        self.unsynced_echo = (batch.syncs == Syncs::Log).then_some(has_echo);
     }
 
     pub(super) fn partner_of(&self, id: RecordId, retired: &[u64], batch: &Batch) -> Partner {

@@ -238,15 +238,10 @@ fn one_bad_page_never_takes_both_copies_of_a_tombstone() {
 }
 
 #[test]
-fn a_power_cut_and_a_bad_page_together_hide_no_commit_but_the_last() {
+fn a_power_cut_and_a_bad_page_together_hide_no_commit() {
     for mut history in (0..100).map(History::new) {
-        let mut earlier = 0;
         for step in 0..100 {
-            let (serial, writes) = (history.serial, history.disk.stats().writes);
             history.step();
-            if history.disk.stats().writes > writes {
-                earlier = serial;
-            }
             if history.store.used_bytes() > history.cap_bytes / 3 {
                 break;
             }
@@ -256,7 +251,7 @@ fn a_power_cut_and_a_bad_page_together_hide_no_commit_but_the_last() {
             let position = history.random.random_range(end.saturating_sub(2 * PAGE as u64)..end);
             damaged.scramble_at(position, PAGE);
             let found = contents(&mut open(&damaged, history.cap_bytes));
-            let is_wanted = |serial, item| serial <= earlier && !matches!(item, Item::Relayed(_));
+            let is_wanted = |_, item| !matches!(item, Item::Relayed(_));
             assert!(!history.lacks_any(&found, is_wanted), "seed {seed}, step {step}, byte {position} of {end}");
         }
     }

@@ -39,17 +39,11 @@ proptest! {
     #![proptest_config(crate::cases(256))]
 
     #[test]
-    fn between_commits_nothing_is_unsynced_but_a_commit_that_the_note_has(cap in caps(), steps in steps(60), seed: u64) {
+    fn between_commits_nothing_is_unsynced(cap in caps(), steps in steps(60), seed: u64) {
         let mut model = Model::new(cap);
         for step in &steps {
             model.step(step).unwrap();
-            let (cut, is_in_note) = (model.disk.snapshot(), model.disk.echo().starts_with(&model.disk.synced().end.to_le_bytes()));
-            // The commit, and the zeros ahead of it.
-            prop_assert!(cut.power_loss(seed).unsynced <= 2 * usize::from(is_in_note));
-            if is_in_note {
-                let [after, before] = [cut, model.disk.snapshot()].map(|disk| contents(&mut open(&disk, cap)));
-                prop_assert!(after == before);
-            }
+            prop_assert_eq!(model.disk.snapshot().power_loss(seed).unsynced, 0);
         }
     }
 

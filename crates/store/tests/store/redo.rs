@@ -1,4 +1,4 @@
-//! Every second small commit is synced in the `synced` note, and not in the log.
+//! Each commit syncs the log, and then the `synced` note.
 
 use std::fs;
 
@@ -6,7 +6,7 @@ use embermesh_store::{Disk, FolderDisk, LogStore, PeekDisk, SimDisk, Store};
 
 use crate::{commit, contents, open, record};
 
-/// A smaller store has no echo, and so syncs its log at every commit.
+/// A smaller store has no echo.
 const CAP: u64 = 4_000_000;
 
 fn put_twice(store: &mut LogStore, serial: u64) {
@@ -19,10 +19,6 @@ fn card() -> SimDisk {
     disk
 }
 
-fn is_in_note(disk: &impl Disk) -> bool {
-    disk.echo().starts_with(&disk.synced().end.to_le_bytes())
-}
-
 /// The disk after a power cut that let through only the first sector of the last note.
 fn with_torn_note(disk: &SimDisk, seed: u64) -> SimDisk {
     let (cut, mut echo) = (disk.snapshot(), disk.echo());
@@ -33,17 +29,16 @@ fn with_torn_note(disk: &SimDisk, seed: u64) -> SimDisk {
 }
 
 #[test]
-fn a_torn_note_loses_no_earlier_commit_and_is_not_taken_for_damage() {
+fn a_torn_note_loses_no_commit_and_is_not_taken_for_damage() {
     let disk = card();
     let mut store = open(&disk, CAP);
     for serial in 0..60 {
-        let before = contents(&mut store);
         put_twice(&mut store, serial);
         commit(&mut store);
         for seed in 0..8 {
             let mut reopened = open(&with_torn_note(&disk, seed), CAP);
             let found = contents(&mut reopened);
-            assert!(found == contents(&mut store) || is_in_note(&disk) && found == before, "{serial}, {seed}");
+            assert!(found == contents(&mut store), "{serial}, {seed}");
             assert_eq!((reopened.damaged_records(), reopened.was_overlaid()), (0, false), "{serial}, {seed}");
         }
     }
@@ -91,27 +86,31 @@ fn a_missing_segment_is_noticed_until_a_commit_has_dealt_with_it() {
 }
 
 #[test]
-fn a_look_at_a_folder_finds_the_commit_that_only_the_note_has() {
+fn a_commit_that_release_0_5_0_left_only_in_the_note_is_found() {
     let folder = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/noted-by-0.5.0")).unwrap().flatten() {
+        fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+    }
     let start = || LogStore::open(FolderDisk::open(folder.path()).unwrap(), CAP).unwrap();
-    let mut store = start();
-    put_twice(&mut store, 0);
-    commit(&mut store);
-    drop(store);
-
-    let mut store = start();
-    let mut paths = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().path());
-    let log = paths.find(|path| path.extension().is_some_and(|it| it == "log")).unwrap();
-    let synced_log = fs::read(&log).unwrap();
-    put_twice(&mut store, 1);
-    commit(&mut store);
-    let confirmed = contents(&mut store);
-    drop(store);
-    fs::write(&log, synced_log).unwrap();
+    let mut confirmed = [0, 0, 1, 1].map(|serial| record(serial, 300));
+    confirmed.sort();
 
     let look = PeekDisk::open(folder.path()).unwrap();
-    assert!(is_in_note(&look));
     let check = |mut store: LogStore| assert!(contents(&mut store) == confirmed && store.damaged_records() == 0);
     check(LogStore::open(look, CAP).unwrap());
     check(start());
+}
+
+#[test]
+fn the_segments_alone_have_every_commit_after_a_power_cut() {
+    let disk = card();
+    let mut store = open(&disk, CAP);
+    for serial in 0..20 {
+        put_twice(&mut store, serial);
+        commit(&mut store);
+        let cut = disk.snapshot();
+        cut.power_loss(serial);
+        cut.note_synced(Default::default(), &[]);
+        assert!(contents(&mut open(&cut, CAP)) == contents(&mut store), "{serial}");
+    }
 }

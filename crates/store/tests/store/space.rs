@@ -95,9 +95,9 @@ fn usual_commit() -> (u64, u64, u64) {
 }
 
 #[test]
-fn the_usual_commit_is_one_write_and_one_sync() {
+fn the_usual_commit_is_one_write_and_a_sync_each_of_the_log_and_the_note() {
     let (writes, syncs, bytes) = usual_commit();
-    assert_eq!((writes, syncs), (1, 1));
+    assert_eq!((writes, syncs), (1, 2));
     assert!(bytes <= 413, "{bytes}");
 }
 

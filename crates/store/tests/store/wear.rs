@@ -94,18 +94,6 @@ fn a_start_sets_apart_the_copies_whose_echo_a_power_cut_took() {
 }
 
 #[test]
-fn a_running_store_loses_no_message_that_a_start_would_find_in_the_note() {
-    let disk = card();
-    let (mut store, mut ids) = start(&disk);
-    (0..3).for_each(|serial| accept(&mut store, &mut ids, serial));
-    disk.scramble_at(disk.data_bytes() - MESSAGE as u64, 8);
-    assert!(contents(&mut open(&disk.snapshot(), CAP)).contains(&record(2, MESSAGE)));
-    assert!(contents(&mut store).contains(&record(2, MESSAGE)));
-    accept(&mut store, &mut ids, 3);
-    assert!(contents(&mut open(&disk, CAP)).contains(&record(2, MESSAGE)));
-}
-
-#[test]
 fn a_page_that_goes_bad_under_a_running_store_loses_no_note() {
     let disk = card();
     let (mut store, mut ids) = start(&disk);

@@ -125,13 +125,14 @@ fn a_relay_on_a_trunk_syncs_and_signals_many_patient_readings_at_once() {
     let (mut mesh, relay) = (Harness::of(workload, Options::default()), 4);
     [HOP, POST].into_iter().for_each(|node| mesh.connect(relay, node));
     mesh.run_for(60.0);
-    let before = mesh.disk(relay).stats().syncs;
+    let syncs_of_the_log = |mesh: &Harness| mesh.disk(relay).stats().syncs - mesh.disk(relay).stats().note_syncs;
+    let before = syncs_of_the_log(&mesh);
     for _ in 0..40 {
         accepted(mesh.call(SOURCE, submit(Envelope { receipt: false, ..envelope(POST, Class::Reading, None) })));
         mesh.run_for(2.0);
     }
     assert_eq!(mesh.delivered(POST).len(), 40);
-    let syncs = mesh.disk(relay).stats().syncs - before;
+    let syncs = syncs_of_the_log(&mesh) - before;
     assert!((9..15).contains(&syncs), "{syncs}");
 }
 
