@@ -90,11 +90,6 @@ impl Lineage {
         [self.this_start].iter().chain(&self.unbroken.0).copied().take_while(|&one| one != start).collect()
     }
 
-    /// The starts that surely came before `start`, on this disk.
-    pub fn earlier_than(&self, start: Epoch) -> impl Iterator<Item = Epoch> {
-        self.unbroken.0.iter().copied().skip_while(move |&one| one != start).skip(1)
-    }
-
     /// The disk has turned out to be an old one. Only the starts `since` then are whole on it.
     pub fn handle_old_disk(&mut self, since: &[Epoch], vault: &mut Vault) {
         if self.unbroken.0.extract_if(.., |start| !since.contains(start)).count() > 0 {

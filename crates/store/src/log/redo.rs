@@ -6,7 +6,7 @@ use std::io;
 use super::bad_sectors::is_unreadable;
 use super::batch::drawing_on_reserve;
 use super::echo::{self, BLOCK_HEADER_BYTES};
-use super::entry::{self, Address, HEADER_BYTES, Kind, MARK_BYTES};
+use super::entry::{Address, HEADER_BYTES, Kind, MARK_BYTES};
 use crate::{Disk, Synced};
 
 const FRAMING_BYTES: usize = BLOCK_HEADER_BYTES + HEADER_BYTES;

@@ -1,6 +1,6 @@
 //! A crash leaves the store as it was at some commit, no earlier than the last that ended.
 
-use embermesh_store::{Disk, SimDisk, Store};
+use embermesh_store::{SimDisk, Store};
 use proptest::prelude::*;
 
 use crate::model::{Model, Step, caps, steps};

@@ -53,7 +53,7 @@ fn another_body_under_the_same_key_mends_nothing() {
 fn a_mended_task_runs_between_those_of_earlier_and_later_starts() {
     for is_booked in [false, true] {
         let mut mesh = unpacked_pair();
-        let earlier = booked(&mut mesh, Class::Task, 200, DAY_S);
+        let earlier = booked(&mut mesh, Class::Task, 200, 3000.0);
         let first = try_once(&mut mesh, &earlier);
         spoil_bytes(&mesh, 1, first, 100);
         mesh.act(1, [Kill, Start]);
@@ -61,8 +61,8 @@ fn a_mended_task_runs_between_those_of_earlier_and_later_starts() {
         spoil_bytes(&mesh, 1, second, 500);
         mesh.act(1, [Kill, Start]);
         let third = mesh.task(1, 2, DAY_S);
-        mesh.run_for(0.6 * DAY_S);
-        answer(&mut mesh, &message).unwrap();
+        mesh.run_for(1800.0);
+        assert_eq!(answer(&mut mesh, &message).unwrap().id, second);
         mesh.meet(1, 2, 90.0);
         assert_eq!(mesh.inbox(2), []);
         try_once(&mut mesh, &earlier);

@@ -66,7 +66,8 @@ impl Source<'_> {
     fn head_again(&mut self, repeat: &Repeat, outline: &Held) -> Result<Head, Refusal> {
         let &Repeat { id, envelope, len, .. } = repeat;
         let (age, is_task) = (self.io.clock.age(outline.stamp), id.flow.class == Class::Task);
-        let order = is_task.then(|| self.outbox.order_again(id, envelope.booking, age, &mut self.io)).transpose()?;
+        let order =
+            is_task.then(|| self.outbox.order_again(id, envelope.booking, outline.stamp, &mut self.io)).transpose()?;
         let date_s = self.io.clock.plausible_date_s().filter(|_| !is_task);
         let retry = Retry { start: id.flow.epoch, booked_s_ago: outline.retried.earlier_s() };
         Ok(Head {
