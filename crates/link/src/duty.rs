@@ -68,6 +68,11 @@ impl Duty {
         })
     }
 
+    /// When it will have saved all that it can, if it has a limit.
+    pub fn full_at(&self) -> Option<Instant> {
+        Some(self.allowed(Duration::from_secs_f64(self.hourly? * SAVED * 0.999))[Lane::Urgent as usize])
+    }
+
     pub fn spend(&mut self, now: Instant, airtime: Duration) {
         let Some(hourly) = self.hourly else { return };
         self.earn(hourly, self.earned_by(hourly, now));

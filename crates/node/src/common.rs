@@ -178,7 +178,10 @@ impl Common {
     /// How many times longer than usual to wait for an answer from `node`.
     pub fn stretch(&self, node: NodeId) -> u32 {
         let radio = self.router.route(node).and_then(|hop| self.talk.radio_to(hop.via));
-        radio.map_or_else(|| self.stretches.iter().copied().min().unwrap_or(1), |radio| self.stretches[radio])
+        radio.map_or_else(
+            || self.stretches.iter().copied().min().unwrap_or(1),
+            |radio| self.stretches[radio] * self.talk.crowding(radio),
+        )
     }
 
     /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.

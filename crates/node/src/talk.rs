@@ -25,6 +25,9 @@ const SAVED_FOR_S: f64 = 10.0;
 const NEWS_BYTES: usize = 100;
 /// A modem on which that takes longer, as one under about 10 kbit/s does, is *narrow*.
 const NARROW_FROM_S: f64 = 0.1;
+/// The free air is averaged over so many seconds as it falls, and so many as it rises.
+const EASE_SPANS_S: [f32; 2] = [20.0, 120.0];
+const MOST_CROWDING: f32 = 8.0;
 
 pub fn haste_of(record: &Record, lane: Lane) -> Haste {
     match (record, lane) {
@@ -51,6 +54,9 @@ pub struct Talk {
 struct Allowance {
     air: Air,
     met: usize,
+    /// The share of the air that has lately been free, as of `sampled_at`.
+    ease: f32,
+    sampled_at: Instant,
     usual: Purse,
     pressing: Purse,
 }
@@ -104,12 +110,15 @@ impl Talk {
         // Lookups go in the urgent lane, and would keep the other from ever saving up for a frame.
         let pressing =
             purse(pressing_share, air.rationed_to.map_or(1.0, |share| share / 8.0 / pressing_share as f32).min(1.0));
-        let mut sampled = Allowance { air, met, usual: purse(idle_share, air.free), pressing };
+        let mut sampled =
+            Allowance { air, met, ease: 1.0, sampled_at: now, usual: purse(idle_share, air.free), pressing };
         let Some(last) = self.allowances.get_mut(air.radio) else { return self.allowances.push(sampled) };
         for (last, sampled) in [(&mut last.usual, &mut sampled.usual), (&mut last.pressing, &mut sampled.pressing)] {
             last.earn(now);
             sampled.credit = sampled.credit.min(last.credit);
         }
+        let kept = (-(now - last.sampled_at).as_secs_f32() / EASE_SPANS_S[usize::from(air.free >= last.ease)]).exp();
+        sampled.ease = last.ease * kept + air.free * (1.0 - kept);
         *last = sampled;
     }
 
@@ -117,6 +126,13 @@ impl Talk {
     pub fn place(&mut self, peer: NodeId, radio: Option<usize>) {
         self.radios.remove(&peer);
         self.radios.extend(radio.map(|radio| (peer, radio)));
+    }
+
+    /// How many times longer to wait for an answer on a modem, for the lack of free air. To ask again, or to suspect
+    /// a neighbour, would only take more.
+    pub fn crowding(&self, radio: usize) -> u32 {
+        let modem = self.allowances.get(radio).filter(|it| it.air.is_modem);
+        modem.map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
     }
 
     pub fn radio_to(&self, peer: NodeId) -> Option<usize> {

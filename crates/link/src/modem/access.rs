@@ -12,13 +12,16 @@ use rand::Rng;
 use super::load::Load;
 use super::wire::{BARE_BYTES, Body, Cue, Handle, Header};
 use crate::channel::Channel;
-use crate::ip::LONGEST_ROUND_TRIP;
+use crate::ip::{FEW, LONGEST_ROUND_TRIP};
 use crate::{Lane, RadioSpec, sustained_share};
 
 /// The widest that loss makes the back-off, in frames and in seconds. The second leaves a slow radio several tries
 /// within the 30 s.
 const WIDEST_FRAMES: f32 = 32.0;
 const WIDEST_S: f32 = 5.0;
+/// In a crowd it may grow to so many frames for each rival, and nothing narrows it below that. If all of them are failing,
+/// they then take about half of their receiver's time, however many they are.
+const WINDOW_FOR_EACH: f32 = 4.0;
 /// Only so many frames of it hold for other peers, since the one that does not answer may be beyond a poor link.
 const SHARED_WINDOW: f32 = 2.0;
 /// The back-off is no narrower than this many frames, times the pressure.
@@ -39,7 +42,8 @@ const RIGHT_OF_WAY: f32 = 7.0;
 /// The pressure is the load times this, and times the load again up to this.
 const STEEPNESS: f32 = 3.6;
 const HEAVY: f32 = 0.36;
-/// Amid carriers, failed tries stand for load that is not heard: so many times the strain, for each part that is, up to a limit.
+/// Amid carriers or in a crowd, failed tries stand for load that is not heard: so many times the strain, for each part
+/// that is, up to a limit.
 const UNHEARD_FOR_STRAIN: f32 = 2.0;
 const MOST_INFERRED: f32 = 0.5;
 /// About 20 kbit/s, with no duty cycle.
@@ -78,6 +82,8 @@ pub struct Access {
     pub load: Load,
     /// How many it hears.
     pub crowd: u32,
+    /// How many more than a few this radio or a neighbour's hears.
+    pub rivals: u32,
     /// It is quick, and one end of one of its meetings is a carrier. Hubs hear the same sensors but not one another, so much collides there unheard.
     pub is_amid_carriers: bool,
     /// When this radio's last datagram should have left.
@@ -117,6 +123,7 @@ impl Access {
             share: sustained_share(spec.duty_cycle) as f32,
             load: Load::new(Duration::from_nanos(channel.frame), now),
             crowd: 0,
+            rivals: 0,
             is_amid_carriers: false,
             free_at: now,
             asked: None,
@@ -387,9 +394,9 @@ impl Access {
         self.lags[0] = Some(after.saturating_sub(self.airtime(bytes)).min(LONGEST_ROUND_TRIP));
     }
 
-    /// Holds the next back-off to so many frames.
+    /// Holds the next back-off to so many frames, except in a crowd. A peer that is drowned is as silent as a dead one.
     pub fn narrow(&mut self, frames: f32) {
-        self.window = self.window.min(frames);
+        self.window = self.window.min(frames.max(self.stable_window()));
     }
 
     pub fn widen(&mut self, frames: f32) {
@@ -403,13 +410,19 @@ impl Access {
     /// What the random waits grow with: the square of a light load, and a little more than a heavy one.
     fn pressure(&self, now: Instant) -> f32 {
         let load = self.load.at(now);
-        let unheard = if self.is_amid_carriers { UNHEARD_FOR_STRAIN * self.strain * load } else { 0.0 };
+        let has_hidden_senders = self.is_amid_carriers || self.is_quick() && self.crowd > FEW;
+        let unheard = if has_hidden_senders { UNHEARD_FOR_STRAIN * self.strain * load } else { 0.0 };
         let load = (load + unheard).min(load.max(MOST_INFERRED));
         load * load.min(HEAVY) * STEEPNESS
     }
 
     fn widest(&self) -> f32 {
-        (WIDEST_S / self.frames(1.0).as_secs_f32()).clamp(4.0, WIDEST_FRAMES).max(0.5 / self.share)
+        let timely = (WIDEST_S / self.frames(1.0).as_secs_f32()).clamp(4.0, WIDEST_FRAMES);
+        timely.max(0.5 / self.share).max(self.stable_window())
+    }
+
+    fn stable_window(&self) -> f32 {
+        WINDOW_FOR_EACH * self.rivals as f32
     }
 
     fn window(&self, now: Instant) -> f32 {

@@ -91,6 +91,14 @@ impl Beacons {
         }
     }
 
+    /// Airtime that is earned after `full_at` cannot be saved, so it may as well go to finding a neighbour.
+    pub fn spend_overflow(&mut self, full_at: Instant, access: &Access, crowd: u32, lot: f32) {
+        let pause = (access.airtime(CALL_BYTES) * (CROWD_STRETCH * (1 + crowd))).max(TIMELY_PAUSE.mul_f32(0.6));
+        if let Some(sent_at) = self.sent_at {
+            self.regular = self.regular.min(full_at.max(sent_at + pause) + access.frames(lot));
+        }
+    }
+
     pub fn put_off(&mut self, until: Instant) {
         (self.regular, self.answer) = (until, None);
     }

@@ -14,6 +14,8 @@ use super::greet::Response;
 use super::peer::{POST_CROWD, Peer};
 use super::price::clean_cost;
 use super::wire::{CUT_OFF, Depth};
+use crate::Outbound;
+use crate::duty::Duty;
 use crate::ip::FEW;
 
 /// All who heard a node may call it, so a call is spread over so many frames for each of them, and so many at least.
@@ -47,6 +49,9 @@ const JOINING_GAP: f32 = 12.0;
 const JOINED_WITHIN: f32 = 300.0;
 /// A call that has been put off is considered again after so many frames.
 const REVIEW: f32 = 16.0;
+
+/// In a crowd that loses more than this share of its tries, a sensor with a route calls no further sensor.
+const STRAINED: f32 = 0.3;
 
 const LEAST_CROWD: u32 = 3;
 
@@ -122,6 +127,21 @@ impl Modem {
         }
     }
 
+    /// The waits that let sensors join in turn are for a route. They must not keep an only copy from a second disk.
+    pub(super) fn seek_second_disk(&mut self, duty: &Duty, source: &mut impl Outbound) {
+        let is_lacking = self.meetings.is_empty() && source.lacks_second_disk();
+        let is_exposed = is_lacking && self.peers.values().all(|peer| peer.depth == CUT_OFF && peer.joining.is_none());
+        if !std::mem::replace(&mut self.is_exposed, is_exposed) && is_exposed {
+            for id in Vec::from_iter(self.attempts.keys().copied()) {
+                let at = self.now + self.call_pause(id);
+                self.attempts.entry(id).and_modify(|attempt| attempt.at = attempt.at.min(at));
+            }
+        }
+        if let Some(full_at) = duty.full_at().filter(|_| is_lacking && self.attempts.is_empty()) {
+            self.beacons.spend_overflow(full_at, &self.access, self.widest_crowd(), self.lot);
+        }
+    }
+
     /// A newcomer that is receiving bursts hears nobody else, except just after its own beacon.
     pub(super) fn call_between_bursts(&mut self, id: NodeId) {
         let peer = &self.peers[&id];
@@ -173,7 +193,7 @@ impl Modem {
         for (id, attempt) in &mut self.attempts {
             let peer = &self.peers[id];
             let is_in_a_crowd = [self.role, peer.role] == [Role::Sensor; 2] && peer.crowd >= LEAST_CROWD;
-            if is_in_a_crowd && peer.session.is_none() && peer.offer.is_none() {
+            if is_in_a_crowd && peer.session.is_none() && peer.offer.is_none() && !self.is_exposed {
                 attempt.at = attempt.at.max(
                     (self.now + gap)
                         .min(peer.heard_since + self.access.frames(JOINED_WITHIN) * (peer.crowd / FEW).max(1)),
@@ -210,6 +230,11 @@ impl Modem {
     /// When a handshake that gives no first route may begin. On a busy channel it would hold up the neighbours' first.
     fn rested_at(&self, id: NodeId, is_shortcut: bool) -> Instant {
         let peer = &self.peers[&id];
+        // The strain changes only with traffic, so it counts only while some is heard.
+        let is_strained = self.crowd > FEW && self.access.strain > STRAINED && self.access.load.peak(self.now) > CALM;
+        if is_strained && [self.role, peer.role] == [Role::Sensor; 2] && !self.is_cut_off() {
+            return self.now + self.access.frames(REVIEW);
+        }
         if [self.role, peer.role] != [Role::Sensor; 2] || peer.session.is_some() || is_shortcut && self.is_cut_off() {
             return self.now;
         }
@@ -245,7 +270,7 @@ impl Modem {
             self.drop_attempt(id);
             return None;
         }
-        if self.now < rested_at {
+        if self.now < rested_at && !self.is_exposed {
             attempt.at = rested_at.min(self.now + self.access.frames(REVIEW));
             return None;
         }

@@ -39,7 +39,7 @@ impl Modem {
         out: &mut Vec<u8>,
     ) -> Option<()> {
         let is_pressed = self.is_pressed(id);
-        let owes_poll = !means.is_short && self.poll_at(id).is_some_and(|at| at <= self.now);
+        let owes_poll = !(means.is_short && self.owes_others(id)) && self.poll_at(id).is_some_and(|at| at <= self.now);
         let (now, is_short, meeting) = (self.now, means.is_short, self.meetings.get_mut(&id)?);
         let (owed, is_sequel) = (meeting.owed.take(), meeting.turns.sequels > 0);
         let (is_reply, invited) = (owed.is_some(), meeting.turns.take_invitation(now));
@@ -107,6 +107,7 @@ impl Modem {
             self.excuse_sleep(id);
         }
         self.count_frame(id, header, is_sequel, out.len());
+        self.pay_for_aside(id, out.len());
         if is_suspect {
             self.access.narrow(SUSPECT_WINDOW * self.access.stretch().powi(2));
         }

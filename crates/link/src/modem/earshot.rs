@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use super::access::Access;
 use super::beacons::first_pause;
 use super::peer::Peer;
-use super::wire::{CUT_OFF, Call, Handle};
-use super::{Modem, handle_of};
+use super::wire::{BARE_BYTES, CUT_OFF, Call, Handle};
+use super::{CHECKS_PART, Modem, handle_of};
 use crate::ip::{FEW, MAX_ABSENT_PEERS};
 use crate::wire::Level;
 use crate::{Heard, MAX_BANNER_BYTES, MAX_PEERS, Oddity};
@@ -30,6 +30,8 @@ const MISSED: f32 = 4.2;
 const MISSED_IF_WATCHED: f32 = 2.1;
 /// Overheard frames are not authenticated, so they put off a probe for no more than so many times as long.
 const HEARSAY_STRETCH: u32 = 4;
+/// Below this share of the time, the probes of all peers together take one part in [`CHECKS_PART`] of it.
+const SCANT_SHARE: f32 = 0.05;
 /// Above this load, the channel counts as contended.
 const CONTENDED: f32 = 0.25;
 
@@ -63,8 +65,12 @@ impl Modem {
         std::mem::take(&mut self.has_heard_news)
     }
 
+    /// A crowd or a busy channel can hide one sensor from another for minutes, so there it counts as heard all along.
     pub fn heard_since(&self, peer: NodeId) -> Option<Instant> {
-        self.peers.get(&peer).filter(|peer| peer.is_present).map(|peer| peer.heard_since)
+        let peer = self.peers.get(&peer).filter(|peer| peer.is_present)?;
+        let may_have_been_drowned = self.widest_crowd() > FEW || self.access.load.peak(self.now) > CONTENDED;
+        let is_resident = [self.role, peer.role] == [Role::Sensor; 2] && may_have_been_drowned;
+        Some(if is_resident { Instant::ZERO } else { peer.heard_since })
     }
 
     pub fn take_for_resident(&mut self, peer: NodeId) {
@@ -126,7 +132,11 @@ impl Modem {
         (peer.incarnation, peer.called_at) = (call.incarnation, now);
         (peer.depth, peer.followers) = (if call.is_joining { CUT_OFF } else { call.depth }, call.followers);
         peer.joining = call.is_joining.then(|| (call.depth, peer.joining.map_or(now, |(_, since)| since)));
-        (peer.address, peer.role, peer.crowd) = (address, call.role, call.crowd.get().min(LARGEST_CROWD));
+        // A post or carrier that is back has yet to count its crowd, and cannot while that drowns it.
+        let is_back =
+            call.role.is_carrier() || call.role == Role::Post && (meeting.is_none() || peer.live_session().is_none());
+        let crowd = call.crowd.get().min(LARGEST_CROWD).max(if is_back { peer.crowd } else { 0 });
+        (peer.address, peer.role, peer.crowd) = (address, call.role, crowd);
         if let Some(meeting) = meeting.filter(|_| peer.live_session().is_some()) {
             meeting.proven_at = now;
         }
@@ -244,6 +254,10 @@ impl Modem {
         } else if !peer.role.is_carrier() {
             // Fixed nodes do not drift apart, so the quick beacons that follow news are no promise.
             silence = silence.max(assumed_interval(&self.access));
+        }
+        if self.access.share < SCANT_SHARE {
+            let stretch = CHECKS_PART * self.crowd.max(1) as f32 / self.access.share;
+            silence = silence.max(self.access.airtime(BARE_BYTES).mul_f32(stretch));
         }
         let unproven_for = HEARSAY_STRETCH * silence.max(peer.interval);
         meeting.probe_at = (peer.heard_at + silence).min(meeting.proven_at + unproven_for);

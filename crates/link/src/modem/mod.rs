@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `wire` | the layout of frames and calls |
 //! | `access`, `load` | when the radio may send, and how busy it is |
+//! | `asides` | sparing a neighbour that hears far more |
 //! | `beacons` | when it beacons |
 //! | `peer`, `earshot` | who is heard, met or not |
 //! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
@@ -14,6 +15,7 @@
 //! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
 
 mod access;
+mod asides;
 mod beacons;
 mod calling;
 mod casts;
@@ -80,6 +82,8 @@ pub struct Modem {
     lot: f32,
     /// When it last had the airtime for a full frame of the normal lane.
     afforded_at: Instant,
+    /// When its [asides](Self::aside_stretch) will have been paid for.
+    asides_paid_at: Instant,
     casting_turns: Option<CastingTurns>,
     depth: Depth,
     peers: BTreeMap<NodeId, Box<Peer>>,
@@ -88,6 +92,8 @@ pub struct Modem {
     crowd: u32,
     largest_crowd: u32,
     has_heard_news: bool,
+    /// It has an only copy, has met nobody, and hears nobody who has a route or is about to.
+    is_exposed: bool,
     /// Each is with a peer that has a session.
     meetings: BTreeMap<NodeId, Box<Meeting>>,
     /// The peer that was last asked, so that the others come first.
@@ -126,6 +132,7 @@ impl Modem {
             beacons: Beacons::new(role, now, &access, &mut dice),
             lot: dice.random(),
             afforded_at: now,
+            asides_paid_at: now,
             casting_turns: None,
             depth: if role == Role::Post { 0 } else { CUT_OFF },
             peers: BTreeMap::new(),
@@ -133,6 +140,7 @@ impl Modem {
             crowd: 0,
             largest_crowd: 0,
             has_heard_news: false,
+            is_exposed: false,
             meetings: BTreeMap::new(),
             last_asked: identity.party.node,
             host: Host::default(),

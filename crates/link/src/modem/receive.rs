@@ -9,6 +9,7 @@ use super::access::GATHER;
 use super::greet::Response;
 use super::meeting::Owed;
 use super::wire::{Body, Call, Cue, Header, Purpose, Word, at_least};
+use crate::ip::FEW;
 use crate::session::Session;
 use crate::wire::CAST;
 use crate::{Event, Lane};
@@ -22,6 +23,7 @@ impl Modem {
         self.now = self.now.max(now);
         let bytes = datagram.len().min(self.spec.mtu);
         self.access.crowd = self.crowd;
+        self.access.rivals = self.widest_crowd().saturating_sub(FEW);
         self.access.is_amid_carriers = self.access.is_quick() && self.meetings.values().any(|meeting| meeting.can_move);
         self.access.heard(self.now, bytes);
         if datagram.first() == Some(&CAST) {
@@ -194,8 +196,13 @@ impl Modem {
         if !is_short && meeting.exchange.due(Lane::Normal).is_none() {
             meeting.turns.drained();
         } else if (is_short || asks.last_cue == Cue::More) && !cue.invites() {
+            // A later frame may have answered a poll that crossed the request, and the peer has then forgotten the backlog.
+            let was_crossed = meeting.exchange.last_sent > asks.last_number;
+            if was_crossed && !is_short {
+                meeting.turns.drained();
+            }
             // A reply to an earlier frame does not show that the peer knows of the backlog.
-            let will_be_polled = asks.last_cue == Cue::More && acked >= asks.last_number;
+            let will_be_polled = asks.last_cue == Cue::More && acked >= asks.last_number && !was_crossed;
             meeting.turns.declined(now, will_be_polled, &self.access, &mut self.dice);
         }
         if asks.last_cue == Cue::Knock && cue == Cue::Done && arrived > 1 {

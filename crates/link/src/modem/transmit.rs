@@ -66,6 +66,7 @@ impl Modem {
     pub fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut impl Outbound, out: &mut Vec<u8>) -> bool {
         self.now = self.now.max(now);
         self.set_distance(source.distance());
+        self.seek_second_disk(duty, source);
         loop {
             let (mut next, mut starved, is_starved) = (None, Vec::new(), self.is_starved(duty));
             self.list_moves(duty, |at, one| {
@@ -134,8 +135,10 @@ impl Modem {
 
     /// Names each thing that there is to send, with the earliest that it may go.
     fn list_moves(&self, duty: &Duty, mut list: impl FnMut(Instant, Move)) {
-        let mut list =
-            |at, one| list(if let Move::Ask { peer, lane, .. } = one { self.reach(peer, lane, at) } else { at }, one);
+        let mut list = |at: Instant, one| match one {
+            Move::Ask { peer, lane, .. } => list(self.reach(peer, lane, at.max(self.aside_gate(peer))), one),
+            _ => list(at, one),
+        };
         // Replies and urgent frames wait only for their own airtime. The normal lane saves up for a full frame, so as to
         // gather more in it, and so does a call, which a handshake may follow.
         let (mut least, mut allowed) = (self.paid_at(duty, BARE_BYTES), self.paid_at(duty, usize::MAX));
@@ -183,7 +186,8 @@ impl Modem {
             let rested_at = self.passes_on_until(peer).map_or(rested_at, |until| until.max(rested_at));
             if let Some(at) = self.poll_at(peer) {
                 let poll = Move::Ask { is_failing: false, lane: Lane::Normal, turn: turn(peer), peer, is_call: false };
-                list(gate.max(at).max(rested_at).max(allowed[Lane::Normal as usize]), poll);
+                let paid_at = if self.owes_others(peer) { allowed[Lane::Normal as usize] } else { Instant::ZERO };
+                list(gate.max(at).max(rested_at).max(paid_at), poll);
             }
             for lane in Lane::ALL {
                 let Some(at) = meeting.ask_at(lane).map(|at| at.max(allowed[lane as usize]).max(free_at)) else {
@@ -268,5 +272,8 @@ impl Modem {
         debug_assert!(out.len() <= MIN_MTU);
         tracing::trace!(len = out.len(), ?purpose, "calling");
         self.access.sent(self.now, out.len());
+        if let Purpose::Greeting { to, .. } = purpose {
+            self.pay_for_aside(to, out.len());
+        }
     }
 }

@@ -134,7 +134,8 @@ impl Modem {
                 false
             }
             Cue::More => {
-                !is_short && (waited > self.access.frames(OVERDUE) || self.room_at(id).is_some_and(|at| at <= self.now))
+                !(is_short && self.owes_others(id))
+                    && (waited > self.access.frames(OVERDUE) || self.room_at(id).is_some_and(|at| at <= self.now))
             }
             _ => false,
         };
@@ -170,6 +171,12 @@ impl Modem {
 
     fn has_call_due(&self) -> bool {
         self.beacons.due() <= self.now || self.attempts.values().any(|attempt| attempt.at <= self.now)
+    }
+
+    /// Whether the normal lane has something for another peer. If not, to invite costs no more airtime than to decline.
+    pub(super) fn owes_others(&self, id: NodeId) -> bool {
+        let mut others = self.meetings.iter().filter(|(other, _)| **other != id);
+        others.any(|(_, one)| one.exchange.due(Lane::Normal).is_some_and(|at| at <= self.now))
     }
 
     /// Whether urgent bytes wait for another peer, which is probably still there. Backlogs make way for them.

@@ -11,6 +11,8 @@ const USUAL_BYTES: usize = 28;
 /// Reveilles take an eighth of a duty cycle at most, and those of a whole crowd a quarter of the air.
 const DUTY_STRETCH: f64 = 8.0;
 const CROWD_STRETCH: f64 = 4.0;
+/// On a modem they collide, and contention carries little more than that quarter in all.
+const CROWD_STRETCH_ON_MODEMS: f64 = 16.0;
 /// Those that nobody waits for all fall in one window, so a crowd's take far less.
 const ROUTINE_STRETCH: u32 = 60;
 /// So many that somebody waits for may go before they are paid for.
@@ -83,6 +85,7 @@ impl Bugle {
     }
 
     fn price(&self) -> Duration {
-        self.airtime.mul_f64((DUTY_STRETCH / self.share).max(CROWD_STRETCH * f64::from(self.crowd + 1)))
+        let stretch = if self.is_modem { CROWD_STRETCH_ON_MODEMS } else { CROWD_STRETCH };
+        self.airtime.mul_f64((DUTY_STRETCH / self.share).max(stretch * f64::from(self.crowd + 1)))
     }
 }

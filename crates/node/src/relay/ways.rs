@@ -51,16 +51,18 @@ impl Ways {
         self.quickly_reached_at.get(&post).copied()
     }
 
-    /// How fast routing may talk to `peer`. Sensors on modems tell each other of no further sensors while a post has been in
-    /// reach from the start. Only carriers that call at an island need that, and it is a tenth of what a new mesh says.
+    /// How fast routing may talk to `peer`. Sensors on modems tell each other of no further sensors where a post has been in
+    /// reach and no carrier has come, or while a post has been in reach from the start. Only carriers that call at an island
+    /// need that, and it is a tenth of what a new mesh says.
     pub fn pace(&self, common: &Common, peer: NodeId) -> Pace {
         let (now, uptime) = (common.now(), common.clock.uptime());
         let mut pace = common.talk.pace(peer, now);
         pace.is_narrow |= common.role == Role::Sensor
             && common.talk.air_to(peer).is_some_and(|air| air.is_modem)
             && common.neighbours.get(&peer).is_some_and(|one| one.role == Role::Sensor)
-            && self.lost_at.is_empty()
-            && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN);
+            && (!self.environs.has_seen_a_carrier() && !(self.lost_at.is_empty() && self.reachable_since.is_empty())
+                || self.lost_at.is_empty()
+                    && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN));
         pace
     }
 

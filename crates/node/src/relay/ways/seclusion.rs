@@ -62,6 +62,12 @@ enum Carriers {
     LeftAt(Instant),
 }
 
+impl Environs {
+    pub fn has_seen_a_carrier(&self) -> bool {
+        !matches!(self.carriers, Carriers::NeverSeen)
+    }
+}
+
 impl Carriers {
     /// When there will have been none for `span`.
     fn absent_by(self, span: Duration) -> Option<Instant> {
