@@ -163,7 +163,6 @@ fn readings_are_on_time_again_soon_after_a_start_a_power_cut_or_a_dead_relay() {
 
 /// A relay that has taken too much of the backlog passes it on only as fast as its duty cycle allows.
 #[test]
-#[should_panic(expected = "it recovers too slowly")]
 fn and_soon_after_the_post_is_back() {
     assert_recovers(absent_post(), BACK_S + 1800.0);
 }
