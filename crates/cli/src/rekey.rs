@@ -58,7 +58,7 @@ fn rotate_joint_key(mut fleet: Fleet) -> Result<ExitCode> {
     posts.into_iter().for_each(|post| println!("       {}", fleet.folder_of(post).join("credentials").display()));
     println!("  2. Once every post has them, at any node: embermesh publish {}", announcement.display());
     revocation.iter().for_each(|path| println!("  3. To end the old key: embermesh publish {}", path.display()));
-    println!("Back up {}: only it says which key is the newest.", record.display());
+    println!("Back up {} and the decrees, which say which key is the newest.", record.display());
     Ok(ExitCode::SUCCESS)
 }
 

@@ -10,10 +10,10 @@ use embermesh_bundle::{Class, FlowId, NodeId, Seq, Wire};
 use embermesh_pack::Packed;
 use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey, Signature};
 use embermesh_wire::Coding;
-use embermesh_wire::piece::{Extension, Head, Piece, SealKind};
+use embermesh_wire::piece::{Head, Piece, SealKind};
 
 use crate::ends::Pairing;
-use crate::{BODY_DOMAIN, GENERATIONS_KIND, Keyring, PATTERN_DOMAIN};
+use crate::{BODY_DOMAIN, Keyring, PATTERN_DOMAIN};
 
 /// A piece's body before it is encrypted.
 #[derive(Clone, Copy)]
@@ -96,8 +96,12 @@ impl Keyring {
     }
 
     /// The same piece, sealed with the newest keys and in a form that its destination reads. Its bytes go in `buffer`,
-    /// which is empty. One that this node cannot decrypt stays as it is.
+    /// which is empty. One that this node cannot decrypt, or cannot encrypt again, stays as it is.
     pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
+        if self.awaits_key(flow) || (piece.coding.is_encrypted && self.may_code(flow) && !self.knows(flow.destination))
+        {
+            return piece;
+        }
         self.find_key(flow, &mut piece);
         let stays_packed = piece.coding.is_packed && self.may_code(flow);
         let unpacked = || plain_body(&piece).map(|bytes| Decrypted { pattern: None, bytes });
@@ -111,13 +115,7 @@ impl Keyring {
             _ => self.seal_kind(flow),
         };
         self.sign_alert_again(flow, &mut head, &bytes);
-        head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
-        if head.seal == SealKind::Tag {
-            self.derive_keys(Pairing::with(flow.destination));
-            let newest = self.newest_key(flow.destination);
-            let value = (newest.own_generation, newest.peers_generation).to_bytes();
-            head.extensions.push(Extension { kind: GENERATIONS_KIND, value });
-        }
+        self.name_keys(flow, &mut head);
         let body = if stays_packed {
             Body::Packed { pattern: pattern.as_deref(), bytes: &bytes }
         } else {

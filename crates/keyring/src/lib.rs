@@ -4,6 +4,7 @@ mod alerts;
 mod announced;
 mod bodies;
 mod ends;
+mod missing;
 mod objects;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 pub use self::alerts::{Authorship, digest_of_alert, location_in};
 pub use self::bodies::{Body, is_readable, plain_body};
 use self::ends::{Pairing, misuses_joint_key};
+pub use self::missing::Unproven;
 
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;
@@ -28,8 +30,6 @@ const CHECKUP_DOMAIN: u8 = 5;
 const ALERT_DOMAIN: u8 = 15;
 const BODY_DOMAIN: u8 = 16;
 const PATTERN_DOMAIN: u8 = 17;
-/// The kind of extension that names the generations of the source's and the post's keys that made a tag.
-const GENERATIONS_KIND: u16 = 6;
 
 /// A notice that its flow's destination has signed. Only [`Keyring::verify_notice`] makes one.
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl Verified {
 /// What a relay can tell of a seal without checking it. The likeliest to be accepted is the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
-    /// It is the message's first seal, or its source is of an earlier release.
+    /// It is a first seal under both ends' first keys, or its source is of an earlier release.
     Unnamed,
     Revoked(u16, u16),
     InForce,
@@ -175,8 +175,7 @@ impl Keyring {
             let own = enclosed.as_ref().map_or(0, |one| one.generation);
             return if self.is_revoked(flow.source, own) { Standing::Revoked(own, 0) } else { Standing::InForce };
         }
-        let named = head.extensions.iter().find(|one| one.kind == GENERATIONS_KIND);
-        match named.and_then(|one| Wire::from_bytes(&one.value).ok()) {
+        match missing::named_generations(head) {
             None => Standing::Unnamed,
             Some((own, posts)) if self.is_revoked(flow.source, own) || self.is_revoked(flow.destination, posts) => {
                 Standing::Revoked(own, posts)
@@ -362,7 +361,7 @@ impl Keyring {
         self.announced.generations(node).chain(self.credentials.roster().generations(node)).chain(joint)
     }
 
-    fn has_valid_keys(&self, node: NodeId) -> bool {
+    pub fn has_valid_keys(&self, node: NodeId) -> bool {
         let own = Some(self.me()).filter(|me| me.node == node);
         self.certificates(node).chain(own).any(|one| !self.is_revoked(node, one.generation))
     }
@@ -429,7 +428,8 @@ impl Keyring {
         self.flow_keys.as_ref().map_or(&[], |(_, keys)| keys)
     }
 
-    /// Only a post is sent tags, and a post's certificate is what makes it one. So its keys can always be derived first.
+    /// Only a post is sent tags, and a post's certificate is what makes it one. Nothing is sealed for any post while this
+    /// node [awaits that key](Self::awaits_key).
     fn newest_key(&self, post: NodeId) -> &SharedKey {
         &self.pair_keys[&Pairing::with(post)][0]
     }

@@ -31,9 +31,10 @@ impl Keyring {
         std::array::from_fn(|index| secret[index])
     }
 
+    /// It always has the certificate, since it is offered once in a meeting and can overtake a new post's announcement.
     pub fn sign_charter(&self, charter: Charter) -> SignedCharter {
         let signature = self.credentials.sign(&digest(CHARTER_DOMAIN, &charter.to_bytes()));
-        SignedCharter { charter, certificate: self.introduction(), signature }
+        SignedCharter { charter, certificate: Some(Box::new(self.me().clone())), signature }
     }
 
     /// The generation of its issuer's keys that signed it, if those are in force and may.

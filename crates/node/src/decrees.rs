@@ -130,6 +130,9 @@ impl<'a> Registrar<'a> {
     pub fn hear_decree(&mut self, from: NodeId, decree: Decree) -> Result<(), Malformed> {
         self.note_neighbour_has(from, key_of(&decree.ruling));
         if self.decrees.has(&decree) {
+            if let Ruling::Announce(certificate) = decree.ruling {
+                self.handle_announcement_at(from, certificate.node);
+            }
             return Ok(());
         }
         if !self.common.keyring.is_genuine_decree(&decree) {
@@ -171,7 +174,9 @@ impl<'a> Registrar<'a> {
         let (node, had) = (decree.ruling.node(), self.common.keyring.revoked_up_to(decree.ruling.node()));
         let is_revocation = matches!(decree.ruling, Ruling::Revoke { .. });
         let key = self.learn(decree);
-        self.queue_decree(key, from);
+        // A carrier that brought messages just ahead of their announcement must hear that it can offer them again.
+        let was_awaited = !is_revocation && self.inbox.unannounced.forget(node);
+        self.queue_decree(key, if was_awaited { self.common.me } else { from });
         // A small node hears the same decrees again after each start.
         if self.common.keyring.revoked_up_to(node) > had {
             self.decrees.note_recent(key);

@@ -79,7 +79,8 @@ pub fn check_publishable(common: &Common, carrier: NodeId, visits: &[Visit]) -> 
 
 fn check_plan(common: &Common, carrier: NodeId, visits: &[Visit]) -> Result<(), Refusal> {
     let fault_of = |&Visit { post, from_s, until_s }: &Visit| {
-        if !common.keyring.is_post(post) {
+        // A plan can reach its carrier before a new post's announcement does.
+        if !common.keyring.is_post(post) && (carrier != common.me || common.keyring.knows(post)) {
             Some(format!("node {post} is not a post"))
         } else if until_s <= from_s {
             Some(format!("a visit to post {post} does not end after it begins"))

@@ -71,7 +71,7 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
-    /// From the destination, after it has refused these for want of room: their keys are revoked, and its quarantine is full.
+    /// From the destination, after it has refused these for want of room: it cannot check them yet, or its quarantine is full.
     TurnedAway {
         flow: FlowId,
         pieces: Ranges,

@@ -33,6 +33,18 @@ async fn a_revocation_published_at_a_post_shuts_a_drone_out_two_hops_away() {
     eventually(async || neighbours(&sensor).await == [1]).await;
 }
 
+#[test]
+fn a_restored_fleet_never_issues_a_joint_key_again() {
+    let rig = Rig::new(&[Post, Sensor]);
+    assert!(run(rig.root(), "rotate . any_post").contains("announce-0-1"));
+    fs::remove_file(rig.root().join("any_post")).unwrap();
+    assert!(run(rig.root(), "rotate . any_post").contains("announce-0-2"));
+    fs::write(rig.root().join("any_post"), "1\n").unwrap();
+    assert!(run(rig.root(), "rotate . any_post").contains("announce-0-3"));
+    fs::remove_dir_all(rig.root().join("decrees")).unwrap();
+    assert!(run(rig.root(), "rotate . any_post").contains("announce-0-4"));
+}
+
 /// Answers publications as 0.4.0 does, and passes on those that it takes.
 fn serve_as_0_4_0(socket: &UnixListener, taken: &mpsc::Sender<serde_json::Value>) {
     const UNKNOWN_FIELD: &str = r#"{"cause":"bad_request","retry":false,

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::{Authority, Ruling};
 
-use super::{Fleet, Member, next_generation, replace_file};
+use super::{DECREES, Fleet, Member, next_generation, replace_file};
 
 const GENERATION: &str = "any_post";
 
@@ -19,24 +19,35 @@ pub struct NewJointKey {
     pub announcement: PathBuf,
     /// The first key of a fleet that an old release founded replaces none.
     pub revocation: Option<PathBuf>,
-    /// It says which generation is the newest.
+    /// It says which generation is the newest, and so do the decrees.
     pub record: PathBuf,
 }
 
 /// The key as the member that it is certified as, unless the fleet has none.
+///
+/// A restored folder may lack either record of the generation. Going back would issue a captured key as the new one.
 pub(super) fn read(folder: &Path, authority: &Authority) -> Result<Option<Member>> {
-    let path = folder.join(GENERATION);
-    match fs::read_to_string(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            Ok((!authority.admits_old_releases()).then(|| member(authority, 0)))
-        }
+    let first = (!authority.admits_old_releases()).then_some(0);
+    let newest = first.max(recorded(&folder.join(GENERATION))?).max(announced(&folder.join(DECREES))?);
+    Ok(newest.map(|generation| member(authority, generation)))
+}
+
+fn recorded(path: &Path) -> Result<Option<u16>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         text => {
             let generation = text.with_context(|| path.display().to_string())?.trim().parse();
-            let generation =
-                generation.with_context(|| format!("{} should hold a generation, such as 1", path.display()))?;
-            Ok(Some(member(authority, generation)))
+            generation.map(Some).with_context(|| format!("{} should hold a generation, such as 1", path.display()))
         }
     }
+}
+
+fn announced(decrees: &Path) -> Result<Option<u16>> {
+    let files: Vec<_> = match fs::read_dir(decrees).and_then(Iterator::collect) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        files => files.with_context(|| decrees.display().to_string())?,
+    };
+    Ok(files.iter().filter_map(|file| file.file_name().to_str()?.strip_prefix("announce-0-")?.parse().ok()).max())
 }
 
 fn member(authority: &Authority, generation: u16) -> Member {
@@ -45,7 +56,7 @@ fn member(authority: &Authority, generation: u16) -> Member {
 }
 
 impl Fleet {
-    /// The generation is written last, so a rotation that is interrupted is finished by repeating it.
+    /// Repeating a rotation that was interrupted skips a generation. Its revocation ends all earlier ones.
     pub fn rotate_joint_key(&mut self) -> Result<NewJointKey> {
         let posts: Vec<Member> =
             self.members.values().filter(|one| one.role == Role::Post && !one.is_vacant()).cloned().collect();

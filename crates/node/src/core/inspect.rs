@@ -112,13 +112,7 @@ impl Core {
             inbox_owner: self.parts.inbox.log().ownership.name().map(Into::into),
             reports_owner: self.parts.outbox.reports().ownership.name().map(Into::into),
             over_capacity,
-            unannounced: self
-                .parts
-                .inbox
-                .unannounced
-                .recent(now)
-                .filter(|&node| !self.common.keyring.knows(node))
-                .collect(),
+            unannounced: self.parts.inbox.unannounced.recent(now).collect(),
             seals_refused_by: seals_refused_by.into_iter().collect(),
             time_is_guessed: self.common.clock.is_guessing(),
             reachable_posts: self.common.router.reachable_posts().collect(),

@@ -8,13 +8,13 @@ use embermesh_store::Full;
 use embermesh_vault::{NoRoom, Vault};
 use embermesh_wire::control::Control;
 use embermesh_wire::piece::{Piece, Span};
-use embermesh_wire::{Reason, SharedNotice, Tally};
+use embermesh_wire::{SharedNotice, Tally};
 
 use crate::common::Common;
 use crate::decrees::{Decrees, Warden};
 use crate::inbox::{Destination, Inbox};
 use crate::outbox::{Outbox, Source};
-use crate::relay::ends::Ends;
+use crate::relay::ends::{Ends, Unwelcome};
 use crate::room::{Clearing, Room};
 
 pub(super) struct Parts {
@@ -80,7 +80,7 @@ impl Ends for Parts {
         self.inbox.last_turned_away_in_doubt(id, self.room(common))
     }
 
-    fn check_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
+    fn check_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Result<(), Unwelcome> {
         self.destination(common).check_arrival(id, piece, age)
     }
 

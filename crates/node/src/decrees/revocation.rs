@@ -37,6 +37,13 @@ impl Registrar<'_> {
         }
     }
 
+    /// A neighbour has shown that it now has the announcement of `node`, so it may take what it refused.
+    pub(super) fn handle_announcement_at(&mut self, peer: NodeId, node: NodeId) {
+        if self.common.keyring.is_post(peer) {
+            self.flows_of(node).into_iter().for_each(|id| self.common.flow_mut(id).end_rests());
+        }
+    }
+
     /// Which seals were outdated is not written down.
     pub(super) fn recover_revocations(&mut self, id: FlowId) {
         self.review_seals(id);

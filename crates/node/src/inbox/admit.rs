@@ -2,15 +2,16 @@
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 use embermesh_clock::Age;
-use embermesh_keyring::is_readable;
+use embermesh_keyring::{Unproven, is_readable};
 use embermesh_vault::NoRoom;
 use embermesh_wire::Reason;
-use embermesh_wire::piece::{Piece, SealKind};
+use embermesh_wire::piece::Piece;
 
 use super::border::Destination;
 use super::clerk::quota::largest_of;
 use super::deferred::Deferred;
 use crate::flow::{Held, Proof};
+use crate::relay::ends::Unwelcome;
 use crate::room::Arrival;
 
 impl Destination<'_> {
@@ -36,34 +37,51 @@ impl Destination<'_> {
     }
 
     /// Checks a piece that has reached its destination, before it is stored.
-    pub fn check_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
-        if piece.head.len > largest_of(id.class) || !self.clerk.io.keyring.is_genuine(&id, piece) {
-            match self.clerk.io.keyring.knows(id.source) || matches!(piece.head.seal, SealKind::Signature(Some(_))) {
-                true => self.clerk.io.counters.rejected += 1,
-                false => self.unannounced.note(id.source, self.clerk.io.clock.now()),
-            }
-            return Err(Reason::Invalid);
-        }
+    pub fn check_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Unwelcome> {
+        self.check_seal(id, piece)?;
         let is_whole_file = id.class == Class::Bulk && piece.head.first.is_none() && piece.head.port().is_none();
         if piece.head.is_understood() && !is_readable(piece) || piece.head.object().is_some() && !is_whole_file {
             // Its source has sealed something that cannot be read, which would hold up the inbox.
             self.clerk.io.counters.rejected += 1;
-            return Err(Reason::Invalid);
+            return Err(Reason::Invalid.into());
         }
         if !piece.head.is_understood() {
             // As with a full store, whoever holds it keeps it and offers it again, until this node is upgraded.
             self.clerk.io.counters.rejected += 1;
-            return Err(Reason::StoreFull);
+            return Err(Reason::StoreFull.into());
         }
         let (port, here) = (piece.head.port(), self.clerk.io.flows.get(&id).and_then(|flow| flow.all().next()));
         if here.is_some_and(|held| held.port != port) {
-            return Err(Reason::Invalid);
+            return Err(Reason::Invalid.into());
         }
         if id.class != Class::Control && port.is_none() && age.guessed && age.most >= piece.head.lifetime_ms.into() {
-            // By its guessed age it is too old to deliver. Refusing it as invalid has it sent again from its source,
-            // whose clock may be confirmed by then.
-            return Err(Reason::Invalid);
+            // By its guessed age it is too old to deliver. It comes again from its source or its holder, whose clock may be
+            // confirmed by then.
+            return Err(Unwelcome::NotYet);
         }
+        Ok(self.check_room(id, piece, age)?)
+    }
+
+    fn check_seal(&mut self, id: FlowId, piece: &Piece) -> Result<(), Unwelcome> {
+        let keyring = &mut *self.clerk.io.keyring;
+        let why = match piece.head.len <= largest_of(id.class) {
+            true if keyring.is_genuine(&id, piece) => match piece.coding.key {
+                None if piece.coding.is_encrypted && piece.head.is_understood() => Unproven::ForLaterKeys,
+                _ => return Ok(()),
+            },
+            true if !keyring.was_genuine_until_revoked(&id, piece) => keyring.why_unproven(&id, &piece.head),
+            _ => Unproven::False,
+        };
+        match why {
+            Unproven::False | Unproven::Unknown => self.clerk.io.counters.rejected += 1,
+            Unproven::Unannounced => self.unannounced.note(id.source, self.clerk.io.clock.now()),
+            Unproven::ForLaterKeys => {}
+        }
+        Err(if why == Unproven::False { Reason::Invalid.into() } else { Unwelcome::NotYet })
+    }
+
+    fn check_room(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
+        let port = piece.head.port();
         if !(self.clerk.make_room_for_ledger(id) && (port.is_some() || self.clerk.may_doubt_forgotten(id, piece, age)))
         {
             return Err(Reason::StoreFull);

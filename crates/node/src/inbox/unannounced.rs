@@ -21,6 +21,11 @@ impl Unannounced {
         }
     }
 
+    /// Returns whether it was among them.
+    pub fn forget(&mut self, source: NodeId) -> bool {
+        self.0.remove(&source).is_some()
+    }
+
     pub fn recent(&self, now: Instant) -> impl Iterator<Item = NodeId> {
         self.0.iter().filter(move |&(_, &heard_at)| now - heard_at < REMEMBERED_FOR).map(|(&node, _)| node)
     }

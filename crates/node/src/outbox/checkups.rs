@@ -97,6 +97,10 @@ impl Checkups {
     pub fn hear_checkup(&mut self, checkup: Checkup, io: &mut Io) -> Result<(), Malformed> {
         let Checkup { node, figures, signature, .. } = &checkup;
         let is_post = io.keyring.me().role == Role::Post;
+        // It cannot be checked before its node is announced, and the next one will tell as much.
+        if is_post && !io.keyring.has_valid_keys(*node) {
+            return Ok(());
+        }
         if figures.health.len() > MOST_HEALTH_BYTES
             || is_post && !io.keyring.is_genuine_checkup(*node, &figures.to_bytes(), signature)
         {

@@ -45,6 +45,7 @@ impl Packers {
         if flow.class == Class::Alert && head.port().is_none() {
             io.keyring.sign_alert(&flow, &mut head, plain, io.clock.uptime().as_secs() as u32);
         }
+        io.keyring.name_later_keys(&flow, &mut head);
         let packed = match flow.class {
             _ if !(io.tuning.packing && io.keyring.may_code(&flow)) => None,
             Class::Bulk => self.pack_part(flow, plain, head.message(seq).start == seq),

@@ -1,4 +1,4 @@
-//! Asked about pieces that have no outcome yet, a destination signs for what it has stored and what it has no room for.
+//! Asked about pieces that have no outcome yet, a destination signs for what it has stored and what it has no room or no keys for.
 //!
 //! Without that, an application that is down or a store that is full would make every relay
 //! [suspect](super::suspicion), and a file would start again whenever its route changed.
@@ -80,8 +80,10 @@ impl Taker<'_> {
             // The signature ends the relays' custody of a file, so it covers only what is on disk.
             stored.subtract(&self.common.vault.escape_buffer.pieces_of(id));
         }
-        let is_refused =
-            |&first: &u64| self.ends.room(self.common).admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_err();
+        let is_refused = |&first: &u64| {
+            self.common.keyring.lacks_keys_for_tags(&id)
+                || self.ends.room(self.common).admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_err()
+        };
         let mut no_room =
             missing.first().filter(is_refused).map_or(Ranges::default(), |first| (first..u64::MAX).into());
         self.ends.turned_away(self.common, id).into_iter().for_each(|(_, pieces)| no_room.add(&pieces));

@@ -24,8 +24,8 @@ const RESTS_FOR: Duration = Duration::from_secs(60);
 const RESTS_IF_REVOKED: Duration = Duration::from_secs(1800);
 
 impl Holder<'_> {
-    /// `accuser` says that the seals of `pieces`, which it had from this node, are false. If they `are_turned_away`
-    /// from its quarantine, these may be their only copies.
+    /// `accuser` says that the seals of `pieces`, which it had from this node, are false. If they `are_turned_away`,
+    /// it cannot check them yet or its quarantine is full, and these may be their only copies.
     pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges, are_turned_away: bool) {
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         self.common.dirty.insert(id);
@@ -58,10 +58,13 @@ impl Holder<'_> {
                 disowned.push((exchange.peer, theirs.split_lowest(MOST_RANGES)));
             }
         }
-        if !are_turned_away {
-            let condemned = if self.common.keyring.ends_at(id, accuser) { pieces } else { &replaceable };
-            flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.common.vault);
-        }
+        let condemned = match self.common.keyring.ends_at(id, accuser) {
+            // What is only in memory is still in its giver's custody, and would stand in the way of other flows.
+            _ if are_turned_away => &replaceable.intersection(&self.common.vault.escape_buffer.pieces_of(id)),
+            true => pieces,
+            false => &replaceable,
+        };
+        flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.common.vault);
         let resting = if is_revoked { pieces } else { &replaceable }.intersection(flow.held());
         flow.relay.outdated.add(&resting);
         flow.rest(&resting, self.common.clock.now());
@@ -117,13 +120,15 @@ impl Holder<'_> {
         let now = self.common.now();
         // Only the neighbour that was given these pieces has a say, and they may have been taken back since.
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
-        let Some(exchange) = flow.exchange_mut(from) else { return };
+        let Some(exchange) = flow.relay.exchanges.iter_mut().find(|one| one.peer == from) else { return };
         let given = exchange.handed_on().intersection(pieces);
         if given.is_empty() {
             return;
         }
         exchange.forget(&given);
         exchange.refusals.pause(Purpose::Forward, now + RESEND_AFTER);
+        // So they are asked about, and a destination that lacks their keys signs for that.
+        exchange.refusals.handle_no_room(&given, flow.holdings.held());
         flow.take_custody(&given.intersection(flow.held()), || self.rounds.begin());
         self.dispute(id, from, &given, false);
     }

@@ -12,6 +12,20 @@ use embermesh_wire::{Reason, SharedNotice, Tally};
 use crate::common::Common;
 use crate::room::Room;
 
+/// Why a piece that has arrived is not stored.
+#[derive(Debug)]
+pub enum Unwelcome {
+    Refused(Reason),
+    /// Its destination cannot judge it yet, so its holder must keep it.
+    NotYet,
+}
+
+impl<T: Into<Reason>> From<T> for Unwelcome {
+    fn from(reason: T) -> Self {
+        Self::Refused(reason.into())
+    }
+}
+
 /// The inbox, the outbox and the quarantine, where the flows of this node begin and end.
 pub trait Ends {
     fn room<'a>(&'a self, common: &'a Common) -> Room<'a>;
@@ -32,7 +46,7 @@ pub trait Ends {
     /// The last piece of those that is in doubt.
     fn last_turned_away_in_doubt(&self, common: &Common, id: FlowId) -> Option<Seq>;
     /// Whether this destination takes a piece: its seal is good, and its message has room.
-    fn check_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason>;
+    fn check_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Result<(), Unwelcome>;
     /// This destination's signed notice of a flow.
     fn own_notice(&mut self, common: &mut Common, id: FlowId) -> Option<SharedNotice>;
     /// A notice that this destination once signed has come back, perhaps from before a lost disk. Or another post has signed it.

@@ -1,7 +1,7 @@
 //! A relay carries pieces whose seals may be of revoked keys, and takes better copies in their place when it can.
 
 use embermesh_bundle::{Class, FlowId, Port, Ranges};
-use embermesh_keyring::Standing;
+use embermesh_keyring::{Keyring, Standing};
 use embermesh_vault::Origin;
 use embermesh_wire::piece::Head;
 use embermesh_wire::{MOST_RANGES, Record};
@@ -52,14 +52,20 @@ pub fn return_outdated(common: &mut Common, id: FlowId, among: &Ranges) {
     returns.into_iter().for_each(|(peer, record)| common.tell(peer, lane_of(id.class), record));
 }
 
-/// Those `among` some pieces that came from elsewhere with a seal of their source's revoked keys.
+/// Those `among` some pieces that came from elsewhere with a seal of their source's revoked keys. At their destination, its own
+/// revoked keys count too, since either end's can make a tag.
 pub fn revoked_among(common: &mut Common, id: FlowId, among: &Ranges) -> Vec<Held> {
-    let Some(flow) = common.flows.get(&id).filter(|_| common.keyring.revoked_up_to(id.source).is_some()) else {
-        return Vec::new();
-    };
+    let ends_here = common.keyring.is_for_me(id);
+    let may_have_some =
+        common.keyring.revoked_up_to(id.source).is_some() || (ends_here && common.keyring.may_have_outdated_seals(&id));
+    let Some(flow) = common.flows.get(&id).filter(|_| may_have_some) else { return Vec::new() };
+    let has_revoked_seal = if ends_here { Keyring::was_genuine_until_revoked } else { Keyring::has_revoked_seal };
     let is_revoked = |held: &&Held| {
         held.origin == Origin::Received
-            && common.vault.get_piece(held.record).is_some_and(|one| common.keyring.has_revoked_seal(&id, &one.piece))
+            && common
+                .vault
+                .get_piece(held.record)
+                .is_some_and(|one| has_revoked_seal(&mut common.keyring, &id, &one.piece))
     };
     flow.among(among).filter(is_revoked).copied().collect()
 }

@@ -9,6 +9,7 @@ use embermesh_wire::{Purpose, RunReader, SharedNotice, Terms, Traits};
 
 use super::Relaying;
 use super::copies::{bulletin_marks, chase_limit};
+use super::ends::Unwelcome;
 use super::parcels::MOST_HOPS;
 use super::receive::Taker;
 use super::view::View;
@@ -94,7 +95,8 @@ impl Relaying<'_> {
         }
         match self.common.keyring.is_genuine_bulletin(&bulletin) {
             true => self.courier().copying(|copies, view| copies.handle_bulletin(view, bulletin, age_s)),
-            false => self.common.counters.rejected += 1,
+            false if self.common.keyring.knows(bulletin.post) => self.common.counters.rejected += 1,
+            false => {}
         }
     }
 }
@@ -138,7 +140,7 @@ impl Taker<'_> {
             match self.store_received(Terms { flow: id, purpose: Purpose::Copy, round: 0 }, piece, age) {
                 Ok(()) => stored.insert_one(seq),
                 // A hub may be the only way for it, and must take it once there is room.
-                Err(reason) if reason.is_full() && self.common.role != Role::Sensor => {
+                Err(Unwelcome::Refused(reason)) if reason.is_full() && self.common.role != Role::Sensor => {
                     self.copies.forget_seen(&id, &(seq..seq + 1).into());
                 }
                 Err(_) => {}

@@ -13,6 +13,7 @@ mod forgery;
 mod formats;
 mod heard_alerts;
 mod keys;
+mod late_announcements;
 mod later_releases;
 pub(crate) mod mesh;
 mod objects;

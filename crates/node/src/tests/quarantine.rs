@@ -538,7 +538,8 @@ fn too_many_versions_of_one_id_are_reported_and_the_real_one_waits_with_its_hold
 /// A custodian drops what is refused as invalid, and an answer has only one reason.
 #[test]
 fn an_invalid_piece_does_not_make_invalid_those_of_its_run_that_lack_room() {
-    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(1, 256_000)]);
+    // Only a signature can be found false, and a truck is sent signatures.
+    let mut mesh = Mesh::with_caps(&[Truck, Sensor], &[(1, 2)], &[(1, 256_000)]);
     mesh.set_application_stuck(1, true);
     let refusals = Rc::new(RefCell::new(Vec::new()));
     let heard = refusals.clone();
@@ -553,7 +554,7 @@ fn an_invalid_piece_does_not_make_invalid_those_of_its_run_that_lack_room() {
     }
     mesh.run_for(90);
     mesh.cut(1, 2);
-    // The post checks a seal only if it has room for the piece, and only the short one still fits.
+    // It checks a seal only if it has room for the piece, and only the short one still fits.
     mesh.rogue().voice.forge_run(1, flow, Purpose::Forward, &[(1000, &[b'x'; 2048]), (1001, b"x")]);
     mesh.run_for(5);
     assert_eq!(*refusals.borrow(), [(Reason::StoreFull, (1000..1001).into()), (Reason::Invalid, (1001..1002).into())]);

@@ -1,0 +1,149 @@
+//! A node that lacks an announcement cannot check or seal yet. That is no reason to discard, to accuse or to send plain text.
+
+use embermesh_api::Outcome::Delivered;
+use embermesh_api::Visit;
+use embermesh_bundle::Class::{Alert, Bulk, Reading};
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::{NodeId, Role};
+use embermesh_trust::Ruling;
+use embermesh_wire::object::{Charter, Content};
+
+use super::keys::{revocation, rotate};
+use super::mesh::Mesh;
+use crate::flight_plan::Itinerary;
+
+/// Starts a new node, and returns its announcement.
+fn enrol(mesh: &mut Mesh, node: u32, role: Role) -> Ruling {
+    let certificate = mesh.authority.certify(NodeId(node), role, role != Sensor, 0);
+    mesh.roster.insert(certificate.clone());
+    mesh.start(node);
+    Ruling::Announce(certificate)
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Keys {
+    OfNewcomer,
+    OfSuccessor,
+    Rotated,
+}
+
+impl Keys {
+    const ALL: [Self; 3] = [Self::OfNewcomer, Self::OfSuccessor, Self::Rotated];
+
+    /// Nodes of these `roles`, and after them a sensor whose keys they lack. Returns its announcement too.
+    fn unknown_to(self, roles: &[Role], links: &[(u32, u32)], caps: &[(u32, u64)]) -> (Mesh, Ruling) {
+        let node = roles.len() as u32 + 1;
+        if let Self::OfNewcomer = self {
+            let mut mesh = Mesh::with_caps(roles, links, caps);
+            let announcement = enrol(&mut mesh, node, Sensor);
+            return (mesh, announcement);
+        }
+        let mut mesh = Mesh::with_caps(&[roles, &[Sensor]].concat(), links, caps);
+        if let Self::OfSuccessor = self {
+            mesh.publish(1, revocation(node));
+        }
+        let announcement = Ruling::Announce(rotate(&mut mesh, node));
+        (mesh, announcement)
+    }
+}
+
+#[test]
+fn a_drone_keeps_the_last_copies_of_what_its_post_cannot_check_yet() {
+    for (keys, is_on_board) in Keys::ALL.into_iter().flat_map(|keys| [(keys, false), (keys, true)]) {
+        let (mut mesh, announcement) = keys.unknown_to(&[Post, Drone, Sensor], &[], &[]);
+        mesh.connect(3, 4);
+        let ids = [(0, Reading), (1, Reading), (1, Alert), (1, Bulk)].map(|(to, class)| mesh.send(4, to, class, b"a"));
+        mesh.run_for(60);
+        mesh.connect(2, 4);
+        mesh.run_for(90);
+        assert!(ids.iter().all(|&id| mesh.owes(2, id)), "{keys:?}");
+        mesh.cut(2, 4);
+        mesh.run_for(60);
+        if is_on_board {
+            mesh.publish(2, announcement.clone());
+        }
+        mesh.connect(1, 2);
+        mesh.run_for(15);
+        mesh.publish(1, announcement);
+        mesh.run_for(30);
+        assert_eq!(mesh.bodies(1), ["a"; 4], "{keys:?}, on board: {is_on_board}");
+    }
+}
+
+#[test]
+fn nobody_is_accused_while_a_source_waits_for_its_announcement() {
+    for (keys, to) in Keys::ALL.into_iter().flat_map(|keys| [(keys, 0), (keys, 1)]) {
+        let (mut mesh, announcement) = keys.unknown_to(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)], &[]);
+        mesh.connect(4, 5);
+        let mut ids = Vec::new();
+        for round in 0..120 {
+            ids.extend((round < 30).then(|| mesh.send(5, to, Reading, b"reading")));
+            mesh.run_for(10);
+            assert_eq!([2, 3, 4, 5].map(|node| mesh.suspects(node).len()), [0; 4], "{keys:?}, round {round}");
+        }
+        let post = mesh.status(1);
+        assert_eq!((post.unannounced, post.counters.rejected), (vec![NodeId(5)], 0), "{keys:?}");
+        mesh.publish(1, announcement);
+        mesh.run_for(30);
+        assert_eq!((mesh.bodies(1).len(), mesh.status(1).unannounced), (ids.len(), vec![]), "{keys:?}");
+        mesh.run_for(60);
+        assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered] && (2..=5).all(|node| !mesh.owes(node, id))));
+    }
+}
+
+#[test]
+fn a_backlog_that_waits_for_an_announcement_does_not_block_a_small_relay() {
+    let (mut mesh, announcement) =
+        Keys::OfNewcomer.unknown_to(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)], &[(2, 128_000)]);
+    mesh.connect(2, 4);
+    for _ in 0..300 {
+        mesh.send(4, 1, Reading, &[b'n'; 2000]);
+        mesh.run_for(1);
+    }
+    for count in 1..=10 {
+        mesh.send(3, 1, Reading, &[b'h'; 2000]);
+        mesh.run_for(30);
+        assert_eq!(mesh.bodies(1).len(), count);
+    }
+    mesh.publish(1, announcement);
+    mesh.run_for(120);
+    assert_eq!(mesh.bodies(1).len(), 310);
+}
+
+#[test]
+fn a_new_posts_charter_can_be_checked_before_its_announcement() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    enrol(&mut mesh, 3, Post);
+    let content = Content { root: Default::default(), len: 5000 };
+    let charter =
+        Charter { issuer: NodeId(3), content, members: (1..3).into(), lifetime_ms: 9, lock: Default::default() };
+    let signed = mesh.core(3).common().keyring.sign_charter(charter);
+    assert_eq!(mesh.core(2).common().keyring.charter_generation(&signed), Some(0));
+}
+
+#[test]
+fn a_drone_takes_a_plan_with_a_post_that_it_has_not_heard_of() {
+    let mut mesh = Mesh::new(&[Post, Drone], &[]);
+    let common = mesh.core(2).common_mut();
+    let (visit, now) = (Visit { post: NodeId(3), from_s: 60, until_s: 120 }, common.clock.stamp(Default::default()));
+    Itinerary::default().hear_plan(common, NodeId(1), vec![visit], now);
+    assert!(common.scheme.expected_wait(NodeId(3), common.now()).is_some());
+    assert_eq!(common.counters.rejected, 0);
+}
+
+#[test]
+fn unread_messages_go_to_the_quarantine_when_their_destinations_key_is_revoked() {
+    for to in [0, 1] {
+        let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+        mesh.set_application_stuck(1, true);
+        mesh.send(2, 1 - to, Alert, b"served");
+        mesh.run_for(30);
+        mesh.send(2, to, Reading, b"unread");
+        mesh.run_for(30);
+        mesh.cut(1, 2);
+        mesh.publish(1, revocation(to));
+        mesh.set_application_stuck(1, false);
+        mesh.run_for(30);
+        assert_eq!((mesh.status(1).quarantined, mesh.bodies(1)), (1, vec!["served"]), "for node {to}");
+    }
+}
