@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from playwright.sync_api import expect
-from rig import eventually
+from rig import BINARY, PATIENCE_S, eventually
 from test_console import log_in
 
 from embermesh import GroupMessage, Outgoing, Refused
@@ -66,7 +66,8 @@ def test_a_task_waits_for_its_file_through_a_crash_and_holds_up_no_other(rig):
     assert "node 4, never heard here: held; its file is missing: it waits for" in group(rig, "state", "go", "--missing")
 
     group(rig, "cancel", "image", "--node", "4")
-    assert post.cancel_order("go", node=7).members[7] == "expired"
+    # After the restart, only the member can confirm that it never had the task.
+    assert post.cancel_order("go", node=7).members[7] == "overdue"
     without_file, without_task = rig.start(4), rig.start(7)
     assert eventually(lambda: inbox(without_task)) == ["v2.bin"]
     eventually(lambda: inbox(without_file) in ([], ["skipped"]) and post.order("go").state == "incomplete")
@@ -74,6 +75,27 @@ def test_a_task_waits_for_its_file_through_a_crash_and_holds_up_no_other(rig):
     with pytest.raises(subprocess.CalledProcessError):
         group(rig, "state", "image", "--wait")
     assert (post.order("image").missing.keys(), post.order("go").ids.keys()) == ({4}, {2})
+
+
+def test_a_role_has_a_member_with_new_keys_that_has_not_been_heard_since(rig):
+    rig.enrol(FLEET).start(1, "[post]")
+    rig.run("rotate", "fleet", "4")
+    rig.run("revoke", "fleet", "7")
+    for decree in "announce-4-1", "revoke-4-0", "revoke-7-0":
+        rig.run("publish", f"fleet/decrees/{decree}", "-s", rig.home(1) / "api.sock")
+    assert group(rig, "members", "role:sensor") == "2,4"
+
+
+def test_a_wait_ends_after_the_lifetime_although_a_member_never_answers(rig):
+    rig.enrol().start(1, "[post]")
+    group(rig, "send", "2", "go", "-k", "go", "--lifetime", "20s")
+    # A post that has restarted cannot be sure that no copy has left.
+    rig.kill(1)
+    rig.restart(1)
+    words = "group", "state", "go", "--wait", "-s", rig.home(1) / "api.sock"
+    waiting = rig.spawn([BINARY, *words], stdout=subprocess.PIPE)
+    assert waiting.communicate(timeout=PATIENCE_S)[0] == b"waiting: 1 overdue\n"
+    assert waiting.returncode != 0
 
 
 def test_any_issuer_can_send_to_a_list_and_repeat_that_after_losing_its_disk(rig):

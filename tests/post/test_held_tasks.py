@@ -2,10 +2,12 @@
 
 import json
 import shutil
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
-from rig import eventually
+from rig import BINARY, eventually
 from test_groups import group, inbox
 
 from embermesh import Outgoing, Refused
@@ -54,13 +56,20 @@ def handed_since(post, device):
     return handed[:-1]
 
 
+def confirm_that_it_never_ran(rig, post):
+    late, handed = rig.start(3), []
+    eventually(lambda: handed.extend(inbox(late)) or (handed and post.order("go").state != "waiting"))
+    assert (post.order("go").members, handed) == ({2: "delivered", 3: "expired"}, ["v2.bin"])
+
+
 def test_a_restored_folder_does_not_call_a_task_expired_that_it_has_sent(rig):
     post = hold_and_copy(rig)
     install(rig, post)
     ids = post.order("go").ids
     restore(rig, "post")
     order = post.cancel_order("go")
-    assert (order.members, order.ids) == ({2: "delivered", 3: "expired"}, ids)
+    assert (order.members, order.ids) == ({2: "delivered", 3: "overdue"}, ids)
+    confirm_that_it_never_ran(rig, post)
 
 
 def test_nor_does_one_that_is_restored_after_the_lifetime(rig):
@@ -68,8 +77,8 @@ def test_nor_does_one_that_is_restored_after_the_lifetime(rig):
     install(rig, post)
     time.sleep(max(0, end - time.monotonic()))
     restore(rig, "post")
-    eventually(lambda: post.order("go").state != "waiting")
-    assert post.order("go").members == {2: "delivered", 3: "expired"}
+    eventually(lambda: post.order("go").members == {2: "delivered", 3: "overdue"})
+    confirm_that_it_never_ran(rig, post)
 
 
 def test_the_orders_can_be_repeated_after_the_folder_is_lost(rig):
@@ -108,10 +117,10 @@ def test_repeating_a_files_order_sends_what_went_with_the_disk_unless_it_is_canc
     ids = post.order("image").ids
     rig.replace_post()
     restore(rig, "post")
-    assert post.cancel_order("image", node=3).members == {2: "unknown", 3: "unknown"}
+    assert post.cancel_order("image", node=3).members == {2: "unknown", 3: "overdue"}
     send_file(rig)
     order, device = post.order("image"), rig.start(2)
-    assert (order.members, order.ids) == ({2: "accepted", 3: "unknown"}, ids)
+    assert (order.members, order.ids) == ({2: "accepted", 3: "overdue"}, ids)
     assert eventually(lambda: inbox(device)) == ["v2.bin"]
 
 
@@ -133,3 +142,29 @@ def test_a_folder_and_a_disk_that_are_restored_together_do_not_send_the_task_aga
     late, handed = rig.start(3), []
     eventually(lambda: handed.extend(inbox(late)) or post.order("go").members[3] == "delivered")
     assert handed == ["v2.bin", "install"]
+
+
+@pytest.fixture(scope="module")
+def release_0_5():
+    build = [Path(__file__).parents[2] / ".ci/released", "8c097293"]
+    return subprocess.check_output(build, text=True).strip()
+
+
+@pytest.mark.parametrize("old_folders", [[], ["post"]], ids=["as it was", "with an old folder"])
+def test_what_0_5_0_is_holding_comes_through_the_upgrade_and_runs_once(rig, release_0_5, monkeypatch, old_folders):
+    restart = rig.restart
+    with monkeypatch.context() as old:
+        old.setattr("rig.BINARY", release_0_5)
+        old.setattr(rig, "restart", lambda node: restart(node, release_0_5))
+        post = hold_and_copy(rig)
+        device = install(rig, post)
+        rig.start(3)
+        rig.kill(3)
+        assert post.order("go").members == {2: "delivered", 3: "held"}
+    restore(rig, *old_folders)
+    assert rig.nodes[1].args[0] == BINARY
+    assert handed_since(post, device) == []
+    late, handed = rig.restart(3, release_0_5), []
+    eventually(lambda: handed.extend(inbox(late)) or post.order("go").state == "delivered")
+    restore(rig)
+    assert (handed_since(post, device), handed + inbox(late)) == ([], ["v2.bin", "install"])

@@ -4,6 +4,7 @@ mod address;
 mod booking;
 mod group;
 mod health;
+mod hold;
 mod location;
 mod ports;
 pub mod position;
@@ -28,6 +29,7 @@ pub use address::Address;
 pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
 pub use group::{Group, MAX_FILE_NAME_BYTES, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, is_file_name};
 pub use health::{Gauges, Health, are_sound};
+pub use hold::{HeldFor, Hold, Stage};
 pub use location::Location;
 pub use ports::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortRequest, PortSubmission};
 pub use position::{Position, Vantage};
@@ -58,6 +60,12 @@ pub enum Request {
     /// Replies `Submitted`, in order of member, once the messages to all are synced. After `Refused`, this try has sent nothing.
     /// Only in a retry, whose first try may have been accepted for all, can a result be a refusal; then try again.
     SubmitGroup { group: Group, body: Vec<u8> },
+    /// Replies `Held` once the answer is synced.
+    Hold(Box<Hold>),
+    /// Replies `Holds`.
+    ListHolds,
+    /// Sends each held task to the members that are due for it. Replies `Submitted`.
+    ReleaseHeld,
     /// Replies `Keyed` with the messages that have been accepted under any of these keys, and whose keys still last.
     RecallKeys(Vec<String>),
     /// Replies `Starts`, once the next start is sure to know this one.
@@ -106,7 +114,7 @@ pub enum Request {
     HangUp(RequestId),
     /// Ends the lifetime of a message from this node now. Replies `Done`; the outcome comes as a report.
     Cancel(MessageId),
-    /// Cancels a task that the caller saw this node accept, if it has lost it. A restored disk may pass for a restart, so
+    /// Cancels a task or file that the caller saw this node accept, if it has lost it. A restored disk may pass for a restart, so
     /// `Cancel` would take the id for a mistake. Replies `Done`.
     CancelIfLost(MessageId),
     /// Tells a task's issuer how it went. Replies `Done` once that is synced.
@@ -174,6 +182,13 @@ pub enum Reply {
     Booked(Vec<Result<Booking, Refusal>>),
     /// One result for each submission, in order.
     Submitted(Vec<Result<Accepted, Refusal>>),
+    Held {
+        members: BTreeMap<NodeId, Stage>,
+        /// The task's lifetime is over by every clock, though perhaps not for sure.
+        is_overdue: bool,
+    },
+    /// The key of each held task, with whether it has news, or something still to send.
+    Holds(BTreeMap<String, bool>),
     Keyed(Vec<MessageId>),
     /// Which of the starts that were asked about are among this disk's latest.
     Starts {

@@ -1,12 +1,13 @@
 //! How far an order has got: a bar, and who is missing.
 
 use std::io::{self, IsTerminal};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use embermesh_client::Client;
 use embermesh_post::http::groups::{MemberView, OrderView};
 use embermesh_post::picture::groups::OrderState;
+use embermesh_post::picture::tasks::TaskState;
 use serde::Serialize;
 use serde_json::json;
 
@@ -15,10 +16,12 @@ use crate::target::Target;
 
 const BAR_WIDTH: usize = 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A member that is in reach says within this what became of an overdue message. One that has burnt never does.
+const ANSWERS_AWAITED: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Showing {
-    /// Show a bar until no member waits for it, and fail unless all have it then
+    /// Show a bar until no member can still get it, and fail unless all have it then
     #[arg(long)]
     wait: bool,
     /// List the members that are not known to have it, and why
@@ -28,8 +31,13 @@ pub struct Showing {
 
 impl Showing {
     pub async fn show(self, client: &Client, target: &Target, mut order: OrderView) -> Result<()> {
-        let mut shown = String::new();
+        let (mut shown, mut overdue_since) = (String::new(), None);
         while self.wait && order.state == OrderState::Waiting {
+            if order.counts.keys().any(|&state| state < TaskState::Overdue) {
+                overdue_since = None;
+            } else if overdue_since.get_or_insert_with(Instant::now).elapsed() >= ANSWERS_AWAITED {
+                break;
+            }
             let line = bar(&order);
             if line != shown {
                 eprint!("{line}{}", if io::stderr().is_terminal() { "\r" } else { "\n" });
@@ -49,7 +57,8 @@ impl Showing {
         let mut lines = vec![format!("{}: {}", words(&order.state), counts.join(", "))];
         lines.extend(order.members.iter().filter(|member| self.missing && !member.state.has_it()).map(describe));
         target.print(&order, || lines.join("\n"))?;
-        ensure!(!self.wait || order.state != OrderState::Incomplete, "the order is incomplete; --missing says why");
+        let is_complete = matches!(order.state, OrderState::Delivered | OrderState::Done);
+        ensure!(!self.wait || is_complete, "the order is incomplete; --missing says why");
         Ok(())
     }
 }

@@ -19,10 +19,10 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::submitting::{Attempt, by_member, member_key};
+use self::submitting::{Attempt, by_member, group_key, member_key};
 use crate::Post;
 use crate::clock::Moment;
-use crate::picture::groups::{After, MOST_MEMBERS, Order};
+use crate::picture::groups::{After, MOST_IN_ORDERS, MOST_MEMBERS, Order, TooManyOrders};
 use crate::picture::{Excerpt, Picture};
 
 /// The radios are served between one batch and the next.
@@ -212,15 +212,21 @@ pub async fn send(
     let (new, unsent) = desk.with(|picture, now| plan(picture, now, to, &attempt))?;
     let is_new = new.is_some();
     if let Some(order) = new {
-        if let Some(file) = &contents.after {
-            recall::check_disk(desk, file, &unsent).await?;
+        // A node that has the task knows who has had it, whatever the folder has lost.
+        if let Some(file) = &contents.after
+            && !held::list(desk).await?.contains_key(&group_key(&key, &attempt.digest))
+        {
+            recall::check_file(desk, file, &unsent).await?;
         }
-        desk.with(|picture, _| picture.groups.add_order(key.clone(), order, &picture.tasks));
+        desk.with(|picture, _| picture.groups.add_order(key.clone(), order, &mut picture.tasks)).map_err(too_many)?;
     }
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
-    if contents.after.is_some() {
-        return recall::check_held_orders(desk).await;
+    if contents.after.is_some() && !is_new {
+        return Ok(held::square(desk, &key, &held::list(desk).await?, |_| false).await??);
+    } else if contents.after.is_some() {
+        let taken = held::exchange(desk, &key, true, |_| false).await?;
+        return Ok(taken.inspect_err(|_| desk.with(|picture, _| drop(picture.groups.orders.remove(&key))))?);
     }
     recall::send_lost_files(contents.attempt(desk, &key), bookings.unwrap_or_default()).await?;
     if unsent.is_empty() {
@@ -244,26 +250,26 @@ pub async fn send(
 
 /// Ends the lifetime of each of the order's messages that has no outcome yet, or of `only` one member's.
 pub async fn cancel(desk: &impl Desk, key: &String, only: Option<NodeId>) -> Result<(), Failure> {
-    recall::check_held_orders(desk).await?;
     let is_meant = |member: &NodeId| only.is_none_or(|only| only == *member);
-    let open: Vec<_> = desk.with(|picture, now| {
+    desk.with(|picture, _| {
         let order = picture.groups.orders.edit(key).ok_or_else(|| unknown("order", key))?;
         if let Some(stranger) = only.filter(|node| !order.members.contains_key(node)) {
             return Err(Failure::bad_request(format!("node {stranger} is no member of the order {key:?}")));
         }
-        let unsent: Vec<_> =
-            order.unsent().filter(|it| is_meant(it) && (only.is_some() || order.after.is_some())).collect();
         order.cancelled |= only.is_none();
-        order.given_up.extend(only);
-        held::give_up(picture, key, &unsent, now);
+        Ok(())
+    })?;
+    held::stop(desk, key, is_meant).await?;
+    let open: Vec<_> = desk.with(|picture, now| {
+        only.into_iter().for_each(|member| give_up(picture, key, member, now));
         let order = &picture.groups.orders[key];
         let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
         // A crash may have come between a task's acceptance and the record of it.
         let booked =
             order.members.keys().filter_map(|&to| picture.bookings.get(&member_key(key, &order.digest, to), now));
         let ids: BTreeSet<_> = order.ids().chain(booked.map(|booking| booking.id())).collect();
-        Ok(ids.into_iter().filter(|id| is_meant(&id.flow.destination) && is_open(id)).collect())
-    })?;
+        ids.into_iter().filter(|id| is_meant(&id.flow.destination) && is_open(id)).collect()
+    });
     for tasks in open.chunks(CANCELS_PER_BATCH) {
         for reply in try_join_all(tasks.iter().map(|&id| desk.call(Request::Cancel(id)))).await? {
             match reply {
@@ -274,6 +280,23 @@ pub async fn cancel(desk: &impl Desk, key: &String, only: Option<NodeId>) -> Res
         }
     }
     desk.save().await
+}
+
+/// The member is not to be sent the order, unless it has been.
+fn give_up(picture: &mut Picture, key: &String, member: NodeId, now: Moment) {
+    let Some(order) = picture.groups.orders.edit(key) else { return };
+    order.given_up.insert(member);
+    // A crash may have come between a task's acceptance and the record of it.
+    if let Some(booking) = picture.bookings.get(&member_key(key, &order.digest, member), now) {
+        recall::note_sent(picture, key, booking.id(), now);
+    }
+}
+
+fn too_many(TooManyOrders: TooManyOrders) -> Failure {
+    let advice = format!(
+        "the orders that this post must keep would have over {MOST_IN_ORDERS} members in all; wait until some have ended"
+    );
+    Failure::new(StatusCode::CONFLICT, "too_many_orders", advice)
 }
 
 /// Returns the order if it is new, and the members that still need their message.
@@ -308,7 +331,8 @@ fn plan<D>(
             until,
             task: Base64(contents.body.clone()),
             unsure: BTreeSet::new(),
-            is_checked: false,
+            not_yet_expired: BTreeMap::new(),
+            is_overdue: false,
         }),
         given_up: BTreeSet::new(),
     };

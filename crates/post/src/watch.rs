@@ -198,19 +198,23 @@ pub async fn poll_node(post: Post) -> Result<()> {
                     all.iter().for_each(|one| picture.nodes.hear_health(one.id, now.minus(one.age), &one.health))
                 });
             }
-            if let Ok(Reply::Revoked(all)) = post.node.call(Request::ListRevoked).await {
-                post.with(|picture, now| all.into_iter().for_each(|one| picture.nodes.note_revoked(one, now)));
-            }
-            // After the revocations, so that a successor announced with one does not make it look like a rotation.
-            if let Ok(Reply::Announced(all)) = post.node.call(Request::ListAnnounced).await {
-                post.with(|picture, _| {
-                    all.into_iter()
-                        .for_each(|(node, role, generation)| picture.nodes.note_announced(node, role, generation))
-                });
-            }
+            learn_keys(&post).await;
             sleep(SAMPLE_EVERY).await;
         }
         // A node that is unavailable is asked again next time.
         let _ = trace(&post, &post.with(|picture, _| picture.tasks.open().collect::<Vec<_>>())).await;
+    }
+}
+
+/// Asks the node whose keys are revoked, and whose are new.
+pub async fn learn_keys(post: &Post) {
+    if let Ok(Reply::Revoked(all)) = post.node.call(Request::ListRevoked).await {
+        post.with(|picture, now| all.into_iter().for_each(|one| picture.nodes.note_revoked(one, now)));
+    }
+    // After the revocations, so that a successor announced with one does not make it look like a rotation.
+    if let Ok(Reply::Announced(all)) = post.node.call(Request::ListAnnounced).await {
+        post.with(|picture, _| {
+            all.into_iter().for_each(|(node, role, generation)| picture.nodes.note_announced(node, role, generation))
+        });
     }
 }

@@ -11,8 +11,8 @@ use embermesh_bundle::{
 };
 use embermesh_clock::RunName;
 
-use crate::SharedNotice;
 use crate::piece::{Marked, Span};
+use crate::{Resumed, SharedNotice};
 
 pub use lodged::{Alike, Lodged, as_ranges, in_log_order};
 pub use vouching::{Hindsight, Query, Voucher};
@@ -63,6 +63,10 @@ pub enum Control {
     OutcomesAtPost { notice: SharedNotice, posts: Vec<NodeId> },
     /// From one post to another: a run of pieces that its `Leftovers` lacked.
     Parts { flow: FlowId, run: Vec<u8> },
+    /// From an issuer: run no task on this errand.
+    CallOff(CallOff),
+    /// From a device: no task but this one has had its turn on the errand, if it `is_sure`.
+    CalledOff { errand: [u8; 10], task: Option<MessageId>, is_sure: bool },
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -78,6 +82,8 @@ wire_enum!(Control {
     80 => HeldUp(holdup),
     81 => AskTime,
     82 => Time(runs),
+    150 => CallOff(call),
+    151 => CalledOff { errand, task, is_sure },
     225 => Leftovers { flow, pieces },
     226 => OutcomesAtPost { notice, posts },
     227 => Parts { flow, run },
@@ -105,6 +111,17 @@ impl Control {
         Duration::from_secs(spans.iter().map(|span| span.ends_in_s.into()).max().unwrap_or(0))
     }
 }
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CallOff {
+    pub errand: [u8; 10],
+    /// The most that is left of its lifetime, and the most for which that has been over.
+    pub left_s: u32,
+    pub over_s: u32,
+    /// With this, it asks for an answer.
+    pub resumed: Option<Resumed>,
+}
+wire_struct!(CallOff { errand, left_s, over_s, resumed });
 
 /// A last field that earlier releases neither write nor read.
 #[derive(Clone, Debug, PartialEq, Eq)]

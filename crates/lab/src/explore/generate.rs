@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
-use super::drill::Order;
+use super::drill::{File, Order};
 use super::{
     FIRST_ALARM, FIRST_ANY_POST, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_GROUP, FIRST_JITTER,
     FIRST_MODEM, FIRST_OBJECT, FIRST_OVERLOAD, FIRST_PACKED, damage, groups, jitter, objects, overload, packing,
@@ -346,10 +346,28 @@ impl Draw {
                 every_s: 0.0,
                 group: None,
             });
-            orders.push(Order { at_s, members, bytes: bytes as usize, lifetime_s, cancel_s });
+            let mut order =
+                Order { at_s, members, bytes: bytes as usize, lifetime_s, cancel_s, repeat_s: None, file: None };
+            if self.workload.seed >= super::FIRST_ROLLOUT {
+                self.widen(&mut order);
+            }
+            orders.push(order);
         }
         orders.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
         orders
+    }
+
+    fn widen(&mut self, order: &mut Order) {
+        let mut later =
+            |chance| self.chance(chance).then(|| self.heal_s.min(order.at_s + self.pick(&[0.01, 1.0, 10.0, 100.0])));
+        let cancel_s = later(0.2);
+        order.repeat_s = later(0.4);
+        let (bytes, lifetime_s) = (self.pick(&[4, 3000, 9000]), self.pick(&[20.0, 60.0, DAY_S, DAY_S]));
+        if self.chance(0.6) {
+            let task = self.workload.traffic[self.workload.traffic.len() - 1];
+            self.workload.traffic.push(Traffic { kind: Class::Bulk, bytes, lifetime_s, ..task });
+            order.file = Some(File { bytes: bytes as usize, lifetime_s, cancel_s });
+        }
     }
 
     fn faults(&mut self) {

@@ -33,6 +33,8 @@ pub const FIRST_ALARM: u64 = 900_000_000;
 pub const FIRST_BEST_POST: u64 = 950_000_000;
 /// The seeds from here on give drills: cases of orders to groups, and their results.
 pub const FIRST_DRILL: u64 = 1_000_000_000;
+/// The seeds from here on give drills whose orders may be repeated, and whose tasks may wait for files.
+pub const FIRST_ROLLOUT: u64 = 1_999_000_000;
 /// The seeds from here on give meshes of 30 to 300 nodes that must recover from an overload.
 pub const FIRST_OVERLOAD: u64 = 2_000_000_000;
 /// The seeds from here on give ordinary cases with damaged stores.

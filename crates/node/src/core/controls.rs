@@ -105,6 +105,11 @@ impl Core {
                 }
                 true
             }
+            Ok(Control::CallOff(call)) => self.destination().call_off_errand(message, &call, sent),
+            Ok(Control::CalledOff { errand, task, is_sure }) => {
+                self.source().hear_called_off(sender, errand, task, is_sure);
+                true
+            }
             Ok(Control::AskTime) => {
                 let runs = self.common.clock.all_runs();
                 self.source().send_control(sender, &Control::Time(runs)).is_ok()

@@ -6,7 +6,7 @@ use embermesh_wire::control::Control;
 
 use super::Core;
 use crate::flight_plan;
-use crate::outbox::groups;
+use crate::outbox::{groups, holding};
 
 impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
@@ -16,10 +16,14 @@ impl Core {
             Request::Submit(batch) => Ok(self.source().submit(id, batch)),
             Request::BookGroup { group, len, body } => groups::book(&mut self.source(), id, &group, len, body),
             Request::SubmitGroup { group, body } => groups::submit(&mut self.source(), id, &group, &body),
+            Request::Hold(hold) => holding::take(&mut self.source(), id, *hold),
+            Request::ListHolds => at_once(holding::list(&self.source())),
+            Request::ReleaseHeld => Ok(holding::release(&mut self.source(), id)),
             Request::RecallKeys(keys) => at_once(Reply::Keyed(self.source().accepted_under(&keys))),
             Request::RecallStarts(mut known) => {
                 let mut io = self.common.io();
-                known.retain(|&start| io.clock.place(start, 0).is_some());
+                let with_files = holding::starts_with_files(&io);
+                known.retain(|&start| io.clock.place(start, 0).is_some() || with_files.contains(&start));
                 let reply = Reply::Starts { known, present: io.epoch };
                 Ok(if io.vault.has_committed() { Some(reply) } else { io.reply_when_synced(id, reply) })
             }

@@ -115,6 +115,9 @@ impl Destination<'_> {
     }
 
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
+        if id.class == Class::Bulk && self.clerk.io.keyring.is_post(id.source) {
+            self.clerk.expire_rest_of_skipped(id);
+        }
         let waiting = self.clerk.waiting(id, usize::MAX);
         let had_entry = |seq| self.clerk.books.ledgers.get(&id).is_some_and(|ledger| ledger.withdrawn.contains(seq));
         let (old, new): (Vec<Held>, Vec<Held>) =

@@ -7,6 +7,7 @@ use embermesh_api::{Delivery, Read, Reader, Refusal, RequestId, Watch};
 use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Role, Seq};
 use embermesh_clock::Stamp;
 use embermesh_vault::{NoRoom, Permit};
+use embermesh_wire::control::CallOff;
 use embermesh_wire::{SharedNotice, Tally};
 
 use super::Inbox;
@@ -75,10 +76,17 @@ impl<'a> Destination<'a> {
         leftovers::parts_for(&mut self.clerk, post, id, theirs)
     }
 
+    /// Returns false if it has to wait.
+    pub fn call_off_errand(&mut self, message: MessageId, call: &CallOff, sent: Stamp) -> bool {
+        self.turns.called_off.hear(message.flow.source, call, sent, &mut self.clerk.io).is_ok()
+            && self.turns.errands.answer(&mut self.clerk, message, call, sent)
+    }
+
     pub fn forget_old(&mut self) {
         self.clerk.retire_ledgers();
         self.desk.review_watchers(&mut self.clerk);
         self.turns.errands.forget_old(self.clerk.io.clock, self.clerk.io.vault);
+        self.turns.called_off.forget_old(self.clerk.io.clock, self.clerk.io.vault);
         self.turns.listings.tidy_all(&mut self.clerk);
     }
 

@@ -7,6 +7,7 @@ use embermesh_wire::Tally;
 use super::books::EnrolmentNote;
 use super::books::ahead::OutOfTurn;
 use super::books::entry::{InboxMarksNote, InboxRunNote, by_flow};
+use super::books::fresh::FreshFilesNote;
 use super::books::issuers::{Issuer, MovedNote};
 use super::books::ledger::{Ledger, LedgerNote, MayHaveRunNote, ThinnedLedgerNote};
 use super::books::ledgers::Pack;
@@ -15,6 +16,7 @@ use super::books::served::ServedNote;
 use super::border::Destination;
 use super::clerk::lacks::LackedNote;
 use super::desk::named::NamedNote;
+use super::turns::called_off::CalledOffNote;
 use super::turns::errands::ErrandNote;
 use super::turns::listed::ListedNote;
 use crate::flow::{Held, Proof};
@@ -39,6 +41,8 @@ note_kinds! {
         Served(ServedNote),
         MayHaveRun(MayHaveRunNote),
         Errand(ErrandNote),
+        CalledOff(CalledOffNote),
+        FreshFiles(FreshFilesNote),
     }
 }
 
@@ -76,6 +80,8 @@ impl Destination<'_> {
             InboxNote::InboxMarks(InboxMarksNote(marks)) => books.log.recover_marks(marks, slot, vault),
             InboxNote::InboxRun(InboxRunNote { index, run }) => books.log.recover_batch(index, run, slot),
             InboxNote::Errand(note) => self.turns.errands.insert(note, slot, vault),
+            InboxNote::CalledOff(note) => self.turns.called_off.insert(note, slot, vault),
+            InboxNote::FreshFiles(note) => books.fresh_files.recover(note, slot, vault),
             InboxNote::Pack(pack) => books.ledgers.shelve(pack, slot),
             InboxNote::OutOfTurn(entries) => books.ahead.recover(entries, slot, vault),
             InboxNote::KeepsRecord(KeepsRecordNote) => books.keeper.recover(slot, vault),

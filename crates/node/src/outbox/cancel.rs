@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{MAX_LIFETIME, Refusal, Warning};
+use embermesh_api::{MAX_LIFETIME, Refusal, Stage, Warning};
 use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId, Ranges};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_vault::{NoRoom, Origin};
@@ -15,7 +15,16 @@ use super::fate::{AWAITED_BYTES, Awaited, Told};
 use crate::flow::{Held, Proof};
 
 impl Source<'_> {
+    /// It also stops the tasks that wait for a file, even if that turns out to have been delivered.
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
+        self.cancel_message(id).map(|()| self.stop_tasks_after(id))
+    }
+
+    fn stop_tasks_after(&mut self, file: MessageId) {
+        self.outbox.holds.follow_file(file, Stage::Stopped, self.io.clock, self.io.vault);
+    }
+
+    fn cancel_message(&mut self, id: MessageId) -> Result<(), Refusal> {
         if !self.io.is_reported(id.flow) {
             return Err(Refusal::UnknownMessage);
         }
@@ -38,7 +47,9 @@ impl Source<'_> {
             (Some(first), _) if first.is_first => Ok(self.give_up(id.flow, &first)?),
             (None, Some(pieces)) => self.cancel_forgotten(id, (pieces.end - pieces.start) as u32),
             // Without its first piece it cannot run.
-            (None, None) if self.knows_of_a_loss() && self.may_have_forgotten(id) => self.cancel_forgotten(id, 1),
+            (None, None) if id.flow.class == Class::Task && self.knows_of_a_loss() && self.may_have_forgotten(id) => {
+                self.cancel_forgotten(id, 1)
+            }
             _ => Err(Refusal::UnknownMessage),
         }
     }
@@ -100,6 +111,7 @@ impl Source<'_> {
     pub fn resume_cancellation(&mut self, flow: FlowId, spans: &[Span], cancelled: Stamp) {
         for (span, pieces) in spans.iter().flat_map(|span| span.each_message().map(move |pieces| (span, pieces))) {
             let id = MessageId { flow, seq: pieces.start };
+            self.stop_tasks_after(id);
             if self.outbox.fates.is_given_up(id) {
                 continue;
             }
@@ -132,9 +144,10 @@ impl Source<'_> {
         self.inbox.lost_at().is_some() || self.outbox.reports.show_a_loss()
     }
 
-    /// Whether `id` can be that of a task that a lost disk had accepted.
+    /// Whether `id` can be that of a task or a group's file that a lost disk had accepted.
     fn may_have_forgotten(&self, id: MessageId) -> bool {
-        let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.io.me;
+        let is_possible =
+            matches!(id.flow.class, Class::Task | Class::Bulk) && id.seq < MAX_SEQ && id.flow.destination != self.io.me;
         is_possible
             && self.io.keyring.me().issuer
             && id.flow.epoch != self.io.epoch

@@ -1,5 +1,7 @@
 //! Sending this node's control messages.
 
+use std::time::Duration;
+
 use embermesh_api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Refusal, TaskResult};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Wire};
 use embermesh_clock::Stamp;
@@ -49,6 +51,12 @@ impl Source<'_> {
             // A cancellation must outlive its source's disk, and last as long as what it cancels.
             _ if !cancels_for.is_zero() => (cancels_for.clamp(BRIEF_LIFETIME, MAX_LIFETIME), mirrors_for(Class::Task)),
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
+            Control::CallOff(call) => {
+                let left = Duration::from_secs(call.left_s.into());
+                let least = if call.resumed.is_some() { QUESTION_LIFETIME } else { BRIEF_LIFETIME };
+                (left.clamp(least, MAX_LIFETIME), mirrors_for(Class::Task))
+            }
+            Control::CalledOff { .. } => (QUESTION_LIFETIME, RESULT_MIRRORS),
             Control::Returned(_) => (MAX_LIFETIME, 0),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
             Control::Lodge(_)
@@ -62,7 +70,7 @@ impl Source<'_> {
         let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
         draft.mirrors = mirrors;
         // What these are answered depends on their ages, which a relay could falsify.
-        let is_timed = matches!(control, Control::Close { .. } | Control::Vouch { .. });
+        let is_timed = matches!(control, Control::Close { .. } | Control::Vouch { .. } | Control::CallOff(_));
         draft.head.accepted_s = is_timed.then(|| self.io.clock.date_to_seal_s());
         if !cancels_for.is_zero() {
             // Relays act on it too, so it must have a seal that they can check.

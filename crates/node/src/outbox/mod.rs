@@ -13,6 +13,8 @@ mod fates;
 mod floors;
 pub mod groups;
 mod health;
+pub mod holding;
+mod holds;
 mod holdups;
 mod identity;
 mod inquiries;
@@ -59,6 +61,7 @@ use exposure::Exposures;
 pub use fate::{Awaited, Ending, Fate, Told};
 use fates::Fates;
 use health::Pulse;
+use holds::Holds;
 use holdups::Holdups;
 pub use holdups::MOST_BLOCKERS;
 use inquiries::Inquiries;
@@ -97,6 +100,7 @@ pub struct Outbox {
     floor_told: Option<(FlowId, Ranges)>,
     lineage: Lineage,
     devices: Devices,
+    holds: Holds,
     holdups: Holdups,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     refused_until: BTreeMap<NodeId, Instant>,
@@ -127,6 +131,7 @@ impl Outbox {
             packers: Packers::default(),
             lineage: Lineage::new(epoch),
             devices: Devices::default(),
+            holds: Holds::default(),
             holdups: Holdups::default(),
             refused_until: BTreeMap::new(),
             listed_in_batch: None,

@@ -8,6 +8,7 @@ use super::Outbox;
 use super::devices::Tasked;
 use super::fate::Awaited;
 use super::fates::{DoubtedNote, Ended, Fold, Unsent, WarnedNote};
+use super::holds::{HoldNote, MemberNote};
 use super::holdups::HeldUpNote;
 use super::lineage::{LineageNote, UnbrokenNote};
 use super::reports::{OutdatedNote, PackedReportsNote, ReportMarksNote, ReportsNote, UnreadSinceNote};
@@ -26,6 +27,8 @@ note_kinds! {
         Unused(Unused),
         GuessedRetries(Guessed),
         Tasked(Tasked),
+        Hold(HoldNote),
+        HeldMember(MemberNote),
         HeldUp(HeldUpNote),
         Keys(KeyBatch),
         Awaited(Awaited),
@@ -54,6 +57,8 @@ impl Outbox {
             OutboxNote::Unused(unused) => self.unused.recover(unused, slot, io.vault),
             OutboxNote::GuessedRetries(guessed) => self.recover_guessed_retries(guessed, slot, io),
             OutboxNote::Tasked(tasked) => self.devices.recover(tasked, slot, io.vault),
+            OutboxNote::Hold(note) => self.holds.recover_task(note, slot, io.vault),
+            OutboxNote::HeldMember(note) => self.holds.recover_member(note, slot, io.vault),
             OutboxNote::HeldUp(HeldUpNote { device, holdup }) => self.holdups.recover_holdup(device, holdup, slot, io),
             OutboxNote::Keys(batch) => self.keys.recover(&batch, slot),
             OutboxNote::Awaited(awaited) => {

@@ -10,6 +10,7 @@ use embermesh_vault::{NoRoom, Permit};
 use super::devices::Devices;
 use super::fate::{Awaited, Told};
 use super::fates::Fates;
+use super::holds::Holds;
 use super::inquiries::Inquiries;
 use super::numbering::{BookingState, Numbering};
 use super::numbers::Numbers;
@@ -24,6 +25,7 @@ pub struct Reporter<'a> {
     pub(super) inquiries: &'a mut Inquiries,
     pub(super) devices: &'a mut Devices,
     pub(super) numbers: &'a Numbers,
+    pub(super) holds: &'a mut Holds,
     pub(super) inbox: &'a dyn InboxHandle,
     pub(super) io: Io<'a>,
 }
@@ -31,6 +33,7 @@ pub struct Reporter<'a> {
 impl Reporter<'_> {
     /// Appends at most [`PER_BATCH`] reports. It alone decides which may be made.
     pub fn report(&mut self, mut reports: Vec<Report>) -> Result<(), NoRoom> {
+        reports.iter().for_each(|report| self.holds.follow_report(report, self.io.clock, self.io.vault));
         reports.retain(|one| one.outcome == Outcome::Delivered || self.reports.tell_expiry_of(one.id.flow.class));
         reports.retain(|one| !(self.fates.ended.rules_out(one) || self.is_unused(one.id)));
         if !reports.is_empty() {

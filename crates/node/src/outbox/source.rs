@@ -8,6 +8,7 @@ use super::recover::OutboxNote;
 use super::{Outbox, Reporter, posts};
 use crate::handles::{InboxHandle, OutboxHandle};
 use crate::io::Io;
+use crate::keys::Digest;
 use crate::log::LogNote;
 use crate::room::{Clearing, Room};
 use embermesh_api::{Gauges, HealthReport, Posts, Read, Reader, Refusal, RequestId, Watch};
@@ -26,8 +27,8 @@ impl<'a> Source<'a> {
     }
 
     pub fn reporter(&mut self) -> Reporter<'_> {
-        let Outbox { fates, reports, inquiries, devices, numbers, .. } = self.outbox;
-        Reporter { fates, reports, inquiries, devices, numbers, inbox: self.inbox, io: self.io.reborrow() }
+        let Outbox { fates, reports, inquiries, devices, numbers, holds, .. } = self.outbox;
+        Reporter { fates, reports, inquiries, devices, numbers, holds, inbox: self.inbox, io: self.io.reborrow() }
     }
 
     pub(super) fn room(&self) -> Room<'_> {
@@ -57,6 +58,7 @@ impl<'a> Source<'a> {
         let Self { outbox, io, .. } = self;
         outbox.checkups.do_checkups(&mut outbox.pulse, io);
         outbox.keys.forget_old(io.clock, io.vault);
+        outbox.holds.forget_old(io.clock, io.vault);
         outbox.fates.unsent.forget_old(io.clock, io.vault);
         outbox.fates.ended.forget_old(io.clock, io.vault);
         outbox.forget_old_bookings(io);
@@ -113,6 +115,10 @@ impl<'a> Source<'a> {
 
     pub fn hear_holdup(&mut self, message: MessageId, holdup: Holdup) {
         self.outbox.holdups.hear_holdup(message, holdup, &mut self.io);
+    }
+
+    pub fn hear_called_off(&mut self, member: NodeId, hold: Digest, task: Option<MessageId>, is_sure: bool) {
+        self.outbox.holds.hear_answer(hold, member, task, is_sure, self.io.vault);
     }
 
     pub fn unname(&mut self, flow: FlowId, pieces: &Ranges) {

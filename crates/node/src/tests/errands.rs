@@ -5,7 +5,9 @@ use std::time::Duration;
 use embermesh_api::{Group, Outcome, Reply, Request};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_trust::Ruling;
 
+use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 
 fn send(mesh: &mut Mesh, members: &[u32], key: &str) -> Vec<MessageId> {
@@ -69,6 +71,24 @@ fn a_first_task_that_is_still_unread_runs_although_its_issuer_has_forgotten_it()
     mesh.set_application_stuck(3, false);
     mesh.run_for(60);
     assert_eq!(mesh.bodies(3), ["first", "install", "(skipped)", "reboot"]);
+}
+
+#[test]
+fn a_task_that_a_revocation_dropped_unread_does_not_bar_its_repeat() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+    mesh.set_application_stuck(3, true);
+    mesh.send(1, 3, Class::Reading, b"first");
+    mesh.run_for(30);
+    send(&mut mesh, &[3], "install");
+    mesh.burn(1);
+    let new = rotate(&mut mesh, 1);
+    mesh.publish(2, Ruling::Announce(new));
+    mesh.publish(2, revocation(1));
+    mesh.run_for(90);
+    mesh.set_application_stuck(3, false);
+    let again = send(&mut mesh, &[3], "install")[0];
+    assert_eq!(mesh.bodies(3).iter().filter(|&&body| body == "install").count(), 1);
+    assert_eq!(mesh.outcomes(again), [Outcome::Delivered]);
 }
 
 /// Cancels the second task on an errand, and returns what its issuer is told.

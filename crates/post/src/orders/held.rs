@@ -1,25 +1,28 @@
-//! Tasks that wait for a file. The post holds each member's task until the receipt for that member's file has come.
+//! Tasks that wait for a file. The post's node stores, times and sends them. The post tells it what the folder knows, and
+//! shows what it answers.
 //!
 //! A device runs an issuer's tasks in order, so one that waited at the device would hold up every later task for as long
 //! as the file took.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_api::Refusal;
-use embermesh_bundle::NodeId;
+use embermesh_api::{HeldFor, Hold, Refusal, Reply, Request, Stage};
+use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::http::Failure;
 
-use super::submitting::{Attempt, member_key};
-use super::{Contents, Desk, recall};
-use crate::Post;
+use super::submitting::group_key;
+use super::{Desk, recall};
 use crate::clock::Moment;
 use crate::picture::Picture;
+use crate::picture::groups::Order;
 use crate::picture::tasks::TaskState;
+use crate::{Post, watch};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// The shortest lifetime that a node takes.
-pub(super) const LEAST_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The keys of the tasks that the node holds, each with whether it has news or something still to send.
+type Holds = BTreeMap<String, bool>;
 
 pub(crate) async fn keep_releasing(post: Post) -> anyhow::Result<()> {
     while recall::learn_starts(&post).await.is_err() {
@@ -33,60 +36,168 @@ pub(crate) async fn keep_releasing(post: Post) -> anyhow::Result<()> {
     }
 }
 
-/// Sends the tasks whose files have arrived, the oldest order first.
+/// Brings the folder and the node into accord, and then lets the node send the tasks whose files have arrived.
 pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
-    recall::check_held_orders(desk).await?;
-    let holding: Vec<String> = desk.with(|picture, _| {
-        let oldest_first = picture.groups.newest_orders().into_iter().rev();
-        oldest_first.filter(|(_, order)| order.held().next().is_some()).map(|(key, _)| key.clone()).collect()
+    let holds = list(desk).await?;
+    let open: Vec<String> = desk.with(|picture, _| {
+        let is_open = |&(key, order): &(&String, &Order)| {
+            order.awaits_its_node()
+                || (order.after.is_some() && holds.get(&group_key(key, &order.digest)) == Some(&true))
+        };
+        picture.groups.newest_orders().into_iter().rev().filter(is_open).map(|(key, _)| key.clone()).collect()
     });
-    // All are judged at one moment, so that a receipt which comes meanwhile cannot put a later order ahead.
-    let plans: Vec<_> =
-        desk.with(|picture, now| holding.iter().filter_map(|key| Some((key, due(picture, key, now)?))).collect());
-    let mut put_off = BTreeSet::new();
-    for (key, (contents, digest, mut members)) in plans {
-        members.retain(|member| !put_off.contains(member));
-        let attempt = Attempt { desk, key, digest, lifetime: contents.lifetime, contents: &contents };
-        let mut answers = attempt.submit(&members, None).await?;
-        let may_pass = |refusal: &Refusal| refusal.is_temporary() || *refusal == Refusal::BookingLapsed;
-        put_off.extend(answers.extract_if(.., |_, answer| answer.as_ref().is_err_and(may_pass)).map(|(to, _)| to));
-        if !answers.is_empty() {
-            attempt.record(answers);
+    for key in &open {
+        // The node cannot send what it has refused to take, so that holds up no other order.
+        let _ = square(desk, key, &holds, |_| false).await?;
+    }
+    if !holds.values().any(|&is_open| is_open) {
+        return Ok(());
+    }
+    if matches!(desk.call(Request::ReleaseHeld).await?, Reply::Submitted(sent) if !sent.is_empty()) {
+        for key in &open {
+            let _ = exchange(desk, key, false, |_| false).await?;
         }
     }
     Ok(())
 }
 
-/// Gives up the members that can no longer get their task. Returns it with its digest, and the members that are due for it.
-fn due(picture: &mut Picture, key: &String, now: Moment) -> Option<(Contents, String, Vec<NodeId>)> {
-    let order = picture.groups.orders.get(key)?;
-    let after = order.after.as_ref()?;
-    let (left, mut due, mut hopeless) = (after.until.since(now), Vec::new(), Vec::new());
-    for member in order.held() {
-        match picture.groups.file_for(order, member, &picture.tasks) {
-            Some(TaskState::Delivered) if left >= LEAST_LIFETIME => due.push(member),
-            Some(TaskState::Refused) if picture.nodes.get(member).is_some_and(|it| it.is_revoked) => {
-                hopeless.push(member)
-            }
-            Some(state) if state != TaskState::Expired && left >= LEAST_LIFETIME => {}
-            _ => hopeless.push(member),
-        }
+pub(super) async fn list(desk: &impl Desk) -> Result<Holds, Failure> {
+    match desk.call(Request::ListHolds).await? {
+        Reply::Holds(holds) => Ok(holds),
+        other => Err(other.into()),
     }
-    let contents = Contents { lifetime: left, body: after.task.0.clone(), file: None, after: None };
-    let plan = (!due.is_empty()).then(|| (contents, order.digest.clone(), due));
-    give_up(picture, key, &hopeless, now);
-    plan
 }
 
-/// These members are not to be sent the order, unless they have been.
-pub(super) fn give_up(picture: &mut Picture, key: &String, members: &[NodeId], now: Moment) {
-    for &member in members {
-        let Some(order) = picture.groups.orders.edit(key) else { return };
-        // A crash may have come between a task's acceptance and the record of it.
-        if let Some(booking) = picture.bookings.get(&member_key(key, &order.digest, member), now) {
-            recall::note_sent(picture, key, booking.id());
-        } else {
-            order.given_up.insert(member);
+/// Stops the order `key` if it waits for a file, and each order that waits for it, for the members that are meant.
+pub(super) async fn stop(desk: &impl Desk, key: &str, is_meant: impl Fn(&NodeId) -> bool) -> Result<(), Failure> {
+    let waiting: Vec<String> = desk.with(|picture, _| {
+        let waits = |(own, order): &(&String, &Order)| {
+            order.after.iter().any(|after| *own == key || after.order == key) && order.held().any(|it| is_meant(&it))
+        };
+        picture.groups.orders.iter().filter(waits).map(|(key, _)| key.clone()).collect()
+    });
+    for key in &waiting {
+        if square(desk, key, &list(desk).await?, &is_meant).await?.is_err() {
+            // A node with no room for the task must not keep its file from being cancelled. It is told again.
+            desk.with(|picture, now| {
+                let meant = picture.groups.orders[key].held().filter(&is_meant);
+                let stages = meant.map(|member| (member, Stage::Stopped)).collect();
+                take_in(picture, key, &stages, false, now)
+            });
         }
     }
+    Ok(())
+}
+
+/// The same as [`exchange`], for an order that the node may not know: one from 0.5.0, or from before a lost disk.
+pub(super) async fn square(
+    desk: &impl Desk,
+    key: &String,
+    holds: &Holds,
+    is_stopped: impl Fn(&NodeId) -> bool,
+) -> Result<Result<(), Refusal>, Failure> {
+    if !desk.with(|picture, _| holds.contains_key(&group_key(key, &picture.groups.orders[key].digest))) {
+        recall::check(desk, key).await?;
+    }
+    exchange(desk, key, false, is_stopped).await
+}
+
+/// Tells the node all that the folder knows of a held order, and takes in the answer.
+pub(super) async fn exchange(
+    desk: &impl Desk,
+    key: &String,
+    is_new: bool,
+    is_stopped: impl Fn(&NodeId) -> bool,
+) -> Result<Result<(), Refusal>, Failure> {
+    let hold = desk.with(|picture, now| {
+        let order = &picture.groups.orders[key];
+        let after = order.after.as_ref()?;
+        let held_for = |&member: &NodeId| {
+            let stage = stage_of(picture, order, member);
+            let stage = if is_stopped(&member) { stage.max(Stage::Stopped) } else { stage };
+            (member, HeldFor { file: recall::file_id(picture, &after.order, member), stage })
+        };
+        Some(Hold {
+            key: group_key(key, &order.digest),
+            body: after.task.0.clone(),
+            lifetime: after.until.since(now),
+            age: (!is_new).then(|| now.since(order.sent)),
+            members: order.members.keys().map(held_for).collect(),
+        })
+    });
+    let Some(hold) = hold else { return Ok(Ok(())) };
+    match desk.call(Request::Hold(Box::new(hold))).await? {
+        Reply::Held { members, is_overdue } => {
+            let sent = desk.with(|picture, now| take_in(picture, key, &members, is_overdue, now));
+            watch::trace(desk, &sent.unwrap_or_default()).await?;
+            Ok(Ok(()))
+        }
+        Reply::Refused(refusal) => Ok(Err(refusal)),
+        other => Err(other.into()),
+    }
+}
+
+/// How far a member's task has got, by what the folder knows.
+fn stage_of(picture: &Picture, order: &Order, member: NodeId) -> Stage {
+    let awaited = order.after.as_ref().and_then(|after| picture.groups.orders.get(&after.order));
+    let file = picture.groups.file_for(order, member, &picture.tasks);
+    let is_file_cancelled = || {
+        let task =
+            awaited.and_then(|awaited| picture.tasks.get(awaited.members.get(&member)?.as_ref()?.as_ref().ok()?));
+        task.is_some_and(|task| task.cancelled)
+            || (file != Some(TaskState::Delivered) && awaited.is_some_and(|it| it.is_cancelled_for(member)))
+    };
+    ending_of(order, member)
+        .unwrap_or_else(|| match file {
+            Some(TaskState::Refused) if picture.nodes.get(member).is_some_and(|it| !it.has_keys) => Stage::Expired,
+            _ if order.cancelled || is_file_cancelled() => Stage::Stopped,
+            Some(TaskState::Delivered) => Stage::Due,
+            _ => Stage::Waits,
+        })
+        .max(if file == Some(TaskState::Expired) { Stage::Expired } else { Stage::Waits })
+}
+
+/// The same, for a member that no longer waits.
+fn ending_of(order: &Order, member: NodeId) -> Option<Stage> {
+    match (&order.members[&member], order.after.as_ref()?.instead_of_expired(member)) {
+        (&Some(Ok(id)), None) => Some(Stage::Sent(id)),
+        (&Some(Ok(id)), Some(_)) => Some(Stage::Resumed(id)),
+        (Some(Err(_)), _) => Some(Stage::Revoked),
+        (None, Some(TaskState::Overdue)) => Some(Stage::Stopped),
+        (None, Some(_)) => Some(Stage::InDoubt),
+        (None, None) => order.given_up.contains(&member).then_some(Stage::Expired),
+    }
+}
+
+/// Returns the tasks that have been sent since the last answer.
+fn take_in(
+    picture: &mut Picture,
+    key: &String,
+    stages: &BTreeMap<NodeId, Stage>,
+    is_overdue: bool,
+    now: Moment,
+) -> Option<Vec<MessageId>> {
+    picture.groups.orders.edit_unsaved(key)?.after.as_mut()?.is_overdue = is_overdue;
+    let mut sent = Vec::new();
+    for (&member, &stage) in stages.iter().filter(|(_, stage)| !stage.is_open()) {
+        let order = picture.groups.orders.get(key)?;
+        if !order.members.contains_key(&member) || ending_of(order, member) >= Some(stage) {
+            continue;
+        }
+        let order = picture.groups.orders.edit(key)?;
+        let after = order.after.as_mut()?;
+        after.unsure.remove(&member);
+        match stage {
+            Stage::Stopped => after.not_yet_expired.insert(member, TaskState::Overdue),
+            Stage::InDoubt | Stage::Resumed(_) => after.not_yet_expired.insert(member, TaskState::InDoubt),
+            _ => after.not_yet_expired.remove(&member),
+        };
+        match stage.task() {
+            Some(id) => recall::note_sent(picture, key, id, now),
+            None if stage == Stage::Revoked => _ = order.members.insert(member, Some(Err(Refusal::RevokedNode))),
+            None => _ = order.given_up.insert(member),
+        }
+        sent.extend(stage.task());
+    }
+    Some(sent)
 }

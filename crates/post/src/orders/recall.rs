@@ -1,9 +1,10 @@
 //! Squaring the orders in the post's folder with its node's disk, since either can be lost or restored without the other.
 //!
-//! A held task has no booking, and the folder may be an old copy or a new one. So the post asks for the node's keys, which
-//! last as long as their tasks. They answer for a member only if its file was sent from the node's present disk.
+//! A held task has no booking. If the node does not know one that the folder has, the post asks for the node's keys.
+//! They answer for a member only if its file was sent from the node's present disk.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use embermesh_api::{Booking, Reply, Request};
@@ -11,7 +12,6 @@ use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::http::Failure;
 
 use super::Desk;
-use super::held::LEAST_LIFETIME;
 use super::submitting::{Attempt, member_key};
 use crate::clock::Moment;
 use crate::picture::Picture;
@@ -21,8 +21,11 @@ use crate::watch;
 
 /// The radios are served between one batch and the next.
 const KEYS_PER_BATCH: usize = 512;
+/// The shortest lifetime that a node takes.
+const LEAST_LIFETIME: Duration = Duration::from_secs(1);
 
-/// Gives the node an order's file again, for the members whose message it may have lost. No other disk need have had it whole.
+/// Gives the node an order's file again, for the members that have no outcome. After a lost disk, their messages may have
+/// come back without the file.
 pub(super) async fn send_lost_files(attempt: Attempt<'_, impl Desk>, bookings: &[Booking]) -> Result<(), Failure> {
     let (open, lifetime): (Vec<_>, _) = attempt.desk.with(|picture, now| {
         let order = &picture.groups.orders[attempt.key];
@@ -32,46 +35,32 @@ pub(super) async fn send_lost_files(attempt: Attempt<'_, impl Desk>, bookings: &
                 && picture.tasks.get(id).is_some_and(|task| task.state.is_open() && !task.cancelled)
         };
         let booked = bookings.iter().map(Booking::id).filter(|_| order.file.is_some() && !order.cancelled);
-        (booked.filter(is_wanted).collect(), order.ends.unwrap_or(now).since(now))
+        (booked.filter(is_wanted).map(|id| id.flow.destination).collect(), order.ends.unwrap_or(now).since(now))
     });
-    watch::trace(attempt.desk, &open).await?;
-    let lost: Vec<_> = attempt.desk.with(|picture, _| {
-        let is_lost = |id: &&MessageId| picture.tasks.get(id).is_some_and(|task| task.state == TaskState::Unknown);
-        open.iter().filter(is_lost).map(|id| id.flow.destination).collect()
-    });
-    if lost.is_empty() || lifetime < LEAST_LIFETIME {
+    if open.is_empty() || lifetime < LEAST_LIFETIME {
         return Ok(());
     }
-    let answers = Attempt { lifetime, ..attempt }.submit(&lost, Some(bookings)).await?;
+    let answers = Attempt { lifetime, ..attempt }.submit(&open, Some(bookings)).await?;
     Ok(answers.into_values().try_for_each(|answer| answer.map(drop))?)
 }
 
-/// Checks each order with held tasks that has not been checked since the post started.
-pub(super) async fn check_held_orders(desk: &impl Desk) -> Result<(), Failure> {
-    let unchecked: Vec<String> = desk.with(|picture, _| {
-        let is_due = |order: &Order| order.held().next().is_some() && !order.after.iter().any(|it| it.is_checked);
-        picture.groups.orders.iter().filter(|(_, order)| is_due(order)).map(|(key, _)| key.clone()).collect()
-    });
-    if !unchecked.is_empty() {
-        learn_starts(desk).await?;
-    }
-    for key in &unchecked {
-        check(desk, key).await?;
-    }
-    Ok(())
-}
-
-/// Refuses a new task that is to follow a file from a lost disk, which may have sent that task too.
-pub(super) async fn check_disk(desk: &impl Desk, file: &str, members: &[NodeId]) -> Result<(), Failure> {
+/// Refuses a new task that is to follow a file whose story the post cannot tell.
+pub(super) async fn check_file(desk: &impl Desk, file: &str, members: &[NodeId]) -> Result<(), Failure> {
     learn_starts(desk).await?;
-    if desk.with(|picture, _| members.iter().any(|&member| is_from_a_lost_disk(picture, file, member))) {
-        let advice = format!(
-            "the file of the order {file:?} was first sent from a disk that this post has lost, so it cannot tell who has \
-             had a task that waited for that file; once they have the file, send a plain task to those that need it"
-        );
-        return Err(Failure::new(StatusCode::CONFLICT, "in_doubt", advice));
-    }
-    Ok(())
+    let ids: Vec<_> = desk.with(|picture, _| members.iter().filter_map(|&to| file_id(picture, file, to)).collect());
+    let is_unknown = |id: &MessageId| desk.with(|picture, _| picture.tasks.state(id) == TaskState::Unknown);
+    watch::trace(desk, &Vec::from_iter(ids.iter().copied().filter(is_unknown))).await?;
+    let cause = if desk.with(|picture, _| members.iter().any(|&member| is_from_a_lost_disk(picture, file, member))) {
+        "was first sent from a disk that this post has lost, so it cannot tell who has had a task that waited for that file"
+    } else if ids.iter().any(is_unknown) {
+        "has members whose outcome this post did not see, so their task would never be sent"
+    } else {
+        return Ok(());
+    };
+    let advice = format!(
+        "the file of the order {file:?} {cause}; once they have the file, send a plain task to those that need it"
+    );
+    Err(Failure::new(StatusCode::CONFLICT, "in_doubt", advice))
 }
 
 /// Brings up to date which starts are of the node's present disk. The node knows only its latest, so each start calls this.
@@ -97,7 +86,8 @@ pub(super) async fn learn_starts(desk: &impl Desk) -> Result<(), Failure> {
     Ok(())
 }
 
-async fn check(desk: &impl Desk, key: &String) -> Result<(), Failure> {
+/// Finds out who has been sent a held task that the node does not know, and gives up those of whom nobody can tell.
+pub(super) async fn check(desk: &impl Desk, key: &String) -> Result<(), Failure> {
     let (keys, mut to_trace): (Vec<_>, Vec<_>) = desk.with(|picture, _| {
         let order = &picture.groups.orders[key];
         let file_of = |member| file_id(picture, &order.after.as_ref()?.order, member);
@@ -109,7 +99,7 @@ async fn check(desk: &impl Desk, key: &String) -> Result<(), Failure> {
             Reply::Keyed(ids) => ids,
             other => return Err(other.into()),
         };
-        desk.with(|picture, _| sent.iter().for_each(|&id| note_sent(picture, key, id)));
+        desk.with(|picture, now| sent.iter().for_each(|&id| note_sent(picture, key, id, now)));
         to_trace.extend(sent);
     }
     watch::trace(desk, &to_trace).await?;
@@ -118,10 +108,14 @@ async fn check(desk: &impl Desk, key: &String) -> Result<(), Failure> {
 }
 
 /// Enters a task that the node may have accepted without the post's knowing.
-pub(super) fn note_sent(picture: &mut Picture, key: &String, id: MessageId) {
+pub(super) fn note_sent(picture: &mut Picture, key: &String, id: MessageId, now: Moment) {
     let Some(order) = picture.groups.orders.edit(key) else { return };
     order.members.insert(id.flow.destination, Some(Ok(id)));
-    picture.tasks.adopt(id, |task| task.body = Some(order.body.clone()));
+    picture.tasks.adopt(id, |task| {
+        task.body = Some(order.body.clone());
+        let left = order.after.as_ref().map(|after| after.until.seconds_since(task.sent.unwrap_or(now)));
+        task.lifetime_s = task.lifetime_s.or(left);
+    });
     picture.tasks.join_order(id, order.number);
 }
 
@@ -141,7 +135,10 @@ fn set_aside_the_unsure(picture: &mut Picture, key: &String, now: Moment) -> Opt
     order.given_up.extend(&unsure);
     let after = order.after.as_mut()?;
     after.unsure.extend(unsure);
-    after.is_checked = true;
+    // The members may have forgotten it too by now.
+    let unanswered =
+        after.not_yet_expired.extract_if(.., |_, state| *state == TaskState::Overdue && after.until <= now);
+    after.unsure.extend(unanswered.map(|(member, _)| member));
     Some(())
 }
 
@@ -149,6 +146,6 @@ fn is_from_a_lost_disk(picture: &Picture, file: &str, member: NodeId) -> bool {
     file_id(picture, file, member).is_some_and(|id| !picture.groups.starts().contains(&id.flow.epoch))
 }
 
-fn file_id(picture: &Picture, file: &str, member: NodeId) -> Option<MessageId> {
+pub(super) fn file_id(picture: &Picture, file: &str, member: NodeId) -> Option<MessageId> {
     picture.groups.orders.get(file)?.members.get(&member)?.clone()?.ok()
 }

@@ -7,9 +7,9 @@ use embermesh_daemon::http::Failure;
 
 use super::areas::Area;
 use super::unknown;
-use crate::Post;
 use crate::picture::Picture;
 use crate::picture::nodes::Known;
+use crate::{Post, watch};
 
 const MAX_CHARACTERS: usize = 100_000;
 
@@ -22,6 +22,8 @@ impl Post {
         if let Some(members) = self.with(|picture, _| picture.groups.named(words).cloned()) {
             return Ok(members);
         }
+        // A decree that has just been published must count.
+        watch::learn_keys(self).await;
         let mut chosen: Option<BTreeSet<NodeId>> = None;
         for term in words.split('&').map(str::trim) {
             let these = self.meant_by(term).await?;
@@ -68,7 +70,7 @@ impl Post {
     }
 
     fn those(&self, picture: &Picture, fits: impl Fn(&Known) -> bool) -> BTreeSet<NodeId> {
-        let others = picture.nodes.all().filter(|known| known.node != self.me && !known.is_revoked);
+        let others = picture.nodes.all().filter(|known| known.node != self.me && known.has_keys);
         others.filter(fits).map(|known| known.node).collect()
     }
 }

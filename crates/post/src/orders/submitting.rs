@@ -127,10 +127,7 @@ impl<D: Desk> Attempt<'_, D> {
 
     fn group_of(&self, members: BTreeSet<NodeId>) -> Group {
         let (key, name) = (Some(group_key(self.key, &self.digest)), self.contents.file.clone());
-        // A held task has no booking that outlasts a restored post.
-        let is_errand =
-            self.desk.with(|picture, _| picture.groups.orders.get(self.key).is_some_and(|it| it.after.is_some()));
-        Group { key, name, is_errand, ..Group::new(members, self.contents.class(), self.lifetime) }
+        Group { key, name, ..Group::new(members, self.contents.class(), self.lifetime) }
     }
 
     fn key_of(&self, member: NodeId) -> String {
@@ -143,7 +140,7 @@ pub fn by_member(bookings: &[Booking]) -> BTreeMap<NodeId, Booking> {
 }
 
 /// The node may remember a key for longer than the post remembers its order, so the digest is part of it.
-fn group_key(order_key: &str, digest: &str) -> String {
+pub fn group_key(order_key: &str, digest: &str) -> String {
     format!("\0order {order_key} {digest}")
 }
 

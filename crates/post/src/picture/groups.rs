@@ -18,6 +18,11 @@ use crate::shelf::{Row, Table, Which};
 const MOST_GROUPS: usize = 1000;
 pub const MOST_MEMBERS: usize = 10_000;
 const MOST_ORDERS: usize = 1000;
+/// An order that is needed is never forgotten, so this many members in all bound the post's memory.
+pub const MOST_IN_ORDERS: usize = 500_000;
+
+#[derive(Debug)]
+pub struct TooManyOrders;
 
 pub struct Groups {
     pub members: Table<String, BTreeSet<NodeId>>,
@@ -55,12 +60,15 @@ pub struct After {
     /// The end of the task's lifetime.
     pub until: Moment,
     pub task: Base64,
-    /// Those of the members that are given up that may have been sent it, for all that the post can tell.
+    /// The members that are given up because the node has lost the task, and may have sent it to them.
     #[serde(default)]
     pub unsure: BTreeSet<NodeId>,
-    /// Since the post started, the node has confirmed that the members that are held have not been sent it.
+    /// What is shown in place of `expired`, until the member has said that it never had the task from a start that is lost.
+    #[serde(default)]
+    pub not_yet_expired: BTreeMap<NodeId, TaskState>,
+    /// The node still holds it, though every clock says that its lifetime is over.
     #[serde(skip)]
-    pub is_checked: bool,
+    pub is_overdue: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -145,31 +153,63 @@ impl Groups {
         orders
     }
 
-    /// Numbers the order, and forgets the oldest that have ended: they are of no use once their tasks are forgotten.
-    pub fn add_order(&mut self, key: String, mut order: Order, tasks: &Tasks) {
+    /// Numbers the order, and forgets the oldest that are needed no longer.
+    pub fn add_order(&mut self, key: String, mut order: Order, tasks: &mut Tasks) -> Result<(), TooManyOrders> {
         let (newest, mut members) = (self.newest_orders(), order.members.len());
-        // Damage can take an order's row and leave its tasks, which must not count towards this one.
-        order.number = newest.first().map(|(_, last)| last.number).max(tasks.last_order()).map_or(0, |last| last + 1);
+        order.number = newest.first().map_or(0, |(_, last)| last.number + 1);
         let holding = self.orders.values().chain([&order]).filter(|other| other.held().next().is_some());
         let awaited: BTreeSet<_> = holding.filter_map(|other| Some(&other.after.as_ref()?.order)).collect();
         let is_too_old = |&(index, (key, old)): &(usize, &(&String, &Order))| {
             members += old.members.len();
             (index + 1 >= MOST_ORDERS || members > MOST_TASKS)
-                && !old.may_still_run(tasks, order.sent)
+                && !old.is_needed(tasks, order.sent)
                 && !awaited.contains(key)
         };
         let old: Vec<String> =
             newest.iter().enumerate().filter(is_too_old).map(|(_, (key, _))| (*key).clone()).collect();
-        old.iter().for_each(|key| drop(self.orders.remove(key)));
+        for forgotten in old.iter().filter_map(|key| self.orders.remove(key)) {
+            forgotten.ids().for_each(|id| tasks.set_order(id, None));
+        }
+        if self.orders.values().chain([&order]).map(|kept| kept.members.len()).sum::<usize>() > MOST_IN_ORDERS {
+            return Err(TooManyOrders);
+        }
         self.orders.insert(key, order);
+        Ok(())
+    }
+
+    /// Tells each task its order, after a start. Those that 0.5.0 or damage has dropped come back, to be traced.
+    pub fn claim_tasks(&self, tasks: &mut Tasks) {
+        let all = || self.orders.values().flat_map(|order| order.ids().map(|id| (id, order.number)));
+        // All are claimed before any is added, since that can push out others.
+        all().for_each(|(id, number)| tasks.set_order(id, Some(number)));
+        all().for_each(|(id, number)| tasks.join_order(id, number));
+    }
+}
+
+impl After {
+    pub fn instead_of_expired(&self, member: NodeId) -> Option<TaskState> {
+        self.unsure.contains(&member).then_some(TaskState::Unknown).or(self.not_yet_expired.get(&member).copied())
     }
 }
 
 impl Order {
-    /// A task that the post has had to forget may be alive in the node.
-    fn may_still_run(&self, tasks: &Tasks, now: Moment) -> bool {
+    /// A member that has burnt stays `overdue` for good, so that keeps no order beyond its lifetime. A file's order is
+    /// needed for all of it, since a task may yet be ordered to wait for it.
+    fn is_needed(&self, tasks: &Tasks, now: Moment) -> bool {
         let is_alive = now < self.ends.unwrap_or(self.sent.plus(MAX_LIFETIME));
-        self.counts(tasks).keys().any(|&state| state <= TaskState::Overdue || (state.is_open() && is_alive))
+        (is_alive && self.file.is_some())
+            || self.held().next().is_some()
+            || self.counts(tasks).keys().any(|&state| state < TaskState::Overdue || (state.is_open() && is_alive))
+    }
+
+    /// Whether a member's task is held, or has been stopped with no answer yet.
+    pub fn awaits_its_node(&self) -> bool {
+        self.held().next().is_some()
+            || self.after.iter().any(|after| after.not_yet_expired.values().any(|&state| state == TaskState::Overdue))
+    }
+
+    pub fn is_cancelled_for(&self, member: NodeId) -> bool {
+        self.cancelled || self.given_up.contains(&member)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = MessageId> {
@@ -184,7 +224,8 @@ impl Order {
 
     /// The members whose task waits for its file.
     pub fn held(&self) -> impl Iterator<Item = NodeId> {
-        self.after.iter().flat_map(|_| self.unsent()).filter(|member| self.members[member].is_none())
+        let unsent = self.after.iter().flat_map(|_| &self.members).filter(|(_, answer)| answer.is_none());
+        unsent.map(|(&member, _)| member).filter(|member| !self.given_up.contains(member))
     }
 
     pub fn states<'a>(&'a self, tasks: &'a Tasks) -> impl Iterator<Item = TaskState> + 'a {
@@ -192,18 +233,27 @@ impl Order {
     }
 
     fn state_of(&self, member: NodeId, tasks: &Tasks) -> TaskState {
-        match self.members.get(&member).and_then(Option::as_ref) {
-            Some(Ok(id)) => tasks.get(id).map_or(TaskState::Unknown, |task| task.state),
+        let state = match self.members.get(&member).and_then(Option::as_ref) {
+            Some(Ok(id)) => tasks.state(id),
             Some(Err(_)) => TaskState::Refused,
-            None if self.after.iter().any(|after| after.unsure.contains(&member)) => TaskState::Unknown,
             None if self.given_up.contains(&member) => TaskState::Expired,
             None if self.after.is_some() => TaskState::Held,
             None => TaskState::Unknown,
+        };
+        match (state, &self.after) {
+            (TaskState::Held, Some(after)) if after.is_overdue => TaskState::Overdue,
+            (TaskState::Expired, Some(after)) => after.instead_of_expired(member).unwrap_or(state),
+            _ => state,
         }
     }
 
-    /// The same as counting [`Self::states`], without looking each task up.
+    /// The same as counting [`Self::states`]. Unless it waits for a file, no task is looked up.
     pub fn counts(&self, tasks: &Tasks) -> Counts {
+        if self.after.is_some() {
+            let mut counts = Counts::new();
+            self.states(tasks).for_each(|state| *counts.entry(state).or_default() += 1);
+            return counts;
+        }
         let mut counts = tasks.counts_in_order(self.number);
         let without_id = self.members.iter().filter(|(_, answer)| !matches!(answer, Some(Ok(_))));
         without_id.for_each(|(&member, _)| *counts.entry(self.state_of(member, tasks)).or_default() += 1);
@@ -233,6 +283,8 @@ pub fn combine(counts: &Counts) -> OrderState {
 
 #[cfg(test)]
 mod tests {
+    use embermesh_api::{Outcome, Report};
+
     use super::TaskState::*;
     use super::*;
 
@@ -255,7 +307,10 @@ mod tests {
         let id = "1-2-task-00c0ffee1234-0".parse().unwrap();
         tasks.accept(id, None, Moment(0));
         tasks.join_order(id, 0);
-        groups.add_order("next".into(), order_to([(NodeId(3), None)].into(), 0), &tasks);
+        let mut rows = Vec::new();
+        tasks.take_rows(Which::All, &mut rows);
+        let mut tasks = Tasks::load(&rows).unwrap();
+        groups.add_order("next".into(), order_to([(NodeId(3), None)].into(), 0), &mut tasks).unwrap();
         assert_eq!(groups.orders["next"].counts(&tasks), [(Unknown, 1)].into());
     }
 
@@ -278,14 +333,48 @@ mod tests {
 
     #[test]
     fn an_order_is_kept_while_its_tasks_may_run_however_many_follow() {
-        let (mut groups, tasks) = (Groups::load(&[]).unwrap(), Tasks::load(&[]).unwrap());
+        let (mut groups, mut tasks) = (Groups::load(&[]).unwrap(), Tasks::load(&[]).unwrap());
         let mut send = |key: u32, now| {
             let id: MessageId = "1-2-task-00c0ffee1234-0".parse().unwrap();
             let members = (0..MOST_MEMBERS as u32).map(|node| (NodeId(node), Some(Ok(id)))).collect();
-            groups.add_order(key.to_string(), order_to(members, now), &tasks);
+            groups.add_order(key.to_string(), order_to(members, now), &mut tasks).unwrap();
             groups.orders.contains_key("0")
         };
         assert!((0..9).all(|key| send(key, 0)));
         assert!(!send(9, 100));
+    }
+
+    #[test]
+    fn a_kept_order_keeps_its_outcomes_however_many_tasks_follow() {
+        let (mut groups, mut tasks) = (Groups::load(&[]).unwrap(), Tasks::load(&[]).unwrap());
+        let ids: [MessageId; 2] = [2, 3].map(|to| format!("1-{to}-bulk-00c0ffee1234-0").parse().unwrap());
+        let members = ids.map(|id| (id.flow.destination, Some(Ok(id)))).into();
+        groups
+            .add_order("v2".into(), Order { file: Some("v2.bin".into()), ..order_to(members, 0) }, &mut tasks)
+            .unwrap();
+        ids.iter().for_each(|&id| tasks.accept(id, None, Moment(0)));
+        groups.claim_tasks(&mut tasks);
+        let delivered = |id| Report { id, outcome: Outcome::Delivered };
+        tasks.report(&delivered(ids[0]));
+        for seq in 0..2 * MOST_TASKS {
+            tasks.accept(format!("1-7-task-00c0ffee1234-{seq}").parse().unwrap(), None, Moment(1));
+        }
+        assert_eq!(groups.orders["v2"].counts(&tasks), [(Accepted, 1), (Delivered, 1)].into());
+        tasks.report(&delivered(ids[1]));
+        for key in 0..MOST_ORDERS {
+            groups.add_order(key.to_string(), order_to(BTreeMap::new(), 1), &mut tasks).unwrap();
+        }
+        assert_eq!(groups.orders["v2"].counts(&tasks), [(Delivered, 2)].into());
+    }
+
+    #[test]
+    fn an_order_is_refused_if_it_would_push_out_one_that_is_needed() {
+        let (mut groups, mut tasks) = (Groups::load(&[]).unwrap(), Tasks::load(&[]).unwrap());
+        let mut send = |key: usize, now| {
+            let members = (0..MOST_MEMBERS as u32).map(|node| (NodeId(node), None)).collect();
+            groups.add_order(key.to_string(), order_to(members, now), &mut tasks).is_ok()
+        };
+        assert!((0..MOST_IN_ORDERS / MOST_MEMBERS).all(|key| send(key, 0)));
+        assert!(!send(1000, 99) && send(1000, 100));
     }
 }

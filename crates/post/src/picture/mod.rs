@@ -77,12 +77,14 @@ impl Picture {
             .all()
             .filter_map(|known| Some((known, known.sure_place()?)))
             .for_each(|(known, at)| alerts.learn_place(known.node, known.moves(), at));
+        let (mut tasks, groups) = (tasks::Tasks::load(saved)?, groups::Groups::load(saved)?);
+        groups.claim_tasks(&mut tasks);
         Ok(Self {
             nodes,
             alerts,
             files: files::Files::load(saved)?,
-            tasks: tasks::Tasks::load(saved)?,
-            groups: groups::Groups::load(saved)?,
+            tasks,
+            groups,
             bookings: bookings::Bookings::load(saved)?,
             intake: intake::Intake::load(saved)?,
             history: history::History::default(),

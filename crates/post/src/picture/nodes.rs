@@ -99,6 +99,8 @@ pub struct Known<'a> {
     pub health: Option<&'a Checkup>,
     /// Its keys are revoked, and no successor has been heard since.
     pub is_revoked: bool,
+    /// It has keys that are not revoked, whether or not it has been heard to use them.
+    pub has_keys: bool,
 }
 
 /// Within one flow the numbers are exact, where ages are only bounds.
@@ -201,6 +203,7 @@ impl Nodes {
             alive: seen.and_then(|seen| seen.alive),
             is_revoked: seen
                 .is_some_and(|seen| seen.revoked.is_some_and(|it| !it.has_successor || seen.alive <= Some(it.at))),
+            has_keys: seen.and_then(|seen| seen.revoked).is_none_or(|revoked| revoked.has_successor),
             health: seen.and_then(|seen| seen.health.as_ref()),
             reading: seen.and_then(|seen| seen.reading.as_ref()),
             place: seen.and_then(|seen| seen.place).or(enrolled.and_then(|enrolled| enrolled.place)),

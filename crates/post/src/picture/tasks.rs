@@ -1,6 +1,6 @@
 //! The tasks that the posts have issued, the files that they have sent to groups, and what is known of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,7 +15,7 @@ use super::Excerpt;
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
-/// A day's worth at 2,000 an hour.
+/// A day's worth at 2,000 an hour. The tasks of the orders that are kept do not count.
 pub const MOST_TASKS: usize = 50_000;
 const FORGOTTEN_AT_ONCE: usize = 500;
 /// A draft that no task has taken up after this long in one run is of a task that was never accepted.
@@ -61,7 +61,8 @@ impl TaskState {
 pub struct Task {
     number: u64,
     pub state: TaskState,
-    /// The number of the order that it is part of.
+    /// The number of the order that it is part of. The orders say so at each start.
+    #[serde(skip)]
     order: Option<u64>,
     /// Absent, like the next two, if the post saw only its report.
     pub sent: Option<Moment>,
@@ -95,17 +96,23 @@ pub type Counts = BTreeMap<TaskState, u64>;
 
 /// How many tasks of each order are in each state. The console asks too often for them to be counted afresh.
 #[derive(Default)]
-struct Census(BTreeMap<(Option<u64>, TaskState), u64>);
+struct Census {
+    counts: BTreeMap<(Option<u64>, TaskState), u64>,
+    /// The numbers of the tasks that are in no order. Only those can be forgotten.
+    loose: BTreeSet<u64>,
+}
 
 impl Census {
     fn add(&mut self, task: &Task) {
-        *self.0.entry((task.order, task.state)).or_default() += 1;
+        *self.counts.entry((task.order, task.state)).or_default() += 1;
+        self.loose.extend(task.order.is_none().then_some(task.number));
     }
 
     fn remove(&mut self, task: &Task) {
-        if let Some(count @ 2..) = self.0.remove(&(task.order, task.state)) {
-            self.0.insert((task.order, task.state), count - 1);
+        if let Some(count @ 2..) = self.counts.remove(&(task.order, task.state)) {
+            self.counts.insert((task.order, task.state), count - 1);
         }
+        self.loose.remove(&task.number);
     }
 }
 
@@ -127,6 +134,10 @@ impl Tasks {
         self.tasks.get(id)
     }
 
+    pub fn state(&self, id: &MessageId) -> TaskState {
+        self.get(id).map_or(TaskState::Unknown, |task| task.state)
+    }
+
     pub fn follows(&self, id: &MessageId) -> bool {
         id.flow.class == Class::Task || self.tasks.contains_key(id) || self.drafts.contains_key(id)
     }
@@ -137,18 +148,13 @@ impl Tasks {
 
     pub fn counts(&self) -> Counts {
         let mut counts = Counts::new();
-        self.census.0.iter().for_each(|(&(_, state), count)| *counts.entry(state).or_default() += count);
+        self.census.counts.iter().for_each(|(&(_, state), count)| *counts.entry(state).or_default() += count);
         counts
     }
 
     pub fn counts_in_order(&self, order: u64) -> Counts {
-        let own = self.census.0.range((Some(order), TaskState::Accepted)..(Some(order + 1), TaskState::Accepted));
+        let own = self.census.counts.range((Some(order), TaskState::Accepted)..(Some(order + 1), TaskState::Accepted));
         own.map(|(&(_, state), &count)| (state, count)).collect()
-    }
-
-    /// The highest number of an order that has a task here.
-    pub fn last_order(&self) -> Option<u64> {
-        self.census.0.last_key_value()?.0.0
     }
 
     pub fn open(&self) -> impl Iterator<Item = MessageId> {
@@ -187,7 +193,7 @@ impl Tasks {
 
     /// Whether it may have forgotten tasks on purpose.
     pub fn is_nearly_full(&self) -> bool {
-        self.tasks.len() >= MOST_TASKS - FORGOTTEN_AT_ONCE
+        self.census.loose.len() >= MOST_TASKS - FORGOTTEN_AT_ONCE
     }
 
     pub fn changed(&self) -> Vec<MessageId> {
@@ -201,7 +207,16 @@ impl Tasks {
     }
 
     pub fn join_order(&mut self, id: MessageId, order: u64) {
-        self.reclassify(id, |task| task.order = Some(order));
+        self.add(id, TaskState::Unknown);
+        self.set_order(id, Some(order));
+    }
+
+    pub fn set_order(&mut self, id: MessageId, order: Option<u64>) {
+        if let Some(task) = self.tasks.edit_unsaved(&id) {
+            self.census.remove(task);
+            task.order = order;
+            self.census.add(task);
+        }
     }
 
     pub fn report(&mut self, report: &Report) {
@@ -267,7 +282,7 @@ impl Tasks {
             return None;
         }
         let number = self.oldest_first.last_key_value().map_or(0, |(last, _)| last + 1);
-        if self.tasks.len() >= MOST_TASKS {
+        if self.census.loose.len() >= MOST_TASKS {
             self.forget_some();
         }
         self.oldest_first.insert(number, (id, state));
@@ -282,12 +297,16 @@ impl Tasks {
 
     /// The oldest go first, and those that the node still works on go last.
     fn forget_some(&mut self) {
-        let among = |live| self.oldest_first.values().filter(move |(_, state)| (*state < TaskState::Unknown) == live);
-        for (id, _) in among(false).chain(among(true)).take(FORGOTTEN_AT_ONCE).copied().collect::<Vec<_>>() {
-            if let Some(task) = self.tasks.remove(&id) {
-                self.oldest_first.remove(&task.number);
-                self.census.remove(&task);
-            }
+        let loose = self.census.loose.iter().map(|number| self.oldest_first[number]);
+        let among = |live| loose.clone().filter(move |(_, state)| (*state < TaskState::Unknown) == live);
+        let old: Vec<_> = among(false).chain(among(true)).take(FORGOTTEN_AT_ONCE).collect();
+        old.iter().for_each(|(id, _)| self.forget(id));
+    }
+
+    pub fn forget(&mut self, id: &MessageId) {
+        if let Some(task) = self.tasks.remove(id) {
+            self.oldest_first.remove(&task.number);
+            self.census.remove(&task);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use embermesh_bundle::{NodeId, Wire};
+use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_client::json::Base64;
 
 use super::fact::{Fact, Key, Start, Topic, Value, Writer};
@@ -17,6 +17,8 @@ use crate::shelf::{Row, Which, json};
 const ROW_BYTES: usize = 512 << 10;
 /// A group that was removed can come back from a post that has been away for more removals than this.
 const MOST_REMOVALS: usize = 10_000;
+/// Their place among the kinds that are bounded.
+const TASKS: usize = 2;
 
 /// For each writer, the number up to which a post has every fact, or one that outranks it.
 pub type Claims = BTreeMap<Writer, u64>;
@@ -37,6 +39,8 @@ pub struct Ledger {
     writers: BTreeMap<Writer, Tally>,
     /// The kinds of fact that would grow without end.
     bounded: [Bounded; 4],
+    /// Those whose facts have made way for others, and that the picture may still show.
+    pub(super) dropped_tasks: Vec<MessageId>,
     unsaved: BTreeSet<Key>,
     unsaved_writers: BTreeSet<Writer>,
     /// The facts that have more than one row on the shelf.
@@ -52,26 +56,31 @@ struct Tally {
 /// The facts of one kind, by age. Alerts are kept apart by source, so that one noisy sensor cannot push out another's fire.
 #[derive(Default)]
 struct Bounded {
-    by_source: BTreeMap<Option<NodeId>, BTreeSet<(Moment, Key)>>,
+    by_source: BTreeMap<Option<NodeId>, BTreeSet<(u64, Key)>>,
     count: usize,
 }
 
 impl Bounded {
-    fn beside(&mut self, fact: &Fact) -> &mut BTreeSet<(Moment, Key)> {
+    fn beside(&mut self, fact: &Fact) -> &mut BTreeSet<(u64, Key)> {
         let source = if let Value::Alert { said, .. } = &fact.value { Some(said.id.flow.source) } else { None };
         self.by_source.entry(source).or_default()
     }
 
+    /// A task is dated by its sending, and may end long after. So it is as old as the `turn` of its last change.
+    fn place(fact: &Fact, turn: u64) -> (u64, Key) {
+        (if let Key::Task(_) = fact.key { turn } else { fact.at.0 }, fact.key.clone())
+    }
+
     /// Returns the fact that must go, if there are now more than `most`.
-    fn insert(&mut self, fact: &Fact, most: usize) -> Option<Key> {
-        self.count += usize::from(self.beside(fact).insert((fact.at, fact.key.clone())));
+    fn insert(&mut self, fact: &Fact, turn: u64, most: usize) -> Option<Key> {
+        self.count += usize::from(self.beside(fact).insert(Self::place(fact, turn)));
         let sources = (self.count > most).then_some(self.by_source.values())?;
         let (_, key) = sources.max_by_key(|facts| (facts.len(), Reverse(facts.first())))?.first()?;
         Some(key.clone())
     }
 
-    fn remove(&mut self, fact: &Fact) {
-        self.count -= usize::from(self.beside(fact).remove(&(fact.at, fact.key.clone())));
+    fn remove(&mut self, fact: &Fact, turn: u64) {
+        self.count -= usize::from(self.beside(fact).remove(&Self::place(fact, turn)));
     }
 }
 
@@ -121,6 +130,10 @@ impl Ledger {
 
     pub(super) fn value(&self, key: &Key) -> Option<&Value> {
         self.get(key).map(|fact| &fact.value)
+    }
+
+    pub(super) fn is_full_of_tasks(&self) -> bool {
+        self.bounded[TASKS].count >= MOST_TASKS
     }
 
     pub(super) fn last_turn(&self) -> u64 {
@@ -199,16 +212,19 @@ impl Ledger {
         self.remove(&fact.key);
         self.last_turn += 1;
         self.by_turn.insert((fact.key.topic(), self.last_turn), fact.key.clone());
-        let oldest = self.peers_of(&fact).and_then(|(kind, most)| kind.insert(&fact, most));
+        let turn = self.last_turn;
+        let oldest = self.peers_of(&fact).and_then(|(kind, most)| kind.insert(&fact, turn, most));
         self.facts.insert(fact.key.clone(), (self.last_turn, fact));
-        oldest.inspect(|key| self.remove(key));
+        if let Some(Key::Task(id)) = oldest.inspect(|key| self.remove(key)) {
+            self.dropped_tasks.push(id);
+        }
     }
 
     fn remove(&mut self, key: &Key) {
         self.unsaved.insert(key.clone());
         let Some((turn, fact)) = self.facts.remove(key) else { return };
         self.by_turn.remove(&(key.topic(), turn));
-        self.peers_of(&fact).into_iter().for_each(|(kind, _)| kind.remove(&fact));
+        self.peers_of(&fact).into_iter().for_each(|(kind, _)| kind.remove(&fact, turn));
         self.unsaved_writers.insert(fact.writer);
         match self.writers.get_mut(&fact.writer) {
             Some(tally) if tally.facts > 1 => tally.facts -= 1,
@@ -221,7 +237,7 @@ impl Ledger {
         let (kind, most) = match fact.value {
             Value::Alert { .. } => (0, MOST_ALERTS),
             Value::Acknowledgement(_) => (1, 2 * MOST_ALERTS),
-            Value::Task(_) => (2, MOST_TASKS),
+            Value::Task(_) => (TASKS, MOST_TASKS),
             Value::Removed => (3, MOST_REMOVALS),
             _ => return None,
         };

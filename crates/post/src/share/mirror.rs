@@ -30,7 +30,9 @@ impl Picture {
         Vec::from_iter(self.nodes.all().map(|it| it.node)).into_iter().for_each(|node| self.publish_node(node, None));
         let alerts: Vec<_> = self.alerts.newest_first().map(|(number, _)| number).collect();
         alerts.into_iter().rev().for_each(|number| self.publish_alert(number, now));
-        let tasks: Vec<_> = self.tasks.newest_first().map(|(id, _)| id).collect();
+        let was_dropped = |id: &MessageId| self.ledger.is_full_of_tasks() && self.ledger.get(&Key::Task(*id)).is_none();
+        let (dropped, tasks): (Vec<_>, _) = self.tasks.newest_first().map(|(id, _)| id).partition(was_dropped);
+        self.ledger.dropped_tasks = dropped;
         tasks.into_iter().rev().for_each(|id| self.publish_task(id, now));
         // Damage can take a row of the picture and leave its fact.
         let facts = Topic::ALL.into_iter().flat_map(|topic| self.ledger.since(topic, 0));
@@ -60,6 +62,12 @@ impl Picture {
         }
         self.alerts.changed().into_iter().for_each(|number| self.publish_alert(number, now));
         self.tasks.changed().into_iter().for_each(|id| self.publish_task(id, now));
+        // Another post's task whose fact is gone may have ended unseen.
+        for id in std::mem::take(&mut self.ledger.dropped_tasks) {
+            if self.ledger.get(&Key::Task(id)).is_none() && self.tasks.get(&id).is_some_and(|task| task.is_foreign) {
+                self.tasks.forget(&id);
+            }
+        }
         self.groups.members.changed().into_iter().for_each(|name| self.publish_group(name, now));
         for rule in self.rules.changed() {
             let value = if self.rules.has(&rule) { Value::Present } else { Value::Removed };
@@ -263,5 +271,40 @@ impl Fix {
         let (latitude, longitude) = (f64::from_le_bytes(self.degrees.0), f64::from_le_bytes(self.degrees.1));
         let reported = self.lead_ms.map(|lead_ms| Moment(at.0.saturating_add_signed(lead_ms.saturating_neg())));
         Place { latitude, longitude, reported, given_by: self.given_by }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embermesh_api::{Outcome, Report};
+
+    use super::*;
+    use crate::picture::tasks::{MOST_TASKS, TaskState};
+    use crate::shelf::Which;
+
+    #[test]
+    fn another_post_learns_the_outcome_of_a_task_that_waited_while_a_days_others_ended() {
+        let [mut issuer, mut other] = [1, 2].map(|post| {
+            let mut picture = Picture::load(std::iter::empty(), &[], &[]).unwrap();
+            picture.begin_sharing(NodeId(post), [0; 4], Moment(0));
+            picture
+        });
+        let id = |seq: usize| format!("1-7-task-00c0ffee1234-{seq}").parse::<MessageId>().unwrap();
+        let mut share = |issuer: &mut Picture, now| {
+            let since = issuer.ledger.last_turn();
+            issuer.publish(now);
+            issuer.take_rows(Which::Changed);
+            issuer.ledger.since(Key::Task(id(0)).topic(), since).for_each(|(_, fact)| other.merge(fact.clone(), now));
+            other.publish(now);
+            other.tasks.get(&id(0)).map(|task| task.state)
+        };
+        issuer.tasks.accept(id(0), None, Moment(1));
+        assert_eq!(share(&mut issuer, Moment(1)), Some(TaskState::Accepted));
+        for (batch, now) in [(1..30_000, Moment(2)), (30_000..MOST_TASKS + 500, Moment(3))] {
+            batch.for_each(|seq| issuer.learn(&Report { id: id(seq), outcome: Outcome::Delivered }));
+            share(&mut issuer, now);
+        }
+        issuer.learn(&Report { id: id(0), outcome: Outcome::Delivered });
+        assert_eq!(share(&mut issuer, Moment(4)), Some(TaskState::Delivered));
     }
 }

@@ -18,8 +18,9 @@ impl Drill<'_> {
     pub(super) fn check_picture(&mut self) {
         let Some(desk) = self.post.desk.clone() else { return };
         desk.with(|picture, _| {
+            self.check_files(picture);
             for (key, order) in picture.groups.orders.iter() {
-                let number: usize = key.parse().expect("its key is its number");
+                let Ok(number) = key.parse::<usize>() else { continue };
                 let mut counts = Counts::new();
                 for (&member, state) in order.members.keys().zip(order.states(&picture.tasks)) {
                     *counts.entry(state).or_default() += 1;
@@ -93,6 +94,10 @@ impl Drill<'_> {
                 run.order,
                 node,
             );
+            if self.orders[run.order].file.is_some() {
+                self.check_held_run(device, run);
+                continue;
+            }
             self.demand(
                 earlier.iter().all(|one| one.order <= run.order),
                 Promise::TaskOrder,
@@ -102,6 +107,7 @@ impl Drill<'_> {
             );
             let was_passed = |number: usize| {
                 self.orders[number].members.contains(&node)
+                    && self.orders[number].file.is_none()
                     && earlier.iter().all(|one| one.order != number)
                     && run.at_s < self.earliest_end_s(number)
                     && !self.was_released(node, number, run)
@@ -152,6 +158,9 @@ impl Drill<'_> {
         let case = self.case;
         for member in self.orders[number].members.clone().into_iter().filter(|&member| case.kept_its_disk(member)) {
             let is_settled = desk.with(|picture, _| {
+                if self.was_rightly_given_up(picture, number, member) {
+                    return Some(true);
+                }
                 let Some(Ok(id)) = picture.groups.orders.get(&number.to_string())?.members.get(&member)? else {
                     return None;
                 };
@@ -188,7 +197,7 @@ impl Drill<'_> {
         (tried_s(Errand::Send) + self.orders[number].lifetime_s).min(tried_s(Errand::Cancel))
     }
 
-    fn demand(&mut self, holds: bool, promise: Promise, what: &'static str, number: usize, node: NodeId) {
+    pub(super) fn demand(&mut self, holds: bool, promise: Promise, what: &'static str, number: usize, node: NodeId) {
         if !holds {
             let now_s = self.harness.mesh().now_s();
             self.findings.add(promise, what, || format!("order {number} on node {node}, seen at {now_s:.1} s"));

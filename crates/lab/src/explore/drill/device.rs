@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use embermesh_api::{Entry, Record, Reply, Request, RequestId, TaskResult};
-use embermesh_bundle::{MessageId, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId};
 
 use crate::sim::Harness;
 
 const RETRY_AFTER_S: f64 = 1.0;
 const SETTLE_EVERY_S: f64 = 15.0;
 
-/// A task that a device was handed.
+/// A task or a file that a device was handed.
 pub struct Run {
     pub id: MessageId,
     pub order: usize,
@@ -20,6 +20,7 @@ pub struct Run {
 pub struct Device {
     pub node: NodeId,
     pub runs: Vec<Run>,
+    pub files: Vec<Run>,
     entries_seen: usize,
     to_ask: VecDeque<Request>,
     call: Option<RequestId>,
@@ -35,9 +36,19 @@ pub fn result_of(order: usize, device: NodeId) -> TaskResult {
 
 impl Device {
     pub fn new(node: NodeId, settles: bool, presents_record: bool) -> Self {
-        let (runs, entries_seen, to_ask, call, retry_s) = Default::default();
+        let (runs, files, entries_seen, to_ask, call, retry_s) = Default::default();
         let settle_s = if settles { 0.0 } else { f64::INFINITY };
-        Self { node, runs, entries_seen, to_ask, call, retry_s, settle_s, presents_record: settles && presents_record }
+        Self {
+            node,
+            runs,
+            files,
+            entries_seen,
+            to_ask,
+            call,
+            retry_s,
+            settle_s,
+            presents_record: settles && presents_record,
+        }
     }
 
     pub fn work(&mut self, harness: &mut Harness) {
@@ -45,7 +56,11 @@ impl Device {
         for entry in &harness.inbox(self.node.0)[self.entries_seen..] {
             self.entries_seen += 1;
             if let Entry::Message(task) = entry {
-                let order = task.body.as_ref().expect("a task's body is inline")[0].into();
+                let order = task.body.as_ref().expect("a short body is inline")[0].into();
+                if task.id.flow.class == Class::Bulk {
+                    self.files.push(Run { id: task.id, order, at_s: now_s });
+                    continue;
+                }
                 self.runs.push(Run { id: task.id, order, at_s: now_s });
                 self.to_ask.push_back(Request::FinishServed { task: task.id, result: result_of(order, self.node) });
             }

@@ -3,9 +3,10 @@
 mod check;
 mod desk;
 mod device;
+mod held;
 mod post;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_bundle::NodeId;
 use embermesh_radio::Mischief;
@@ -30,6 +31,17 @@ pub(super) struct Order {
     pub bytes: usize,
     pub lifetime_s: f64,
     pub cancel_s: Option<f64>,
+    /// When its operator gives the same commands again.
+    pub repeat_s: Option<f64>,
+    /// It is ordered first, and the task waits for it.
+    pub file: Option<File>,
+}
+
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub(super) struct File {
+    pub bytes: usize,
+    pub lifetime_s: f64,
+    pub cancel_s: Option<f64>,
 }
 
 enum Turn {
@@ -47,6 +59,8 @@ struct Drill<'a> {
     operator: Operator,
     devices: Vec<Device>,
     shown_expired: BTreeSet<(usize, NodeId)>,
+    /// When the post was first seen to have given up a task that it held.
+    given_up_s: BTreeMap<(usize, NodeId), f64>,
     findings: Findings,
 }
 
@@ -58,9 +72,9 @@ pub(super) fn play(case: &Case, orders: &[Order]) -> (Mesh, Findings) {
     let (nodes, seed) = (&case.workload.nodes, case.workload.seed);
     let post = Post::new(nodes[0].id, seed & 4 == 0);
     let devices = nodes[1..].iter().map(|node| Device::new(node.id, seed & 8 == 0, seed & 16 == 0)).collect();
-    let (shown_expired, findings) = Default::default();
+    let (shown_expired, given_up_s, findings) = Default::default();
     let operator = Operator::new(&case.workload);
-    let mut drill = Drill { case, orders, harness, post, operator, devices, shown_expired, findings };
+    let mut drill = Drill { case, orders, harness, post, operator, devices, shown_expired, given_up_s, findings };
     for (at_s, turn) in agenda(case, orders) {
         drill.run_until(at_s);
         drill.take(turn);
@@ -76,8 +90,12 @@ fn agenda(case: &Case, orders: &[Order]) -> Vec<(f64, Turn)> {
         faults::steps(&case.workload.faults).into_iter().map(|step| (step.at_s, Turn::Fault(step))).collect();
     agenda.extend(case.twists.iter().map(|&(at_s, twist)| (at_s, Turn::Twist(twist))));
     for (number, order) in orders.iter().enumerate() {
+        agenda.extend(order.file.map(|_| (order.at_s, Turn::Errand(Errand::SendFile, number))));
         agenda.push((order.at_s, Turn::Errand(Errand::Send, number)));
         agenda.extend(order.cancel_s.map(|at_s| (at_s, Turn::Errand(Errand::Cancel, number))));
+        agenda.extend(order.repeat_s.map(|at_s| (at_s, Turn::Errand(Errand::Repeat, number))));
+        let cancel_s = order.file.and_then(|file| file.cancel_s);
+        agenda.extend(cancel_s.map(|at_s| (at_s, Turn::Errand(Errand::CancelFile, number))));
     }
     agenda.push((case.heal_s, Turn::Heal));
     agenda.sort_by(|one, other| one.0.total_cmp(&other.0));

@@ -7,30 +7,34 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use embermesh_api::{Booking, Envelope, Intent, Refusal, Reply, Request, Submission};
+use embermesh_api::{Booking, Fingerprint, Group, Intent, Refusal, Reply, Request};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_post::orders::{self, Desk};
 
-use super::Order;
 use super::desk::{Shelf, SimulatedDesk};
+use super::{File, Order};
 use crate::faults::Action;
 use crate::sim::Harness;
 
 const RETRY_AFTER_S: f64 = 1.0;
 const SAVE_TAKES_S: f64 = 0.05;
 const SAVE_EVERY_S: f64 = 1.0;
+const RELEASE_EVERY_S: f64 = 1.0;
 const TRACE_EVERY_S: f64 = 10.0;
 
 /// Says whether it worked.
 type Job = Pin<Box<dyn Future<Output = bool>>>;
 
-/// An operator's own bookings, by order and member. They outlast whatever happens to the post.
-type Notebook = Rc<RefCell<BTreeMap<(usize, NodeId), Booking>>>;
+/// An operator's own bookings, by key and member. They outlast whatever happens to the post.
+type Notebook = Rc<RefCell<BTreeMap<(String, NodeId), Booking>>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Errand {
     Send,
     Cancel,
+    SendFile,
+    CancelFile,
+    Repeat,
 }
 
 pub struct Post {
@@ -41,7 +45,12 @@ pub struct Post {
     pub errands: VecDeque<(Errand, usize)>,
     /// When each errand was first tried.
     pub tried_s: BTreeMap<(Errand, usize), f64>,
+    /// When each had worked.
+    pub done_s: BTreeMap<(Errand, usize), f64>,
     job: Option<Job>,
+    /// It takes turns with the operator's job.
+    releasing: Option<Job>,
+    release_s: f64,
     tracing: Option<Job>,
     shelf: Shelf,
     snapshots: BTreeMap<usize, Shelf>,
@@ -66,7 +75,10 @@ impl Post {
             desk,
             errands,
             tried_s,
+            done_s: BTreeMap::new(),
             job,
+            releasing: None,
+            release_s: 0.0,
             tracing,
             shelf,
             snapshots,
@@ -83,7 +95,7 @@ impl Post {
     pub fn suffer(&mut self, action: Action) {
         match action {
             Action::Kill => {
-                (self.desk, self.job, self.tracing) = Default::default();
+                (self.desk, self.job, self.releasing, self.tracing) = Default::default();
                 self.reports_seen = self.reports_saved;
             }
             Action::Start => self.desk = Some(SimulatedDesk::open(&self.shelf)),
@@ -97,13 +109,18 @@ impl Post {
     /// The number of the order that a task was sent for, if the post or its operator still knows.
     pub fn order_of(&self, task: MessageId) -> Option<usize> {
         let notebook = self.notebook.iter().map(|notebook| notebook.borrow());
-        let booked =
-            notebook.flat_map(|it| it.iter().find(|(_, booking)| booking.id() == task).map(|(key, _)| key.0)).next();
+        let booked = notebook
+            .flat_map(|it| it.iter().find(|(_, booking)| booking.id() == task).and_then(|(key, _)| key.0.parse().ok()))
+            .next();
         booked.or_else(|| {
             self.desk.as_ref()?.with(|picture, _| {
                 picture.groups.orders.iter().find(|(_, order)| order.ids().any(|id| id == task))?.0.parse().ok()
             })
         })
+    }
+
+    fn is_idle(&self) -> bool {
+        self.job.is_none() && self.releasing.is_none()
     }
 
     pub fn work(&mut self, harness: &mut Harness, orders: &[Order]) {
@@ -122,14 +139,21 @@ impl Post {
             self.tracing = Some(Box::pin(trace(desk.clone())));
             self.trace_s = now_s + TRACE_EVERY_S;
         }
-        if let Some(&(errand, number)) = self.errands.front().filter(|_| self.job.is_none() && now_s >= self.retry_s) {
+        if self.is_idle() && now_s >= self.release_s && orders.iter().any(|order| order.file.is_some()) {
+            let desk = desk.clone();
+            self.releasing = Some(Box::pin(async move { orders::held::release(&desk).await.is_ok() }));
+        }
+        if let Some(&(errand, number)) = self.errands.front().filter(|_| self.is_idle() && now_s >= self.retry_s) {
             self.tried_s.entry((errand, number)).or_insert(now_s);
             self.job = Some(Box::pin(run(desk.clone(), errand, number, orders[number].clone(), self.notebook.clone())));
         }
         loop {
             poll(&mut self.tracing);
+            if poll(&mut self.releasing).is_some() {
+                self.release_s = now_s + RELEASE_EVERY_S;
+            }
             match poll(&mut self.job) {
-                Some(true) => _ = self.errands.pop_front(),
+                Some(true) => self.done_s.extend(self.errands.pop_front().map(|errand| (errand, now_s))),
                 Some(false) => self.retry_s = now_s + RETRY_AFTER_S,
                 None => {}
             }
@@ -154,52 +178,79 @@ async fn trace(desk: SimulatedDesk) -> bool {
     embermesh_post::trace(&desk, &open).await.is_ok()
 }
 
+/// The key of an order, or of the file that it waits for.
+pub fn key_of(number: usize, is_file: bool) -> String {
+    if is_file { format!("file {number}") } else { number.to_string() }
+}
+
 async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order, notebook: Option<Notebook>) -> bool {
-    let key = number.to_string();
-    if errand == Errand::Cancel {
-        let is_forgotten = desk.with(|picture, _| !picture.groups.orders.contains_key(&key));
-        return is_forgotten || orders::cancel(&desk, &key, None).await.is_ok();
+    let send = |file| send(&desk, number, &order, file, notebook.as_ref());
+    match errand {
+        Errand::Cancel | Errand::CancelFile => {
+            let key = key_of(number, errand == Errand::CancelFile);
+            let is_forgotten = desk.with(|picture, _| !picture.groups.orders.contains_key(&key));
+            is_forgotten || orders::cancel(&desk, &key, None).await.is_ok()
+        }
+        Errand::SendFile => send(order.file).await,
+        Errand::Send => send(None).await,
+        Errand::Repeat => (order.file.is_none() || send(order.file).await) && send(None).await,
     }
-    let lifetime = Duration::from_secs_f64(order.lifetime_s);
-    let envelope = Envelope {
-        to: NodeId(0).into(),
-        class: Class::Task,
-        lifetime,
-        key: None,
-        booking: None,
-        receipt: true,
-        age: Duration::ZERO,
-    };
-    let pattern = Submission { envelope, body: vec![number as u8; order.bytes] };
-    let bookings = match &notebook {
-        Some(notebook) => book(&desk, notebook, number, &order.members, &pattern).await,
+}
+
+/// Orders the `file`, or else the task.
+async fn send(
+    desk: &SimulatedDesk,
+    number: usize,
+    order: &Order,
+    file: Option<File>,
+    notebook: Option<&Notebook>,
+) -> bool {
+    let key = key_of(number, file.is_some());
+    let after = order.file.filter(|_| file.is_none()).map(|_| key_of(number, true));
+    let notebook = notebook.filter(|_| after.is_none());
+    let (bytes, lifetime_s) = file.map_or((order.bytes, order.lifetime_s), |file| (file.bytes, file.lifetime_s));
+    let (lifetime, body) = (Duration::from_secs_f64(lifetime_s), vec![number as u8; bytes]);
+    let contents = orders::Contents { lifetime, body, file: file.map(|_| key.clone()), after };
+    let bookings = match notebook {
+        Some(notebook) => book(desk, notebook, &key, &order.members, &contents).await,
         None => Some(Vec::new()),
     };
     let Some(bookings) = bookings else { return false };
-    let bookings = notebook.is_some().then_some(&bookings[..]);
+    let (bookings, is_held) = (notebook.is_some().then_some(&bookings[..]), contents.after.is_some());
     let to = orders::Recipients { group: key.clone(), members: Ok(order.members.iter().copied().collect()) };
-    let contents = orders::Contents { lifetime, body: pattern.body, file: None, after: None };
-    orders::send(&desk, key.clone(), to, contents, bookings).await.is_ok()
-        && desk.with(|picture, _| {
+    match orders::send(desk, key.clone(), to, contents, bookings).await {
+        // A post that has lost the file's order or its disk refuses the task for good.
+        Err(failure) => is_held && failure.status().is_client_error(),
+        Ok(()) => desk.with(|picture, _| {
             let sent = &picture.groups.orders[&key];
             let has_lapsed = |member| sent.members[&member] == Some(Err(Refusal::BookingLapsed));
-            notebook.inspect(|it| it.borrow_mut().retain(|&(of, member), _| of != number || !has_lapsed(member)));
-            sent.ids().count() == order.members.len()
-        })
+            notebook.inspect(|it| it.borrow_mut().retain(|(of, member), _| *of != key || !has_lapsed(*member)));
+            is_held || sent.unsent().next().is_none()
+        }),
+    }
 }
 
 /// Returns a booking for every member, or `None` if one is still refused.
 async fn book(
     desk: &SimulatedDesk,
     notebook: &Notebook,
-    number: usize,
+    key: &str,
     members: &[NodeId],
-    pattern: &Submission,
+    contents: &orders::Contents,
 ) -> Option<Vec<Booking>> {
-    let unbooked = members.iter().filter(|&&to| !notebook.borrow().contains_key(&(number, to)));
-    let intents = unbooked.map(|&to| Intent { to: to.into(), ..pattern.intent() }).collect();
-    let Ok(Reply::Booked(results)) = desk.call(Request::Book(intents)).await else { return None };
+    let unbooked = members.iter().copied().filter(|&to| !notebook.borrow().contains_key(&(key.to_owned(), to)));
+    let (len, body) = (contents.body.len() as u64, Fingerprint::of(&contents.body));
+    let group = Group { name: contents.file.clone(), ..Group::new(unbooked, Class::Bulk, contents.lifetime) };
+    let request = if contents.file.is_some() && !group.members.is_empty() {
+        Request::BookGroup { group, len, body }
+    } else {
+        let intent = |&to: &NodeId| Intent { to: to.into(), class: Class::Task, len, body, key: None };
+        Request::Book(group.members.iter().map(intent).collect())
+    };
+    let Ok(Reply::Booked(results)) = desk.call(request).await else { return None };
     let mut notebook = notebook.borrow_mut();
-    notebook.extend(results.into_iter().flatten().map(|booking| ((number, booking.id().flow.destination), booking)));
-    members.iter().map(|&to| notebook.get(&(number, to)).copied()).collect()
+    notebook.extend(
+        results.into_iter().flatten().map(|booking| ((key.to_owned(), booking.id().flow.destination), booking)),
+    );
+    members.iter().map(|&to| notebook.get(&(key.to_owned(), to)).copied()).collect()
 }

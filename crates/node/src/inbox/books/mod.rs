@@ -3,6 +3,7 @@
 pub mod ahead;
 pub mod arrivals;
 pub mod entry;
+pub mod fresh;
 pub mod issuers;
 pub mod ledger;
 pub mod ledgers;
@@ -28,6 +29,7 @@ use crate::log::Log;
 use crate::notes::FORMAT_VERSION;
 use ahead::Ahead;
 use entry::EntryRange;
+use fresh::FreshFiles;
 use issuers::Issuers;
 use ledgers::Ledgers;
 use record::{Keeper, Recall};
@@ -73,6 +75,7 @@ pub struct Books {
     pub retained: Retained,
     pub doubts: Doubts,
     pub arrivals: Arrivals,
+    pub fresh_files: FreshFiles,
 }
 
 impl InboxRoom for Books {
@@ -140,6 +143,7 @@ impl Books {
             retained,
             doubts,
             arrivals,
+            fresh_files: FreshFiles::default(),
         }
     }
 

@@ -155,8 +155,8 @@ impl Clerk<'_> {
         Ok(())
     }
 
-    /// An issuer that has lost a task does not know its length, and closes only its first piece. With no room, the rest
-    /// stays until the flow next changes.
+    /// An issuer that has lost a task or a file does not know its length, and closes only its first piece. With no room,
+    /// the rest stays until the flow next changes.
     pub fn expire_rest_of_skipped(&mut self, id: FlowId) {
         let has_skipped = self.books.ledgers.get(&id).is_some_and(|ledger| !ledger.tally.expired.is_empty());
         let Some(flow) = self.io.flows.get(&id).filter(|_| has_skipped) else { return };

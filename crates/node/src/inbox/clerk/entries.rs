@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use embermesh_api::{Continuity, Entry, Page, Reply};
-use embermesh_bundle::{FlowId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use embermesh_vault::{NoRoom, Permit};
 
 use super::Clerk;
@@ -23,8 +23,19 @@ impl Clerk<'_> {
             ledger.queued.add(&pieces);
             ledger.withdrawn.subtract(&pieces);
             self.books.arrivals.reconsider(id);
+            if id.class == Class::Bulk && self.books.lost_at().is_some() && self.io.keyring.is_post(id.source) {
+                self.note_fresh_files(id, &pieces);
+            }
         }
         Ok(())
+    }
+
+    fn note_fresh_files(&mut self, id: FlowId, pieces: &Ranges) {
+        let files = self.io.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(pieces));
+        let older = files.filter(|file| self.may_predate_loss(self.dated(file), file.retried.earlier_s()));
+        for seq in older.map(|file| file.seq).collect::<Vec<_>>() {
+            self.books.fresh_files.add(MessageId { flow: id, seq }, self.io.vault);
+        }
     }
 
     /// Expires `pieces` that have entries, which then read as `skipped`.

@@ -81,6 +81,7 @@ impl Clerk<'_> {
         // delivered.
         self.books.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
         self.books.issuers.forget(self.io.vault);
+        self.books.fresh_files.forget(self.io.vault);
         self.forget_lacked();
         self.books.recall = Recall::default();
         self.books.set_lost_at(lost_at, permit, self.io.vault);

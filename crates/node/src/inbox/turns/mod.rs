@@ -2,6 +2,7 @@
 //! has its place in the inbox, as a message or as skipped. No timer ends the wait for one that is alive.
 
 mod blockers;
+pub mod called_off;
 pub mod errands;
 pub mod listed;
 mod precedence;
@@ -16,7 +17,8 @@ use super::deferred::Deferred;
 use crate::flow::Held;
 use crate::io::STALL;
 use blockers::Blockers;
-use errands::Errands;
+use called_off::CalledOff;
+use errands::{Errands, may_have_run_before_loss};
 use listed::Listings;
 use precedence::{Candidate, Leave};
 
@@ -45,6 +47,7 @@ pub struct Turns {
     pub listings: Listings,
     pub blockers: Blockers,
     pub errands: Errands,
+    pub called_off: CalledOff,
 }
 
 impl Turns {
@@ -116,7 +119,10 @@ impl Turns {
             return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| clerk.ask_issuer(id))));
         }
         let message = MessageId { flow: id, seq: task.seq };
-        if claim.errand.is_some_and(|errand| self.errands.is_repeat(errand, message)) {
+        if claim.errand.is_some_and(|errand| self.errands.is_repeat(clerk, errand, message))
+            || claim.errand.is_some_and(|errand| self.called_off.contains(id.source, errand, &clerk.io))
+            || claim.resumed.is_some_and(|mark| may_have_run_before_loss(clerk, id, clerk.dated(task), mark))
+        {
             // `expired` would tell the operator that the order has not run here.
             clerk.skip_in_doubt(id, vec![task.onward()])?;
             clerk.tell_when_read(id, &task.onward().into());

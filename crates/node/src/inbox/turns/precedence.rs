@@ -5,6 +5,7 @@
 
 use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
 use embermesh_vault::Vault;
+use embermesh_wire::Resumed;
 use embermesh_wire::piece::{Order, Retry};
 
 use crate::flow::{Held, every_epoch_of};
@@ -19,6 +20,7 @@ pub struct Candidate {
     pub order: Box<Order>,
     pub descent: Descent,
     pub errand: Option<Digest>,
+    pub resumed: Option<Resumed>,
     retry: Option<Retry>,
 }
 
@@ -59,8 +61,16 @@ impl Candidate {
     pub fn read(vault: &mut Vault, id: FlowId, task: &Held) -> Option<Self> {
         let head = vault.get_piece(task.record)?.piece.head;
         let errand = head.errand().and_then(|errand| errand.try_into().ok());
-        let (order, retry) = (head.order?, head.retry);
-        Some(Self { flow: id, task: *task, descent: Descent::of(id, &order, retry.is_some()), order, errand, retry })
+        let (resumed, order, retry) = (Resumed::of(&head), head.order?, head.retry);
+        Some(Self {
+            flow: id,
+            task: *task,
+            descent: Descent::of(id, &order, retry.is_some()),
+            order,
+            errand,
+            resumed,
+            retry,
+        })
     }
 
     pub fn leave(&self, clerk: &mut Clerk) -> Leave {

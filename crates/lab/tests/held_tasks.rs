@@ -1,0 +1,202 @@
+//! A task that waits for a file runs only after it, within its lifetime, at most once, and never if it was called off.
+
+use std::time::Duration;
+
+use embermesh_api::{Entry, HeldFor, Hold, Outcome, Reply, Request, Stage};
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_lab::faults::Action::{
+    Erase, Kill, Restore, SetClock, Snapshot, Start, StartApplication, StopApplication,
+};
+use embermesh_lab::sim::Harness;
+
+const DAY_S: u64 = 86_400;
+
+/// Node 1 holds a task for node 2, which is away. Node 3 is its neighbour.
+struct Rollout {
+    mesh: Harness,
+    file: MessageId,
+    lifetime: Duration,
+}
+
+impl Rollout {
+    fn new(lifetime_s: u64) -> Self {
+        let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+        mesh.connect(1, 3);
+        mesh.run_for(30.0);
+        let file = mesh.send(1, 2, Class::Bulk, b"image", DAY_S as f64).unwrap();
+        let mut rollout = Self { mesh, file, lifetime: Duration::from_secs(lifetime_s) };
+        assert_eq!(rollout.run_for(5), Stage::Waits);
+        rollout
+    }
+
+    fn tell(&mut self, stage: Stage) -> Stage {
+        let members = [(NodeId(2), HeldFor { file: Some(self.file), stage })].into();
+        let hold = Hold { key: "go".into(), body: b"install".into(), lifetime: self.lifetime, age: None, members };
+        match self.mesh.call(1, Request::Hold(Box::new(hold))) {
+            Reply::Held { members, .. } => members[&NodeId(2)],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Plays a post whose folder never learns anything.
+    fn run_for(&mut self, seconds: u32) -> Stage {
+        for _ in 0..seconds {
+            self.tell(Stage::Waits);
+            self.mesh.call(1, Request::ReleaseHeld);
+            self.mesh.run_for(1.0);
+        }
+        self.tell(Stage::Waits)
+    }
+
+    fn meet(&mut self) -> Stage {
+        self.mesh.connect(1, 2);
+        self.run_for(90)
+    }
+
+    fn runs(&self) -> usize {
+        self.mesh.delivered(2).iter().filter(|id| id.flow.class == Class::Task).count()
+    }
+}
+
+#[test]
+fn it_runs_once_after_its_file_and_later_tasks_pass_it() {
+    let mut rollout = Rollout::new(DAY_S);
+    let later = rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
+    for _ in 0..10 {
+        rollout.mesh.act(1, [Kill, Start]);
+        assert_eq!(rollout.run_for(5), Stage::Waits);
+    }
+    let task = rollout.meet().task().unwrap();
+    rollout.mesh.act(1, [Kill, Start]);
+    assert_eq!(rollout.run_for(60).task(), Some(task));
+    let delivered = rollout.mesh.delivered(2);
+    assert!(delivered[..2].contains(&later) && delivered[2..] == [task], "{delivered:?}");
+}
+
+#[test]
+fn cancelling_a_file_stops_its_task_although_the_member_has_that_file() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(2, [StopApplication]);
+    rollout.meet();
+    rollout.mesh.cut(1, 2);
+    rollout.mesh.act(2, [StartApplication]);
+    rollout.run_for(30);
+    rollout.mesh.call(1, Request::Cancel(rollout.file));
+    assert_eq!(rollout.meet(), Stage::Expired);
+    assert_eq!((rollout.mesh.outcomes(rollout.file), rollout.runs()), (vec![Outcome::Delivered], 0));
+}
+
+#[test]
+fn a_cancellation_outlasts_the_folder_that_made_it() {
+    let mut rollout = Rollout::new(DAY_S);
+    assert_eq!(rollout.tell(Stage::Stopped), Stage::Expired);
+    rollout.mesh.act(1, [Kill, Start]);
+    assert_eq!((rollout.meet(), rollout.runs()), (Stage::Expired, 0));
+}
+
+#[test]
+fn so_it_does_if_the_disk_is_restored_too() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Snapshot(0)]);
+    rollout.tell(Stage::Stopped);
+    rollout.run_for(60);
+    rollout.mesh.act(1, [Kill, Restore(0), Start]);
+    rollout.meet();
+    assert_eq!(rollout.runs(), 0);
+}
+
+#[test]
+fn a_fast_clock_does_not_end_it() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Kill, SetClock { offset_s: 2.0 * DAY_S as f64 }, Start]);
+    assert_eq!(rollout.run_for(10), Stage::Waits);
+    rollout.meet();
+    assert_eq!(rollout.runs(), 1);
+}
+
+#[test]
+fn a_clock_that_stood_still_does_not_lengthen_its_life() {
+    let mut rollout = Rollout::new(300);
+    rollout.mesh.act(1, [Kill]);
+    rollout.mesh.run_for(600.0);
+    rollout.mesh.act(1, [SetClock { offset_s: -600.0 }, Start]);
+    rollout.tell(Stage::Due);
+    rollout.meet();
+    assert_eq!((rollout.run_for(300), rollout.runs()), (Stage::Expired, 0));
+}
+
+#[test]
+fn a_restored_disk_does_not_say_that_it_never_sent_it() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Snapshot(0)]);
+    rollout.meet();
+    rollout.mesh.cut(1, 2);
+    rollout.mesh.act(1, [Kill, Restore(0), Start]);
+    assert_eq!(rollout.tell(Stage::Stopped), Stage::Stopped);
+    assert_eq!((rollout.meet(), rollout.runs()), (Stage::InDoubt, 1));
+}
+
+#[test]
+fn after_a_mere_restart_the_member_confirms_that_it_never_had_it() {
+    for is_sent in [false, true] {
+        let mut rollout = Rollout::new(DAY_S);
+        rollout.mesh.act(1, [Kill, Start]);
+        rollout.tell(if is_sent { Stage::Due } else { Stage::Stopped });
+        let task = rollout.run_for(60).task();
+        task.into_iter().for_each(|task| _ = rollout.mesh.call(1, Request::Cancel(task)));
+        assert_eq!(rollout.run_for(10), task.map_or(Stage::Stopped, Stage::Resumed));
+        assert_eq!((rollout.meet(), rollout.runs()), (task.map_or(Stage::Expired, Stage::Sent), 0));
+    }
+}
+
+#[test]
+fn it_does_not_run_again_after_both_ends_have_forgotten_it() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Snapshot(0)]);
+    rollout.meet();
+    rollout.mesh.act(2, [Kill, Erase, Start]);
+    rollout.run_for(120);
+    rollout.mesh.act(1, [Kill, Restore(0), Start]);
+    rollout.tell(Stage::Due);
+    let again = rollout.run_for(120).task().unwrap();
+    assert!(rollout.mesh.inbox(2).contains(&Entry::Skipped(again)));
+    assert_eq!((rollout.mesh.outcomes(again), rollout.runs()), (vec![Outcome::InDoubt], 1));
+}
+
+#[test]
+fn it_runs_on_a_member_that_lost_its_disk_before_it_had_the_file() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Kill, Start]);
+    rollout.mesh.act(2, [Kill, Erase, Start]);
+    rollout.meet();
+    rollout.mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![rollout.file] });
+    rollout.mesh.run_for(10.0);
+    rollout.mesh.act(2, [Kill, Start]);
+    rollout.run_for(90);
+    assert_eq!(rollout.runs(), 1);
+}
+
+#[test]
+fn a_file_of_any_length_can_be_cancelled_after_a_lost_disk() {
+    for (len, has_arrived) in [(16, false), (16, true), (9000, false), (9000, true)] {
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Truck]);
+        mesh.connect(1, 3);
+        mesh.act(2, [StopApplication]);
+        has_arrived.then(|| mesh.connect(2, 3));
+        let file = mesh.send(1, 2, Class::Bulk, &vec![7; len], DAY_S as f64).unwrap();
+        mesh.run_for(60.0);
+        mesh.cut(1, 3);
+        mesh.act(1, [Kill, Erase, Start]);
+        mesh.call(1, Request::CancelIfLost(file));
+        mesh.connect(1, 3);
+        mesh.run_for(60.0);
+        mesh.connect(2, 3);
+        mesh.act(2, [StartApplication]);
+        let next = mesh.send(1, 2, Class::Bulk, b"next", DAY_S as f64).unwrap();
+        mesh.run_for(600.0);
+        assert_eq!(mesh.delivered(2), [next], "{len} {has_arrived}");
+        let kept: Vec<_> = (1..=3).flat_map(|node| mesh.holdings(node)).filter(|one| one.flow == file.flow).collect();
+        assert!(kept.is_empty(), "{len} {has_arrived} {kept:?}");
+    }
+}

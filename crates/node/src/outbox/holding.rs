@@ -1,0 +1,171 @@
+//! Taking a task that is to wait for a file, and sending it to the members that are due for it.
+//!
+//! The node sends only when its post says so. The post's folder may know of a cancellation that a restored disk has lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embermesh_api::{Accepted, Group, HeldFor, Hold, Refusal, Reply, RequestId, Stage};
+use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Ranges};
+use embermesh_clock::Age;
+use embermesh_vault::Origin;
+use embermesh_wire::control::{CallOff, Control};
+
+use super::Source;
+use super::groups::accept_all;
+use super::holds::{HoldNote, MemberNote, seconds};
+use crate::flow::Held;
+use crate::io::Io;
+use crate::keys::{Digest, digest};
+
+/// The most that the two copies of a member's note take.
+const MEMBER_BYTES: usize = 160;
+/// The shortest lifetime that a message can have.
+const LEAST_LIFETIME_MS: u64 = 1000;
+
+pub fn list(source: &Source) -> Reply {
+    let holds = &source.outbox.holds;
+    let is_open = |hold| {
+        holds.with_news.contains(&hold) || holds.members(hold).any(|note| note.stage.is_open() || note.is_untold)
+    };
+    Reply::Holds(holds.tasks().map(|(hold, task)| (task.key.clone(), is_open(hold))).collect())
+}
+
+/// The starts in which this very disk accepted a file that it still has, however long ago they were.
+pub fn starts_with_files(io: &Io) -> BTreeSet<Epoch> {
+    let own = io.flows.iter().filter(|(id, _)| id.class == Class::Bulk && id.source == io.me);
+    let is_first_try = |held: &Held| {
+        held.origin == Origin::AcceptedWithReceipt && !held.retried.is_one() && held.stamp.is_first_hand()
+    };
+    own.filter(|(_, flow)| flow.all().any(is_first_try)).map(|(id, _)| id.epoch).collect()
+}
+
+pub fn take(source: &mut Source, request: RequestId, told: Hold) -> Result<Option<Reply>, Refusal> {
+    let hold = digest(&told.key);
+    let saved = save_task(source, hold, &told);
+    let (holds, io) = (&mut source.outbox.holds, &mut source.io);
+    for (member, news) in told.members {
+        // A lack of room for new members must not keep a cancellation from the others.
+        if saved.is_ok() || holds.member(hold, member).is_some() {
+            holds.advance(hold, member, news, io.clock, io.vault);
+        }
+    }
+    saved?;
+    holds.stop_if_over(hold, io.clock, io.vault);
+    holds.with_news.remove(&hold);
+    let reply = Reply::Held {
+        members: holds.members(hold).map(|note| (note.member, note.stage)).collect(),
+        is_overdue: holds.task(hold).is_some_and(|task| task.is_overdue(io.clock)),
+    };
+    Ok(if holds.is_synced(io.vault) { Some(reply) } else { io.reply_when_synced(request, reply) })
+}
+
+/// Writes the task if it is new, and finds room for the members that are.
+fn save_task(source: &mut Source, hold: Digest, told: &Hold) -> Result<(), Refusal> {
+    let (holds, clock) = (&source.outbox.holds, source.io.clock);
+    let ms = |span: Duration| u32::try_from(span.as_millis()).unwrap_or(u32::MAX);
+    let note = match holds.task(hold) {
+        None => {
+            // Two orders must not share a moment, since that decides which is sent first.
+            let mut stamp = clock.stamp(Age::default());
+            stamp.at = holds.tasks().map(|(_, other)| other.stamp.at + 1).fold(stamp.at, u64::max);
+            let earlier_s = told.age.map(|age| ms(age).div_ceil(1000));
+            let (key, body) = (told.key.clone(), told.body.clone());
+            Some(HoldNote { key, body, stamp, lifetime_ms: ms(told.lifetime), earlier_s })
+        }
+        // A post that hands over an old order as it starts may learn only later for how long it was off.
+        Some(task) if task.earlier_s.is_some() && task.is_of_this_start(clock) => {
+            let lifetime_ms = ms(clock.least_age(task.stamp) + told.lifetime);
+            let is_shorter = u64::from(task.lifetime_ms.saturating_sub(lifetime_ms)) > LEAST_LIFETIME_MS;
+            is_shorter.then(|| HoldNote { lifetime_ms, ..task.clone() })
+        }
+        Some(_) => None,
+    };
+    let new: Vec<_> = told.members.keys().filter(|&&member| holds.member(hold, member).is_none()).collect();
+    let bytes = new.len() * MEMBER_BYTES + note.as_ref().map_or(0, |note| 2 * (note.key.len() + note.body.len()));
+    if let Some(&&destination) = new.first() {
+        match source.check_address(destination, Class::Task, told.body.len() as u64) {
+            Ok(()) | Err(Refusal::RevokedNode | Refusal::UnknownNode) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        let flow = FlowId { destination, source: source.io.me, class: Class::Task, epoch: source.io.epoch };
+        source.admit_own(flow, bytes as u64).map_err(|full| source.room().refusal_for(full, bytes as u64))?;
+    }
+    if bytes > 0 {
+        let permit = source.io.vault.permit_to_note(bytes / 2)?;
+        note.into_iter().for_each(|note| source.outbox.holds.save_task(note, &permit, source.io.vault));
+    }
+    Ok(())
+}
+
+/// Sends what is due, the oldest order first. A member that must wait for one order waits for the later ones too.
+pub fn release(source: &mut Source, request: RequestId) -> Option<Reply> {
+    let mut oldest_first: Vec<_> = source.outbox.holds.tasks().map(|(hold, task)| (task.stamp.at, hold)).collect();
+    oldest_first.sort_unstable();
+    let (mut put_off, mut results, mut written) = (BTreeSet::new(), Vec::new(), Vec::new());
+    for (_, hold) in oldest_first {
+        source.outbox.holds.stop_if_over(hold, source.io.clock, source.io.vault);
+        call_off(source, hold);
+        let due = |source: &Source| -> BTreeSet<_> {
+            let members = source.outbox.holds.members(hold);
+            members.filter(|note| note.stage == Stage::Due).map(|note| note.member).collect()
+        };
+        results.extend(send(source, hold, &due(source) - &put_off, &mut written).into_iter().map(Ok));
+        put_off.extend(due(source));
+    }
+    source.confirm(request, results, written)
+}
+
+/// Those for which there is no room are told later.
+fn call_off(source: &mut Source, hold: Digest) {
+    let (holds, clock) = (&source.outbox.holds, source.io.clock);
+    let Some(task) = holds.task(hold).filter(|task| !clock.is_unsure_of(task.stamp)) else { return };
+    let (age, lifetime_ms) = (clock.age(task.stamp), u64::from(task.lifetime_ms));
+    let (left_s, over_s) =
+        (seconds(lifetime_ms.saturating_sub(age.least)), seconds(age.most.saturating_sub(lifetime_ms)));
+    let call_to =
+        |note: MemberNote| (note, CallOff { errand: hold, left_s, over_s, resumed: task.mark(note.file, clock) });
+    for (note, call) in Vec::from_iter(holds.members(hold).filter(|note| note.is_untold).map(call_to)) {
+        let is_revoked = source.io.keyring.check_device(note.member) == Err(Refusal::RevokedNode);
+        if is_revoked || source.send_control(note.member, &Control::CallOff(call)).is_ok() {
+            source.outbox.holds.save_member(MemberNote { is_untold: false, ..note }, source.io.vault);
+        }
+    }
+}
+
+/// Each task goes into one commit with the note that it was sent. Those that are refused for now stay due.
+fn send(
+    source: &mut Source,
+    hold: Digest,
+    members: BTreeSet<NodeId>,
+    written: &mut Vec<(FlowId, Ranges)>,
+) -> Vec<Accepted> {
+    let (holds, clock) = (&source.outbox.holds, source.io.clock);
+    let task = holds.task(hold).filter(|task| !members.is_empty() && task.left_ms(clock) >= LEAST_LIFETIME_MS);
+    let Some(task) = task.cloned() else { return Vec::new() };
+    let is_first_hand = task.is_first_hand(clock);
+    let mark = |&member: &NodeId| Some((member, task.mark(holds.member(hold, member)?.file, clock)?.extension()));
+    let marks: BTreeMap<_, _> = members.iter().filter_map(mark).collect();
+    let advance = |source: &mut Source, member, stage| {
+        source.outbox.holds.advance(hold, member, HeldFor { file: None, stage }, clock, source.io.vault)
+    };
+    let group = Group::new(members, Class::Task, Duration::from_millis(task.left_ms(clock)));
+    let mut group = Group { key: Some(task.key), is_errand: true, ..group };
+    while !group.members.is_empty() {
+        match accept_all(source, &group, &task.body, &marks, written) {
+            Ok(results) => {
+                let sent: Vec<Accepted> = results.into_iter().flatten().collect();
+                let stage = if is_first_hand { Stage::Sent } else { Stage::Resumed };
+                sent.iter().for_each(|one| advance(source, one.id.flow.destination, stage(one.id)));
+                return sent;
+            }
+            Err(Refusal::MembersRefused { nodes, refusal }) => {
+                nodes.iter().for_each(|member| _ = group.members.remove(member));
+                let revoked = nodes.iter().filter(|_| *refusal == Refusal::RevokedNode);
+                revoked.for_each(|&member| advance(source, member, Stage::Revoked));
+            }
+            Err(_) => break,
+        }
+    }
+    Vec::new()
+}

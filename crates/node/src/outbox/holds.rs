@@ -1,0 +1,236 @@
+//! The tasks that wait for files, as the disk has them.
+//!
+//! Such a task has no id until it is sent, since an id is a place in its device's order and later tasks must pass it.
+//! No neighbour has a copy either, since one that came back could have it sent again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embermesh_api::{HeldFor, Outcome, Report, Stage};
+use embermesh_bundle::{Class, MessageId, NodeId, wire_struct};
+use embermesh_clock::{Clock, Stamp};
+use embermesh_vault::{Note, NoteSlot, Permit, Ticket, Vault};
+use embermesh_wire::Resumed;
+use embermesh_wire::control::QUESTION_LIFETIME;
+
+use crate::keys::{Digest, digest};
+
+/// For this long after its lifetime, a task's fate can still be told to a post whose folder is an old copy.
+const KEPT_FOR: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug)]
+pub struct HoldNote {
+    pub key: String,
+    pub body: Vec<u8>,
+    pub stamp: Stamp,
+    pub lifetime_ms: u32,
+    /// How long the post's folder alone had held it before `stamp`.
+    pub earlier_s: Option<u32>,
+}
+wire_struct!(HoldNote { key, body, stamp, lifetime_ms, earlier_s });
+
+impl Note for HoldNote {
+    const TAG: u8 = 141;
+
+    fn steady_ms(&self) -> Option<u64> {
+        Some(self.stamp.at)
+    }
+}
+
+impl HoldNote {
+    /// Whether this start took the order, so that no start which the disk has lost can have sent the task.
+    pub fn is_first_hand(&self, clock: &Clock) -> bool {
+        self.earlier_s.is_none() && self.is_of_this_start(clock)
+    }
+
+    pub fn is_of_this_start(&self, clock: &Clock) -> bool {
+        self.stamp.at >= clock.start_stamp().at
+    }
+
+    /// How much of the lifetime is surely left.
+    pub fn left_ms(&self, clock: &Clock) -> u64 {
+        let most = if clock.may_undercount(self.stamp) { u64::MAX } else { clock.age(self.stamp).most };
+        u64::from(self.lifetime_ms).saturating_sub(most)
+    }
+
+    /// What a member needs to judge whether a disk that it has lost can have had the task.
+    pub fn mark(&self, file: Option<MessageId>, clock: &Clock) -> Option<Resumed> {
+        let file = file.filter(|_| !self.is_first_hand(clock))?;
+        let held_s = seconds(clock.age(self.stamp).most).saturating_add(self.earlier_s.unwrap_or(0));
+        Some(Resumed { held_s, file: (file.flow.epoch, file.seq) })
+    }
+
+    pub fn is_overdue(&self, clock: &Clock) -> bool {
+        (clock.guess_stands() || !clock.is_unsure_of(self.stamp))
+            && clock.until_overdue_ms(self.stamp, self.lifetime_ms) == 0
+    }
+
+    /// For how long the lifetime has surely been over, if it is.
+    pub fn over_for_ms(&self, clock: &Clock) -> Option<u64> {
+        clock.age(self.stamp).least.checked_sub(self.lifetime_ms.into())
+    }
+}
+
+pub fn seconds(ms: u64) -> u32 {
+    u32::try_from(ms.div_ceil(1000)).unwrap_or(u32::MAX)
+}
+
+/// Each member has a note of its own, so that a receipt does not rewrite those of thousands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemberNote {
+    pub hold: Digest,
+    pub member: NodeId,
+    pub file: Option<MessageId>,
+    pub stage: Stage,
+    /// The member has yet to be sent word that the errand is called off.
+    pub is_untold: bool,
+}
+wire_struct!(MemberNote { hold, member, file, stage, is_untold });
+
+impl Note for MemberNote {
+    const TAG: u8 = 142;
+}
+
+#[derive(Default)]
+pub struct Holds {
+    tasks: BTreeMap<Digest, (HoldNote, NoteSlot)>,
+    members: BTreeMap<(Digest, NodeId), (MemberNote, NoteSlot)>,
+    /// Those of which the post may not know the latest.
+    pub with_news: BTreeSet<Digest>,
+    written: Option<Ticket>,
+}
+
+impl Holds {
+    pub fn recover_task(&mut self, note: HoldNote, slot: NoteSlot, vault: &mut Vault) {
+        self.tasks.insert(digest(&note.key), (note, slot)).into_iter().for_each(|(_, slot)| vault.erase(slot));
+    }
+
+    /// Damage can bring an older version back.
+    pub fn recover_member(&mut self, note: MemberNote, slot: NoteSlot, vault: &mut Vault) {
+        if self.member(note.hold, note.member).is_some_and(|other| other.stage > note.stage) {
+            return vault.erase(slot);
+        }
+        self.with_news.insert(note.hold);
+        self.members.insert((note.hold, note.member), (note, slot)).into_iter().for_each(|(_, slot)| vault.erase(slot));
+    }
+
+    pub fn task(&self, hold: Digest) -> Option<&HoldNote> {
+        self.tasks.get(&hold).map(|(note, _)| note)
+    }
+
+    pub fn tasks(&self) -> impl Iterator<Item = (Digest, &HoldNote)> {
+        self.tasks.iter().map(|(&hold, (note, _))| (hold, note))
+    }
+
+    pub fn member(&self, hold: Digest, member: NodeId) -> Option<MemberNote> {
+        self.members.get(&(hold, member)).map(|&(note, _)| note)
+    }
+
+    pub fn members(&self, hold: Digest) -> impl Iterator<Item = MemberNote> {
+        self.members.range((hold, NodeId(0))..=(hold, NodeId(u32::MAX))).map(|(_, &(note, _))| note)
+    }
+
+    pub fn is_synced(&self, vault: &Vault) -> bool {
+        self.written.is_none_or(|ticket| vault.is_synced(ticket))
+    }
+
+    pub fn save_task(&mut self, note: HoldNote, permit: &Permit, vault: &mut Vault) {
+        let slot = vault.write_note(permit, &note);
+        self.recover_task(note, slot, vault);
+        self.written = Some(vault.ticket());
+    }
+
+    pub fn save_member(&mut self, note: MemberNote, vault: &mut Vault) {
+        if self.member(note.hold, note.member) != Some(note) {
+            // A member has one note, whose room was found when it was added.
+            let slot = vault.write_note(&vault.overdraft(), &note);
+            self.recover_member(note, slot, vault);
+            self.written = Some(vault.ticket());
+        }
+    }
+
+    pub fn advance(&mut self, hold: Digest, member: NodeId, news: HeldFor, clock: &Clock, vault: &mut Vault) {
+        let Some(task) = self.task(hold) else { return };
+        let new = MemberNote { hold, member, file: None, stage: Stage::Waits, is_untold: false };
+        let mut note = self.member(hold, member).unwrap_or(new);
+        note.file = note.file.or(news.file);
+        if news.stage == Stage::Stopped && note.stage.is_open() {
+            let must_ask = note.file.is_some() && !task.is_first_hand(clock);
+            note.stage = if must_ask { Stage::Stopped } else { Stage::Expired };
+            // A restored disk would not know of a cancellation, so the member must.
+            note.is_untold = must_ask || (note.file.is_some() && task.over_for_ms(clock).is_none());
+        } else if note.stage.task().is_none() {
+            note.stage = note.stage.max(news.stage);
+        }
+        self.save_member(note, vault);
+    }
+
+    /// Moves on every task that waits for `file`.
+    pub fn follow_file(&mut self, file: MessageId, stage: Stage, clock: &Clock, vault: &mut Vault) {
+        for note in self.notes_of(file, |note| note.file == Some(file)) {
+            self.advance(note.hold, note.member, HeldFor { file: note.file, stage }, clock, vault);
+        }
+    }
+
+    pub fn follow_report(&mut self, &Report { id, ref outcome }: &Report, clock: &Clock, vault: &mut Vault) {
+        match (id.flow.class, outcome) {
+            (Class::Bulk, Outcome::Delivered) => self.follow_file(id, Stage::Due, clock, vault),
+            (Class::Bulk, Outcome::Expired) => self.follow_file(id, Stage::Expired, clock, vault),
+            (Class::Task, Outcome::Expired) => {
+                for note in self.notes_of(id, |note| note.stage == Stage::Resumed(id)) {
+                    self.save_member(MemberNote { is_untold: true, ..note }, vault);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The member has had no task on the errand but this one, if it `is_sure`.
+    pub fn hear_answer(
+        &mut self,
+        hold: Digest,
+        member: NodeId,
+        task: Option<MessageId>,
+        is_sure: bool,
+        vault: &mut Vault,
+    ) {
+        let Some(note) = self.member(hold, member) else { return };
+        let stage = match (note.stage, is_sure && (task.is_none() || task == note.stage.task())) {
+            (Stage::Stopped, true) => Stage::Expired,
+            (Stage::Stopped, false) => Stage::InDoubt,
+            (Stage::Resumed(id), true) => Stage::Sent(id),
+            (stage, _) => stage,
+        };
+        self.save_member(MemberNote { stage, ..note }, vault);
+    }
+
+    /// Stops a task for all that still wait, if its lifetime is surely over.
+    pub fn stop_if_over(&mut self, hold: Digest, clock: &Clock, vault: &mut Vault) {
+        if self.task(hold).is_some_and(|task| task.over_for_ms(clock).is_some()) {
+            for note in Vec::from_iter(self.members(hold).filter(|note| note.stage.is_open())) {
+                self.advance(hold, note.member, HeldFor { file: None, stage: Stage::Stopped }, clock, vault);
+            }
+        }
+    }
+
+    pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
+        let is_old = |&(hold, task): &(Digest, &HoldNote)| {
+            let may_be_answered =
+                |note: MemberNote| note.stage <= Stage::Stopped || matches!(note.stage, Stage::Resumed(_));
+            task.over_for_ms(clock).map(Duration::from_millis).is_some_and(|over_for| {
+                over_for > QUESTION_LIFETIME || (over_for > KEPT_FOR && !self.members(hold).any(may_be_answered))
+            })
+        };
+        for hold in Vec::from_iter(self.tasks().filter(is_old).map(|(hold, _)| hold)) {
+            self.tasks.remove(&hold).into_iter().for_each(|(_, slot)| vault.erase(slot));
+            self.with_news.remove(&hold);
+        }
+        let left_over = self.members.extract_if(.., |(hold, _), _| !self.tasks.contains_key(hold));
+        left_over.for_each(|(_, (_, slot))| vault.erase(slot));
+    }
+
+    /// Those of a message's destination that fit.
+    fn notes_of(&self, message: MessageId, fits: impl Fn(&MemberNote) -> bool) -> Vec<MemberNote> {
+        self.tasks.keys().filter_map(|&hold| self.member(hold, message.flow.destination)).filter(fits).collect()
+    }
+}

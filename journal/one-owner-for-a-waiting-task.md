@@ -1,0 +1,48 @@
+# One owner for a waiting task
+
+## The problem
+
+In 0.5.0 the post's folder kept a task that waited for a file, and the post's clock timed it. The node knew nothing of it until it was sent. Testers (models) showed seven
+faults on real processes that all follow from that. The folder can be restored alone, and the post's clock has one reading where an age needs two bounds.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Mend each fault in the post. | Each mend copies something that the node has: bounded ages, a durable cancellation, knowledge of its own disk. Not built. |
+| Give the task its id at once, and hold it at the device. | An id is a place in the order, so "evacuate" would wait behind firmware. Cancelling the file could not stop a task that had left. Not built. |
+| The node stores, times and cancels it, with no id. | Chosen. |
+
+## The design
+
+The node has one note for the task and one for each member (`outbox/holds.rs`). One note for all would be rewritten whole at each receipt, and an order has up to 10,000 members.
+A member's stage only moves forward. So the post can tell the node all that its folder knows, every second, and the answer is the later of the two. That one call serves a new
+order, a restored folder, a restored disk and an order from 0.5.0.
+
+The node sends only when the post says so, which it does after that call. A timer in the node was the first plan. But a restored disk could then send a task before the folder had told it of a cancellation.
+
+A restored disk looks like a restart, so a task that was held through a restart may have been sent by a start that is lost. Only the member can tell:
+
+- **It is sent.** It carries how long it was held, and its file's id. A member that has lost a disk within that time skips it in doubt, unless it first handed over the file after the loss.
+- **It is stopped, or it expires on its way.** The node sends `CallOff`, and the member answers whether any task has had its turn on the errand. Until then the post does not show `expired`.
+- **It is cancelled.** `CallOff` also bars the errand at the member, so the cancellation outlasts a restore of the whole post.
+
+## What failed
+
+The first version asked nobody. It showed a task that was stopped after a restart as `expired` only if its file expired, and otherwise as `unknown`. That was true, but it turned every
+cancellation after a plain restart into a doubt for good, which the audit's check of orders rightly counts as no outcome. It also let a whole restore undo a cancellation. `CallOff` mends both.
+
+Sending the task with the order's own stamp would have let the device time it. But ages also decide the order between an issuer's starts, so it gets a new stamp and what is surely left of its lifetime.
+
+## What it costs
+
+- The store has four new kinds of note, and there are two new control messages and one extension.
+- A held order takes up to 160 bytes of the node's store for each member, and is refused if there is no room.
+- Cancelling a held task sends each member a control message, as cancelling any task does. After a restart the member also answers.
+- After a restart of the post, a cancelled task is `overdue` until its member answers. A member of 0.5.0 does not answer.
+- A device keeps an errand's note for seven days longer.
+- If the post has restarted, and a member loses its disk between reading the file and getting the task, the task is skipped in doubt although it never ran. The record knows only ids, so it cannot clear that.
+
+## What stays open
+
+An application that sends its own errands, forgets one, sends it again and cancels that before it arrives is told `expired`. A cancellation names no errand. A post's orders do not depend on that report.
