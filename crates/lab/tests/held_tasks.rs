@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Entry, HeldFor, Hold, Outcome, Reply, Request, Stage};
+use embermesh_api::{Entry, HeldFor, Hold, Outcome, Record, Reply, Request, Stage};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_lab::faults::Action::{
@@ -199,4 +199,20 @@ fn a_file_of_any_length_can_be_cancelled_after_a_lost_disk() {
         let kept: Vec<_> = (1..=3).flat_map(|node| mesh.holdings(node)).filter(|one| one.flow == file.flow).collect();
         assert!(kept.is_empty(), "{len} {has_arrived} {kept:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a record knows no errands")]
+fn a_record_clears_a_member_that_lost_its_disk_between_the_file_and_the_task() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Kill, Start]);
+    rollout.mesh.connect(2, 3);
+    rollout.mesh.run_for(90.0);
+    rollout.mesh.act(2, [Kill, Erase, Start]);
+    let mut record = Record::default();
+    rollout.mesh.inbox(2).iter().for_each(|entry| record.note(entry));
+    rollout.mesh.run_for(1.0);
+    rollout.mesh.call(2, Request::PresentRecord(Box::new(record)));
+    assert!(rollout.run_for(90).task().is_some());
+    assert_eq!(rollout.runs(), 1, "a record knows no errands");
 }

@@ -127,7 +127,9 @@ fn call_off(source: &mut Source, hold: Digest) {
         |note: MemberNote| (note, CallOff { errand: hold, left_s, over_s, resumed: task.mark(note.file, clock) });
     for (note, call) in Vec::from_iter(holds.members(hold).filter(|note| note.is_untold).map(call_to)) {
         let is_revoked = source.io.keyring.check_device(note.member) == Err(Refusal::RevokedNode);
-        if is_revoked || source.send_control(note.member, &Control::CallOff(call)).is_ok() {
+        let call = Control::CallOff(call);
+        let mut tell = |to| source.admit_lasting_control(to, 0).and_then(|()| source.send_control(to, &call));
+        if is_revoked || tell(note.member).is_ok() {
             source.outbox.holds.save_member(MemberNote { is_untold: false, ..note }, source.io.vault);
         }
     }

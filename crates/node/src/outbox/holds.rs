@@ -92,7 +92,7 @@ impl Note for MemberNote {
 }
 
 #[derive(Default)]
-pub struct Holds {
+pub struct HeldTasks {
     tasks: BTreeMap<Digest, (HoldNote, NoteSlot)>,
     members: BTreeMap<(Digest, NodeId), (MemberNote, NoteSlot)>,
     /// Those of which the post may not know the latest.
@@ -100,7 +100,7 @@ pub struct Holds {
     written: Option<Ticket>,
 }
 
-impl Holds {
+impl HeldTasks {
     pub fn recover_task(&mut self, note: HoldNote, slot: NoteSlot, vault: &mut Vault) {
         self.tasks.insert(digest(&note.key), (note, slot)).into_iter().for_each(|(_, slot)| vault.erase(slot));
     }

@@ -61,7 +61,7 @@ use exposure::Exposures;
 pub use fate::{Awaited, Ending, Fate, Told};
 use fates::Fates;
 use health::Pulse;
-use holds::Holds;
+use holds::HeldTasks;
 use holdups::Holdups;
 pub use holdups::MOST_BLOCKERS;
 use inquiries::Inquiries;
@@ -100,7 +100,7 @@ pub struct Outbox {
     floor_told: Option<(FlowId, Ranges)>,
     lineage: Lineage,
     devices: Devices,
-    holds: Holds,
+    holds: HeldTasks,
     holdups: Holdups,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     refused_until: BTreeMap<NodeId, Instant>,
@@ -131,7 +131,7 @@ impl Outbox {
             packers: Packers::default(),
             lineage: Lineage::new(epoch),
             devices: Devices::default(),
-            holds: Holds::default(),
+            holds: HeldTasks::default(),
             holdups: Holdups::default(),
             refused_until: BTreeMap::new(),
             listed_in_batch: None,

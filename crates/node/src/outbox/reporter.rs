@@ -10,7 +10,7 @@ use embermesh_vault::{NoRoom, Permit};
 use super::devices::Devices;
 use super::fate::{Awaited, Told};
 use super::fates::Fates;
-use super::holds::Holds;
+use super::holds::HeldTasks;
 use super::inquiries::Inquiries;
 use super::numbering::{BookingState, Numbering};
 use super::numbers::Numbers;
@@ -25,7 +25,7 @@ pub struct Reporter<'a> {
     pub(super) inquiries: &'a mut Inquiries,
     pub(super) devices: &'a mut Devices,
     pub(super) numbers: &'a Numbers,
-    pub(super) holds: &'a mut Holds,
+    pub(super) holds: &'a mut HeldTasks,
     pub(super) inbox: &'a dyn InboxHandle,
     pub(super) io: Io<'a>,
 }

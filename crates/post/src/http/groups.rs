@@ -150,9 +150,6 @@ fn why_missing(state: TaskState, file: Option<TaskState>, waits_for: Option<&Str
         (TaskState::Accepted | TaskState::HandedOn, _, Some(reason)) => return Some(format!("it waits for {reason}")),
         (TaskState::Accepted | TaskState::HandedOn, ..) => "it is on its way",
         (TaskState::Held, ..) => "the post sends it once it has room, and is sure that its lifetime is not over",
-        (TaskState::Overdue, Some(_), _) => {
-            "it will not be sent, and the member has yet to confirm that it never had it"
-        }
         (TaskState::Overdue, ..) => {
             "it was cancelled or its lifetime is over, and the member has yet to say if it came"
         }

@@ -11,6 +11,7 @@ use embermesh_api::{HeldFor, Hold, Refusal, Reply, Request, Stage};
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::http::Failure;
 
+pub use super::recall::learn_starts;
 use super::submitting::group_key;
 use super::{Desk, recall};
 use crate::clock::Moment;
@@ -25,7 +26,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 type Holds = BTreeMap<String, bool>;
 
 pub(crate) async fn keep_releasing(post: Post) -> anyhow::Result<()> {
-    while recall::learn_starts(&post).await.is_err() {
+    while learn_starts(&post).await.is_err() {
         tokio::time::sleep(LOOK_EVERY).await;
     }
     loop {

@@ -64,7 +64,7 @@ pub(super) async fn check_file(desk: &impl Desk, file: &str, members: &[NodeId])
 }
 
 /// Brings up to date which starts are of the node's present disk. The node knows only its latest, so each start calls this.
-pub(super) async fn learn_starts(desk: &impl Desk) -> Result<(), Failure> {
+pub async fn learn_starts(desk: &impl Desk) -> Result<(), Failure> {
     let (before, of_files): (Vec<_>, BTreeSet<_>) = desk.with(|picture, _| {
         let files = picture.groups.orders.values().filter(|order| order.file.is_some());
         (picture.groups.starts().to_vec(), files.flat_map(Order::ids).map(|id| id.flow.epoch).collect())

@@ -60,7 +60,7 @@ impl Drill<'_> {
         self.operator.check_release(self.harness.mesh(), &mut self.findings);
         for (number, member) in self.shown_expired.clone() {
             self.demand(
-                !self.has_run(number, member),
+                !self.has_run(number, member) || self.ordered_anew_s(number).is_some(),
                 Promise::TrueReports,
                 "shown expired, and then run",
                 number,

@@ -35,8 +35,7 @@ impl Drill<'_> {
         let file_s = device.files.iter().find(|file| file.order == number).map_or(f64::INFINITY, |file| file.at_s);
         self.demand(file_s <= run.at_s, Promise::TaskOrder, "a task ran before its file", number, node);
         let done_s = |errand| self.post.done_s.get(&(errand, number)).copied();
-        // A post that has lost an order takes its repeat for a new one.
-        let repeated_s = done_s(Errand::Repeat).filter(|_| !self.case.kept_its_disk(self.post.node));
+        let repeated_s = self.ordered_anew_s(number);
         let ordered_s = repeated_s.or(done_s(Errand::Send)).unwrap_or(f64::INFINITY);
         let mut cancelled_s = [Errand::Cancel, Errand::CancelFile].into_iter().filter_map(done_s);
         let was_called_off = cancelled_s.any(|at_s| at_s < file_s)
@@ -53,6 +52,12 @@ impl Drill<'_> {
             number,
             node,
         );
+    }
+
+    /// A held task has no booking, so a post that has lost its order takes the repeat for a new one.
+    pub(super) fn ordered_anew_s(&self, number: usize) -> Option<f64> {
+        let may_be_lost = self.orders[number].file.is_some() && !self.case.kept_its_disk(self.post.node);
+        self.post.done_s.get(&(Errand::Repeat, number)).copied().filter(|_| may_be_lost)
     }
 
     /// Whether a task was never sent because it or its file was cancelled or has outlived its lifetime.

@@ -50,6 +50,7 @@ pub struct Post {
     job: Option<Job>,
     /// It takes turns with the operator's job.
     releasing: Option<Job>,
+    /// Zero until a start has done that once.
     release_s: f64,
     tracing: Option<Job>,
     shelf: Shelf,
@@ -95,7 +96,7 @@ impl Post {
     pub fn suffer(&mut self, action: Action) {
         match action {
             Action::Kill => {
-                (self.desk, self.job, self.releasing, self.tracing) = Default::default();
+                (self.desk, self.job, self.releasing, self.release_s, self.tracing) = Default::default();
                 self.reports_seen = self.reports_saved;
             }
             Action::Start => self.desk = Some(SimulatedDesk::open(&self.shelf)),
@@ -140,8 +141,7 @@ impl Post {
             self.trace_s = now_s + TRACE_EVERY_S;
         }
         if self.is_idle() && now_s >= self.release_s && orders.iter().any(|order| order.file.is_some()) {
-            let desk = desk.clone();
-            self.releasing = Some(Box::pin(async move { orders::held::release(&desk).await.is_ok() }));
+            self.releasing = Some(Box::pin(release(desk.clone(), self.release_s == 0.0)));
         }
         if let Some(&(errand, number)) = self.errands.front().filter(|_| self.is_idle() && now_s >= self.retry_s) {
             self.tried_s.entry((errand, number)).or_insert(now_s);
@@ -171,6 +171,10 @@ fn poll(job: &mut Option<Job>) -> Option<bool> {
     let Poll::Ready(worked) = job.as_mut()?.as_mut().poll(&mut Context::from_waker(Waker::noop())) else { return None };
     *job = None;
     Some(worked)
+}
+
+async fn release(desk: SimulatedDesk, is_first: bool) -> bool {
+    (!is_first || orders::held::learn_starts(&desk).await.is_ok()) && orders::held::release(&desk).await.is_ok()
 }
 
 async fn trace(desk: SimulatedDesk) -> bool {
