@@ -17,6 +17,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A file should not start again when its route changes](files-that-restart.md)
 - [What a finished start costs](finished-starts.md)
 - [A group is one message for each member, accepted in one commit](groups.md)
+- [One owner for a waiting task](one-owner-for-a-waiting-task.md)
 - [The last known losses and wrong answers of 0.5.0](last-known-losses.md)
 - [A retry whose key was lost with the disk](lost-keys.md)
 - [What a source says from an old disk](old-disk-reports.md)
