@@ -52,6 +52,8 @@ pub struct Exposures(BTreeMap<FlowId, Exposure>);
 #[derive(Debug, Default)]
 struct Exposure {
     waiting: Ranges,
+    /// About how much longer they are for a neighbour of release 0.4.0.
+    long_form_adds: u64,
     /// How many pieces have lately left, fading over [`LEAVES_WITHIN`].
     left: f64,
     /// For how many seconds any have lately been waiting, fading alike.
@@ -73,6 +75,7 @@ impl Exposure {
     fn count_departures(&mut self, on_one_disk: &Ranges, now: Instant) {
         let waited = self.waiting.count();
         self.waiting = self.waiting.intersection(on_one_disk);
+        self.long_form_adds = self.long_form_adds * self.waiting.count() / waited.max(1);
         self.waited_s += (now - self.counted_at).as_secs_f64();
         self.fade(now);
         self.left += (waited - self.waiting.count()) as f64;
@@ -100,7 +103,7 @@ impl Exposures {
         self.0.entry(id).and_modify(|exposure| {
             exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
             if is_alone {
-                exposure.waiting = Ranges::default();
+                (exposure.waiting, exposure.long_form_adds) = Default::default();
             }
         });
     }
@@ -114,7 +117,7 @@ impl Exposures {
         let waited = io.clock.least_age(oldest.stamp).min(now - *clear_at);
         let window = LATE_AFTER + (*clear_at - now);
         // A neighbour that lets the oldest wait longer on idle air is deaf, so its radio's rate means nothing.
-        let is_full = waited < LATE_AFTER && self.exposed_bytes(io) >= Self::most_bytes_in(id, window, io);
+        let is_full = waited < LATE_AFTER && self.fills_every_radio(id, window, io);
         // A link that is slow to carry so little is lossy or far, and its air is idle.
         let is_slight = takers(id, io).any(|one| is_slight_for(one, flow.bytes_of(waiting)));
         if (!is_slight && self.is_falling_behind(id, waited, io)) || is_full {
@@ -124,16 +127,20 @@ impl Exposures {
         }
     }
 
-    /// The flows to all destinations share this node's radios.
-    fn exposed_bytes(&self, io: &Io) -> u64 {
-        let exposed = self.0.iter().filter(|(_, exposure)| !exposure.waiting.is_empty());
-        exposed.filter_map(|(id, exposure)| Some(io.flows.get(id)?.bytes_of(&exposure.waiting))).sum()
-    }
-
-    /// What the flow's best radio could carry in `span`. A link's price is no such bound, since an untried one's is raised.
-    fn most_bytes_in(id: FlowId, span: Duration, io: &Io) -> u64 {
-        let most_bytes = |one: &Neighbour| one.spare_air.most_bytes_in(span).unwrap_or_else(|| one.bytes_in(span));
-        takers(id, io).map(most_bytes).max().unwrap_or(u64::MAX)
+    /// Whether what waits would take `span` to reach any of the flow's takers. The flows to all destinations share the radios.
+    fn fills_every_radio(&self, id: FlowId, span: Duration, io: &Io) -> bool {
+        let (mut bytes, mut long_form_adds) = (0, 0);
+        for (id, exposure) in self.0.iter().filter(|(_, exposure)| !exposure.waiting.is_empty()) {
+            bytes += io.flows.get(id).map_or(0, |flow| flow.bytes_of(&exposure.waiting));
+            long_form_adds += exposure.long_form_adds;
+        }
+        let is_filled = |one: &Neighbour| {
+            let is_old = one.last_hello.as_ref().is_some_and(|hello| !hello.traits.is_after_0_4());
+            // A link's price is no such bound, since an untried one's is raised.
+            let most_bytes = one.spare_air.most_bytes_in(span).unwrap_or_else(|| one.bytes_in(span));
+            bytes + u64::from(is_old) * long_form_adds >= most_bytes
+        };
+        takers(id, io).next().is_some() && takers(id, io).all(is_filled)
     }
 
     /// Whether the air is taking the flow's readings away too slowly. The oldest has `waited` so long.
@@ -182,6 +189,8 @@ impl Exposures {
             let airtime = Duration::from_micros(flow.bytes_of(&flow.on_one_disk()) * u64::from(cost) / 1000);
             exposure.clear_at = io.clock.now() + 2 * airtime;
         }
+        let held = pieces.clone().filter_map(|seq| io.flows.get(&id)?.get(seq));
+        exposure.long_form_adds += held.map(|held| io.vault.long_form_adds(held)).sum::<u64>();
         exposure.waiting.insert(pieces);
     }
 

@@ -11,7 +11,8 @@ use embermesh_wire::piece::Extension;
 
 use super::accept::{check_lifetime, stored_bytes};
 use super::identity::Identity;
-use super::object::{self, STUB_BYTES, is_spreadable, takers_of_stubs};
+use super::identity::refill::Repeat;
+use super::object::{self, STUB_BYTES, Stub, is_spreadable, takers_of_stubs};
 use super::{Draft, Source};
 use crate::keys::{MOST_KEY_BYTES, digest};
 
@@ -117,20 +118,25 @@ fn write_portions(
     let new = group.members.iter().zip(&identities).filter(|(_, identity)| matches!(identity, Identity::New(_)));
     let new = Vec::from_iter(new.map(|(&to, _)| to));
     let is_stub = |len| len < body.len() as u64;
-    let stub = new.iter().find(|to| is_stub(lens[to])).map(|&to| object::store(source, to, body)).transpose()?;
+    let mut stub = new.iter().find(|to| is_stub(lens[to])).map(|&to| object::store(source, to, body)).transpose()?;
     admit(source, group.class, &new, &lens)?;
     let errand = group.key.as_deref().filter(|_| group.is_errand).map(digest);
     for ((envelope, identity), (to, len)) in envelopes.iter().zip(identities).zip(lens) {
+        let is_shared = group.class == Class::Task && group.members.len() > 1;
+        let mut extensions = Vec::from_iter(is_shared.then(Extension::of_group));
+        extensions.extend(errand.map(|errand| Extension::naming_errand(&errand)));
+        extensions.extend(extras.get(&to).cloned());
         portions.push(match identity {
-            Identity::Repeat(id) => Portion::Repeat(id),
+            Identity::Repeat(id) => {
+                extensions.extend(group.name.as_deref().map(name_extension));
+                refill(source, (id, envelope), extensions, body, &mut stub)?;
+                Portion::Repeat(id)
+            }
             Identity::New(place) => {
                 let draft = source.check_envelope(envelope, len, place);
                 blame(std::iter::once((&to, draft.as_ref().err().cloned())))?;
                 let mut draft = draft?;
-                let is_shared = group.class == Class::Task && group.members.len() > 1;
-                draft.head.extensions.extend(is_shared.then(Extension::of_group));
-                draft.head.extensions.extend(errand.map(|errand| Extension::naming_errand(&errand)));
-                draft.head.extensions.extend(extras.get(&to).cloned());
+                draft.head.extensions.extend(extensions);
                 let stub = stub.as_ref().filter(|_| is_stub(len));
                 draft.head.extensions.extend(stub.map(|stub| stub.extension.clone()));
                 write_named(source, &mut draft, group.name.as_deref(), stub.map_or(body, |stub| &stub.body))?;
@@ -144,6 +150,30 @@ fn write_portions(
         _ = source.io.vault.permit_to_note(drafts.count() * MOST_KEY_BYTES)?;
     }
     Ok(())
+}
+
+/// Puts back what damage has taken of one member's message, be that the `body` or its `stub`.
+fn refill(
+    source: &mut Source,
+    (id, envelope): (MessageId, &Envelope),
+    mut extensions: Vec<Extension>,
+    body: &[u8],
+    stub: &mut Option<Stub>,
+) -> Result<(), Refusal> {
+    let first = source.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq));
+    let is_stub = is_spreadable(id.flow.class, body.len() as u64) && first.is_some_and(|first| first.to_end == 1);
+    if is_stub && stub.is_none() && (source.has_lost(id, id.seq) || source.io.vault.store().damaged_records() > 0) {
+        *stub = Some(object::store(source, id.flow.destination, body)?);
+    }
+    let body = match stub.as_ref() {
+        _ if !is_stub => body,
+        Some(stub) => {
+            extensions.push(stub.extension.clone());
+            &stub.body
+        }
+        None => return Ok(()),
+    };
+    source.refill_from(&Repeat { id, envelope, len: body.len() as u64, extensions: &extensions }, body)
 }
 
 fn write_named(source: &mut Source, draft: &mut Draft, name: Option<&str>, body: &[u8]) -> Result<(), Refusal> {

@@ -73,8 +73,10 @@ impl Holder<'_> {
             }
         }
         // A destination has checked the seals itself.
-        if let Some((Reason::Invalid, pieces)) = refused.filter(|_| !self.common.keyring.is_for_me(id)) {
-            self.dispute(id, from, &pieces, false);
+        match refused.filter(|_| !self.common.keyring.is_for_me(id)) {
+            Some((Reason::Invalid, pieces)) => self.dispute(id, from, &pieces, false),
+            Some((Reason::StoreFull, pieces)) => self.dispute_unreadable(id, from, &pieces),
+            _ => {}
         }
     }
 }

@@ -76,6 +76,10 @@ pub struct RelayPart {
     pub(super) put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
     pub(super) reseals: bool,
+    /// When its silence last made this source ask whether the destination has gone back a release.
+    pub(super) release_asked_at: Option<Instant>,
+    /// This source has looked for coded pieces since it learnt that the destination reads none.
+    pub(super) has_sought_coded: bool,
     /// When its seals were last refused, unless the destination has taken a piece from this node since.
     pub(super) seals_refused_at: Option<Instant>,
     /// Their seals may be of no use. A relay takes a copy with another seal in their place, and a source expects a refusal.

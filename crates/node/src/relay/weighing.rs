@@ -44,6 +44,11 @@ impl<'a> Scale<'a> {
         u64::from(held.bytes) + (more + self.resealing_bytes) as u64
     }
 
+    /// About the room that its taker needs for a piece.
+    pub fn room_for(&self, held: &Held) -> u64 {
+        u64::from(held.bytes) + if self.is_long_form { self.vault.long_form_adds(held) } else { 0 }
+    }
+
     /// Weighs a piece that opens another run.
     pub fn weigh_first(&mut self, held: &Held) -> u64 {
         self.last_pattern = None;

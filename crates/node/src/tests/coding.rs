@@ -8,7 +8,7 @@ use embermesh_api::Outcome::Delivered;
 use embermesh_api::Request;
 use embermesh_bundle::Class::{self, Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{self, Post, Sensor, Truck};
-use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, PIECE_BYTES, Wire};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Wire};
 use embermesh_clock::Age;
 use embermesh_keyring::{Body, Keyring, plain_body};
 use embermesh_store::{LogStore, Store};
@@ -19,7 +19,7 @@ use embermesh_wire::{Answer, Purpose, Reason, Record};
 
 use super::keys::{revocation, rotate};
 use super::mesh::{Mesh, ROGUE};
-use super::rogue::Voice;
+use super::rogue::{Voice, black_hole, numbers};
 
 fn reading(number: usize) -> String {
     let (degrees, wind) = (20.0 + (number * 7 % 23) as f64 / 10.0, number * 5 % 17);
@@ -260,17 +260,18 @@ fn in_an_old_fleet_a_source_encrypts_from_its_first_receipt_on_and_after_a_resta
     assert_read(&mesh, 0..9);
 }
 
-#[test]
-fn a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain() {
-    let mut mesh = old_fleet(&[Post], &[]);
+/// The scripted device stands beside node `hop`, and refuses coded pieces for `reason`.
+fn assert_sent_plain_after_going_back(hop: u32, reason: Reason) {
+    let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
     mesh.core(1).common_mut().hear_release(NodeId(ROGUE), true);
     let task = "photograph the ridge; ".repeat(200);
     mesh.send(1, ROGUE, Task, task.as_bytes());
     let read = Rc::new(RefCell::new(BTreeMap::new()));
     let plain = read.clone();
-    mesh.capture(&[1], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| match record {
+    mesh.capture(&[hop], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| match record {
+        Record::Hello(_) => voice.claim_route(from, NodeId(ROGUE), Sensor),
         Record::Run(run) if pieces.iter().any(|piece| !piece.coding.is_plain()) => {
-            let refused = Some((Reason::Invalid, pieces.iter().map(|piece| piece.seq).collect()));
+            let refused = Some((reason, numbers(pieces)));
             voice.say(from, &Record::Answer(Answer { refused, ..Answer::new(run.terms) }));
         }
         _ => {
@@ -281,9 +282,67 @@ fn a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain
             voice.swallow(from, record, pieces);
         }
     });
-    mesh.run_for(120);
+    mesh.run_for(30);
+    // The scripted device signs nothing, so this stands for its receipt.
+    if is_asking_for_a_release(&mut mesh) {
+        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), false);
+    }
+    mesh.run_for(90);
     assert!(mesh.status(1).counters.bytes_after_packing < 400);
-    assert!(read.take().into_values().flatten().eq(task.bytes()));
+    assert!(read.take().into_values().flatten().eq(task.bytes()), "{hop} {reason:?}");
+}
+
+fn is_asking_for_a_release(mesh: &mut Mesh) -> bool {
+    let mut flows = mesh.core(1).common_mut().flows.iter();
+    flows.any(|(id, flow)| (id.destination, id.class) == (NodeId(ROGUE), Class::Control) && !flow.held().is_empty())
+}
+
+/// Release 0.4.0 finds a coded piece's tag false. A signature is true, and then it refuses as if it were full.
+#[test]
+fn a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain() {
+    for (hop, reason) in (1..=3).flat_map(|hop| [(hop, Reason::Invalid), (hop, Reason::StoreFull)]) {
+        assert_sent_plain_after_going_back(hop, reason);
+    }
+}
+
+#[test]
+fn a_source_asks_for_the_release_of_a_silent_device_behind_an_old_relay_or_a_gap() {
+    for (has_route, quiet_s) in [(true, 50), (false, 3590)] {
+        let mut mesh = old_fleet(&[Post], &[]);
+        if has_route {
+            mesh.capture(&[1], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+                if let Record::Hello(_) = record {
+                    voice.claim_route(from, NodeId(ROGUE), Sensor);
+                }
+                voice.swallow(from, record, pieces)
+            });
+        }
+        mesh.run_for(30);
+        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), true);
+        mesh.send(1, ROGUE, Task, b"turn north");
+        mesh.run_for(quiet_s);
+        assert!(!is_asking_for_a_release(&mut mesh));
+        mesh.run_for(20);
+        assert!(is_asking_for_a_release(&mut mesh), "{has_route}");
+    }
+}
+
+#[test]
+fn a_source_takes_no_more_readings_than_can_reach_an_old_neighbour_in_their_long_form() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    mesh.refit(crate::RadioSpec::ip(50_000, 1200));
+    let copied = Rc::new(RefCell::new(Ranges::default()));
+    let taken = copied.clone();
+    mesh.capture(&[2], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+        taken.borrow_mut().add(&numbers(pieces));
+        black_hole(voice, from, record, pieces);
+    });
+    mesh.run_for(30);
+    let is_accepted = |number: &usize| mesh.try_send(2, 1, Reading, reading(*number).repeat(3).as_bytes()).is_ok();
+    let accepted = (0..3000).take_while(is_accepted).count() as u64;
+    mesh.run_for(30);
+    assert!(accepted > 100);
+    assert_eq!(copied.borrow().count(), accepted);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Damage at a source with no second copy takes only what lay there, and a retry puts that back.
 
+use embermesh_api::Group;
 use embermesh_api::Outcome::{Delivered, Expired, Overdue};
-use embermesh_bundle::Role::{Drone, Post};
+use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 
 use super::{PAGE_BYTES, move_to_a_card, spoil_bytes};
@@ -34,6 +35,23 @@ fn a_retry_puts_back_what_damage_has_taken_and_that_gets_a_second_copy() {
             mesh.meet(2, 3, 90.0);
             assert_eq!(mesh.delivered(2), [id], "{class} {len} {at} {is_booked} {restarts}");
         }
+    }
+}
+
+#[test]
+fn so_does_the_retry_of_a_task_or_a_file_for_a_group() {
+    for (class, len, at) in [(Class::Task, 300, 100), (Class::Bulk, 3000, 100), (Class::Bulk, 20_000, 0)] {
+        let mut mesh = Harness::unpacked(&[Post, Sensor, Sensor]);
+        let group =
+            Group { key: Some("key".into()), ..Group::new([2, 3].map(NodeId), class, Duration::from_secs(3600)) };
+        let submit = || Request::SubmitGroup { group: group.clone(), body: vec![7; len] };
+        let id = accepted(mesh.call(1, submit()));
+        spoil_bytes(&mesh, 1, id, at);
+        mesh.act(1, [Kill, Start]);
+        assert_eq!(accepted(mesh.call(1, submit())), id);
+        mesh.connect(1, 2);
+        mesh.meet(1, 3, 120.0);
+        assert_eq!([2, 3].map(|member| mesh.delivered(member).len()), [1, 1], "{class} {len}");
     }
 }
 
