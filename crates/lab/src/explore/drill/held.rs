@@ -69,6 +69,7 @@ impl Drill<'_> {
         });
         let state =
             shown.and_then(|it| it.members.keys().zip(it.states(&picture.tasks)).find(|(one, _)| **one == member));
+        tracing::info!(number, ?state, "an order at the end");
         has_cause
             && shown.is_some_and(|shown| shown.given_up.contains(&member))
             && matches!(state, Some((_, TaskState::Expired)))

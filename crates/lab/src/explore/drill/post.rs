@@ -224,7 +224,10 @@ async fn send(
     let to = orders::Recipients { group: key.clone(), members: Ok(order.members.iter().copied().collect()) };
     match orders::send(desk, key.clone(), to, contents, bookings).await {
         // A post that has lost the file's order or its disk refuses the task for good.
-        Err(failure) => is_held && failure.status().is_client_error(),
+        Err(failure) => {
+            tracing::info!(key, status = %failure.status(), "an order failed");
+            is_held && failure.status().is_client_error()
+        }
         Ok(()) => desk.with(|picture, _| {
             let sent = &picture.groups.orders[&key];
             let has_lapsed = |member| sent.members[&member] == Some(Err(Refusal::BookingLapsed));
