@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_api::{Entry, HeldFor, Hold, Outcome, Record, Reply, Request, Stage};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_lab::explore::{Case, FIRST_ROLLOUT};
 use embermesh_lab::faults::Action::{
     Erase, Kill, Restore, SetClock, Snapshot, Start, StartApplication, StopApplication,
 };
@@ -215,4 +216,12 @@ fn a_record_clears_a_member_that_lost_its_disk_between_the_file_and_the_task() {
     rollout.mesh.call(2, Request::PresentRecord(Box::new(record)));
     assert!(rollout.run_for(90).task().is_some());
     assert_eq!(rollout.runs(), 1, "a record knows no errands");
+}
+
+#[test]
+fn a_file_that_took_many_starts_can_be_waited_for() {
+    for seed in [138, 1193, 2018, 2240].map(|number| FIRST_ROLLOUT + number) {
+        let trial = Case::from_seed(seed, Default::default()).play().unwrap();
+        assert!(trial.summary.kept(), "{seed}");
+    }
 }

@@ -21,6 +21,8 @@ use crate::watch;
 
 /// The radios are served between one batch and the next.
 const KEYS_PER_BATCH: usize = 512;
+/// These are kept even if they sent no file, since a later start may send one under their bookings.
+const MOST_STARTS: usize = 256;
 /// The shortest lifetime that a node takes.
 const LEAST_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -77,6 +79,8 @@ pub async fn learn_starts(desk: &impl Desk) -> Result<(), Failure> {
     let is_same_disk = before.last().is_some_and(|last| known.contains(last));
     let earlier =
         of_files.into_iter().filter(|start| known.contains(start) || (is_same_disk && before.contains(start)));
+    let latest = &before[if is_same_disk { before.len().saturating_sub(MOST_STARTS) } else { before.len() }..];
+    let earlier = earlier.filter(|start| !latest.contains(start)).chain(latest.iter().copied());
     let starts = Vec::from_iter(earlier.filter(|&start| start != present).chain([present]));
     if starts != before {
         desk.with(|picture, _| picture.groups.set_starts(starts));

@@ -96,7 +96,7 @@ impl Groups {
         self.starts.take_rows(which, out);
     }
 
-    /// The starts of the node's present disk that sent an order's file, and then the latest.
+    /// The starts of the node's present disk that sent an order's file, and then its latest ones in order.
     pub fn starts(&self) -> &[Epoch] {
         self.starts.get(&()).map_or(&[], Vec::as_slice)
     }
