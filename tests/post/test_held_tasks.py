@@ -144,6 +144,21 @@ def test_a_folder_and_a_disk_that_are_restored_together_do_not_send_the_task_aga
     assert handed == ["v2.bin", "install"]
 
 
+def test_repeating_both_orders_gives_them_to_a_revoked_members_successor(rig):
+    post = rig.enrol().start(1, "[post]")
+    publish = lambda decree: rig.run("publish", f"fleet/decrees/{decree}", "-s", rig.home(1) / "api.sock")
+    rig.run("revoke", "fleet", "2")
+    publish("revoke-2-0")
+    with pytest.raises(subprocess.CalledProcessError):
+        send_file(rig)
+    assert send_task(post).members == {2: "refused", 3: "held"}
+    shutil.rmtree(rig.home(2) / "data")
+    rig.run("enrol", "fleet", "--replace", "2")
+    publish("announce-2-1")
+    send_file(rig)
+    assert send_task(post).members == {2: "held", 3: "held"}
+
+
 @pytest.fixture(scope="module")
 def release_0_5():
     build = [Path(__file__).parents[2] / ".ci/released", "8c097293"]

@@ -223,6 +223,9 @@ pub async fn send(
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
     if contents.after.is_some() && !is_new {
+        // Those that were refused get another try.
+        let again = unsent.iter().map(|&member| (member, None));
+        desk.with(|picture, _| picture.groups.orders.edit(&key).map(|order| order.members.extend(again)));
         return Ok(held::square(desk, &key, &held::list(desk).await?, |_| false).await??);
     } else if contents.after.is_some() {
         let taken = held::exchange(desk, &key, true, |_| false).await?;

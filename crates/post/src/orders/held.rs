@@ -111,8 +111,10 @@ pub(super) async fn exchange(
     is_stopped: impl Fn(&NodeId) -> bool,
 ) -> Result<Result<(), Refusal>, Failure> {
     let hold = desk.with(|picture, now| {
+        refuse_the_revoked(picture, key);
         let order = &picture.groups.orders[key];
         let after = order.after.as_ref()?;
+        let accepted = order.members.iter().filter(|(_, answer)| !matches!(answer, Some(Err(_))));
         let held_for = |&member: &NodeId| {
             let stage = stage_of(picture, order, member);
             let stage = if is_stopped(&member) { stage.max(Stage::Stopped) } else { stage };
@@ -123,7 +125,7 @@ pub(super) async fn exchange(
             body: after.task.0.clone(),
             lifetime: after.until.since(now),
             age: (!is_new).then(|| now.since(order.sent)),
-            members: order.members.keys().map(held_for).collect(),
+            members: accepted.map(|(member, _)| held_for(member)).collect(),
         })
     });
     let Some(hold) = hold else { return Ok(Ok(())) };
@@ -138,6 +140,19 @@ pub(super) async fn exchange(
     }
 }
 
+/// A member that is refused the file because it is revoked is refused the task too, until the order is repeated.
+fn refuse_the_revoked(picture: &mut Picture, key: &String) -> Option<()> {
+    let order = picture.groups.orders.get(key)?;
+    let is_revoked = |&member: &NodeId| {
+        picture.groups.file_for(order, member, &picture.tasks) == Some(TaskState::Refused)
+            && picture.nodes.get(member).is_some_and(|known| !known.has_keys)
+    };
+    for member in Vec::from_iter(order.held().filter(is_revoked)) {
+        picture.groups.orders.edit(key)?.members.insert(member, Some(Err(Refusal::RevokedNode)));
+    }
+    Some(())
+}
+
 /// How far a member's task has got, by what the folder knows.
 fn stage_of(picture: &Picture, order: &Order, member: NodeId) -> Stage {
     let awaited = order.after.as_ref().and_then(|after| picture.groups.orders.get(&after.order));
@@ -150,7 +165,6 @@ fn stage_of(picture: &Picture, order: &Order, member: NodeId) -> Stage {
     };
     ending_of(order, member)
         .unwrap_or_else(|| match file {
-            Some(TaskState::Refused) if picture.nodes.get(member).is_some_and(|it| !it.has_keys) => Stage::Expired,
             _ if order.cancelled || is_file_cancelled() => Stage::Stopped,
             Some(TaskState::Delivered) => Stage::Due,
             _ => Stage::Waits,
