@@ -1,7 +1,10 @@
 """Nodes whose only radio is a KISS modem."""
 
+import fcntl
+import os
 import random
 import shutil
+import termios
 import time
 
 import pytest
@@ -99,3 +102,15 @@ def test_a_crash_loop_does_not_renew_the_duty_cycle(rig, channel, loses_disk):
         time.sleep(1)
         rig.kill(2)
     assert airtime_s() <= 0.05 * (time.monotonic() - began)
+
+
+def test_a_serial_port_is_locked_and_gets_its_speed_back_if_another_program_changes_it(rig, channel):
+    modem = SerialMock(channel, rig.enrol().folder)
+    start(rig, 1, modem, FAST)
+    eventually(lambda: modem.sent)
+    with open(os.open(modem.address, os.O_RDWR | os.O_NOCTTY)) as port:
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(port, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        own = termios.tcgetattr(port)
+        termios.tcsetattr(port, termios.TCSANOW, [*own[:4], termios.B9600, termios.B9600, own[6]])
+        eventually(lambda: termios.tcgetattr(port)[5] == own[5])

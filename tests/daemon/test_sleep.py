@@ -105,3 +105,11 @@ def test_an_application_wakes_its_sensor_and_keeps_it_awake_but_status_does_not(
     assert sensor.status()["counters"]["asleep_ms"] == asleep_ms
     rig.run("power", "--stay-awake", "0s", "--socket", rig.home(2) / "api.sock")
     eventually(lambda: b"now asleep" in rig.run("status", "--socket", rig.home(2) / "api.sock"))
+
+
+def test_a_command_that_is_slow_to_switch_the_radio_on_is_left_to_finish(rig):
+    script = "trap 'sleep 3; touch on; exit' TERM; touch off; sleep 60 & wait"
+    sensor = rig.enrol().start(2, power(10, "sh", "-c", script, "{milliseconds}"))
+    eventually((rig.home(2) / "off").exists)
+    sensor.read_inbox(None)
+    eventually((rig.home(2) / "on").exists)

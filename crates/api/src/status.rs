@@ -239,6 +239,9 @@ pub struct LinkStatus {
     /// Present if longer frames have failed where short ones pass, as at the edge of range or with an `mtu` too large.
     pub frame_limit_bytes: Option<usize>,
     pub round_trip_ms: f64,
+    /// Since the neighbour was last heard. A modem can take minutes to miss one that has gone.
+    #[serde(default)]
+    pub heard_s_ago: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -203,7 +203,14 @@ impl<'a> Driver<'a> {
 
     /// Call it when the node has nothing left to do. Returns whether a nap has begun or ended.
     fn poll_sleep(&mut self, cx: &mut Context, now: Now) -> io::Result<bool> {
-        if let Some(turn) = self.world.sleeper.poll(cx, now.mono, self.node.poll_sleep(now)) {
+        let ran_command = self.world.sleeper.runs_command();
+        let turn = self.world.sleeper.poll(cx, now.mono, self.node.poll_sleep(now));
+        if ran_command && !self.world.sleeper.runs_command() {
+            self.world.radios.iter_mut().for_each(Radio::look_again);
+            // A socket that has just been opened has yet to be polled.
+            cx.waker().wake_by_ref();
+        }
+        if let Some(turn) = turn {
             self.follow(now, turn);
             return Ok(true);
         }

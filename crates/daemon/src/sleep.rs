@@ -16,8 +16,8 @@ use crate::settings::Power;
 const NEXT_CALL_WITHIN: Duration = Duration::from_millis(100);
 /// Time for whatever has woken the machine early to tell the node, or for a command that was interrupted to end.
 const AFTER_AN_EARLY_END: Duration = Duration::from_secs(1);
-/// After a resume, the node may run before the command does.
-const RETURNS_WITHIN: Duration = Duration::from_secs(1);
+/// A radio can take seconds to come back. A command that outlasts its time by this much hangs.
+const RETURNS_WITHIN: Duration = Duration::from_secs(10);
 /// What the radios hand over this soon after a suspend was heard before its end, and its times would be wrong.
 const STALE_FOR: Duration = Duration::from_millis(20);
 const LONGEST_VIGIL: Duration = Duration::from_secs(24 * 3600);
@@ -92,7 +92,17 @@ impl Sleeper {
 
     /// When to [poll](Self::poll) again even if nothing happens.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        self.nap.map(|nap| nap.until).or(Some(self.awake_until()).filter(|&until| until > now))
+        let awake = [self.awake_until()].into_iter().chain(self.overdue_at()).filter(|&at| at > now);
+        self.nap.map(|nap| nap.until).or(awake.min())
+    }
+
+    /// While it does, the radios may be off.
+    pub fn runs_command(&self) -> bool {
+        self.command.as_ref().is_some_and(SleepCommand::is_running)
+    }
+
+    fn overdue_at(&self) -> Option<Instant> {
+        self.runs_command().then(|| self.due_back_at.max(self.resumed_at) + RETURNS_WITHIN)
     }
 
     fn awake_until(&self) -> Instant {
@@ -105,6 +115,9 @@ impl Sleeper {
         if has_succeeded == Some(true) {
             self.lateness.truncate(NAPS_REMEMBERED - 1);
             self.lateness.push_front(now - self.due_back_at);
+        }
+        if self.nap.is_none() && self.overdue_at().is_some_and(|at| at <= now) {
+            self.command.iter_mut().for_each(SleepCommand::handle_overdue);
         }
         let needed_at = needed_at.filter(|_| now >= self.awake_until());
         let Some(nap) = self.nap else { return self.fall_asleep(now, needed_at?) };
@@ -134,7 +147,7 @@ impl Sleeper {
     fn fall_asleep(&mut self, now: Instant, needed_at: Instant) -> Option<Turn> {
         let span = Some((needed_at - now).saturating_sub(self.lead())).filter(|&span| span >= SHORTEST_NAP)?;
         let span = match &mut self.command {
-            Some(command) if command.is_running() && now < self.resumed_at + RETURNS_WITHIN => return None,
+            Some(command) if command.is_running() => return None,
             Some(command) => command.run(span).or_else(|| {
                 self.lingers_until = needed_at;
                 None
@@ -144,6 +157,12 @@ impl Sleeper {
         self.due_back_at = now + span;
         self.nap = Some(Doze { from: now, until: now + span });
         Some(Turn::FallsAsleep { span })
+    }
+
+    /// The least time between two wakings in which a node that has just started would nap.
+    pub fn least_pause(&self) -> Duration {
+        let counts_seconds = self.command.as_ref().is_some_and(SleepCommand::counts_seconds);
+        self.lead() + if counts_seconds { Duration::from_secs(1) } else { SHORTEST_NAP }
     }
 
     /// How much sooner than the node is needed a nap must end.

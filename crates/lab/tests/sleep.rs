@@ -240,3 +240,17 @@ fn the_record_counts_sleep_but_neither_wakings_nor_time_switched_off() {
     assert!((9.0..9.45).contains(&asleep_s(30)) && (3.0..3.51).contains(&asleep_s(40)), "{air:?}");
     assert!(air.iter().all(|row| row.node.0 == 2 || row.asleep_s == 0.0));
 }
+
+#[test]
+fn a_sensor_sleeps_though_its_only_mirror_does_too() {
+    let (roles, links) = chain(3);
+    play(&roles, &links, 60.0, |mesh| {
+        let asleep_ms = mesh.status(3).counters.asleep_ms;
+        for _ in 0..20 {
+            send(mesh, 3, 1, Class::Reading);
+            mesh.run_for(30.0);
+        }
+        let share = (mesh.status(3).counters.asleep_ms - asleep_ms) as f64 / 600e3;
+        assert!(share > 0.7, "it slept for {share} of the time");
+    });
+}

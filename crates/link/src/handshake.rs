@@ -37,7 +37,7 @@ struct Repertoire {
 wire_struct!(Repertoire { oldest, newest, features });
 
 impl Repertoire {
-    const OWN: Self = Self { oldest: VERSION, newest: VERSION, features: Dialect::POLLING };
+    const OWN: Self = Self { oldest: VERSION, newest: VERSION, features: Dialect::METERED_LAST | Dialect::POLLING };
 
     fn agree(self, other: Self) -> Option<Dialect> {
         let version = self.newest.min(other.newest);

@@ -1,8 +1,6 @@
 //! The link layer of one node: its IP radios and its modems, with one meeting for each neighbour.
-//!
-//! The IP radios rank first, and then the modems by their rates. When a neighbour is met on a better one, the meeting on
-//! the worse one ends. Both ends rank alike, so each sees that meeting end before it sees anything of the next.
 
+mod choice;
 mod sleep;
 
 use std::collections::VecDeque;
@@ -86,7 +84,7 @@ impl Link {
 
     /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
     pub fn handle_datagram(&mut self, now: Instant, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
-        self.now = self.now.max(now);
+        self.advance(now);
         match self.places.get(radio) {
             Some(&Place::Ip(place)) => self.ip.handle_datagram(now, place, from, datagram),
             Some(&Place::Modem(place)) => {
@@ -100,8 +98,10 @@ impl Link {
             None => {}
         }
         self.casts.hear(datagram);
+        let speaker = self.ip.speaker;
         self.hear_for_rota(radio, datagram);
         self.gather_events();
+        self.review_choice(speaker);
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -109,6 +109,7 @@ impl Link {
         self.events.shrink_to(16);
         self.now = self.now.max(now);
         self.ip.handle_timeout(now);
+        self.review_modems();
         self.modems.iter_mut().for_each(|modem| modem.handle_timeout(now));
         self.gather_events();
     }
@@ -117,6 +118,14 @@ impl Link {
     pub fn handle_copies(&mut self, radio: usize, datagram_bytes: usize, copies: Copies) {
         if let Place::Ip(place) = self.places[radio] {
             self.ip.handle_copies(place, datagram_bytes, copies);
+        }
+    }
+
+    /// Says how many more bytes a metered radio should invite. Its peers together then get credit for no more than that,
+    /// beyond a few frames each.
+    pub fn limit_credit(&mut self, radio: usize, bytes: u64) {
+        if let Place::Ip(place) = self.places[radio] {
+            self.ip.limit_credit(place, bytes);
         }
     }
 
@@ -385,28 +394,10 @@ impl Link {
         }
     }
 
-    fn gather_events(&mut self) {
-        while let Some(event) = self.ip.events.pop_front() {
-            self.pass_on(event, 0);
-        }
-        (0..self.modems.len()).for_each(|place| self.gather_from_modem(place));
-    }
-
-    fn gather_from_modem(&mut self, place: usize) {
-        while let Some(event) = self.modems[place].events.pop_front() {
-            self.pass_on(event, place + 1);
-        }
-    }
-
-    /// The modems from `first_worse` on make way for a meeting before the caller hears of it.
-    fn pass_on(&mut self, event: Event, first_worse: usize) {
-        if let Event::Up { peer, .. } | Event::Down { peer } = event {
-            for place in first_worse..self.modems.len() {
-                self.modems[place].set_elsewhere(peer, matches!(event, Event::Up { .. }));
-                self.gather_from_modem(place);
-            }
-        }
-        self.tell_rota(&event);
-        self.events.push_back(event);
+    /// What happens on one radio can set another to work, so all keep one time.
+    fn advance(&mut self, now: Instant) {
+        self.now = self.now.max(now);
+        self.ip.advance(now);
+        self.modems.iter_mut().for_each(|modem| modem.now = self.now);
     }
 }

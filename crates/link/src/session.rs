@@ -25,6 +25,12 @@ pub struct Dialect {
 impl Dialect {
     /// A grant of credit can say that it is a poll.
     pub(crate) const POLLING: u64 = 1;
+    /// A modem is preferred to a metered radio.
+    pub(crate) const METERED_LAST: u64 = 1 << 6;
+
+    pub(crate) fn ranks_metered_last(self) -> bool {
+        self.features & Self::METERED_LAST != 0
+    }
 
     pub(crate) fn has_polling(self) -> bool {
         self.features & Self::POLLING != 0

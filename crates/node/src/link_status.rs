@@ -20,12 +20,16 @@ pub fn radio_status(index: usize, report: RadioReport, airtime_left: Option<Dura
     }
 }
 
-pub fn link_status(LinkReport { radio, loss, frame_limit, round_trip, .. }: LinkReport) -> LinkStatus {
+pub fn link_status(
+    LinkReport { radio, loss, frame_limit, round_trip, heard_at, .. }: LinkReport,
+    now: Instant,
+) -> LinkStatus {
     LinkStatus {
         radio,
         loss: loss.into(),
         frame_limit_bytes: frame_limit,
         round_trip_ms: round_trip.as_secs_f64() * 1e3,
+        heard_s_ago: (now - heard_at).as_secs_f64(),
     }
 }
 

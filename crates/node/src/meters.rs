@@ -99,6 +99,13 @@ impl Meters {
         self.meters.iter().find(|meter| meter.radio == radio).map_or(Some(Bar::Nothing), Meter::bar)
     }
 
+    /// For each radio with an allowance, what is left of it beyond the part that is kept for what is urgent.
+    pub fn spare_bytes(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.meters.iter().filter_map(|meter| {
+            Some((meter.radio, meter.left_bytes()?.saturating_sub(meter.tariff.bytes_a_day? / URGENT_PARTS)))
+        })
+    }
+
     /// Whether any radio's [bar](Self::bar) has changed since this was last asked.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)

@@ -6,6 +6,14 @@ use embermesh_bundle::Bar;
 const PRICE_BITS: u32 = 30;
 const MOST_PRICE: u32 = (1 << PRICE_BITS) - 1;
 
+/// What a metered link adds to its airtime for 1,000 bytes, in microseconds. It is dearer than ten hops on the slowest modem.
+pub const METERED_PENALTY: u32 = 50_000_000;
+
+/// Whether a route seems to cross a metered link. A suspect adds twice that penalty, so two links with no bar pass for one.
+pub fn is_paid(cost: u32) -> bool {
+    bar(cost) != Bar::Nothing || price(cost) / (METERED_PENALTY / 100) % 2 == 1
+}
+
 pub fn new(bar: Bar, price: u32) -> u32 {
     (bar as u32) << PRICE_BITS | price.min(MOST_PRICE)
 }

@@ -16,6 +16,7 @@ mod router;
 mod table;
 mod trails;
 
+pub use cost::METERED_PENALTY;
 pub use discoveries::Demand;
 pub use gossip::{Gossip, Lookup, Way};
 pub use pause::{Haste, Pace};

@@ -145,6 +145,12 @@ impl Lookups {
         self.pending.range(every_root(destination)).any(|(_, pending)| !pending.is_answered)
     }
 
+    /// Those who wait for a route to `destination`.
+    pub fn askers(&self, destination: NodeId) -> Peers {
+        let waiting = self.pending.range(every_root(destination)).filter(|(_, pending)| !pending.is_answered);
+        waiting.flat_map(|(_, pending)| pending.askers.iter().copied()).collect()
+    }
+
     /// Whether somebody has just looked for `destination`, and no answer has come this way.
     pub fn went_unanswered(&self, destination: NodeId, now: Instant) -> bool {
         let recent = || self.pending.range(every_root(destination)).filter(|(_, one)| now - one.heard_at < STANDS_FOR);

@@ -92,7 +92,7 @@ impl Audience {
         let burst =
             (BURST_S * self.datagrams_per_s).round().clamp(PRESENT_PER_BEACON[0], PRESENT_PER_BEACON[1]) as usize;
         let turns = present.len().div_ceil(burst).max(1);
-        let mut copies = Copies { datagrams: 0, listeners: present.len() as u32, turns: turns as u32 };
+        let mut copies = Copies { datagrams: 0, sent: 0, listeners: present.len() as u32, turns: turns as u32 };
 
         let in_turn = present.len().div_ceil(turns);
         let present = present.into_iter().take(in_turn).map(|peer| (peer, 1));
@@ -100,6 +100,7 @@ impl Audience {
         for (peer, datagrams) in present.chain(absent).take_while(|(peer, _)| send(peer.address)) {
             (peer.sent_at, peer.unanswered) = (Some(now), peer.unanswered.saturating_add(1));
             copies.datagrams += datagrams;
+            copies.sent += 1;
         }
         copies
     }
@@ -148,7 +149,7 @@ mod tests {
         let mut audience = Audience::new((0..221).map(address), true, 50_000);
         (0..220).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number)));
         let copies = audience.beacon(Instant::ZERO, |_| true);
-        assert_eq!(copies, Copies { datagrams: 5 + DATAGRAMS_PER_SEARCH, listeners: 220, turns: 44 });
+        assert_eq!(copies, Copies { datagrams: 5 + DATAGRAMS_PER_SEARCH, sent: 6, listeners: 220, turns: 44 });
         assert_eq!((0..44).flat_map(|at_s| beacon(&mut audience, at_s)).collect::<HashSet<_>>().len(), 221);
     }
 

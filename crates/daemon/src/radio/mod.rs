@@ -68,6 +68,15 @@ impl Radio {
         }
     }
 
+    /// Takes up at once a radio that the sleep command may have switched off, since a waking is soon over.
+    pub fn look_again(&mut self) {
+        match self {
+            Self::Real(radio) => radio.look(),
+            Self::Kiss(radio) => radio.retry_now(),
+            Self::Emulated(_) => {}
+        }
+    }
+
     /// Passes on the datagrams that wait. Returns whether there were any; if not, the task is woken when there are.
     pub fn receive(
         &mut self,
@@ -162,7 +171,7 @@ impl RealRadio {
         {
             self.fault.note(outcome.context("cannot send beacons"));
         }
-        Some(Copies { datagrams: copies.datagrams + to_group, ..copies })
+        Some(Copies { datagrams: copies.datagrams + to_group, sent: copies.sent + to_group, ..copies })
     }
 
     fn receive(

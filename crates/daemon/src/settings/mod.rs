@@ -127,7 +127,11 @@ impl Settings {
         if self.radios.is_empty() {
             warnings.push("there is no radio, so this node will meet no neighbour".into());
         }
-        warnings.extend(self.power.warning());
+        for (name, radio) in &self.radios {
+            warnings.extend(radio.warnings().map(|warning| format!("radio `{name}` {warning}")));
+        }
+        let specs: Vec<_> = self.radios.values().map(Radio::spec).collect();
+        warnings.extend(self.power.warnings(embermesh_link::least_window(&specs)));
         warnings
     }
 
@@ -149,5 +153,24 @@ fn storage_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::E
         ..MIN_CAP_BYTES => Err(de::Error::custom(format!("`storage_bytes` must be at least {MIN_CAP_BYTES}"))),
         // People type the largest number for "no limit". No disk is this large, and shares of it do not overflow.
         bytes => Ok(bytes.min(1 << 50)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_setting_that_cannot_do_what_it_seems_to_is_warned_of() {
+        let radio = "[radios.lora]\nkiss = '/dev/ttyUSB0'\nrate_bps = 5470\nmtu = 240\noverhead_us = 20000";
+        let power = "[power]\nsleep_command = ['rtcwake', '{seconds}']\n";
+        for (table, key, bad, good) in
+            [("", "duty_cycle", "1", "0.01"), ("", "baud", "4800", "9600"), (power, "wake_every", "'6s'", "'10s'")]
+        {
+            let [of_bad, of_good] = [bad, good].map(|value| {
+                toml::from_str::<Settings>(&format!("{radio}\n{table}{key} = {value}")).unwrap().warnings()
+            });
+            assert!(of_bad.len() == 1 && of_bad[0].contains(key) && of_good.is_empty(), "{of_bad:?}, {of_good:?}");
+        }
     }
 }

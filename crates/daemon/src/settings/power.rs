@@ -5,6 +5,8 @@ use std::time::Duration;
 use embermesh_node::{PROMPT_WAKE_EVERY, WAKE_EVERY};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::sleep::Sleeper;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Power {
@@ -24,10 +26,16 @@ impl Power {
         *self == Self::default()
     }
 
-    pub(super) fn warning(&self) -> Option<String> {
-        self.wake_every.filter(|&period| period > PROMPT_WAKE_EVERY).map(|_| {
+    /// `waking` is the shortest that the radios allow.
+    pub(super) fn warnings(&self, waking: Duration) -> impl Iterator<Item = String> {
+        let least = waking + Sleeper::new(self).least_pause();
+        let too_long = self.wake_every.filter(|&period| period > PROMPT_WAKE_EVERY).map(|_| {
             format!("`wake_every` is over {PROMPT_WAKE_EVERY:?}, so delivery and a second disk can take over 30 s")
-        })
+        });
+        let too_short = self.wake_every.filter(|&period| period < least).map(|_| {
+            format!("`wake_every` leaves no time to sleep, since each waking takes {waking:.1?} on these radios")
+        });
+        too_long.into_iter().chain(too_short)
     }
 
     fn check(&self) -> Result<(), &'static str> {

@@ -155,6 +155,21 @@ impl Radio {
         self.interface.as_deref().into_iter().chain(zones)
     }
 
+    /// Each goes on from the radio's name.
+    pub(super) fn warnings(&self) -> impl Iterator<Item = String> {
+        // A serial line takes ten bits for a byte.
+        let line_bps = u64::from(self.baud()) * 8 / 10;
+        let is_choked = matches!(self.kiss, Some(KissLine::Serial(_))) && line_bps < self.rate_bps;
+        let choked = is_choked.then(|| {
+            format!(
+                "has a serial line that carries only {line_bps} bit/s, so frames will queue and be sent again; \
+                 raise `baud`, or set `rate_bps` below that"
+            )
+        });
+        let unlimited = "has `duty_cycle = 1`, which is no limit at all; 1% is written 0.01";
+        choked.into_iter().chain((self.duty_cycle == Some(1.0)).then(|| unlimited.into()))
+    }
+
     fn check(&self) -> Result<(), String> {
         if !RATES_BPS.contains(&self.rate_bps) {
             return Err(format!("`rate_bps` must be from {} to {}", RATES_BPS.start(), RATES_BPS.end()));

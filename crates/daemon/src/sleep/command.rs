@@ -27,15 +27,10 @@ impl SleepCommand {
 
     /// Returns the time that it has been given, which is at most `span`, or `None` if it was not started.
     pub fn run(&mut self, mut span: Duration) -> Option<Duration> {
-        if self.words.iter().any(|word| word.contains(SECONDS)) {
+        if self.counts_seconds() {
             span = Some(Duration::from_secs(span.as_secs())).filter(|span| !span.is_zero())?;
         }
         let program = &self.words[0];
-        if self.running.is_some() {
-            self.fault.fail(format!("{program} has not returned from the last sleep"));
-            self.signal(Signal::KILL);
-            return None;
-        }
         let (seconds, milliseconds) = (span.as_secs().to_string(), span.as_millis().to_string());
         let fill_in = |word: &String| word.replace(SECONDS, &seconds).replace(MILLISECONDS, &milliseconds);
         let mut command = Command::new(program);
@@ -43,6 +38,10 @@ impl SleepCommand {
         let started = command.spawn().inspect_err(|cause| self.fault.fail(format!("cannot run {program}: {cause}")));
         (self.running, self.is_signalled) = (Some(started.ok()?), false);
         Some(span)
+    }
+
+    pub fn counts_seconds(&self) -> bool {
+        self.words.iter().any(|word| word.contains(SECONDS))
     }
 
     pub fn is_running(&self) -> bool {
@@ -62,16 +61,20 @@ impl SleepCommand {
         Some(ended.is_ok_and(|status| status.success()))
     }
 
-    /// Asks it to end, so that it does not suspend a machine that has work.
+    /// Asks it to end, so that it does not suspend a machine that has work. It is asked once and never killed, since it
+    /// may be switching the radio on again.
     pub fn interrupt(&mut self) {
-        self.signal(Signal::TERM);
+        if let Some(group) = self.running.as_ref().and_then(|child| Pid::from_raw(child.id()?.try_into().ok()?))
+            && !std::mem::replace(&mut self.is_signalled, true)
+        {
+            _ = kill_process_group(group, Signal::TERM);
+        }
     }
 
-    fn signal(&mut self, signal: Signal) {
-        if let Some(group) = self.running.as_ref().and_then(|child| Pid::from_raw(child.id()?.try_into().ok()?)) {
-            self.is_signalled = true;
-            _ = kill_process_group(group, signal);
-        }
+    /// It has outlasted its time by far.
+    pub fn handle_overdue(&mut self) {
+        self.fault.fail(format!("{} has not returned from the last sleep", self.words[0]));
+        self.interrupt();
     }
 }
 

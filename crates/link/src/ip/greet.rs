@@ -65,9 +65,11 @@ impl IpLink {
             if hears_only_this_stranger {
                 radio.beacons.defer(now, &call, &radio.channel, &mut self.dice);
             }
+            let is_excused = sleeps || radio.explains_loss(now);
             let Some(path) = self.locate(id, route, Some(call.crowd())) else { return };
             let (lost_beacons, heard_for) = (path.called(now, &call), now - path.heard_since);
             if call.is_beacon() {
+                path.faintness.hear_beacon(if is_excused { 0 } else { lost_beacons.into() });
                 if tail.len() <= MAX_BANNER_BYTES && path.banner != tail {
                     tail.clone_into(&mut path.banner);
                     self.has_heard_news = true;
@@ -78,6 +80,10 @@ impl IpLink {
                     radio.beacons.beckon(now, heard_for, &radio.channel, radio.crowd, &mut self.dice);
                 }
             }
+        }
+        if self.shuns(id, route.radio) {
+            self.turned_away = (!call.is_beacon()).then_some(id);
+            return self.plan(id);
         }
         // Before the greeting is prompted, so that it heeds the latest crowd, and again in case it is new.
         self.note_call(call);
@@ -157,7 +163,27 @@ impl IpLink {
 
     /// Greets a peer on the best radio that it is heard on, without waiting for its next beacon.
     pub(super) fn greet_where_heard(&mut self, id: NodeId) {
-        let paths = self.peers.get(&id).into_iter().flat_map(|peer| &peer.paths).filter(|path| path.present);
+        self.greet_on_best(id, |_| true);
+    }
+
+    /// Moves a call that goes unanswered to the next worse radio. A beacon on the better one brings it back.
+    pub(super) fn greet_on_next_radio(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get(&id).filter(|peer| peer.paths.len() > 1 && peer.meeting.is_none()) else {
+            return;
+        };
+        let Some(greeting) = peer.greeting.as_ref().filter(|it| it.step.is_calling() && it.is_failing(self.now)) else {
+            return;
+        };
+        let rank = |radio: usize| (self.radios[radio].rank(self.now, id), radio);
+        let fresh = peer.paths.iter().filter(|path| path.is_fresh(self.now, &self.earshots[path.route.radio]));
+        let worse: Vec<_> =
+            fresh.map(|path| path.route.radio).filter(|&it| rank(it) > rank(greeting.route.radio)).collect();
+        self.greet_on_best(id, |path| worse.contains(&path.route.radio));
+    }
+
+    pub(super) fn greet_on_best(&mut self, id: NodeId, may_use: impl Fn(&Path) -> bool) {
+        let paths = self.peers.get(&id).into_iter().flat_map(|peer| &peer.paths);
+        let paths = paths.filter(|path| path.present && may_use(path) && !self.shuns(id, path.route.radio));
         let best = paths.min_by_key(|path| self.radios[path.route.radio].rank(self.now, id));
         if let Some((route, incarnation)) = best.and_then(|path| Some((path.route, path.incarnation()?))) {
             self.greet(id, route, incarnation, Step::Calling);
@@ -166,6 +192,10 @@ impl IpLink {
 
     /// A call that nobody asked for waits while the radio listens for a crowd, and lapses with the use for it.
     pub(super) fn review_greeting(&mut self, id: NodeId) {
+        let greeting = self.peers.get(&id).and_then(|peer| peer.greeting.as_ref());
+        if greeting.is_some_and(|greeting| self.shuns(id, greeting.route.radio)) {
+            return self.end_greeting(id);
+        }
         let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.greeting.is_some()) else { return };
         let (is_called, is_prompt) = (peer.is_called(&self.earshots), peer.wanted || peer.session.is_some());
         let among_sensors = self.role == Role::Sensor && peer.role == Some(Role::Sensor);

@@ -2,6 +2,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
+//! | `choice` | making way for a modem |
 //! | `earshot` | who is heard on one radio, met or not |
 //! | `greeting`, `greet`, `call` | an attempt to reach a meeting, and its steps |
 //! | `meeting` | acknowledgements and credit between two nodes |
@@ -13,6 +14,7 @@
 //! Radios are numbered here among the IP radios alone. [`Link`](crate::Link) documents the calls.
 
 mod call;
+mod choice;
 mod earshot;
 mod flapping;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -81,6 +83,9 @@ pub struct IpLink {
     absent: BTreeSet<(Instant, NodeId)>,
     /// Who sent the last datagram, until the caller takes that.
     pub speaker: Option<NodeId>,
+    /// The same, if it was a call that a better meeting stands in the way of.
+    pub turned_away: Option<NodeId>,
+    met_on_modems: FxHashMap<NodeId, Dialect>,
     pub strangers: Strangers,
     flapping: Flapping,
     pub events: VecDeque<Event>,
@@ -112,6 +117,8 @@ impl IpLink {
             timers: BTreeSet::new(),
             absent: BTreeSet::new(),
             speaker: None,
+            turned_away: None,
+            met_on_modems: FxHashMap::default(),
             strangers: Strangers::default(),
             flapping: Flapping::default(),
             events: VecDeque::new(),
@@ -210,7 +217,13 @@ impl IpLink {
     }
 
     pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
-        Some(self.peers.get(&peer)?.meeting.as_ref()?.report(peer, &self.radios))
+        let known = self.peers.get(&peer)?;
+        let heard_at = known.paths.iter().map(|path| path.heard).max().unwrap_or_default();
+        Some(known.meeting.as_ref()?.report(peer, &self.radios, heard_at))
+    }
+
+    pub fn limit_credit(&mut self, radio: usize, bytes: u64) {
+        self.radios[radio].most_credit_bytes = bytes;
     }
 
     pub fn take_for_resident(&mut self, peer: NodeId) {
@@ -249,8 +262,10 @@ impl IpLink {
     }
 
     pub fn close(&mut self, peer: NodeId) {
+        let radio = self.link_report(peer).map(|link| link.radio);
         self.end_meeting(peer);
-        self.greet_where_heard(peer);
+        // A better radio may be the one that the meeting has just had to leave.
+        self.greet_on_best(peer, |path| radio.is_none_or(|radio| radio == path.route.radio));
         self.plan(peer);
     }
 
@@ -273,7 +288,7 @@ impl IpLink {
     }
 
     /// A timer that is so late that peers will have given up shows that this node has been paused.
-    fn advance(&mut self, now: Instant) {
+    pub fn advance(&mut self, now: Instant) {
         if self.timers.first().is_some_and(|&(due, _)| now > due.max(self.now) + meeting::PATIENCE) {
             self.radios.iter_mut().for_each(|radio| radio.woke_at = now);
         }
@@ -316,6 +331,7 @@ impl IpLink {
         if greeting_is_over {
             self.end_greeting(id);
         }
+        self.greet_on_next_radio(id);
         self.plan(id);
     }
 
@@ -481,6 +497,7 @@ impl IpLink {
         if meeting.is_up() && heard_for.min(answered_for) < exchange * EXCHANGES_TO_BE_OF_USE {
             self.flapping.note_brief_meeting(id, self.now);
         }
+        peer.paths.iter_mut().for_each(|path| path.faintness.judge());
         meeting.end(id, &mut self.radios, &mut self.events);
         (peer.watched, peer.is_untold) = (false, true);
         peer.session = peer.session.take().and_then(Session::into_next);

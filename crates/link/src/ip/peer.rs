@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, Role};
 use smallvec::SmallVec;
 
+use crate::ip::choice::Faintness;
 use crate::ip::earshot::{Earshot, THRONG};
 use crate::ip::greeting::Greeting;
 use crate::ip::meeting::{Meeting, PATIENCE};
@@ -23,6 +24,8 @@ const WATCHED_SILENCE: Duration = Duration::from_millis(5400);
 const LINGERS_FOR: Duration = Duration::from_secs(20);
 /// How many beacons may be missed on a full channel.
 const MISSED_WHEN_FULL: u32 = 8;
+/// A peer that has missed so many was away, and its link may be quite another by now.
+const MISSED_WHEN_AWAY: u32 = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Route {
@@ -47,6 +50,7 @@ pub struct Path {
     pub present: bool,
     /// What its last beacon said.
     pub banner: Vec<u8>,
+    pub faintness: Faintness,
     /// When it may next be tried in place of a worse radio.
     trial_after: Instant,
     /// A bit for each [`Turn`] that the peer is queued for.
@@ -67,6 +71,7 @@ impl Path {
             last_call: None,
             present: false,
             banner: Vec::new(),
+            faintness: Faintness::default(),
             trial_after: now,
             queued: 0,
         }
@@ -84,6 +89,9 @@ impl Path {
             let intervals = (now - self.beaconed).div_duration_f32(self.beacon_interval).round() as u32;
             lost = intervals.saturating_sub(1).min(4);
             self.beaconed = now;
+            if intervals > MISSED_WHEN_AWAY {
+                self.faintness = Faintness::default();
+            }
         }
         self.heard = now;
         self.beacon_interval = call.interval();
@@ -206,7 +214,7 @@ impl Peer {
         Some(if self.hours.is_some() || radio.beacons.keeps_hours() {
             // The silence may be only sleep, so it shortens no patience.
             (overdue, PATIENCE)
-        } else if self.watched && watched < overdue && !is_full {
+        } else if self.watched && watched < overdue && !is_full && !radio.is_metered {
             (watched, CUT + Duration::from_millis(200))
         } else if meeting.is_lossy || self.paths.len() > 1 {
             (overdue, PATIENCE)

@@ -34,6 +34,7 @@ impl IpLink {
             }
         } else if let Some(&id) = self.routes.get(&route) {
             match kind {
+                _ if self.shuns(id, radio) => self.turned_away = (kind >= FIRST_FRAME).then_some(id),
                 HANDSHAKE_OFFER => self.handle_offer(id, route, datagram, pair),
                 HANDSHAKE_ANSWER => self.handle_answer(id, route, datagram, pair),
                 FIRST_FRAME.. => self.handle_frame(id, route, datagram, pair),
@@ -76,7 +77,7 @@ impl IpLink {
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (Some(session), Some(meeting)) = (&peer.session, &mut peer.meeting) else { return };
-        let is_probe = arrival.is_probe();
+        let (is_probe, missed) = (arrival.is_probe(), meeting.gap_before(&arrival));
         match meeting.receive(self.now, route.radio, arrival, session, &mut self.radios, &mut self.events) {
             Ok(true) => {}
             Ok(false) => return,
@@ -88,6 +89,7 @@ impl IpLink {
         }
         if let Some(path) = peer.path(route.radio) {
             path.heard = self.now;
+            path.faintness.hear_frame(if self.radios[route.radio].explains_loss(self.now) { 0 } else { missed });
             if path.alias == Some(route) {
                 path.move_to(route);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 
 use super::{Link, Place};
-use crate::rota::Errand;
+use crate::rota::{Errand, reach};
 use crate::wire::REVEILLE;
 use crate::{Event, Lane, Outbound, Transmit};
 
@@ -28,6 +28,11 @@ impl Link {
     /// The longest period of this node and those that it has met. While it is `None`, the calls below do nothing.
     pub fn longest_sleep(&self) -> Option<Duration> {
         self.rota.is_kept().then_some(self.rota.longest_period)
+    }
+
+    /// When a peer that sleeps next listens.
+    pub fn listens_at(&self, peer: NodeId, now: Instant) -> Instant {
+        reach(self.rota.hours_of(peer).as_ref(), now, now, None)
     }
 
     /// Keeps awake for a few seconds the sleepers on the route to a node.

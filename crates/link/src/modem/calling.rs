@@ -8,12 +8,12 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 use rand::Rng;
 
-use super::Modem;
 use super::access::Access;
 use super::greet::Response;
 use super::peer::{POST_CROWD, Peer};
 use super::price::clean_cost;
 use super::wire::{CUT_OFF, Depth};
+use super::{Elsewhere, Modem};
 use crate::Outbound;
 use crate::duty::Duty;
 use crate::ip::FEW;
@@ -94,7 +94,7 @@ impl Modem {
         let (is_met, has_session) = (self.meetings.contains_key(&id), peer.live_session().is_some());
         if is_met && has_session
             || self.attempts.get(&id).is_some_and(|it| it.depth <= peer.depth)
-            || self.elsewhere.contains(&id)
+            || self.is_met_on(Elsewhere::Better, id)
         {
             return;
         }
@@ -110,7 +110,7 @@ impl Modem {
             && peer.depth == 0;
         let is_of_use = is_calm && is_due && self.is_among_few(peer) || self.flags_down(id);
         // A peer that is met and has no session has restarted.
-        let is_unasked = is_met || is_of_use && !doubles_the_post;
+        let is_unasked = is_met || self.is_met_on(Elsewhere::Worse, id) || is_of_use && !doubles_the_post;
         let is_shortcut = self.is_shortcut(id);
         if is_unasked || is_shortcut || peer.is_wanted {
             self.leisure_at = self.now + leisure(&self.access, &mut self.dice);

@@ -51,7 +51,7 @@ impl Modem {
         // A rider has almost surely arrived, unless the peer is asking again.
         let has_long_rider = !is_reply && exchange.is_covered() && exchange.loaded_bytes() > RIDER_BYTES;
         let has_failed = tries > 0 || is_reply && exchange.is_covered();
-        let room = means.room.saturating_sub(Header::COUNTS_BYTES);
+        let room = means.room.min(exchange.length.room()).saturating_sub(Header::COUNTS_BYTES);
         let normal_room = if may_send_normal { room } else { RIDER_BYTES.min(room) * usize::from(is_reply) };
         let space = Space { rooms: [room, normal_room], frames: invited.max(LOOK_AHEAD), is_reply, is_sequel };
         exchange.load(space, |lane, record| source.pull(id, lane, record));
@@ -64,7 +64,7 @@ impl Modem {
             return None;
         }
 
-        let burst_room = self.access.burst_room();
+        let burst_room = self.access.burst_room().min(exchange.length.burst_room());
         let is_urgent =
             exchange.frames_behind(Lane::Urgent, burst_room) > 0 || awaits_invitation && exchange.has_urgent();
         let lane = if is_urgent { Lane::Urgent } else { Lane::Normal };

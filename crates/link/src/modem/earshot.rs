@@ -11,7 +11,7 @@ use super::access::Access;
 use super::beacons::first_pause;
 use super::peer::Peer;
 use super::wire::{BARE_BYTES, CUT_OFF, Call, Handle};
-use super::{CHECKS_PART, Modem, handle_of};
+use super::{CHECKS_PART, Elsewhere, Modem, handle_of};
 use crate::ip::{FEW, MAX_ABSENT_PEERS};
 use crate::wire::Level;
 use crate::{Heard, MAX_BANNER_BYTES, MAX_PEERS, Oddity};
@@ -160,7 +160,7 @@ impl Modem {
             self.beacons.heard_rival();
         }
         let is_looking = is_newcomer && (call.depth == CUT_OFF || call.role.is_carrier()) && !self.beacons.is_mute();
-        let is_met = self.meetings.contains_key(&call.node) || self.elsewhere.contains(&call.node);
+        let is_met = self.meetings.contains_key(&call.node) || self.is_met_on(Elsewhere::Better, call.node);
         if !is_met {
             self.call_between_bursts(call.node);
         }
@@ -233,7 +233,8 @@ impl Modem {
     /// Whom a beacon names as parted. A peer that missed the end of a meeting would otherwise take each beacon for a sign
     /// that it goes on. Each is named half as often as the one that was heard after it.
     pub(super) fn untold_parting(&mut self) -> Option<Handle> {
-        let untold = self.peers.iter().filter(|(id, peer)| peer.closes_left > 0 && !self.elsewhere.contains(id));
+        let untold =
+            self.peers.iter().filter(|(id, peer)| peer.closes_left > 0 && !self.is_met_on(Elsewhere::Better, **id));
         let mut untold: Vec<_> = untold.map(|(_, peer)| (peer.heard_at, peer.handle)).collect();
         untold.sort_unstable();
         let latest = untold.len().checked_sub(1)?;

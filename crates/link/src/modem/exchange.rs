@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{Instant, Malformed};
 
+use super::length::Length;
 use super::outgoing::{Outgoing, WINDOW};
 use super::wire::{Body, NUMBERS, Part, at_least, low_bits};
 use crate::Lane;
@@ -33,6 +34,7 @@ pub struct Space {
 #[derive(Default)]
 pub struct Exchange {
     sending: [Outgoing; 2],
+    pub length: Length,
     is_odd: bool,
     is_covered: bool,
     urgent_streak: u8,
@@ -199,11 +201,18 @@ impl Exchange {
         }
         self.last_acked = acked;
         let (heard, mut arrived) = (u64::from(body.earlier) << 1 | 1, 0);
+        let (mut arrived_bytes, mut lost_bytes) = (0, 0);
         for (number, loads) in self.in_flight.extract_if(.., |(number, _)| *number <= acked) {
+            let bytes: usize = loads.iter().map(|load| (load.end - load.start) as usize).sum();
             if heard >> (acked - number) & 1 == 1 {
                 self.sending.iter_mut().zip(loads).for_each(|(lane, load)| lane.acknowledge(load));
-                arrived += 1;
+                (arrived, arrived_bytes) = (arrived + 1, bytes.max(arrived_bytes));
+            } else {
+                lost_bytes = bytes.max(lost_bytes);
             }
+        }
+        if arrived_bytes + lost_bytes > 0 {
+            self.length.settle(arrived_bytes, lost_bytes);
         }
         if arrived > 0 && !self.sending.iter().any(Outgoing::is_on_air) {
             self.sending.iter_mut().for_each(Outgoing::begin_parcel);

@@ -11,8 +11,8 @@
 
 use embermesh_bundle::{Instant, NodeId, Wire};
 
-use super::Modem;
 use super::wire::{CALL_BYTES, CertificateName, OfferName, Purpose, Word};
+use super::{Elsewhere, Modem};
 use crate::Oddity;
 use crate::handshake::Party;
 use crate::session::Session;
@@ -104,7 +104,11 @@ impl Modem {
 
     /// `bytes` is the length of the datagram.
     pub(super) fn hear_greeting(&mut self, id: NodeId, word: Word, bytes: usize) -> Option<()> {
-        let peer = self.peers.get_mut(&id).filter(|_| !self.elsewhere.contains(&id))?;
+        if self.is_met_on(Elsewhere::Better, id) {
+            self.turned_away = Some(id);
+            return None;
+        }
+        let peer = self.peers.get_mut(&id)?;
         let party = Party { node: id, incarnation: peer.incarnation };
         let own_name = certificate_name(&self.identity.credentials.certificate().to_bytes());
         self.access.addressed_by(id);

@@ -27,6 +27,8 @@ const MOVING_TRIES: u8 = 4;
 /// The same for one that is heard, and may be deaf.
 const DEAF_TRIES: u8 = 28;
 const DEAF_FOR: Duration = Duration::from_secs(15);
+/// The tries of one that is calling on another radio.
+const CHALLENGED_TRIES: u8 = 4;
 
 pub struct Meeting {
     pub exchange: Exchange,
@@ -44,6 +46,9 @@ pub struct Meeting {
     pub can_move: bool,
     /// The peer's beacon has suggested that the meeting is over. Handles are shared, so only a probe can tell.
     pub is_doubted: bool,
+    /// The peer has called on another radio since its last frame here, and when that next calls for a probe.
+    pub is_challenged: bool,
+    pub next_challenge_at: Instant,
 }
 
 /// A reply that the peer waits for.
@@ -89,6 +94,8 @@ impl Meeting {
             is_watched: false,
             can_move: false,
             is_doubted: false,
+            is_challenged: false,
+            next_challenge_at: now,
         }
     }
 
@@ -152,7 +159,8 @@ impl Meeting {
             let missed_since = self.unpolled_since(asks).unwrap_or(asks.silent_since);
             let has_left =
                 self.can_move && asks.silent_tries >= MOVING_TRIES && asks.last_at - missed_since >= patience();
-            has_left || is_dead || asks.tries >= DEAF_TRIES && asks.last_at - asks.since >= DEAF_FOR
+            let has_moved = self.is_challenged && asks.tries >= CHALLENGED_TRIES;
+            has_moved || has_left || is_dead || asks.tries >= DEAF_TRIES && asks.last_at - asks.since >= DEAF_FOR
         };
         self.exchange.is_out_of_numbers() || self.unanswered.is_some_and(is_in_vain)
     }

@@ -10,6 +10,8 @@
 //! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
 //! | `meeting`, `exchange`, `outgoing` | whose move it is in a meeting, and its lanes |
 //! | `turns`, `price` | the turns that backlogs take, and what a link costs |
+//! | `choice` | making way for another radio |
+//! | `foreign`, `length` | other networks' packets, and modems that drop long frames |
 //! | `sleep` | holding back what is for a peer that sleeps |
 //! | `casts` | how casts and frames keep out of each other's way |
 //! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
@@ -19,12 +21,15 @@ mod asides;
 mod beacons;
 mod calling;
 mod casts;
+mod choice;
 mod compose;
 mod earshot;
 mod exchange;
+mod foreign;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod greet;
+mod length;
 mod load;
 mod meeting;
 mod outgoing;
@@ -46,6 +51,8 @@ use rand_chacha::ChaCha20Rng;
 use self::access::Access;
 use self::beacons::Beacons;
 use self::calling::Attempt;
+pub use self::choice::Elsewhere;
+use self::foreign::Overheard;
 use self::greet::Response;
 use self::meeting::Meeting;
 use self::peer::Peer;
@@ -75,7 +82,8 @@ pub struct Modem {
     calls_made: u32,
     dice: ChaCha20Rng,
     /// The latest time that the caller has given.
-    now: Instant,
+    pub now: Instant,
+    overheard: Overheard,
     access: Access,
     beacons: Beacons,
     /// From 0 to 1, and drawn anew after each datagram. It spreads what neighbours would otherwise send together.
@@ -105,8 +113,10 @@ pub struct Modem {
     shook_hands_at: Instant,
     /// When it may next call a neighbour that nobody has asked for.
     leisure_at: Instant,
-    /// Those that are met on a better radio.
-    elsewhere: BTreeSet<NodeId>,
+    /// Those that are met on another radio.
+    elsewhere: BTreeMap<NodeId, Elsewhere>,
+    /// One that is met on a better radio and has just called, until the caller takes that.
+    pub turned_away: Option<NodeId>,
     /// Who sent the last datagram, until the caller takes that.
     pub speaker: Option<NodeId>,
     /// Its own, if it sleeps.
@@ -148,7 +158,9 @@ impl Modem {
             responses: VecDeque::new(),
             shook_hands_at: now,
             leisure_at: now + calling::leisure(&access, &mut dice),
-            elsewhere: BTreeSet::new(),
+            elsewhere: BTreeMap::new(),
+            turned_away: None,
+            overheard: Overheard::default(),
             speaker: None,
             hours: None,
             strangers: Strangers::default(),
@@ -186,10 +198,14 @@ impl Modem {
     }
 
     pub fn check(&mut self, id: NodeId, silence: Duration) {
+        let affordable = self.checks_apart();
         if let Some((meeting, peer)) = self.meetings.get_mut(&id).zip(self.peers.get(&id)) {
-            let affordable = self.access.airtime(BARE_BYTES).mul_f32(CHECKS_PART / self.access.share);
             meeting.probe_at = meeting.probe_at.min(peer.heard_at + silence.max(affordable));
         }
+    }
+
+    fn checks_apart(&self) -> Duration {
+        self.access.airtime(BARE_BYTES).mul_f32(CHECKS_PART / self.access.share)
     }
 
     /// Ends a meeting, and tells the peer.
@@ -197,19 +213,6 @@ impl Modem {
         if self.meetings.contains_key(&peer) {
             self.end_meeting(peer);
             self.attempts.insert(peer, Attempt::farewell(self.now));
-        }
-    }
-
-    /// A peer that is met on a better radio is not met on this one.
-    pub fn set_elsewhere(&mut self, peer: NodeId, is_elsewhere: bool) {
-        if is_elsewhere {
-            self.elsewhere.insert(peer);
-            self.end_meeting(peer);
-            self.drop_attempt(peer);
-            // A frame that is on its way would begin a second meeting.
-            self.peers.entry(peer).and_modify(|peer| peer.answer = None);
-        } else if self.elsewhere.remove(&peer) {
-            self.consider_calling(peer);
         }
     }
 
@@ -252,7 +255,8 @@ impl Modem {
         Some(LinkReport {
             radio: self.radio,
             loss: meeting.price.loss,
-            frame_limit: None,
+            frame_limit: meeting.exchange.length.limit(),
+            heard_at: meeting.proven_at,
             round_trip: self.access.round_trip(),
             is_poor: meeting.price.is_poor(),
         })

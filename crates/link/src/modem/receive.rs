@@ -75,6 +75,9 @@ impl Modem {
                 self.hear_stray(&senders);
             }
         }
+        if !self.overheard.believes(header, senders.iter().any(|id| self.peers[id].is_present)) {
+            return;
+        }
         if header.cue != Cue::Done {
             let bytes = if header.cue.invites() { self.access.channel.frame_bytes } else { REPLY_BYTES };
             self.access.hush(self.now, bytes, &mut self.dice);
@@ -136,7 +139,7 @@ impl Modem {
         let deliver = |lane, bytes| self.events.push_back(Event::Record { peer: id, lane, bytes });
         let (cue, body) = (header.cue, Body::parse(body).ok()?);
         let arrived = meeting.exchange.read(number, &body, deliver).ok()?;
-        (meeting.proven_at, meeting.is_doubted) = (now, false);
+        (meeting.proven_at, meeting.is_doubted, meeting.is_challenged) = (now, false, false);
         self.access.addressed_by(id);
         if peer.live_session().is_none() {
             // The call that told of a restart was a replay.

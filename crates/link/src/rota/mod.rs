@@ -103,16 +103,21 @@ pub struct Rota {
     review_at: Option<Instant>,
 }
 
+/// The shortest waking that these radios allow.
+pub fn least_window(radios: &[RadioSpec]) -> Duration {
+    let windows = radios.iter().map(|spec| Duration::from_nanos(Channel::new(*spec).frame) * WINDOW_FRAMES);
+    windows.fold(SHORTEST_WINDOW, Duration::max)
+}
+
 impl Rota {
     pub fn new(identity: &Identity, radios: &[RadioSpec], now: Instant, seed: [u8; 32]) -> Self {
-        let windows = radios.iter().map(|spec| Duration::from_nanos(Channel::new(*spec).frame) * WINDOW_FRAMES);
         Self {
             me: identity.party,
             seal: CallSeal::of_kind(&identity.credentials.fleet_key(), REVEILLE, MIN_MTU),
             reveilles_sent: 0,
             dice: ChaCha8Rng::from_seed(blake3::derive_key("embermesh rota seed", &seed)),
             lead_us: -now.as_micros().cast_signed(),
-            least_window: windows.fold(SHORTEST_WINDOW, Duration::max),
+            least_window: least_window(radios),
             sleeper: None,
             fellows: BTreeMap::new(),
             met: BTreeMap::new(),

@@ -146,7 +146,7 @@ fn one_who_hears_a_single_member_of_a_large_crowd_meets_it_in_time() {
 fn beacons_that_go_to_each_neighbour_by_itself_keep_to_their_share() {
     let spec = RadioSpec::ip(50_000, 240);
     let mut link = Link::new(enrol(0, 0, Role::Post, 0), &[spec], at(0.0), [0; 32]);
-    let (copies, mut beacon, mut bits) = (Copies { datagrams: 5, listeners: 220, turns: 44 }, Vec::new(), 0);
+    let (copies, mut beacon, mut bits) = (Copies { datagrams: 5, sent: 5, listeners: 220, turns: 44 }, Vec::new(), 0);
     let mut beacons = 0;
     while let Some(now) = link.poll_deadline().filter(|now| *now < at(60.0)) {
         link.poll_transmit(now, &mut Silent, &mut beacon).unwrap();

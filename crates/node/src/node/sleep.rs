@@ -28,6 +28,17 @@ impl Node {
         self.core.common_mut().counters.asleep_ms += slept.as_millis() as u64;
     }
 
+    /// A neighbour that has just been asked for a mirror owes no answer before it wakes.
+    pub(super) fn excuse_sleeping_mirrors(&mut self) {
+        let common = self.core.common_mut();
+        let now = common.now();
+        if common.longest_sleep.is_some() {
+            for neighbour in common.neighbours.values_mut().filter(|one| one.mirror_asked_at == Some(now)) {
+                neighbour.mirror_asked_at = Some(self.link.listens_at(neighbour.node, now));
+            }
+        }
+    }
+
     pub(super) fn slow_waking(&self) -> Option<FaultStatus> {
         let (period, waking) = (self.wake_every?, self.link.shortest_waking());
         let cause = if period > PROMPT_WAKE_EVERY {

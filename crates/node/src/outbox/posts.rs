@@ -36,9 +36,14 @@ impl AlertLimit {
     }
 }
 
+/// The best is that for a reading.
 pub fn posts(io: &Io) -> Result<Posts, Refusal> {
+    posts_for(Class::Reading, io)
+}
+
+fn posts_for(class: Class, io: &Io) -> Result<Posts, Refusal> {
     let (all, now) = (io.keyring.other_posts(), io.now());
-    let reached = || all.iter().filter_map(|&post| Some((io.mesh.router().route(post)?.cost, post))).min();
+    let reached = || all.iter().filter_map(|&post| Some((io.mesh.router().route_for(class, post)?.cost, post))).min();
     let heard_of = || all.iter().filter_map(|&post| Some((io.mesh.scheme.expected_wait(post, now)?, post))).min();
     // With no news, what waits on the disk is the only trace of an earlier choice.
     let has_waiting = |&&destination: &&NodeId| {
@@ -58,7 +63,7 @@ pub(super) fn resolve(to: Address, class: Class, io: &Io) -> Result<NodeId, Refu
     match (to, class) {
         (Address::Node(NodeId::ANY_POST), _) => resolve(Address::AnyPost, class, io),
         (Address::BestPost | Address::AnyPost, Class::Task) => Err(Refusal::NoDevice),
-        (Address::BestPost, _) => posts(io)?.best.ok_or(Refusal::FindingPost),
+        (Address::BestPost, _) => posts_for(class, io)?.best.ok_or(Refusal::FindingPost),
         (Address::AnyPost, _) if io.role == Role::Post => Err(Refusal::ToSelf),
         (Address::AnyPost, _) if !io.keyring.knows(NodeId::ANY_POST) => Err(Refusal::NoJointKey),
         (Address::AnyPost, _) if io.keyring.other_posts().is_empty() => Err(Refusal::NoPost),

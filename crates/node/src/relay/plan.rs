@@ -107,6 +107,8 @@ impl Planner<'_> {
                 neighbour.watchers = if relied_on { neighbour.watchers + 1 } else { neighbour.watchers - 1 };
                 if was_watched != (neighbour.watchers > 0) {
                     self.common.link_calls.push(LinkCall::Watch(exchange.peer, relied_on));
+                    // A receipt can come in place of the answer, and a sleeper would stay awake to find another mirror.
+                    neighbour.mirror_asked_at.take_if(|_| !relied_on && self.common.longest_sleep.is_some());
                 }
             }
             relied_on || !exchange.is_idle(now)
@@ -186,6 +188,9 @@ impl Planner<'_> {
                 self.await_mirror(id, peer);
             }
             let neighbour = self.common.neighbours.get_mut(&peer).expect("turns are found only for neighbours");
+            if neighbour.is_metered && purpose == Purpose::Forward && id.class != Class::Control {
+                self.common.router.seek_free_way(id.destination, now);
+            }
             if neighbour.turns.enlist(tier, action, id) {
                 let haste = match (tier, action) {
                     (Tier::Urgent, _) => Haste::AtOnce,

@@ -88,18 +88,18 @@ impl Router {
             };
             lookups.entry(way).or_default().push(destination);
         }
-        for ((root, hubs_ms), mut wanted) in lookups {
-            self.last_name = Name(self.last_name.0.wrapping_add(1));
-            // If there is no room for all, it must not be the same ones that are left out each time.
-            let first = scatter(self.me, self.last_name.0.into()) as usize % wanted.len();
-            wanted.rotate_left(first);
-            let life_ms = LIFE.as_millis() as u16;
-            self.hear_lookup(
-                self.me,
-                &Lookup { root, life_ms, hubs_ms, wanted: vec![(self.last_name, Nodes(wanted))] },
-                now,
-            );
+        for ((root, hubs_ms), wanted) in lookups {
+            self.begin_lookup(root, hubs_ms, wanted, now);
         }
+    }
+
+    pub(super) fn begin_lookup(&mut self, root: Option<NodeId>, hubs_ms: u16, mut wanted: Vec<NodeId>, now: Instant) {
+        self.last_name = Name(self.last_name.0.wrapping_add(1));
+        // If there is no room for all, it must not be the same ones that are left out each time.
+        let first = scatter(self.me, self.last_name.0.into()) as usize % wanted.len();
+        wanted.rotate_left(first);
+        let (life_ms, wanted) = (LIFE.as_millis() as u16, vec![(self.last_name, Nodes(wanted))]);
+        self.hear_lookup(self.me, &Lookup { root, life_ms, hubs_ms, wanted }, now);
     }
 
     pub(super) fn hear_lookup(&mut self, from: NodeId, lookup: &Lookup, now: Instant) {
@@ -107,8 +107,8 @@ impl Router {
         for (name, destination) in wanted {
             // A trail may be broken further on. One that answered a flood would spread faster than it was withdrawn.
             let trusts_trail = lookup.root.is_some() && lookup.hubs_ms > 0;
-            if from != self.me && (trusts_trail || self.is_sure_of(destination)) && self.answer(from, destination, now)
-            {
+            let may_answer = from != self.me && (trusts_trail || self.is_sure_of(destination));
+            if may_answer && self.answer(from, destination, now) && !self.pays_to_reach(destination) {
                 continue;
             }
             let has_route = self.gradient_or_trail(destination).is_some();
@@ -145,7 +145,9 @@ impl Router {
         for (key, pending) in self.lookups.standing(now) {
             if self.is_sure_of(key.destination) && !pending.askers.contains(&self.me) {
                 found.push(key.destination);
-                continue;
+                if !self.pays_to_reach(key.destination) {
+                    continue;
+                }
             }
             let (peers, hubs_only) = outlets.next_for(key, pending, now);
             asks.extend(peers.into_iter().map(|peer| (peer, key, hubs_only)));
@@ -175,6 +177,14 @@ impl Router {
 
     /// Tells those who wait for a route to `destination` that this node has one.
     pub(super) fn answer_lookups(&mut self, destination: NodeId, now: Instant) {
+        if self.pays_to_reach(destination) {
+            for asker in self.lookups.askers(destination) {
+                if self.trails.get(destination).is_none_or(|trail| !trail.told.contains(&asker)) {
+                    self.answer(asker, destination, now);
+                }
+            }
+            return;
+        }
         let is_hub = |peer: &NodeId| self.neighbours.get(peer).is_some_and(|one| one.role != Role::Sensor);
         // Off a tree, a neighbour that was asked does not ask back, so it may be waiting too. A hub is told so that
         // it does not go on to ask the sensors.

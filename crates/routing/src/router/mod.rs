@@ -5,6 +5,7 @@ mod flooding;
 mod narrows;
 mod nearest;
 mod outlets;
+mod paying;
 mod trailing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +38,11 @@ impl Hop {
     /// About how much airtime `bytes` take over all the hops.
     pub fn airtime(self, bytes: u64) -> Duration {
         Duration::from_micros(bytes.saturating_mul(cost::price(self.cost).into()) / 10)
+    }
+
+    /// Whether it seems to cross a metered link.
+    pub fn is_paid(self) -> bool {
+        cost::is_paid(self.cost)
     }
 
     pub fn bar(self) -> Bar {
@@ -113,6 +119,8 @@ pub struct Router {
     /// It starts at random, so that a restarted node's lookups are not taken for echoes.
     last_name: Name,
     next_doubt_at: Instant,
+    /// When a free way was last sought to each sensor that is reached by a metered link.
+    free_ways_sought: BTreeMap<NodeId, Instant>,
     lookups: Lookups,
     /// When lookups are next passed on, and when they last were.
     spread_at: Option<Instant>,
@@ -149,6 +157,7 @@ impl Router {
             discoveries: Discoveries::default(),
             last_name: Name(u32::from(seed) << 16 ^ me.0.wrapping_mul(0x9e37_79b9)),
             next_doubt_at: Instant::ZERO,
+            free_ways_sought: BTreeMap::new(),
             lookups: Lookups::default(),
             spread_last: Instant::ZERO,
             spread_at: None,
@@ -182,9 +191,9 @@ impl Router {
         self.routes(destination).next()
     }
 
-    /// The gradient, and then the trail.
+    /// The gradient and then the trail, unless only the trail is free.
     fn routes(&self, destination: NodeId) -> impl Iterator<Item = Hop> + '_ {
-        let gradient = self.gradients.get(destination).and_then(|gradient| gradient.selected);
+        let gradient = self.gradient_in_use(destination).and_then(|gradient| gradient.selected);
         let along_trail = move || self.trails.get(destination).map(|trail| Hop { via: trail.via, cost: trail.cost });
         gradient.as_ref().map(hop).into_iter().chain(std::iter::once_with(along_trail).flatten())
     }
@@ -201,7 +210,7 @@ impl Router {
     /// The neighbours that are worth using toward `destination` and cannot loop, the best first.
     pub fn downhill(&self, destination: NodeId) -> SmallVec<[NodeId; 4]> {
         let destination = self.bound_for(destination);
-        match self.gradients.get(destination).filter(|gradient| gradient.selected.is_some()) {
+        match self.gradient_in_use(destination) {
             Some(gradient) => SmallVec::from_slice(&gradient.downhill),
             None => self.trails.get(destination).map(|trail| trail.via).into_iter().collect(),
         }

@@ -9,6 +9,7 @@ use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::Neighbour;
 use super::narrows::is_stand_in;
+use crate::cost::is_paid;
 use crate::lookups::{Key, Peers, Pending};
 use crate::table::{Kind, Table};
 
@@ -71,7 +72,8 @@ impl<'a> Outlets<'a> {
     pub fn same_island(role: Role, gradients: &Table, sensor: NodeId) -> impl Iterator<Item = NodeId> {
         let gradient = (role != Role::Sensor).then(|| gradients.get(sensor)).flatten();
         let gradient = gradient.filter(|gradient| gradient.role == Role::Sensor);
-        gradient.into_iter().flat_map(|gradient| gradient.candidates.iter().map(|one| one.via))
+        let candidates = gradient.into_iter().flat_map(|gradient| &gradient.candidates);
+        candidates.filter(|one| !is_paid(one.distance().cost)).map(|one| one.via)
     }
 
     /// Whether either end may be the other's next hop to `root`. A neighbour advertises no route that it has through

@@ -3,6 +3,7 @@
 use embermesh_bundle::{Instant, NodeId};
 
 use super::{Hop, Neighbour, Router};
+use crate::cost;
 use crate::gossip::{Gossip, MAX_ENTRIES, Way};
 
 /// Twice the trails that any node keeps.
@@ -92,7 +93,13 @@ impl Router {
         {
             self.drop_trail(oldest);
         }
+        let terms = |cost| (cost::bar(cost), cost::is_paid(cost));
+        let other_terms = self.trails.get(destination).filter(|old| terms(old.cost) != terms(hop.cost));
+        let misinformed = other_terms.map(|old| old.told.clone()).unwrap_or_default();
         if self.trails.learn(destination, hop.via, hop.cost, now) {
+            for peer in misinformed.into_iter().filter(|&peer| peer != hop.via) {
+                self.tell_of_trail(peer, destination, true);
+            }
             self.discoveries.end(destination);
             self.changed.insert(destination);
         }

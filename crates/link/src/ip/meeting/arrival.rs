@@ -38,6 +38,11 @@ impl<'a> Arrival<'a> {
 }
 
 impl Meeting {
+    /// How many frames were missed just before this one.
+    pub fn gap_before(&self, arrival: &Arrival) -> u64 {
+        arrival.number.saturating_sub(self.receipts.largest + 1)
+    }
+
     /// Returns whether the frame was taken, and so cannot be replayed.
     ///
     /// An error means that the peer has broken the protocol, and the meeting cannot go on.

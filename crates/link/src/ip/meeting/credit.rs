@@ -25,6 +25,8 @@ const SHORT_RUN: u64 = 2;
 const HUB_BATCHES: u32 = 16;
 /// With so many senders, the others fill the time for which one waits for its next grant.
 const TURNS_FROM_SENDERS: u32 = 3;
+/// With this much in each round trip, the longest task is in time across the longest delay.
+const LEAST_URGENT_BYTES: u64 = 8 << 10;
 /// About how many frames an estimate of loss spans.
 const LOSS_MEMORY: f32 = 48.0;
 
@@ -205,6 +207,14 @@ impl Grant {
             _ => 0,
         };
         self.wanted.filter(|_| self.outstanding <= channel.lead(round_trip).min(earned) + cover)
+    }
+
+    /// Credit cannot be taken back, so a metered radio grants no more than it can pay for. A batch at a time always goes.
+    pub fn is_affordable(&self, lane: Lane, radio: &Radio) -> bool {
+        // Headers and acknowledgements are paid for too.
+        let share = radio.most_credit_bytes / 2 / (radio.meetings as u64).max(1);
+        let least = if lane == Lane::Urgent { LEAST_URGENT_BYTES } else { 0 };
+        self.outstanding * radio.channel.frame_bytes as u64 <= share.max(least)
     }
 
     pub fn extend(&mut self, now: Instant, round_trip: Duration, radio: &mut Radio) {

@@ -121,10 +121,11 @@ impl Meeting {
         self.is_lossy = radio.links.is_lossy(peer, self.credit.was_granted);
     }
 
-    pub fn report(&self, peer: NodeId, radios: &[Radio]) -> LinkReport {
+    pub fn report(&self, peer: NodeId, radios: &[Radio], heard_at: Instant) -> LinkReport {
         let quality = radios[self.send_radio].links.get(peer);
         LinkReport {
             radio: self.send_radio,
+            heard_at,
             is_poor: radios[self.send_radio].cost_to(peer) > 3 * radios[self.send_radio].channel.cost(0.0),
             loss: quality.map_or(0.0, |quality| quality.loss()),
             frame_limit: quality.and_then(|quality| quality.limit()),
@@ -160,7 +161,7 @@ impl Meeting {
 
     /// Grants a batch of credit, if the peer still wants it on this radio.
     pub fn grant(&mut self, now: Instant, index: usize, radio: &mut Radio) {
-        if index == self.receive_radio && self.grant_is_due(&radio.channel).is_some() {
+        if index == self.receive_radio && self.grant_is_due(radio).is_some() {
             self.grant.extend(now, self.recovery.min_round_trip(), radio);
             if self.receipts.has_unreported() || self.grant.is_worth_a_frame(&radio.channel) {
                 self.receipts.ack_due = Some(now);
@@ -195,7 +196,7 @@ impl Meeting {
         if self.must_ask(now, channel) {
             need(self.send_radio, Turn::Probe);
         }
-        if let Some(lane) = self.grant_is_due(&radios[self.receive_radio].channel) {
+        if let Some(lane) = self.grant_is_due(&radios[self.receive_radio]) {
             need(self.receive_radio, Turn::Grant(lane));
         }
         if self.receipts.ack_due.is_some_and(|due| due <= now) {
@@ -212,8 +213,9 @@ impl Meeting {
         }
     }
 
-    fn grant_is_due(&self, channel: &Channel) -> Option<Lane> {
-        self.grant.is_due(channel, self.recovery.min_round_trip(), self.credit.asked.is_some())
+    fn grant_is_due(&self, radio: &Radio) -> Option<Lane> {
+        let due = self.grant.is_due(&radio.channel, self.recovery.min_round_trip(), self.credit.asked.is_some());
+        due.filter(|&lane| self.grant.is_affordable(lane, radio))
     }
 
     /// One padded frame goes at a time, and only while no data can try the link instead.

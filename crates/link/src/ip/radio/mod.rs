@@ -106,6 +106,8 @@ pub struct Radio {
     pub allowed: [Instant; 2],
     duty_cycle: f64,
     pub is_metered: bool,
+    /// See [`Link::limit_credit`](crate::Link::limit_credit).
+    pub most_credit_bytes: u64,
     next_beacon_allowed: Instant,
     pub beacons: Beacons,
     pub hearing: Hearing,
@@ -143,6 +145,7 @@ impl Radio {
             allowed: [Instant::ZERO; 2],
             duty_cycle: spec.duty_cycle,
             is_metered: spec.is_metered,
+            most_credit_bytes: u64::MAX,
             next_beacon_allowed: Instant::ZERO,
             hearing: Hearing::default(),
             polling: Polling::default(),
@@ -168,6 +171,11 @@ impl Radio {
             pace: self.airtime.governor.share(now),
             contenders: self.contenders(now),
         }
+    }
+
+    /// A crowd that fills the channel loses datagrams on the best of links, and would only swamp its modems.
+    pub fn explains_loss(&self, now: Instant) -> bool {
+        self.crowd > 1 && self.is_held_back(now)
     }
 
     /// By a margin, so that chance in their measures cannot swap two radios.

@@ -7,6 +7,7 @@ mod hubs;
 mod load;
 mod meddling;
 mod meetings;
+mod outside;
 mod security;
 
 use embermesh_bundle::Role;

@@ -1,0 +1,86 @@
+//! What the IP radios do for the choice between them and the modems. `link/choice.rs` has the rule.
+
+use embermesh_bundle::NodeId;
+
+use super::IpLink;
+use super::meeting::PATIENCE;
+use crate::Dialect;
+
+/// Each missed datagram adds the first to a score, and each that is heard takes off the second, so it rises above 60% loss.
+const MISSED: u64 = 2;
+const HEARD: u64 = 3;
+/// Only so many misses in a row count, so that no single cut makes a path faint.
+const LONGEST_GAP: u64 = 4;
+const FAINT_FROM: u64 = 8;
+const HIGHEST_SCORE: u64 = 24;
+
+/// Whether a path loses so much that a meeting on it would keep failing.
+#[derive(Default)]
+pub struct Faintness {
+    score: u64,
+    is_faint: bool,
+}
+
+impl Faintness {
+    pub fn hear_beacon(&mut self, missed: u64) {
+        self.hear_frame(missed);
+        self.judge();
+    }
+
+    /// Frames come so often that a few bad gaps in a row can be chance.
+    pub fn hear_frame(&mut self, missed: u64) {
+        self.score = (self.score + MISSED * missed.min(LONGEST_GAP)).saturating_sub(HEARD).min(HIGHEST_SCORE);
+        self.is_faint |= self.score == HIGHEST_SCORE;
+    }
+
+    pub fn judge(&mut self) {
+        self.is_faint = self.score >= if self.is_faint { 1 } else { FAINT_FROM };
+    }
+}
+
+impl IpLink {
+    /// Whether a modem would be better than the meeting with a peer, if one is up.
+    pub fn is_behind_modems(&self, id: NodeId) -> Option<bool> {
+        let meeting = self.peers.get(&id)?.meeting.as_ref().filter(|meeting| meeting.is_up())?;
+        Some(self.is_fallback(id, meeting.send_radio, self.dialect(id)?))
+    }
+
+    /// A modem has met the peer, which speaks this dialect.
+    pub fn make_way(&mut self, id: NodeId, dialect: Option<Dialect>) {
+        self.met_on_modems.extend(dialect.map(|dialect| (id, dialect)));
+        if self.is_behind_modems(id).is_some() || self.link_report(id).is_some_and(|it| self.shuns(id, it.radio)) {
+            self.end_meeting(id);
+        }
+        self.plan(id);
+    }
+
+    /// No modem meets the peer any longer.
+    pub fn resume(&mut self, id: NodeId) {
+        if self.met_on_modems.remove(&id).is_some() && self.link_report(id).is_none() {
+            self.greet_where_heard(id);
+            self.plan(id);
+        }
+    }
+
+    pub fn challenge(&mut self, id: NodeId) {
+        let meeting = self.peers.get_mut(&id).and_then(|peer| peer.meeting.as_mut());
+        if let Some(meeting) = meeting.filter(|meeting| meeting.liveness.is_calm()) {
+            meeting.liveness.challenge(PATIENCE);
+            self.plan(id);
+        }
+        // With another way to the peer, no cut is worth waiting out.
+        self.flapping.forget(id);
+    }
+
+    /// Whether the peer is met on a modem that is better than this radio.
+    pub(super) fn shuns(&self, id: NodeId, radio: usize) -> bool {
+        self.met_on_modems.get(&id).is_some_and(|&dialect| self.is_fallback(id, radio, dialect))
+    }
+
+    fn is_fallback(&self, id: NodeId, radio: usize, dialect: Dialect) -> bool {
+        let mut paths = self.peers.get(&id).into_iter().flat_map(|peer| &peer.paths);
+        // Release 0.5.0 would go on calling on a metered radio, and each call is paid for.
+        self.radios[radio].is_metered && dialect.ranks_metered_last()
+            || paths.any(|path| path.route.radio == radio && path.faintness.is_faint)
+    }
+}

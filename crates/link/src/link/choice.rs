@@ -1,0 +1,97 @@
+//! Which radio holds the one meeting with a neighbour.
+//!
+//! Sound, free IP radios rank first, then the modems by their rates, and last the IP radios that are metered or faint.
+//! A node calls a neighbour that it has met only on a better radio, and a meeting there ends the other. A call on a worse
+//! radio suggests that the present meeting has failed at the caller's end, so it *challenges* that meeting, which must then
+//! answer or end. Ends that rank differently thus keep whichever meeting works.
+
+use embermesh_bundle::NodeId;
+
+use super::Link;
+use crate::Event;
+use crate::modem::Elsewhere;
+
+impl Link {
+    /// Follows any datagram that a radio has been given. Its `speaker` on an IP radio may have become faint, or clear.
+    pub(super) fn review_choice(&mut self, speaker: Option<NodeId>) {
+        let on_modem = self.modems.iter_mut().find_map(|modem| modem.turned_away.take());
+        if let Some(caller) = self.ip.turned_away.take().or(on_modem) {
+            self.ip.challenge(caller);
+            self.modems.iter_mut().for_each(|modem| modem.challenge(caller));
+        }
+        speaker.into_iter().for_each(|peer| self.rank_ip_meeting(peer));
+    }
+
+    /// Challenges the meetings on modems that are failing, where another radio hears the peer.
+    pub(super) fn review_modems(&mut self) {
+        for place in 0..self.modems.len() {
+            let others = || self.modems.iter().enumerate().filter(|(other, _)| *other != place);
+            let elsewhere = || self.ip.earshot().chain(others().flat_map(|(_, modem)| modem.earshot()));
+            let is_heard = |peer: &NodeId| elsewhere().any(|heard| heard.peer == *peer && heard.is_fresh);
+            for peer in self.modems[place].unanswering().filter(is_heard).collect::<Vec<_>>() {
+                self.modems[place].challenge(peer);
+            }
+        }
+    }
+
+    pub(super) fn gather_events(&mut self) {
+        while let Some(event) = self.ip.events.pop_front() {
+            match event {
+                Event::Up { peer, .. } => {
+                    self.set_elsewhere(0, peer, Some(Elsewhere::Better));
+                    self.rank_ip_meeting(peer);
+                }
+                Event::Cost { peer, .. } => self.rank_ip_meeting(peer),
+                Event::Down { peer } => self.set_elsewhere(0, peer, None),
+                _ => {}
+            }
+            self.pass_on(event);
+        }
+        (0..self.modems.len()).for_each(|place| self.gather_from_modem(place));
+    }
+
+    /// Any other meeting with the peer ends before the caller hears of a new one.
+    fn gather_from_modem(&mut self, place: usize) {
+        while let Some(event) = self.modems[place].events.pop_front() {
+            match event {
+                Event::Up { peer, .. } => {
+                    self.ip.make_way(peer, self.modems[place].dialect(peer));
+                    while let Some(down) = self.ip.events.pop_front() {
+                        self.pass_on(down);
+                    }
+                    self.modems[..=place].iter_mut().for_each(|modem| modem.set_elsewhere(peer, None));
+                    self.set_elsewhere(place + 1, peer, Some(Elsewhere::Better));
+                }
+                Event::Down { peer } if self.modems.iter().all(|modem| modem.opened_at(peer).is_none()) => {
+                    self.ip.resume(peer);
+                    if self.ip.is_behind_modems(peer).is_none() {
+                        self.set_elsewhere(place + 1, peer, None);
+                    }
+                }
+                _ => {}
+            }
+            self.pass_on(event);
+        }
+    }
+
+    fn rank_ip_meeting(&mut self, peer: NodeId) {
+        if !self.modems.is_empty()
+            && let Some(is_behind) = self.ip.is_behind_modems(peer)
+        {
+            self.set_elsewhere(0, peer, Some(if is_behind { Elsewhere::Worse } else { Elsewhere::Better }));
+        }
+    }
+
+    /// Tells the modems from `first` on.
+    fn set_elsewhere(&mut self, first: usize, peer: NodeId, elsewhere: Option<Elsewhere>) {
+        for place in first..self.modems.len() {
+            self.modems[place].set_elsewhere(peer, elsewhere);
+            self.gather_from_modem(place);
+        }
+    }
+
+    fn pass_on(&mut self, event: Event) {
+        self.tell_rota(&event);
+        self.events.push_back(event);
+    }
+}

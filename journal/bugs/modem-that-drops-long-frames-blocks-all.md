@@ -1,0 +1,16 @@
+# A modem that dropped long frames blocked everything
+
+Found by the tester who tried others' reports of real modems, a model.
+
+**How it showed.** With `mtu = 500` on a modem that takes 255 bytes, one long reading stopped all that followed it.
+
+**Cause.** Only IP radios shortened their frames after losses.
+
+**Fix.** After three replies that tell only of lost long frames, a meeting keeps to 240 bytes. It tries long frames
+again after every 32 replies (`modem/length.rs`).
+
+**Test.** `crates/link/tests/link/modems/outside.rs`:
+`a_modem_that_drops_long_frames_is_given_short_ones_until_it_takes_them_again`.
+
+**Cost.** A backlog then moves at 6.8 kbit/s on a modem of 21.9, so the `mtu` is still worth correcting. Nothing changes
+at an `mtu` of 240.

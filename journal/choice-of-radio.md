@@ -1,0 +1,31 @@
+# One meeting, on the best radio that works
+
+**Problem.** Each end chose its radio alone. Any IP meeting came first, and a modem dropped the calls of a peer that was
+met on a better radio. Five scripts showed a sound radio shut out by one that was dead, deaf, faint or barred.
+
+**Options.**
+
+| option | result |
+| --- | --- |
+| A meeting on every radio | Not built. All that a node knows of a neighbour assumes one pair of lanes. |
+| The latest call wins | Not built. Ends that rank their radios differently would move the meeting back and forth for ever. |
+| A better radio's call is taken, and a worse one's challenges the meeting | Chosen. Where the ends disagree, the meeting that answers stays. |
+
+Metered radios rank behind the modems only if both ends have the feature bit `METERED_LAST`. A node of 0.5.0 that was
+turned away there would go on calling, and each call is paid for.
+
+**What each step gained.** The tests in `crates/lab/tests/radios.rs` play 240 failures of one radio of two, and 32 pairs
+with faint Wi-Fi. Both tests failed before.
+
+| step | failures with a late message | faint pairs with one |
+| --- | --- | --- |
+| challenges, and faintness judged by beacons | 3, up to 39 s | 2, up to 63 s |
+| gaps between frames count toward faintness, and a lone pair's loss is never put down to a full channel | 3 | 0 |
+| a modem gives up after 10 tries if another radio hears the peer | 1, of 31 s | 0 |
+| the same after 8 | 0 | 0 |
+
+A sensor beacons every 5 s, so at 80% loss its post hears too few to judge in time. The three late failures were peers
+that were heard but deaf, which a modem tries 28 times.
+
+Faintness is a score of gaps, each counted up to four, rather than a share of loss. Jamming that cuts Wi-Fi for half of
+the time leaves it far faster than LoRa, and must not move a backlog there.
