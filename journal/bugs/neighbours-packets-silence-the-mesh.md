@@ -6,11 +6,13 @@ Found by the tester who tried others' reports of real modems, a model.
 
 **Cause.** Three packets in four parse as a frame's header, and its cue was obeyed for up to 15 frames.
 
-**Fix.** An overheard header counts if its number has just risen from the last between the same two handles, or if its
-sender is in earshot and the number is new (`modem/foreign.rs`). Heeding only known senders would not do: among 24
-neighbours, one foreign format in ten has the handle of one.
+**Fix.** The numbers of real frames count upward (`modem/foreign.rs`). A header is ignored once its number has come three
+times in a row between the same two handles. So are unknown senders, after eight headers in a row that did not count
+upward. Heeding only known senders would not do: among 24 neighbours, one foreign format in ten has the handle of one.
 
 **Test.** `crates/link/tests/link/modems/outside.rs`: `another_networks_packets_hold_nothing_up`.
 
-**Cost.** The first frame that is overheard from an unknown node reserves nothing. Random packets are still obeyed with
-a chance of the crowd in 256.
+**Cost.** The first few foreign packets are still obeyed, and random ones with a chance of the crowd in 256.
+
+**What failed.** Ignoring the first frame of every unknown sender changed how new meshes start, and two tests of the
+simulator failed.

@@ -7,24 +7,33 @@ use std::collections::VecDeque;
 use super::wire::{Header, NUMBERS};
 
 const MOST_PAIRS: usize = 64;
-/// The frames of an unknown sender are believed while their numbers rise by no more than this.
+/// A number that is up to this far ahead of the last has counted upward.
 const LONGEST_STEP: u8 = 8;
+/// Numbers wrap, and begin anew in each meeting, so one repeat can be chance.
+const MOST_REPEATS: u8 = 1;
+/// A node that has just come knows nobody, and must still keep out of the way. So it believes this many unknown senders in
+/// a row that have yet to count upward.
+const MOST_STRAYS: u8 = 8;
 
-/// The last header between each two handles, the latest first.
 #[derive(Default)]
-pub struct Overheard(VecDeque<Header>);
+pub struct Overheard {
+    /// The last header between each two handles, the latest first, and how often its number has been repeated.
+    pairs: VecDeque<(Header, u8)>,
+    strays: u8,
+}
 
 impl Overheard {
     /// Notes a header, and returns whether it seems to be of this mesh.
     pub fn believes(&mut self, header: Header, is_sender_known: bool) -> bool {
-        let place = self.0.iter().position(|last| (last.from, last.to) == (header.from, header.to));
-        let last = place.and_then(|place| self.0.remove(place));
-        self.0.truncate(MOST_PAIRS - 1);
-        self.0.push_front(header);
-        match last.map(|last| header.number.wrapping_sub(last.number) % NUMBERS as u8) {
-            Some(0) => false,
-            Some(..=LONGEST_STEP) => true,
-            _ => is_sender_known,
+        let place = self.pairs.iter().position(|(last, _)| (last.from, last.to) == (header.from, header.to));
+        let last = place.and_then(|place| self.pairs.remove(place));
+        let step = last.map(|(last, _)| header.number.wrapping_sub(last.number) % NUMBERS as u8);
+        let repeats = last.filter(|_| step == Some(0)).map_or(0, |(_, repeats)| repeats.saturating_add(1));
+        self.pairs.truncate(MOST_PAIRS - 1);
+        self.pairs.push_front((header, repeats));
+        if !is_sender_known {
+            self.strays = if matches!(step, Some(1..=LONGEST_STEP)) { 0 } else { self.strays.saturating_add(1) };
         }
+        repeats <= MOST_REPEATS && (is_sender_known || self.strays <= MOST_STRAYS)
     }
 }

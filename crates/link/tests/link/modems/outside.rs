@@ -30,8 +30,10 @@ fn another_networks_packets_hold_nothing_up() {
             mesh.send(1, 0, Lane::ALL[round % 2], 40, 1);
             mesh.run_until(mesh.seconds() + 2.0);
         }
-        let prompt = mesh.nodes[0].received.iter().filter(|one| one.wait < 1.0);
-        within(&format!("records on time beside {kind} packets"), prompt.count() as f64, 54.0..);
+        assert_eq!(mesh.nodes[0].received.len(), 60, "{kind}");
+        let longest = |from| mesh.nodes[0].received[from..].iter().map(|one| one.wait).fold(0.0, f64::max);
+        within(&format!("longest wait beside {kind} packets"), longest(0), ..30.0);
+        within("the same, once they are known", longest(20), ..1.0);
     }
 }
 
