@@ -6,11 +6,13 @@ Found by the tester who tried others' reports of real modems, a model.
 
 **Cause.** Only IP radios shortened their frames after losses.
 
-**Fix.** After three replies that tell only of lost long frames, a meeting keeps to 240 bytes. It tries long frames
-again after every 32 replies (`modem/length.rs`).
+**Fix.** After three replies that tell only of lost long frames, a meeting keeps to 240 bytes. It tries long frames again
+after 32 replies, and half as often after each failure (`modem/length.rs`).
 
 **Test.** `crates/link/tests/link/modems/outside.rs`:
 `a_modem_that_drops_long_frames_is_given_short_ones_until_it_takes_them_again`.
 
-**Cost.** A backlog then moves at 6.8 kbit/s on a modem of 21.9, so the `mtu` is still worth correcting. Nothing changes
-at an `mtu` of 240.
+**Cost.** Each trial wastes airtime, so the `mtu` is still worth correcting. Nothing changes at an `mtu` of 240. Casts of a
+group's file are not shortened.
+
+**What failed.** With a trial after every 32 replies, a backlog moved at only 4.4 kbit/s on a modem of 21.9.

@@ -221,3 +221,17 @@ fn the_best_post_is_not_one_that_no_reading_can_reach() {
     let embermesh_api::Reply::Posts(posts) = mesh.call(3, embermesh_api::Request::Posts) else { panic!("refused") };
     assert_eq!(posts.best, Some(NodeId(1)));
 }
+
+#[test]
+fn a_message_that_waits_unread_costs_a_metered_link_little() {
+    for (from, to, class) in [(2, 1, Class::Reading), (1, 2, Class::Task)] {
+        let mesh = &mut fleet(0, &[Post, Sensor], &[(1, 2, SATELLITE)], None);
+        mesh.act(to, [embermesh_lab::faults::Action::StopApplication]);
+        send(mesh, from, to, class, 100);
+        mesh.run_for(120.0);
+        bill(mesh);
+        mesh.run_for(3600.0);
+        let bytes_a_day = 24.0 * bill(mesh);
+        assert!(bytes_a_day < 160_000.0, "{bytes_a_day} bytes a day");
+    }
+}

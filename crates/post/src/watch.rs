@@ -188,8 +188,11 @@ pub async fn poll_node(post: Post) -> Result<()> {
         for _ in 0..SAMPLES_PER_TRACE {
             if let Ok(Reply::Status(status)) = post.node.call(Request::Status).await {
                 post.with(|picture, now| {
-                    let in_touch = status.neighbours.iter().map(|neighbour| neighbour.node).chain([status.node]);
-                    in_touch.for_each(|node| picture.nodes.note_alive(node, now));
+                    picture.nodes.note_alive(status.node, now);
+                    for neighbour in &status.neighbours {
+                        let silence = Duration::from_secs_f64(neighbour.link.heard_s_ago);
+                        picture.nodes.note_alive(neighbour.node, now.minus(silence));
+                    }
                     picture.history.record(*status, now);
                 });
             }

@@ -7,13 +7,14 @@ use crate::MIN_MTU;
 const SHORT_LOAD_BYTES: usize = MIN_MTU - BARE_BYTES - Header::COUNTS_BYTES;
 /// Frames are kept short after so many replies in a row have told only of lost long ones.
 const MOST_FAILURES: u8 = 3;
-/// Long ones are tried again after so many replies.
-const TRIALS_APART: u8 = 32;
+/// Long ones are tried again after so many replies. A trial can cost a whole burst, so each that fails doubles that.
+const TRIALS_APART: u16 = 32;
+const MOST_DOUBLINGS: u8 = 4;
 
 #[derive(Default)]
 pub struct Length {
     failures: u8,
-    until_trial: u8,
+    until_trial: u16,
 }
 
 impl Length {
@@ -37,8 +38,9 @@ impl Length {
         if arrived_bytes > SHORT_LOAD_BYTES {
             *self = Self::default();
         } else if lost_bytes > SHORT_LOAD_BYTES {
-            self.failures = MOST_FAILURES.min(self.failures + 1);
-            self.until_trial = if self.failures == MOST_FAILURES { TRIALS_APART } else { 0 };
+            self.failures = (MOST_FAILURES + MOST_DOUBLINGS).min(self.failures + 1);
+            self.until_trial =
+                self.failures.checked_sub(MOST_FAILURES).map_or(0, |doublings| TRIALS_APART << doublings);
         }
     }
 }

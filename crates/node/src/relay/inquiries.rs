@@ -20,7 +20,8 @@ const MOST_STRETCH_FOR_STUBS: u32 = 14;
 impl Holder<'_> {
     /// Asks about what has brought no word, and returns when to look again.
     pub(super) fn inquire(&mut self, id: FlowId) -> Option<Instant> {
-        let (now, via) = (self.common.now(), self.common.router.route_of(id).map(|hop| hop.via));
+        let (now, route) = (self.common.now(), self.common.router.route_of(id));
+        let via = route.map(|hop| hop.via);
         let stretch = stretch_of(id, self.common);
         let may_spare_air = id.class == Class::Reading
             && (self.common.flows.get(&id)?.relay.rush.is_some()
@@ -30,7 +31,7 @@ impl Holder<'_> {
             && (id.source != self.common.me || self.ends.room(self.common).is_half_empty_with(0));
         let (flow, mut out) = (self.common.flows.get_mut(&id)?, Outgoing::new());
         let lapse_at = flow.review_at_destination(now);
-        let unasked = flow.poll_queries(id, self.common.me, via, (now, stretch), may_spare_air, &mut out);
+        let unasked = flow.poll_queries(id, self.common.me, route, (now, stretch), may_spare_air, &mut out);
         if via.is_none() && !flow.in_doubt().is_empty() {
             self.common.router.seek(id.destination, self.common.keyring.is_post(id.destination), Demand::Spare, now);
         }
