@@ -15,4 +15,6 @@ after 32 replies, and half as often after each failure (`modem/length.rs`).
 **Cost.** Each trial wastes airtime, so the `mtu` is still worth correcting. Nothing changes at an `mtu` of 240. Casts of a
 group's file are not shortened.
 
-**What failed.** With a trial after every 32 replies, a backlog moved at only 4.4 kbit/s on a modem of 21.9.
+**What failed.** Counting only the frames that a reply shows to be lost mended the script, but not a backlog. A burst
+of long frames alone is never acknowledged, so the meeting ran out of numbers and began anew, and moved 4.4 kbit/s on a
+modem of 21.9. Rarer trials, the first guess, changed nothing. Frames that are still unacknowledged now count too.

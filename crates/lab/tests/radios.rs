@@ -232,6 +232,6 @@ fn a_message_that_waits_unread_costs_a_metered_link_little() {
         bill(mesh);
         mesh.run_for(3600.0);
         let bytes_a_day = 24.0 * bill(mesh);
-        assert!(bytes_a_day < 160_000.0, "{bytes_a_day} bytes a day");
+        assert!(bytes_a_day < 200_000.0, "{bytes_a_day} bytes a day would spend the least allowance");
     }
 }

@@ -10,6 +10,7 @@
 use std::ops::Range;
 
 use embermesh_bundle::{Instant, Malformed};
+use smallvec::SmallVec;
 
 use super::length::Length;
 use super::outgoing::{Outgoing, WINDOW};
@@ -201,19 +202,19 @@ impl Exchange {
         }
         self.last_acked = acked;
         let (heard, mut arrived) = (u64::from(body.earlier) << 1 | 1, 0);
-        let (mut arrived_bytes, mut lost_bytes) = (0, 0);
+        let bytes = |loads: &[Range<u64>; 2]| loads.iter().map(|load| (load.end - load.start) as usize).sum();
+        let [mut arrived_loads, mut missing_loads] = <[SmallVec<[usize; 16]>; 2]>::default();
         for (number, loads) in self.in_flight.extract_if(.., |(number, _)| *number <= acked) {
-            let bytes: usize = loads.iter().map(|load| (load.end - load.start) as usize).sum();
             if heard >> (acked - number) & 1 == 1 {
+                arrived_loads.push(bytes(&loads));
                 self.sending.iter_mut().zip(loads).for_each(|(lane, load)| lane.acknowledge(load));
-                (arrived, arrived_bytes) = (arrived + 1, bytes.max(arrived_bytes));
+                arrived += 1;
             } else {
-                lost_bytes = bytes.max(lost_bytes);
+                missing_loads.push(bytes(&loads));
             }
         }
-        if arrived_bytes + lost_bytes > 0 {
-            self.length.settle(arrived_bytes, lost_bytes);
-        }
+        missing_loads.extend(self.in_flight.iter().map(|(_, loads)| bytes(loads)));
+        self.length.settle(&arrived_loads, &missing_loads);
         if arrived > 0 && !self.sending.iter().any(Outgoing::is_on_air) {
             self.sending.iter_mut().for_each(Outgoing::begin_parcel);
             (self.is_odd, self.is_covered, self.in_flight) = (!self.is_odd, false, Vec::new());

@@ -7,6 +7,8 @@ use crate::MIN_MTU;
 const SHORT_LOAD_BYTES: usize = MIN_MTU - BARE_BYTES - Header::COUNTS_BYTES;
 /// Frames are kept short after so many replies in a row have told only of lost long ones.
 const MOST_FAILURES: u8 = 3;
+/// Or once so many are missing. A few bursts of which nothing arrives would use up the meeting's frame numbers.
+const MOST_MISSING: u8 = 8;
 /// Long ones are tried again after so many replies. A trial can cost a whole burst, so each that fails doubles that.
 const TRIALS_APART: u16 = 32;
 const MOST_DOUBLINGS: u8 = 4;
@@ -32,15 +34,18 @@ impl Length {
         self.room() - Header::COUNTS_BYTES - Body::BURST_EXTRA_BYTES
     }
 
-    /// A reply has told of frames with data. These are the largest loads among those that arrived, and those that did not.
-    pub fn settle(&mut self, arrived_bytes: usize, lost_bytes: usize) {
-        self.until_trial = self.until_trial.saturating_sub(1);
-        if arrived_bytes > SHORT_LOAD_BYTES {
+    /// A frame has come from the peer. These are the loads of the frames that it acknowledges, and of the others on air.
+    pub fn settle(&mut self, arrived: &[usize], missing: &[usize]) {
+        let long = |loads: &[usize]| loads.iter().filter(|&&bytes| bytes > SHORT_LOAD_BYTES).count() as u8;
+        if long(arrived) > 0 {
             *self = Self::default();
-        } else if lost_bytes > SHORT_LOAD_BYTES {
-            self.failures = (MOST_FAILURES + MOST_DOUBLINGS).min(self.failures + 1);
-            self.until_trial =
-                self.failures.checked_sub(MOST_FAILURES).map_or(0, |doublings| TRIALS_APART << doublings);
+        } else if self.until_trial > 0 {
+            self.until_trial -= u16::from(!arrived.is_empty());
+        } else if long(missing) > 0 {
+            self.failures = self.failures.saturating_add(1);
+            if self.failures >= MOST_FAILURES || long(missing) >= MOST_MISSING {
+                self.until_trial = TRIALS_APART << self.failures.saturating_sub(MOST_FAILURES).min(MOST_DOUBLINGS);
+            }
         }
     }
 }

@@ -49,7 +49,8 @@ fn a_modem_that_drops_long_frames_is_given_short_ones_until_it_takes_them_again(
 
     mesh.flood(1, 0, Lane::Normal);
     mesh.run_until(290.0);
-    within("kbit/s in short frames", mesh.nodes[0].bytes_from(1, 90.0..290.0) as f64 * 8e-3 / 200.0, 5.0..);
+    within("kbit/s in short frames", mesh.nodes[0].bytes_from(1, 90.0..290.0) as f64 * 8e-3 / 200.0, 10.0..);
+    assert!(mesh.nodes[1].downs.is_empty());
     mesh.filter = None;
     mesh.run_until(900.0);
     assert_eq!(mesh.nodes[1].link.link_report(id(0)).unwrap().frame_limit, None);
