@@ -158,6 +158,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
+- [One meeting, on the best radio that works](choice-of-radio.md)
 - [Starting a mesh on modems](cold-starts-on-modems.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
