@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, NodeId, Role};
+use embermesh_link::Lane;
 use embermesh_routing::{Pace, Router};
 
 use super::rush::Rushes;
 use crate::common::Common;
+use crate::io::LinkCall;
 
 /// No route over a narrow radio carries 1,000 bytes in this much airtime.
 const QUICK_KILOBYTE: Duration = Duration::from_millis(100);
@@ -57,12 +59,13 @@ impl Ways {
     pub fn pace(&self, common: &Common, peer: NodeId) -> Pace {
         let (now, uptime) = (common.now(), common.clock.uptime());
         let mut pace = common.talk.pace(peer, now);
+        let has_had_a_post = !(self.lost_at.is_empty() && self.reachable_since.is_empty());
+        let is_joined_from_the_start =
+            self.lost_at.is_empty() && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN);
         pace.is_narrow |= common.role == Role::Sensor
             && common.talk.air_to(peer).is_some_and(|air| air.is_modem)
             && common.neighbours.get(&peer).is_some_and(|one| one.role == Role::Sensor)
-            && (!self.environs.has_seen_a_carrier() && !(self.lost_at.is_empty() && self.reachable_since.is_empty())
-                || self.lost_at.is_empty()
-                    && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN));
+            && (is_joined_from_the_start || has_had_a_post && !self.environs.has_seen_a_carrier());
         pace
     }
 
@@ -74,7 +77,13 @@ impl Ways {
     /// Replans the flows that the `changed` routes concern.
     pub fn handle_routes(&mut self, common: &mut Common, changed: &BTreeSet<NodeId>) {
         let now = common.now();
+        let had_seen_a_carrier = self.environs.has_seen_a_carrier();
         self.review_environs(common);
+        if !had_seen_a_carrier && self.environs.has_seen_a_carrier() {
+            // A link's pace is reviewed only when it is asked what it has to say.
+            let on_modems = common.neighbours.keys().filter(|&&peer| common.talk.is_on_a_modem(peer));
+            common.link_calls.extend(on_modems.map(|&peer| LinkCall::Wake(peer, Lane::Urgent)));
+        }
         let uplink = common.router.uplink();
         if std::mem::replace(&mut self.uplink, uplink) != uplink {
             common.replan_every_flow();

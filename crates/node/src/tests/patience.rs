@@ -131,8 +131,8 @@ fn a_relay_that_a_flow_has_left_waits_for_its_receipt_without_suspicion() {
 }
 
 #[test]
-fn sensors_on_modems_learn_their_island_only_once_they_lose_the_post() {
-    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)]);
+fn sensors_on_modems_learn_their_island_only_once_they_have_lost_the_post_and_met_a_carrier() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor, embermesh_bundle::Role::Drone], &[(1, 2), (2, 3), (3, 4)]);
     mesh.refit(RadioSpec::modem(50_000, 240, Duration::from_millis(2)));
     let knows_it = |mesh: &mut Mesh| {
         let router = &mesh.core(2).common().router;
@@ -141,6 +141,9 @@ fn sensors_on_modems_learn_their_island_only_once_they_lose_the_post() {
     mesh.run_for(60);
     assert_eq!(knows_it(&mut mesh), (false, false));
     mesh.cut(1, 2);
+    mesh.run_for(400);
+    assert_eq!(knows_it(&mut mesh), (false, false));
+    mesh.connect(4, 5);
     mesh.run_for(400);
     assert_eq!(knows_it(&mut mesh), (true, true));
 }
