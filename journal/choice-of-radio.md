@@ -29,3 +29,6 @@ that were heard but deaf, which a modem tries 28 times.
 
 Faintness is a score of gaps, each counted up to four, rather than a share of loss. Jamming that cuts Wi-Fi for half of
 the time leaves it far faster than LoRa, and must not move a backlog there.
+
+The new rank bred one bug. A sleeper that met its post on a modem forgot the satellite, whose beacons it slept through,
+and an alert then took up to 93 s when the modem failed. It now keeps such a path while the modem's meeting lasts.

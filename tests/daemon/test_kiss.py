@@ -114,3 +114,17 @@ def test_a_serial_port_is_locked_and_gets_its_speed_back_if_another_program_chan
         own = termios.tcgetattr(port)
         termios.tcsetattr(port, termios.TCSANOW, [*own[:4], termios.B9600, termios.B9600, own[6]])
         eventually(lambda: termios.tcgetattr(port)[5] == own[5])
+
+
+def test_a_post_calls_a_burnt_sensor_silent_before_its_modem_has_missed_it(rig, channel):
+    lora = "rate_bps = 5470\noverhead_us = 20000"
+    post = start(rig.enrol(), 1, TcpMock(channel, rig.folder), f"{lora}\n[post]\nsilent_after_s = 6")
+    start(rig, 2, TcpMock(channel, rig.folder), lora)
+
+    def state():
+        return next(one["state"] for one in post.fleet_health() if one["node"] == 2)
+
+    eventually(lambda: state() == "heard")
+    rig.kill(2)
+    eventually(lambda: state() == "silent")
+    assert post.status()["neighbours"]

@@ -15,22 +15,26 @@ const SEEDS: std::ops::Range<u64> = 0..8;
 /// Two nodes, and the radio that joins them.
 type Link = (u32, u32, usize);
 
-/// Each node has the radios of its links, and has run for a few minutes.
 fn fleet(seed: u64, roles: &[Role], links: &[Link], tariff: Option<(NodeId, Tariff)>) -> Harness {
-    println!("seed {seed}, {roles:?}, {links:?}, {tariff:?}");
+    fleet_of(Workload { seed, ..Harness::workload(roles) }, links, tariff)
+}
+
+/// Each node has the radios of its links, and has run for a few minutes.
+fn fleet_of(mut workload: Workload, links: &[Link], tariff: Option<(NodeId, Tariff)>) -> Harness {
+    let seed = workload.seed;
+    println!("seed {seed}, {links:?}, {tariff:?}");
     let modem = |name, rate_bps, overhead_us| Radio {
         shared: true,
         collisions: true,
         overhead_us,
         ..Radio::ideal(name, rate_bps, 20.0, 240)
     };
-    let radios = vec![
+    workload.radios = vec![
         Radio::ideal("wifi", 1_000_000, 5.0, 1200),
         Radio { metered: true, overhead_us: 12.0, ..Radio::ideal("satellite", 8_000_000, 300.0, 1200) },
         modem("sub-ghz", 50_000, 2000.0),
         modem("lora", 5470, 20_000.0),
     ];
-    let mut workload = Workload { seed, radios, ..Harness::workload(roles) };
     for node in &mut workload.nodes {
         let has = |radio: &usize| links.iter().any(|&(a, b, on)| on == *radio && [a, b].contains(&node.id.0));
         node.radios = (WIFI..=LORA).filter(has).collect();
@@ -233,5 +237,16 @@ fn a_message_that_waits_unread_costs_a_metered_link_little() {
         mesh.run_for(3600.0);
         let bytes_a_day = 24.0 * bill(mesh);
         assert!(bytes_a_day < 200_000.0, "{bytes_a_day} bytes a day would spend the least allowance");
+    }
+}
+
+#[test]
+fn a_sleeper_turns_to_its_metered_radio_though_it_has_slept_through_the_beacons_there() {
+    for (seed, failing) in SEEDS.flat_map(|seed| [(seed, SUB_GHZ), (seed, WIFI)]) {
+        let workload = Workload { seed, wake_every_s: Some(5.0), ..Harness::workload(&[Post, Sensor]) };
+        let mesh = &mut fleet_of(workload, &[(1, 2, failing), (1, 2, SATELLITE)], None);
+        mesh.run_for(900.0);
+        cut(mesh, (1, 2, failing));
+        if seed % 2 == 0 { expect_in_time(mesh, 2, 1, Class::Alert) } else { expect_in_time(mesh, 1, 2, Class::Task) }
     }
 }

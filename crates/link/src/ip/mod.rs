@@ -416,7 +416,10 @@ impl IpLink {
         for id in self.earshots[index].nodes().collect::<Vec<_>>() {
             let peer = self.peers.get_mut(&id).expect("a peer leaves earshot before it is forgotten");
             let is_engaged = peer.meeting.is_some() || peer.greeting.is_some();
-            if let Some(path) = peer.path(index).filter(|path| path.has_left(self.now)) {
+            // A sleeper misses nearly all of a metered radio's beacons, and must still call there if its modem fails.
+            let radio = &self.radios[index];
+            let is_standby = radio.is_metered && radio.beacons.keeps_hours() && self.met_on_modems.contains_key(&id);
+            if let Some(path) = peer.path(index).filter(|path| !is_standby && path.has_left(self.now)) {
                 leave(id, path, &mut self.earshots, &mut self.radios);
                 self.plan(id);
             } else {
