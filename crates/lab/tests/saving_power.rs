@@ -2,7 +2,10 @@
 
 use embermesh_api::{Refusal, Reply, Request};
 use embermesh_bundle::{Class, NodeId, Role};
-use embermesh_lab::sim::Harness;
+use embermesh_lab::faults::Action::{Kill, Start};
+use embermesh_lab::sim::{Harness, Options};
+use embermesh_trust::Ruling;
+use embermesh_workload::Workload;
 
 const WEAK: u32 = 2;
 const FAR: u32 = 6;
@@ -24,6 +27,26 @@ fn passes_the_weak(mesh: &mut Harness) -> [bool; 2] {
         assert!(mesh.delivered(to).contains(&id));
         mesh.status(WEAK).counters.pieces_received > before
     })
+}
+
+/// An open bug: a reveille needs only the fleet key, which a revocation does not change.
+#[test]
+#[should_panic(expected = "it is kept awake")]
+fn a_revoked_node_cannot_keep_a_sleeper_awake() {
+    let workload =
+        Workload { wake_every_s: Some(10.0), ..Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor]) };
+    let mut mesh = Harness::of(workload, Options::default());
+    let decree = mesh.mesh().fleet().decree(Ruling::Revoke { node: NodeId(3), up_to_generation: 0 });
+    mesh.call(1, Request::Publish(Box::new(decree)));
+    mesh.connect(1, 2);
+    mesh.run_for(300.0);
+    mesh.connect(2, 3);
+    let before_ms = mesh.status(2).counters.asleep_ms;
+    for _ in 0..1000 {
+        mesh.act(3, [Kill, Start]);
+        mesh.run_for(0.7);
+    }
+    assert!(mesh.status(2).counters.asleep_ms - before_ms > 500_000, "it is kept awake");
 }
 
 fn save(mesh: &mut Harness, node: u32, saves_power: bool) {

@@ -317,7 +317,8 @@ impl Lane {
         if !std::mem::replace(&mut first.refusal_noted, true) {
             log.note(now, EventKind::Refused, node, first.msg);
         }
-        self.refused = refusal.is_temporary();
+        let awaits_a_decree = matches!(refusal, Refusal::UnknownNode | Refusal::RevokedNode | Refusal::NoPost);
+        self.refused = refusal.is_temporary() || awaits_a_decree;
         if !self.refused {
             // No retry can help, and it would hold up its lane for ever.
             self.waiting.pop_front();

@@ -114,6 +114,10 @@ impl Findings {
 pub struct Inside {
     /// When an accepted message was first seen to be owed by no synced disk.
     pub without_custodian: Vec<(f64, Msg)>,
+    /// How much later than their loss those may have been noticed.
+    pub looks_apart_s: f64,
+    /// Until then a source may lack an announcement, and so refuse a message. It is 0 unless keys change.
+    pub keys_known_s: f64,
     pub sightings: Vec<Sighting>,
     /// Each time that a task came to be on the synced disk of its issuer or its device.
     pub known_tasks: Vec<Sighting>,

@@ -14,6 +14,7 @@ use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};
 
 use super::drill::{self, Order};
+use super::keys::{self, KeyChange, Locksmith};
 use super::operator::Operator;
 use crate::check::{Findings, Inside, Promise, Troubles};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
@@ -73,6 +74,7 @@ pub(super) enum Twist {
     Meddle(NodeId, Manners),
     FailWrite(NodeId),
     FailSync(NodeId),
+    Keys(KeyChange),
     /// A few bytes of its store go bad.
     Spoil {
         node: NodeId,
@@ -186,9 +188,10 @@ impl Case {
         } else if self.orders.is_empty() {
             let mut mesh = Mesh::new(Arc::new(Script::new(self.workload_with_bodies())), self.options)?;
             let mut operator = Operator::new(&self.workload);
-            self.storm(&mut mesh, &mut operator)?;
-            let findings;
+            let of_keys = self.storm(&mut mesh, &mut operator)?;
+            let mut findings;
             (findings, pieces_sent) = self.settle(&mut mesh, &mut operator)?;
+            findings.0.extend(of_keys.0);
             namings = Some(operator.namings);
             (mesh, findings)
         } else {
@@ -202,6 +205,12 @@ impl Case {
         // Posts that share never stop asking each other.
         if self.demand != Demand::Agreement {
             self.check_outcomes(&script, &record, &inside, &mut findings);
+        }
+        let changes_keys =
+            self.options.newcomer.is_some() || self.twists.iter().any(|(_, twist)| matches!(twist, Twist::Keys(_)));
+        if changes_keys {
+            inside.keys_known_s = self.heal_s + RECOVERY_S;
+            keys::check_last_copies(&script, &record, &inside, &mut findings);
         }
         inside.findings.0.extend(findings.0);
 
@@ -233,9 +242,9 @@ impl Case {
         self.one_way.iter().for_each(|contact| mesh.airspace().add_contact(contact, true));
     }
 
-    fn storm(&self, mesh: &mut Mesh, operator: &mut Operator) -> Result<(), Stuck> {
+    fn storm(&self, mesh: &mut Mesh, operator: &mut Operator) -> Result<Findings, Stuck> {
         self.spoil_air(mesh);
-        let mut agenda = Vec::new();
+        let (mut agenda, mut locksmith) = (Vec::new(), Locksmith::default());
         for &(at_s, twist) in &self.twists {
             agenda.push((at_s, twist, true));
             if let Twist::FillDisk { for_s, .. } | Twist::Bottleneck { for_s, .. } = twist {
@@ -252,6 +261,7 @@ impl Case {
                 }
                 Twist::Cancel { .. } => {}
                 Twist::Meddle(node, manners) => mesh.meddle(node, manners)?,
+                Twist::Keys(change) => locksmith.change(change, &self.workload, mesh, operator)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::Spoil { node, place } => super::damage::spoil(mesh.disk(node), node, place, &self.workload),
@@ -266,7 +276,8 @@ impl Case {
         }
         operator.run_until(mesh, self.heal_s)?;
         mesh.airspace().set_mischief(Mischief::default());
-        Ok(())
+        locksmith.heal(&self.workload, mesh, operator)?;
+        Ok(locksmith.findings)
     }
 
     pub(super) fn kept_its_disk(&self, node: NodeId) -> bool {
@@ -396,7 +407,8 @@ impl Case {
                 continue;
             }
             let due_s = accepted_s.max(self.heal_s + RECOVERY_S) + PROMPT_S;
-            let is_late = when(msg, EventKind::Delivered).is_none_or(|delivered_s| delivered_s > due_s);
+            let is_late = when(msg, EventKind::Delivered).is_none_or(|delivered_s| delivered_s > due_s)
+                && !happened(msg, EventKind::Cancelled);
             if self.demand == Demand::Recovery && is_late && accepted_s + sent.lifetime_s > due_s {
                 findings.add(Promise::Settles, "no recovery from an overload", example);
             }
@@ -442,6 +454,7 @@ impl fmt::Display for Case {
         if self.mischief != Mischief::default() {
             writeln!(f, "{:?}", self.mischief)?;
         }
+        self.options.newcomer.iter().try_for_each(|node| writeln!(f, "node {node} is a newcomer"))?;
         for (radio, index) in workload.radios.iter().zip(0..) {
             writeln!(f, "radio {index}: {radio:?}")?;
         }

@@ -49,7 +49,7 @@ pub(super) fn spoil(disk: &SimDisk, node: NodeId, place: u32, workload: &Workloa
 }
 
 /// Also returns whether the store is undamaged.
-fn distinct_records(disk: &SimDisk) -> (BTreeSet<Vec<u8>>, bool) {
+pub(super) fn distinct_records(disk: &SimDisk) -> (BTreeSet<Vec<u8>>, bool) {
     let mut records = BTreeSet::new();
     let mut store = LogStore::open(disk.snapshot(), u64::from(u32::MAX)).expect("a copy has no faults");
     store.scan(&mut |_, record| _ = records.insert(record.to_vec()));

@@ -40,6 +40,7 @@ const AFTER_ANY_POST: u64 = FIRST_ANY_POST + 1_000_000_000;
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
         match seed {
+            super::FIRST_KEYS.. => super::keys::draw(seed, tuning),
             super::FIRST_SLEEP.. => super::sleep::draw(seed, tuning),
             super::FIRST_SHARED.. => super::sharing::draw(seed, tuning),
             FIRST_OVERLOAD..FIRST_DAMAGE => overload::draw(seed, Options { tuning, ..Options::default() }),

@@ -6,6 +6,7 @@ mod drill;
 mod generate;
 mod groups;
 mod jitter;
+mod keys;
 mod objects;
 mod operator;
 mod overload;
@@ -57,6 +58,8 @@ pub const FIRST_STALLED: u64 = 8_500_000_000;
 pub const FIRST_SHARED: u64 = 9_000_000_000;
 /// The seeds from here on give cases of several of those kinds, whose sensors sleep.
 pub const FIRST_SLEEP: u64 = 10_000_000_000;
+/// The seeds from here on give cases of several of those kinds, with late announcements, rotations and revocations.
+pub const FIRST_KEYS: u64 = 11_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

@@ -21,6 +21,7 @@ enum Line {
     Mischief { duplicate: f64, reorder: f64, most_lateness_ms: u64 },
     Packable { admits_old_releases: bool },
     AnyPost,
+    Newcomer(NodeId),
     WakeEveryS(f64),
     Radio(Radio),
     Node(Node),
@@ -53,6 +54,7 @@ impl Case {
                 Line::Packable { admits_old_releases } => {
                     (case.is_packable, case.options.admits_old_releases) = (true, admits_old_releases);
                 }
+                Line::Newcomer(node) => case.options.newcomer = Some(node),
                 Line::AnyPost => case.workload.is_for_any_post = true,
                 Line::WakeEveryS(period_s) => case.workload.wake_every_s = Some(period_s),
                 Line::Radio(radio) => case.workload.radios.push(radio),
@@ -82,6 +84,7 @@ impl Case {
         ];
         lines.extend(is_packable.then_some(Line::Packable { admits_old_releases: options.admits_old_releases }));
         lines.extend(workload.is_for_any_post.then_some(Line::AnyPost));
+        lines.extend(options.newcomer.map(Line::Newcomer));
         lines.extend(workload.wake_every_s.map(Line::WakeEveryS));
         lines.extend(radios.into_iter().map(Line::Radio));
         lines.extend(nodes.into_iter().map(Line::Node));

@@ -62,7 +62,7 @@ impl Inspector {
             synced: vec![OnDisk::default(); workload.nodes.len()],
             closed: vec![false; script.message_count()],
             events_read: 0,
-            inside: Inside::default(),
+            inside: Inside { looks_apart_s: if every_step { 0.0 } else { round_gap_s }, ..Inside::default() },
         }
     }
 

@@ -5,6 +5,7 @@
 mod crew;
 mod datagrams;
 mod digest;
+mod fleet;
 mod footprint;
 mod harness;
 mod host;
@@ -51,6 +52,8 @@ pub struct Options {
     pub expiry_reports: bool,
     /// Whether the fleet is one that release 0.4.0 founded, in which nodes must learn that others are upgraded.
     pub admits_old_releases: bool,
+    /// A node that was enrolled after the others, who must wait for its announcement.
+    pub newcomer: Option<NodeId>,
     /// The limits on one node's metered radios. The checker knows of none, so they are for scripted tests.
     pub tariff: Option<(NodeId, Tariff)>,
 }
@@ -65,6 +68,7 @@ impl Default for Options {
             memory_bytes: u64::MAX,
             expiry_reports: true,
             admits_old_releases: false,
+            newcomer: None,
             tariff: None,
         }
     }
