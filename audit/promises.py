@@ -23,6 +23,7 @@ TEMPORARY_CAUSES = FULL_CAUSES | {
     "too_many_unsettled",
     "rate_limited",
     "finding_post",
+    "awaiting_key",
     "upload_interrupted",
 }
 

@@ -173,7 +173,7 @@ wire_struct!(Calendar { offset_ms, is_attested, wall_lead_ms, starts, stopwatche
 pub struct TimeReport {
     /// By its calendar, or by its own best guess if that waits for a second clock.
     unix_ms: i64,
-    is_confirmed: bool,
+    pub is_confirmed: bool,
     wall_lead_ms: i64,
     /// Names the monotonic clock that its hello reads.
     pub run: RunName,

@@ -2,11 +2,14 @@
 //!
 //! It leaves out the destination and the number, so an alert for all posts has one signature, which crosses each link once.
 
+use std::time::Duration;
+
 use embermesh_api::Location;
 use embermesh_bundle::{FlowId, Malformed, Reader, Wire, wire_struct};
 use embermesh_trust::{Certificate, Signature};
 use embermesh_wire::control::Trailing;
 use embermesh_wire::piece::{Extension, Head, Piece, SealKind};
+use embermesh_wire::prior_age_in;
 
 use crate::{ALERT_DOMAIN, Keyring, digest};
 
@@ -16,19 +19,50 @@ const SIGNATURE_KIND: u16 = 20;
 /// What a source signs beside the alert itself.
 #[derive(Clone, Copy, Default)]
 struct Occasion {
-    /// It tells an alert from an earlier one with the same words, if the source knows no date.
-    uptime_s: u32,
+    timing: Timing,
     location: Option<Location>,
+}
+
+/// When an alert was raised. Release 0.5.0 signs its uptime here, and checks the signature whatever the number is.
+#[derive(Clone, Copy, Default)]
+pub struct Timing(u32);
+wire_struct!(Timing { 0 });
+
+impl Timing {
+    const HAS_PRIOR_AGE: u32 = 1 << 31;
+    const HAS_CONFIRMED_DATE: u32 = 1 << 30;
+    /// The 22 bits above these hold a prior age of 48 days.
+    const UPTIME_BITS: u32 = 8;
+
+    /// The `uptime` tells an alert from an earlier one with the same words, if the source knows no date.
+    pub fn new(head: &Head, uptime: Duration, is_date_confirmed: bool) -> Self {
+        let uptime_s = uptime.as_secs() as u32 % Self::HAS_CONFIRMED_DATE;
+        let rest = match Self::prior_age_bits(head) {
+            0 => uptime_s,
+            bits => Self::HAS_PRIOR_AGE | bits << Self::UPTIME_BITS | (uptime_s % (1 << Self::UPTIME_BITS)),
+        };
+        Self(rest | if is_date_confirmed { Self::HAS_CONFIRMED_DATE } else { 0 })
+    }
+
+    fn prior_age_bits(head: &Head) -> u32 {
+        (prior_age_in(head).as_secs() as u32).min((Self::HAS_CONFIRMED_DATE - 1) >> Self::UPTIME_BITS)
+    }
+
+    /// Whether the head still has any prior age that its source gave it.
+    fn fits(self, head: &Head) -> bool {
+        self.0 & Self::HAS_PRIOR_AGE == 0
+            || (self.0 % Self::HAS_CONFIRMED_DATE) >> Self::UPTIME_BITS == Self::prior_age_bits(head)
+    }
 }
 
 /// It comes last, so that a missing location takes no byte.
 impl Wire for Occasion {
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.uptime_s, Trailing(self.location)).encode(out);
+        (self.timing, Trailing(self.location)).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        input.get().map(|(uptime_s, Trailing(location))| Self { uptime_s, location })
+        input.get().map(|(timing, Trailing(location))| Self { timing, location })
     }
 }
 
@@ -59,9 +93,14 @@ pub fn location_in(head: &Head) -> Option<Location> {
     signature_in(head)?.occasion.location
 }
 
+/// The date of an alert for a post, if its source says that another clock had agreed with its own. Check its [`Authorship`] first.
+pub fn confirmed_date_in(head: &Head) -> Option<u32> {
+    let timing = signature_in(head)?.occasion.timing;
+    head.accepted_s.filter(|_| timing.0 & Timing::HAS_CONFIRMED_DATE != 0)
+}
+
 fn digest_at(occasion: Occasion, flow: &FlowId, head: &Head, body: &[u8]) -> [u8; 32] {
-    let about =
-        ((flow.source, flow.epoch), ((occasion.uptime_s, occasion.location), (head.date_s(), head.lifetime_ms)));
+    let about = ((flow.source, flow.epoch), ((occasion.timing, occasion.location), (head.date_s(), head.lifetime_ms)));
     digest(ALERT_DOMAIN, &[&about.to_bytes(), body].concat())
 }
 
@@ -76,9 +115,9 @@ impl Keyring {
     }
 
     /// An alert for a device needs none, since its seal is a signature.
-    pub fn sign_alert(&self, flow: &FlowId, head: &mut Head, body: &[u8], uptime_s: u32) {
+    pub fn sign_alert(&self, flow: &FlowId, head: &mut Head, body: &[u8], timing: Timing) {
         if head.seal == SealKind::Tag {
-            let occasion = Occasion { uptime_s, location: self.location };
+            let occasion = Occasion { timing, location: self.location };
             let signature = self.credentials.sign(&digest_at(occasion, flow, head, body));
             let value = Signed { occasion, certificate: self.introduction(), signature }.to_bytes();
             head.extensions.retain(|one| one.kind != SIGNATURE_KIND);
@@ -88,7 +127,7 @@ impl Keyring {
 
     /// Renews the signature of this node's alert, if it has one.
     pub(crate) fn sign_alert_again(&self, flow: &FlowId, head: &mut Head, body: &[u8]) {
-        signature_in(head).into_iter().for_each(|old| self.sign_alert(flow, head, body, old.occasion.uptime_s));
+        signature_in(head).into_iter().for_each(|old| self.sign_alert(flow, head, body, old.occasion.timing));
     }
 
     pub fn authorship(&mut self, flow: &FlowId, piece: &Piece) -> Authorship {
@@ -99,6 +138,7 @@ impl Keyring {
             }
             (SealKind::Tag, None) if self.may_meet_old_releases() => return Authorship::Unsigned,
             (SealKind::Tag, None) => None,
+            (SealKind::Tag, Some(signed)) if !signed.occasion.timing.fits(&piece.head) => None,
             (SealKind::Tag, Some(Signed { occasion, certificate, signature })) => {
                 let digest = digest_at(occasion, flow, &piece.head, piece.body());
                 self.signer(flow.source, certificate.as_deref(), &digest, &signature).map(|one| one.generation)

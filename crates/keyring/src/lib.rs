@@ -17,7 +17,7 @@ use embermesh_wire::parcel::{Bulletin, Watermarks};
 use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
-pub use self::alerts::{Authorship, digest_of_alert, location_in};
+pub use self::alerts::{Authorship, Timing, confirmed_date_in, digest_of_alert, location_in};
 pub use self::bodies::{Body, is_readable, plain_body};
 use self::ends::{Pairing, misuses_joint_key};
 pub use self::missing::Unproven;

@@ -38,6 +38,9 @@ impl Keyring {
             SealKind::Signature(_) => Unproven::Unannounced,
             SealKind::Tag if flow.class == Class::Task => Unproven::False,
             SealKind::Tag if !self.knows(flow.source) => Unproven::Unannounced,
+            SealKind::Tag if named_generations(head).is_none() && !self.can_check(flow.source, None) => {
+                Unproven::Unannounced
+            }
             SealKind::Tag if self.names_unannounced_keys(flow, head) => Unproven::Unannounced,
             SealKind::Tag if own < Some(named_generations(head).map_or(0, |(_, posts)| posts)) => {
                 Unproven::ForLaterKeys

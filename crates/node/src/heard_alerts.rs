@@ -9,8 +9,8 @@ use std::time::Duration;
 use embermesh_api::{Delivery, HeardAlert, Location};
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_clock::{Clock, Stamp};
-use embermesh_keyring::{Authorship, Keyring, digest_of_alert, location_in};
-use embermesh_wire::piece::Piece;
+use embermesh_keyring::{Authorship, Keyring, confirmed_date_in, digest_of_alert, location_in};
+use embermesh_wire::piece::{Head, Piece};
 use embermesh_wire::prior_age_in;
 
 use crate::common::Common;
@@ -42,13 +42,14 @@ impl HeardAlerts {
         if known.filter(|one| one.digest == digest).any(|one| one.is_current(keyring, clock)) {
             return;
         }
+        let prior_age = prior_age_in(head) + understated_age(head, stamp, clock);
         let alert = Delivery {
             id: MessageId { flow, seq: piece.seq },
             len: body.len() as u64,
             body: Some(body.to_vec()),
             hops: piece.travel.hops,
-            age: prior_age_in(head),
-            lifetime: prior_age_in(head) + Duration::from_millis(head.lifetime_ms.into()),
+            age: prior_age,
+            lifetime: prior_age + Duration::from_millis(head.lifetime_ms.into()),
             later_start: None,
             source_date_s: head.accepted_s,
             health: None,
@@ -99,6 +100,14 @@ impl Noted {
         };
         !is_revoked && self.alert.age + clock.least_age(self.stamp) < self.alert.lifetime
     }
+}
+
+/// How much older an alert is by its signed date than its relays say. A fresh fire must not look old for one wrong clock, so
+/// both dates must be confirmed. Even then the alert stays listed for as long as the relays' word allows.
+fn understated_age(head: &Head, stamp: Stamp, clock: &Clock) -> Duration {
+    let date_s = confirmed_date_in(head).filter(|_| clock.report_time().is_confirmed);
+    let dated = date_s.map_or(stamp, |date_s| clock.allow_for_date(stamp, date_s, false));
+    Duration::from_millis(clock.age(dated).most.saturating_sub(clock.age(stamp).most))
 }
 
 fn is_shown(flow: FlowId, keyring: &Keyring) -> bool {

@@ -108,12 +108,23 @@ pub(crate) async fn follow(post: Post) -> Result<()> {
             last_asked = Some(now).filter(|asked| asked.elapsed() < ASK_EVERY);
             for HeardAlert { alert, source_location, .. } in all.iter().filter(|one| one.is_checked) {
                 post.clock.fix();
-                post.with(|picture, now| {
-                    (!is_shown(alert, picture, now)).then(|| picture.hear_from(*source_location, alert, false, now))
-                });
+                post.with(|picture, now| show(alert.clone(), *source_location, picture, now));
             }
         }
         sleep(ASK_EVERY).await;
+    }
+}
+
+/// An alert's id is not signed, so a captor can repeat an old alert under the id of the next. That must not hide the next.
+fn show(mut alert: Delivery, location: Option<Location>, picture: &mut Picture, now: Moment) {
+    let body = alert.body.as_deref().unwrap_or_default();
+    let namesake = picture.alerts.number_of(&alert.id).and_then(|number| picture.alerts.get(number));
+    if namesake.is_some_and(|shown| shown.heard.body.text.as_deref() != str::from_utf8(body).ok()) {
+        let hash = blake3::hash(&[&alert.id.seq.to_be_bytes(), body].concat());
+        alert.id.seq = u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index])) >> 16;
+    }
+    if !is_shown(&alert, picture, now) {
+        picture.hear_from(location, &alert, false, now);
     }
 }
 
@@ -127,4 +138,31 @@ fn is_shown(alert: &Delivery, picture: &Picture, now: Moment) -> bool {
             && shown.at.since(at).max(at.since(shown.at)) < SAME_ALERT_WITHIN
     };
     picture.alerts.number_of(&alert.id).is_some() || picture.alerts.newest_first().any(|(_, one)| is_same(&one.heard))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_alert_under_the_id_of_a_new_one_does_not_hide_it() {
+        let mut picture = Picture::load([].into_iter(), &[], &[]).unwrap();
+        for words in ["smoke", "flames", "flames", "smoke"] {
+            let alert = Delivery {
+                id: "3-1-alert-00c0ffee1234-1".parse().unwrap(),
+                len: words.len() as u64,
+                body: Some(words.into()),
+                hops: 2,
+                age: Duration::ZERO,
+                lifetime: Duration::from_secs(600),
+                later_start: None,
+                source_date_s: None,
+                name: None,
+                health: None,
+            };
+            show(alert, None, &mut picture, Moment(1_000_000));
+        }
+        let shown = picture.alerts.newest_first().filter_map(|(_, alert)| alert.heard.body.text.as_deref());
+        assert_eq!(Vec::from_iter(shown), ["flames", "smoke"]);
+    }
 }

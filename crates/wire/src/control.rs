@@ -61,7 +61,7 @@ pub enum Control {
     Leftovers { flow: FlowId, pieces: Ranges },
     /// `Outcomes` of a flow for any post. Each of `posts` may have delivered its messages, even if their source has not heard of it.
     OutcomesAtPost { notice: SharedNotice, posts: Vec<NodeId> },
-    /// From one post to another: a run of pieces that its `Leftovers` lacked.
+    /// From one post to another: a run of pieces that its `Leftovers` lacked. Or from a source: pieces that its revoked keys sealed.
     Parts { flow: FlowId, run: Vec<u8> },
     /// From an issuer: run no task on this errand.
     CallOff(CallOff),

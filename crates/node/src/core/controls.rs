@@ -136,7 +136,7 @@ impl Core {
                 }
                 true
             }
-            Ok(Control::Parts { flow, run }) if between_posts(&flow) => {
+            Ok(Control::Parts { flow, run }) if between_posts(&flow) || between(&flow, sender, self.common.me) => {
                 let transit_ms = self.common.clock.age(sent).most;
                 let is_malformed = self.relaying().taker().unpack(sender, flow, transit_ms, &run).is_err();
                 self.common.counters.rejected += u64::from(is_malformed);

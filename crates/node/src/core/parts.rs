@@ -125,6 +125,11 @@ impl Ends for Parts {
         self.source(common).review_exposure(id);
     }
 
+    fn send_enclosed(&mut self, common: &mut Common, id: FlowId, run: Vec<u8>) -> bool {
+        let to = if id.is_for_any_post() { common.router.nearest_post() } else { Some(id.destination) };
+        to.is_some_and(|to| self.source(common).send_parts(to, id, run).is_ok())
+    }
+
     fn quarantine_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Option<bool> {
         self.warden(common).quarantine_arrival(id, piece, age)
     }

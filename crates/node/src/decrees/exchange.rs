@@ -130,7 +130,7 @@ impl Registrar<'_> {
     }
 
     /// The key of the decree that announces the keys in force of `node`, if it is here.
-    fn announcement_of(&self, node: NodeId) -> Option<u64> {
+    pub(super) fn announcement_of(&self, node: NodeId) -> Option<u64> {
         let key = key_of(&Ruling::Announce(self.common.keyring.announced_in_force(node)?.clone()));
         self.decrees.by_key.contains_key(&key).then_some(key)
     }

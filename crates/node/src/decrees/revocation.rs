@@ -8,7 +8,9 @@ use embermesh_bundle::{FlowId, NodeId, Seq};
 
 use super::Registrar;
 use crate::flow::port_of;
-use crate::relay::seals::{mark_outdated_seals, may_be_quarantined, relays_revocable_seals, return_outdated};
+use crate::relay::seals::{
+    mark_outdated_seals, may_be_quarantined, relays_revocable_seals, renew_mirrored_tasks, return_outdated,
+};
 
 impl Registrar<'_> {
     pub(super) fn handle_revocation(&mut self, node: NodeId) {
@@ -31,6 +33,7 @@ impl Registrar<'_> {
     pub(super) fn handle_announcement(&mut self, node: NodeId) {
         for id in self.flows_of(node) {
             self.common.flow_mut(id).end_rests();
+            renew_mirrored_tasks(self.common, id);
             if id.source == self.common.me && self.common.keyring.revoked_up_to(node).is_some() {
                 self.relay.send_afresh(self.common, id);
             }

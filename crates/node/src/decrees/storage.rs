@@ -75,6 +75,12 @@ impl Storage {
         }
     }
 
+    fn has(&self, key: u64) -> bool {
+        self.needed.contains(&key)
+            || self.published.contains_key(&key)
+            || self.carried.iter().chain(&self.unsorted).any(|&(one, _)| one == key)
+    }
+
     /// A neighbour has all that this node has.
     pub(super) fn handle_spread(&mut self) {
         self.unsorted.extend(std::mem::take(&mut self.published));
@@ -116,10 +122,15 @@ impl Registrar<'_> {
         while let Ok(permit) = self.common.vault.permit_to_note(0)
             && let Some(key) = self.decrees.storage.unsaved.pop_first()
         {
-            // A revocation that is news matters more to the next neighbour than an old decree does.
-            if self.is_needed(key) || self.has_share_left() || self.decrees.recent.contains(&key) {
+            // A revocation that is news matters more to the next neighbour than an old decree does. Without the
+            // announcement of the next keys, it would pass a live node off as ended.
+            let node = self.decrees.by_key[&key].ruling.node();
+            let is_news = self.decrees.recent.iter().any(|recent| self.decrees.by_key[recent].ruling.node() == node);
+            if self.is_needed(key) || self.has_share_left() || is_news {
                 self.write_decree(&permit, key);
             }
+            let next_keys = self.announcement_of(node).filter(|&next| is_news && !self.decrees.storage.has(next));
+            self.decrees.storage.unsaved.extend(next_keys.filter(|&next| next != key));
         }
     }
 

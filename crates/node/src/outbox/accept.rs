@@ -189,7 +189,9 @@ impl Source<'_> {
             _ if to == self.io.me => Err(Refusal::ToSelf),
             Class::Task => self.io.keyring.check_device(to),
             _ => Ok(()),
-        }
+        }?;
+        let flow = FlowId { destination: to, source: self.io.me, class, epoch: self.io.epoch };
+        if self.io.keyring.awaits_key(&flow) { Err(Refusal::FindingPost) } else { Ok(()) }
     }
 
     /// Checks an application's envelope, and gives the message its numbers.

@@ -39,7 +39,7 @@ impl Source<'_> {
         self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
     }
 
-    /// Gives another post a run of pieces, unless that would take the room of questions and answers.
+    /// Gives a destination a run of pieces, unless that would take the room of questions and answers.
     pub fn send_parts(&mut self, post: NodeId, flow: FlowId, run: Vec<u8>) -> Result<(), Refusal> {
         self.admit_lasting_control(post, run.len() as u64)?;
         self.send_control(post, &Control::Parts { flow, run }).map(|_| ())

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use embermesh_api::status::Counters;
 use embermesh_bundle::{Class, FlowId, PIECE_BYTES, Role, Seq};
-use embermesh_keyring::Body;
+use embermesh_keyring::{Body, Timing};
 use embermesh_pack::{Packed, Packer, pack_alone};
 use embermesh_trust::CIPHER_TAG_BYTES;
 use embermesh_wire::Pattern;
@@ -43,7 +43,8 @@ impl Packers {
         io: &mut Io,
     ) -> Piece<'a> {
         if flow.class == Class::Alert && head.port().is_none() {
-            io.keyring.sign_alert(&flow, &mut head, plain, io.clock.uptime().as_secs() as u32);
+            let timing = Timing::new(&head, io.clock.uptime(), io.clock.report_time().is_confirmed);
+            io.keyring.sign_alert(&flow, &mut head, plain, timing);
         }
         io.keyring.name_later_keys(&flow, &mut head);
         let packed = match flow.class {

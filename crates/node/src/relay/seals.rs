@@ -1,10 +1,11 @@
 //! A relay carries pieces whose seals may be of revoked keys, and takes better copies in their place when it can.
 
 use embermesh_bundle::{Class, FlowId, Port, Ranges};
+use embermesh_clock::Age;
 use embermesh_keyring::{Keyring, Standing};
 use embermesh_vault::Origin;
-use embermesh_wire::piece::Head;
-use embermesh_wire::{MOST_RANGES, Record};
+use embermesh_wire::piece::{Head, Piece};
+use embermesh_wire::{MOST_RANGES, Purpose, Record, RunWriter, Terms};
 
 use crate::common::Common;
 use crate::flow::{Held, port_of};
@@ -13,6 +14,28 @@ use crate::neighbour::lane_of;
 /// Whether a message of this class is worth keeping when nobody can vouch for it. A task must never run then.
 pub fn may_be_quarantined(class: Class, port: Option<Port>) -> bool {
     port.is_none() && matches!(class, Class::Reading | Class::Alert | Class::Bulk)
+}
+
+/// The pieces of a run that this node's revoked keys sealed, and whose way to the quarantine leads through it. Stored here,
+/// they would pass for its own. So they go on inside a control message, and their giver keeps them.
+#[derive(Default)]
+pub(super) struct Inherited {
+    pub pieces: Ranges,
+    pub run: Vec<u8>,
+    writer: RunWriter,
+}
+
+impl Inherited {
+    pub fn includes(common: &mut Common, Terms { flow: id, purpose, .. }: Terms, piece: &Piece) -> bool {
+        (id.source, purpose) == (common.me, Purpose::Forward)
+            && may_be_quarantined(id.class, piece.head.port())
+            && common.keyring.has_revoked_seal(&id, piece)
+    }
+
+    pub fn push(&mut self, piece: Piece, age: Age) {
+        self.pieces.insert_one(piece.seq);
+        self.writer.push(piece, age, &mut self.run);
+    }
 }
 
 /// Whether the flow passes through this node with seals that may be revoked, and that it carries all the same.
@@ -36,6 +59,25 @@ pub fn mark_outdated_seals(common: &mut Common, id: FlowId) {
     };
     let outdated: Ranges = flow.all().filter(is_outdated).map(|held| held.seq).collect();
     common.flow_mut(id).mark_outdated(&outdated);
+}
+
+/// A revocation drops a task wherever it is. So once its issuer has later keys, a mirror in earshot fetches it anew.
+pub fn renew_mirrored_tasks(common: &mut Common, id: FlowId) {
+    let newest = common.neighbours.get(&id.source).map(|issuer| issuer.certificate.generation);
+    let Some(flow) =
+        common.flows.get(&id).filter(|_| id.class == Class::Task && id.destination != common.me && newest > Some(0))
+    else {
+        return;
+    };
+    let has_old_seal = |held: &&Held| {
+        common
+            .vault
+            .get_piece(held.record)
+            .is_some_and(|one| common.keyring.sources_generation(&id, &one.piece) < newest)
+    };
+    let outdated: Ranges = flow.among(flow.kept()).filter(has_old_seal).map(|held| held.seq).collect();
+    common.flow_mut(id).mark_outdated(&outdated);
+    return_outdated(common, id, &outdated);
 }
 
 /// Asks those who brought the outdated pieces `among` these to send them again.

@@ -1,6 +1,6 @@
 //! How many bytes stored pieces take in a run. The store keeps a shared pattern apart, and old releases need a longer form.
 
-use embermesh_bundle::{FlowId, PIECE_BYTES};
+use embermesh_bundle::{Class, FlowId, PIECE_BYTES};
 use embermesh_vault::{Held, SharedName, Vault};
 use embermesh_wire::piece::DateForm;
 
@@ -60,4 +60,8 @@ impl<'a> Scale<'a> {
 pub(super) fn reseals(common: &Common, id: FlowId) -> bool {
     common.flows.get(&id).is_some_and(|flow| flow.relay.reseals)
         || (id.source == common.me && common.keyring.may_have_outdated_seals(&id))
+        || (id.source == common.me
+            && id.class == Class::Task
+            && id.epoch != common.epoch
+            && common.keyring.me().generation > 0)
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use embermesh_api::Envelope;
 use embermesh_bundle::Class::Alert;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{FlowId, MessageId, NodeId};
 use embermesh_clock::Age;
-use embermesh_wire::Purpose;
 use embermesh_wire::piece::Piece;
+use embermesh_wire::{Purpose, prior_age_extension};
 
 use super::mesh::Mesh;
 use super::rogue::silent;
@@ -53,6 +54,32 @@ fn a_captor_can_neither_forge_one_nor_change_its_words_or_its_source() {
     mesh.run_for(30);
     assert!(mesh.status(TRUCK).counters.pieces_received >= 4);
     assert_eq!(heard(&mut mesh), [(3, "flames".into())]);
+}
+
+#[test]
+fn a_captor_cannot_show_one_as_younger_than_it_is() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, TRUCK), (1, 3)]);
+    mesh.capture(&[TRUCK], silent);
+    mesh.run_for(30);
+    mesh.cut(1, 3);
+    let (to, lifetime) = (NodeId(1).into(), HOUR / 2);
+    let saved = Envelope { to, class: Alert, lifetime, key: None, booking: None, receipt: false, age: HOUR };
+    let MessageId { flow, seq } = mesh.submit(3, saved, b"flames").unwrap();
+    let source = mesh.core(3).common_mut();
+    let piece = source.vault.get_piece(source.flows[&flow].get(seq).unwrap().record).unwrap().piece;
+    let (sealed, Piece { head, travel, coding, .. }) = (piece.sealed.to_vec(), piece);
+    let mut without_prior_age = head.clone();
+    without_prior_age.extensions.retain(|one| Some(one) != prior_age_extension(HOUR).as_ref());
+    mesh.run_for(HOUR.as_secs());
+    for (seq, head) in [(7, without_prior_age), (8, head)] {
+        let piece = Piece { seq, head, travel, coding: coding.clone(), sealed: &sealed };
+        mesh.rogue().voice.pass(NodeId(TRUCK), flow, Purpose::Forward, piece, Age::default());
+    }
+    mesh.run_for(10);
+    let common = mesh.core(TRUCK).common();
+    let shown = common.heard_alerts.list(Duration::MAX, &common.keyring, &common.clock);
+    assert_eq!(Vec::from_iter(shown.iter().map(|one| one.alert.age.as_secs() / 60)), [120]);
 }
 
 #[test]

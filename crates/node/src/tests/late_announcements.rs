@@ -1,11 +1,14 @@
 //! A node that lacks an announcement cannot check or seal yet. That is no reason to discard, to accuse or to send plain text.
 
+use std::time::Duration;
+
 use embermesh_api::Outcome::Delivered;
-use embermesh_api::Visit;
-use embermesh_bundle::Class::{Alert, Bulk, Reading};
-use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_api::{Address, Envelope, Fingerprint, Intent, Refusal, Reply, Request, Visit};
+use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
+use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{NodeId, Role};
-use embermesh_trust::Ruling;
+use embermesh_keyring::Keyring;
+use embermesh_trust::{Authority, Ruling};
 use embermesh_wire::object::{Charter, Content};
 
 use super::keys::{revocation, rotate};
@@ -108,6 +111,48 @@ fn a_backlog_that_waits_for_an_announcement_does_not_block_a_small_relay() {
     mesh.publish(1, announcement);
     mesh.run_for(120);
     assert_eq!(mesh.bodies(1).len(), 310);
+}
+
+#[test]
+fn a_post_or_issuer_takes_no_secret_for_a_device_whose_key_it_lacks() {
+    let mut mesh = Mesh::new(&[Post], &[]);
+    enrol(&mut mesh, 2, Truck);
+    let mut forgetful = Keyring::new(mesh.credentials(2));
+    let announcement = enrol(&mut mesh, 3, Sensor);
+    let secrets = [(1, Bulk), (1, Reading), (2, Bulk), (2, Task)];
+    for (from, class) in secrets {
+        assert!(mesh.try_send(from, 3, class, b"secret").is_err_and(|refusal| refusal.is_temporary()));
+    }
+    mesh.send(1, 3, Alert, b"never a secret");
+    [1, 2].into_iter().for_each(|node| mesh.publish(node, announcement.clone()));
+    let [.., task] = secrets.map(|(from, class)| mesh.send(from, 3, class, b"secret"));
+    assert_eq!([1, 2].map(|node| mesh.status(node).counters.pieces_not_encrypted), [0, 0]);
+
+    // A truck need not store the announcement, and may seal the task again after a restart.
+    let truck = mesh.core(2).common_mut();
+    let piece = truck.vault.get_piece(truck.flows[&task.flow].get(task.seq).unwrap().record).unwrap().piece;
+    assert!(forgetful.reseal(&task.flow, piece, &mut Vec::new()).coding.is_encrypted);
+}
+
+#[test]
+fn a_wiped_sensor_puts_off_a_retry_until_it_has_its_destinations_key_again() {
+    for to in [Address::AnyPost, Address::BestPost] {
+        let mut mesh = Mesh::of(Authority::from_seed([7; 32]).admitting_old_releases(), &[Sensor], &[], &[]);
+        let founders = mesh.roster.clone();
+        let decrees = [enrol(&mut mesh, 2, Post), Ruling::Announce(mesh.authority.certify_joint_key(0))];
+        decrees.iter().for_each(|ruling| mesh.publish(1, ruling.clone()));
+        let intent = Intent { to, class: Reading, len: 5, body: Fingerprint::of(b"smoke"), key: None };
+        let Reply::Booked(mut booked) = mesh.call(1, Request::Book(vec![intent])) else { panic!("no booking") };
+        let (booking, lifetime) = (booked.remove(0).unwrap(), Duration::from_secs(600));
+        let age = Duration::ZERO;
+        let retry = Envelope { to, class: Reading, lifetime, key: None, booking: Some(booking), receipt: false, age };
+        mesh.roster = founders;
+        mesh.burn(1);
+        mesh.start(1);
+        assert_eq!(mesh.submit(1, retry.clone(), b"smoke"), Err(Refusal::FindingPost));
+        decrees.iter().for_each(|ruling| mesh.publish(1, ruling.clone()));
+        assert_eq!(mesh.submit(1, retry, b"smoke"), Ok(booking.id));
+    }
 }
 
 #[test]

@@ -304,6 +304,32 @@ fn messages_in_doubt_come_again_when_their_source_is_rotated() {
 }
 
 #[test]
+fn so_do_those_that_a_revocation_took_from_the_inbox_of_a_restored_disk() {
+    for (class, source, destination) in [(Reading, 3, 1), (Task, 1, 3)] {
+        let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2), (2, 3)]);
+        stop_reading(&mut mesh, destination, 2);
+        let ids = ["one", "two"].map(|body| mesh.send(source, destination, class, body.as_bytes()));
+        mesh.run_for(30);
+        mesh.cut(2, source);
+        let backup = mesh.hosts[&destination].disk.snapshot();
+        rekey(&mut mesh, source, &[destination]);
+        mesh.run_for(30);
+        mesh.start(destination);
+        mesh.run_for(30);
+        assert_eq!(mesh.bodies(destination), ["first"]);
+        mesh.decrees.push(mesh.authority.decree(revocation(source)));
+        mesh.hosts.get_mut(&destination).unwrap().disk = backup;
+        mesh.start(destination);
+        mesh.run_for(30);
+        mesh.connect(2, source);
+        mesh.run_for(90);
+        mesh.call(destination, Request::SettleDoubt { had: vec![], lacks: ids.to_vec() });
+        mesh.run_for(60);
+        assert_eq!(mesh.bodies(destination), ["first", "one", "two"], "{class}");
+    }
+}
+
+#[test]
 fn unread_reports_are_lodged_again_under_the_new_key() {
     let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2), (2, 3)]);
     let id = mesh.send(1, 3, Task, b"go");
@@ -393,6 +419,60 @@ fn a_rotated_source_still_sends_what_its_mirror_had_given_back() {
         mesh.run_for(120);
         assert_eq!(mesh.bodies(destination), ["waiting"], "{class}");
     }
+}
+
+#[test]
+fn a_task_outlives_the_loss_of_its_issuers_disk_between_the_steps_of_a_rotation() {
+    for at in [1, 2] {
+        let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2)]);
+        mesh.send(1, 3, Task, b"waiting");
+        mesh.run_for(60);
+        let new = rotate(&mut mesh, 1);
+        mesh.run_for(if at == 1 { 0 } else { 15 });
+        mesh.publish(at, Ruling::Announce(new));
+        mesh.run_for(15);
+        mesh.burn(1);
+        mesh.start(1);
+        mesh.run_for(60);
+        mesh.publish(at, revocation(1));
+        mesh.run_for(10);
+        mesh.connect(2, 3);
+        mesh.run_for(90);
+        assert_eq!(mesh.bodies(3), ["waiting"], "published at {at}");
+    }
+}
+
+#[test]
+fn a_lost_sensors_backlog_reaches_the_quarantine_through_its_small_successor() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor], &[(2, 3)], &[(2, 128_000)]);
+    (0..100).for_each(|count| _ = mesh.send(2, count % 2, Reading, &[b'x'; 300]));
+    mesh.run_for(60);
+    mesh.burn(2);
+    mesh.decrees.push(mesh.authority.decree(revocation(2)));
+    rekey(&mut mesh, 2, &[1]);
+    mesh.connect(1, 2);
+    mesh.run_for(90);
+    assert_eq!((mesh.status(1).quarantined, mesh.bodies(1).len()), (100, 0));
+    mesh.run_for(7200);
+    assert!(mesh.status(1).counters.rejected <= 1000, "it is offered too often");
+    assert!(mesh.hosts[&2].reports.is_empty());
+}
+
+#[test]
+fn a_small_carrier_stores_a_revocation_together_with_the_next_keys() {
+    let mut mesh = Mesh::with_caps(&[Post, Truck, Sensor], &[], &[(2, 128_000)]);
+    for node in 100..140 {
+        mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(node), Sensor, false, 0)));
+    }
+    visit(&mut mesh, 1);
+    let new = rotate(&mut mesh, 3);
+    for ruling in [Ruling::Announce(new), revocation(3)] {
+        mesh.publish(3, ruling);
+        visit(&mut mesh, 3);
+    }
+    mesh.start(2);
+    visit(&mut mesh, 1);
+    mesh.send(1, 3, Task, b"go");
 }
 
 #[test]

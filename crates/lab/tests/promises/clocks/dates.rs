@@ -85,3 +85,25 @@ fn a_backlog_outlasts_a_blackout_with_no_battery_though_its_post_once_lost_a_dis
     assert!(mesh.in_doubt(1).is_empty(), "in doubt");
     assert_eq!(mesh.delivered(1), [reading]);
 }
+
+#[test]
+fn one_wrong_clock_does_not_make_a_fresh_alert_look_old_to_a_crew() {
+    use embermesh_api::{Reply, Request};
+    use embermesh_bundle::Class::Alert;
+    use embermesh_bundle::Role::{Post, Sensor, Truck};
+    use embermesh_lab::faults::Action::{Erase, Kill, SetClock, Start};
+    for (node, offset_s) in [(2, -HOUR_S), (3, HOUR_S)] {
+        for (is_wiped, has_met) in [(false, false), (false, true), (true, true)] {
+            let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+            [2, 3].into_iter().filter(|_| has_met).for_each(|other| mesh.meet(1, other, 30.0));
+            mesh.act(node, [Kill, SetClock { offset_s }].into_iter().chain(is_wiped.then_some(Erase)).chain([Start]));
+            mesh.send(2, 1, Alert, b"smoke", DAY_S).unwrap();
+            mesh.meet(2, 3, 30.0);
+            mesh.send(2, 1, Alert, b"flames", DAY_S).unwrap();
+            mesh.meet(2, 3, 30.0);
+            let list = Request::ListHeardAlerts { within: std::time::Duration::MAX };
+            let Reply::HeardAlerts(shown) = mesh.call(3, list) else { panic!("no list") };
+            assert_eq!(Vec::from_iter(shown.iter().map(|one| one.alert.age.as_secs() < 100)), [true; 2]);
+        }
+    }
+}

@@ -107,7 +107,8 @@ impl History {
         }
         self.mesh.run_for(120.0);
         for node in NODES {
-            let taken = batch(&mut self.mesh, node, 9, Class::Reading, 300, DAY_S, 50).len();
+            (node + 1..=4).for_each(|other| self.mesh.cut(node, other));
+            let taken = batch(&mut self.mesh, node, node % 4 + 1, Class::Reading, 300, DAY_S, 50).len();
             if taken < 50 {
                 return Err(format!("node {node} takes only {taken} readings"));
             }

@@ -114,14 +114,13 @@ impl Clerk<'_> {
     }
 
     /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.
+    /// Nor is one whose body is gone, which could never be settled. Its next copy is judged afresh.
     pub fn unqueue_since_loss(&mut self) {
-        for (id, flow) in self.io.flows.ending_here() {
-            let Some(ledger) = self.books.ledgers.get(id) else { continue };
-            let newer = flow
-                .whole_messages(&ledger.queued)
-                .filter(|held| !self.may_predate_loss(held.stamp, held.retried.earlier_s()));
-            let newer: Ranges = newer.map(Held::onward).collect();
-            self.books.ledgers.get_mut(id).into_iter().for_each(|ledger| ledger.queued.subtract(&newer));
+        for id in Vec::from_iter(self.books.ledgers.iter().map(|(&id, _)| id)) {
+            let queued = std::mem::take(&mut self.ledger_mut(id).queued);
+            let whole = self.io.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(&queued));
+            let older = whole.filter(|held| self.may_predate_loss(held.stamp, held.retried.earlier_s()));
+            self.ledger_mut(id).queued = older.map(Held::onward).collect();
         }
     }
 
