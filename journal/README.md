@@ -189,5 +189,6 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [What the checker looks at, and what it excuses](sim-checker.md)
 - [What a simulated event costs, and what was worth removing](sim-cost-of-an-event.md)
 - [The fault search](sim-fault-search.md)
+- [Changes of keys in the fault search](sim-changes-of-keys.md)
 - [Making the simulator fast enough for the fleet](sim-islands.md)
 - [Simulating a connected mesh on several cores](sim-lockstep.md)
