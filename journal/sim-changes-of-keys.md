@@ -11,7 +11,7 @@ Besides the usual promises, no last copy may be dropped, no relay may hold plain
 
 | what it leaves out | why |
 | --- | --- |
-| The 30 s count from a minute after the heal, and so does a source's duty to accept. | A message rightly waits for its announcement, and the checker cannot see decrees. |
+| The 30 s count from a minute after the heal, and so does a source's duty to accept where the links are fast. | A message rightly waits for its announcement, and the checker cannot see decrees. |
 | No revocation comes in a case with a lost disk. | What that disk sealed rightly goes to the quarantine. So the search cannot find bugs/restore-after-a-rotation-strands-live-messages.md. |
 | No post is left without keys beside messages for any post. | Those are then rightly in doubt. |
 | No fleet has its joint key from a decree alone. | So it cannot find bugs/retry-for-any-post-panics-a-wiped-sensor.md. |

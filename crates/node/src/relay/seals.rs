@@ -19,13 +19,13 @@ pub fn may_be_quarantined(class: Class, port: Option<Port>) -> bool {
 /// The pieces of a run that this node's revoked keys sealed, and whose way to the quarantine leads through it. Stored here,
 /// they would pass for its own. So they go on inside a control message, and their giver keeps them.
 #[derive(Default)]
-pub(super) struct Inherited {
+pub(super) struct Enclosure {
     pub pieces: Ranges,
     pub run: Vec<u8>,
     writer: RunWriter,
 }
 
-impl Inherited {
+impl Enclosure {
     pub fn includes(common: &mut Common, Terms { flow: id, purpose, .. }: Terms, piece: &Piece) -> bool {
         (id.source, purpose) == (common.me, Purpose::Forward)
             && may_be_quarantined(id.class, piece.head.port())
