@@ -144,7 +144,7 @@ async fn a_post_with_a_console_starts_on_a_blank_card() {
     if !is_inside("procedures::a_post_with_a_console_starts_on_a_blank_card") {
         return;
     }
-    let (rig, settings) = (Rig::new(&[Post]), "data = \"card/data\"\n[post]");
+    let (rig, settings) = (Rig::new(&[Post, Sensor]), "data = \"card/data\"\n[post]");
     let home = rig.path(1, "");
     sh(&home, "mkdir card; mount -t tmpfs card card; mv data card");
     drop(rig.start(1, settings).await);
@@ -159,7 +159,7 @@ async fn a_node_waits_for_the_card_that_its_data_folder_is_in() {
     if !is_inside("procedures::a_node_waits_for_the_card_that_its_data_folder_is_in") {
         return;
     }
-    let (rig, settings) = (Rig::new(&[Post]), "data = \"slot/data\"");
+    let (rig, settings) = (Rig::new(&[Post, Sensor]), "data = \"slot/data\"");
     let home = rig.path(1, "");
     sh(&home, "mkdir card slot; mount -t tmpfs flash card; mv data card; mount --bind card slot");
     drop(rig.start(1, settings).await);
