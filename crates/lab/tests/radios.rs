@@ -123,13 +123,15 @@ fn a_modem_carries_what_a_metered_radio_to_the_same_neighbour_bars() {
 }
 
 #[test]
-fn faint_wifi_makes_nothing_late_beside_a_sound_modem() {
-    for (seed, loss) in SEEDS.flat_map(|seed| [0.6, 0.7, 0.8, 0.9].map(|loss| (seed, loss))) {
-        let mesh = &mut fleet(seed, &[Post, Sensor], &[(1, 2, WIFI), (1, 2, LORA)], None);
+fn a_faint_radio_makes_nothing_late_beside_a_sound_one() {
+    let pairs = [[WIFI, LORA], [SUB_GHZ, LORA], [SUB_GHZ, SATELLITE], [LORA, SATELLITE]];
+    let trials = SEEDS.flat_map(|seed| [0.6, 0.7, 0.8, 0.9].map(|loss| (seed, loss)));
+    for ((seed, loss), [faint, sound]) in trials.flat_map(|trial| pairs.map(|pair| (trial, pair))) {
+        let mesh = &mut fleet(seed, &[Post, Sensor], &[(1, 2, faint), (1, 2, sound)], None);
         println!("loss {loss}");
-        cut(mesh, (1, 2, WIFI));
+        cut(mesh, (1, 2, faint));
         mesh.run_for([300.0, 0.0][seed as usize % 2]);
-        join(mesh, (1, 2, WIFI), loss, false);
+        join(mesh, (1, 2, faint), loss, false);
         for _ in 0..20 {
             expect_in_time(mesh, 2, 1, Class::Reading);
             expect_in_time(mesh, 1, 2, Class::Task);
@@ -248,5 +250,33 @@ fn a_sleeper_turns_to_its_metered_radio_though_it_has_slept_through_the_beacons_
         mesh.run_for(900.0);
         cut(mesh, (1, 2, failing));
         if seed % 2 == 0 { expect_in_time(mesh, 2, 1, Class::Alert) } else { expect_in_time(mesh, 1, 2, Class::Task) }
+    }
+}
+
+#[test]
+fn a_modem_that_has_been_cut_is_soon_taken_up_again() {
+    for (seed, modem) in SEEDS.flat_map(|seed| [(seed, SUB_GHZ), (seed, LORA)]) {
+        let mesh = &mut fleet(seed, &[Post, Sensor], &[(1, 2, modem), (1, 2, SATELLITE)], only_urgent_at(2));
+        for cut_s in [0.0, 0.0, 300.0] {
+            cut(mesh, (1, 2, modem));
+            expect_in_time(mesh, 2, 1, Class::Alert);
+            mesh.run_for(cut_s);
+            join(mesh, (1, 2, modem), 0.0, false);
+            mesh.run_for(60.0);
+            expect_in_time(mesh, 2, 1, Class::Reading);
+        }
+    }
+}
+
+#[test]
+fn a_lossy_modem_is_not_given_up_for_a_radio_that_bars_its_readings() {
+    for (seed, modem) in SEEDS.flat_map(|seed| [(seed, SUB_GHZ), (seed, LORA)]) {
+        let mesh = &mut fleet(seed, &[Post, Sensor], &[(1, 2, modem), (1, 2, SATELLITE)], only_urgent_at(1));
+        cut(mesh, (1, 2, modem));
+        join(mesh, (1, 2, modem), 0.25, false);
+        for _ in 0..40 {
+            expect_in_time(mesh, 2, 1, Class::Reading);
+            mesh.run_for(30.0);
+        }
     }
 }

@@ -59,13 +59,14 @@ impl Link {
                     while let Some(down) = self.ip.events.pop_front() {
                         self.pass_on(down);
                     }
-                    self.modems[..=place].iter_mut().for_each(|modem| modem.set_elsewhere(peer, None));
+                    self.modems[..place].iter_mut().for_each(|modem| modem.set_elsewhere(peer, Some(Elsewhere::Worse)));
+                    self.modems[place].set_elsewhere(peer, None);
                     self.set_elsewhere(place + 1, peer, Some(Elsewhere::Better));
                 }
                 Event::Down { peer } if self.modems.iter().all(|modem| modem.opened_at(peer).is_none()) => {
                     self.ip.resume(peer);
                     if self.ip.is_behind_modems(peer).is_none() {
-                        self.set_elsewhere(place + 1, peer, None);
+                        self.modems.iter_mut().for_each(|modem| modem.set_elsewhere(peer, None));
                     }
                 }
                 _ => {}

@@ -8,8 +8,14 @@ use super::Modem;
 
 /// A peer that ranks the radios differently goes on calling, and must not keep the meeting busy with probes.
 const CHALLENGES_APART: Duration = Duration::from_secs(10);
-/// With no other radio, a peer that is heard and may be deaf is tried for most of the 30 s.
+/// With no other radio, a peer that is faint or deaf is tried for most of the 30 s.
 const MOST_TRIES_BESIDE_ANOTHER: u8 = 8;
+/// A peer whose meeting has failed beside another radio is not met here for the first of these times, so that the other
+/// can take over. Once that has, the second holds, unless the failure was the first in the third and so may be chance.
+/// A link that is back must be in use within the 60 s and 30 s.
+const MAKES_WAY_FOR: Duration = Duration::from_secs(10);
+const AVOIDED_FOR: Duration = Duration::from_secs(60);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(180);
 
 /// How the radio on which a peer is met compares with this modem.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,10 +60,25 @@ impl Modem {
 
     /// Those who have left so many tries unanswered that another radio would be better, if there is one.
     pub fn unanswering(&self) -> impl Iterator<Item = NodeId> {
-        self.meetings.iter().filter(|(_, meeting)| meeting.tries() >= MOST_TRIES_BESIDE_ANOTHER).map(|(peer, _)| *peer)
+        self.meetings
+            .iter()
+            .filter(|(_, meeting)| meeting.tries().max(meeting.toil) >= MOST_TRIES_BESIDE_ANOTHER)
+            .map(|(peer, _)| *peer)
     }
 
+    /// A meeting is about to be given up.
+    pub(super) fn note_failure(&mut self, id: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&id).filter(|_| self.meetings[&id].is_challenged) {
+            peer.failure = Some((self.now, peer.failure.is_some_and(|(at, _)| self.now < at + FORGIVEN_AFTER)));
+        }
+    }
+
+    /// Any radio is better than one that has just failed.
     pub(super) fn is_met_on(&self, radio: Elsewhere, peer: NodeId) -> bool {
-        self.elsewhere.get(&peer) == Some(&radio)
+        let elsewhere = self.elsewhere.get(&peer).copied();
+        let rest = |is_repeat| if is_repeat && elsewhere.is_some() { AVOIDED_FOR } else { MAKES_WAY_FOR };
+        let failure = self.peers.get(&peer).and_then(|peer| peer.failure);
+        let is_avoided = failure.is_some_and(|(at, is_repeat)| self.now < at + rest(is_repeat));
+        if is_avoided { radio == Elsewhere::Better } else { elsewhere == Some(radio) }
     }
 }

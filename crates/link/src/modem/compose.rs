@@ -131,6 +131,9 @@ impl Modem {
             self.host.invited(header.follows);
         }
         if cue.asks() {
+            if !is_sequel {
+                meeting.tried(self.now, self.access.load.at(self.now));
+            }
             meeting.asked(self.access.free_at, cue, is_sequel);
             self.last_asked = id;
         }

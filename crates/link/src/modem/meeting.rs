@@ -29,6 +29,9 @@ const DEAF_TRIES: u8 = 28;
 const DEAF_FOR: Duration = Duration::from_secs(15);
 /// The tries of one that is calling on another radio.
 const CHALLENGED_TRIES: u8 = 4;
+/// An exchange takes two tries at the 30% loss that is supported, unless the load is so high that frames collide.
+const FAIR_TRIES: u8 = 3;
+const CALM: f32 = 0.4;
 
 pub struct Meeting {
     pub exchange: Exchange,
@@ -49,6 +52,10 @@ pub struct Meeting {
     /// The peer has called on another radio since its last frame here, and when that next calls for a probe.
     pub is_challenged: bool,
     pub next_challenge_at: Instant,
+    /// Its tries on a calm channel, less a few for each that has succeeded. It grows where most frames are lost.
+    pub toil: u8,
+    /// When the first try since the last success went.
+    pub toils_since: Option<Instant>,
 }
 
 /// A reply that the peer waits for.
@@ -96,6 +103,8 @@ impl Meeting {
             is_doubted: false,
             is_challenged: false,
             next_challenge_at: now,
+            toil: 0,
+            toils_since: None,
         }
     }
 
@@ -112,6 +121,16 @@ impl Meeting {
     /// Whether it needs a reply, though no data does. The peer learns of a meeting from its first frame.
     pub fn is_probing(&self) -> bool {
         self.exchange.last_sent == 0 || self.is_doubted || self.unanswered.is_some() && !self.exchange.awaits_ack()
+    }
+
+    /// A frame that asks for a reply goes at this load. Late tries are far apart, and count double.
+    pub fn tried(&mut self, now: Instant, load: f32) {
+        let is_slow = now - *self.toils_since.get_or_insert(now) > DEAF_FOR / 2;
+        self.toil = self.toil.saturating_add(u8::from(load < CALM) << u8::from(is_slow));
+    }
+
+    pub fn succeeded(&mut self) {
+        (self.toil, self.toils_since) = (self.toil.saturating_sub(FAIR_TRIES), None);
     }
 
     pub fn tries(&self) -> u8 {
@@ -159,7 +178,7 @@ impl Meeting {
             let missed_since = self.unpolled_since(asks).unwrap_or(asks.silent_since);
             let has_left =
                 self.can_move && asks.silent_tries >= MOVING_TRIES && asks.last_at - missed_since >= patience();
-            let has_moved = self.is_challenged && asks.tries >= CHALLENGED_TRIES;
+            let has_moved = self.is_challenged && asks.tries.max(self.toil / 2) >= CHALLENGED_TRIES;
             has_moved || has_left || is_dead || asks.tries >= DEAF_TRIES && asks.last_at - asks.since >= DEAF_FOR
         };
         self.exchange.is_out_of_numbers() || self.unanswered.is_some_and(is_in_vain)

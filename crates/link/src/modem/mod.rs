@@ -177,6 +177,7 @@ impl Modem {
         let over: Vec<_> = self.meetings.iter().filter(|(_, meeting)| is_over(meeting)).map(|(id, _)| *id).collect();
         for id in over {
             tracing::debug!(peer = %id, tries = self.meetings[&id].tries(), "giving up");
+            self.note_failure(id);
             self.end_meeting(id);
             self.lose(id);
             // If the link was only cut, a settled node's next beacon would be too long in coming.

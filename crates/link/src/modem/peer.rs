@@ -53,6 +53,8 @@ pub struct Peer {
     pub is_wanted: bool,
     /// How many more of its frames are answered by saying that their meeting is over.
     pub closes_left: u8,
+    /// When their last meeting failed beside another radio, and whether the one before had just done so too.
+    pub failure: Option<(Instant, bool)>,
     /// When it listens, if it sleeps.
     pub hours: Option<Hours>,
 }
@@ -86,6 +88,7 @@ impl Peer {
             is_serving: false,
             is_wanted: false,
             closes_left: 0,
+            failure: None,
             hours: None,
         }
     }

@@ -195,6 +195,9 @@ impl Modem {
             self.access.time(now - asks.since, bytes);
         }
         self.access.note_tries(asks.tries);
+        if has_arrived {
+            meeting.succeeded();
+        }
         self.access.answered(now, id, bytes, false);
         if !is_short && meeting.exchange.due(Lane::Normal).is_none() {
             meeting.turns.drained();
