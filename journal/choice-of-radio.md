@@ -32,3 +32,20 @@ the time leaves it far faster than LoRa, and must not move a backlog there.
 
 The new rank bred one bug. A sleeper that met its post on a modem forgot the satellite, whose beacons it slept through,
 and an alert then took up to 93 s when the modem failed. It now keeps such a path while the modem's meeting lasts.
+
+## A faint modem
+
+The twin of faint Wi-Fi is a modem that loses 60% or more, beside a sound radio that ranks lower. The new rank made it
+matter for metered radios too. A meeting now counts its tries on a calm channel, less three for each success, and makes
+way at eight. The modem then leaves the peer alone for 10 s, or for 60 s if it had failed in the last three minutes too. A
+longer rest would keep a class that the other radio bars from a modem that has recovered.
+
+| step | pairs with a late message, among 40 each |
+| --- | --- |
+| before | 84 of 256, up to 93 s |
+| the count, and a rest of 60 s | 1, of 30.1 s |
+| late tries count double, and the first rest is 10 s | 0 |
+| the same, on unused seeds | 7 of 1,024, up to 42 s |
+
+Those seven are all beside a metered radio, and stay open. On the same unused seeds, none of 1,920 outright failures of
+one radio made a message late.

@@ -124,8 +124,18 @@ fn a_modem_carries_what_a_metered_radio_to_the_same_neighbour_bars() {
 
 #[test]
 fn a_faint_radio_makes_nothing_late_beside_a_sound_one() {
-    let pairs = [[WIFI, LORA], [SUB_GHZ, LORA], [SUB_GHZ, SATELLITE], [LORA, SATELLITE]];
-    let trials = SEEDS.flat_map(|seed| [0.6, 0.7, 0.8, 0.9].map(|loss| (seed, loss)));
+    send_beside_faint_radios(SEEDS, [[WIFI, LORA], [SUB_GHZ, LORA], [SUB_GHZ, SATELLITE], [LORA, SATELLITE]]);
+}
+
+/// An open bug, in docs/known-issues.md. The modem is tried again each minute, and a few of those trials last too long.
+#[test]
+#[should_panic(expected = "is late")]
+fn a_faint_modem_never_makes_a_message_late_beside_a_metered_radio() {
+    send_beside_faint_radios(200..456, [[SUB_GHZ, SATELLITE], [LORA, SATELLITE]]);
+}
+
+fn send_beside_faint_radios<const N: usize>(seeds: std::ops::Range<u64>, pairs: [[usize; 2]; N]) {
+    let trials = seeds.flat_map(|seed| [0.6, 0.7, 0.8, 0.9].map(|loss| (seed, loss)));
     for ((seed, loss), [faint, sound]) in trials.flat_map(|trial| pairs.map(|pair| (trial, pair))) {
         let mesh = &mut fleet(seed, &[Post, Sensor], &[(1, 2, faint), (1, 2, sound)], None);
         println!("loss {loss}");
