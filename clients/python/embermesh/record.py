@@ -178,9 +178,11 @@ class Recorder:
 
     def _load(self) -> int:
         """Returns how much may be appended to the file."""
+        has_cut = False
         try:
             lines = self._path.read_bytes().splitlines(keepends=True)
             for number, line in enumerate(map(_sound_line, lines)):
+                has_cut |= not line.get("exact") and _cut_runs_of_files(line["record"])
                 self._confirm_last_save()
                 if number < 2:
                     self._halves[line["half"]].merge(line["record"])
@@ -190,6 +192,11 @@ class Recorder:
                 if number > 0:  # One half alone reaches no position.
                     self._place = line["place"]
         except (FileNotFoundError, ValueError, LookupError, TypeError):
+            lines = []
+        if has_cut:
+            # What was cut off may have had the ids of files that did come.
+            for half in self._halves:
+                half.covers_s = 0.0
             return 0
         return REWRITE_AFTER_BYTES - sum(map(len, lines[2:])) if lines and lines[-1].endswith(b"\n") else 0
 
@@ -218,11 +225,23 @@ class Recorder:
 
 
 def _run_of(message: Json) -> dict[str, int]:
-    return {message["id"]: max(1, -(-message["bytes"] // PIECE_BYTES))}
+    """The numbers that surely are this message's. A group's file takes only one, however long it is."""
+    return {message["id"]: 1 if message["class"] == "bulk" else max(1, -(-message["bytes"] // PIECE_BYTES))}
+
+
+def _cut_runs_of_files(record: Json) -> bool:
+    """Those of 0.5.0 can have the ids of later files, so this leaves the first of each. Returns whether any had more."""
+    has_cut = False
+    for runs in record["had"], record.get("unsure", {}):
+        long = [first_id for first_id in runs if "-bulk-" in first_id and runs[first_id] > 1]
+        runs.update(dict.fromkeys(long, 1))
+        has_cut |= bool(long)
+    return has_cut
 
 
 def _line(index: int, place: Json, half: Half) -> str:
-    return _with_sum(json.dumps({"half": index, "place": place, "record": half.to_json()}, separators=(",", ":"))[:-1])
+    line = {"half": index, "place": place, "record": half.to_json(), "exact": True}
+    return _with_sum(json.dumps(line, separators=(",", ":"))[:-1])
 
 
 def _with_sum(fields: str) -> str:

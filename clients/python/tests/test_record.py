@@ -1,7 +1,9 @@
 import json
+import shutil
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from rig import BINARY, eventually
@@ -190,3 +192,18 @@ def test_a_device_on_an_empty_disk_takes_a_result_only_for_what_it_is_shown_to_h
     else:
         rig.run("finish", "-s", socket, "--position", bookmark.path, task, "up")
     eventually(lambda: [report for report in post.read_reports(None).items if report.result == result])
+
+
+def test_a_groups_file_claims_no_later_id_nor_does_one_that_0_5_0_recorded(tmp_path):
+    path = shutil.copy(Path(__file__).parents[3] / "fixtures/0.5.0-group-file.record", tmp_path)
+    first, second = "00000000000a.0.1", "00000000000a.0.2"
+    record = presented(path, first)
+    assert (record["covers_s"], record["had"]) == (0, {"1-2-bulk-00000000000a-0": 1})
+
+    file = {"kind": "message", "id": "1-2-bulk-00000000000a-1", "class": "bulk", "bytes": 100_000, "next": second}
+    page = {"entries": [file], "next": second, "follows_on": True, "uptime_s": 12, "wants_record": False}
+    recorder = Recorder(path)
+    recorder.handle_page(first, page)
+    recorder.save(second)
+    record = presented(path, second)
+    assert (record["covers_s"], record["had"]) == (7, {"1-2-bulk-00000000000a-0": 2})

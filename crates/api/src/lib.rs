@@ -665,7 +665,7 @@ impl Record {
         match entry {
             Entry::Skipped(id) => self.skipped.entry(id.flow).or_default().insert_one(id.seq),
             Entry::Message(Delivery { id, len, later_start, .. }) => {
-                self.had.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(*len));
+                self.had.entry(id.flow).or_default().insert(numbers_of(*id, *len));
                 let flow = FlowId { epoch: later_start.unwrap_or(id.flow.epoch), ..id.flow };
                 self.last_tasks.extend((flow.class == Class::Task).then_some((flow.source, MessageId { flow, ..*id })));
             }
@@ -674,8 +674,13 @@ impl Record {
 
     /// Adds a message of `len` bytes that the application may have acted on.
     pub fn note_unsure(&mut self, id: MessageId, len: u64) {
-        self.unsure.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(len));
+        self.unsure.entry(id.flow).or_default().insert(numbers_of(id, len));
     }
+}
+
+/// The numbers that surely are that message's. A group's file takes only one, however long it is.
+fn numbers_of(id: MessageId, len: u64) -> std::ops::Range<u64> {
+    id.seq..id.seq + if id.flow.class == Class::Bulk { 1 } else { pieces_in(len) }
 }
 
 /// News of a message that this node accepted.

@@ -13,8 +13,8 @@ use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_trust::DecreeFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
+use crate::stopwatch::Stopwatch;
 use crate::transport::Transport;
 use crate::{Address, Error, json};
 
@@ -41,13 +41,13 @@ impl Client {
     /// Acknowledges everything before `read.from`, and returns what follows.
     pub async fn inbox(&self, mut read: Read) -> Result<Page<Entry>, Error> {
         loop {
-            let (asked_at, query) = (Instant::now(), json::ReadQuery::from((self.1.clone(), read)));
+            let (since_asking, query) = (Stopwatch::start(), json::ReadQuery::from((self.1.clone(), read)));
             let page: json::Inbox = self.0.get("/v1/inbox", &query).await?;
             // The page may have lain in the socket for the rest of that time, if this program was paused.
-            let made_at = asked_at + page.waited_s.map_or(Duration::ZERO, |waited| waited.0.min(read.wait));
+            let waited = page.waited_s.map_or(Duration::ZERO, |waited| waited.0.min(read.wait));
             let may_be_over = |json::Entry { item, .. }: &json::Entry| {
                 let spans = item.age_s.zip(item.lifetime_s).filter(|_| item.id.flow.class == Class::Task);
-                spans.is_some_and(|(age, lifetime)| age.0 + made_at.elapsed() >= lifetime.0)
+                spans.is_some_and(|(age, lifetime)| age.0 + since_asking.elapsed().saturating_sub(waited) >= lifetime.0)
             };
             if !page.entries.iter().any(may_be_over) {
                 return Ok(page.into());

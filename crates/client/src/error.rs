@@ -72,7 +72,7 @@ impl Error {
     }
 
     /// The request went out, and the node's own answer did not come.
-    pub(crate) fn unavailable(message: String) -> Self {
+    pub fn unavailable(message: String) -> Self {
         Self::Rejected(Problem { cause: UNAVAILABLE.into(), message, retry: true, detail: None })
     }
 

@@ -45,6 +45,8 @@ impl Client {
     }
 
     /// Writes the body of an unacknowledged inbox entry, or of a message in doubt. Returns its length.
+    ///
+    /// Compare that with the entry's, since behind a proxy a reply that was cut off can look whole.
     pub async fn download(&self, id: MessageId, sink: &mut (impl AsyncWrite + Unpin)) -> Result<u64, Error> {
         self.download_part(id, json::BodyQuery::default(), sink).await
     }

@@ -15,7 +15,7 @@
 //!         let mut body = message.body.unwrap_or_default();
 //!         // A large body is not in the page, and is gone once the page is acknowledged.
 //!         if (body.len() as u64) < message.len {
-//!             client.download(message.id, &mut body).await?;
+//!             assert_eq!(client.download(message.id, &mut body).await?, message.len);
 //!         }
 //!         println!("{} {}", message.id, body.escape_ascii());
 //!     }
@@ -34,6 +34,7 @@ pub mod net;
 mod quarantine;
 mod recorder;
 mod sending;
+mod stopwatch;
 pub mod tls;
 mod transport;
 

@@ -14,8 +14,8 @@ use embermesh_bundle::{Class, MessageId};
 use embermesh_trust::Draft;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tokio::time::Instant;
 
+use crate::stopwatch::Stopwatch;
 use crate::{Client, Error, json};
 
 /// When the newer half of the record has more runs of ids than this, the older half is forgotten.
@@ -62,6 +62,9 @@ struct Line {
     half: usize,
     place: Place,
     record: json::Record,
+    /// Its runs of files have only ids that were handed over. Those of 0.5.0 can also have the ids of later files.
+    #[serde(default)]
+    exact: bool,
 }
 
 impl Recorder {
@@ -89,15 +92,17 @@ impl Recorder {
             may_have_been_replaced: false,
             file_bytes_left: None,
         };
-        let mut appended_bytes = 0;
+        let (mut appended_bytes, mut has_cut) = (0, false);
         let is_sound = text.split_inclusive(|&byte| byte == b'\n').enumerate().all(|(number, text)| {
             let Some(line) = sound_line(text) else { return false };
+            let mut record = Record::from(line.record);
+            has_cut |= !line.exact && cut_runs_of_files(&mut record);
             recorder.confirm_last_save();
             if number < 2 {
-                merge(&mut recorder.halves[line.half], line.record.into());
+                merge(&mut recorder.halves[line.half], record);
             } else {
                 appended_bytes += text.len();
-                recorder.last_save = line.record.into();
+                recorder.last_save = record;
                 recorder.halves[1].covers = recorder.last_save.covers;
             }
             // One half alone reaches no position.
@@ -106,8 +111,12 @@ impl Recorder {
             }
             text.ends_with(b"\n")
         });
+        if has_cut {
+            // What was cut off may have had the ids of files that did come.
+            recorder.halves.iter_mut().for_each(|half| half.covers = Some(Duration::ZERO));
+        }
         recorder.file_bytes_left =
-            REWRITE_AFTER_BYTES.checked_sub(appended_bytes).filter(|_| is_sound && !text.is_empty());
+            REWRITE_AFTER_BYTES.checked_sub(appended_bytes).filter(|_| is_sound && !has_cut && !text.is_empty());
         Ok(recorder)
     }
 
@@ -144,9 +153,9 @@ impl Recorder {
         if read.from.is_none() || ![self.place.from, self.place.next].contains(&read.from) {
             read.wait = read.wait.min(FIRST_WAIT);
         }
-        let (asked_at, mut has_presented) = (Instant::now(), false);
+        let (asked_at, mut has_presented) = (Stopwatch::start(), false);
         loop {
-            let (page, came_at) = (client.inbox(read).await?, Instant::now());
+            let (page, came_at) = (client.inbox(read).await?, Stopwatch::start());
             if let Some(record) = self.handle_page(read.from, &page) {
                 client.present_record(&record).await?;
                 // The node may have held its entries back until now. After a loss, the caller must first store the position.
@@ -305,7 +314,7 @@ impl Recorder {
 }
 
 fn line(half: usize, place: &Place, record: &Record) -> String {
-    let line = Line { half, place: place.clone(), record: record.into() };
+    let line = Line { half, place: place.clone(), record: record.into(), exact: true };
     let text = serde_json::to_string(&line).expect("its keys are all text");
     with_sum(&text[..text.len() - 1])
 }
@@ -318,6 +327,16 @@ fn sound_line(bytes: &[u8]) -> Option<Line> {
     let text = str::from_utf8(bytes).ok()?;
     let is_whole = text.rsplit_once(SUM_FIELD).is_none_or(|(fields, _)| with_sum(fields) == text);
     serde_json::from_str(text).ok().filter(|line: &Line| is_whole && line.half < 2)
+}
+
+/// Leaves only the first id of each. Returns whether any had more.
+fn cut_runs_of_files(record: &mut Record) -> bool {
+    let mut has_cut = false;
+    for (_, runs) in record.had.iter_mut().chain(&mut record.unsure).filter(|(flow, _)| flow.class == Class::Bulk) {
+        has_cut |= runs.iter().any(|run| run.end > run.start + 1);
+        *runs = runs.iter().map(|run| run.start).collect();
+    }
+    has_cut
 }
 
 fn begun_now() -> Record {

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use embermesh_api::{Continuity, Delivery, Entry, Page, Position, Record};
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{Class, FlowId, MessageId};
 use embermesh_client::Recorder;
 
 fn position(start: u64, index: u64) -> Position {
@@ -102,6 +102,32 @@ fn the_record_of_an_earlier_release_is_believed() {
     let from = fs::read_to_string(folder.path().join("positions/1.inbox")).unwrap().trim().parse().ok();
     let record = presented(Recorder::open(folder.path().join("positions/1.inbox.record")).unwrap(), from);
     assert_eq!((record.covers, record.had.values().map(|had| had.count()).sum()), (None, 2));
+}
+
+#[test]
+fn a_file_claims_no_later_id() {
+    let (_folder, path) = scratch();
+    let (mut files, flow) = (page(1, 5, 0..2, 2), FlowId { class: Class::Bulk, ..id(0).flow });
+    for (entry, _) in &mut files.items {
+        let Entry::Message(file) = entry else { panic!() };
+        (file.id.flow, file.len) = (flow, 100_000);
+    }
+    let from = take(&path, None, &files);
+    let record = presented(Recorder::open(&path).unwrap(), from);
+    assert_eq!((record.covers, &record.had[&flow]), (None, &(0..2).into()));
+}
+
+#[test]
+fn the_files_that_a_record_of_0_5_0_may_claim_falsely_are_neither_had_nor_covered() {
+    let (_folder, path) = scratch();
+    fs::copy(concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.5.0-group-file.record"), &path).unwrap();
+    let mut from = Recorder::open(&path).unwrap().position();
+    for covers_s in [0, 7] {
+        let record = presented(Recorder::open(&path).unwrap(), from);
+        assert_eq!(record.had[&FlowId { class: Class::Bulk, ..id(0).flow }], (0..1).into());
+        assert_eq!(record.covers, Some(Duration::from_secs(covers_s)));
+        from = take(&path, from, &page(2, 7, 1..2, 2));
+    }
 }
 
 #[test]

@@ -21,12 +21,13 @@ fn unpack(release: &str) -> Rig {
 
 /// The fleet of the fixture, running a minute after it was written.
 struct Upgraded {
+    release: &'static str,
     nodes: Vec<Running>,
     rig: Rig,
 }
 
 impl Upgraded {
-    async fn start(release: &str, numbers: &[u32]) -> Self {
+    async fn start(release: &'static str, numbers: &[u32]) -> Self {
         let rig = unpack(release);
         let written_at: i64 = fs::read_to_string(rig.root().join("written-at")).unwrap().trim().parse().unwrap();
         let offset_s = written_at + 60 - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
@@ -40,7 +41,7 @@ impl Upgraded {
             let settings = format!("battery_clock = true\n{}{more}", rig.radio(node, 10_000_000, &peers));
             nodes.push(rig.start(node, &settings).await);
         }
-        Self { nodes, rig }
+        Self { release, nodes, rig }
     }
 
     fn at(&self, node: u32) -> PathBuf {
@@ -98,7 +99,7 @@ async fn all_that_0_5_0_accepted_or_booked_is_delivered_after_the_upgrade_once_a
     deliver_all_and_the_booked("0.5.0").await;
 }
 
-async fn deliver_all_and_the_booked(release: &str) {
+async fn deliver_all_and_the_booked(release: &'static str) {
     let fleet = Upgraded::start(release, &[1, 2, 3, 4, 5, 8]).await;
     for name in ["booked-sent", "booked-unsent"] {
         let sent = json(&fleet.at(3), &format!("send --to 1 --lifetime 30d --booking {} {name}", fleet.id(name)));
@@ -134,7 +135,9 @@ async fn deliver_all(fleet: &Upgraded, booked: &[&str]) {
     run(&fleet.at(4), &format!("doubt settle --lacks {}", fleet.id("doubted")));
     assert_eq!(fleet.receive(4, 1).await, ["doubted"]);
     assert_eq!(fleet.receive(3, 1).await, ["carried-3"]);
-    assert_eq!(run(&fleet.at(5), "recv --take-over --wait 1s"), "");
+    // From 0.5.0, an export stays in the inbox until the gateway's peer has it.
+    let exports = ["export-1", "export-2"].map(|name| format!("{} {name:?}", fleet.id(name))).join("\n");
+    assert_eq!(run(&fleet.at(5), "recv --take-over --wait 1s"), if fleet.release < "0.5.0" { "" } else { &exports });
     let mut at_post = fleet.receive(1, 8 + booked.len()).await;
     at_post.sort();
     let file = &"a line of the file\n".repeat(6000)[..100_000];
