@@ -4,13 +4,14 @@
 //! that afresh from the charters and the stored stubs at each *review*. See docs/internals/objects.md.
 
 mod charters;
+mod demands;
 mod detours;
 mod on_disk;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, Malformed, NodeId, Ranges, Role, Wire};
+use embermesh_bundle::{Backoff, Class, Instant, Malformed, NodeId, Ranges, Role, Wire};
 use embermesh_link::{Air, Lane};
 use embermesh_spread::{Contact, Interest, Layout, Output, PART_BYTES, PartStore, Spreader, Stance};
 use embermesh_vault::{HeldStub, NoteSlot, ObjectIndex, Origin};
@@ -19,6 +20,8 @@ use embermesh_wire::object::{Cast, CharterTalk, Content, PartTalk, ShortName, Sy
 
 pub use self::charters::CharterNote;
 use self::charters::{Bond, Charters};
+pub use self::demands::DemandNote;
+use self::demands::Demands;
 use self::detours::Detours;
 pub use self::on_disk::ObjectsOnDisk;
 use crate::common::Common;
@@ -34,6 +37,8 @@ const PART_OVERHEAD: u64 = 48;
 const MOST_IN_MEMORY_BYTES: u64 = 256 << 10;
 /// On a lane that is never idle, the objects have one record in so many.
 const RECORDS_A_TURN: u32 = 16;
+/// Whatever evicted an object may do so again, as soon as it has been fetched.
+const BARS: Backoff = Backoff { first: Duration::from_secs(15), longest: Duration::from_secs(3600) };
 
 /// The room that so many parts take.
 pub fn room_for_parts(parts: u64) -> u64 {
@@ -48,7 +53,10 @@ pub struct Objects {
     charters: Charters,
     spreader: Spreader,
     pub detours: Detours,
+    pub demands: Demands,
     tenures: BTreeMap<Content, Tenure>,
+    /// How often each has been evicted, and until when it is not fetched again.
+    bars: BTreeMap<Content, (u8, Option<Instant>)>,
     /// Those whose stub has been here and gone, so that being a member is no reason to fetch them again.
     served: BTreeSet<Content>,
     is_review_due: bool,
@@ -63,7 +71,9 @@ impl Objects {
             charters: Charters::default(),
             spreader: Spreader::new(me, seed),
             detours: Detours::default(),
+            demands: Demands::default(),
             tenures: BTreeMap::new(),
+            bars: BTreeMap::new(),
             served: BTreeSet::new(),
             is_review_due: false,
             rests_until: Instant::ZERO,
@@ -114,7 +124,7 @@ impl Objects {
         self.spreader.hear(from, object, talk, now);
     }
 
-    /// Those of the flow's stubs whose object is whole at no neighbour.
+    /// Those of the flow's stubs whose object no neighbour keeps whole.
     pub fn on_one_disk(&self, flow: &Flow, common: &Common) -> Ranges {
         let is_alone = |stub: &HeldStub| !self.spreader.is_whole_at_a_neighbour(stub.content);
         let pieces = if self.tenures.is_empty() { Ranges::default() } else { flow.sendable() };
@@ -140,7 +150,8 @@ impl Objects {
     }
 
     fn review_at(&self, common: &Common) -> Option<Instant> {
-        (self.is_review_due || common.vault.objects.has_news).then_some(self.rests_until)
+        let due_at = (self.is_review_due || common.vault.objects.has_news).then_some(self.rests_until);
+        self.bars.values().filter_map(|(_, until)| *until).chain(due_at).min()
     }
 }
 
@@ -196,6 +207,7 @@ impl<'a> Curator<'a> {
         }
         let (spreader, store) = self.split();
         let (outputs, common) = (spreader.plan(now, &store), &mut *self.premises.common);
+        self.objects.spreader.sought().for_each(|content| self.objects.demands.note(content, &mut common.vault));
         for output in outputs {
             match output {
                 Output::Tell(peer, object, talk) => {
@@ -272,12 +284,21 @@ impl<'a> Curator<'a> {
         for content in index.contents().filter(|&content| !stays(content)).collect::<Vec<_>>() {
             premises.common.vault.remove_object(content);
         }
-        premises.common.vault.objects.evicted.retain(|content| rights.contains_key(content));
+        objects.demands.retain(|content| rights.contains_key(content), &mut premises.common.vault);
+        let in_hand = premises.common.vault.objects.contents().chain(objects.demands.contents()).collect();
+        objects.charters.keep_those_of(&in_hand, premises.common);
+        let now = premises.common.now();
+        for content in std::mem::take(&mut premises.common.vault.objects.evicted) {
+            let (times, until) = objects.bars.entry(content).or_default();
+            (*times, *until) = (times.saturating_add(1), Some(now + BARS.wait(*times)));
+        }
+        objects.bars.retain(|content, _| rights.contains_key(content));
+        objects.bars.values_mut().for_each(|(_, until)| _ = until.take_if(|until| *until <= now));
 
-        // Room is promised to one after the other, or two that each fit could stop each other half way.
+        // No room is set aside. A part is stored only while all the rest fits, so one of those under way can always finish.
         let mut queue: Vec<_> = rights.into_iter().map(|(it, right)| (right, premises.bytes_missing(it), it)).collect();
         queue.sort_unstable();
-        let (mut promised, mut stances) = (0, BTreeMap::new());
+        let mut stances = BTreeMap::new();
         let former = std::mem::take(&mut objects.tenures);
         for &(right, _, content) in &queue {
             let stays = right == Tenure::Claimed || (right == Tenure::Guarded && former.get(&content) == Some(&right));
@@ -287,24 +308,26 @@ impl<'a> Curator<'a> {
             }
         }
         for (right, missing, content) in queue {
-            let has_made_room = right == Tenure::Claimed && missing > 0 && premises.make_room(promised + missing);
+            let has_made_room = right == Tenure::Claimed && missing > 0 && premises.make_room(missing);
             let was_guarded = former.get(&content) == Some(&Tenure::Guarded);
             let to_guard = if was_guarded { missing } else { room_for_parts(Layout::of(content).parts()) };
-            let is_too_large = right == Tenure::Guarded && to_guard > 0 && !premises.fits(right, promised + to_guard);
+            let is_too_large = right == Tenure::Guarded && to_guard > 0 && !premises.fits(right, to_guard);
             let tenure = if is_too_large { Tenure::Spare } else { right };
-            // Whatever evicted it may do so again, as soon as it has been fetched.
-            let is_barred = tenure != Tenure::Claimed && premises.common.vault.objects.evicted.contains(&content);
-            let has_room = missing == 0 || has_made_room || (!is_barred && premises.fits(tenure, promised + missing));
+            let is_barred =
+                tenure != Tenure::Claimed && objects.bars.get(&content).is_some_and(|(_, until)| until.is_some());
+            let has_room = missing == 0 || has_made_room || (!is_barred && premises.fits(tenure, missing));
             let interest = match right {
                 Tenure::Claimed => Interest::Needed,
                 _ if listed.contains(&content) && !objects.served.contains(&content) => Interest::Needed,
+                _ if objects.demands.contains(content) => Interest::Needed,
                 Tenure::Spare if premises.common.role == Role::Sensor => Interest::None,
                 Tenure::Guarded | Tenure::Spare => Interest::Offered,
             };
-            promised += if has_room && interest != Interest::None { missing } else { 0 };
             premises.common.vault.objects.set_spare(content, tenure == Tenure::Spare);
             objects.tenures.insert(content, tenure);
-            stances.extend(chartered.contains(&content).then_some((content, Stance { interest, has_room })));
+            let is_lasting = tenure != Tenure::Spare && premises.common.vault.objects.is_all_on_disk(content);
+            stances
+                .extend(chartered.contains(&content).then_some((content, Stance { interest, has_room, is_lasting })));
         }
         objects.spreader.follow(&stances);
     }
@@ -361,6 +384,8 @@ impl PartStore for Stockroom<'_, '_> {
         let fits = self.premises.fits(tenure, missing);
         let fits_in_memory = tenure == Tenure::Claimed && self.premises.fits_in_memory(missing);
         let common = &mut *self.premises.common;
+        // The first part needs its charter saved, and the last makes this a second disk.
+        common.vault.objects.has_news |= common.vault.objects.held(content).is_empty() || missing == room_for_parts(1);
         let is_stored = fits && common.vault.put_part(content, part, bytes).is_ok();
         if !is_stored && fits_in_memory {
             common.vault.objects.keep_in_memory(content, part, bytes);

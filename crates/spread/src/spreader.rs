@@ -93,9 +93,14 @@ impl Spreader {
         self.contacts.keys().copied()
     }
 
-    /// Whether a neighbour has said that it has every part.
+    /// Whether a neighbour has said that it keeps every part.
     pub fn is_whole_at_a_neighbour(&self, content: Content) -> bool {
         self.transfers.get(&content.short_name()).is_some_and(Transfer::has_whole_neighbour)
+    }
+
+    /// The objects that a neighbour has needed, and of which no whole copy was in reach at the last planning.
+    pub fn sought(&self) -> impl Iterator<Item = Content> {
+        self.transfers.values().filter(|one| one.is_sought()).map(|one| one.layout.content)
     }
 
     pub fn lacks_room_for(&self, content: Content) -> bool {

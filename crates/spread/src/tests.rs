@@ -61,7 +61,8 @@ impl Field {
         let object = Sealed::new(&noise(len), &key());
         let mut nodes: Vec<_> = (0..count).map(|it| (Spreader::new(id(it), it as u64), Disk::default())).collect();
         nodes[0].1.0.extend(object.parts().map(|(part, bytes)| (part, bytes.to_vec())));
-        let stances = [(object.layout.content, Stance { interest: Interest::Needed, has_room: true })].into();
+        let stances =
+            [(object.layout.content, Stance { interest: Interest::Needed, has_room: true, is_lasting: true })].into();
         nodes.iter_mut().for_each(|(spreader, _)| spreader.follow(&stances));
         Self { object, nodes, links: Vec::new(), now: Instant::ZERO, forger: None, casters: Vec::new() }
     }

@@ -135,6 +135,11 @@ impl Transfer {
         self.way.has_whole_neighbour()
     }
 
+    /// A neighbour has needed it, and no whole copy is in reach.
+    pub fn is_sought(&self) -> bool {
+        self.is_in_demand && self.way.remoteness.is_none()
+    }
+
     pub fn in_stock(&self) -> Ranges {
         self.held.union(&self.passing.keys().copied().collect())
     }
@@ -159,7 +164,7 @@ impl Transfer {
         let first_missing = missing.first().unwrap_or_default() as u32;
         let mut choose_at = None;
         match missing.is_empty() {
-            true => self.way.hold_whole(),
+            true => self.way.hold_whole(self.stance.is_lasting),
             false => choose_at = self.way.choose(now, (first_missing, parts), contacts),
         }
         self.leader = self.way.supplier.or(self.leader);

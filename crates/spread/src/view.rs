@@ -33,6 +33,8 @@ pub struct Stance {
     pub interest: Interest,
     /// Without room for the whole object, a node passes parts on through its memory.
     pub has_room: bool,
+    /// What it has is on its disk and is never evicted, so a whole copy counts as a second disk.
+    pub is_lasting: bool,
 }
 
 /// The link to a neighbour.

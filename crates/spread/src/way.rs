@@ -72,12 +72,14 @@ impl Way {
         self.stranded_at.is_some_and(|at| at <= now)
     }
 
-    pub fn hold_whole(&mut self) {
-        (self.supplier, self.remoteness, self.lost) = (None, Some(Remoteness::default()), None);
+    /// A copy that may not last is told by the least cost that there is, which release 0.5.0 can read too.
+    pub fn hold_whole(&mut self, is_lasting: bool) {
+        let remoteness = Remoteness { cost: (!is_lasting).into(), hops: 0 };
+        (self.supplier, self.remoteness, self.lost) = (None, Some(remoteness), None);
     }
 
     pub fn has_whole_neighbour(&self) -> bool {
-        self.heard.values().any(|stock| matches!(stock, Stock::Supplied { remoteness, .. } if remoteness.hops == 0))
+        self.heard.values().any(|stock| matches!(stock, Stock::Supplied { remoteness, .. } if remoteness.cost == 0))
     }
 
     /// `progress` is the first part that this node lacks, and how many it has. Returns when to choose again.
@@ -92,8 +94,9 @@ impl Way {
             let is_in_use = self.supplier == Some(peer) && self.remoteness.is_some();
             let surcharge = Some(self.silences.surcharge(peer)).filter(|&it| it == 0 || !is_settling)?;
             let cost = theirs.cost.saturating_add(contacts.get(&peer)?.cost()).saturating_add(surcharge);
-            (theirs.hops < MOST_HOPS && (is_in_use || bound.is_none_or(|bound| theirs.cost < bound.cost.max(1))))
-                .then(|| (Remoteness { cost, hops: theirs.hops + 1 }, peer))
+            (theirs.hops < MOST_HOPS
+                && (is_in_use || theirs.hops == 0 || bound.is_none_or(|bound| theirs.cost < bound.cost)))
+            .then(|| (Remoteness { cost, hops: theirs.hops + 1 }, peer))
         };
         let best = self.heard.keys().filter_map(|&peer| way_through(peer)).min();
         // A change costs the parts that are on their way, so the present supplier stays unless it is half as dear again.
@@ -154,7 +157,7 @@ fn pause(contact: &Contact) -> Duration {
 fn is_news(told: Stock, stock: Stock) -> bool {
     match (told, stock) {
         (Stock::Supplied { remoteness: old, is_filling: was }, Stock::Supplied { remoteness: new, is_filling }) => {
-            was != is_filling || !(old.cost / 2..=old.cost).contains(&new.cost) || new.hops > old.hops
+            was != is_filling || !(old.cost.div_ceil(2)..=old.cost).contains(&new.cost) || new.hops > old.hops
         }
         _ => told != stock,
     }

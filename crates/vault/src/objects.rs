@@ -64,7 +64,7 @@ pub struct ObjectIndex {
     claims: BTreeMap<(NodeId, Content), u32>,
     /// A stub has come or gone, or a part has gone or found no room.
     pub has_news: bool,
-    /// Those that have had to make way since this start.
+    /// Those that have had to make way since the node last looked.
     pub evicted: BTreeSet<Content>,
 }
 
@@ -144,6 +144,11 @@ impl ObjectIndex {
         object.records.insert(part, (record, bytes as u16));
         object.bytes += bytes;
         displaced
+    }
+
+    /// Whether none of the parts that are here waits in memory.
+    pub fn is_all_on_disk(&self, content: Content) -> bool {
+        self.objects.get(&content).is_none_or(|object| object.in_memory.is_empty())
     }
 
     pub fn parts_in_memory(&self) -> u64 {

@@ -393,6 +393,7 @@ impl Core {
                 self.common.releases.recover(note, slot, &mut self.common.keyring, &mut self.common.vault)
             }
             AnyNote::Meter(note) => self.common.meters.recover(note, slot, &mut self.common.vault),
+            AnyNote::Demand(note) => self.objects.demands.recover(note, slot, &mut self.common.vault),
             AnyNote::Charter(note) => self.objects.recover(note, slot, &mut self.common),
             AnyNote::Outline(_) | AnyNote::Shared(_) | AnyNote::Part(_) => {
                 unreachable!("these are set apart as the disk is read")

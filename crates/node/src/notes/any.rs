@@ -12,7 +12,7 @@ use crate::flight_plan::FlightPlan;
 use crate::inbox::InboxNote;
 use crate::log::LogNote;
 use crate::meters::MeterNote;
-use crate::objects::CharterNote;
+use crate::objects::{CharterNote, DemandNote};
 use crate::outbox::OutboxNote;
 use crate::relay::{CarriedNote, KeepingNote};
 use crate::releases::UpgradedNote;
@@ -39,6 +39,7 @@ note_kinds! {
         Upgraded(UpgradedNote),
         Meter(MeterNote),
         Charter(CharterNote),
+        Demand(DemandNote),
         Part(PartNote),
         Shared(SharedNote),
         Checksum(Checksum),

@@ -1,6 +1,6 @@
 //! The charters that a node knows. Each goes to every node, and so does its end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_bundle::{MAX_MESSAGE_BYTES, Malformed, NodeId, Ranges, Wire, wire_enum, wire_struct};
 use embermesh_clock::{Age, Stamp};
@@ -14,7 +14,10 @@ use crate::common::Common;
 /// The most that are known at once, ended ones included.
 const MOST_CHARTERS: usize = 256;
 const MOST_MEMBER_RANGES: usize = 256;
-/// The notes of others' charters may take this part of the store. One that has none is heard of again after a restart.
+/// With so many charters, an object gets no more merely to list further members. Those fetch it once their stubs come.
+const MOST_LISTS: usize = 2;
+/// The charters of objects that are not kept here may take this part of the store. One that has no note is heard of
+/// again after a restart.
 const STORE_FOR_CHARTERS: u64 = 32;
 /// A charter outlives its stubs by this much, since each node has its own bounds on their ages.
 const LIFETIME_MARGIN_MS: u32 = 10_000;
@@ -177,14 +180,28 @@ impl Charters {
         }
     }
 
-    /// Whether one of this node's own charters serves the stub for all its life.
+    /// Whether this node's own charters serve the stub for all its life.
     pub fn covers(&self, stub: &HeldStub, common: &Common) -> bool {
-        self.in_force().any(|note| {
-            matches!(note.bond, Bond::Own(_))
-                && note.charter().content == stub.content
-                && note.charter().members.contains(stub.flow.destination.0.into())
+        let has_enough = self.own(stub.content).count() >= MOST_LISTS;
+        self.own(stub.content).any(|note| {
+            (has_enough || note.charter().members.contains(stub.flow.destination.0.into()))
                 && note.left_ms(common) >= left_ms(stub.stamp, stub.lifetime_ms, common)
         })
+    }
+
+    fn own(&self, content: Content) -> impl Iterator<Item = &CharterNote> {
+        self.in_force().filter(move |note| matches!(note.bond, Bond::Own(_)) && note.charter().content == content)
+    }
+
+    /// Saves the charter of each of these objects, whatever the others take. It may be the last, and no part moves without it.
+    pub fn keep_those_of(&mut self, contents: &BTreeSet<Content>, common: &mut Common) {
+        for content in contents {
+            let all = self.all.values_mut().filter(|it| !it.note.has_ended() && it.note.charter().content == *content);
+            let longest = all.max_by_key(|filed| filed.note.left_ms(common));
+            if longest.is_some_and(|filed| !filed.slot.is_written() && filed.write(common)) {
+                common.vault.sync();
+            }
+        }
     }
 
     /// Signs a charter for stubs of one object. Without room for it, it does nothing.
@@ -196,6 +213,8 @@ impl Charters {
         if !has_room || longest_ms == 0 || common.keyring.revoked_up_to(common.me) >= Some(generation) {
             return;
         }
+        // A file that is sent again and again would otherwise need a charter each time.
+        let longest_ms = longest_ms.saturating_mul(if self.own(content).next().is_some() { 2 } else { 1 });
         self.issued += 1;
         let secret = common.keyring.object_secret(&(common.epoch, self.issued).to_bytes());
         let (lifetime_ms, lock) = (longest_ms.saturating_add(LIFETIME_MARGIN_MS), Charter::lock_of(&secret));
@@ -221,7 +240,9 @@ impl Charters {
         let is_sound = charter.members.iter().len() <= MOST_MEMBER_RANGES && charter.content.len <= MAX_MESSAGE_BYTES;
         let generation = common.keyring.charter_generation(&signed).filter(|_| is_sound);
         let generation = generation.ok_or(Malformed("a charter is not genuine"))?;
-        if !self.make_room(common) {
+        let is_needless =
+            self.all.len() >= MOST_CHARTERS && self.outlast(charter, charter.lifetime_ms - age_ms, common);
+        if is_needless || !self.make_room(common) {
             return Ok(None);
         }
         let stamp = common.clock.stamp(Age::with_slack(age_ms.into(), 0));
@@ -247,10 +268,20 @@ impl Charters {
         Ok(Some(CharterTalk::End { name, secret }))
     }
 
-    /// Returns whether there is room for one more.
+    /// Whether its issuer has another charter for the same object, with more than `left_ms` to live.
+    fn outlast(&self, charter: &Charter, left_ms: u32, common: &Common) -> bool {
+        let is_alike = |other: &Charter| (other.issuer, other.content) == (charter.issuer, charter.content);
+        self.in_force().any(|note| is_alike(note.charter()) && note.left_ms(common) > left_ms)
+    }
+
+    /// Returns whether there is room for one more. An issuer of release 0.5.0 can fill the table with one object's.
     fn make_room(&mut self, common: &mut Common) -> bool {
-        let ended = self.all.iter().filter(|(_, filed)| filed.note.has_ended() && self.all.len() >= MOST_CHARTERS);
-        let oldest = ended.min_by_key(|(_, filed)| filed.note.stamp.at).map(|(&name, _)| name);
+        let is_needless = |note: &CharterNote| match note.bond {
+            Bond::Ended(_) => true,
+            Bond::Heard | Bond::Guarded | Bond::Own(_) => self.outlast(note.charter(), note.left_ms(common), common),
+        };
+        let needless = self.all.iter().filter(|(_, it)| self.all.len() >= MOST_CHARTERS && is_needless(&it.note));
+        let oldest = needless.min_by_key(|(_, it)| (!it.note.has_ended(), it.note.stamp.at)).map(|(&name, _)| name);
         oldest.and_then(|name| self.all.remove(&name)).into_iter().for_each(|filed| common.vault.erase(filed.slot));
         self.all.len() < MOST_CHARTERS
     }
@@ -270,14 +301,20 @@ impl Charters {
             ended.for_each(|filed| common.vault.erase(std::mem::take(&mut filed.slot)));
         }
         let fits = is_within_share(&self.all);
-        let Some(Filed { note, slot, .. }) = self.all.get_mut(&name) else { return };
-        common.vault.erase(std::mem::take(slot));
-        if let (true, Ok(permit)) = (
-            fits || matches!(note.bond, Bond::Own(_)),
-            common.vault.permit_to_note(note.charter().members.to_bytes().len()),
-        ) {
-            *slot = common.vault.write_note(&permit, &*note);
+        let Some(filed) = self.all.get_mut(&name) else { return };
+        let was_written = filed.slot.is_written();
+        common.vault.erase(std::mem::take(&mut filed.slot));
+        if fits || was_written || matches!(filed.note.bond, Bond::Own(_)) {
+            filed.write(common);
         }
+    }
+}
+
+impl Filed {
+    /// Returns whether there was room.
+    fn write(&mut self, common: &mut Common) -> bool {
+        let permit = common.vault.permit_to_note(self.note.charter().members.to_bytes().len());
+        permit.map(|permit| self.slot = common.vault.write_note(&permit, &self.note)).is_ok()
     }
 }
 

@@ -15,6 +15,7 @@ use super::identity::refill::Repeat;
 use super::object::{self, STUB_BYTES, Stub, is_spreadable, takers_of_stubs};
 use super::{Draft, Source};
 use crate::keys::{MOST_KEY_BYTES, digest};
+use crate::objects::is_whole;
 
 /// One member's message, before it is accepted.
 enum Portion {
@@ -48,6 +49,9 @@ pub fn book(
     if let Err(refusal) = blame(group.members.iter().zip(results.iter().map(|result| result.clone().err()))) {
         results.iter().flatten().for_each(|one| source.outbox.numbers.of(one.id.flow).note_refused(one.pieces()));
         return Err(refusal);
+    }
+    for stub in results.iter().flatten().filter(|booking| booking.len < len) {
+        object::skip_numbers(source, stub.id, len);
     }
     Ok(source.reply_booked(request, results))
 }
@@ -138,7 +142,10 @@ fn write_portions(
                 let mut draft = draft?;
                 draft.head.extensions.extend(extensions);
                 let stub = stub.as_ref().filter(|_| is_stub(len));
-                draft.head.extensions.extend(stub.map(|stub| stub.extension.clone()));
+                if let Some(stub) = stub {
+                    draft.head.extensions.push(stub.extension.clone());
+                    object::skip_numbers(source, draft.id, body.len() as u64);
+                }
                 write_named(source, &mut draft, group.name.as_deref(), stub.map_or(body, |stub| &stub.body))?;
                 Portion::Written(Box::new(draft))
             }
@@ -152,7 +159,7 @@ fn write_portions(
     Ok(())
 }
 
-/// Puts back what damage has taken of one member's message, be that the `body` or its `stub`.
+/// Puts back what damage or a lost disk has taken of one member's message, be that the `body` or its `stub`.
 fn refill(
     source: &mut Source,
     (id, envelope): (MessageId, &Envelope),
@@ -162,7 +169,10 @@ fn refill(
 ) -> Result<(), Refusal> {
     let first = source.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq));
     let is_stub = is_spreadable(id.flow.class, body.len() as u64) && first.is_some_and(|first| first.to_end == 1);
-    if is_stub && stub.is_none() && (source.has_lost(id, id.seq) || source.io.vault.store().damaged_records() > 0) {
+    let objects = &source.io.vault.objects;
+    let lacks_parts = first.and_then(|it| objects.stub_in(it.record)).is_some_and(|it| !is_whole(objects, it.content));
+    let may_be_damaged = source.has_lost(id, id.seq) || source.io.vault.store().damaged_records() > 0;
+    if is_stub && stub.is_none() && (lacks_parts || may_be_damaged) {
         *stub = Some(object::store(source, id.flow.destination, body)?);
     }
     let body = match stub.as_ref() {

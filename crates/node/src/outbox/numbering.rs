@@ -32,6 +32,8 @@ pub enum BookingState {
 #[derive(Debug, Default)]
 pub struct Numbering {
     next: Seq,
+    /// The numbers from `next` up to this are passed over.
+    resumes_at: Seq,
     unused: Ranges,
     refused: Ranges,
     lapsed: Ranges,
@@ -44,7 +46,19 @@ pub struct Numbering {
 
 impl Numbering {
     pub fn next(&self) -> Seq {
-        self.next
+        self.next.max(self.resumes_at)
+    }
+
+    /// No number below `seq` is given from now on.
+    pub fn skip_to(&mut self, seq: Seq) {
+        self.resumes_at = self.resumes_at.max(seq);
+    }
+
+    /// The numbers that are passed over are a hole, as those of a lapsed booking are.
+    fn resume(&mut self) {
+        self.lapsed.insert(self.next..self.next());
+        self.next = self.next();
+        self.forget_old_holes();
     }
 
     pub fn has_booked(&self) -> bool {
@@ -53,12 +67,12 @@ impl Numbering {
 
     /// The lowest number that a message may still be given.
     pub fn lowest_open(&self) -> Seq {
-        self.unused.first().unwrap_or(self.next)
+        self.unused.first().unwrap_or(self.next())
     }
 
     /// The unused numbers, and the next.
     pub fn open(&self) -> Ranges {
-        self.unused.union(&(self.next..self.next + 1).into())
+        self.unused.union(&(self.next()..self.next() + 1).into())
     }
 
     pub fn standing(&self, pieces: Range<Seq>) -> BookingState {
@@ -97,6 +111,7 @@ impl Numbering {
     }
 
     pub fn book(&mut self, pieces: u64, now: Instant) -> Seq {
+        self.resume();
         let first = self.next;
         self.next += pieces;
         self.unused.insert(first..self.next);
@@ -109,6 +124,9 @@ impl Numbering {
 
     /// Gives a message the numbers from `first`, which are either booked for it or the next.
     pub fn take(&mut self, pieces: Range<Seq>, now: Instant) {
+        if pieces.start == self.next() {
+            self.resume();
+        }
         assert!(pieces.start == self.next || self.unused.covers(pieces.clone()), "a number is used once");
         self.next = self.next.max(pieces.end);
         self.unused.remove(pieces);
@@ -130,6 +148,10 @@ impl Numbering {
         let lapsed = self.unused.extract(pieces);
         self.newly_lapsed.add(&lapsed);
         self.lapsed.add(&lapsed);
+        self.forget_old_holes();
+    }
+
+    fn forget_old_holes(&mut self) {
         let excess = self.lapsed.iter().len().saturating_sub(MOST_LAPSED_REMEMBERED);
         let forgotten = self.lapsed.split_lowest(excess).last();
         self.forgotten_below = self.forgotten_below.max(forgotten.map_or(0, |last| last + 1));

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{Class, FlowId, NodeId, PIECE_BYTES, Wire};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Wire, pieces_in};
 use embermesh_spread::Sealed;
 use embermesh_vault::Origin;
 use embermesh_wire::piece::Extension;
@@ -52,6 +52,14 @@ pub fn store(source: &mut Source, member: NodeId, file: &[u8]) -> Result<Stub, R
         source.io.vault.put_part(content, part, bytes)?;
     }
     Ok(Stub { extension: Extension::naming_object(content), body: key.to_bytes() })
+}
+
+/// A stub takes one number, but an application's record may enter one for each piece of the file. No later message may
+/// have those, or it would pass for one that the application has had.
+pub fn skip_numbers(source: &mut Source, stub: MessageId, len: u64) {
+    if let Some(numbering) = source.outbox.numbers.get_mut(stub.flow) {
+        numbering.skip_to(stub.seq + pieces_in(len));
+    }
 }
 
 /// Finds room for `bytes` of a file of that length.

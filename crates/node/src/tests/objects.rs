@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use embermesh_api::Outcome::Delivered;
 use embermesh_api::{Group, Quarantined, Reply, Request};
-use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::{Class, MessageId, NodeId, pieces_in};
 use embermesh_trust::Ruling;
 
 use super::keys::{revocation, rotate};
@@ -14,6 +14,7 @@ use super::mesh::Mesh;
 /// The first comes with its entry in the inbox. The second takes several seconds a hop.
 const SHORT: usize = 60_000;
 const LONG: usize = 600_000;
+const LIFETIME: Duration = Duration::from_secs(86_400);
 const MEMBERS: [u32; 2] = [4, 5];
 const LINE: [(u32, u32); 4] = [(1, 2), (2, 3), (3, 4), (4, 5)];
 
@@ -28,8 +29,12 @@ fn file(len: usize) -> String {
 }
 
 fn send(mesh: &mut Mesh, len: usize) -> Vec<MessageId> {
-    let group = Group::new(MEMBERS.map(NodeId), Class::Bulk, Duration::from_secs(86_400));
-    match mesh.call(1, Request::SubmitGroup { group, body: file(len).into() }) {
+    send_to(mesh, 1, &MEMBERS, len)
+}
+
+fn send_to(mesh: &mut Mesh, issuer: u32, members: &[u32], len: usize) -> Vec<MessageId> {
+    let group = Group::new(members.iter().copied().map(NodeId), Class::Bulk, LIFETIME);
+    match mesh.call(issuer, Request::SubmitGroup { group, body: file(len).into() }) {
         Reply::Submitted(results) => results.into_iter().map(|result| result.unwrap().id).collect(),
         other => panic!("{other:?}"),
     }
@@ -252,4 +257,115 @@ fn a_spare_copy_makes_way_on_a_disk_that_is_full_before_its_cap() {
         let [with, without] = [LONG, 8000].map(readings_accepted);
         assert!(with >= without * 9 / 10, "{with} against {without} in {limit} bytes");
     }
+}
+
+#[test]
+fn no_later_file_has_an_id_that_a_record_of_0_5_0_would_claim_for_it() {
+    let mut mesh = five(&LINE, &[]);
+    let ids = [SHORT, SHORT + 8].map(|len| send(&mut mesh, len)[0]);
+    let plain = mesh.send(1, 4, Class::Bulk, b"plain");
+    assert!(ids[1].seq >= ids[0].seq + pieces_in(SHORT as u64) && plain.seq >= ids[1].seq + pieces_in(SHORT as u64));
+    mesh.run_for(120);
+    assert_eq!((mesh.bodies(4).len(), mesh.outcomes(ids[1])), (3, vec![Delivered]));
+}
+
+#[test]
+fn a_file_that_is_sent_hundreds_of_times_keeps_no_other_from_spreading() {
+    let mut mesh = five(&[(1, 2), (1, 3)], &[]);
+    for _ in 0..270 {
+        send(&mut mesh, 8000);
+        mesh.run_for(11);
+    }
+    send_to(&mut mesh, 1, &[2, 3], SHORT);
+    mesh.run_for(30);
+    assert_eq!([2, 3].map(|member| mesh.bodies(member).len()), [1; 2]);
+}
+
+#[test]
+fn a_small_second_disk_that_knows_of_many_files_keeps_it_through_a_restart() {
+    let roles = [Post, Sensor, Sensor, Sensor, Sensor, Post, Sensor, Sensor];
+    let mut mesh = Mesh::with_caps(&roles, &[(6, 3), (3, 2), (4, 5)], &[(2, 128 << 10)]);
+    (0..15).for_each(|other| _ = send_to(&mut mesh, 6, &[7, 8], 5000 + 8 * other));
+    mesh.run_for(30);
+    mesh.cut(3, 2);
+    mesh.connect(1, 2);
+    send(&mut mesh, 8000);
+    mesh.run_for(90);
+    assert_eq!(mesh.status(1).on_one_disk, 0);
+    mesh.cut(1, 2);
+    mesh.burn(1);
+    mesh.start(2);
+    mesh.connect(2, 4);
+    mesh.run_for(300);
+    assert_eq!(MEMBERS.map(|member| mesh.bodies(member).len()), [1; 2]);
+}
+
+#[test]
+fn a_copy_of_it_that_may_be_evicted_is_no_second_disk() {
+    let mut mesh = five(&[(1, 2)], &[(2, 1_300_000)]);
+    send(&mut mesh, LONG);
+    mesh.run_for(120);
+    assert_eq!((stored(&mut mesh, 2) > LONG, mesh.status(1).on_one_disk), (true, 2));
+}
+
+#[test]
+fn a_repeat_brings_back_the_parts_that_its_issuer_has_lost() {
+    let mut mesh = five(&[(4, 5)], &[]);
+    let group = Group { key: Some("v2".into()), ..Group::new(MEMBERS.map(NodeId), Class::Bulk, LIFETIME) };
+    let submit = || Request::SubmitGroup { group: group.clone(), body: file(SHORT).into() };
+    mesh.call(1, submit());
+    mesh.run_for(60);
+    spoil(&mesh, 1, &[50]);
+    mesh.start(1);
+    assert!(stored(&mut mesh, 1) < SHORT);
+    mesh.call(1, submit());
+    mesh.connect(1, 4);
+    mesh.run_for(90);
+    assert!(has_come_once(&mesh));
+}
+
+#[test]
+fn a_file_that_nobody_can_supply_keeps_no_room_from_another() {
+    let mut mesh = Mesh::with_caps(&[Post, Post, Sensor, Sensor, Sensor], &[(1, 4)], &[(4, 1_700_000)]);
+    mesh.run_for(10);
+    send(&mut mesh, LONG);
+    mesh.run_for(1);
+    mesh.cut(1, 4);
+    assert!(stored(&mut mesh, 4) < LONG / 2);
+    mesh.connect(2, 4);
+    let id = send_to(&mut mesh, 2, &MEMBERS, 700_000)[0];
+    mesh.run_for(90);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+}
+
+/// The drone, node 3, calls at that node.
+fn call_at(mesh: &mut Mesh, node: u32) {
+    mesh.connect(3, node);
+    mesh.run_for(60);
+    mesh.cut(3, node);
+    mesh.run_for(30);
+}
+
+#[test]
+fn a_drone_that_has_evicted_it_loads_it_again_once_it_has_room() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Drone, Sensor, Sensor], &[(4, 5)], &[(3, 1_300_000)]);
+    send(&mut mesh, LONG);
+    call_at(&mut mesh, 1);
+    assert!(stored(&mut mesh, 3) > LONG);
+    (0..8).for_each(|_| _ = mesh.send(3, 1, Class::Bulk, &[7; 50_000]));
+    mesh.run_for(5);
+    assert_eq!(stored(&mut mesh, 3), 0);
+    [1, 1, 4].into_iter().for_each(|node| call_at(&mut mesh, node));
+    assert!(stored(&mut mesh, 4) > LONG);
+}
+
+#[test]
+fn a_drone_remembers_through_a_restart_that_an_island_needs_it() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Drone, Sensor, Sensor, Sensor], &[(1, 2), (2, 6), (4, 5)], &[]);
+    send(&mut mesh, SHORT);
+    for _ in 0..2 {
+        [6, 4].into_iter().for_each(|node| call_at(&mut mesh, node));
+        mesh.start(3);
+    }
+    assert!(stored(&mut mesh, 4) > SHORT);
 }
