@@ -1,5 +1,6 @@
 //! Like axum's extractors of the same names, but within the interface's limits, and failing with a [`Failure`].
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -18,7 +19,15 @@ use tokio::time::timeout;
 use super::Failure;
 
 const DISCARD_FOR: Duration = Duration::from_secs(2);
+/// A group's file is in memory several times over: as JSON, decoded, encrypted, and in a commit whose buffer doubles.
+const MEMORY_A_JSON_BYTE: u64 = 8;
 
+/// How much JSON the calls with a group's file may have, each and all together.
+static JSON_WITH_FILES_BYTES: LazyLock<usize> = LazyLock::new(|| {
+    let share = crate::memory::budget_bytes() / MEMORY_A_JSON_BYTE;
+    share.clamp(MAX_JSON_BYTES as u64, (MAX_LARGE_REQUESTS * MAX_JSON_WITH_FILE_BYTES) as u64) as usize
+});
+static JSON_WITH_FILES: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*JSON_WITH_FILES_BYTES));
 static LARGE_REQUESTS: Semaphore = Semaphore::const_new(MAX_LARGE_REQUESTS);
 
 /// A small request needs none.
@@ -31,7 +40,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
-        Ok(Self(parse(request, MAX_JSON_BYTES).await?.0))
+        Ok(Self(parse(request, MAX_JSON_BYTES, &LARGE_REQUESTS, 1).await?.0))
     }
 }
 
@@ -42,18 +51,26 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonWithFile<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
-        parse(request, MAX_JSON_WITH_FILE_BYTES).await.map(|(value, turn)| Self(value, turn))
+        let most_bytes = MAX_JSON_WITH_FILE_BYTES.min(*JSON_WITH_FILES_BYTES);
+        let bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(most_bytes as u64);
+        parse(request, most_bytes, &JSON_WITH_FILES, bytes as u32).await.map(|(value, turn)| Self(value, turn))
     }
 }
 
-async fn parse<T: DeserializeOwned>(request: Request, most_bytes: usize) -> Result<(T, Turn), Failure> {
+/// Unless the request is small, it first waits for so many `permits` of `turns`.
+async fn parse<T: DeserializeOwned>(
+    request: Request,
+    most_bytes: usize,
+    turns: &'static Semaphore,
+    permits: u32,
+) -> Result<(T, Turn), Failure> {
     let (parts, mut body) = request.into_parts();
     if body.size_hint().lower() > most_bytes as u64 {
         discard_unless_withheld(&parts.headers, body).await;
         return Err(too_large(most_bytes));
     }
     let small = body.size_hint().upper().is_some_and(|len| len <= SMALL_JSON_BYTES as u64);
-    let turn = if small { None } else { LARGE_REQUESTS.acquire().await.ok() };
+    let turn = if small { None } else { turns.acquire_many(permits).await.ok() };
     let bytes = timeout(IDLE_CONNECTION, read(&mut body, most_bytes)).await.map_err(|_| Failure::too_slow())??;
     Ok((serde_json::from_slice(&bytes).map_err(in_plain_words)?, turn))
 }
@@ -89,7 +106,9 @@ fn in_plain_words(error: impl ToString) -> Failure {
 }
 
 fn too_large(most_bytes: usize) -> Failure {
-    Failure::too_large(format!("a request may have {most_bytes} bytes of JSON; split it, or use /v1/files"))
+    Failure::too_large(format!(
+        "to spare its memory, this node takes requests of up to {most_bytes} bytes of JSON; split it, or use /v1/files"
+    ))
 }
 
 /// Many clients read no reply until they have sent their whole body, and would see only a broken pipe.
