@@ -43,7 +43,7 @@ impl Bodies {
             let explain = |cause| Error::at_line(&source.path, number, format!("this line is not base64: {cause}"));
             STANDARD.decode(line.trim()).map_err(explain)
         };
-        source.text.lines().zip(1..).map(decode).collect()
+        source.text.replace("\r\n", "\n").split_terminator(['\r', '\n']).zip(1..).map(decode).collect()
     }
 
     pub(crate) fn write(&self, out: &mut impl Write) -> io::Result<()> {

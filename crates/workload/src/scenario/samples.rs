@@ -28,9 +28,11 @@ impl Samples {
     pub fn read(scenario: &Scenario, file: &Spanned<PathBuf>, bodies: &mut Bodies) -> Result<Self, Error> {
         let path = scenario.source.path.with_file_name("").join(file.get_ref());
         let source = Source::read(&path).map_err(|cause| scenario.error(file, cause))?;
-        let all = match path.extension().is_some_and(|extension| extension == "base64") {
+        let all = match path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("base64")) {
             true => bodies.add_samples(Bodies::read(&source)?.iter().map(|(_, body)| body)),
-            false => bodies.add_samples(source.text.lines().map(str::as_bytes)),
+            false => {
+                bodies.add_samples(source.text.replace("\r\n", "\n").split_terminator(['\r', '\n']).map(str::as_bytes))
+            }
         };
         if all.is_empty() {
             return Err(scenario.error(file, format!("{} has no samples; give one on each line", path.display())));

@@ -34,7 +34,9 @@ fn a_line_that_is_not_base64_or_has_no_message_is_named() {
 
 #[test]
 fn a_sender_takes_the_samples_in_order_and_an_alert_has_one_body_for_all_posts() {
-    for (file, text) in [("t.csv", "a\nbb\n\nccc\n"), ("t.base64", "YQ==\nYmI=\nY2Nj\n")] {
+    let from_a_card = [("T.CSV", "a\rbb\r\nccc\r"), ("T.BASE64", "YQ==\rYmI=\rY2Nj\r")];
+    for (file, text) in [("t.csv", "a\nbb\n\nccc\n"), ("t.base64", "YQ==\nYmI=\nY2Nj\n")].into_iter().chain(from_a_card)
+    {
         let workload = with_samples(&format!("samples = '{file}'"), file, text).unwrap();
         let bodies: Vec<_> = workload.bodies.iter().map(|(_, body)| body).collect();
         let round = [&b"a"[..], b"bb", b"ccc"].repeat(3);
