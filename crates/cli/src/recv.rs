@@ -105,7 +105,10 @@ async fn save_body(client: &Client, item: &mut json::Item, folder: Option<&Path>
         let draft = Draft::new(&path, PRIVATE)?;
         match item.base64.take() {
             Some(body) => draft.file().write_all(&body.0)?,
-            None => drop(client.download(item.id, &mut tokio::fs::File::from_std(draft.file().try_clone()?)).await?),
+            None => {
+                let len = client.download(item.id, &mut tokio::fs::File::from_std(draft.file().try_clone()?)).await?;
+                anyhow::ensure!(Some(len) == item.bytes, Error::unavailable(format!("only {len} of its bytes came")));
+            }
         }
         anyhow::Ok(draft.keep()?)
     };
