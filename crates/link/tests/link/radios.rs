@@ -124,3 +124,20 @@ fn a_fast_radio_that_has_failed_is_used_again_once_it_works() {
     mesh.run_until(170.0);
     within("Mbit/s afterwards", mesh.nodes[1].bytes_from(0, 165.0..170.0) as f64 * 8e-6 / 5.0, 15.0..);
 }
+
+#[test]
+fn ends_that_rank_two_modems_differently_settle_on_one() {
+    for seed in 0..20 {
+        let mut mesh = Mesh::new(seed);
+        [Role::Post, Role::Truck].into_iter().for_each(|role| _ = mesh.add(role, &[SUB_GHZ; 2]));
+        for radio in 0..2 {
+            let b = mesh.nodes[1].radios[1 - radio];
+            mesh.air.add_contact(Contact { b, ..mesh.contact(0, 1, radio, 0.0..FOREVER, 0.02) });
+        }
+        mesh.run_until(600.0);
+        for node in &mesh.nodes {
+            assert!(node.met.len() == 1 && node.ups.last().unwrap().0 < 60.0, "seed {seed}: {:?}", node.ups);
+        }
+        within("datagrams", mesh.sent_datagrams as f64, ..600.0);
+    }
+}
