@@ -16,11 +16,14 @@ from collections.abc import Awaitable, Callable, Generator
 from pathlib import Path
 from typing import NoReturn
 
+from .bookmark import sync_folder
 from .errors import Refused, Unreachable
 from .model import Message, Result
+from .moments import steady_s
 from .node import LONG_POLL_S, Node
+from .readers import named_reader
 from .record import Recorder
-from .state import open_state
+from .state import connect, lock
 
 CarryOut = Callable[[bytes], Result | str | bytes | bool | None]
 
@@ -48,9 +51,12 @@ def run_tasks(
 
     Other messages are saved in the folder `save_in`, by default `PATH.received`. Each file is named by its message's id,
     followed by the name that its source gave it, if any.
+
+    It raises `Refused` if another application owns the inbox, as a second copy with another file does.
     """
-    node, state = Node(socket, patience_s=math.inf), open_state(path := Path(path), SCHEMA)
-    recorder = Recorder(f"{path}.ids")
+    lock(path := Path(path))
+    state, recorder = connect(path, SCHEMA), Recorder(f"{path}.ids")
+    node = named_reader(path, socket, "inbox", ousts_nameless=True)
     while True:
         tell_results(Node(socket, patience_s=0), state)
         take_one(node, state, recorder, carry_out, Path(save_in or f"{path}.received"))
@@ -60,7 +66,7 @@ def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_ou
     # One at a time, so that a task which expires or is cancelled while an earlier one runs is skipped.
     (position,) = state.execute("SELECT position FROM bookmark").fetchone()
     page = node.read_inbox(position, most=1, wait_s=LONG_POLL_S, recorder=recorder)
-    task = None
+    task, read_at = None, steady_s()
     for entry in page.items:
         if isinstance(entry, Message) and entry.class_ == "task":
             task = entry
@@ -75,7 +81,9 @@ def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_ou
         # The issuer gets its receipt however long the task takes, and the task starts however long the node is away.
         acknowledging = threading.Thread(target=lambda: node.read_inbox(page.next, most=0), daemon=True)
         acknowledging.start()
-        result = _result_of(carry_out, task)
+        # A slow disk or a suspend can outlast it.
+        is_alive = task.age_s + steady_s() - read_at < (task.lifetime_s or math.inf)
+        result = _result_of(carry_out, task) if is_alive else Result(False, "not started; its lifetime had ended")
         with state:
             state.execute("REPLACE INTO untold VALUES (?, ?, ?)", (task.id, result.succeeded, result.text))
         acknowledging.join()
@@ -139,7 +147,5 @@ def _save(node: Node, message: Message, folder: Path) -> None:
     finally:
         draft.unlink(missing_ok=True)  # A file that does not fit must not leave the disk full.
     for changed in folder, folder.parent:
-        descriptor = os.open(changed, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
+        sync_folder(changed)
     log.info("saved the %s message from node %d as %s", message.class_, message.source, saved)

@@ -93,6 +93,7 @@ class Message:
     """Only for a watcher: a lost disk may have delivered it, so it may be a repeat."""
     name: str | None = None
     """What its source calls a file."""
+    lifetime_s: float | None = None
 
 
 @dataclass(frozen=True)
@@ -119,6 +120,7 @@ def entry_from(json: Json) -> Message | Skipped:
         json["next"],
         json.get("in_doubt", False),
         json.get("name"),
+        json.get("lifetime_s"),
     )
 
 

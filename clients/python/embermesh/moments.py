@@ -1,6 +1,7 @@
 """Moments that are saved in a file, and how long ago they were."""
 
 import json
+import sys
 import time
 from contextlib import suppress
 from functools import cache
@@ -22,8 +23,13 @@ def seconds_since(moment: str) -> float:
     return float(max(by_date_s, _uptime_s() if boot and _boot() else 0))
 
 
+def steady_s() -> float:
+    """Like `time.monotonic`, which stands still while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME) if sys.platform == "linux" else time.monotonic()
+
+
 def _uptime_s() -> float:
-    return time.clock_gettime(time.CLOCK_BOOTTIME) if _boot() else 0.0
+    return steady_s() if _boot() else 0.0
 
 
 @cache

@@ -4,7 +4,6 @@ import json
 import logging
 import math
 import os
-import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
@@ -13,7 +12,7 @@ from urllib.parse import quote
 
 from . import groups
 from .bookmark import Bookmark, FileBookmark
-from .errors import Refused
+from .errors import NotSent, Refused, Unreachable
 from .groups import GroupMessage
 from .model import (
     DAY_S,
@@ -35,6 +34,7 @@ from .model import (
     entry_from,
     new_key,
 )
+from .moments import steady_s
 from .record import Recorder
 from .sending import Sender
 from .transport import Transport
@@ -157,18 +157,18 @@ class Node:
             wait_s = min(wait_s, FIRST_WAIT_S)
         has_presented = False
         while True:
-            asked_at = time.monotonic()
+            asked_at = steady_s()
             page = self._read("/v1/inbox", position, most, wait_s, self._reader)
             if recorder:
                 if record := recorder.handle_page(position, page):
                     self.call("POST", "/v1/record", record)
                     # The node may have held its entries back until now. After a loss, the position must be stored first.
                     if not (page["entries"] or page.get("has_lost_a_disk", True) or has_presented):
-                        has_presented, wait_s = True, max(0.0, wait_s - (time.monotonic() - asked_at))
+                        has_presented, wait_s = True, max(0.0, wait_s - (steady_s() - asked_at))
                         continue
                 recorder.save_unsure()
             # The page may be that old, if this program was paused or its disk is slow.
-            if time.monotonic() - asked_at - page.get("waited_s", 0) < _time_left_s(page):
+            if steady_s() - asked_at - page.get("waited_s", 0) < _time_left_s(page):
                 break
             wait_s = 0
         entries = [entry_from(entry) for entry in page["entries"]]
@@ -250,7 +250,14 @@ class Node:
         path = _path_of(message.name, "quarantine") if isinstance(message, Quarantined) else _path_of(message.id)
         for offset in range(0, message.size, DOWNLOAD_STEP_BYTES):
             query = {"offset": offset, "max_bytes": DOWNLOAD_STEP_BYTES}
-            into.write(self._transport.call("GET", f"{path}/body", query, b""))
+            for _ in self._transport.attempts():
+                # Behind a proxy, a reply that was cut off can look whole.
+                part = self._transport.call("GET", f"{path}/body", query, b"")
+                if len(part) == min(DOWNLOAD_STEP_BYTES, message.size - offset):
+                    break
+            else:
+                raise Unreachable(f"only a part of {path} came")
+            into.write(part)
 
     def finish(self, task_id: str, result: Result, *, recorder: Recorder | None = None) -> None:
         """Tells the task's issuer how it went. If the call has to be repeated, the issuer may hear it twice.
@@ -332,10 +339,18 @@ class Node:
         key = new_key() if key is None else key
         order = _order(group, body, lifetime_s, key, file=file, after=after)
         order["bookings"] = list(bookings)
+        reply: Json = {}
         for _ in self._transport.attempts():
-            if not bookings:
-                order |= self.call("POST", "/v1/post/bookings", order)
-            reply = self.call("POST", "/v1/post/orders", order)
+            try:
+                if not bookings:
+                    order |= self.call("POST", "/v1/post/bookings", order)
+                reply = self.call("POST", "/v1/post/orders", order)
+            except (Refused, NotSent) as error:
+                if reply:
+                    raise Unreachable(
+                        f"an earlier try was accepted in part, and the last one failed: {error}"
+                    ) from error
+                raise
             refusals = {str(member["node"]): member["refused"] for member in reply["members"] if "refused" in member}
             lapsed = {node for node, why in refusals.items() if why["cause"] == "booking_lapsed" and not bookings}
             # A booking begins with its source and its destination.
@@ -414,12 +429,12 @@ def _follow(
 ) -> Iterator[Item]:
     saved = bookmark.load()
     while True:
-        page, handled, read_at = read(saved), saved, time.monotonic()
+        page, handled, read_at = read(saved), saved, steady_s()
         try:
             for item in page.items:
                 # A task may have expired while those before it were handled, so it is asked for again.
                 is_task = isinstance(item, Message) and item.class_ == "task"
-                if is_task and handled != saved and time.monotonic() - read_at > STALE_PAGE_S:
+                if is_task and handled != saved and steady_s() - read_at > STALE_PAGE_S:
                     break
                 yield item
                 handled = item.next

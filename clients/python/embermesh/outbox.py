@@ -2,23 +2,23 @@
 
 import atexit
 import logging
-import math
 import os
 import sqlite3
 import threading
 import time
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Final, Literal
+from typing import Final, Literal
 
 from . import moments
-from .bookmark import FileBookmark
 from .errors import Error, Refused
 from .model import DAY_S, Accepted, Class, Json, Outgoing, Report, To
 from .node import Node
-from .state import open_state
+from .reporting import Reporter
+from .waiting import Waiting
 
 Destination = To | Literal["all_posts"]
 
@@ -29,19 +29,12 @@ AFTER_A_FAULT_S = 10.0
 AT_EXIT_S = 5.0
 ALL_POSTS: Final = "all_posts"
 AWAITS_A_DECREE = {"no_post", "no_joint_key"}  # These refusals end when the mesh brings the node an announcement.
-# A message that the node has refused for good is tried again at each start, in case the cause has been mended.
-SCHEMA = """
-    PRAGMA journal_mode = WAL;
-    CREATE TABLE IF NOT EXISTS waiting (
-        number INTEGER PRIMARY KEY, destination, class TEXT, body BLOB, lifetime_s REAL, booking TEXT, refusal TEXT,
-        saved_at TEXT
-    );
-    UPDATE waiting SET refusal = NULL WHERE refusal NOT NULL;
-"""
-ADD = "INSERT INTO waiting (destination, class, body, lifetime_s, saved_at)"
+ADD = "INSERT INTO waiting (destination, class, body, lifetime_s, saved_at, crc)"
+# Only the numbers are grouped, since SQLite would sort the bodies in a temporary file.
 FRONT_OF_EACH_LINE = """
-    SELECT min(number), destination, body, class, lifetime_s, booking, saved_at FROM waiting WHERE refusal IS NULL
-    GROUP BY destination, class ORDER BY class = 'alert' DESC
+    SELECT number, destination, body, class, lifetime_s, booking, saved_at, crc FROM waiting
+    WHERE number IN (SELECT min(number) FROM waiting WHERE refusal IS NULL GROUP BY destination, class)
+    ORDER BY class = 'alert' DESC
 """
 
 log = logging.getLogger("embermesh")
@@ -67,21 +60,12 @@ class Outbox:
         socket: str | os.PathLike[str] | None = None,
         on_report: Callable[[Report], object] = _log_report,
     ) -> None:
-        self._state, self._state_lock = open_state(Path(path), SCHEMA), threading.Lock()
+        self._waiting, self._reporter = Waiting(Path(path)), Reporter(Path(path), socket, on_report)
         # It makes each call once, so that a refused reading holds up no alert.
         self._node = Node(socket, patience_s=0)
         self._tries: dict[int, Json] = {}
         self._has_more = threading.Event()
-        reader, bookmark = Node(socket, patience_s=math.inf), FileBookmark(f"{os.fspath(path)}.reports")
-
-        def read_reports() -> None:
-            for report in reader.follow_reports(bookmark):
-                try:
-                    on_report(report)
-                except Exception:
-                    log.exception("on_report failed for %s", report.id)
-
-        for work in self._hand_over, read_reports:
+        for work in self._hand_over, self._reporter.run:
             threading.Thread(target=_keep_up, args=(work,), daemon=True).start()
         atexit.register(self._linger)
 
@@ -101,16 +85,18 @@ class Outbox:
             raise ValueError("a lifetime must be from 1 s to 30 days")
         try:
             return self._save(to, class_, body, lifetime_s)
-        except sqlite3.OperationalError as error:
+        except (sqlite3.Error, OSError) as error:
             log.error("this %s cannot be saved, so the node is offered it only once: %s", class_, error)
             return self._offer_unsaved(to, class_, body, lifetime_s)
 
     def _save(self, to: Destination, class_: Class, body: bytes, lifetime_s: float) -> bool:
-        [(waiting,)] = self._sql("SELECT count(*) FROM waiting WHERE class = ?", class_)
+        [(waiting,)] = self._waiting.sql("SELECT count(*) FROM waiting WHERE class = ?", class_)
         if waiting >= MOST_WAITING:
             log.error("this %s was not saved, because %d already wait for the node", class_, waiting)
             return False
-        self._sql(f"{ADD} VALUES (?, ?, ?, ?, ?)", to, class_, body, lifetime_s, moments.now())
+        self._waiting.add(
+            f"{ADD} VALUES (?, ?, ?, ?, ?, ?)", to, class_, body, lifetime_s, moments.now(), zlib.crc32(body)
+        )
         self._has_more.set()
         return True
 
@@ -126,18 +112,21 @@ class Outbox:
     def _linger(self) -> None:
         """Without this, a program that sends one reading and ends might never hand any over."""
         until = time.monotonic() + AT_EXIT_S
-        with suppress(sqlite3.Error):
-            while self._sql(FRONT_OF_EACH_LINE) and time.monotonic() < until:
+        with suppress(sqlite3.Error, OSError):
+            while self._waiting.sql(FRONT_OF_EACH_LINE) and time.monotonic() < until:
                 time.sleep(0.05)
 
     def _hand_over(self) -> None:
         has_warned = False
         while True:
             self._has_more.clear()
-            fronts, has_moved = self._sql(FRONT_OF_EACH_LINE), False
-            for number, to, body, class_, lifetime_s, booking, saved_at in fronts:
+            fronts, has_moved = self._waiting.sql(FRONT_OF_EACH_LINE), False
+            for number, to, body, class_, lifetime_s, booking, saved_at, crc in fronts:
                 try:
-                    if to == ALL_POSTS:
+                    if crc not in (None, zlib.crc32(body)):
+                        log.error("a saved %s is damaged, and so is lost", class_)
+                        has_moved |= self._forget(number)
+                    elif to == ALL_POSTS:
                         has_moved |= self._address(number)
                     else:
                         has_moved |= self._offer(number, _message(to, class_, body, lifetime_s, booking), saved_at)
@@ -154,10 +143,13 @@ class Outbox:
         """Replaces an alert with one for each post, if the node knows of any."""
         if not (posts := self._node.posts()):
             return False
-        with self._state_lock, self._state:
-            copy = f"{ADD} SELECT ?, class, body, lifetime_s, saved_at FROM waiting WHERE number = ?"
-            self._state.executemany(copy, [(post, number) for post in posts])
-            self._state.execute("DELETE FROM waiting WHERE number = ?", (number,))
+
+        def replace_it(state: sqlite3.Connection) -> None:
+            copy = f"{ADD} SELECT ?, class, body, lifetime_s, saved_at, crc FROM waiting WHERE number = ?"
+            state.executemany(copy, [(post, number) for post in posts])
+            state.execute("DELETE FROM waiting WHERE number = ?", (number,))
+
+        self._waiting.transact(replace_it)
         return True
 
     def _offer(self, number: int, saved: Outgoing, saved_at: str) -> bool:
@@ -166,24 +158,29 @@ class Outbox:
             if not saved.booking:
                 saved = self._node.book(saved)
                 # Saved before any try, so that a try after a crash is the same message.
-                self._sql("UPDATE waiting SET booking = ? WHERE number = ?", saved.booking, number)
+                self._waiting.sql("UPDATE waiting SET booking = ? WHERE number = ?", saved.booking, number)
                 self._tries[number] = {"is_first": True}
             age_s = min(moments.seconds_since(saved_at), 30 * DAY_S)
             self._send_aged(number, saved, age_s if age_s >= 1 else 0)
         except Refused as refusal:
             if refusal.cause == "booking_lapsed":
-                self._sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
+                self._waiting.sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
                 return False
+            if refusal.cause == "reports_unread":
+                self._reporter.is_owner_gone.set()
             if refusal.retry:
                 return False
             if refusal.cause in AWAITS_A_DECREE:
                 raise
             log.error("the node refuses this %s, which is kept until the next start: %s", saved.class_, refusal)
-            self._sql("UPDATE waiting SET refusal = ? WHERE number = ?", refusal.cause, number)
+            self._waiting.sql("UPDATE waiting SET refusal = ? WHERE number = ?", refusal.cause, number)
             self._tries.pop(number, None)
             return True
-        self._sql("DELETE FROM waiting WHERE number = ?", number)
-        del self._tries[number]
+        return self._forget(number)
+
+    def _forget(self, number: int) -> Literal[True]:
+        self._waiting.sql("DELETE FROM waiting WHERE number = ?", number)
+        self._tries.pop(number, None)
         return True
 
     def _send_aged(self, number: int, saved: Outgoing, age_s: float) -> None:
@@ -196,10 +193,6 @@ class Outbox:
             if not (age_s and refusal.cause == "bad_request"):
                 raise
             self._send_aged(number, saved, 0)  # A node before 0.5.0 takes no age.
-
-    def _sql(self, statement: str, *values: object) -> list[Any]:
-        with self._state_lock, self._state:
-            return self._state.execute(statement, values).fetchall()
 
 
 def _message(to: To, class_: Class, body: bytes, lifetime_s: float, booking: str | None = None) -> Outgoing:

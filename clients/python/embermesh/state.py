@@ -9,18 +9,26 @@ from .errors import Error
 from .volatile import ensure_lasting
 
 
-def open_state(path: Path, schema: str) -> sqlite3.Connection:
-    """Only one program can have the file, since two would do the same work. Each commit survives a power cut."""
+def lock(path: Path) -> None:
+    """Only one program can have the file, since two would do the same work."""
     # The folder is not made here, since a missing one may be on a disk that is not mounted yet.
     if not path.parent.is_dir():
         raise Error(f"the folder of {path} does not exist")
     ensure_lasting(path)
-    lock = os.open(f"{path}.lock", os.O_RDWR | os.O_CREAT, 0o666)  # It stays open until the program ends.
+    descriptor = os.open(f"{path}.lock", os.O_RDWR | os.O_CREAT, 0o666)  # It stays open until the program ends.
     try:
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
-        os.close(lock)
+        os.close(descriptor)
         raise Error(f"another program is using {path}") from None
+
+
+def connect(path: Path, schema: str) -> sqlite3.Connection:
+    """Each commit survives a power cut."""
     state = sqlite3.connect(path, check_same_thread=False)
-    state.executescript(f"PRAGMA synchronous = EXTRA; {schema}")
+    try:
+        state.executescript(f"PRAGMA synchronous = EXTRA; {schema}")
+    except sqlite3.Error:
+        state.close()
+        raise
     return state

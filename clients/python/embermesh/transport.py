@@ -115,6 +115,10 @@ class Transport:
                 return self._call_once(method, target, body, size, wait_s + REPLY_TIMEOUT_S)
             except Refused as refusal:
                 if not refusal.retry:
+                    if silence and method != "GET":
+                        raise Unreachable(
+                            f"a try may have taken effect, and the last one failed: {refusal}"
+                        ) from refusal
                     raise
                 failure = refusal
             except NotSent as error:

@@ -1,0 +1,50 @@
+"""A node tells two copies of a program apart, and knows one that has moved or been upgraded."""
+
+import subprocess
+
+from rig import eventually
+from test_first_programs import end, start
+from test_helpers_in_trouble import results
+
+from embermesh import Outgoing, Result
+
+
+def device(rig, folder, **options):
+    (rig.folder / folder).mkdir(exist_ok=True)
+    return start(rig, [f"import embermesh; embermesh.run_tasks('{folder}/tasks.db', lambda _: '{folder}')"], **options)
+
+
+def run_a_task(post):
+    before = len(results(post))
+    post.send(Outgoing(2, "climb", "task"))
+    return eventually(lambda: results(post)[before:])
+
+
+def test_a_second_device_program_is_refused_and_one_that_has_moved_goes_on(rig):
+    post, node = rig.enrol().start(1), rig.start(2)
+    node.read_inbox(None, wait_s=0.1)  # With no name, as in 0.5.0.
+    first = device(rig, "service")
+    assert run_a_task(post) == [Result(True, "service")]
+    assert b"owns this log" in device(rig, "home", stderr=subprocess.PIPE).communicate(timeout=120)[1]
+    end(first)
+    (rig.folder / "service").rename(rig.folder / "moved")
+    device(rig, "moved")
+    post.send(Outgoing(2, "climb", "task"))
+    eventually(lambda: Result(True, "moved") in results(post))
+
+
+def test_a_task_does_not_start_if_noting_it_has_outlasted_it(rig):
+    post, _ = rig.enrol().start(1), rig.start(2)
+    program = """
+import time, embermesh
+save = embermesh.Recorder.save
+def save_slowly(recorder, position):
+    time.sleep(sum(entry["lifetime_s"] for entry in recorder._served if entry.get("lifetime_s") == 10))
+    save(recorder, position)
+embermesh.Recorder.save = save_slowly
+embermesh.run_tasks("tasks.db", lambda _: "ran")
+"""
+    start(rig, [program])
+    run_a_task(post)
+    post.send(Outgoing(2, "drop", "task", lifetime_s=10))
+    assert eventually(lambda: results(post)[1:]) == [Result(False, "not started; its lifetime had ended")]
