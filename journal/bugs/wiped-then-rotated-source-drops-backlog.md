@@ -12,4 +12,4 @@ Found by the tester of the fixes to keys, a model, with real processes.
 
 **Cost.** Note 111, only on nodes with later keys. If a key has leaked and its holder has fed forgeries to the living source, a rotation signs them, unless the revocation is published there first; docs/security.md says so.
 
-**Still open.** A store with no room for the new seals at that start is tried again only at the next. What comes back only after the rotation cannot be told from a captor's work, and is dropped.
+**Still open.** What comes back only after the rotation cannot be told from a captor's work, and is dropped.

@@ -13,12 +13,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{Malformed, NodeId, Wire};
+use embermesh_bundle::{FlowId, Malformed, NodeId, Wire};
 use embermesh_trust::{Decree, Ruling};
 use embermesh_vault::NoteSlot;
 
 use crate::common::Common;
 use crate::flight_plan::Itinerary;
+use crate::flow::Held;
 use crate::inbox::Inbox;
 use crate::io::LinkCall;
 use crate::outbox::{Outbox, Source};
@@ -53,6 +54,8 @@ pub struct Decrees {
     pub quarantine: Quarantine,
     /// The generation of keys that this node had when it last ran on this disk.
     generation: (u16, NoteSlot),
+    /// Its own pieces that had come back under those keys, and still wait for room for new seals.
+    to_reseal: Option<Vec<(FlowId, Held)>>,
 }
 
 impl Decrees {

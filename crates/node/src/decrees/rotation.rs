@@ -9,6 +9,7 @@ use embermesh_vault::{Note, NoteSlot, Origin, StoredPiece};
 use embermesh_wire::piece::Piece;
 
 use super::Registrar;
+use crate::common::Common;
 use crate::flow::Held;
 
 /// The generation of the keys that the node last ran with. There is none for the first.
@@ -27,41 +28,56 @@ impl Registrar<'_> {
         self.common.vault.erase(std::mem::replace(kept, slot));
     }
 
-    /// What finds no room is left for the next start.
+    /// Which pieces are its own is decided now, since the revocation may come before all have their new seals.
     pub(super) fn take_up_new_keys(&mut self) {
-        let generation = self.common.keyring.me().generation;
-        if generation <= self.decrees.generation.0 {
+        let Common { flows, vault, keyring, me, .. } = self.common;
+        let used_here = self.decrees.generation.0..keyring.me().generation;
+        if used_here.is_empty() {
             return;
         }
-        let own = self.common.flows.iter().filter(|(id, _)| id.source == self.common.me);
+        let own = flows.iter().filter(|(id, _)| id.source == *me);
         let pieces = own.flat_map(|(&id, flow)| flow.all().map(move |&held| (id, held)));
-        let returned: Vec<_> = pieces.filter(|(_, held)| held.origin == Origin::Received).collect();
-        if returned.into_iter().all(|(id, held)| self.store_resealed(id, held).is_ok())
-            && let Ok(permit) = self.common.vault.permit_to_free(8)
-        {
-            self.decrees.generation.0 = generation;
-            self.common.vault.rewrite_note(&permit, &mut self.decrees.generation.1, &GenerationNote(generation));
+        let returned = pieces.filter(|(_, held)| held.origin == Origin::Received);
+        let was_sealed_here = |(id, held): &(FlowId, Held)| {
+            vault.get_piece(held.record).is_some_and(|StoredPiece { piece, .. }| {
+                keyring.sources_generation(id, &piece).is_some_and(|one| used_here.contains(&one))
+                    && keyring.is_own(id, &piece)
+            })
+        };
+        self.decrees.to_reseal = Some(returned.filter(was_sealed_here).collect());
+        self.reseal_returned();
+    }
+
+    /// Writes as many as there is room for. The next commit frees their old records, and so makes room for more.
+    pub(super) fn reseal_returned(&mut self) {
+        let Some(mut left) = self.decrees.to_reseal.take() else { return };
+        while left.pop_if(|&mut (id, held)| self.store_resealed(id, held).is_ok()).is_some() {
+            self.common.vault.sync();
+        }
+        match self.common.vault.permit_to_free(8) {
+            Ok(permit) if left.is_empty() => {
+                let (generation, slot) = &mut self.decrees.generation;
+                *generation = self.common.keyring.me().generation;
+                self.common.vault.rewrite_note(&permit, slot, &GenerationNote(*generation));
+            }
+            _ => self.decrees.to_reseal = Some(left),
         }
     }
 
-    fn store_resealed(&mut self, id: FlowId, held: Held) -> Result<(), Full> {
+    fn store_resealed(&mut self, id: FlowId, chosen: Held) -> Result<(), Full> {
+        let present = self.common.flows.get(&id).and_then(|flow| flow.get(chosen.seq));
+        let Some(&held) = present.filter(|held| held.record == chosen.record) else { return Ok(()) };
         let Some(StoredPiece { piece: Piece { seq, head, travel, coding, sealed }, .. }) =
             self.common.vault.get_piece(held.record)
         else {
             return Ok(());
         };
         let (sealed, mut buffer) = (sealed.to_vec(), Vec::new());
-        let piece = Piece { seq, head, travel, coding, sealed: &sealed };
-        let used_here = self.decrees.generation.0..self.common.keyring.me().generation;
-        let was_used_here =
-            self.common.keyring.sources_generation(&id, &piece).is_some_and(|one| used_here.contains(&one));
-        if was_used_here && self.common.keyring.is_own(&id, &piece) {
-            let piece = self.common.keyring.reseal(&id, piece, &mut buffer);
-            let stored = StoredPiece { flow: id, stamp: held.stamp, origin: held.origin, piece };
-            let (record, bytes) = self.common.vault.put_piece(&stored)?;
-            let old = self.common.flow_mut(id).holdings.replace(Held::new(&stored, record, bytes));
-            old.into_iter().for_each(|old| self.common.vault.remove(old));
-        }
+        let piece = self.common.keyring.reseal(&id, Piece { seq, head, travel, coding, sealed: &sealed }, &mut buffer);
+        let stored = StoredPiece { flow: id, stamp: held.stamp, origin: held.origin, piece };
+        let (record, bytes) = self.common.vault.put_piece(&stored)?;
+        let old = self.common.flow_mut(id).holdings.replace(Held::new(&stored, record, bytes));
+        old.into_iter().for_each(|old| self.common.vault.remove(old));
         Ok(())
     }
 }

@@ -111,6 +111,7 @@ impl Registrar<'_> {
             && self.list_revoked(node)
         {}
         self.save_list();
+        self.reseal_returned();
         for (key, slot) in std::mem::take(&mut self.decrees.storage.unsorted) {
             let is_unlisted = self.decrees.storage.unlisted.contains(&self.decrees.by_key[&key].ruling.node());
             match is_unlisted {

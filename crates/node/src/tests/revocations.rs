@@ -422,6 +422,22 @@ fn a_rotated_source_still_sends_what_its_mirror_had_given_back() {
 }
 
 #[test]
+fn even_if_that_takes_most_of_its_store() {
+    let mut mesh = Mesh::with_caps(&[Post, Truck, Sensor], &[(2, 3)], &[(3, 500_000)]);
+    let ids = [(); 130].map(|()| mesh.send(3, 1, Reading, &[b'x'; 2000]));
+    mesh.run_for(60);
+    mesh.burn(3);
+    mesh.start(3);
+    mesh.run_for(90);
+    assert!(ids.iter().all(|&id| mesh.owes(3, id)));
+    rekey(&mut mesh, 3, &[1, 2]);
+    mesh.run_for(10);
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    assert_eq!(mesh.bodies(1).len(), ids.len());
+}
+
+#[test]
 fn a_task_outlives_the_loss_of_its_issuers_disk_between_the_steps_of_a_rotation() {
     for at in [1, 2] {
         let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2)]);
