@@ -437,6 +437,8 @@ pub enum Refusal {
     NoPost,
     #[error("this node has no key for any_post; upgrade the posts, and then run `embermesh rotate FLEET any_post`")]
     NoJointKey,
+    #[error("this node has no key for that destination yet; if it was enrolled lately, publish its announcement")]
+    AwaitingKey,
     #[error("this node has only just started, and is still looking for a post")]
     FindingPost,
     #[error("this node does not hold that message")]
@@ -482,6 +484,7 @@ impl Refusal {
                 | Self::ReportsUnread
                 | Self::TooManyUnused
                 | Self::FindingPost
+                | Self::AwaitingKey
                 | Self::NotKnownServed
                 | Self::UploadInterrupted
                 | Self::PortFull
