@@ -12,4 +12,4 @@ Found by the tester of the keys, a model, with real processes.
 
 **Cost.** A few bytes on each tagged piece, from a rotation on. They were already paid from its revocation on. A captor can have its forgeries shown as unannounced, as it always could in a stranger's name.
 
-**Left as it is.** A checkup names no generation, so one that a rotated node signs before its announcement is still counted among the rejected items. So is the first tag of a rotated node that runs 0.5.0, though the piece is kept.
+**Left as it is.** A checkup names no generation, so one that a rotated node signs before its announcement is still counted among the rejected items. So is the first tag of a rotated node that runs 0.5.0, though the piece is kept. A post that lacks the newest joint key no longer counts forged items, but has no warning of its own. Only the sources' `status` shows the refusal.

@@ -67,8 +67,9 @@ def test_a_post_that_lacks_the_new_joint_key_cannot_read_what_is_sent_after_a_ro
     rig.kill(4)
     sent[rig.restart(4).send(Outgoing("any_post", "after"))] = b"after"
     outdated = rig.start(2)
-    eventually(lambda: outdated.status()["counters"]["rejected"])
+    eventually(lambda: outdated.status()["counters"]["pieces_received"])
     assert not outdated.read_inbox(None).items
+    assert not outdated.status()["counters"]["rejected"]
     rig.kill(2)
     rig.kill(4)
     rig.restart(4)
