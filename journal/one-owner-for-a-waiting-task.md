@@ -46,3 +46,10 @@ Sending the task with the order's own stamp would have let the device time it. B
 ## What stays open
 
 An application that sends its own errands, forgets one, sends it again and cancels that before it arrives is told `expired`. A cancellation names no errand. A post's orders do not depend on that report.
+
+Of 5,000 unused drills with files, from seed 1999500000, four fail:
+
+- In 1999500320 and 1999504264, a whole post is restored seconds after a cancellation, before `CallOff` has reached the member. The task runs, after it was shown as `expired`.
+  Showing `overdue` until every member has answered would make the state true, but the task would still run, and every plain cancellation would wait for the members.
+- In 1999500987, the post refuses the task after dozens of starts that each last a second. It has probably lost track of its disk's starts.
+- In 1999504657, a restored post's retry of a plain task runs after a newer one, which the guarantees name as a limit.
