@@ -129,7 +129,7 @@ impl Clerk<'_> {
     /// Has the disk say that the waiting owner's next page may have been served. If a stale entry holds that page up, the
     /// disk says that it was not, since a crash meanwhile would leave the whole page in doubt.
     pub fn allow_next_page(&mut self) -> Option<()> {
-        let most = self.books.log.waiter.as_ref()?.max_entries as u64;
+        let most = self.books.log.waiter.as_ref().filter(|_| !self.books.served.follows_a_prelude)?.max_entries as u64;
         let (stored, items) = self.books.log.unacknowledged().next()?;
         let (first, id, seq) = (stored.index + items.start, stored.batch.flow, stored.batch.pieces(items).start);
         let is_open = self.books.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
@@ -143,12 +143,39 @@ impl Clerk<'_> {
         if is_needed && self.books.served.allow(page_end, self.io.vault).is_ok() {
             log.hold_until_synced(self.io.vault);
         }
+        let served = &self.books.served;
+        let new = served.end().max(served.revised_end).max(first)..served.allowed();
+        if self.takes_preludes() && self.has_a_task_among(new.clone()) {
+            let permit = self.io.vault.permit_to_settle(self.books.log.marks_bytes()).ok()?;
+            self.books.log.revise(&permit, self.io.vault);
+            self.books.served.revised_end = new.end;
+        }
         Some(())
+    }
+
+    fn has_a_task_among(&self, indexes: Range<u64>) -> bool {
+        let runs = self.books.log.items_from(indexes.start);
+        let mut runs = runs.take_while(|(stored, items)| stored.index + items.start < indexes.end);
+        runs.any(|(stored, _)| stored.batch.flow.class == Class::Task)
+    }
+
+    /// An owner that does not wait may not read again for long, and one with no position would gain nothing.
+    fn takes_preludes(&self) -> bool {
+        let waits = self.books.log.waiter.as_ref().is_some_and(|waiter| waiter.until > waiter.since);
+        waits && self.books.recall.last_position().is_some() && !self.books.keeper.is_known()
+    }
+
+    /// Whether a page with a task must wait for a [prelude](crate::inbox::books::served).
+    pub fn needs_a_prelude(&self) -> bool {
+        let revision = self.books.recall.last_position().map(|position| position.place.revision);
+        let is_behind = revision != Some(self.books.log.position(0).place.revision);
+        is_behind && self.takes_preludes() && !self.books.served.follows_a_prelude
     }
 
     pub fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
         let page = Page { continuity: self.continuity(), ..page };
         self.books.served.handle_page(served_end);
+        self.books.served.follows_a_prelude = page.items.is_empty() && served_end > 0;
         self.books.settle_served(self.io.vault);
         self.io.out.reply(self.books.log.waiter.take()?.request, Reply::Inbox(page));
         Some(())
