@@ -144,7 +144,7 @@ impl Reader {
                 let step = to_wait.min(MAX_WAIT);
                 let (items, next) = self.patiently(async || read(from, most, step).await).await?;
                 to_wait -= step;
-                if to_wait.is_zero() || !items.is_empty() {
+                if to_wait.is_zero() || !items.is_empty() || Some(next) != from {
                     break (items, next);
                 }
             };
@@ -170,6 +170,10 @@ impl Reader {
                 }
                 eprintln!("{failure:#}; trying again");
                 tokio::time::sleep(RETRY_EVERY).await;
+            }
+            // An empty page with a new position has only passed over entries, or comes before a task.
+            if is_empty && saved.is_some() && from != saved && *left > 0 {
+                continue;
             }
             // The last read does not wait, which tells the node that this reader is leaving.
             if is_empty && wait.is_zero() {
@@ -214,5 +218,17 @@ mod tests {
         let reader = Reader::from_arg_matches(&given).unwrap();
         reader.pages(None, &mut 1, read, async |(), ()| Ok(()), async |()| Ok(())).await.unwrap();
         assert_eq!(waited.get(), Duration::from_secs(150 * 60));
+    }
+
+    #[tokio::test]
+    async fn an_empty_page_with_a_new_position_is_not_the_end() {
+        let given = Reader::augment_args(Command::new("recv")).get_matches_from(["recv", "--wait", "20s"]);
+        let read = async |from: Option<u8>, _, _| match from.unwrap_or(0) {
+            5 => Ok((vec![((), 6)], 6)),
+            from => Ok((Vec::new(), 6.min(from + 1))),
+        };
+        let (reader, mut left) = (Reader::from_arg_matches(&given).unwrap(), 1);
+        reader.pages(None, &mut left, read, async |(), _| Ok(()), async |_| Ok(())).await.unwrap();
+        assert_eq!(left, 0);
     }
 }

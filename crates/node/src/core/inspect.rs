@@ -243,6 +243,9 @@ impl Core {
         let successor = flow.relay.exchanges().iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
         let reason = match (successor, self.common.router.route_of(id.flow)) {
             (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
+            _ if id.flow.source == self.common.me && !flow.held().without(flow.damaged()).covers(pieces.clone()) => {
+                "a retry or a neighbour's copy, since some of it is damaged or missing here".into()
+            }
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to {destination}, or a carrier"),
         };

@@ -33,6 +33,8 @@ pub struct Served {
     pub is_disowned: bool,
     /// Every disk with the log's present revision has a mark of at least this.
     pub revised_end: u64,
+    /// The revision that this start last made for a page of tasks.
+    pub prelude_revision: Option<u64>,
     /// The last page was a prelude, so the next has what that held back, and no more.
     pub follows_a_prelude: bool,
 }

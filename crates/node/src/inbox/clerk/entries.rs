@@ -149,6 +149,7 @@ impl Clerk<'_> {
             let permit = self.io.vault.permit_to_settle(self.books.log.marks_bytes()).ok()?;
             self.books.log.revise(&permit, self.io.vault);
             self.books.served.revised_end = new.end;
+            self.books.served.prelude_revision = Some(self.books.log.position(0).place.revision);
         }
         Some(())
     }
@@ -167,8 +168,9 @@ impl Clerk<'_> {
 
     /// Whether a page with a task must wait for a [prelude](crate::inbox::books::served).
     pub fn needs_a_prelude(&self) -> bool {
-        let revision = self.books.recall.last_position().map(|position| position.place.revision);
-        let is_behind = revision != Some(self.books.log.position(0).place.revision);
+        let latest = self.books.log.position(0).place.revision;
+        let enough = self.books.served.prelude_revision.unwrap_or(latest)..=latest;
+        let is_behind = self.books.recall.last_position().is_some_and(|last| !enough.contains(&last.place.revision));
         is_behind && self.takes_preludes() && !self.books.served.follows_a_prelude
     }
 
