@@ -42,6 +42,8 @@ Batched accepts fell from 104,800 to 65,500, and a backlog from 91,800 to 66,900
 
 ## Taking turns
 
+Release 0.6.0 [gave this up](bugs/last-write-is-lost-with-a-bad-page.md), and syncs both files.
+
 The loss above needs two faults, but they are not independent: a cut is most likely to spoil the very page that is being written.
 
 | option | pages a commit | verdict |

@@ -25,7 +25,7 @@ The rule is as old as 0.4.0, but nothing now expires before the record has come,
 
 A search over what an application may do with its pages (`restores::search`) then failed at its 28th seed: a copy from before the first record lacks that note. So the first record revises the log, and the next position shows such a copy. 2,000 seeds pass.
 
-With no record it cannot be done. In one history the task never came, and in the other it started and the disk went back. The disk and the position are the same in both.
+With no record it cannot be done. In one history the task never came, and in the other it started and the disk went back. The disk and the position are the same in both. That was wrong: [the position can be made to differ](bugs/task-that-ran-is-called-expired-with-no-record.md).
 
 ## Options for N5
 

@@ -1,0 +1,21 @@
+# A retry of a damaged message was accepted, and lost
+
+**Found by** the tester of the store, a model, on real processes.
+
+**How it showed.** One page went bad at a sensor that was alone. Its application submitted all 60 readings again, and each was answered as a repeat. Five never arrived.
+
+**Cause.** The outline that stands in for a damaged piece counted as the piece. A repeat never looked at its first try, and threw its own body away.
+
+**Fix.** A repeat reads each piece of its first try, and writes those again that are unreadable or missing (`outbox/refill.rs`). That covers batches, uploads, and tasks and files for groups, and damage that nothing has noticed yet.
+
+| choice | why |
+| --- | --- |
+| The piece keeps its outline's age and lifetime. | A fresh lifetime would let a task start after its issuer had said `overdue`. |
+| An upload keeps the lost pieces in memory until its end. | Only then is its body known to be the same. Beyond 4 MiB it is refused as interrupted, and the next try mends more. |
+| A task's list of earlier tasks is made again, and its times are moved back by the task's age. | They count from its acceptance, so the device would otherwise skip a live task. |
+
+**A wrong guess.** I ordered a mended task among other starts by the lineage. But damage makes a disk count as old, which empties that list, so two mended tasks each waited for the other. Their stamps decide now.
+
+**Tests.** `damage::lone_sources` in `promises`, and the seeds from 3,900,000,000.
+
+**Cost.** A repeat reads its message from the disk. A mended reading no longer carries its node's health.
