@@ -107,6 +107,7 @@ impl Served {
 
     fn save(&mut self, allowed: u64, vault: &mut Vault) -> Result<(), NoRoom> {
         let permit = vault.permit_to_free(SERVED_BYTES / 4)?;
+        self.follows_a_prelude &= allowed == self.allowed;
         (self.allowed, self.revised_end) = (allowed, self.revised_end.min(allowed));
         vault.rewrite_note(&permit, &mut self.slot, &ServedNote(allowed));
         Ok(())

@@ -129,12 +129,16 @@ impl Clerk<'_> {
     /// Has the disk say that the waiting owner's next page may have been served. If a stale entry holds that page up, the
     /// disk says that it was not, since a crash meanwhile would leave the whole page in doubt.
     pub fn allow_next_page(&mut self) -> Option<()> {
-        let most = self.books.log.waiter.as_ref().filter(|_| !self.books.served.follows_a_prelude)?.max_entries as u64;
+        let most = self.books.log.waiter.as_ref()?.max_entries as u64;
         let (stored, items) = self.books.log.unacknowledged().next()?;
         let (first, id, seq) = (stored.index + items.start, stored.batch.flow, stored.batch.pieces(items).start);
         let is_open = self.books.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
         if is_open && self.piece_here(id, seq).is_some_and(|held| !held.is_in_time(id.class, self.io.clock)) {
             self.books.settle_served(self.io.vault);
+            return None;
+        }
+        self.books.served.follows_a_prelude &= first < self.books.served.allowed();
+        if self.books.served.follows_a_prelude {
             return None;
         }
         let log = &mut self.books.log;
@@ -174,10 +178,18 @@ impl Clerk<'_> {
         is_behind && self.takes_preludes() && !self.books.served.follows_a_prelude
     }
 
+    /// The mark on disk stays ahead, though nothing is served yet.
+    pub fn give_prelude(&mut self) -> Option<()> {
+        let page = Page { continuity: self.continuity(), ..self.books.log.empty_page() };
+        self.books.served.follows_a_prelude = true;
+        self.io.out.reply(self.books.log.waiter.take()?.request, Reply::Inbox(page));
+        Some(())
+    }
+
     pub fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
         let page = Page { continuity: self.continuity(), ..page };
         self.books.served.handle_page(served_end);
-        self.books.served.follows_a_prelude = page.items.is_empty() && served_end > 0;
+        self.books.served.follows_a_prelude = false;
         self.books.settle_served(self.io.vault);
         self.io.out.reply(self.books.log.waiter.take()?.request, Reply::Inbox(page));
         Some(())

@@ -184,7 +184,7 @@ impl Desk {
         }
         let is_task = |entry: &Entry| matches!(entry, Entry::Message(one) if one.id.flow.class == Class::Task);
         if clerk.needs_a_prelude() && items.iter().any(|(entry, _)| is_task(entry)) {
-            return clerk.hand_over(clerk.books.log.empty_page(), served_end);
+            return clerk.give_prelude();
         }
         let page_end = items.last().map_or(0, |(_, last)| last.page_end);
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
