@@ -60,6 +60,8 @@ pub(super) enum Demand {
     Recovery,
     /// The traffic is only news for the posts, which must agree on it within 30 s of the heal.
     Agreement,
+    /// By the end, except for what damage has taken from a [lone source](super::lone_source).
+    Salvage,
 }
 
 /// What a workload cannot express.
@@ -80,6 +82,13 @@ pub(super) enum Twist {
         node: NodeId,
         place: u32,
     },
+    /// Whole pages go bad at a lone source.
+    SpoilPages {
+        place: u32,
+        pages: usize,
+    },
+    /// Its application submits all of its messages again.
+    RetryAll,
     FillDisk {
         node: NodeId,
         for_s: f64,
@@ -185,6 +194,8 @@ impl Case {
         let (mut pieces_sent, mut namings) = (Vec::new(), None);
         let (mesh, mut findings) = if self.demand == Demand::Agreement {
             super::sharing::play(self)
+        } else if self.demand == Demand::Salvage {
+            super::lone_source::play(self)
         } else if self.orders.is_empty() {
             let mut mesh = Mesh::new(Arc::new(Script::new(self.workload_with_bodies())), self.options)?;
             let mut operator = Operator::new(&self.workload);
@@ -202,8 +213,8 @@ impl Case {
         inside.namings = namings;
         let script = script.as_played(&record).into_owned();
         self.check_silence(&pieces_sent, &script, &record, &mut findings);
-        // Posts that share never stop asking each other.
-        if self.demand != Demand::Agreement {
+        // Posts that share never stop asking each other, and a lone source has its own check.
+        if !matches!(self.demand, Demand::Agreement | Demand::Salvage) {
             self.check_outcomes(&script, &record, &inside, &mut findings);
         }
         let changes_keys =
@@ -224,7 +235,7 @@ impl Case {
         let crash = |&Spotlight { node, t_s }| Fault { at_s: t_s, node, kind: FaultKind::Kill, for_s: 0.0, value: 0.0 };
         let mut as_played = self.workload.clone();
         as_played.faults.extend(mesh.reopenings().iter().map(crash));
-        if self.demand == Demand::Agreement {
+        if matches!(self.demand, Demand::Agreement | Demand::Salvage) {
             // The record's applications did not send it.
             as_played.traffic.iter_mut().for_each(|row| row.count = 0);
         }
@@ -265,6 +276,9 @@ impl Case {
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::Spoil { node, place } => super::damage::spoil(mesh.disk(node), node, place, &self.workload),
+                Twist::SpoilPages { .. } | Twist::RetryAll => {
+                    unreachable!("only a lone source is drawn with {twist:?}")
+                }
                 Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
                 Twist::Delay { least_ms, most_ms } => {
                     mesh.airspace().set_extra_delay(Duration::from_millis(least_ms), Duration::from_millis(most_ms))

@@ -7,6 +7,7 @@ mod generate;
 mod groups;
 mod jitter;
 mod keys;
+mod lone_source;
 mod objects;
 mod operator;
 mod overload;
@@ -40,6 +41,8 @@ pub const FIRST_ROLLOUT: u64 = 1_999_000_000;
 pub const FIRST_OVERLOAD: u64 = 2_000_000_000;
 /// The seeds from here on give ordinary cases with damaged stores.
 pub const FIRST_DAMAGE: u64 = 3_000_000_000;
+/// The seeds from here on give a source that is alone, whose pages go bad and whose application retries.
+pub const FIRST_LONE_SOURCE: u64 = 3_900_000_000;
 /// The seeds from here on give ordinary cases with jitter, changes of delay and lasting one-way links.
 pub const FIRST_JITTER: u64 = 4_000_000_000;
 /// The seeds from here on give ordinary cases on modems, whose frames collide, and under duty cycles.

@@ -21,7 +21,7 @@ pub(super) fn bodies(workload: &Workload) -> Bodies {
 }
 
 /// Readings that wander, now and then change their layout, and are sometimes noise. An alert's rows get the same.
-fn bodies_of(row: &Traffic, seed: u64) -> impl Iterator<Item = Vec<u8>> {
+pub(super) fn bodies_of(row: &Traffic, seed: u64) -> impl Iterator<Item = Vec<u8>> {
     let (mut dice, len) = (ChaCha8Rng::seed_from_u64(seed ^ row.at_s.to_bits()), row.bytes as usize);
     let (mut layout, mut tenths) = (dice.random_range(0..3), 400i32);
     (0..row.count).map(move |count| {

@@ -3,6 +3,7 @@
 use embermesh_api::Group;
 use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_lab::explore::{Case, FIRST_LONE_SOURCE};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 
 use super::{PAGE_BYTES, move_to_a_card, spoil_bytes};
@@ -131,4 +132,10 @@ fn two_bad_pages_take_no_more_of_a_backlog_than_lay_there() {
         let lost = COUNT - mesh.delivered(1).len();
         assert!(lost <= 2 * PAGE_BYTES / READING.len() + 1, "{lost} are lost with page {page}");
     }
+}
+
+#[test]
+fn the_first_cases_of_the_search_keep_every_promise() {
+    let failed = |seed| Some((seed, Case::from_seed(seed, Default::default()).symptoms().pop()?));
+    assert_eq!(Vec::from_iter((FIRST_LONE_SOURCE..FIRST_LONE_SOURCE + 300).filter_map(failed)), []);
 }
