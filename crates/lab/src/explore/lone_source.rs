@@ -71,8 +71,9 @@ enum Turn<'a> {
 struct Sent {
     id: MessageId,
     message: Submission,
-    /// How many pages have gone bad since the node last said that it was accepted.
+    /// How many pages have gone bad since its first try.
     bad_pages: usize,
+    is_retried: bool,
 }
 
 pub(super) fn play(case: &Case) -> (Mesh, Findings) {
@@ -100,9 +101,7 @@ pub(super) fn play(case: &Case) -> (Mesh, Findings) {
             Turn::Twist(Twist::RetryAll) => {
                 for one in &mut sent {
                     // Damage can take a key too, and its retry is then a new message.
-                    if submit(&mut mesh, &one.message) == Some(one.id) {
-                        one.bad_pages = 0;
-                    }
+                    one.is_retried = submit(&mut mesh, &one.message) == Some(one.id);
                 }
             }
             Turn::Twist(twist) => unreachable!("such a case is drawn without {twist:?}"),
@@ -142,7 +141,7 @@ fn send(mesh: &mut Harness, row: &Traffic, seed: u64, sent: &mut Vec<Sent>) {
             let Ok(booking) = results.remove(0) else { return };
             message.envelope.booking = Some(booking);
         }
-        sent.extend(submit(mesh, &message).map(|id| Sent { id, message, bad_pages: 0 }));
+        sent.extend(submit(mesh, &message).map(|id| Sent { id, message, bad_pages: 0, is_retried: false }));
     }
 }
 
@@ -171,12 +170,16 @@ fn check(mesh: &Harness, sent: &[Sent], most_lost: usize) -> Findings {
     if !in_order.iter().filter(|id| tasks.contains(id)).eq(&tasks) {
         findings.add(Promise::TaskOrder, "tasks out of order after damage", || format!("{tasks:?}"));
     }
-    for Sent { id, bad_pages, .. } in sent {
+    let last_task = sent.iter().map(|one| one.id).rfind(|id| id.flow.class == Class::Task);
+    for Sent { id, bad_pages, is_retried, .. } in sent {
         let (last, example) = (mesh.outcomes(*id).pop(), || id.to_string());
-        match (delivered.contains(id), bad_pages, last) {
+        match (delivered.contains(id), if *is_retried { 0 } else { *bad_pages }, last) {
             (true, _, Some(Outcome::Expired)) | (false, _, Some(Outcome::Delivered)) => {
                 findings.add(Promise::TrueReports, "a false report after damage", example)
             }
+            // With its outline gone too, a task is retried as after a lost disk, and gives way to any later one.
+            (false, 0, Some(Outcome::Expired))
+                if *bad_pages > 1 && id.flow.class == Class::Task && last_task != Some(*id) => {}
             (false, 0, _) => findings.add(Promise::Kept, "lost though accepted after the damage", example),
             (_, 0 | 1, None | Some(Outcome::Overdue)) => {
                 findings.add(Promise::TrueReports, "no final report after one bad page", example)

@@ -12,7 +12,7 @@ use sha2::{Digest as _, Sha256};
 use super::Draft;
 use super::Source;
 use super::identity::Identity;
-use super::identity::refill::Repeat;
+use super::identity::refill::{Repeat, refill};
 use crate::flow::Held;
 use crate::keys::digest;
 
@@ -126,7 +126,7 @@ impl Source<'_> {
         let Some(draft) = &mut upload.draft else {
             return match self.identify(envelope, key, upload.len, Some(body))? {
                 Identity::Repeat(id) if upload.repeats.is_some_and(|(first, _)| first == id) => {
-                    self.refill(&Repeat { id, envelope, len: upload.len, extensions: &[] }, &upload.lost)?;
+                    refill(self, &Repeat { id, envelope, len: upload.len, extensions: &[] }, &upload.lost)?;
                     let is_whole = upload.lost.len() < MOST_REFILLED;
                     if is_whole { self.repeat(id, envelope) } else { Err(Refusal::UploadInterrupted) }
                 }
@@ -138,7 +138,7 @@ impl Source<'_> {
             return Err(Refusal::WrongBooking);
         }
         // A retry under the same key may have finished first.
-        if let Some(first) = self.id_under(key, envelope.to, envelope.class, Some(body))? {
+        if let Some(first) = self.id_under(key, envelope.to, envelope.class, Some(body))?.filter(|&id| id != draft.id) {
             return self.repeat(first, envelope);
         }
         draft.key_permit = Some(self.io.vault.permit_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?);
