@@ -98,6 +98,7 @@ impl Destination<'_> {
         {
             self.begin_arrival(id, piece, age)?;
         }
+        self.clerk.compare_with_milestone(id, piece, age);
         // No custody is signalled for a piece in the escape buffer, so the last relay must hold it too. It therefore
         // goes to the store if that has room after all.
         if self.clerk.io.vault.escape_buffer.pieces_of(id).contains(piece.seq)

@@ -11,6 +11,7 @@ use super::books::fresh::FreshFilesNote;
 use super::books::issuers::{Issuer, MovedNote};
 use super::books::ledger::{Ledger, LedgerNote, MayHaveRunNote, ThinnedLedgerNote};
 use super::books::ledgers::Pack;
+use super::books::milestone::MilestoneNote;
 use super::books::record::KeepsRecordNote;
 use super::books::served::ServedNote;
 use super::border::Destination;
@@ -40,6 +41,7 @@ note_kinds! {
         Named(NamedNote),
         Served(ServedNote),
         MayHaveRun(MayHaveRunNote),
+        Milestone(MilestoneNote),
         Errand(ErrandNote),
         CalledOff(CalledOffNote),
         FreshFiles(FreshFilesNote),
@@ -82,6 +84,10 @@ impl Destination<'_> {
             InboxNote::Errand(note) => self.turns.errands.insert(note, slot, vault),
             InboxNote::CalledOff(note) => self.turns.called_off.insert(note, slot, vault),
             InboxNote::FreshFiles(note) => books.fresh_files.recover(note, slot, vault),
+            InboxNote::Milestone(note) => {
+                let (ledger, vault) = self.clerk.ledger_and_vault(note.flow);
+                ledger.set_milestone(note, slot, vault)
+            }
             InboxNote::Pack(pack) => books.ledgers.shelve(pack, slot),
             InboxNote::OutOfTurn(entries) => books.ahead.recover(entries, slot, vault),
             InboxNote::KeepsRecord(KeepsRecordNote) => books.keeper.recover(slot, vault),

@@ -107,3 +107,26 @@ fn one_wrong_clock_does_not_make_a_fresh_alert_look_old_to_a_crew() {
         }
     }
 }
+
+#[test]
+fn it_does_if_its_source_has_had_a_receipt_since_the_last_loss() {
+    for loses_another in [false, true] {
+        let mut mesh = fleet(&[1, 2, 3]);
+        mesh.act(1, WIPE);
+        mesh.meet(1, 2, 20.0);
+        let mut readings = mesh.readings(2, 1, 1);
+        mesh.meet(1, 2, 60.0);
+        readings.extend(mesh.readings(2, 1, 3));
+        mesh.act(1, [Action::Snapshot(0)]);
+        if loses_another {
+            mesh.meet(2, 3, 60.0);
+            mesh.meet(1, 3, 60.0);
+            mesh.act(1, [Kill, Action::Restore(0), Start]);
+        }
+        (1..=3).for_each(|node| mesh.act(node, POWER_CUT));
+        mesh.run_for(60.0);
+        readings.extend(mesh.readings(2, 1, 1));
+        mesh.meet(1, 2, 900.0);
+        assert_eq!(mesh.received(1), sorted(readings), "{loses_another}");
+    }
+}

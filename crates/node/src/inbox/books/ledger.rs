@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 
+use super::milestone::{Milestone, MilestoneNote};
 use super::vouching::Vouching;
 use crate::flow::Flow;
 
@@ -110,6 +111,7 @@ pub struct Ledger {
     /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
     pub untold: Ranges,
     pub vouching: Vouching,
+    pub milestone: Option<Box<Milestone>>,
     /// Pieces that were served, and lost their entries unacknowledged. They can end in doubt, but never expire.
     may_have_run: (Ranges, NoteSlot),
     pub touched: Stamp,
@@ -133,6 +135,7 @@ impl Ledger {
             withdrawn,
             untold: Ranges::default(),
             vouching: Vouching::default(),
+            milestone: None,
             may_have_run: Default::default(),
             touched,
             slot,
@@ -189,11 +192,18 @@ impl Ledger {
     pub fn erase(self, vault: &mut Vault) {
         vault.erase(self.slot);
         vault.erase(self.may_have_run.1);
+        self.milestone.into_iter().for_each(|milestone| vault.erase(milestone.slot));
     }
 
-    /// The tasks that their issuer has shown to be newer than this node's loss, and that this disk has never served.
+    pub fn set_milestone(&mut self, note: MilestoneNote, slot: NoteSlot, vault: &mut Vault) {
+        let old = self.milestone.replace(Box::new(Milestone { note, slot, newer: Ranges::default() }));
+        old.into_iter().for_each(|old| vault.erase(old.slot));
+    }
+
+    /// The messages that their source or the milestone has shown to be newer than this node's loss, and that this disk has never served.
     pub fn cleared(&self, id: FlowId) -> Ranges {
-        self.vouching.since_loss(id.epoch).without(&self.may_have_run.0)
+        let newer = self.milestone.iter().fold(self.vouching.since_loss(id.epoch), |all, one| all.union(&one.newer));
+        newer.without(&self.may_have_run.0)
     }
 
     /// The pieces that the application has had as messages, or may have had, or is about to have.

@@ -7,6 +7,7 @@ pub mod fresh;
 pub mod issuers;
 pub mod ledger;
 pub mod ledgers;
+pub mod milestone;
 pub mod ports;
 pub mod record;
 pub mod served;

@@ -6,10 +6,12 @@ use embermesh_api::{Read, Reader};
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::Permit;
+use embermesh_wire::piece::Piece;
 
 use super::Clerk;
 use super::doubt::parts_in;
 use crate::flow::Held;
+use crate::inbox::books::milestone::MilestoneNote;
 use crate::inbox::books::record::Recall;
 
 impl Clerk<'_> {
@@ -38,6 +40,29 @@ impl Clerk<'_> {
         (self.may_have_delivered(id, stamp, first.retried.earlier_s()) && !is_cleared())
             || self.may_be_forgotten(id, stamp, first.retried.earlier_s())
             || self.books.recall.seen(id).contains(first.seq)
+    }
+
+    /// Judges a piece that has arrived by its flow's [milestone](crate::inbox::books::milestone), or makes it that.
+    pub fn compare_with_milestone(&mut self, id: FlowId, piece: &Piece, age: Age) -> Option<()> {
+        let (lost_at, head) = (self.books.lost_at()?.at, &piece.head);
+        // A relay can make a message with no date look new.
+        let may_be_old = head.retry.is_some()
+            || head.date_s() == 0
+            || self.may_predate_loss(self.allow_for_date(self.io.clock.stamp(age), head.date_s()), 0);
+        let (ledger, vault) = self.ledger_and_vault(id);
+        match ledger.milestone.as_mut().filter(|one| one.note.lost_at == lost_at) {
+            Some(milestone) if head.floor > milestone.note.seq => {
+                milestone.newer.remove(0..head.floor);
+                milestone.newer.insert(head.message(piece.seq));
+            }
+            None if !may_be_old && id.class != Class::Control => {
+                let note = MilestoneNote { flow: id, seq: piece.seq, lost_at };
+                let slot = vault.write_note(&vault.permit_to_note(0).ok()?, &note);
+                ledger.set_milestone(note, slot, vault);
+            }
+            _ => {}
+        }
+        Some(())
     }
 
     /// Returns the read as it is to be served. After a loss, the first of a start is answered at once, so that the
@@ -80,6 +105,8 @@ impl Clerk<'_> {
         // Withdrawn entries and issuers' answers date from before the loss was known, so neither shows what a lost disk
         // delivered.
         self.books.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
+        let milestones = self.books.ledgers.iter_mut().filter_map(|(_, ledger)| ledger.milestone.take());
+        milestones.for_each(|milestone| self.io.vault.erase(milestone.slot));
         self.books.issuers.forget(self.io.vault);
         self.books.fresh_files.forget(self.io.vault);
         self.forget_lacked();
