@@ -21,7 +21,8 @@ The read after a prelude gets only what the prelude held back, or a stream of ta
 
 **Tests.** `restores::nor_if_the_application_keeps_no_record`, and `an_empty_page_with_a_new_position_is_not_the_end`.
 
-**A wrong guess.** At first any position that was behind got a prelude, also when the page's tasks had had theirs. Two tests of restores showed the needless page.
+**Wrong guesses.** A prelude at first counted as serving its tasks. The search of every schedule then froze the application just after one, and got a needless `in_doubt`. Now only the mark on disk moves.
+At first any position that was behind got a prelude, also when the page's tasks had had theirs. Two tests of restores showed the needless page.
 
 **Cost.** One more local call, and one more saved position, for each page of tasks. A program that reads once and expects its task must read again, as three tests and the application of `restores` now do. The clients and connectors keep a record, and so get no preludes once they have presented it.
 

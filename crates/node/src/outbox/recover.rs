@@ -10,6 +10,7 @@ use super::fate::Awaited;
 use super::fates::{DoubtedNote, Ended, Fold, Unsent, WarnedNote};
 use super::holds::{HoldNote, MemberNote};
 use super::holdups::HeldUpNote;
+use super::identity::refill::DamagedNote;
 use super::lineage::{LineageNote, UnbrokenNote};
 use super::reports::{OutdatedNote, PackedReportsNote, ReportMarksNote, ReportsNote, UnreadSinceNote};
 use super::retries::Guessed;
@@ -25,6 +26,7 @@ note_kinds! {
         Unsent(Unsent),
         Ended(Ended),
         Unused(Unused),
+        Damaged(DamagedNote),
         GuessedRetries(Guessed),
         Tasked(Tasked),
         Hold(HoldNote),
@@ -56,6 +58,7 @@ impl Outbox {
             }
             OutboxNote::Unused(unused) => self.unused.recover(unused, slot, io.vault),
             OutboxNote::GuessedRetries(guessed) => self.recover_guessed_retries(guessed, slot, io),
+            OutboxNote::Damaged(DamagedNote) => self.has_noted_damage = true,
             OutboxNote::Tasked(tasked) => self.devices.recover(tasked, slot, io.vault),
             OutboxNote::Hold(note) => self.holds.recover_task(note, slot, io.vault),
             OutboxNote::HeldMember(note) => self.holds.recover_member(note, slot, io.vault),
@@ -86,6 +89,17 @@ impl Outbox {
         }
     }
 
+    pub(super) fn note_damage(&mut self, io: &mut Io) {
+        if !self.has_noted_damage
+            && io.vault.store().damaged_records() > 0
+            && let Ok(permit) = io.vault.permit_to_note(0)
+        {
+            self.has_noted_damage = true;
+            io.vault.write_note(&permit, &DamagedNote);
+            io.vault.sync();
+        }
+    }
+
     pub(super) fn finish_recovery(&mut self, io: &mut Io) {
         self.fates.fold_awaited(io);
         self.reports.finish_recovery(io);
@@ -93,6 +107,7 @@ impl Outbox {
         if io.vault.store().damaged_records() > 0 {
             // Damage may have taken a task and its outline together.
             self.lineage.handle_old_disk(&[], io.vault);
+            self.note_damage(io);
         }
         self.reports
             .log

@@ -101,6 +101,11 @@ impl<'a> Source<'a> {
         self.outbox.reports.watch(request, watch, &mut self.io)
     }
 
+    /// A commit finds damage as it compacts.
+    pub fn note_damage(&mut self) {
+        self.outbox.note_damage(&mut self.io);
+    }
+
     pub fn show_reports(&mut self) {
         self.outbox.reports.show(&mut self.io);
     }

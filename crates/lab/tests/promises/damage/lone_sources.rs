@@ -137,5 +137,7 @@ fn two_bad_pages_take_no_more_of_a_backlog_than_lay_there() {
 #[test]
 fn the_first_cases_of_the_search_keep_every_promise() {
     let failed = |seed| Some((seed, Case::from_seed(seed, Default::default()).symptoms().pop()?));
-    assert_eq!(Vec::from_iter((FIRST_LONE_SOURCE..FIRST_LONE_SOURCE + 300).filter_map(failed)), []);
+    // In the last three, compaction has hidden the damage before the retry comes.
+    let seeds = (0..300).chain([100_132, 100_504, 100_684]).map(|seed| FIRST_LONE_SOURCE + seed);
+    assert_eq!(Vec::from_iter(seeds.filter_map(failed)), []);
 }

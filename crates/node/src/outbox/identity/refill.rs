@@ -3,8 +3,8 @@
 //! They keep the age and the lifetime of the first try, which its [outlines](embermesh_vault::Outline) have.
 
 use embermesh_api::{Envelope, Refusal};
-use embermesh_bundle::{Class, MessageId, Ranges, Seq, pieces_in};
-use embermesh_vault::StoredPiece;
+use embermesh_bundle::{Class, MessageId, Ranges, Seq, pieces_in, wire_struct};
+use embermesh_vault::{Note, StoredPiece};
 use embermesh_wire::piece::{Extension, Head, Retry};
 use embermesh_wire::prior_age_extension;
 
@@ -12,6 +12,15 @@ use crate::flow::Held;
 use crate::io::Effect;
 use crate::outbox::Source;
 use crate::relay::{may_split, mirrors_for};
+
+/// This store has had damage, so a key may have outlived its message. Compaction leaves no other trace of that.
+#[derive(Clone, Debug)]
+pub struct DamagedNote;
+wire_struct!(DamagedNote {});
+
+impl Note for DamagedNote {
+    const TAG: u8 = 171;
+}
 
 /// A repeat whose body is known to be that of its first try.
 pub struct Repeat<'a> {

@@ -1,0 +1,31 @@
+# Messages that were newer than a lost disk stayed in doubt
+
+**Found by** the fault search, and gathered by a model that reviewed the manual's limits. It is mended in part.
+
+**How it showed.** A post lost its disk, and then ran normally. After a later blackout with no battery clock, it doubted every sensor's whole backlog.
+
+**Cause.** Only an age could show that a message was newer than the loss, and nobody knew how long the blackout had been.
+
+**Fix.** The order of events shows it too (`inbox/books/milestone.rs`). The destination notes the first message of each flow that is surely newer than the loss. A later message whose sealed floor is above that one was numbered after it had ended.
+
+| thought | why not |
+| --- | --- |
+| A higher number is enough. | Bookings can be used in any order. |
+| A higher floor than the milestone's own is enough. | An upload takes its floor as it begins, and its age as it ends. |
+| Any message can be the milestone. | A floor passes a lapsed booking that is retried later, and a relay can make a message with no date look new. |
+
+**Test.** `clocks::dates::it_does_if_its_source_has_had_a_receipt_since_the_last_loss`, which also restores the post, and requires that nothing comes twice.
+
+**Cost.** One small note for each flow, at a node that has lost a disk.
+
+## What is left
+
+Each keeps its test or seeds that are expected to fail.
+
+| case | why |
+| --- | --- |
+| The source restarts on a clock that nobody has checked, before any receipt (seed 130084663). | No fix is possible. `first_meetings.rs` plays two histories in which both nodes see the same, and in one the message has been delivered. |
+| The first messages of a flow meet a blackout with no battery, or a post whose clock is far ahead. | They have no milestone. A source that has met the new disk could seal that fact. Not built. |
+| A retry comes from a source that has lost its disk (8500002270). | Nothing is left that can time its booking. The booking could carry its floor, but applications store bookings, so their form would change. Not built. |
+| A hello is half a minute late, and widens a question's age (860002503). | Shrunk, and not mended. |
+| A node is killed between the sync and the reply for a page (3000700054, 8271002262). | From the shrunk cases, no loss or damage is involved. The disk must say "served" first, so the doubt is true. |
