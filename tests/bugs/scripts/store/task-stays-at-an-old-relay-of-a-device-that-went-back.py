@@ -19,7 +19,7 @@ device.binary = BINARY
 device.start().follow("reports")
 for _ in range(3):
     reading = device.send(1, "reading", b"wind=12", receipt=True)["id"]
-    assert until(lambda: "delivered" in device.outcomes(reading), 60), "a reading had no receipt"
+    assert until(lambda reading=reading: "delivered" in device.outcomes(reading), 60), "a reading had no receipt"
 device.following.clear(), time.sleep(3), device.stop()
 shutil.rmtree(device.data), shutil.copytree(backup, device.data)
 device.binary = OLD
