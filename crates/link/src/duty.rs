@@ -14,11 +14,16 @@ const HOUR_S: f64 = 3600.0;
 /// The parts of an hour's allowance that a radio earns in an hour, and that it can save.
 const EARNED: f64 = 0.88;
 const SAVED: f64 = 0.08;
+/// Savings beyond this part may go to finding a neighbour.
+const PLENTY: f64 = 0.07;
 /// The part that a node is given once, at its first start. What is left over covers datagrams that wait in the radio.
 const GIFT: f64 = 0.035;
 /// A first meeting and the copies of a few messages take this much airtime. A radio for which that is more than [`GIFT`]
-/// is given more, up to all that it can save, and earns that much less in each hour.
+/// is given more, up to [`SAVED`], and earns that much less in each hour.
 const LEAST_GIFT_S: f64 = 3.0;
+/// With repeats they take this much. A radio saves that, up to this part, and likewise earns less.
+const LEAST_SAVED_S: f64 = 6.0;
+const MOST_SAVED: f64 = 0.16;
 /// A meeting and an urgent message take this many full frames, with the one that must stay in hand.
 const FIRST_FRAMES: f64 = 4.0;
 /// Until half of the savings are set aside for the urgent lane, this part of the earnings goes to that.
@@ -26,32 +31,52 @@ const SET_ASIDE: f64 = 1.0 / 8.0;
 /// The same on a modem, once it has [`FIRST_FRAMES`] set aside. Its first readings are long and late, and a busy relay has
 /// little more than an eighth of its earnings to catch up with.
 const LATER_SET_ASIDE: f64 = 1.0 / 32.0;
+/// That is two frames on the slowest modem, and a tenth of a full reserve at 10%.
+const LENT_S: f64 = 1.5;
 const FEARED_OVERHEAD: Duration = Duration::from_millis(5);
+
+/// How an hour's allowance is shared out. The three always add up to the same.
+#[derive(Clone, Copy)]
+struct Parts {
+    earned: f64,
+    saved: f64,
+    gift: f64,
+}
+
+impl Parts {
+    fn of(duty_cycle: f64) -> Self {
+        let hourly = duty_cycle * HOUR_S;
+        let (saved, gift) =
+            ((LEAST_SAVED_S / hourly).clamp(SAVED, MOST_SAVED), (LEAST_GIFT_S / hourly).clamp(GIFT, SAVED));
+        Self { earned: EARNED - (saved - SAVED) - (gift - GIFT), saved, gift }
+    }
+}
 
 pub struct Duty {
     /// In seconds of airtime, as are the rest. It is `None` for a radio with no limit.
     hourly: Option<f64>,
-    /// The part of `hourly` that a first start is given.
-    gift: f64,
+    parts: Parts,
     credit: f64,
     reserve: f64,
     /// The reserve grows at its full pace until it holds this much.
     first_reserve: f64,
     counted_at: Instant,
+    /// The normal lane has an only copy, and may spend [`LENT_S`] of the reserve.
+    pub lends_reserve: bool,
 }
 
 impl Duty {
     pub fn new(spec: RadioSpec, now: Instant) -> Self {
         let (hourly, frame) = (spec.duty_cycle * HOUR_S, Duration::from_nanos(Channel::new(spec).frame));
-        let gift = (LEAST_GIFT_S / hourly).clamp(GIFT, SAVED);
+        let parts = Parts::of(spec.duty_cycle);
         let first_reserve = if spec.is_modem() { FIRST_FRAMES * frame.as_secs_f64() } else { f64::INFINITY };
         let hourly = (spec.duty_cycle < 1.0).then_some(hourly);
-        Self { hourly, gift, credit: 0.0, reserve: 0.0, first_reserve, counted_at: now }
+        Self { hourly, parts, credit: 0.0, reserve: 0.0, first_reserve, counted_at: now, lends_reserve: false }
     }
 
     pub fn take_gift(&mut self) {
         let hourly = self.hourly.unwrap_or(0.0);
-        self.earn(hourly, hourly * self.gift);
+        self.earn(hourly, hourly * self.parts.gift);
     }
 
     /// By lane, when the radio will have earned a `burst`: the most that it sends before it asks again.
@@ -59,18 +84,18 @@ impl Duty {
         let Some(hourly) = self.hourly else { return [Instant::ZERO; 2] };
         let burst = burst.as_secs_f64();
         Lane::ALL.map(|lane| {
-            let kept = if lane == Lane::Urgent { 0.0 } else { self.reserve.min(hourly * SAVED - burst) };
+            let kept = if lane == Lane::Urgent { 0.0 } else { self.kept().min(hourly * self.parts.saved - burst) };
             match burst + kept - self.credit {
-                _ if burst > hourly * SAVED => Instant::from_micros(u64::MAX),
+                _ if burst > hourly * self.parts.saved => Instant::from_micros(u64::MAX),
                 ..=0.0 => Instant::ZERO,
                 lacking => self.counted_at + Duration::from_micros((1e6 * lacking / self.rate(hourly)).ceil() as u64),
             }
         })
     }
 
-    /// When it will have saved all that it can, if it has a limit.
-    pub fn full_at(&self) -> Option<Instant> {
-        Some(self.allowed(Duration::from_secs_f64(self.hourly? * SAVED * 0.999))[Lane::Urgent as usize])
+    /// When it will have saved enough for a meeting and what follows, if it has a limit.
+    pub fn plentiful_at(&self) -> Option<Instant> {
+        Some(self.allowed(Duration::from_secs_f64(self.hourly? * PLENTY))[Lane::Urgent as usize])
     }
 
     pub fn spend(&mut self, now: Instant, airtime: Duration) {
@@ -83,23 +108,29 @@ impl Duty {
     /// The airtime in hand, reserve included.
     pub fn left(&self, now: Instant) -> Option<Duration> {
         let hourly = self.hourly?;
-        Some(Duration::from_secs_f64((self.credit + self.earned_by(hourly, now)).clamp(0.0, hourly * SAVED)))
+        Some(Duration::from_secs_f64((self.credit + self.earned_by(hourly, now)).clamp(0.0, hourly * self.parts.saved)))
     }
 
     /// By lane, how many frames of this airtime could go at once.
     pub fn frames_in_hand(&self, now: Instant, frame: Duration) -> [u8; 2] {
         let left = self.left(now).map_or(f64::INFINITY, |left| left.as_secs_f64());
-        [left, left - self.reserve].map(|airtime| (airtime / frame.as_secs_f64()) as u8)
+        [left, left - self.kept()].map(|airtime| (airtime / frame.as_secs_f64()) as u8)
     }
 
     /// The share of the time for which the radio could send more, and keep it up. It falls as the savings do.
     pub fn free(&self, now: Instant) -> f32 {
         let Some((hourly, left)) = self.hourly.zip(self.left(now)) else { return 1.0 };
-        (self.rate(hourly) * ((left.as_secs_f64() - self.reserve) / (hourly * SAVED / 2.0)).clamp(0.0, 1.0)) as f32
+        (self.rate(hourly) * ((left.as_secs_f64() - self.reserve) / (hourly * self.parts.saved / 2.0)).clamp(0.0, 1.0))
+            as f32
+    }
+
+    /// What the normal lane must leave.
+    fn kept(&self) -> f64 {
+        if self.lends_reserve { (self.reserve - LENT_S).max(0.0) } else { self.reserve }
     }
 
     fn rate(&self, hourly: f64) -> f64 {
-        hourly * (EARNED - (self.gift - GIFT)) / HOUR_S
+        hourly * self.parts.earned / HOUR_S
     }
 
     fn earned_by(&self, hourly: f64, now: Instant) -> f64 {
@@ -107,16 +138,15 @@ impl Duty {
     }
 
     fn earn(&mut self, hourly: f64, airtime: f64) {
-        self.credit = (self.credit + airtime).min(hourly * SAVED);
+        self.credit = (self.credit + airtime).min(hourly * self.parts.saved);
         let at_full_pace = (self.reserve + airtime * SET_ASIDE).min(self.first_reserve);
-        self.reserve = at_full_pace.max(self.reserve + airtime * LATER_SET_ASIDE).min(hourly * SAVED / 2.0);
+        self.reserve = at_full_pace.max(self.reserve + airtime * LATER_SET_ASIDE).min(hourly * self.parts.saved / 2.0);
     }
 }
 
 /// The share of the time for which a radio with this duty cycle can send for ever.
-/// For the lowest duty cycles it is up to a twentieth too high, since they pay for a larger gift.
 pub fn sustained_share(duty_cycle: f64) -> f64 {
-    if duty_cycle < 1.0 { duty_cycle * EARNED } else { 1.0 }
+    if duty_cycle < 1.0 { duty_cycle * Parts::of(duty_cycle).earned } else { 1.0 }
 }
 
 impl RadioSpec {
@@ -124,7 +154,7 @@ impl RadioSpec {
     pub fn can_send(&self) -> bool {
         let channel = Channel::new(*self);
         let burst = if self.is_modem() { Duration::from_nanos(channel.frame) } else { ip_burst(&channel, false) };
-        self.duty_cycle >= 1.0 || burst.as_secs_f64() <= self.duty_cycle * HOUR_S * SAVED
+        self.duty_cycle >= 1.0 || burst.as_secs_f64() <= self.duty_cycle * HOUR_S * Parts::of(self.duty_cycle).saved
     }
 }
 

@@ -132,6 +132,7 @@ impl Link {
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         self.now = self.now.max(now);
+        self.follow_only_copies(source);
         let reveille = self.compose_reveille(source, out);
         let transmit =
             reveille.or_else(|| self.compose(now, source, out)).or_else(|| self.compose_cast(now, source, out))?;
@@ -146,6 +147,17 @@ impl Link {
         self.duties[transmit.radio].spend(now, airtime);
         self.ration(transmit.radio);
         Some(transmit)
+    }
+
+    /// An only copy has the first claim on the air. The caller is asked only while that makes a difference.
+    fn follow_only_copies(&mut self, source: &mut impl Outbound) {
+        for modem in &mut self.modems {
+            let duty = &mut self.duties[modem.radio];
+            duty.lends_reserve = false;
+            modem.has_only_copy =
+                (modem.is_short(duty, self.now) || self.now < modem.talk_gate()) && source.has_only_copy();
+            duty.lends_reserve = modem.has_only_copy;
+        }
     }
 
     fn compose(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
@@ -345,6 +357,8 @@ impl Link {
             Place::Modem(place) => (self.modems[place].channel(), true),
         };
         let RadioReport { load, pace, .. } = self.radio_report(radio, now);
+        let budgeted =
+            if let Place::Modem(place) = self.places[radio] { self.modems[place].rationed_to(now) } else { None };
         Air {
             radio,
             is_modem,
@@ -352,9 +366,10 @@ impl Link {
             frame_bytes: channel.frame_bytes,
             bare_frame: Duration::from_nanos(channel.airtime(FRAME_OVERHEAD)),
             free: ((1.0 - load / if is_modem { MOST_MODEM_LOAD } else { 1.0 }) * pace)
-                .clamp(0.0, self.duties[radio].free(now)),
+                .clamp(0.0, self.duties[radio].free(now).min(budgeted.unwrap_or(1.0))),
             rationed_to: (now < self.allowed(radio)[Lane::Normal as usize])
-                .then(|| sustained_share(self.specs[radio].duty_cycle) as f32),
+                .then(|| sustained_share(self.specs[radio].duty_cycle) as f32)
+                .or(budgeted),
         }
     }
 

@@ -177,11 +177,17 @@ impl Common {
 
     /// How many times longer than usual to wait for an answer from `node`.
     pub fn stretch(&self, node: NodeId) -> u32 {
-        let radio = self.router.route(node).and_then(|hop| self.talk.radio_to(hop.via));
-        radio.map_or_else(
-            || self.stretches.iter().copied().min().unwrap_or(1),
-            |radio| self.stretches[radio] * self.talk.crowding(radio),
-        )
+        self.slowness(node) * self.radio_toward(node).map_or(1, |radio| self.talk.crowding(radio))
+    }
+
+    /// The same, on idle air.
+    pub fn slowness(&self, node: NodeId) -> u32 {
+        let least = || self.stretches.iter().copied().min().unwrap_or(1);
+        self.radio_toward(node).map_or_else(least, |radio| self.stretches[radio])
+    }
+
+    fn radio_toward(&self, node: NodeId) -> Option<usize> {
+        self.talk.radio_to(self.router.route(node)?.via)
     }
 
     /// The flow, created if need be and marked for planning. Planning removes it again once it is empty.

@@ -25,6 +25,8 @@ const SAVED_FOR_S: f64 = 10.0;
 const NEWS_BYTES: usize = 100;
 /// A modem on which that takes longer, as one under about 10 kbit/s does, is *narrow*.
 const NARROW_FROM_S: f64 = 0.1;
+/// So is one that hears more than a table of sensors holds. Their places in it would never settle.
+const NARROW_AMONG: u32 = 32;
 /// The free air is averaged over so many seconds as it falls, and so many as it rises.
 const EASE_SPANS_S: [f32; 2] = [20.0, 120.0];
 const MOST_CROWDING: f32 = 8.0;
@@ -54,6 +56,7 @@ pub struct Talk {
 struct Allowance {
     air: Air,
     met: usize,
+    heard: u32,
     /// The share of the air that has lately been free, as of `sampled_at`.
     ease: f32,
     sampled_at: Instant,
@@ -111,7 +114,7 @@ impl Talk {
         let pressing =
             purse(pressing_share, air.rationed_to.map_or(1.0, |share| share / 8.0 / pressing_share as f32).min(1.0));
         let mut sampled =
-            Allowance { air, met, ease: 1.0, sampled_at: now, usual: purse(idle_share, air.free), pressing };
+            Allowance { air, met, heard, ease: 1.0, sampled_at: now, usual: purse(idle_share, air.free), pressing };
         let Some(last) = self.allowances.get_mut(air.radio) else { return self.allowances.push(sampled) };
         for (last, sampled) in [(&mut last.usual, &mut sampled.usual), (&mut last.pressing, &mut sampled.pressing)] {
             last.earn(now);
@@ -192,7 +195,8 @@ impl Talk {
             pressing: round(allowance.pressing),
             lookups_at: allowance.pressing.ready_at(),
             is_modem: allowance.air.is_modem,
-            is_narrow: allowance.air.is_modem && allowance.price(NEWS_BYTES) > NARROW_FROM_S,
+            is_narrow: allowance.air.is_modem
+                && (allowance.price(NEWS_BYTES) > NARROW_FROM_S || allowance.heard >= NARROW_AMONG),
         }
     }
 

@@ -35,6 +35,10 @@ impl Outbound for Tap<'_> {
         self.source.lacks_second_disk()
     }
 
+    fn has_only_copy(&mut self) -> bool {
+        self.source.has_only_copy()
+    }
+
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {
         self.source.next_hop(destination)
     }

@@ -99,6 +99,8 @@ pub struct Access {
     window: f32,
     /// The share of its recent tries that failed, among those that were answered in the end.
     pub strain: f32,
+    /// The same among all its tries, calls included.
+    pub failing: f32,
     /// Until then a neighbour is expected to be receiving.
     hushed_until: Instant,
     /// How much quiet it lets pass after that. It is counted down across hushes, or a node among busy ones would starve.
@@ -132,6 +134,7 @@ impl Access {
             rests: Vec::new(),
             window: 1.0,
             strain: FIRST_STRAIN,
+            failing: 0.0,
             hushed_until: now,
             scatter: None,
             lent_until: now,
@@ -316,6 +319,13 @@ impl Access {
         for until in guest_until.into_iter().chain([&mut self.overdue_at]).filter(|until| now < **until) {
             *until = latest.clamp(*until, *until + airtime);
         }
+        // In a crowd a back-off runs only in quiet. The reply may be queued behind all that is heard.
+        if self.crowd > FEW {
+            self.rests
+                .iter_mut()
+                .filter(|(_, until)| self.heard_from < *until)
+                .for_each(|(_, until)| *until += airtime);
+        }
     }
 
     /// A datagram for this node has come from `peer`.
@@ -358,6 +368,7 @@ impl Access {
     /// The datagram that has just been sent asks for a reply. It counts as lost until that comes.
     pub fn ask(&mut self, peer: NodeId, reply_bytes: usize, dice: &mut impl Rng) {
         let (window, load) = (self.window(self.free_at), self.pressure(self.free_at));
+        self.failing += (f32::from(self.asked.is_some()) - self.failing) / STRAIN_MEMORY;
         (self.asked, self.scatter) = (Some((peer, self.free_at)), None);
         // Short frames are less likely to collide again, and do less harm if they do.
         let lot = dice.random::<f32>() * (reply_bytes as f32 / self.channel.frame_bytes as f32).min(1.0).sqrt();

@@ -28,6 +28,8 @@ const STILL_PART: u32 = 32;
 const MOST_SKIPPED: f32 = 5.0;
 /// However fast the radio, fixed nodes need no shorter pause to find a new link well within 60 s.
 const TIMELY_PAUSE: Duration = Duration::from_secs(15);
+/// One that has an only copy has three tries within the 30 s.
+const SEEKING_PAUSE: Duration = Duration::from_secs(9);
 /// All the beacons that a radio hears take a twentieth of its time at most.
 const CROWD_STRETCH: u32 = 20;
 /// Its own take an eighth of its duty cycle at most.
@@ -43,6 +45,8 @@ pub struct Beacons {
     sent_at: Option<Instant>,
     /// A beacon for the sake of a neighbour that is not met, and how many others have been heard since it was planned.
     answer: Option<(Instant, u8)>,
+    /// A beacon for the sake of an only copy.
+    seeking: Option<Instant>,
     /// Somebody has been heard since the last beacon who may not know this node.
     pub is_owed: bool,
     /// If this node sleeps: its period, and when the beacon that is due can first be heard.
@@ -65,6 +69,7 @@ impl Beacons {
             news_at: now,
             sent_at: None,
             answer: None,
+            seeking: None,
             is_owed: true,
             period: Duration::ZERO,
             held_until: now,
@@ -80,7 +85,7 @@ impl Beacons {
     }
 
     fn wanted_at(&self) -> Instant {
-        self.answer.map_or(self.regular, |(at, _)| at.min(self.regular))
+        self.answer.map(|(at, _)| at).into_iter().chain(self.seeking).fold(self.regular, Instant::min)
     }
 
     /// A frame has gone. It shows the neighbours that this node is there, and makes any that is new beacon in its turn.
@@ -91,11 +96,18 @@ impl Beacons {
         }
     }
 
-    /// Airtime that is earned after `full_at` cannot be saved, so it may as well go to finding a neighbour.
-    pub fn spend_overflow(&mut self, full_at: Instant, access: &Access, crowd: u32, lot: f32) {
-        let pause = (access.airtime(CALL_BYTES) * (CROWD_STRETCH * (1 + crowd))).max(TIMELY_PAUSE.mul_f32(0.6));
-        if let Some(sent_at) = self.sent_at {
-            self.regular = self.regular.min(full_at.max(sent_at + pause) + access.frames(lot));
+    /// Has it beacon every few seconds from that time on, whatever its duty cycle, or no longer.
+    pub fn seek_from(&mut self, from: Option<Instant>, access: &Access, crowd: u32, lot: f32) {
+        let pause = || (access.airtime(CALL_BYTES) * (CROWD_STRETCH * (1 + crowd))).max(SEEKING_PAUSE);
+        self.seeking = from.zip(self.sent_at).map(|(from, sent_at)| from.max(sent_at + pause()) + access.frames(lot));
+    }
+
+    /// A neighbour that looks for company may have an only copy, so its answer does not wait while airtime is plentiful.
+    pub fn answer_from_savings(&mut self, now: Instant, access: &Access, crowd: u32, lot: f32) {
+        let pause = access.airtime(CALL_BYTES) * (CROWD_STRETCH * (1 + crowd));
+        let rested_at = self.sent_at.map_or(now, |at| now.max(at + pause / 2));
+        if let Some((at, _)) = &mut self.answer {
+            *at = (*at).min(rested_at + access.frames(NEWS_WITHIN).max(pause / 4).mul_f32(lot));
         }
     }
 
@@ -151,6 +163,7 @@ impl Beacons {
         }
         (self.regular, self.sent_at, self.answer) =
             (now + pause.mul_f32(dice.random_range(0.75..1.0)), Some(now), None);
+        self.seeking = None;
         self.is_owed = is_cut_off || self.role.is_carrier();
         pause + self.period
     }

@@ -137,9 +137,11 @@ impl Modem {
                 self.attempts.entry(id).and_modify(|attempt| attempt.at = attempt.at.min(at));
             }
         }
-        if let Some(full_at) = duty.full_at().filter(|_| is_lacking && self.attempts.is_empty()) {
-            self.beacons.spend_overflow(full_at, &self.access, self.widest_crowd(), self.lot);
+        if duty.plentiful_at().is_some_and(|at| at <= self.now) {
+            self.beacons.answer_from_savings(self.now, &self.access, self.widest_crowd(), self.lot);
         }
+        let from = duty.plentiful_at().filter(|_| is_lacking && self.attempts.is_empty());
+        self.beacons.seek_from(from, &self.access, self.widest_crowd(), self.lot);
     }
 
     /// A newcomer that is receiving bursts hears nobody else, except just after its own beacon.
@@ -156,7 +158,8 @@ impl Modem {
 
     pub(super) fn call_pause(&mut self, id: NodeId) -> Duration {
         let peer = &self.peers[&id];
-        let first = SPREAD * peer.rivals();
+        // A hub that is drowned has counted fewer callers than they hear of each other.
+        let first = SPREAD * peer.rivals().max(if peer.role != Role::Sensor { self.crowd as f32 } else { 0.0 });
         // The peer may be deaf, or be drowned by more callers than it can count.
         let doublings = ((f32::from(peer.calls) - EAGER_CALLS) / CALLS_A_DOUBLING).clamp(0.0, MOST_DOUBLINGS);
         let backed_off = first.clamp(LEAST_SPREAD, SPREAD * POST_CROWD) * doublings.exp2();

@@ -25,7 +25,7 @@ impl Modem {
     }
 
     pub fn sent_cast(&mut self, bytes: usize) {
-        self.access.sent(self.now, bytes);
+        self.spend(bytes);
         self.access.count_as_cast(bytes);
     }
 

@@ -107,7 +107,6 @@ impl Modem {
             self.excuse_sleep(id);
         }
         self.count_frame(id, header, is_sequel, out.len());
-        self.pay_for_aside(id, out.len());
         if is_suspect {
             self.access.narrow(SUSPECT_WINDOW * self.access.stretch().powi(2));
         }
@@ -115,6 +114,7 @@ impl Modem {
     }
 
     fn count_frame(&mut self, id: NodeId, header: Header, is_sequel: bool, bytes: usize) {
+        self.spend(bytes);
         let (cue, Some(meeting)) = (header.cue, self.meetings.get_mut(&id)) else { return };
         if is_sequel {
             meeting.price.sequels = meeting.price.sequels.saturating_add(1);
@@ -123,7 +123,6 @@ impl Modem {
             // The replies to its knocks have narrowed the back-off, and must not hide that the parcel keeps failing.
             self.access.widen(f32::from(meeting.price.tries));
         }
-        self.access.sent(self.now, bytes);
         self.beacons.sent_frame(self.now, &self.access);
         if cue.invites() {
             meeting.turns.invite(self.now, meeting.exchange.last_sent);

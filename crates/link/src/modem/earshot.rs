@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::access::Access;
 use super::beacons::first_pause;
 use super::peer::Peer;
-use super::wire::{BARE_BYTES, CUT_OFF, Call, Handle};
+use super::wire::{BARE_BYTES, CUT_OFF, Call, Handle, Purpose};
 use super::{CHECKS_PART, Elsewhere, Modem, handle_of};
 use crate::ip::{FEW, MAX_ABSENT_PEERS};
 use crate::wire::Level;
@@ -23,6 +23,8 @@ const ALL_MET_WITHIN: Duration = Duration::from_secs(5);
 const MOST_FLAGGED_DOWN: usize = 3;
 /// A crowd slows its neighbours, so a lie about one is bounded.
 const LARGEST_CROWD: u32 = 960;
+/// A beacon lowers what is known of a hub's crowd by one part in this many, at most.
+const CROWD_MEMORY: u32 = 16;
 /// Until its first beacon, a node is taken to beacon every so many frames.
 const ASSUMED_INTERVAL: f32 = 200.0;
 /// The silence of a peer that is met calls for a probe after so many of its beacons, or so many if it is watched or can move.
@@ -132,10 +134,19 @@ impl Modem {
         (peer.incarnation, peer.called_at) = (call.incarnation, now);
         (peer.depth, peer.followers) = (if call.is_joining { CUT_OFF } else { call.depth }, call.followers);
         peer.joining = call.is_joining.then(|| (call.depth, peer.joining.map_or(now, |(_, since)| since)));
-        // A post or carrier that is back has yet to count its crowd, and cannot while that drowns it.
-        let is_back =
-            call.role.is_carrier() || call.role == Role::Post && (meeting.is_none() || peer.live_session().is_none());
-        let crowd = call.crowd.get().min(LARGEST_CROWD).max(if is_back { peer.crowd } else { 0 });
+        // A hub that is back has yet to count its crowd, and cannot while that drowns it. So its word lowers the
+        // crowd only in a meeting, and step by step.
+        let least = match call.role {
+            Role::Sensor => 0,
+            _ if meeting.is_some()
+                && peer.live_session().is_some()
+                && matches!(call.purpose, Purpose::Beacon { .. }) =>
+            {
+                peer.crowd - peer.crowd.div_ceil(CROWD_MEMORY)
+            }
+            _ => peer.crowd,
+        };
+        let crowd = call.crowd.get().clamp(least, LARGEST_CROWD);
         (peer.address, peer.role, peer.crowd) = (address, call.role, crowd);
         if let Some(meeting) = meeting.filter(|_| peer.live_session().is_some()) {
             meeting.proven_at = now;
@@ -199,6 +210,7 @@ impl Modem {
         if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.is_present) {
             (peer.is_present, peer.offer) = (false, None);
             self.crowd -= 1;
+            self.recount();
             self.note_movement();
         }
     }
@@ -216,18 +228,24 @@ impl Modem {
         }
     }
 
-    /// Drops from the crowd those who have long been silent, and forgets those that have no session or are longest gone.
+    /// Drops from the crowd those who have long been silent, and forgets the longest gone, and sensors with no session.
     pub(super) fn take_roll(&mut self) {
         let lingers = assumed_interval(&self.access);
         let has_left = |peer: &Peer| !peer.is_present || self.now > peer.heard_at + 4 * peer.interval + lingers;
         let gone = self.peers.iter().filter(|(id, peer)| has_left(peer) && !self.meetings.contains_key(id));
-        let mut gone: Vec<_> = gone.map(|(id, peer)| (peer.session.is_some(), peer.heard_at, *id)).collect();
+        let mut gone: Vec<_> =
+            gone.map(|(id, peer)| (peer.session.is_some() || peer.role != Role::Sensor, peer.heard_at, *id)).collect();
         gone.sort_unstable();
-        for (place, (has_session, _, id)) in gone.into_iter().rev().enumerate() {
-            if has_session && place < MAX_ABSENT_PEERS { self.lose(id) } else { self.forget(id) }
+        for (place, (is_of_use, _, id)) in gone.into_iter().rev().enumerate() {
+            if is_of_use && place < MAX_ABSENT_PEERS { self.lose(id) } else { self.forget(id) }
         }
+        self.recount();
+    }
+
+    fn recount(&mut self) {
         let present = self.peers.values().filter(|peer| peer.is_present);
         self.largest_crowd = present.map(|peer| peer.crowd).max().unwrap_or(0);
+        self.review_budget();
     }
 
     /// Whom a beacon names as parted. A peer that missed the end of a meeting would otherwise take each beacon for a sign

@@ -94,10 +94,10 @@ impl Exchange {
         self.sending[Lane::Urgent as usize].unacked_bytes() > 0
     }
 
-    /// The room that the next frame needs for the urgent lane's sake. A record that has yet to be pulled is taken to be short.
-    pub fn urgent_bytes(&self) -> usize {
-        let urgent = &self.sending[Lane::Urgent as usize];
-        urgent.unacked_bytes().max(urgent.due.map_or(0, |_| SHORT_RECORD_BYTES)) + Body::MOST_EXTRA_BYTES
+    /// The room that the next frame needs for a lane's sake. A record that has yet to be pulled is taken to be short.
+    pub fn wanted_bytes(&self, lane: Lane) -> usize {
+        let lane = &self.sending[lane as usize];
+        lane.unacked_bytes().max(lane.due.map_or(0, |_| SHORT_RECORD_BYTES)) + Body::MOST_EXTRA_BYTES
     }
 
     pub fn loaded_bytes(&self) -> usize {

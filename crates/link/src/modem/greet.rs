@@ -23,7 +23,7 @@ const IN_VAIN_AFTER: u8 = 12;
 const MOST_RESPONSES: usize = 3;
 /// About what a certificate and half of a handshake add to a call, and the length of a meeting's first frame.
 const CERTIFICATE_BYTES: usize = 100;
-const HANDSHAKE_BYTES: usize = 48;
+pub const HANDSHAKE_BYTES: usize = 48;
 const FIRST_FRAME_BYTES: usize = 60;
 
 #[derive(Clone, Copy)]

@@ -11,7 +11,7 @@ use super::access::Access;
 use super::exchange::Exchange;
 use super::price::Price;
 use super::turns::Turns;
-use super::wire::Cue;
+use super::wire::{BARE_BYTES, Cue};
 use crate::Lane;
 
 /// A silent peer is suspected once the usual loss gives its silence less than the first chance, and given up at the second.
@@ -32,6 +32,9 @@ const CHALLENGED_TRIES: u8 = 4;
 /// An exchange takes two tries at the 30% loss that is supported, unless the load is so high that frames collide.
 const FAIR_TRIES: u8 = 3;
 const CALM: f32 = 0.4;
+/// Under a duty cycle, so many tries of a silent peer may come from the savings. Each later one is earned so many times over.
+const BRISK_TRIES: u8 = 3;
+const LATER_TRIES_STRETCH: f32 = 1.5;
 
 pub struct Meeting {
     pub exchange: Exchange,
@@ -45,6 +48,10 @@ pub struct Meeting {
     /// When a frame or call last came that is known to be the peer's.
     pub proven_at: Instant,
     pub is_watched: bool,
+    /// Its normal lane has just been given something to send.
+    pub is_woken: bool,
+    /// The peer has sent something in the normal lane, so receipts may have to go back this way.
+    pub has_fed: bool,
     /// One of its ends is a carrier.
     pub can_move: bool,
     /// The peer's beacon has suggested that the meeting is over. Handles are shared, so only a probe can tell.
@@ -99,6 +106,8 @@ impl Meeting {
             probe_at: now,
             proven_at: now,
             is_watched: false,
+            is_woken: false,
+            has_fed: false,
             can_move: false,
             is_doubted: false,
             is_challenged: false,
@@ -161,6 +170,14 @@ impl Meeting {
     /// Whether the peer's silence is too long for the usual loss to explain. It is then tried briskly, with short frames.
     pub fn is_suspect(&self, access: &Access) -> bool {
         self.unanswered.is_some_and(|asks| asks.silent_tries >= 3) && self.chance_of_silence(access) < SUSPECT_CHANCE
+    }
+
+    /// A silent peer may be dead, or be saving up for its reply. Either way, tries must not use up what a duty cycle has saved.
+    pub fn next_try_at(&self, access: &Access) -> Instant {
+        let silent = self.unanswered.filter(|asks| access.share < 1.0 && asks.silent_tries >= BRISK_TRIES);
+        silent.map_or(Instant::ZERO, |asks| {
+            asks.last_at + access.airtime(BARE_BYTES).mul_f32(LATER_TRIES_STRETCH / access.share)
+        })
     }
 
     fn chance_of_silence(&self, access: &Access) -> f32 {

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `wire` | the layout of frames and calls |
 //! | `access`, `load` | when the radio may send, and how busy it is |
-//! | `asides` | sparing a neighbour that hears far more |
+//! | `budget` | its share of a crowded channel |
 //! | `beacons` | when it beacons |
 //! | `peer`, `earshot` | who is heard, met or not |
 //! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
@@ -17,8 +17,8 @@
 //! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
 
 mod access;
-mod asides;
 mod beacons;
+mod budget;
 mod calling;
 mod casts;
 mod choice;
@@ -50,6 +50,7 @@ use rand_chacha::ChaCha20Rng;
 
 use self::access::Access;
 use self::beacons::Beacons;
+use self::budget::Budget;
 use self::calling::Attempt;
 pub use self::choice::Elsewhere;
 use self::foreign::Overheard;
@@ -90,8 +91,11 @@ pub struct Modem {
     lot: f32,
     /// When it last had the airtime for a full frame of the normal lane.
     afforded_at: Instant,
-    /// When its [asides](Self::aside_stretch) will have been paid for.
-    asides_paid_at: Instant,
+    budget: Budget,
+    /// The next hop toward a post.
+    uplink: Option<NodeId>,
+    /// See [`Outbound::has_only_copy`](crate::Outbound::has_only_copy).
+    pub has_only_copy: bool,
     casting_turns: Option<CastingTurns>,
     depth: Depth,
     peers: BTreeMap<NodeId, Box<Peer>>,
@@ -142,7 +146,9 @@ impl Modem {
             beacons: Beacons::new(role, now, &access, &mut dice),
             lot: dice.random(),
             afforded_at: now,
-            asides_paid_at: now,
+            budget: Budget::default(),
+            uplink: None,
+            has_only_copy: false,
             casting_turns: None,
             depth: if role == Role::Post { 0 } else { CUT_OFF },
             peers: BTreeMap::new(),
@@ -187,6 +193,8 @@ impl Modem {
 
     pub fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
         if let Some(meeting) = self.meetings.get_mut(&peer) {
+            meeting.is_woken |=
+                lane == Lane::Normal && meeting.exchange.due(lane).is_none_or(|due| self.now < due) && by <= self.now;
             meeting.exchange.wake(lane, by);
         }
     }

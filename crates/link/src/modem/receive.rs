@@ -165,6 +165,7 @@ impl Modem {
         meeting.turns.heard(now, meeting.exchange.last_acked, wish == Cue::More);
         if cue.asks() {
             meeting.turns.wanted = wants;
+            meeting.has_fed |= has_normal;
             let is_urgent = has_urgent || wish == Cue::Knock;
             let lane = if (has_normal || wish == Cue::More) && !is_urgent { Lane::Normal } else { Lane::Urgent };
             let at = match wish {
@@ -179,6 +180,9 @@ impl Modem {
         if cue.invites() {
             meeting.turns.invited(now + self.access.round_trip() / 2, header.follows);
             meeting.turns.yields_until = now;
+        }
+        if !body.is_short && cue.asks() {
+            meeting.turns.relieved(now);
         }
         self.take_answer(id, cue, body.is_short, arrived, bytes);
         self.hear(id);
@@ -199,6 +203,8 @@ impl Modem {
             meeting.succeeded();
         }
         self.access.answered(now, id, bytes, false);
+        // A poll asks nothing of the peer's airtime for this lane, which may hold the answers that the peer waits for.
+        let is_short = is_short && !(asks.last_cue == Cue::Trade);
         if !is_short && meeting.exchange.due(Lane::Normal).is_none() {
             meeting.turns.drained();
         } else if (is_short || asks.last_cue == Cue::More) && !cue.invites() {
@@ -209,6 +215,7 @@ impl Modem {
             }
             // A reply to an earlier frame does not show that the peer knows of the backlog.
             let will_be_polled = asks.last_cue == Cue::More && acked >= asks.last_number && !was_crossed;
+            meeting.turns.awaits_relief = is_short && !will_be_polled;
             meeting.turns.declined(now, will_be_polled, &self.access, &mut self.dice);
         }
         if asks.last_cue == Cue::Knock && cue == Cue::Done && arrived > 1 {

@@ -41,10 +41,11 @@ impl Modem {
         }
     }
 
-    /// A reveille waits for the replies that this radio owes, unless they would invite a burst and so shut it out.
+    /// A reveille is talk. It also waits for the replies that this radio owes, unless they would invite a burst and so shut it out.
     pub fn reveille_gate(&self) -> Instant {
         let owed = self.meetings.values().filter_map(|meeting| meeting.owed).filter(|owed| owed.cue == Cue::Ask);
-        owed.map(|owed| owed.at + Duration::from_micros(1)).fold(self.access.reveille_gate(), Instant::max)
+        owed.map(|owed| owed.at + Duration::from_micros(1))
+            .fold(self.access.reveille_gate().max(self.talk_gate()), Instant::max)
     }
 
     /// How long the modems take to hand over a datagram.

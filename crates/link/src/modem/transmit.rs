@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Role};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -10,11 +10,12 @@ use super::Modem;
 use super::access::GATHER;
 use super::beacons::first_pause;
 use super::compose::Means;
-use super::greet::Response;
+use super::greet::{HANDSHAKE_BYTES, Response};
 use super::meeting::{Meeting, Owed};
 use super::peer::Peer;
-use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, MOST_FOLLOWERS, Purpose};
+use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, Header, MOST_FOLLOWERS, Purpose};
 use crate::duty::Duty;
+use crate::ip::FEW;
 use crate::wire::Level;
 use crate::{Lane, MAX_BANNER_BYTES, MIN_MTU, Outbound};
 
@@ -66,6 +67,8 @@ impl Modem {
     pub fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut impl Outbound, out: &mut Vec<u8>) -> bool {
         self.now = self.now.max(now);
         self.set_distance(source.distance());
+        self.uplink = source.next_hop(NodeId::ANY_POST);
+        self.break_step();
         self.seek_second_disk(duty, source);
         loop {
             let (mut next, mut starved, is_starved) = (None, Vec::new(), self.is_starved(duty));
@@ -76,7 +79,9 @@ impl Modem {
                 starved.extend((is_starved && at <= self.now && one.needs_full_frame()).then_some(one));
             });
             let is_afforded = !self.means(duty).is_short;
-            let written = match starved.choose(&mut self.dice).copied().or(next) {
+            let next = starved.choose(&mut self.dice).copied().or(next);
+            let is_talk = next.is_some_and(|next| self.is_talk(next));
+            let written = match next {
                 None => return false,
                 Some(Move::Response) => {
                     self.responses.pop_front().and_then(|(id, it)| self.write_response(id, it, out))
@@ -93,17 +98,27 @@ impl Modem {
             if written.is_some() {
                 self.lot = self.dice.random();
                 self.afforded_at = if is_afforded { self.now } else { self.afforded_at };
+                self.budget.talked_at = if is_talk { self.now } else { self.budget.talked_at };
                 return true;
             }
         }
     }
 
-    fn is_short(&self, duty: &Duty) -> bool {
-        self.now < duty.allowed(self.access.airtime(self.access.channel.frame_bytes))[Lane::Normal as usize]
+    /// Whether the normal lane lacks the airtime for a full frame.
+    pub fn is_short(&self, duty: &Duty, now: Instant) -> bool {
+        now < duty.allowed(self.access.airtime(self.access.channel.frame_bytes))[Lane::Normal as usize]
+    }
+
+    /// The length of frame that the normal lane saves up for. The end of an only copy waits for no more than it needs.
+    fn gathered_bytes(&self, duty: &Duty) -> usize {
+        let waiting = self.meetings.values().filter(|one| one.exchange.due(Lane::Normal).is_some());
+        let longest =
+            || waiting.map(|one| BARE_BYTES + Header::COUNTS_BYTES + one.exchange.wanted_bytes(Lane::Normal)).max();
+        duty.lends_reserve.then(longest).flatten().unwrap_or(usize::MAX)
     }
 
     fn is_starved(&self, duty: &Duty) -> bool {
-        self.is_short(duty)
+        self.is_short(duty, self.now)
             && self.afforded_at + self.access.frames(STARVED_AFTER / self.access.share) <= self.now
             && (!self.attempts.is_empty()
                 || !self.responses.is_empty()
@@ -115,7 +130,8 @@ impl Modem {
         let bytes = duty.left(self.now).map_or(usize::MAX, |left| channel.bytes_within(left.as_nanos() as u64));
         let frame = self.access.airtime(channel.frame_bytes);
         Means {
-            is_short: self.is_short(duty) && !self.is_starved(duty),
+            is_short: self.now < duty.allowed(self.price(self.gathered_bytes(duty)))[Lane::Normal as usize]
+                && !self.is_starved(duty),
             room: bytes.min(channel.frame_bytes).saturating_sub(BARE_BYTES),
             frames: duty.frames_in_hand(self.now, frame),
         }
@@ -133,15 +149,25 @@ impl Modem {
         self.access.airtime(bytes.clamp(CALL_BYTES, self.access.channel.frame_bytes))
     }
 
+    fn is_talk(&self, one: Move) -> bool {
+        match one {
+            Move::Ask { peer, .. } => !self.is_on_the_way(peer),
+            Move::Beacon => self.role == Role::Sensor,
+            Move::Response | Move::Reply(_) | Move::Invited(_) => false,
+        }
+    }
+
     /// Names each thing that there is to send, with the earliest that it may go.
     fn list_moves(&self, duty: &Duty, mut list: impl FnMut(Instant, Move)) {
-        let mut list = |at: Instant, one| match one {
-            Move::Ask { peer, lane, .. } => list(self.reach(peer, lane, at.max(self.aside_gate(peer))), one),
-            _ => list(at, one),
+        let talk_gate = self.talk_gate();
+        let mut list = |at: Instant, one| {
+            let at = if at < talk_gate && self.is_talk(one) { talk_gate } else { at };
+            list(if let Move::Ask { peer, lane, .. } = one { self.reach(peer, lane, at) } else { at }, one);
         };
         // Replies and urgent frames wait only for their own airtime. The normal lane saves up for a full frame, so as to
         // gather more in it, and so does a call, which a handshake may follow.
         let (mut least, mut allowed) = (self.paid_at(duty, BARE_BYTES), self.paid_at(duty, usize::MAX));
+        allowed[Lane::Normal as usize] = self.paid_at(duty, self.gathered_bytes(duty))[Lane::Normal as usize];
         if self.is_starved(duty) {
             allowed = [allowed[Lane::Urgent as usize]; 2];
             least = allowed;
@@ -154,10 +180,22 @@ impl Modem {
         }
         let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(free_at));
         if let Some((_, response)) = self.responses.front() {
-            list(call_at.max(self.access.reply_gate(matches!(response, Response::Proceed))), Move::Response);
+            let paid_at = match response {
+                // A hub that is short of airtime serves those that it has met before it takes in more.
+                Response::Proceed if self.crowd > FEW && !self.meetings.is_empty() => allowed[Lane::Normal as usize],
+                // The handshake has been paid for, and nothing long follows its last word.
+                Response::Answer if !self.is_starved(duty) => {
+                    self.paid_at(duty, CALL_BYTES + HANDSHAKE_BYTES)[Lane::Urgent as usize]
+                }
+                _ => call_at,
+            };
+            list(
+                free_at.max(paid_at).max(self.access.reply_gate(matches!(response, Response::Proceed))),
+                Move::Response,
+            );
         }
         // A reply saves up for its urgent bytes too, or a long record would go a few bytes at a time.
-        let bytes_for = |peer| BARE_BYTES + self.meetings[&peer].exchange.urgent_bytes();
+        let bytes_for = |peer| BARE_BYTES + self.meetings[&peer].exchange.wanted_bytes(Lane::Urgent);
         let replies = || meetings().filter_map(|(&peer, meeting)| Some((peer, meeting.owed?)));
         let first = replies().min_by_key(|(_, owed)| (owed.lane, owed.since)).map(|(peer, _)| peer);
         // Frames for others leave what the oldest reply is saving, or its peer would never have one.
@@ -174,13 +212,14 @@ impl Modem {
             let reserved_until = self.access.reserved_until();
             let at =
                 if is_pressing || reserved_until <= at { at } else { reserved_until + self.access.frames(self.lot) };
-            let paid_at = Instant::ZERO + (allowed[lane as usize] - Instant::ZERO).saturating_sub(REPLIES_BORROW);
+            let paid_at = Instant::ZERO + (least[lane as usize] - Instant::ZERO).saturating_sub(REPLIES_BORROW);
             list(free_at.max(at).max(paid_at).max(urgent_at(peer)), Move::Reply(peer));
         }
         let gate = gates[Lane::Normal as usize].max(call_at);
         let turn = |peer: NodeId| peer.0.wrapping_sub(self.last_asked.0).wrapping_sub(1);
         for (&peer, meeting) in meetings() {
-            let (rested_at, mut allowed) = (self.access.rested_at(peer), allowed);
+            let (rested_at, mut allowed) =
+                (self.access.rested_at(peer).max(meeting.next_try_at(&self.access)), allowed);
             allowed[Lane::Urgent as usize] = urgent_at(peer);
             let rested_at = rested_at.max(self.access.receiving_until(self.peers[&peer].handle, self.lot));
             let rested_at = self.passes_on_until(peer).map_or(rested_at, |until| until.max(rested_at));
@@ -271,9 +310,6 @@ impl Modem {
         *out = self.seal.seal(&call.to_bytes());
         debug_assert!(out.len() <= MIN_MTU);
         tracing::trace!(len = out.len(), ?purpose, "calling");
-        self.access.sent(self.now, out.len());
-        if let Purpose::Greeting { to, .. } = purpose {
-            self.pay_for_aside(to, out.len());
-        }
+        self.spend(out.len());
     }
 }

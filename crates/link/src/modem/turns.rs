@@ -39,11 +39,16 @@ const SHORT_YIELD: f32 = 12.0;
 const MOST_DECLINES: u8 = 3;
 /// Amid carriers a backlog always waits only so many frames, or a whole pass could go by meanwhile.
 const YIELD_IN_A_PASS: f32 = 60.0;
+/// A crowd is spread over the time of one frame for each, less the first of these, and over the second at most.
+const BEARABLE_ROUND: Duration = Duration::from_secs(6);
+const WIDEST_SPREAD: Duration = Duration::from_secs(20);
 
 /// The normal lane's turns in one meeting, both ways.
 #[derive(Default)]
 pub struct Turns {
     declines: u8,
+    /// The last was for the peer's lack of airtime, and promised no poll.
+    pub awaits_relief: bool,
     /// Until then it sends only if it is invited.
     pub yields_until: Instant,
     /// Until then this node may begin a burst that the peer's neighbours leave room for, of so many frames.
@@ -88,6 +93,13 @@ impl Turns {
         self.declines = (self.declines + 1).min(MOST_DECLINES);
     }
 
+    /// The peer has airtime again. No poll will say so.
+    pub fn relieved(&mut self, now: Instant) {
+        if std::mem::take(&mut self.awaits_relief) {
+            self.yields_until = self.yields_until.min(now);
+        }
+    }
+
     /// Whether the peer waits to be polled.
     pub fn is_awaited(&self) -> bool {
         self.waits_since.is_some()
@@ -120,6 +132,21 @@ impl Host {
 }
 
 impl Modem {
+    /// Loggers that go by the clock all speak in the same second, and each modem would queue its frame before it heard of
+    /// the others. So where a hub needs many seconds to hear its crowd, a sensor that has been silent first waits at random.
+    pub(super) fn break_step(&mut self) {
+        for (id, meeting) in &mut self.meetings {
+            if std::mem::take(&mut meeting.is_woken) && self.role == Role::Sensor && self.peers[id].role != Role::Sensor
+            {
+                let round = self.access.frames(self.peers[id].crowd as f32);
+                let spread = round.saturating_sub(BEARABLE_ROUND).min(WIDEST_SPREAD);
+                if !spread.is_zero() && self.access.free_at + spread < self.now {
+                    meeting.turns.yields_until = meeting.turns.yields_until.max(self.now + spread.mul_f32(self.lot));
+                }
+            }
+        }
+    }
+
     /// When to poll a peer whose backlog was declined.
     pub(super) fn poll_at(&self, id: NodeId) -> Option<Instant> {
         self.meetings[&id].turns.waits_since.and_then(|_| self.room_at(id))
@@ -184,7 +211,7 @@ impl Modem {
         let mut others = self
             .meetings
             .iter()
-            .filter(|(other, _)| **other != id && self.is_listening(**other))
+            .filter(|(other, _)| **other != id && self.is_listening(**other) && !self.is_held_back(**other))
             .map(|(_, meeting)| meeting);
         others
             .any(|one| one.exchange.due(Lane::Urgent).is_some_and(|at| at <= self.now) && !one.is_suspect(&self.access))
@@ -196,8 +223,8 @@ impl Modem {
         let is_way_on = |other| self.role == Role::Sensor || self.peers[other].depth < self.depth;
         let mut backlogs =
             self.meetings.iter().filter(|(other, one)| **other != id && one.exchange.has_more(Lane::Normal));
-        let is_behind =
-            self.host.credit < 1.0 && backlogs.any(|(other, _)| is_way_on(other) && self.is_listening(*other));
+        let is_behind = self.host.credit < 1.0
+            && backlogs.any(|(other, _)| is_way_on(other) && self.is_listening(*other) && !self.is_held_back(*other));
         let idle = IDLE * (SPARSE as f32 / self.crowd.max(SPARSE) as f32).powi(2);
         (!self.is_pressed(id)).then(|| if is_behind { self.access.load.below_at(idle) } else { Instant::ZERO })
     }

@@ -91,6 +91,31 @@ fn restarts_renew_nothing() {
     }
 }
 
+/// The worst hour begins with full savings, and ends on a copy of the node that has never run.
+#[test]
+fn savings_and_a_repeated_first_start_stay_within_the_allowance() {
+    for duty_cycle in [0.01, 0.015, 0.1] {
+        let mut mesh = pair(LORA, duty_cycle);
+        mesh.run_until(3000.0);
+        mesh.flood(1, 0, Lane::Urgent);
+        mesh.run_until(6400.0);
+        mesh.restart(1);
+        mesh.nodes[1].link.take_first_airtime();
+        mesh.flood(1, 0, Lane::Urgent);
+        mesh.run_until(7000.0);
+        within("the share of the allowance that was used", worst_hour(&mut mesh) / duty_cycle, 0.93..=1.0);
+    }
+}
+
+#[test]
+fn at_one_percent_a_radio_saves_up_for_ten_full_frames() {
+    let mut mesh = pair(LORA, 0.01);
+    mesh.run_until(3000.0);
+    mesh.send(1, 0, Lane::Urgent, 220, 10);
+    mesh.run_until(3030.0);
+    assert_eq!(mesh.nodes[0].received.len(), 10);
+}
+
 #[test]
 fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
     for (profile, count) in [(LORA, 20), (IP, 150)] {

@@ -1,6 +1,6 @@
 //! Hands what the link reports to the relay, the decrees or the outbox, and gives the link what they have to send.
 
-use embermesh_bundle::{Malformed, NodeId, Reader, Wire};
+use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Reader, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound};
 use embermesh_routing::Gossip;
 use embermesh_wire::object::Cast;
@@ -204,6 +204,13 @@ impl Outbound for Core {
 
     fn lacks_second_disk(&mut self) -> bool {
         self.relay.lacks_second_disk(&self.common)
+    }
+
+    fn has_only_copy(&mut self) -> bool {
+        let is_own = |id: &&FlowId| {
+            id.source == self.common.me && id.class != Class::Control && !self.common.keyring.is_for_me(**id)
+        };
+        self.common.flows.keys().filter(is_own).any(|id| !self.common.flows[id].on_one_disk().is_empty())
     }
 
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {

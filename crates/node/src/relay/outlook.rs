@@ -146,7 +146,7 @@ impl<'a> Outlook<'a> {
                 || !self.active.intersection(&self.flow.relay.still_wanted).is_empty()
                 || self.view.router.mended_by(self.id.destination).is_some_and(|by| by > self.view.now)
         };
-        let is_on_quick_modems = self.view.modem_frame.is_some() && self.view.stretch(self.id.destination) == 1;
+        let is_on_quick_modems = self.view.modem_frame.is_some() && self.view.slowness(self.id.destination) == 1;
         let is_pressing = is_owed && (!is_on_quick_modems || was_under_way());
         if is_pressing || self.view.doubts_route(self.id, self.flow) {
             Some(Demand::Owed)

@@ -1,5 +1,6 @@
 //! Radios whose frames collide.
 
+mod budget;
 mod bursts;
 mod carriers;
 mod haste;
@@ -8,6 +9,7 @@ mod load;
 mod meddling;
 mod meetings;
 mod outside;
+mod rations;
 mod security;
 
 use embermesh_bundle::Role;

@@ -128,7 +128,20 @@ impl View<'_> {
         let (informant, heard_at) = self.scheme.informant(post)?;
         let neighbour = self.neighbours.get(&informant)?;
         // Since an earlier meeting it may have restarted, and have this node's own news for its best. That would be a loop.
-        (heard_at >= neighbour.opened_at && !self.was_slower_to_miss(post, neighbour)).then_some((informant, heard_at))
+        let is_misleading = self.was_slower_to_miss(post, neighbour) || self.came_by_carrier(post, neighbour, heard_at);
+        (heard_at >= neighbour.opened_at && !is_misleading).then_some((informant, heard_at))
+    }
+
+    /// On modems a carrier's news goes on spreading long after it has left. It is then known by being older than the visit.
+    fn came_by_carrier(&self, post: NodeId, neighbour: &Neighbour, heard_at: Instant) -> bool {
+        let (around, Some(hello)) = (&self.ways.environs, &neighbour.last_hello) else { return false };
+        let is_older = |&(of, age_s): &(NodeId, u16)| {
+            of == post && hello.heard_at < around.carrier_came_at + Duration::from_secs(age_s.into())
+        };
+        around.has_seen_a_carrier()
+            && heard_at >= around.carrier_came_at
+            && self.talk.is_on_a_modem(neighbour.node)
+            && hello.profile.news.iter().any(is_older)
     }
 
     /// Whether a neighbour's news may be fresher only because it noticed later that a route had ended for both.

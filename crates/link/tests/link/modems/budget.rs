@@ -1,0 +1,41 @@
+//! A crowd leaves its hub the quiet to hear it in.
+
+use embermesh_link::Lane;
+
+use super::*;
+
+/// Sensors that have met a post on a hill. Each hears one other sensor.
+fn bowl(profile: Profile, sensors: usize) -> Mesh {
+    let mut mesh = Mesh::star(profile, [Role::Post, Role::Sensor], sensors, 0.05);
+    (1..sensors).step_by(2).for_each(|sensor| mesh.connect(sensor, sensor + 1, 0.0..FOREVER, 0.05));
+    while mesh.seconds() < frames(profile, 20_000.0) {
+        mesh.run_until(mesh.seconds() + frames(profile, 20.0));
+        mesh.nodes[0].met.clone().into_iter().for_each(|sensor| mesh.set_hops(sensor, 1));
+        (1..sensors).step_by(2).for_each(|sensor| mesh.nodes[sensor].link.want(id(sensor + 1), true));
+    }
+    assert!(mesh.nodes[1..].iter().all(|sensor| sensor.met.len() == 2));
+    mesh
+}
+
+/// Returns how many of one reading from each sensor arrive within 30 s.
+fn speak_together(mesh: &mut Mesh) -> usize {
+    (1..mesh.nodes.len()).for_each(|sensor| mesh.send(sensor, 0, Lane::Normal, 55, 1));
+    mesh.run_until(mesh.seconds() + 30.0);
+    mesh.nodes[0].received.len()
+}
+
+#[test]
+fn sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard() {
+    assert_eq!(speak_together(&mut bowl(modem(250_000, 500), 200)), 200);
+}
+
+#[test]
+fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
+    let mut mesh = bowl(SUB_GHZ, 60);
+    (1..60).step_by(2).for_each(|sensor| mesh.flood(sensor, sensor + 1, Lane::Urgent));
+    mesh.run_until(mesh.seconds() + 300.0);
+    assert_eq!(speak_together(&mut mesh), 60);
+    let span = mesh.seconds()..mesh.seconds() + 300.0;
+    mesh.run_until(span.end);
+    assert!((1..60).step_by(2).all(|sensor| mesh.nodes[sensor + 1].bytes_from(sensor, span.clone()) > 0));
+}
