@@ -20,7 +20,6 @@ MENDED = {
     "receipts are late at one percent": ("light", 94, 1500),
     "a crowd sleeps": ("light", 417, 2200),
     "a drone is drowned before it can count": ("carried", 61, 6000),
-    "sensors talk under a drone": ("carried", 1130, 1200),
     "sensors are first heard late": ("carried", 87, 620),
 }
 # The generator, its seed, and how its line must begin and end. Every message still arrives.

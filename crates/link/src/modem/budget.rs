@@ -26,6 +26,8 @@ const CREDIT: f32 = 1.0;
 const MOST_DEBT: f32 = 4.0;
 /// Some talk mends routes, so even a radio that is never out of debt talks this often.
 const LONGEST_SILENCE: Duration = Duration::from_secs(180);
+/// A hub that has left so many calls unanswered may be deaf to this radio.
+const PATIENT_CALLS: u8 = 32;
 
 #[derive(Default)]
 pub struct Budget {
@@ -53,7 +55,7 @@ impl Modem {
 
     pub(super) fn review_budget(&mut self) {
         // What drowns a neighbour may well reach its own receiver, so hidden rivals count whether or not tries fail.
-        let hidden = (self.largest_crowd as f32 - UNEVEN * self.crowd as f32 - FEW as f32).max(0.0);
+        let hidden = self.hidden_among(self.largest_crowd);
         let trouble =
             (self.access.failing / FAILING).min(1.0).powi(2) * (self.access.load.peak(self.now) / BUSY).min(1.0);
         let rivals = hidden + trouble * (self.widest_crowd().saturating_sub(FEW) as f32 - hidden);
@@ -83,14 +85,27 @@ impl Modem {
     }
 
     pub(super) fn is_on_the_way(&self, id: NodeId) -> bool {
-        let peer = &self.peers[&id];
-        if [self.role, peer.role] != [Role::Sensor; 2] || self.is_cut_off() && peer.depth < self.depth {
-            return true;
-        }
-        let Some(meeting) = self.meetings.get(&id) else { return self.is_cut_off() && self.meetings.is_empty() };
-        self.uplink == Some(id)
-            || meeting.has_fed && peer.depth > self.depth
-            || meeting.is_watched && !self.is_cut_off()
-            || self.has_only_copy && meeting.exchange.due(Lane::Normal).is_some()
+        let (peer, meeting) = (&self.peers[&id], self.meetings.get(&id));
+        let may_take_only_copy = meeting.map_or(self.is_cut_off() && self.meetings.is_empty(), |meeting| {
+            self.has_only_copy && meeting.exchange.due(Lane::Normal).is_some()
+        });
+        let is_on_a_route = match meeting {
+            _ if self.uplink == Some(id) => true,
+            _ if self.is_cut_off() => peer.depth < self.depth,
+            Some(meeting) => meeting.is_watched || meeting.has_fed && peer.depth > self.depth,
+            None => false,
+        };
+        [self.role, peer.role] != [Role::Sensor; 2] || may_take_only_copy || is_on_a_route && !self.awaits_a_hub()
+    }
+
+    /// Whether it is calling a hub with a hidden crowd. A way round by other sensors would only drown that hub further.
+    fn awaits_a_hub(&self) -> bool {
+        let mut called = self.attempts.keys().map(|id| &self.peers[id]);
+        called
+            .any(|peer| peer.role != Role::Sensor && peer.calls < PATIENT_CALLS && self.hidden_among(peer.crowd) > 0.0)
+    }
+
+    fn hidden_among(&self, crowd: u32) -> f32 {
+        (crowd as f32 - UNEVEN * self.crowd as f32 - FEW as f32).max(0.0)
     }
 }
