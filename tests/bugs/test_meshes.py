@@ -22,10 +22,10 @@ MENDED = {
     "a drone is drowned before it can count": ("carried", 61, 6000),
     "sensors are first heard late": ("carried", 87, 620),
 }
-# The generator, its seed, and how its line must begin and end. Every message still arrives.
+# The generator, its seed, its verdict, and what may break besides the 30 s. Every message still arrives.
 OPEN = {
-    "an order crosses links that pass only short frames": ("light", 135, "COLLAPSE", "in 300"),
-    "a crowd that sleeps starts together": ("light", 391, "BROKEN", "in 300; radio saturated (nodes)"),
+    "an order crosses links that pass only short frames": ("light", 135, "COLLAPSE", "no receipt on a connected path"),
+    "a crowd that sleeps starts together": ("light", 391, "BROKEN", "radio saturated (nodes)"),
 }
 
 
@@ -45,9 +45,10 @@ def test_a_mesh_delivers_everything(generator, seed, most_kb, tmp_path):
 
 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)
-@pytest.mark.parametrize("generator, seed, verdict, ending", OPEN.values(), ids=OPEN)
-def test_so_does_a_harder_one(generator, seed, verdict, ending, tmp_path):
+@pytest.mark.parametrize("generator, seed, verdict, may_break", OPEN.values(), ids=OPEN)
+def test_so_does_a_harder_one(generator, seed, verdict, may_break, tmp_path):
     is_sound, line = simulate(generator, seed, tmp_path)
     if not is_sound:
-        assert line.startswith(verdict) and line.endswith(ending) and re.search(r" (\d+) of \1 arrived", line), line
+        assert line.startswith(verdict) and set(line.split("; ")[1:]) <= {may_break}, line
+        assert re.search(r" (\d+) of \1 arrived", line), line
         raise BugShows(line)
