@@ -267,7 +267,8 @@ impl<'a> Curator<'a> {
             *right = if note.bond == Bond::Heard { *right } else { Tenure::Guarded };
             listed.extend(note.charter().members.contains(me.0.into()).then_some(note.charter().content));
         }
-        let chartered: BTreeSet<_> = rights.keys().copied().collect();
+        // A stub outweighs the end of a charter, since an issuer on an old disk may not have known of that stub.
+        let chartered: BTreeSet<_> = objects.charters.contents().collect();
         // Whoever has promised to keep a stub may be its last disk, and a stub is of no use without its object.
         let is_kept =
             |stub: &&HeldStub| premises.common.flows.get(&stub.flow).is_some_and(|flow| flow.kept().contains(stub.seq));

@@ -41,5 +41,6 @@ fn send_what_was_spooled_by(release: &str, days_away: u32) {
         agent.transferred(0, outgoing.ticket, Transferred::Acknowledged);
     }
     sent.sort();
-    assert_eq!(sent, [b"export-1", b"export-2"]);
+    // From 0.5.0, the node holds an export, and the spool's copy ends with the node's.
+    assert_eq!(sent, if release < "0.5.0" { &[b"export-1", b"export-2"][..] } else { &[] });
 }

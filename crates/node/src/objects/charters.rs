@@ -103,6 +103,11 @@ impl Charters {
         self.all.values().map(|filed| &filed.note).filter(|note| !note.has_ended())
     }
 
+    /// The objects that some charter vouches for, though it may have ended.
+    pub fn contents(&self) -> impl Iterator<Item = Content> {
+        self.all.values().map(|filed| filed.note.charter().content)
+    }
+
     pub fn awaits_a_sync(&self) -> bool {
         self.all.values().any(|filed| filed.embargo.is_some())
     }
@@ -196,8 +201,8 @@ impl Charters {
     /// Saves the charter of each of these objects, whatever the others take. It may be the last, and no part moves without it.
     pub fn keep_those_of(&mut self, contents: &BTreeSet<Content>, common: &mut Common) {
         for content in contents {
-            let all = self.all.values_mut().filter(|it| !it.note.has_ended() && it.note.charter().content == *content);
-            let longest = all.max_by_key(|filed| filed.note.left_ms(common));
+            let all = self.all.values_mut().filter(|it| it.note.charter().content == *content);
+            let longest = all.max_by_key(|filed| (!filed.note.has_ended(), filed.note.left_ms(common)));
             if longest.is_some_and(|filed| !filed.slot.is_written() && filed.write(common)) {
                 common.vault.sync();
             }

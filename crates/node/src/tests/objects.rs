@@ -369,3 +369,22 @@ fn a_drone_remembers_through_a_restart_that_an_island_needs_it() {
     }
     assert!(stored(&mut mesh, 4) > SHORT);
 }
+
+#[test]
+fn a_restored_issuer_does_not_end_the_file_of_an_order_that_it_has_forgotten() {
+    let mut mesh = five(&[(1, 2), (4, 5)], &[]);
+    let first = send(&mut mesh, SHORT);
+    mesh.run_for(2);
+    let backup = mesh.hosts[&1].disk.snapshot();
+    send(&mut mesh, SHORT);
+    mesh.run_for(60);
+    mesh.cut(1, 2);
+    mesh.start_on(1, backup);
+    first.into_iter().for_each(|id| _ = mesh.call(1, Request::Cancel(id)));
+    mesh.run_for(5);
+    mesh.connect(1, 2);
+    mesh.run_for(60);
+    mesh.connect(2, 4);
+    mesh.run_for(300);
+    assert!(MEMBERS.iter().all(|&member| mesh.bodies(member).last() == Some(&&*file(SHORT))));
+}
