@@ -2,8 +2,9 @@
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Bar, Class, Instant, MessageId, NodeId, Role};
+use embermesh_lab::explore::{FIRST_RADIOS, search};
 use embermesh_lab::sim::{Harness, Options};
-use embermesh_node::Tariff;
+use embermesh_node::{Tariff, Tuning};
 use embermesh_workload::{Contact, Radio, Workload};
 
 const WIFI: usize = 0;
@@ -289,4 +290,10 @@ fn a_lossy_modem_is_not_given_up_for_a_radio_that_bars_its_readings() {
             mesh.run_for(30.0);
         }
     }
+}
+
+#[test]
+fn the_first_seeds_of_the_search_find_nothing() {
+    let found = search(FIRST_RADIOS..FIRST_RADIOS + 60, Tuning::default(), |_| {});
+    assert!(found.failures.is_empty(), "{:#?}", found.failures);
 }

@@ -41,6 +41,7 @@ impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
         match seed {
             super::FIRST_KEYS.. => super::keys::draw(seed, tuning),
+            super::FIRST_RADIOS.. => super::radios::draw(seed, tuning),
             super::FIRST_SLEEP.. => super::sleep::draw(seed, tuning),
             super::FIRST_SHARED.. => super::sharing::draw(seed, tuning),
             FIRST_OVERLOAD..FIRST_DAMAGE => overload::draw(seed, Options { tuning, ..Options::default() }),

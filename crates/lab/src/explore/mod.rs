@@ -12,6 +12,7 @@ mod objects;
 mod operator;
 mod overload;
 mod packing;
+mod radios;
 mod script;
 mod sharing;
 mod shrink;
@@ -63,6 +64,8 @@ pub const FIRST_SHARED: u64 = 9_000_000_000;
 pub const FIRST_SLEEP: u64 = 10_000_000_000;
 /// The seeds from here on give cases of several of those kinds, with late announcements, rotations and revocations.
 pub const FIRST_KEYS: u64 = 11_000_000_000;
+/// The seeds from here on give cases with a second radio, which may be metered, or stay faint or deaf.
+pub const FIRST_RADIOS: u64 = 10_500_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;
