@@ -220,7 +220,8 @@ impl Case {
         let changes_keys =
             self.options.newcomer.is_some() || self.twists.iter().any(|(_, twist)| matches!(twist, Twist::Keys(_)));
         if changes_keys {
-            inside.keys_known_s = self.heal_s + RECOVERY_S;
+            inside.keys_known_s =
+                if self.demand == Demand::Recovery { self.heal_s + RECOVERY_S } else { self.settled_s };
             keys::check_last_copies(&script, &record, &inside, &mut findings);
         }
         inside.findings.0.extend(findings.0);

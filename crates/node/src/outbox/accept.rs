@@ -191,7 +191,7 @@ impl Source<'_> {
             _ => Ok(()),
         }?;
         let flow = FlowId { destination: to, source: self.io.me, class, epoch: self.io.epoch };
-        if self.io.keyring.awaits_key(&flow) { Err(Refusal::FindingPost) } else { Ok(()) }
+        if self.io.keyring.awaits_key(&flow) { Err(Refusal::AwaitingKey) } else { Ok(()) }
     }
 
     /// Checks an application's envelope, and gives the message its numbers.

@@ -149,7 +149,7 @@ fn a_wiped_sensor_puts_off_a_retry_until_it_has_its_destinations_key_again() {
         mesh.roster = founders;
         mesh.burn(1);
         mesh.start(1);
-        assert_eq!(mesh.submit(1, retry.clone(), b"smoke"), Err(Refusal::FindingPost));
+        assert!(mesh.submit(1, retry.clone(), b"smoke").is_err_and(|refusal| refusal.is_temporary()));
         decrees.iter().for_each(|ruling| mesh.publish(1, ruling.clone()));
         assert_eq!(mesh.submit(1, retry, b"smoke"), Ok(booking.id));
     }
