@@ -18,6 +18,11 @@
 
 **Cost.** One small note for each flow, at a node that has lost a disk.
 
+## A few bad bytes counted as a lost disk
+
+Shrunk, seeds 3000900064 and 7000100209 both damage a store before its first start has committed. Such a store had no checksum of its notes, so any damage at all was taken for a loss.
+Enrolment now writes the checksum, which costs two records of a few bytes. The test is `a_few_bad_bytes_before_the_first_start_are_no_lost_disk`.
+
 ## What is left
 
 Each keeps its test or seeds that are expected to fail.

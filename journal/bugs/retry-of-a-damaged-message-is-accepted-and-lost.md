@@ -25,4 +25,4 @@
 Two pages can take a message and its outline, and leave its key. The retry was still called a repeat, in about one seed of 75. On a damaged store, a key whose message is unknown now counts as a booking of an earlier start, so the message goes again under its id.
 That left 6 of 1,500, in which compaction had wiped out the damage before the retry. A note now says that the store has had damage.
 
-Such a task gives way to a later one and is reported expired, as after a lost disk. A file of 4 to 64 KiB, or one for a group, that has only a key and has lost its first outline or its last is still not sent again. The key does not say whether it went as a stub.
+Such a task gives way to a later one and is reported expired, as after a lost disk. A file for a group that has only a key, and has lost a member's outline too, is still not sent again. The key does not say whether it went as a stub.

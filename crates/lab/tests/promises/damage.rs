@@ -312,3 +312,10 @@ fn spoil_each_sector_of_a_lone_source(sizes: &[(Class, usize)]) {
         }
     }
 }
+
+#[test]
+fn a_few_bad_bytes_before_the_first_start_are_no_lost_disk() {
+    for script in [include_str!("cases/3000900064.jsonl"), include_str!("cases/7000100209.jsonl")] {
+        assert_eq!(Case::from_script(script, Tuning::default()).unwrap().symptoms(), []);
+    }
+}

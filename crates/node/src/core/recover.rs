@@ -60,8 +60,10 @@ pub fn enrol(store: &mut dyn Store) -> Result<(), OpenError> {
         return Err(OpenError::NotEmpty);
     }
     let mark = EnrolmentNote { version: FORMAT_VERSION, lost_at: None }.to_record();
-    for _ in 0..2 {
-        store.put(&mark).map_err(|_: Full| OpenError::NoRoom)?;
+    // With no checksum, any damage before the first start would count as a lost disk.
+    let checksum = Checksum(0).to_record();
+    for note in [&mark, &checksum, &mark, &checksum] {
+        store.put(note).map_err(|_: Full| OpenError::NoRoom)?;
     }
     let commit = store.begin_commit();
     Ok(store.end_commit(commit.run())?)

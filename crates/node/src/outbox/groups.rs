@@ -10,8 +10,8 @@ use embermesh_wire::name_extension;
 use embermesh_wire::piece::Extension;
 
 use super::accept::{check_lifetime, stored_bytes};
-use super::identity::Identity;
 use super::identity::refill::Repeat;
+use super::identity::{IdSource, Identity};
 use super::object::{self, STUB_BYTES, Stub, is_spreadable, takers_of_stubs};
 use super::{Draft, Source};
 use crate::keys::{MOST_KEY_BYTES, digest};
@@ -114,8 +114,17 @@ fn write_portions(
     portions: &mut Vec<Portion>,
 ) -> Result<(), Refusal> {
     let lens = carried_lens(source, group, body.len() as u64);
-    let identify =
-        |(one, &len): (&Envelope, _)| source.identify(one, one.key.as_deref().map(digest), len, Some(fingerprint));
+    // A key does not say whether its file went as a stub, and a plain copy would then take the ids of later messages.
+    let may_have_been_shorter = group.bookings.is_empty() && is_spreadable(group.class, body.len() as u64);
+    let identify = |(one, &len): (&Envelope, _)| {
+        let identity = source.identify(one, one.key.as_deref().map(digest), len, Some(fingerprint));
+        match identity {
+            Ok(Identity::New(IdSource::Retried(booking, _))) if may_have_been_shorter => {
+                Ok(Identity::Repeat(booking.id))
+            }
+            _ => identity,
+        }
+    };
     let identities: Vec<_> = envelopes.iter().zip(lens.values()).map(identify).collect();
     blame(group.members.iter().zip(identities.iter().map(|identity| identity.clone().err())))?;
     let identities: Vec<_> = identities.into_iter().flatten().collect();
