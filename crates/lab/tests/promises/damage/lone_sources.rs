@@ -134,6 +134,22 @@ fn two_bad_pages_take_no_more_of_a_backlog_than_lay_there() {
     }
 }
 
+/// An open bug: a message and its outline lie only a page apart.
+#[test]
+#[should_panic(expected = "is unreported")]
+fn what_two_bad_pages_take_is_reported() {
+    for page in 0..8 {
+        let mut mesh = unpacked_pair();
+        move_to_a_card(&mut mesh, 2);
+        let ids: Vec<_> = (0..100).map(|_| mesh.reading(2, 1, 60.0)).collect();
+        mesh.act(2, [Kill]);
+        mesh.disk(2).scramble_at(page * PAGE_BYTES as u64, 2 * PAGE_BYTES);
+        mesh.act(2, [Start]);
+        mesh.meet(1, 2, 200.0);
+        ids.into_iter().for_each(|id| assert!(!mesh.outcomes(id).is_empty(), "{id} is unreported"));
+    }
+}
+
 #[test]
 fn the_first_cases_of_the_search_keep_every_promise() {
     let failed = |seed| Some((seed, Case::from_seed(seed, Default::default()).symptoms().pop()?));
