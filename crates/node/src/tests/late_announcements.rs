@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::Outcome::Delivered;
-use embermesh_api::{Address, Envelope, Fingerprint, Intent, Refusal, Reply, Request, Visit};
+use embermesh_api::{Address, Envelope, Fingerprint, Intent, Reply, Request, Visit};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{NodeId, Role};
