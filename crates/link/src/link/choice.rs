@@ -59,7 +59,9 @@ impl Link {
                     while let Some(down) = self.ip.events.pop_front() {
                         self.pass_on(down);
                     }
-                    self.modems[..place].iter_mut().for_each(|modem| modem.set_elsewhere(peer, Some(Elsewhere::Worse)));
+                    self.modems[..place]
+                        .iter_mut()
+                        .for_each(|modem| modem.set_elsewhere(peer, Some(Elsewhere::Slower)));
                     self.modems[place].set_elsewhere(peer, None);
                     self.set_elsewhere(place + 1, peer, Some(Elsewhere::Better));
                 }

@@ -16,12 +16,16 @@ const MOST_TRIES_BESIDE_ANOTHER: u8 = 8;
 const MAKES_WAY_FOR: Duration = Duration::from_secs(10);
 const AVOIDED_FOR: Duration = Duration::from_secs(60);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(180);
+/// Beside a slower modem each failure doubles the rest, since each trial ends a meeting that may take minutes to renew.
+const MOST_DOUBLINGS: u32 = 6;
 
 /// How the radio on which a peer is met compares with this modem.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Elsewhere {
     Better,
     Worse,
+    /// The same, but it is a modem, which bars nothing and costs no money.
+    Slower,
 }
 
 impl Modem {
@@ -69,16 +73,25 @@ impl Modem {
     /// A meeting is about to be given up.
     pub(super) fn note_failure(&mut self, id: NodeId) {
         if let Some(peer) = self.peers.get_mut(&id).filter(|_| self.meetings[&id].is_challenged) {
-            peer.failure = Some((self.now, peer.failure.is_some_and(|(at, _)| self.now < at + FORGIVEN_AFTER)));
+            let recent = peer.failure.filter(|&(at, repeats)| self.now < at + FORGIVEN_AFTER * (1 << repeats));
+            peer.failure = Some((self.now, recent.map_or(0, |(_, repeats)| MOST_DOUBLINGS.min(repeats + 1))));
         }
     }
 
     /// Any radio is better than one that has just failed.
     pub(super) fn is_met_on(&self, radio: Elsewhere, peer: NodeId) -> bool {
         let elsewhere = self.elsewhere.get(&peer).copied();
-        let rest = |is_repeat| if is_repeat && elsewhere.is_some() { AVOIDED_FOR } else { MAKES_WAY_FOR };
+        let rest = |repeats: u32| match elsewhere.filter(|_| repeats > 0) {
+            Some(Elsewhere::Slower) => AVOIDED_FOR * (1 << (repeats - 1)),
+            Some(_) => AVOIDED_FOR,
+            None => MAKES_WAY_FOR,
+        };
         let failure = self.peers.get(&peer).and_then(|peer| peer.failure);
-        let is_avoided = failure.is_some_and(|(at, is_repeat)| self.now < at + rest(is_repeat));
-        if is_avoided { radio == Elsewhere::Better } else { elsewhere == Some(radio) }
+        let is_avoided = failure.is_some_and(|(at, repeats)| self.now < at + rest(repeats));
+        if is_avoided {
+            radio == Elsewhere::Better
+        } else {
+            elsewhere.is_some_and(|it| (it == Elsewhere::Better) == (radio == Elsewhere::Better))
+        }
     }
 }

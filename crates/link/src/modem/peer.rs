@@ -53,8 +53,8 @@ pub struct Peer {
     pub is_wanted: bool,
     /// How many more of its frames are answered by saying that their meeting is over.
     pub closes_left: u8,
-    /// When their last meeting failed beside another radio, and whether the one before had just done so too.
-    pub failure: Option<(Instant, bool)>,
+    /// When their last meeting failed beside another radio, and how many in a row had done so before it.
+    pub failure: Option<(Instant, u32)>,
     /// When it listens, if it sleeps.
     pub hours: Option<Hours>,
 }
