@@ -49,3 +49,14 @@ longer rest would keep a class that the other radio bars from a modem that has r
 
 Those seven are all beside a metered radio, and stay open. On the same unused seeds, none of 1,920 outright failures of
 one radio made a message late.
+
+## The search
+
+The seeds from 10,500,000,000 give each link a second one that is sound, faint, deaf or missing. Of the first 5,000, 22
+failed. Most of those that were looked at had a modem at a duty cycle of 1% beside a faint, fast one. Each trial of the
+fast one ends a meeting that takes minutes to renew, and some messages never arrived. So beside a slower modem the rest now
+doubles with each failure, up to 32 minutes. Of eight such seeds, six then passed, and the other two delivered everything.
+
+Of the 1,000 unused seeds from 10,500,100,000, four fail: -198 and -424 never fall quiet, -328 saturates a radio, and -534
+leaves a message undelivered. They are not traced. Seeds 10500004011 and -4774, in which a node starts 2,000 times, did not
+end in minutes. The range draws no tariff, foreign packet or long period, which only the scripted tests have.
