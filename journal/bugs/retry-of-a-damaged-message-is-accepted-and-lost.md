@@ -26,3 +26,7 @@ Two pages can take a message and its outline, and leave its key. The retry was s
 That left 6 of 1,500, in which compaction had wiped out the damage before the retry. A note now says that the store has had damage.
 
 Such a task gives way to a later one and is reported expired, as after a lost disk. A file for a group that has only a key, and has lost a member's outline too, is still not sent again. The key does not say whether it went as a stub.
+
+A message that went again in this way was at first answered with `repeat: false`, which failed three of the search's first 500 cases with damage (`a_message_that_goes_again_under_its_key_is_still_called_a_repeat`).
+
+**Still open.** In 4 of 3,000 seeds a message is lost though its retry was accepted (`every_retry_after_damage_arrives`). They are not shrunk. I guessed that the outline of a later piece kept the retry from writing that piece, but mending those first changed none of them.

@@ -78,6 +78,9 @@ impl Source<'_> {
                 Err(Refusal::BookingLapsed) if matches!(place, IdSource::Retried(..)) => {}
                 verdict => verdict?,
             }
+            // Damage may have left only its key.
+            let is_repeat =
+                matches!(place, IdSource::Retried(..)) && matches!(self.id_under(key, to, class, None), Ok(Some(_)));
             let mut draft = refused.note(to, class, self.check_envelope(envelope, len, place))?;
             refused.note(to, class, self.write_whole(&mut draft, body))?;
             let accepted = refused.note(to, class, self.accept(&draft, key, fingerprint))?;
@@ -85,7 +88,7 @@ impl Source<'_> {
                 Some((_, pieces)) => pieces.insert(draft.pieces()),
                 None => written.push((draft.id.flow, draft.pieces().into())),
             }
-            Ok(accepted)
+            Ok(Accepted { is_repeat, ..accepted })
         };
         let results: Vec<_> = batch.iter().map(&mut submit).collect();
         self.outbox.listed_in_batch = None;

@@ -157,3 +157,19 @@ fn the_first_cases_of_the_search_keep_every_promise() {
     let seeds = (0..300).chain([100_132, 100_504, 100_684]).map(|seed| FIRST_LONE_SOURCE + seed);
     assert_eq!(Vec::from_iter(seeds.filter_map(failed)), []);
 }
+
+#[test]
+fn a_message_that_goes_again_under_its_key_is_still_called_a_repeat() {
+    for seed in [3_000_000_059, 3_000_000_204, 3_000_000_232] {
+        assert_eq!(Case::from_seed(seed, Default::default()).symptoms(), [], "{seed}");
+    }
+}
+
+/// An open bug, whose cause is not traced.
+#[test]
+#[should_panic(expected = "lost after a retry")]
+fn every_retry_after_damage_arrives() {
+    let failed = |seed| Some((seed, Case::from_seed(seed, Default::default()).symptoms().pop()?.detail));
+    let seeds = [3_900_000_579, 3_920_000_564, 3_920_001_372, 3_920_001_842];
+    assert_eq!(Vec::from_iter(seeds.into_iter().filter_map(failed)), [], "lost after a retry");
+}
