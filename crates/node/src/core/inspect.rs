@@ -155,8 +155,13 @@ impl Core {
                     .ledgers()
                     .get(&id.flow)
                     .map(|ledger| Fate::Ended(Ending::of(id.seq, &ledger.tally)));
-                let state = ledger.as_ref().unwrap_or(&fate).state().unwrap_or(State::Unknown);
-                (state, (state == State::Overdue).then(|| "its destination to say how it ended".into()))
+                match ledger.as_ref().unwrap_or(&fate).state().unwrap_or(State::Unknown) {
+                    State::Expired if ledger.is_some() && id.flow.destination == NodeId::ANY_POST => {
+                        (State::Unknown, Some("nothing here; only its source knows whether another post had it".into()))
+                    }
+                    State::Overdue => (State::Overdue, Some("its destination to say how it ended".into())),
+                    state => (state, None),
+                }
             }
         };
         let age_s = stamp.map(|stamp| self.common.clock.age(stamp).least as f64 / 1000.0);

@@ -1,5 +1,6 @@
 //! Messages for any post, where the posts change or have different parts of them.
 
+use embermesh_api::status::State;
 use embermesh_api::{Entry, Outcome, Request};
 use embermesh_bundle::Class::{Bulk, Reading};
 use embermesh_bundle::Role::{Post, Sensor};
@@ -57,6 +58,13 @@ fn it_is_in_doubt_as_soon_as_the_only_post_that_has_not_answered_is_revoked() {
     mesh.run_for(3600);
     assert_eq!(mesh.outcomes(id), [Outcome::InDoubt]);
     assert!(mesh.status(2).counters.pieces_sent < sent + 10);
+}
+
+#[test]
+fn a_post_that_never_had_it_does_not_trace_it_as_expired() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Post], &[]);
+    let id = cancel_what_was_delivered_at(3, &mut mesh);
+    assert_eq!([1, 3].map(|post| mesh.core(post).trace(id).state), [State::Unknown, State::Delivered]);
 }
 
 #[test]
