@@ -1,6 +1,7 @@
 """The MQTT bridge on bad links, behind backlogs, and while posts and consumers come and go."""
 
 import base64
+import json
 import os
 import re
 import shutil
@@ -12,6 +13,10 @@ from contextlib import suppress
 
 import pytest
 import test_mqtt
+from paho.mqtt.client import Client, MQTTv5
+from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 from rig import PATIENCE_S, eventually
 from test_console import photograph
 from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks, troubles
@@ -22,11 +27,15 @@ broker, other_fleet = test_mqtt.broker, test_mqtt.other_fleet
 
 
 class Link:
-    """A way to the broker. `passes` sees what the post sends, and may lose it, or raise OSError to cut the link."""
+    """A way to the broker. `passes` sees what the post sends, and may lose it, or raise OSError to cut the link.
+
+    `has_given` sees what the post has just been sent.
+    """
 
     def __init__(self, broker, passes=lambda sent, count: True):
         self.listener, self.broker, self.passes = socket.create_server(("127.0.0.1", 0)), broker, passes
         self.port, self.is_up, self.ends = self.listener.getsockname()[1], True, []
+        self.has_given = lambda _: None
         threading.Thread(target=self.accept, daemon=True).start()
 
     def accept(self):
@@ -47,6 +56,8 @@ class Link:
                 count += len(sent)
                 if not is_from_post or self.passes(sent, count):
                     sink.sendall(sent)
+                if not is_from_post:
+                    self.has_given(sent)
         with suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
 
@@ -507,3 +518,26 @@ def test_what_a_consumer_had_as_the_node_lost_its_disk_is_not_called_expired(rig
     eventually(lambda: "overdue" in outcomes(sensor, alert))
     rig.restart(1)
     assert eventually(lambda: set(outcomes(sensor, alert)) - {"overdue"}) == {"in_doubt"}
+
+
+@pytest.mark.parametrize("qos", [0, 1])
+def test_a_request_with_long_properties_is_refused_and_holds_up_no_other(rig, broker, qos):
+    post = broker.start_post()
+    broker.await_subscription()
+    publisher, properties = Client(CallbackAPIVersion.VERSION2, protocol=MQTTv5), Properties(PacketTypes.PUBLISH)
+    properties.UserProperty = [("note", "x" * 60_000)] * 9
+    publisher.username_pw_set("post", "two words")
+    publisher.connect("127.0.0.1", broker.port)
+    publisher.loop_start()
+    publisher.publish("embermesh/1/send", json.dumps(task("long")), qos, properties=properties)
+    assert eventually(lambda: broker.replies(None))[0]["refused"]["cause"] == "bad_request"
+    publisher.disconnect()
+    publisher.loop_stop()
+    broker.publish(task("land"))
+    assert eventually(lambda: texts_of_tasks(post)) == ["land"]
+
+
+def test_a_file_is_published_with_its_name(rig, broker):
+    post, _ = start_device(rig, broker)
+    post.send_order("3", b"{}", file="evacuate.geojson", key="map", lifetime_s=600)
+    assert await_published(broker, "bulk/1")[0]["name"] == "evacuate.geojson"

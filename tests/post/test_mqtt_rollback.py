@@ -397,6 +397,35 @@ def test_an_order_that_has_begun_is_finished_without_the_broker(rig, broker):
     eventually(lambda: len(texts_of_tasks(post)) == len(members))
 
 
+def test_an_acceptance_comes_though_the_broker_is_killed_while_the_node_is_accepting(rig, broker):
+    members = list(range(10, 310))
+    rig.enrol_more("".join(f"{number},sensor,,\n" for number in members))
+    link = Link(broker)
+    post = broker.start_post(port=link.port)
+    broker.await_subscription()
+    leave_and_have_the_broker_save(rig, broker)
+    link.has_given = lambda given: b"evacuate" in given and link.cut_for_good()
+    publish_as_another(broker, {"members": members, "key": "all", "lifetime_s": 600, "text": "evacuate"})
+    eventually(lambda: texts_of_tasks(post))
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    link.is_up = True
+    assert "refused" not in eventually(lambda: broker.replies("all"))[0]
+
+
+def test_the_brokers_repeat_of_a_first_try_is_the_same_task_at_a_post_that_has_lost_its_disk(rig, broker):
+    link = Link(broker, lambda sent, _: b'"key":"land"' not in sent or link.cut_for_good())
+    post = broker.start_post(port=link.port)
+    broker.await_subscription()
+    booking = post.book(Outgoing(3, "land", "task")).booking
+    broker.publish(task("land", booking=booking, first_try=True))
+    eventually(lambda: not link.is_up)
+    rig.kill(1)
+    lose_the_nodes_disk(rig)
+    link.passes, link.is_up = lambda *_: True, True
+    rig.restart(1)
+    assert eventually(lambda: broker.replies("land"))[0] == {"key": "land", "id": booking.split(".")[0]}
+
+
 def test_a_repeat_that_waits_for_a_subscriber_withholds_no_expiry_report(rig, broker):
     subscribe_only_to(broker, "nothing")
     have_the_broker_save(rig, broker)

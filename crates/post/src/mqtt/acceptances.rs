@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
+use serde_json::Value;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -23,6 +24,30 @@ const MOST_KEPT: usize = 20_000;
 /// The broker may have lost the publisher's subscription too.
 const UNHEARD_REST: Duration = Duration::from_secs(1);
 
+/// Call it before each reply. An acceptance replaces the last under its key, and a refusal removes that.
+pub fn note_reply(post: &Post, reply: &Value) {
+    let key = reply["key"].as_str().unwrap_or_default().to_owned();
+    // A broker may refuse a long one and hang up, and yet have taken the acknowledgement behind it.
+    let payload = reply.get("refused").is_none().then(|| short_form(reply).as_ref().unwrap_or(reply).to_string());
+    post.with(|Picture { intake, .. }, at| {
+        intake.acceptances.remove(&key);
+        if intake.acceptances.len() >= MOST_KEPT {
+            let mut by_age: Vec<_> = intake.acceptances.iter().map(|(key, it)| (it.at, key.clone())).collect();
+            by_age.sort_unstable();
+            by_age[..MOST_KEPT / 2].iter().for_each(|(_, key)| _ = intake.acceptances.remove(key));
+        }
+        if let Some(payload) = payload {
+            intake.acceptances.insert(key, Acceptance { payload, at, is_marked: false });
+        }
+    });
+}
+
+/// An order's reply without its members. `None` for any other reply.
+pub fn short_form(reply: &Value) -> Option<Value> {
+    let mut order = reply.as_object()?.clone();
+    order.remove("members").map(|_| order.into())
+}
+
 /// It lasts for one connection.
 pub struct Acceptances {
     post: Post,
@@ -38,26 +63,15 @@ impl Acceptances {
         Self { post, topic, taken: Mutex::default(), news: Notify::new() }
     }
 
-    /// Call it before each reply, with its `payload` if it is an acceptance.
-    pub fn replace(&self, key: &String, payload: Option<String>) {
-        self.post.with(|Picture { intake, .. }, at| {
-            intake.acceptances.remove(key);
-            if intake.acceptances.len() >= MOST_KEPT {
-                let mut by_age: Vec<_> = intake.acceptances.iter().map(|(key, it)| (it.at, key.clone())).collect();
-                by_age.sort_unstable();
-                by_age[..MOST_KEPT / 2].iter().for_each(|(_, key)| _ = intake.acceptances.remove(key));
-            }
-            if let Some(payload) = payload {
-                intake.acceptances.insert(key.clone(), Acceptance { payload, at, is_marked: false });
-            }
-        });
+    fn forget(&self, key: &String) {
+        self.post.with(|picture, _| picture.intake.acceptances.remove(key));
     }
 
     /// The broker's last word on a reply.
     pub fn handle_verdict(&self, key: &String, verdict: Verdict) {
         self.show_in_status(verdict);
         if verdict != Verdict::Taken {
-            self.replace(key, None);
+            self.forget(key);
         } else if self.payload_for(key).is_some() {
             self.taken().push(key.clone());
         }
@@ -96,7 +110,7 @@ impl Acceptances {
                 self.handle_verdict(key, verdict);
                 // It might hang up on each.
                 if verdict == Verdict::Forbidden {
-                    keys[index..].iter().for_each(|key| self.replace(key, None));
+                    keys[index..].iter().for_each(|key| self.forget(key));
                 }
                 break;
             }

@@ -227,7 +227,9 @@ impl Acks {
         if swept_at.is_none_or(|at| now >= at + LONGEST_WAIT) {
             *swept_at = Some(now);
             awaited.retain(|_, it| {
-                (it.is_acknowledged && it.is_of_the_log()) || now < it.waits_since(progress) + it.wait + FORGOTTEN_AFTER
+                // A file would start over after each outage.
+                let has_answers = if it.is_acknowledged { it.is_of_the_log() } else { !it.had.is_empty() };
+                has_answers || now < it.waits_since(progress) + it.wait + FORGOTTEN_AFTER
             });
         }
         awaited.values().filter(|it| it.is_acknowledged && it.is_of_the_log()).map(|it| it.item.clone()).collect()
@@ -345,6 +347,18 @@ mod tests {
         assert_eq!((acks.acknowledged(now).len(), acks.first_lacked(&file, 0)), (0, 150));
         hear(&acks, &part(100, Some(200)), now);
         assert_eq!(acks.standing(&file, "bulk", now), Standing::Acknowledged);
+    }
+
+    #[test]
+    fn a_file_goes_on_from_its_acknowledged_parts_after_a_long_outage() {
+        let (acks, file, now) = (Acks::default(), message(0, 200), Instant::now());
+        acks.expect(&file, "bulk", Some(0..100), false, now);
+        hear(&acks, &json!({ "id": id(0), "offset": 0, "end": 100 }), now);
+        let later = now + 60 * FORGOTTEN_AFTER;
+        assert_eq!((acks.acknowledged(later).len(), acks.first_lacked(&file, 0)), (0, 100));
+        acks.expect(&file, "bulk", Some(100..200), true, later);
+        hear(&acks, &json!({ "id": id(0), "offset": 100, "end": 200 }), later);
+        assert_eq!(acks.acknowledged(later).len(), 1);
     }
 
     #[test]

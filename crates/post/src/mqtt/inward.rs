@@ -18,10 +18,11 @@ use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::info;
 
-use super::acceptances::Acceptances;
+use super::acceptances::{self, Acceptances};
 use super::marks::Marks;
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
@@ -45,11 +46,13 @@ pub struct Lasting {
     marks: Marks,
     /// Whether this post has begun to subscribe for a claim that it has yet to make.
     is_claiming: AtomicBool,
+    /// Held from when a request goes to the node until its acceptance is kept.
+    submitting: Arc<Mutex<()>>,
 }
 
 impl Lasting {
     pub fn new(marks: Marks) -> Self {
-        Self { marks, is_claiming: false.into() }
+        Self { marks, is_claiming: false.into(), submitting: Arc::default() }
     }
 }
 
@@ -255,6 +258,7 @@ impl Inward {
         // Marks are of use only to a post that takes tasks, and a broker need not allow any other their topics.
         let leaves_marks = self.objection.is_none();
         let have_parted = leaves_marks && marks.have_parted(broker).await?;
+        drop(self.lasting.submitting.lock().await);
         let owed = acceptances.owed(have_parted);
         if have_parted {
             // A broker that has gone back gives what it had queued then as if for the first time.
@@ -363,12 +367,9 @@ impl Inward {
             // A lasting session remembers the topics of earlier settings.
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
-        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
-        let full = to_json(&reply);
-        let short = reply.as_object_mut().and_then(|order| order.remove("members")).map(|_| to_json(&reply));
+        let (topic, reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
+        let (full, short) = (to_json(&reply), acceptances::short_form(&reply).as_ref().map(to_json));
         let key = reply["key"].as_str().unwrap_or_default().to_owned();
-        // A broker may refuse a long one and hang up, and yet have taken the acknowledgement behind it.
-        self.acceptances.replace(&key, reply.get("refused").is_none().then(|| reply.to_string()));
         let (reply, fallback) = match short {
             Some(short) if !broker.may_fit(&topic, &full) => (short, None),
             short => (full, short),
@@ -414,7 +415,9 @@ impl Inward {
         });
         if publication.dup && may_predate_start && !was_taken && booking.is_none() {
             let why = "the broker first gave this to an earlier start of this post, which may have sent it";
-            return unclaimed::in_doubt(key.as_ref(), why);
+            let reply = unclaimed::in_doubt(key.as_ref(), why);
+            acceptances::note_reply(&self.post, &reply);
+            return reply;
         }
         let objection = if was_taken && !publication.retain {
             // Whatever has changed since, a refusal might be untrue.
@@ -430,23 +433,38 @@ impl Inward {
             self.objection.clone()
         };
         let is_order = group.or(members).is_some();
-        loop {
-            let outcome = match &objection {
-                Some(objection) => Err(Failure::bad_request(objection)),
-                None if is_order => send_order(&self.post, payload).await,
-                None => send_message(&self.post, payload).await,
+        let (post, payload) = (self.post.clone(), publication.payload.slice_ref(payload));
+        let submitting = self.lasting.submitting.clone().lock_owned().await;
+        // The connection may end while the node accepts it, and a broker that was killed will not ask again.
+        let answered = tokio::spawn(async move {
+            let outcome = match objection {
+                Some(objection) => Err(Failure::bad_request(objection).into()),
+                None => submit(&post, &payload, is_order).await,
             };
-            match outcome.map_err(Problem::from) {
-                Ok(reply) => return reply,
-                // It may have taken effect, so it can be called neither accepted nor refused.
-                // But an order needs the post's folder, and tasks that need only the node must not wait behind it.
-                Err(problem)
-                    if problem.cause == "unavailable" && !(is_order && self.post.troubles.has(Part::Folder)) =>
-                {
-                    sleep(RETRY_AFTER).await;
-                }
-                Err(problem) => return json!({ "key": key, "refused": problem }),
+            let reply = outcome.unwrap_or_else(|problem| json!({ "key": key, "refused": problem }));
+            acceptances::note_reply(&post, &reply);
+            drop(submitting);
+            reply
+        });
+        match answered.await {
+            Ok(reply) => reply,
+            // The post is stopping.
+            Err(ended) if ended.is_cancelled() => pending().await,
+            Err(ended) => std::panic::resume_unwind(ended.into_panic()),
+        }
+    }
+}
+
+async fn submit(post: &Post, payload: &[u8], is_order: bool) -> Result<Value, Problem> {
+    loop {
+        let outcome = if is_order { send_order(post, payload).await } else { send_message(post, payload).await };
+        match outcome.map_err(Problem::from) {
+            // It may have taken effect, so it can be called neither accepted nor refused.
+            // But an order needs the post's folder, and tasks that need only the node must not wait behind it.
+            Err(problem) if problem.cause == "unavailable" && !(is_order && post.troubles.has(Part::Folder)) => {
+                sleep(RETRY_AFTER).await;
             }
+            outcome => return outcome,
         }
     }
 }
@@ -455,7 +473,8 @@ async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
     let message: Message = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
     let key =
         message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
-    let submission = Submission::try_from(message).map_err(Failure::bad_request)?;
+    // The publisher cannot know whether the broker has given this before, and a broker does not mark every repeat.
+    let submission = Submission::try_from(Message { first_try: false, ..message }).map_err(Failure::bad_request)?;
     let id = once::submit(post, &submission, KEY_MEMORY).await??;
     Ok(json!({ "key": key, "id": id }))
 }

@@ -163,6 +163,8 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         hops: u8,
         bytes: u64,
         #[serde(skip_serializing_if = "Option::is_none")]
+        name: Option<&'a str>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         offset: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         end: Option<u64>,
@@ -180,6 +182,7 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         lifetime_s: (message.id.flow.class == Class::Task).then_some(json::Seconds(message.lifetime)),
         hops: message.hops,
         bytes: message.len,
+        name: message.name.as_deref(),
         offset,
         end: offset.map(|offset| offset + body.len() as u64),
         text,

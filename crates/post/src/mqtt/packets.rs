@@ -7,6 +7,7 @@ use tokio_util::codec::Decoder;
 
 /// Of a longer publication, only this much is read.
 pub const MAX_PACKET_BYTES: usize = 512 << 10;
+const QOS_BITS: u8 = 0b110;
 
 #[allow(clippy::large_enum_variant, reason = "each is handled as soon as it is read")]
 pub enum Incoming {
@@ -58,7 +59,12 @@ impl Decoder for Packets {
             Err(Error::PayloadSizeLimitExceeded { pkt_size, .. }) => {
                 let header = FixedHeader::new(bytes[0], length_bytes, pkt_size);
                 self.bytes_to_skip = header.frame_length() - MAX_PACKET_BYTES;
-                Incoming::Other(Packet::Publish(Publish::read(header, bytes.split_to(MAX_PACKET_BYTES).freeze())?))
+                let (mut packet, topic_at) = (bytes.split_to(MAX_PACKET_BYTES), 1 + length_bytes);
+                let topic_bytes = usize::from(u16::from_be_bytes([packet[topic_at], packet[topic_at + 1]]));
+                let id_bytes = if packet[0] & QOS_BITS == 0 { 0 } else { 2 };
+                // The cut may fall among the properties. With a length of zero, they are read as payload.
+                packet[topic_at + 2 + topic_bytes + id_bytes] = 0;
+                Incoming::Other(Packet::Publish(Publish::read(header, packet.freeze())?))
             }
             Err(error) => return Err(error),
             // Mosquitto answers "packet too large" here, a code that the standard and the library keep for elsewhere.
