@@ -18,6 +18,7 @@ mod labels;
 mod offers;
 mod pace;
 mod parts;
+mod placeholders;
 mod reassembly;
 mod records;
 mod to_mesh;
@@ -40,6 +41,7 @@ use self::custodian::Custodian;
 use self::labels::{describe, identity, is_export, is_marked, kind_of, slot};
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
+use self::placeholders::UNKNOWN_AGE;
 pub use self::to_mesh::Batch;
 pub use self::to_peers::{Outgoing, Transferred, Waiting};
 use crate::Settings;
@@ -92,8 +94,8 @@ pub struct Agent {
     /// Bundles that the node has accepted, and that stay for a receipt or a report.
     with_the_node: HashSet<Ticket>,
     unanswered_claims: HashMap<Ticket, (Counter, Claim)>,
-    /// Bundles that were lost to damage, and that their sender may not yet have been answered for.
-    damaged: HashSet<Digest>,
+    /// Until when each [placeholder](placeholders) stays.
+    placeholders: HashMap<Ticket, u64>,
     node_is_away: bool,
     /// Bundles that have been passed on, and stay until their status reports have room. Each has its mesh message.
     unreported: BTreeMap<Ticket, Option<MessageId>>,
@@ -141,7 +143,7 @@ impl Agent {
             cache: Cache::default(),
             with_the_node: HashSet::new(),
             unanswered_claims: HashMap::new(),
-            damaged: HashSet::new(),
+            placeholders: HashMap::new(),
             node_is_away: false,
             unreported: BTreeMap::new(),
             overrunning: HashMap::new(),
@@ -184,6 +186,8 @@ impl Agent {
                 agent.joining.entry(set).or_default().insert(span);
             } else if agent.spool.is_cached(ticket) {
                 agent.cache.make_dormant(ticket);
+            } else if parcel.age_on_arrival_ms == millis(UNKNOWN_AGE) {
+                agent.keep_place(ticket, bundle.primary.lifetime);
             }
         }
         agent
@@ -211,6 +215,7 @@ impl Agent {
             && self.complete(ticket, message)
         {}
         self.end_cached_messages();
+        self.end_placeholders();
         while let Some(ticket) = self.queues.first_expired(self.clock_ms) {
             self.delete(ticket, &expired());
         }
@@ -300,7 +305,6 @@ impl Agent {
         let parcel = self.parcel(name, origin, millis(age), joins);
         self.spool.put(parcel, &bundle.encode()).map_err(|_| Rejection::Full)?;
         let slot = self.slot(&parcel, bundle);
-        self.damaged.remove(&name);
         if slot.is_task && !self.spool.is_cached(parcel.ticket) {
             self.note_arrival(&parcel).map_err(|_| Rejection::Full)?;
         }
@@ -309,6 +313,8 @@ impl Agent {
         // Fragments are only ever joined, so they need not wait for the disk.
         if joins.is_some() {
             self.queues.release(parcel.ticket)
+        } else if age == UNKNOWN_AGE {
+            self.keep_place(parcel.ticket, bundle.primary.lifetime)
         } else {
             self.uncommitted.push(parcel.ticket)
         }
@@ -338,13 +344,12 @@ impl Agent {
             if whole != ticket {
                 self.discard_parts(whole);
                 self.queues.release(whole);
-            } else if let Some(name) = self.spool.name_of(ticket) {
+            } else if self.spool.name_of(ticket).is_some() {
                 if self.spool.is_cached(ticket) {
                     tracing::warn!("a bundle is damaged in the spool, and will be made again of the node's message");
                     self.hold_back_later_tasks(ticket);
                 } else {
                     tracing::error!("a bundle is damaged in the spool, and is lost unless its sender still has it");
-                    self.damaged.insert(name);
                 }
                 self.discard(ticket);
             }
@@ -470,6 +475,7 @@ impl Agent {
         self.unqueue(ticket);
         self.spool.remove(ticket);
         self.offers.remove(&ticket);
+        self.placeholders.remove(&ticket);
         self.last_reports_due_ms.remove(&ticket);
         self.with_the_node.remove(&ticket);
         self.unanswered_claims.remove(&ticket);

@@ -22,7 +22,8 @@ impl Agent {
     /// Whether to acknowledge a bundle that is on disk, or to refuse it for now. `None` until that is known.
     pub fn may_acknowledge(&self, Taken { name, at_ms }: Taken) -> Option<bool> {
         let Some(ticket) = name.and_then(|name| self.waits_for_the_node(&name)) else {
-            return Some(name.is_none_or(|name| !self.damaged.contains(&name)));
+            // The spool remembers what it has passed on, and forgets what has ended or was damaged.
+            return Some(name.is_none_or(|name| self.spool.knows(&name)));
         };
         let is_held_up = self.node_is_away || self.queues.is_held_up(ticket);
         (is_held_up || self.clock_ms >= at_ms + ANSWER_WITHIN_MS).then_some(false)

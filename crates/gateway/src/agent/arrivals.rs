@@ -7,13 +7,14 @@ use embermesh_bundle::{Class, MessageId, NodeId};
 
 use super::handover::Mark;
 use super::labels::{class_of, is_marked, kind_of};
+use super::placeholders::UNKNOWN_AGE;
 use super::{Agent, Rejection, Taken, describe, expired, identity};
 use crate::bp::custody::{CUSTODY_BLOCK, Claim, Signal};
 use crate::bp::status::{Event, Subject};
-use crate::bp::{Block, Bundle, DTN_EPOCH_UNIX_MS, ReasonCode, Type, Unacceptable};
+use crate::bp::{Block, Bundle, DTN_EPOCH_UNIX_MS, ReasonCode, Type, Unacceptable, millis};
 use crate::routes::{Hop, PeerIndex, node_and_class};
 use crate::settings::Peer;
-use crate::spool::{Digest, Kind, Origin};
+use crate::spool::{Digest, Kind, Origin, Parcel};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Sender {
@@ -156,6 +157,14 @@ impl Agent {
             || has_keys(next)
             || (matches!(sender, Sender::Gateway { .. }) && next.is_some_and(|peer| peer.custody));
         bundle.span()?;
+        let is_task = class_of(&self.routes, origin, &bundle) == Some(Class::Task);
+        // Only a date could say whether it lay in the socket, and that may be wrong. Its sender will offer it again.
+        if is_task && self.peer(sender).is_some() && self.has_just_paused() {
+            if !bundle.primary.flags.is_fragment {
+                self.accept(sender, hop, bundle, UNKNOWN_AGE, false)?;
+            }
+            return Err(Rejection::Full);
+        }
         if bundle.primary.flags.is_fragment && needs_whole {
             return self.gather(sender, hop, bundle, age);
         }
@@ -173,6 +182,8 @@ impl Agent {
     ) -> Result<Arrival, Rejection> {
         if let Some(peer) = self.peer(sender) {
             bundle = peer.keys.open(bundle)?;
+            // Only now is its size exact.
+            self.route(sender, &bundle)?;
         }
         if hop == Some(Hop::Own) {
             self.handle_notice(sender, &bundle);
@@ -180,7 +191,8 @@ impl Agent {
             return Ok(Arrival::Record);
         }
         let name = identity(&bundle);
-        if self.spool.knows(&name) {
+        let placeholder = self.placeholder_for(&name).filter(|_| age != UNKNOWN_AGE);
+        if placeholder.is_none() && self.spool.knows(&name) {
             return Ok(Arrival::Copy(name));
         }
         let sealed = |why| Unacceptable::new(ReasonCode::UnexpectedSecurityOperation, why);
@@ -204,6 +216,10 @@ impl Agent {
         let class = class_of(&self.routes, origin, &bundle);
         if hop == Some(Hop::Application) && class == Some(Class::Task) && !self.spool.has_room_to_remember_a_task() {
             return Err(Rejection::Full);
+        }
+        if let Some(ticket) = placeholder {
+            let parcel = Parcel { ticket, ..self.parcel(name, origin, millis(age), None) };
+            return self.take_place(parcel, &bundle).map(|()| Arrival::New(name));
         }
         if !replaces_fragments {
             self.require_room(kind_of(&self.routes, origin, &bundle))?;
@@ -253,10 +269,6 @@ impl Agent {
             // RFC 9171, 4.4.2.
             let why = "its creation time is zero, and it has no age block";
             return Err(Unacceptable::new(ReasonCode::BlockUnintelligible, why).into());
-        }
-        // Only a date could say whether it lay in the socket, and that may be wrong. Its sender will offer it again.
-        if is_any_task && self.peer(sender).is_some() && self.has_just_paused() {
-            return Err(Rejection::Full);
         }
         let (transit, least) = match sender {
             Sender::Gateway { transit, left } if is_any_task => (transit, bundle.primary.lifetime.saturating_sub(left)),

@@ -13,6 +13,8 @@ const ALERT_RANK: u64 = 1;
 pub const URGENT_RANK: u64 = 3;
 pub const SMALL_RANK: u64 = 5;
 const LARGE_RANK: u64 = 7;
+/// What AES-GCM may add to a payload.
+const CIPHER_TAG_BYTES: u64 = 16;
 
 /// Where a bundle waits. It follows from the settings, so a restart with new ones reroutes the spool.
 pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
@@ -69,7 +71,10 @@ pub fn class_of(routes: &Routes, origin: Origin, bundle: &Bundle) -> Option<Clas
         is_marked(origin, bundle) || (origin == Origin::Mesh && primary.report_to.is_null() && !is_from_beyond);
     let (_, class) = node_and_class(if was_message { &primary.id.source } else { &primary.destination })?;
     let (_, len) = bundle.span().ok()?;
-    (!primary.flags.is_admin_record && len <= largest_of(class)).then_some(class)
+    // Only the first fragment need show that the payload is encrypted.
+    let may_have_tag = bundle.payload.is_encrypted() || primary.flags.is_fragment;
+    let most = largest_of(class) + if may_have_tag { CIPHER_TAG_BYTES } else { 0 };
+    (!primary.flags.is_admin_record && len <= most).then_some(class)
 }
 
 /// Whether this gateway made it of a message. Another gateway names itself in all that it sends but its own records.

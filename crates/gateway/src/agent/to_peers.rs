@@ -91,7 +91,8 @@ impl Agent {
     }
 
     pub fn transferred(&mut self, peer: PeerIndex, ticket: Ticket, how: Transferred) {
-        if matches!(how, Transferred::RefusedForNow | Transferred::NotAcceptable) {
+        // A peer may keep what it refuses for now, as this gateway does.
+        if how == Transferred::NotAcceptable {
             self.handle_refused_offer(self.whole_of(ticket));
         }
         match how {

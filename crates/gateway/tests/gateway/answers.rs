@@ -85,3 +85,11 @@ fn custody_of_a_bundle_for_the_mesh_is_taken_only_once_the_node_has_it() {
     let signal = Signal::decode(&rig.sent_to(0)[0].payload.data).unwrap().unwrap();
     assert!(signal.accepted[&Counter::Id(1)].contains(5));
 }
+
+#[test]
+fn a_task_that_ends_before_the_node_has_it_is_not_acknowledged() {
+    let mut rig = Rig::new("", r#"classes = ["task"]"#, "");
+    let taken = offer(&mut rig, &bundle("ipn:100.1", "ipn:41.1", 1, b"land"));
+    rig.wait(HOUR);
+    assert_eq!((rig.sent_to_mesh().len(), rig.agent.may_acknowledge(taken)), (0, Some(false)));
+}

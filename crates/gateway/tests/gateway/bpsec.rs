@@ -198,3 +198,22 @@ fn the_library_is_given_no_signature_to_compare_and_no_changed_bit_passes_the_ga
         }
     }
 }
+
+#[test]
+fn the_limit_on_a_class_is_for_the_decrypted_payload() {
+    for (to, limit) in [("ipn:41.1", 64 << 10), ("ipn:41.2", 2 << 10)] {
+        for (len, is_cut) in [(limit, false), (limit, true), (limit + 1, false), (limit + 1, true)] {
+            let text = settings_text("", "confidentiality_key = 'seal.jwk'\nclasses = ['task', 'alert']", "");
+            let mut rig = Rig::with(load(&text, &[("seal.jwk", A256GCM)]).unwrap());
+            let plain = bundle("ipn:100.1", to, 1, &payload(len));
+            let sealed = keys(None, Some(A256GCM)).protect(plain, &eid("ipn:100.0")).unwrap();
+            let transfers = if is_cut { sealed.encode_fragments(limit / 2).unwrap() } else { vec![sealed.encode()] };
+            let is_taken = transfers.iter().all(|bytes| rig.agent.receive(Sender::Peer(0), bytes).is_ok());
+            assert_eq!(
+                (is_taken, rig.sent_to_mesh().len()),
+                (len == limit, usize::from(len == limit)),
+                "{len} {is_cut}"
+            );
+        }
+    }
+}

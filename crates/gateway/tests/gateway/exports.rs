@@ -364,14 +364,17 @@ fn an_exported_task_that_its_peer_has_is_not_disclaimed() {
 }
 
 #[test]
-fn a_task_is_disclaimed_only_if_its_peer_has_refused_every_transfer() {
+fn a_task_is_disclaimed_only_if_its_peer_has_refused_every_transfer_as_unacceptable() {
     use Transferred::{Interrupted, NotAcceptable, RefusedForNow};
     for (answers, is_disclaimed) in [
         (&[][..], true),
         (&[Interrupted], false),
         (&[Interrupted, RefusedForNow], false),
         (&[RefusedForNow, Interrupted], false),
-        (&[RefusedForNow, NotAcceptable], true),
+        (&[RefusedForNow], false),
+        (&[RefusedForNow, NotAcceptable], false),
+        (&[Interrupted, NotAcceptable], false),
+        (&[NotAcceptable, NotAcceptable], true),
     ] {
         let mut rig = Rig::new("", "", "");
         export(&mut rig, Class::Task, b"land");

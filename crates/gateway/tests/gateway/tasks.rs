@@ -107,6 +107,42 @@ fn no_task_is_taken_that_may_have_lain_unread_through_a_pause() {
     tasks.iter().for_each(|task| rig.receive(0, task).unwrap());
 }
 
+/// The first two of three tasks come just after a pause, and are refused.
+fn paused_among_tasks() -> (Rig, [embermesh_gateway::bp::Bundle; 3]) {
+    let mut rig = Rig::new("", TASKS, "");
+    let tasks = [1, 2, 3].map(|number| bundle("ipn:100.1", "ipn:41.1", number, &[number as u8]));
+    rig.now.mono += 3 * SECOND;
+    rig.agent.keep_time(rig.now);
+    [0, 1, 0].into_iter().for_each(|index| assert_eq!(rig.receive(0, &tasks[index]), Err(Rejection::Full)));
+    rig.wait(2 * SECOND);
+    rig.receive(0, &tasks[2]).unwrap();
+    assert!(rig.sent_to_mesh().is_empty());
+    (rig, tasks)
+}
+
+#[test]
+fn a_task_that_is_refused_after_a_pause_keeps_its_place_in_line() {
+    for restarts in [false, true] {
+        let (mut rig, mut tasks) = paused_among_tasks();
+        tasks[0].set_age(HOUR / 4);
+        for index in [1, 0] {
+            assert!(rig.sent_to_mesh().is_empty());
+            rig.receive(0, &tasks[index]).unwrap();
+            rig.wait(std::time::Duration::ZERO);
+            restarts.then(|| rig.lose_power());
+        }
+        let sent: Vec<_> = rig.sent_to_mesh().into_iter().map(|(_, it)| (it.body[0], it.envelope.lifetime)).collect();
+        assert_eq!(sent, [(1, 3 * HOUR / 4), (2, HOUR), (3, HOUR)]);
+    }
+}
+
+#[test]
+fn a_refused_task_that_is_not_offered_again_never_runs_and_gives_up_its_place() {
+    let (mut rig, _) = paused_among_tasks();
+    rig.wait(120 * SECOND);
+    assert_eq!(rig.bodies_sent_to_mesh(), [[3]]);
+}
+
 #[test]
 fn a_task_ages_while_the_node_is_slow_to_book_it() {
     for (waited, left) in [(HOUR / 4, Some(3 * HOUR / 4)), (HOUR, None)] {
