@@ -62,12 +62,23 @@ pub struct Booking {
     named: u8,
     /// It is left out of the text form, since what has been stored may have been tried.
     is_first_try: bool,
+    /// It is left out of the text form too.
+    has_lasting_key: bool,
 }
 
 impl Booking {
     pub fn new(id: MessageId, len: u64, body: Fingerprint, booked_s: u32, starts: &[Epoch]) -> Self {
         let follows = std::array::from_fn(|index| starts.get(index).copied().unwrap_or_default());
-        Self { id, len, body, booked_s, follows, named: starts.len().min(STARTS_NAMED) as u8, is_first_try: false }
+        Self {
+            id,
+            len,
+            body,
+            booked_s,
+            follows,
+            named: starts.len().min(STARTS_NAMED) as u8,
+            is_first_try: false,
+            has_lasting_key: false,
+        }
     }
 
     pub fn follows(&self) -> &[Epoch] {
@@ -83,6 +94,17 @@ impl Booking {
 
     pub fn is_first_try(&self) -> bool {
         self.is_first_try
+    }
+
+    /// Says whether a task's key is to last as long as the task, if that is over an hour. That suits a sender that may
+    /// lose the booking, and never uses a key for a second task.
+    #[must_use]
+    pub fn with_lasting_key(self, has_lasting_key: bool) -> Self {
+        Self { has_lasting_key, ..self }
+    }
+
+    pub fn has_lasting_key(&self) -> bool {
+        self.has_lasting_key
     }
 
     pub fn id(&self) -> MessageId {

@@ -83,7 +83,8 @@ impl<D: Desk> Attempt<'_, D> {
         }
         let booked = by_member(&Vec::from_iter(bookings.values().flatten().copied()));
         let request = |members: BTreeSet<_>| {
-            let bookings = members.iter().map(|member| booked[member]).collect();
+            // A post that has lost its folder finds an order's tasks by their keys.
+            let bookings = members.iter().map(|member| booked[member].with_lasting_key(true)).collect();
             Request::SubmitGroup {
                 group: Group { bookings, ..self.group_of(members) },
                 body: self.contents.body.clone(),
