@@ -19,7 +19,12 @@ use crate::{BODY_DOMAIN, Keyring, PATTERN_DOMAIN};
 #[derive(Clone, Copy)]
 pub enum Body<'a> {
     Plain(&'a [u8]),
-    Packed { pattern: Option<&'a [u8]>, bytes: &'a [u8] },
+    /// It is encrypted even in an alert.
+    Private(&'a [u8]),
+    Packed {
+        pattern: Option<&'a [u8]>,
+        bytes: &'a [u8],
+    },
 }
 
 impl<'a> Body<'a> {
@@ -38,8 +43,11 @@ impl Keyring {
     /// Whether the flow's pieces may be packed and encrypted. Crews read the alerts that they carry, and relays obey
     /// some control messages.
     pub fn may_code(&self, flow: &FlowId) -> bool {
-        matches!(flow.class, Class::Reading | Class::Bulk | Class::Task)
-            && (!self.may_meet_old_releases() || flow.is_for_any_post() || self.upgraded.contains(&flow.destination))
+        matches!(flow.class, Class::Reading | Class::Bulk | Class::Task) && self.destination_decodes(flow)
+    }
+
+    fn destination_decodes(&self, flow: &FlowId) -> bool {
+        !self.may_meet_old_releases() || flow.is_for_any_post() || self.upgraded.contains(&flow.destination)
     }
 
     pub fn may_meet_old_releases(&self) -> bool {
@@ -62,9 +70,10 @@ impl Keyring {
         body: Body,
         buffer: &'a mut Vec<u8>,
     ) -> Piece<'a> {
-        let key = self.may_code(flow).then(|| self.key_for(flow, &head.seal)).flatten();
+        let encrypts = if let Body::Private(_) = body { self.destination_decodes(flow) } else { self.may_code(flow) };
+        let key = encrypts.then(|| self.key_for(flow, &head.seal)).flatten();
         let (is_packed, pattern, bytes) = match body {
-            Body::Plain(bytes) => (false, None, bytes),
+            Body::Plain(bytes) | Body::Private(bytes) => (false, None, bytes),
             Body::Packed { pattern, bytes } => (true, pattern, bytes),
         };
         let pattern = pattern.map(|pattern| {
@@ -98,7 +107,8 @@ impl Keyring {
     /// The same piece, sealed with the newest keys and in a form that its destination reads. Its bytes go in `buffer`,
     /// which is empty. One that this node cannot decrypt, or cannot encrypt again, stays as it is.
     pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
-        if self.awaits_key(flow) || (piece.coding.is_encrypted && self.may_code(flow) && !self.knows(flow.destination))
+        if self.awaits_key(flow)
+            || (piece.coding.is_encrypted && self.destination_decodes(flow) && !self.knows(flow.destination))
         {
             return piece;
         }
@@ -118,6 +128,8 @@ impl Keyring {
         self.name_keys(flow, &mut head);
         let body = if stays_packed {
             Body::Packed { pattern: pattern.as_deref(), bytes: &bytes }
+        } else if piece.coding.is_encrypted {
+            Body::Private(&bytes)
         } else {
             Body::Plain(&bytes)
         };

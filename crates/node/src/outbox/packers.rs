@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use embermesh_api::Delivery;
 use embermesh_api::status::Counters;
 use embermesh_bundle::{Class, FlowId, PIECE_BYTES, Role, Seq};
 use embermesh_keyring::{Body, Timing};
@@ -42,7 +43,9 @@ impl Packers {
         buffer: &'a mut Vec<u8>,
         io: &mut Io,
     ) -> Piece<'a> {
-        if flow.class == Class::Alert && head.port().is_none() {
+        // It is not for crews to read, and may hold a task.
+        let is_private = flow.class == Class::Alert && is_in_transit(plain);
+        if flow.class == Class::Alert && head.port().is_none() && !is_private {
             let timing = Timing::new(&head, io.clock.uptime(), io.clock.report_time().is_confirmed);
             io.keyring.sign_alert(&flow, &mut head, plain, timing);
         }
@@ -55,8 +58,9 @@ impl Packers {
             _ if head.len > LONGEST_LEARNT_BYTES => self.pack_part(flow, plain, head.message(seq).start == seq),
             _ => self.of_flow(flow, io.role).pack(plain, seq, head.room_in(seq), io.counters),
         };
-        let piece = io.keyring.make_piece(&flow, seq, head, Body::of(plain, packed.as_ref()), buffer);
-        if !matches!(flow.class, Class::Alert | Class::Control) {
+        let body = if is_private { Body::Private(plain) } else { Body::of(plain, packed.as_ref()) };
+        let piece = io.keyring.make_piece(&flow, seq, head, body, buffer);
+        if is_private || !matches!(flow.class, Class::Alert | Class::Control) {
             io.counters.bytes_before_packing += plain.len() as u64;
             io.counters.bytes_after_packing += piece.body().len() as u64;
             io.counters.pieces_not_encrypted += u64::from(!piece.coding.is_encrypted);
@@ -95,4 +99,8 @@ impl OfFlow {
         }
         Some(packed)
     }
+}
+
+fn is_in_transit(body: &[u8]) -> bool {
+    body.starts_with(&[0x9f]) && body.windows(Delivery::IN_TRANSIT.len()).any(|bytes| bytes == Delivery::IN_TRANSIT)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use embermesh_api::Outcome::Delivered;
-use embermesh_api::Request;
+use embermesh_api::{Delivery, Request};
 use embermesh_bundle::Class::{self, Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{self, Post, Sensor, Truck};
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Wire};
@@ -426,4 +426,21 @@ fn a_member_that_knows_a_groups_key_cannot_change_anothers_task() {
         victim.is_genuine(&flow, &piece)
     };
     assert_eq!([real, rewritten, unsigned, unreadable].map(is_taken), [true, false, false, false]);
+}
+
+#[test]
+fn a_relay_cannot_read_an_alert_that_carries_a_gateways_bundle() {
+    for (first_byte, is_readable) in [(0x9f, false), (b' ', true)] {
+        let mut mesh = Mesh::new(&[Post, Truck, Post], &[(1, 2), (2, 3)]);
+        let body = [&[first_byte], Delivery::IN_TRANSIT, b"gate code"].concat();
+        mesh.run_for(30);
+        mesh.cut(2, 3);
+        let alert = mesh.send(1, 3, Alert, &body);
+        mesh.run_for(120);
+        let has_text = records(&mesh, 2).iter().any(|record| record.windows(9).any(|bytes| bytes == b"gate code"));
+        assert_eq!(has_text, is_readable);
+        mesh.connect(2, 3);
+        mesh.run_for(120);
+        assert_eq!(mesh.outcomes(alert), [Delivered]);
+    }
 }
