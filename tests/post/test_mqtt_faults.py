@@ -539,5 +539,20 @@ def test_a_request_with_long_properties_is_refused_and_holds_up_no_other(rig, br
 
 def test_a_file_is_published_with_its_name(rig, broker):
     post, _ = start_device(rig, broker)
-    post.send_order("3", b"{}", file="evacuate.geojson", key="map", lifetime_s=600)
+    file = {"to": [3], "class": "bulk", "lifetime_s": 600, "name": "evacuate.geojson", "text": "{}"}
+    post.call("POST", "/v1/groups/messages", file)
     assert await_published(broker, "bulk/1")[0]["name"] == "evacuate.geojson"
+
+
+def test_a_message_that_was_long_on_its_way_and_that_nobody_subscribes_to_expires(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    broker.answers = lambda _: False
+    sensor = rig.start(2)
+    unheard = [sensor.send(Outgoing(1, "smoke=41", lifetime_s=seconds)) for seconds in (20, 23)]
+    heard = sensor.send(Outgoing(1, "fire", "alert", lifetime_s=20))
+    time.sleep(5)
+    broker.start_post(may_send=False)
+    await_published(broker, "alert/2")
+    time.sleep(10)
+    ends = [eventually(lambda one=one: set(outcomes(sensor, one)) - {"overdue"}) for one in (*unheard, heard)]
+    assert ends == [{"expired"}, {"expired"}, {"in_doubt"}]

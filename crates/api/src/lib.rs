@@ -640,11 +640,13 @@ impl Delivery {
 
     /// Whether it is an alert for a post's people, and not a bundle that two gateways hurry through the mesh.
     pub fn is_an_alarm(&self) -> bool {
+        self.id.flow.class == Class::Alert && !self.body.as_deref().is_some_and(Self::is_in_transit)
+    }
+
+    /// Whether an alert's body is a bundle for another gateway.
+    pub fn is_in_transit(body: &[u8]) -> bool {
         // Every bundle begins with this byte, and no text does.
-        let is_bundle = |body: &[u8]| {
-            body.starts_with(&[0x9f]) && body.windows(Self::IN_TRANSIT.len()).any(|bytes| bytes == Self::IN_TRANSIT)
-        };
-        self.id.flow.class == Class::Alert && !self.body.as_deref().is_some_and(is_bundle)
+        body.starts_with(&[0x9f]) && body.windows(Self::IN_TRANSIT.len()).any(|bytes| bytes == Self::IN_TRANSIT)
     }
 }
 

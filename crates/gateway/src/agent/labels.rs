@@ -71,9 +71,7 @@ pub fn class_of(routes: &Routes, origin: Origin, bundle: &Bundle) -> Option<Clas
         is_marked(origin, bundle) || (origin == Origin::Mesh && primary.report_to.is_null() && !is_from_beyond);
     let (_, class) = node_and_class(if was_message { &primary.id.source } else { &primary.destination })?;
     let (_, len) = bundle.span().ok()?;
-    // Only the first fragment need show that the payload is encrypted.
-    let may_have_tag = bundle.payload.is_encrypted() || primary.flags.is_fragment;
-    let most = largest_of(class) + if may_have_tag { CIPHER_TAG_BYTES } else { 0 };
+    let most = largest_of(class) + if bundle.payload.is_encrypted() { CIPHER_TAG_BYTES } else { 0 };
     (!primary.flags.is_admin_record && len <= most).then_some(class)
 }
 

@@ -44,7 +44,7 @@ impl Packers {
         io: &mut Io,
     ) -> Piece<'a> {
         // It is not for crews to read, and may hold a task.
-        let is_private = flow.class == Class::Alert && is_in_transit(plain);
+        let is_private = flow.class == Class::Alert && Delivery::is_in_transit(plain);
         if flow.class == Class::Alert && head.port().is_none() && !is_private {
             let timing = Timing::new(&head, io.clock.uptime(), io.clock.report_time().is_confirmed);
             io.keyring.sign_alert(&flow, &mut head, plain, timing);
@@ -99,8 +99,4 @@ impl OfFlow {
         }
         Some(packed)
     }
-}
-
-fn is_in_transit(body: &[u8]) -> bool {
-    body.starts_with(&[0x9f]) && body.windows(Delivery::IN_TRANSIT.len()).any(|bytes| bytes == Delivery::IN_TRANSIT)
 }

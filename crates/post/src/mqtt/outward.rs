@@ -3,7 +3,7 @@
 //! What no consumer has acknowledged within a round goes back to the node, and is read again. So nothing is published after
 //! its lifetime, and something urgent can pass it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -23,12 +23,15 @@ use super::items::{Content, Item, Kind};
 use super::publisher::Publisher;
 use super::session::Broker;
 use crate::Post;
+use crate::clock::Moment;
 use crate::picture::{Log, Picture};
 use crate::troubles::Part;
 
 const PAGE_ITEMS: usize = 500;
 const MOST_OFFERS: u64 = 256;
 const LONG_POLL: Duration = Duration::from_secs(60);
+/// How far the node's reckoning of a message's end may be from the bridge's.
+const END_SLACK: Duration = Duration::from_secs(10);
 const ROUND: Duration = Duration::from_secs(1);
 
 /// Follows one log. It outlasts a connection.
@@ -36,6 +39,8 @@ pub struct Reader {
     post: Post,
     log: Log,
     publisher: Publisher,
+    /// The messages that pages have brought and no consumer has taken, with the end of each.
+    untaken: HashMap<MessageId, Moment>,
     /// What is on offer: a page and the position after it, or messages from further on.
     in_hand: (Vec<Item>, Option<Position>),
     ahead: Ahead,
@@ -89,7 +94,18 @@ impl Reader {
     pub fn new(post: Post, log: Log, publisher: Publisher, recorder: Option<Recorder>) -> Self {
         let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
         let (in_hand, ahead, urgent_due, lookouts, passing_reports) = Default::default();
-        Self { post, log, publisher, in_hand, ahead, urgent_due, lookouts, passing_reports, recorder }
+        Self {
+            post,
+            log,
+            publisher,
+            untaken: HashMap::new(),
+            in_hand,
+            ahead,
+            urgent_due,
+            lookouts,
+            passing_reports,
+            recorder,
+        }
     }
 
     /// Tells the node how far consumers have got, without taking more. Until then it delivers and expires nothing.
@@ -118,6 +134,7 @@ impl Reader {
             let has_leftovers = self.publish_notices(broker).await? || !self.publisher.leftovers.is_finished();
             let wait = if has_leftovers { ROUND } else { LONG_POLL };
             let is_busy = self.urgent_due.is_some() || is_sweeping;
+            self.disclaim_ending().await;
             let page = self.read(PAGE_ITEMS, if is_busy { Duration::ZERO } else { wait }).await;
             let now = self.post.now();
             let (items, next): (Vec<_>, _) = match page {
@@ -133,6 +150,7 @@ impl Reader {
                 }
             };
             self.disclaim(items.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect()).await;
+            self.untaken.extend(items.iter().filter_map(|item| Some((item.id, now.plus(item.time_left(now)?)))));
             if items.is_empty() && from == Some(next) {
                 (self.ahead, self.urgent_due, self.lookouts, self.passing_reports) = Default::default();
                 (!has_leftovers).then(|| self.publisher.handle_drained());
@@ -156,6 +174,14 @@ impl Reader {
             // Should this fail, `in_doubt` is true as well.
             let _ = self.post.node.call(Request::Disclaim(self.owner(), ids)).await;
         }
+    }
+
+    /// A read withdraws a message whose end the node cannot prove, with no notice. After that it cannot be disclaimed.
+    async fn disclaim_ending(&mut self) {
+        let now = self.post.now();
+        self.disclaim(self.untaken.iter().filter(|(_, end)| end.since(now) < END_SLACK).map(|(&id, _)| id).collect())
+            .await;
+        self.untaken.retain(|_, end| now.since(*end) < END_SLACK);
     }
 
     async fn pass_what_is_stuck(&mut self, broker: &Broker) -> Result<()> {
@@ -288,6 +314,7 @@ impl Reader {
     /// Notes what has been taken of the items in hand, and lets go of the rest. If it is cut short, call it again.
     async fn settle(&mut self) {
         let (items, next) = &self.in_hand;
+        items.iter().filter(|item| item.is_taken).for_each(|item| _ = self.untaken.remove(&item.id));
         let in_turn = items.iter().take_while(|item| item.is_taken && item.next.is_some()).count();
         let position = if in_turn == items.len() { *next } else { items[..in_turn].last().and_then(|item| item.next) };
         let early: Vec<_> = items[in_turn..].iter().filter(|item| item.is_taken && !self.ahead.has(item)).collect();

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_api::{Claim, Read, Reader, Refusal};
-use embermesh_bundle::{FlowId, MessageId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use super::Desk;
 use crate::inbox::clerk::Clerk;
@@ -38,17 +38,26 @@ impl Desk {
         let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, clerk.io.now());
         clerk.books.log.admit(reader, &read, now, clerk.io.vault)?;
         self.note_inheritance(clerk, reader);
-        let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
+        let mut by_flow: BTreeMap<(FlowId, bool), Ranges> = BTreeMap::new();
         for id in messages {
             let first = clerk.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).copied();
             let is_own = clerk.io.keyring.is_for_me(id.flow) && clerk.books.log.is_open();
-            if let Some(first) = first.filter(|first| is_own && first.is_first && clerk.is_too_late(id.flow, first)) {
-                by_flow.entry(id.flow).or_default().insert(first.onward());
+            let Some(first) = first.filter(|first| is_own && first.is_first) else { continue };
+            let is_proven = clerk.is_too_late(id.flow, &first);
+            let is_over = clerk.io.clock.age(first.stamp).least >= first.lifetime_ms.into();
+            // A task cannot be withdrawn without those behind it, which the owner may have in hand.
+            if is_proven || (is_over && id.flow.class != Class::Task) {
+                by_flow.entry((id.flow, is_proven)).or_default().insert(first.onward());
             }
         }
-        for (id, mut pieces) in by_flow {
+        for ((id, is_proven), mut pieces) in by_flow {
             clerk.books.inherited.iter().filter_map(|(_, served)| served.get(&id)).for_each(|it| pieces.subtract(it));
-            let pieces = pieces.intersection(&clerk.ledger_mut(id).queued);
+            let mut pieces = pieces.intersection(&clerk.ledger_mut(id).queued);
+            if !is_proven {
+                // Only relays' word makes these too old, so their end is left to their source's question.
+                self.withdraw(clerk, id, pieces.clone());
+                pieces.subtract(&clerk.ledger_mut(id).queued);
+            }
             if pieces.is_empty() {
                 continue;
             }
