@@ -281,6 +281,11 @@ impl Inward {
         let subscribe = async {
             self.subscribe(broker).await?;
             is_subscribed.store(true, Relaxed);
+            if self.post.troubles.has(Part::Replies) {
+                // The broker may hang up on a reply, so a request that waits is acknowledged first.
+                sleep(RETRY_AFTER).await;
+                drop(self.lasting.submitting.lock().await);
+            }
             tokio::try_join!(
                 acceptances.send_again(broker, &owed),
                 unclaimed::answer_the_rest(&self.post, broker, &self.topic)
