@@ -22,3 +22,9 @@ second, and for the request in hand.
 
 **Cost.** A reply comes twice a little more often. If the post dies in the same window as the broker, the publisher must
 still ask again.
+
+**A second cause, and a wrong guess.** With that mended, the test failed again, and its log had "left a publication".
+A probe had come between the post's subscription and its claim, so the post listened on `reply` itself for 5 s, and the
+broker's save had that subscription. The repeated acceptance therefore had a subscriber, and passed for heard. This is
+most likely what failed in CI. Acceptances now go again only once the post has unsubscribed. The test's case
+`post_hears_replies` forces that timing.

@@ -252,8 +252,15 @@ def publish_as_another(broker, payload):
     single("embermesh/1/send", json.dumps(payload), qos=1, hostname="127.0.0.1", port=broker.port, auth=login)
 
 
-def test_an_acceptance_waits_for_the_subscription_that_a_kill_has_taken(rig, broker):
-    post = broker.start_post()
+@pytest.mark.parametrize("post_hears_replies", [False, True])
+def test_an_acceptance_waits_for_the_subscription_that_a_kill_has_taken(rig, broker, post_hears_replies):
+    def publish_before_the_claim(sent, _):
+        if b'"client_id"' in sent and early:
+            publish_as_another(broker, early.pop())
+        return True
+
+    early = [task("early")]
+    post = broker.start_post(port=Link(broker, publish_before_the_claim).port if post_hears_replies else None)
     broker.await_subscription()
     subscribe_only_to(broker, "nothing")
     have_the_broker_save(rig, broker)

@@ -286,10 +286,9 @@ impl Inward {
                 sleep(RETRY_AFTER).await;
                 drop(self.lasting.submitting.lock().await);
             }
-            tokio::try_join!(
-                acceptances.send_again(broker, &owed),
-                unclaimed::answer_the_rest(&self.post, broker, &self.topic)
-            )?;
+            // Until this is done the post hears replies itself, which would pass for their publisher's subscription.
+            unclaimed::answer_the_rest(&self.post, broker, &self.topic).await?;
+            acceptances.send_again(broker, &owed).await?;
             pending().await
         };
         let answer = async {
