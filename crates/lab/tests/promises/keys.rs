@@ -65,6 +65,20 @@ fn a_key_makes_a_new_message_after_a_lost_disk_or_an_hour() {
 }
 
 #[test]
+fn a_booked_tasks_key_makes_a_new_task_after_an_hour() {
+    let mut mesh = pair();
+    let [first, second] = [(); 2].map(|()| {
+        let mut message = keyed("photo", Class::Task, 300);
+        message.envelope.lifetime = Duration::from_secs_f64(24.0 * HOUR_S);
+        message.envelope.booking = Some(crate::bookings::book(&mut mesh, &message).unwrap());
+        let id = answer(&mut mesh, &message).unwrap().id;
+        mesh.run_for(1.2 * HOUR_S);
+        id
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
 fn a_task_that_asks_keeps_its_key_as_long_as_it_lives_and_keeps_no_other() {
     for tasks in [1, 30] {
         let mut mesh = pair();
