@@ -154,9 +154,9 @@ impl Link {
         for modem in &mut self.modems {
             let duty = &mut self.duties[modem.radio];
             duty.lends_reserve = false;
-            modem.has_only_copy =
-                (modem.is_short(duty, self.now) || self.now < modem.talk_gate()) && source.has_only_copy();
-            duty.lends_reserve = modem.has_only_copy;
+            let is_short = modem.is_short(duty, self.now) || self.now < modem.talk_gate();
+            modem.has_only_copy = Lane::ALL.map(|lane| is_short && source.has_only_copy(lane));
+            duty.lends_reserve = modem.has_only_copy[Lane::Normal as usize];
         }
     }
 

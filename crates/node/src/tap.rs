@@ -35,8 +35,8 @@ impl Outbound for Tap<'_> {
         self.source.lacks_second_disk()
     }
 
-    fn has_only_copy(&mut self) -> bool {
-        self.source.has_only_copy()
+    fn has_only_copy(&mut self, lane: Lane) -> bool {
+        self.source.has_only_copy(lane)
     }
 
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {

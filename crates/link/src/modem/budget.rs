@@ -86,9 +86,9 @@ impl Modem {
 
     pub(super) fn is_on_the_way(&self, id: NodeId) -> bool {
         let (peer, meeting) = (&self.peers[&id], self.meetings.get(&id));
-        let may_take_only_copy = meeting.map_or(self.is_cut_off() && self.meetings.is_empty(), |meeting| {
-            self.has_only_copy && meeting.exchange.due(Lane::Normal).is_some()
-        });
+        let may_take = |lane| meeting.map_or(peer.is_wanted, |meeting| meeting.exchange.due(lane).is_some());
+        let may_take_only_copy = self.is_cut_off() && self.meetings.is_empty()
+            || Lane::ALL.into_iter().any(|lane| self.has_only_copy[lane as usize] && may_take(lane));
         let is_on_a_route = match meeting {
             _ if self.uplink == Some(id) => true,
             _ if self.is_cut_off() => peer.depth < self.depth,

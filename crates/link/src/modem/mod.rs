@@ -95,7 +95,7 @@ pub struct Modem {
     /// The next hop toward a post.
     uplink: Option<NodeId>,
     /// See [`Outbound::has_only_copy`](crate::Outbound::has_only_copy).
-    pub has_only_copy: bool,
+    pub has_only_copy: [bool; 2],
     casting_turns: Option<CastingTurns>,
     depth: Depth,
     peers: BTreeMap<NodeId, Box<Peer>>,
@@ -148,7 +148,7 @@ impl Modem {
             afforded_at: now,
             budget: Budget::default(),
             uplink: None,
-            has_only_copy: false,
+            has_only_copy: [false; 2],
             casting_turns: None,
             depth: if role == Role::Post { 0 } else { CUT_OFF },
             peers: BTreeMap::new(),

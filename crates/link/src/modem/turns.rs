@@ -133,12 +133,12 @@ impl Host {
 
 impl Modem {
     /// Loggers that go by the clock all speak in the same second, and each modem would queue its frame before it heard of
-    /// the others. So where a hub needs many seconds to hear its crowd, a sensor that has been silent first waits at random.
+    /// the others. So where those in earshot need many seconds for that, a sensor that has been silent first waits at random.
     pub(super) fn break_step(&mut self) {
         for (id, meeting) in &mut self.meetings {
             if std::mem::take(&mut meeting.is_woken) && self.role == Role::Sensor && self.peers[id].role != Role::Sensor
             {
-                let round = self.access.frames(self.peers[id].crowd as f32);
+                let round = self.access.frames(self.crowd as f32);
                 let spread = round.saturating_sub(BEARABLE_ROUND).min(WIDEST_SPREAD);
                 if !spread.is_zero() && self.access.free_at + spread < self.now {
                     meeting.turns.yields_until = meeting.turns.yields_until.max(self.now + spread.mul_f32(self.lot));

@@ -85,6 +85,7 @@ pub struct Outbox {
     queues: BTreeMap<(NodeId, Lane), VecDeque<Batch>>,
     pulled: BTreeMap<(NodeId, Lane), u32>,
     distance: Option<u64>,
+    has_only_copy: bool,
 }
 
 impl Outbound for Outbox {
@@ -100,6 +101,10 @@ impl Outbound for Outbox {
         if *count == 0 {
             queue.pop_front();
         }
+    }
+
+    fn has_only_copy(&mut self, _: Lane) -> bool {
+        self.has_only_copy
     }
 
     fn distance(&mut self) -> Option<u64> {
@@ -276,6 +281,10 @@ impl Mesh {
 
     pub fn flood(&mut self, from: usize, to: usize, lane: Lane) {
         self.send(from, to, lane, 315, usize::MAX);
+    }
+
+    pub fn give_only_copy(&mut self, node: usize) {
+        self.nodes[node].outbox.has_only_copy = true;
     }
 
     pub fn restart(&mut self, node: usize) {

@@ -8,7 +8,7 @@ use embermesh_wire::{Hello, Record, Traits};
 
 use super::Core;
 use crate::io::LinkCall;
-use crate::neighbour::Neighbour;
+use crate::neighbour::{Neighbour, lane_of};
 
 impl Core {
     pub fn handle_link_event(&mut self, event: Event) {
@@ -206,11 +206,12 @@ impl Outbound for Core {
         self.relay.lacks_second_disk(&self.common)
     }
 
-    fn has_only_copy(&mut self) -> bool {
+    fn has_only_copy(&mut self, lane: Lane) -> bool {
         let is_own = |id: &&FlowId| {
             id.source == self.common.me && id.class != Class::Control && !self.common.keyring.is_for_me(**id)
         };
-        self.common.flows.keys().filter(is_own).any(|id| !self.common.flows[id].on_one_disk().is_empty())
+        let mut own = self.common.flows.keys().filter(is_own).filter(|id| lane_of(id.class) == lane);
+        own.any(|id| !self.common.flows[id].on_one_disk().is_empty())
     }
 
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {

@@ -39,3 +39,16 @@ fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
     mesh.run_until(span.end);
     assert!((1..60).step_by(2).all(|sensor| mesh.nodes[sensor + 1].bytes_from(sensor, span.clone()) > 0));
 }
+
+#[test]
+fn an_only_copy_does_not_wait_for_the_budget() {
+    for lane in Lane::ALL {
+        let mut mesh = bowl(SUB_GHZ, 60);
+        mesh.give_only_copy(1);
+        [1, 3].into_iter().for_each(|sensor| mesh.send(sensor, sensor + 1, lane, 200, 6));
+        mesh.run_until(mesh.seconds() + 3.0);
+        [1, 3].into_iter().for_each(|sensor| mesh.send(sensor, sensor + 1, lane, 200, 1));
+        mesh.run_until(mesh.seconds() + 3.0);
+        assert_eq!([2, 4].map(|sensor| mesh.nodes[sensor].received.len() == 7), [true, false]);
+    }
+}
