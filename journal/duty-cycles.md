@@ -54,3 +54,29 @@ The handshake took 0.8 s, and the next frame, of 0.2 s, then waited 22 s for a f
 The whole seed still fails. It has a second task of 300 bytes, whose last frame waits while about 0.4 s is in hand. A fifth frame in the gift would only fit it to this seed.
 
 KISS pads a datagram under 15 bytes by 3, which went unpaid. Every bare acknowledgement is one, so a modem with little overhead could exceed its limit. The account now counts it.
+
+## Spending what the law allows
+
+At 1% the law allows 36 s in any hour, and a radio of 0.5.0 could save 2.9 s. Half of that was the urgent lane's, and a full frame had to stay in hand. A reading often had under a second.
+
+**No schedule can spend much more while it trusts no disk.** Say that a start which knows nothing may send for a share *r* of its uptime. A loop of restores then sends *r* of every hour, just after any burst.
+So the largest burst, one repeated gift and an hour's earnings must together fit the allowance. More savings mean slower earnings, and so a longer wait after each restart.
+At 3 kbit/s a meeting takes 0.9 s at each end, which is 90 s even at the whole of 1%.
+
+Each cell is how many of 100 cases lost a message. Two sensors at 1% meet, one accepts one to three messages, and it loses its disk 35 to 150 s later. Rates, sizes and loss are drawn at random.
+
+| savings, gift and earnings | both long up | first start | the neighbour has just restarted | the source has |
+| --- | --- | --- | --- | --- |
+| 0.5.0: 8%, 8%, 83.5% | 35 | 29 | 53 | 71 |
+| the same, with an only copy's [first claim](bugs/only-copy-waits-for-airtime.md) | 14 | 25 | 37 | 64 |
+| and 16%, 16%, 67.5% | 5 | 6 | 39 | 74 |
+| **and 16%, 8%, 75.5%** | 4 | 24 | 28 | 71 |
+| on unused seeds: 0.5.0, then the chosen row | 41, 9 | 30, 21 | 56, 33 | 68, 69 |
+
+A first start comes once, so it did not seem worth another tenth of the earnings for good. The chosen row costs a tenth at 1%, and nothing from about 2%.
+One post at 50 kbit/s and 1% now carries 32 sensors, and no longer 36. Seed 5,000,000,077, whose control messages outlast its case, fails at 8 timings of 30 in place of 3.
+
+Restarts are not mended. Two witnesses were thought through, and not built:
+
+- **An account in `/run`** outlives a process and is never restored. It is sound, but does nothing for a power cut or a lost disk, which all the known seeds have.
+- **A deposit on disk,** which a start withdraws with a synced write, would cover a power cut after a long run. Each restore spends it again, so it needs the application's position or a neighbour to show that the disk is current.
