@@ -37,7 +37,14 @@ A sensor that is still calling a crowded hub used to send through a neighbour th
 
 ## On seeds that were not tuned on
 
-@FRESH@
+| seeds from 30,001 | kept | late | a saturated radio | collapse | cut off after 120 s of processor time | never arrive |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 of `light.py` and 150 of `carried.py` | 266 | 76 | 1 | 5 | 2 | 1 |
+
+The verdicts follow the generators' rule, with the simulator's own checker for the other promises. All eight that went wrong are of `light.py`. On 350 other seeds, 0.5.0 had 40 collapses, and 58,415 messages never arrived.
+
+The collapses are `l30101` (a large bowl), `l30125` and `l30185` (faint links and sleep), `l30168` (faint links) and `l30195` (71 sensors at 1%, whose post restarts).
+Under 0.5.0 the first three miss 1,416 messages, but `l30168` is only late.
 
 ## What it costs
 
@@ -52,7 +59,7 @@ These compare 0.5.0 with a build from just before the last two small changes, on
 | `frugal-day`, one | the same | the same | 1,506 to 900 | 64.8 to 56.1 |
 
 **Second copies are later in slow bowls whose sensors speak together.** In three such meshes, 34 to 46% of readings took over 32 s to reach another disk, and now 42 to 59% do.
-Turning the budget off undoes that. In three other crowds the share fell, from up to 14% to under 1%. Letting an only copy's calls pass the budget won back over half of the loss.
+Turning the budget off undoes that. In three other crowds the share fell, from up to 14% to under 1%. Letting an only copy's calls pass the budget won back about a third of the loss.
 Letting its beacons pass won nothing. The rest is not traced. To measure it, take each reading's first `stored` in the trace of `embermesh_node::relay`.
 
 ## What failed
@@ -71,7 +78,7 @@ Letting its beacons pass won nothing. The rest is not traced. To measure it, tak
 | --- | --- |
 | `l135`, `l188`, `l6035`, `l61`: faint links, with an order or readings in step | All arrives, some after 30 minutes. Routes take links that lose 80 to 97% of full frames. Short frames cross them, so they look cheap until a backlog comes, which then stays in their lanes. The next thing to try is to judge a link before using it, by whether the long frames that a neighbour is invited to send are overheard. |
 | `l20121`, `l20154`, `l56`: over 100 sensors that hear only their post | Joining takes 5 to 20 minutes. About one call in 15 is answered. The post could give turns to callers, as it does to backlogs. |
-| `l391`, `l9`, `l20018`, `l20021`: a saturated radio on LoRa | When everything collides, nobody hears a load or a crowd, so nothing slows down. It passes within two minutes. |
+| `l391`, `l9`, `l20018`, `l20021`: a saturated radio on LoRa | When everything collides, nobody hears a load or a crowd, so nothing slows down. In the one that was traced, it passed within two minutes. |
 | a mast of 36 sleepers at 1% | 2 of 221 had not arrived at the end, against 13. It was the only collapse in 109 meshes that add sleep, an order, uneven loss or a restart to a carrier, or put a valley behind a bowl. It is not traced, and has no test. |
 | the checker | The search has no large mesh on modems, no check for a stall on idle air, and none that every message gets its second disk in time. `tests/bugs/test_meshes.py` plays nine meshes. |
 | a captor | It can claim a crowd of 960, and so slow its neighbours' talk and repeats. That was not played. |
