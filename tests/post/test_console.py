@@ -324,10 +324,7 @@ def test_what_the_application_took_just_before_a_crash_still_shows(rig):
     position = None
     for round in range(4):
         task = post.send(Outgoing(3, f"task {round}", "task"))
-        while not (page := drone.read_inbox(position, wait_s=PATIENCE_S)).items:
-            assert page.next != position, "the task did not come"
-            position = page.next
-        position = page.next
+        position = drone.read_inbox(position, wait_s=PATIENCE_S).next
         drone.read_inbox(position, most=0)
         drone.finish(task, Result(False, f"result {round}"))
         latest = drone.send(Outgoing(1, f"reading {round}"))

@@ -71,9 +71,7 @@ fn a_task_that_is_cancelled_in_hand_can_be_acknowledged_but_is_not_served_again(
             next = page.next;
         }
         mesh.meet(1, 2, 60.0);
-        let prelude = read_one(&mut mesh, Some(next));
-        assert_eq!(prelude.items, []);
-        assert!(matches!(&read_one(&mut mesh, Some(prelude.next)).items[0].0, Entry::Message(it) if it.id == later));
+        assert!(matches!(&read_one(&mut mesh, Some(next)).items[0].0, Entry::Message(it) if it.id == later));
         mesh.meet(1, 2, HOUR_S);
         assert_eq!(mesh.outcomes(task).last(), Some(if asks_again { &InDoubt } else { &Delivered }));
     }

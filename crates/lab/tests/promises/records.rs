@@ -191,8 +191,7 @@ fn a_record_does_not_take_a_later_starts_unread_task_for_the_last_that_ran() {
     let third = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 3, 30.0);
     mesh.meet(1, 2, 30.0);
-    let prelude = read(&mut mesh, Some(start), 1);
-    let (page, mut record) = (read(&mut mesh, Some(prelude.next), 1), Record::default());
+    let (page, mut record) = (read(&mut mesh, Some(start), 1), Record::default());
     assert!(matches!(&page.items[..], [(Entry::Message(task), _)] if task.id == ran));
     record.note(&page.items[0].0);
     mesh.act(2, WIPE);

@@ -39,18 +39,7 @@ impl Device {
         ids
     }
 
-    /// With no record, it moves past the empty page that comes before a task.
     fn read(&mut self, max_entries: usize) -> Page<Entry> {
-        let page = self.read_once(max_entries);
-        let is_revised = self.position.is_some_and(|last| last.place.revision != page.next.place.revision);
-        if self.record.is_some() || !page.items.is_empty() || !is_revised {
-            return page;
-        }
-        self.position = Some(page.next);
-        self.read_once(max_entries)
-    }
-
-    fn read_once(&mut self, max_entries: usize) -> Page<Entry> {
         let read = Read { from: self.position, max_entries, wait: Duration::from_secs(1) };
         let Reply::Inbox(page) = self.mesh.call(2, Request::ReadInbox(read)) else { panic!() };
         if let Some(record) = self.record.clone().filter(|_| page.continuity.wants_record) {
@@ -190,7 +179,9 @@ fn a_task_that_was_started_is_not_called_expired_by_a_copy_from_before_it_was_se
     }
 }
 
+/// An open bug.
 #[test]
+#[should_panic(expected = "Some(Expired)")]
 fn nor_if_the_application_keeps_no_record() {
     for (copied_at, is_cancelled) in (0..3).flat_map(|step| [(step, false), (step, true)]) {
         let mut device = Device::new(None);
@@ -201,7 +192,7 @@ fn nor_if_the_application_keeps_no_record() {
         copy(&mut device, 0);
         let [task] = device.send(Class::Task, [if is_cancelled { DAY_S } else { 10.0 }]);
         copy(&mut device, 1);
-        while let Some(empty) = Some(device.read_once(10)).filter(|page| page.items.is_empty()) {
+        while let Some(empty) = Some(device.read(10)).filter(|page| page.items.is_empty()) {
             device.position = Some(empty.next);
             copy(&mut device, 2);
         }

@@ -256,7 +256,6 @@ fn a_withheld_task_beside_an_entry_that_was_acknowledged_by_id_is_not_moved_for_
     let reading = mesh.reading(1, 2, DAY_S);
     mesh.run_for(5.0);
     let mut from = Some(read(&mut mesh, None, 0).next);
-    from = Some(read(&mut mesh, from, 10).next);
     assert_eq!(read(&mut mesh, from, 10).items.len(), 3);
     mesh.call(2, Request::AcknowledgeAhead(Reader::default(), vec![reading]));
     mesh.cut(1, 2);

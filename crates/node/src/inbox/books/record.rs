@@ -94,10 +94,6 @@ impl Recall {
         self.reader_follows_on
     }
 
-    pub fn last_position(&self) -> Option<Position> {
-        self.last_position
-    }
-
     pub fn is_presented(&self) -> bool {
         self.presented.is_some()
     }

@@ -2,9 +2,6 @@
 //!
 //! The disk must know before the application does. So the mark on disk is raised ahead of a page, in the commit that
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
-//!
-//! A copy of the disk from before a page has no such mark, and the owner's position shows nothing of a page in hand. So
-//! an owner with no record is first given an empty page, the *prelude*, whose position no such copy would know.
 
 use embermesh_bundle::wire_struct;
 use embermesh_vault::{NoRoom, Note, NoteSlot, Vault};
@@ -31,12 +28,6 @@ pub struct Served {
     slot: NoteSlot,
     /// The owner's last position was from a page that passed over what had been served, so it has none of that in hand.
     pub is_disowned: bool,
-    /// Every disk with the log's present revision has a mark of at least this.
-    pub revised_end: u64,
-    /// The revision that this start last made for a page of tasks.
-    pub prelude_revision: Option<u64>,
-    /// The last page was a prelude, so the next has what that held back, and no more.
-    pub follows_a_prelude: bool,
 }
 
 impl Served {
@@ -107,8 +98,7 @@ impl Served {
 
     fn save(&mut self, allowed: u64, vault: &mut Vault) -> Result<(), NoRoom> {
         let permit = vault.permit_to_free(SERVED_BYTES / 4)?;
-        self.follows_a_prelude &= allowed == self.allowed;
-        (self.allowed, self.revised_end) = (allowed, self.revised_end.min(allowed));
+        self.allowed = allowed;
         vault.rewrite_note(&permit, &mut self.slot, &ServedNote(allowed));
         Ok(())
     }

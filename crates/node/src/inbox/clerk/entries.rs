@@ -137,59 +137,18 @@ impl Clerk<'_> {
             self.books.settle_served(self.io.vault);
             return None;
         }
-        self.books.served.follows_a_prelude &= first < self.books.served.allowed();
-        if self.books.served.follows_a_prelude {
-            return None;
-        }
         let log = &mut self.books.log;
         let page_end = self.books.ahead.end_of_page(first, most);
         let is_needed = most > 0 && self.books.served.allowed() < log.end().min(page_end);
         if is_needed && self.books.served.allow(page_end, self.io.vault).is_ok() {
             log.hold_until_synced(self.io.vault);
         }
-        let served = &self.books.served;
-        let new = served.end().max(served.revised_end).max(first)..served.allowed();
-        if self.takes_preludes() && self.has_a_task_among(new.clone()) {
-            let permit = self.io.vault.permit_to_settle(self.books.log.marks_bytes()).ok()?;
-            self.books.log.revise(&permit, self.io.vault);
-            self.books.served.revised_end = new.end;
-            self.books.served.prelude_revision = Some(self.books.log.position(0).place.revision);
-        }
-        Some(())
-    }
-
-    fn has_a_task_among(&self, indexes: Range<u64>) -> bool {
-        let runs = self.books.log.items_from(indexes.start);
-        let mut runs = runs.take_while(|(stored, items)| stored.index + items.start < indexes.end);
-        runs.any(|(stored, _)| stored.batch.flow.class == Class::Task)
-    }
-
-    /// An owner that does not wait may not read again for long, and one with no position would gain nothing.
-    fn takes_preludes(&self) -> bool {
-        let waits = self.books.log.waiter.as_ref().is_some_and(|waiter| waiter.until > waiter.since);
-        waits && self.books.recall.last_position().is_some() && !self.books.keeper.is_known()
-    }
-
-    /// Whether a page with a task must wait for a [prelude](crate::inbox::books::served).
-    pub fn needs_a_prelude(&self) -> bool {
-        let latest = self.books.log.position(0).place.revision;
-        let enough = self.books.served.prelude_revision.unwrap_or(latest)..=latest;
-        let is_behind = self.books.recall.last_position().is_some_and(|last| !enough.contains(&last.place.revision));
-        is_behind && self.takes_preludes() && !self.books.served.follows_a_prelude
-    }
-
-    /// The mark on disk stays ahead, though nothing is served yet.
-    pub fn give_prelude(&mut self) -> Option<()> {
-        let page = Page { continuity: self.continuity(), ..self.books.log.empty_page() };
-        self.books.served.follows_a_prelude = true;
-        self.io.out.reply(self.books.log.waiter.take()?.request, Reply::Inbox(page));
         Some(())
     }
 
     pub fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
         let page = Page { continuity: self.continuity(), ..page };
         self.books.served.handle_page(served_end);
-        self.books.served.follows_a_prelude = false;
         self.books.settle_served(self.io.vault);
         self.io.out.reply(self.books.log.waiter.take()?.request, Reply::Inbox(page));
         Some(())

@@ -182,10 +182,6 @@ impl Desk {
         if let Some(end) = passed_end.filter(|_| items.is_empty()) {
             return clerk.hand_over(Page { next: clerk.books.log.position(end), ..clerk.books.log.empty_page() }, 0);
         }
-        let is_task = |entry: &Entry| matches!(entry, Entry::Message(one) if one.id.flow.class == Class::Task);
-        if clerk.needs_a_prelude() && items.iter().any(|(entry, _)| is_task(entry)) {
-            return clerk.give_prelude();
-        }
         let page_end = items.last().map_or(0, |(_, last)| last.page_end);
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
         let page = clerk.books.log.page(items, clerk.io.now())?;
