@@ -233,7 +233,10 @@ fn check(source: &Source, group: &Group, len: u64) -> Result<(), Refusal> {
 /// Finds room for the messages to all of `members`, before any is written.
 fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<NodeId, u64>) -> Result<(), Refusal> {
     let Some(&destination) = members.first() else { return Ok(()) };
-    let check = |&to| source.check_address(to, class, lens[&to]).and(source.io.keyring.check_device(to)).err();
+    let check = |&to| match source.check_address(to, class, lens[&to]) {
+        verdict @ (Ok(()) | Err(Refusal::AwaitingKey)) => source.io.keyring.check_device(to).and(verdict).err(),
+        Err(refusal) => Some(refusal),
+    };
     blame(members.iter().zip(members.iter().map(check)))?;
     let longest = members.iter().map(|to| lens[to]).max().unwrap_or(0);
     let limit_bytes = source.room().largest_message() / members.iter().filter(|to| lens[to] == longest).count() as u64;
@@ -247,10 +250,10 @@ fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<
 
 /// Fails with the first refusal. If that does not concern the whole group, it names every member that has met it.
 fn blame<'a>(verdicts: impl Iterator<Item = (&'a NodeId, Option<Refusal>)>) -> Result<(), Refusal> {
-    use Refusal::{BookingLapsed, RevokedNode, TooManyUnsettled, TooManyUnused, UnknownNode};
+    use Refusal::{AwaitingKey, BookingLapsed, RevokedNode, TooManyUnsettled, TooManyUnused, UnknownNode};
     let mut refused = verdicts.filter_map(|(&node, refusal)| Some((node, refusal?))).peekable();
     match refused.peek().map(|(_, refusal)| refusal.clone()) {
-        Some(first @ (BookingLapsed | RevokedNode | TooManyUnsettled | TooManyUnused | UnknownNode)) => {
+        Some(first @ (AwaitingKey | BookingLapsed | RevokedNode | TooManyUnsettled | TooManyUnused | UnknownNode)) => {
             let nodes = refused.filter(|(_, refusal)| *refusal == first).map(|(node, _)| node).collect();
             Err(Refusal::MembersRefused { nodes, refusal: Box::new(first) })
         }

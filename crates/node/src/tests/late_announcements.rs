@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::Outcome::Delivered;
-use embermesh_api::{Address, Envelope, Fingerprint, Intent, Reply, Request, Visit};
+use embermesh_api::{Address, Envelope, Fingerprint, Group, Intent, Refusal, Reply, Request, Visit};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{NodeId, Role};
@@ -121,7 +121,7 @@ fn a_post_or_issuer_takes_no_secret_for_a_device_whose_key_it_lacks() {
     let announcement = enrol(&mut mesh, 3, Sensor);
     let secrets = [(1, Bulk), (1, Reading), (2, Bulk), (2, Task)];
     for (from, class) in secrets {
-        assert!(mesh.try_send(from, 3, class, b"secret").is_err_and(|refusal| refusal.is_temporary()));
+        assert_eq!(mesh.try_send(from, 3, class, b"secret"), Err(Refusal::AwaitingKey));
     }
     mesh.send(1, 3, Alert, b"never a secret");
     [1, 2].into_iter().for_each(|node| mesh.publish(node, announcement.clone()));
@@ -132,6 +132,22 @@ fn a_post_or_issuer_takes_no_secret_for_a_device_whose_key_it_lacks() {
     let truck = mesh.core(2).common_mut();
     let piece = truck.vault.get_piece(truck.flows[&task.flow].get(task.seq).unwrap().record).unwrap().piece;
     assert!(forgetful.reseal(&task.flow, piece, &mut Vec::new()).coding.is_encrypted);
+}
+
+/// An order goes on without the members that a refusal names.
+#[test]
+fn a_groups_refusal_names_the_member_whose_key_is_lacking() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    enrol(&mut mesh, 3, Truck);
+    for (from, class, refusal) in
+        [(1, Bulk, Refusal::UnknownNode), (3, Bulk, Refusal::AwaitingKey), (3, Task, Refusal::AwaitingKey)]
+    {
+        let group = Group::new([NodeId(2), NodeId(4)], class, Duration::from_secs(600));
+        let Reply::Refused(said) = mesh.call(from, Request::SubmitGroup { group, body: b"secret".into() }) else {
+            panic!("it is accepted")
+        };
+        assert_eq!(said, Refusal::MembersRefused { nodes: [NodeId(4)].into(), refusal: refusal.into() });
+    }
 }
 
 #[test]
@@ -149,7 +165,7 @@ fn a_wiped_sensor_puts_off_a_retry_until_it_has_its_destinations_key_again() {
         mesh.roster = founders;
         mesh.burn(1);
         mesh.start(1);
-        assert!(mesh.submit(1, retry.clone(), b"smoke").is_err_and(|refusal| refusal.is_temporary()));
+        assert_eq!(mesh.submit(1, retry.clone(), b"smoke"), Err(Refusal::AwaitingKey));
         decrees.iter().for_each(|ruling| mesh.publish(1, ruling.clone()));
         assert_eq!(mesh.submit(1, retry, b"smoke"), Ok(booking.id));
     }
