@@ -65,9 +65,10 @@ def test_a_post_that_lacks_the_new_joint_key_cannot_read_what_is_sent_after_a_ro
     (rig.home(2) / "credentials").write_bytes(captured)
     command(rig, 4, "publish", "fleet/decrees/announce-0-1", "fleet/decrees/revoke-0-0")
     rig.kill(4)
-    sent[rig.restart(4).send(Outgoing("any_post", "after"))] = b"after"
+    source = rig.restart(4)
+    sent[source.send(Outgoing("any_post", "after"))] = b"after"
     outdated = rig.start(2)
-    eventually(lambda: outdated.status()["counters"]["pieces_received"])
+    eventually(lambda: source.status()["seals_refused_by"])
     assert not outdated.read_inbox(None).items
     assert not outdated.status()["counters"]["rejected"]
     rig.kill(2)
