@@ -338,3 +338,16 @@ The same reader found the replacement of `a_next_hop_on_lora_whose_way_is_full_â
 
 A second reader's verdict on 6dbec5cd: **looser, and rightly so.** A message that was served may now be reported `expired` only if its destination then lost a disk, and the application settled it or presented its record before the report.
 The application had dropped that entry unread, so the report is true, and the old rule was wrong. The excuse does not ask whether the application said `had` or `lacks`, but a message that it had still fails as "delivered, and reported expired", which has no excuse.
+
+## Announcements, rotations and `awaiting_key`
+
+| test | a second reader's verdict |
+| --- | --- |
+| `an_invalid_piece_does_not_make_invalid_those_of_its_run_that_lack_room` | As strict: it demands the same two refusals. Its destination is now a truck, since a post no longer calls a tag false. |
+| `any_full_store_drains_and_takes_messages_again` | As strict in its demand: each node must take 50 readings that cannot leave. They are now for a known node that is cut off, so no node has a neighbour meanwhile. |
+| The two tests of cards in `procedures.rs` | As strict: only the node that they send to is now enrolled. |
+| `test_a_post_that_lacks_the_new_joint_key_cannot_read_what_is_sent_after_a_rotation` | It had become looser: it waited for any piece, and not for a refusal. It now waits until the source shows that its seals were refused, and so is as strict as before. It also demands that nothing is counted as forged. |
+| `a_wiped_sensor_puts_off_a_retry_until_it_has_its_destinations_key_again` | It had become looser, and took any temporary refusal. It now demands `awaiting_key`. |
+| The search's check of recovery | Looser, and rightly so: a cancelled message need not arrive. Cancellations are drawn in the storm, so none can excuse a message that was already late. |
+| The search's check that a source with room accepts | As strict wherever keys do not change. In the new cases it begins only after the heal, and is in effect off unless the case demands recovery. |
+| The lab's sender | As strict: it retries what it used to give up, so more messages are judged. |
