@@ -56,7 +56,7 @@ def run_tasks(
     """
     lock(path := Path(path))
     state, recorder = connect(path, SCHEMA), Recorder(f"{path}.ids")
-    node = named_reader(path, socket, "inbox", ousts_nameless=True)
+    node = named_reader(path, socket, "inbox", _position_in(state), ousts_nameless=True)
     while True:
         tell_results(Node(socket, patience_s=0), state)
         take_one(node, state, recorder, carry_out, Path(save_in or f"{path}.received"))
@@ -64,8 +64,7 @@ def run_tasks(
 
 def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut, save_in: Path) -> None:
     # One at a time, so that a task which expires or is cancelled while an earlier one runs is skipped.
-    (position,) = state.execute("SELECT position FROM bookmark").fetchone()
-    page = node.read_inbox(position, most=1, wait_s=LONG_POLL_S, recorder=recorder)
+    page = node.read_inbox(_position_in(state), most=1, wait_s=LONG_POLL_S, recorder=recorder)
     task, read_at = None, steady_s()
     for entry in page.items:
         if isinstance(entry, Message) and entry.class_ == "task":
@@ -107,6 +106,11 @@ def tell_results(node: Node, state: sqlite3.Connection) -> None:
             log.error("cannot tell the result of %s: %s", task, refusal)
         with state:
             state.execute("DELETE FROM untold WHERE task = ?", (task,))
+
+
+def _position_in(state: sqlite3.Connection) -> str | None:
+    position: str | None = state.execute("SELECT position FROM bookmark").fetchone()[0]
+    return position
 
 
 def _result_of(carry_out: CarryOut, task: Message) -> Result:

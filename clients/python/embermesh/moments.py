@@ -23,6 +23,12 @@ def seconds_since(moment: str) -> float:
     return float(max(by_date_s, _uptime_s() if boot and _boot() else 0))
 
 
+def is_sound(moment: str) -> bool:
+    with suppress(ValueError, TypeError):
+        return seconds_since(moment) >= 0
+    return False
+
+
 def steady_s() -> float:
     """Like `time.monotonic`, which stands still while the machine is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME) if sys.platform == "linux" else time.monotonic()

@@ -60,11 +60,12 @@ class Outbox:
         socket: str | os.PathLike[str] | None = None,
         on_report: Callable[[Report], object] = _log_report,
     ) -> None:
-        self._waiting, self._reporter = Waiting(Path(path)), Reporter(Path(path), socket, on_report)
+        path = Path(path).absolute()  # The program may change its working directory.
+        self._waiting, self._reporter = Waiting(path), Reporter(path, socket, on_report)
         # It makes each call once, so that a refused reading holds up no alert.
         self._node = Node(socket, patience_s=0)
         self._tries: dict[int, Json] = {}
-        self._has_more = threading.Event()
+        self._has_more, self._has_sent = threading.Event(), False
         for work in self._hand_over, self._reporter.run:
             threading.Thread(target=_keep_up, args=(work,), daemon=True).start()
         atexit.register(self._linger)
@@ -115,6 +116,8 @@ class Outbox:
         with suppress(sqlite3.Error, OSError):
             while self._waiting.sql(FRONT_OF_EACH_LINE) and time.monotonic() < until:
                 time.sleep(0.05)
+        if self._has_sent:
+            self._reporter.has_a_place.wait(max(0, until - time.monotonic()))
 
     def _hand_over(self) -> None:
         has_warned = False
@@ -123,7 +126,7 @@ class Outbox:
             fronts, has_moved = self._waiting.sql(FRONT_OF_EACH_LINE), False
             for number, to, body, class_, lifetime_s, booking, saved_at, crc in fronts:
                 try:
-                    if crc not in (None, zlib.crc32(body)):
+                    if crc not in (None, zlib.crc32(body)) or not moments.is_sound(saved_at):
                         log.error("a saved %s is damaged, and so is lost", class_)
                         has_moved |= self._forget(number)
                     elif to == ALL_POSTS:
@@ -189,6 +192,7 @@ class Outbox:
         self._tries[number] = message.tries
         try:
             self._node.send(message)
+            self._has_sent = True
         except Refused as refusal:
             if not (age_s and refusal.cause == "bad_request"):
                 raise

@@ -1,6 +1,7 @@
 """The names under which `run_tasks` and an `Outbox` read, so that a node tells two copies of a program apart."""
 
 import hashlib
+import json
 import math
 import os
 from contextlib import suppress
@@ -9,21 +10,36 @@ from typing import Literal
 
 from .bookmark import FileBookmark
 from .node import Node
+from .state import is_locked_by_another
 
 SHOWN_CHARACTERS = 45  # A name may have 200 bytes.
 
 
 def named_reader(
-    path: Path, socket: str | os.PathLike[str] | None, log: Literal["inbox", "reports"], *, ousts_nameless: bool
+    path: Path,
+    socket: str | os.PathLike[str] | None,
+    log: Literal["inbox", "reports"],
+    position: str | None,
+    *,
+    ousts_nameless: bool,
 ) -> Node:
-    """A reader that is named after `path`. It frees the log of the name that the file had before it was moved."""
-    place = os.fsencode(path.resolve())
-    name = f"{place.decode(errors='replace')[-SHOWN_CHARACTERS:]}#{hashlib.sha256(place).hexdigest()[:8]}".strip()
-    node, last = Node(socket, patience_s=math.inf, reader=name), FileBookmark(f"{path}.reader")
-    owner, former = node.status().get(f"{log}_owner"), last.load()
-    if owner not in (None, name) and (owner == former or (owner == "" and ousts_nameless)):
-        Node(socket, patience_s=math.inf, reader=owner).resign()
-    if former != name:
+    """A reader that is named after `path`. It takes the log from the name that the file had before it was moved."""
+    place, last = path.resolve(), FileBookmark(f"{path}.reader")
+    try:
+        former = Path(json.loads(last.load() or ""))
+    except ValueError:
+        former = None
+    node = Node(socket, patience_s=math.inf, reader=_name_of(place))
+    owner = node.status().get(f"{log}_owner")
+    has_moved = former and former != place and owner == _name_of(former) and not is_locked_by_another(former, path)
+    if has_moved or (ousts_nameless and owner == ""):
+        node.take_over(log, position)  # To resign in the owner's name would free its other log too.
+    if former != place:
         with suppress(OSError):  # It is needed only after a move.
-            last.save(name)
+            last.save(json.dumps(str(place)))
     return node
+
+
+def _name_of(path: Path) -> str:
+    place = os.fsencode(path)
+    return f"{place.decode(errors='replace')[-SHOWN_CHARACTERS:]}#{hashlib.sha256(place).hexdigest()[:8]}".strip()

@@ -27,12 +27,17 @@ class Reporter:
         self._read, self._watched = FileBookmark(f"{path}.reports"), FileBookmark(f"{path}.watched")
         # The node refuses messages because their owner reads no reports.
         self.is_owner_gone = threading.Event()
+        # It owns the reports or has saved where to watch from, so a later run hears those that come from now on.
+        self.has_a_place = threading.Event()
 
     def run(self) -> None:
+        position = self._read.load()
         # An outbox of 0.5.0 read with no name.
-        node = named_reader(self._path, self._socket, "reports", ousts_nameless=self._read.load() is not None)
+        node = named_reader(self._path, self._socket, "reports", position, ousts_nameless=position is not None)
         while True:
             try:
+                node.read_reports(self._read.load(), most=0)
+                self.has_a_place.set()
                 for report in node.follow_reports(self._read):
                     self._tell(report)
             except Refused as refusal:
@@ -41,12 +46,14 @@ class Reporter:
             self._watch(node)
 
     def _watch(self, node: Node) -> None:
-        view = node.watch_reports(after := self._watched.load(), wait_s=LOOK_AGAIN_S)
+        after = self._watched.load()
+        view = node.watch_reports(after, wait_s=LOOK_AGAIN_S if after and self.has_a_place.is_set() else 0)
         for report in view.items:
             if not report.may_be_outdated:
                 self._tell(report)
         if view.next != after:
             self._watched.save(view.next)
+        self.has_a_place.set()
         if self.is_owner_gone.is_set():
             node.take_over("reports", self._read.load())
             self.is_owner_gone.clear()

@@ -12,8 +12,17 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
+MAGIC = b"SQLite format 3\0"
 PAGE_BYTES = 4096
 LEAF_OF_A_TABLE = 13  # The first byte of such a page.
+
+
+def is_foreign(path: Path) -> bool:
+    """Whether the file is of another kind. A bad page can spoil a database's header, but not its length too."""
+    if not path.is_file() or path.stat().st_size % PAGE_BYTES == 0:
+        return False
+    with path.open("rb") as file:
+        return file.read(len(MAGIC)) != MAGIC
 
 
 def salvage(path: Path, table: str, schema: str) -> Iterator[tuple[Any, ...]]:

@@ -23,6 +23,16 @@ def lock(path: Path) -> None:
         raise Error(f"another program is using {path}") from None
 
 
+def is_locked_by_another(path: Path, own: Path) -> bool:
+    """`own` is the file that this program has locked, to which `path` may lead."""
+    try:
+        with open(f"{path}.lock", "rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError) and not os.path.samefile(f"{path}.lock", f"{own}.lock")
+    return False
+
+
 def connect(path: Path, schema: str) -> sqlite3.Connection:
     """Each commit survives a power cut."""
     state = sqlite3.connect(path, check_same_thread=False)

@@ -5,12 +5,13 @@ import os
 import sqlite3
 import threading
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
 from .bookmark import sync_folder
-from .salvage import salvage
+from .errors import Error
+from .salvage import is_foreign, salvage
 from .state import connect, lock
 
 TABLE = """
@@ -19,13 +20,15 @@ TABLE = """
         saved_at TEXT, crc INTEGER
     );
 """
+# Each commit is moved into the file at once, since SQLite silently drops all of a log that follows a bad page.
 # A short log is written over in place, and so needs no more room. No deleted row may be left for a salvage to find.
 # A message that the node has refused for good is tried again at each start, in case the cause has been mended.
 SCHEMA = f"""
-    PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 32; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
+    PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 1; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
     {TABLE}
     UPDATE waiting SET refusal = NULL WHERE refusal NOT NULL;
 """
+LOG_BYTES = 160 << 10  # Room for the largest commit. SQLite ignores what follows the last one.
 BALLAST_BYTES = 256 << 10  # Enough to move a whole log into the file.
 
 Answer = TypeVar("Answer")
@@ -37,6 +40,8 @@ class Waiting:
     """Threads may share it. A call raises `sqlite3.Error` or `OSError` if the disk fails it."""
 
     def __init__(self, path: Path) -> None:
+        if is_foreign(path):
+            raise Error(f"{path} is not an outbox's file")
         lock(path)
         self._path, self._turn = path, threading.Lock()
         # Handing a message over takes writes too, so this holds some room for those.
@@ -58,8 +63,7 @@ class Waiting:
     def add(self, statement: str, *values: object) -> None:
         """For a new message, which may not use the room that is held."""
         with self._turn:
-            with self._ballast.open("ab") as ballast:
-                ballast.write(os.urandom(max(0, BALLAST_BYTES - ballast.tell())))
+            _pad(self._ballast, BALLAST_BYTES)
             self._mending(lambda state: state.execute(statement, values))
 
     def _mending(self, work: Callable[[sqlite3.Connection], Answer]) -> Answer:
@@ -76,8 +80,12 @@ class Waiting:
     def _open(self) -> sqlite3.Connection:
         if not self._state:
             state = connect(self._path, SCHEMA)
+            # Otherwise one row with damaged text would fail each query.
+            state.text_factory = lambda text: text.decode(errors="replace")
             if not state.execute("SELECT 1 FROM pragma_table_info('waiting') WHERE name = 'crc'").fetchall():
                 state.execute("ALTER TABLE waiting ADD crc INTEGER")  # The file is from 0.5.0.
+            with suppress(OSError):
+                _pad(Path(f"{self._path}-wal"), LOG_BYTES)
             self._state = state
         return self._state
 
@@ -94,3 +102,8 @@ class Waiting:
         draft.replace(self._path)
         sync_folder(self._path.parent)
         log.error("%s is damaged (%s): what lay on its bad pages is lost, and %d are left", self._path, damage, kept)
+
+
+def _pad(path: Path, size: int) -> None:
+    with path.open("ab") as file:
+        file.write(os.urandom(max(0, size - file.tell())))

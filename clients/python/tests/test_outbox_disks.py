@@ -11,8 +11,11 @@ from rig import eventually
 from test_first_programs import PACKAGE, start
 from test_helpers_in_trouble import OUTBOX, bodies
 
+from embermesh import Error, Outbox
 from embermesh.outbox import FRONT_OF_EACH_LINE
 from embermesh.waiting import TABLE, Waiting
+
+CRASH = "\nimport os; os._exit(0)"
 
 
 def backlog(path, lengths, deleted=0):
@@ -25,9 +28,15 @@ def backlog(path, lengths, deleted=0):
         state.execute("DELETE FROM waiting WHERE number <= ?", (deleted,))
 
 
-def spoil(path, page):
+def spoil(path, page, byte=b"\0"):
     with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes(4096), 4096 * page)
+        os.pwrite(file.fileno(), byte * 4096, 4096 * page)
+
+
+def run_on_a_small_disk(program, tmp_path):
+    on_a_small_disk = 'mount -t tmpfs -o size=4m none "$0" && cd "$0" && SQLITE_TMPDIR=$0 exec "$@"'
+    command = ["unshare", "-rm", "sh", "-c", on_a_small_disk, tmp_path, sys.executable, "-Bc", program]
+    subprocess.run(command, env=os.environ | {"PYTHONPATH": str(PACKAGE)}, check=True)
 
 
 def drain(waiting):
@@ -73,6 +82,61 @@ for _ in range(saved):
     waiting.sql("UPDATE waiting SET booking = ? WHERE number = ?", "b" * 99, number)
     waiting.sql("DELETE FROM waiting WHERE number = ?", number)
 """
-    on_a_small_disk = 'mount -t tmpfs -o size=4m none "$0" && cd "$0" && SQLITE_TMPDIR=$0 exec "$@"'
-    command = ["unshare", "-rm", "sh", "-c", on_a_small_disk, tmp_path, sys.executable, "-Bc", program]
-    subprocess.run(command, env=os.environ | {"PYTHONPATH": str(PACKAGE)}, check=True)
+    run_on_a_small_disk(program, tmp_path)
+
+
+def test_a_backlog_drains_while_another_program_takes_all_room_that_is_freed(tmp_path):
+    program = """
+import contextlib, pathlib
+from embermesh.outbox import ADD
+from embermesh.waiting import Waiting
+waiting, other = Waiting(pathlib.Path("outbox.db")), open("other", "wb", buffering=0)
+for length in [300, 300, 2000, 4000, 60_000] * 20:
+    waiting.add(ADD + " VALUES (1, 'reading', ?, 60, '', 0)", bytes(length))
+for number in range(1, 101):
+    for change in f"UPDATE waiting SET booking = '{'b' * 99}'", "DELETE FROM waiting":
+        with contextlib.suppress(OSError):
+            while True:
+                other.write(bytes(4096))
+        waiting.sql(change + " WHERE number = ?", number)
+"""
+    run_on_a_small_disk(program, tmp_path)
+
+
+@pytest.mark.parametrize("byte, has_sums", [(b"\xff", True), (b"\xff", False), (b"\0", False)])
+def test_a_bad_page_at_the_end_of_a_long_reading_holds_up_nothing(rig, byte, has_sums):
+    post = rig.enrol().start(1)
+    start(rig, [OUTBOX + "outbox.send('x' * 6000), outbox.send('sound'), outbox.alert('fire')" + CRASH]).wait()
+    with closing(sqlite3.connect(path := rig.folder / "outbox.db")) as state:
+        state.executescript("VACUUM" if has_sums else "ALTER TABLE waiting DROP crc; VACUUM")  # 0.5.0 kept none.
+    spoil(path, 2, byte)
+    rig.start(2)
+    start(rig, [OUTBOX + "time.sleep(600)"])
+    eventually(lambda: bodies(post) == [b"fire", b"sound"])
+
+
+@pytest.mark.parametrize("were_sent", [False, True])
+def test_a_bad_page_of_the_log_after_a_crash_loses_and_doubles_nothing(rig, were_sent):
+    post, readings = rig.enrol().start(1), [b"0", b"1", b"2", b"3", b"4"]
+    start(rig, [OUTBOX + f"assert all(map(outbox.send, {readings}))" + CRASH]).wait()
+    rig.start(2)
+    if were_sent:
+        with closing(sqlite3.connect(rig.folder / "outbox.db")) as state:
+            state.execute("PRAGMA wal_checkpoint")
+        start(rig, [OUTBOX + "import atexit; atexit._run_exitfuncs()" + CRASH]).wait()
+    spoil(rig.folder / "outbox.db-wal", 0)
+    start(rig, [OUTBOX + "outbox.send('last'); time.sleep(600)"])
+    eventually(lambda: b"last" in bodies(post))
+    assert bodies(post) == [*readings, b"last"]
+
+
+def test_a_file_of_another_kind_is_refused_and_left_alone(rig):
+    (path := rig.folder / "readings.csv").write_text(text := "time,temp_c\n" * 999)
+    with pytest.raises(Error, match="is not an outbox"):
+        Outbox(path, socket=rig.folder / "api.sock")
+    assert path.read_text() == text
+
+
+def test_it_saves_after_the_program_has_gone_to_a_folder_that_takes_no_files(rig):
+    program = OUTBOX + "import os; os.mkdir('job'), os.chdir('job'), os.rmdir('../job'); assert outbox.send('smoke')"
+    assert start(rig, [program + CRASH]).wait() == 0

@@ -1,10 +1,11 @@
 """A node tells two copies of a program apart, and knows one that has moved or been upgraded."""
 
+import shutil
 import subprocess
 
 from rig import eventually
 from test_first_programs import end, start
-from test_helpers_in_trouble import results
+from test_helpers_in_trouble import OUTBOX, results
 
 from embermesh import Outgoing, Result
 
@@ -31,6 +32,31 @@ def test_a_second_device_program_is_refused_and_one_that_has_moved_goes_on(rig):
     device(rig, "moved")
     post.send(Outgoing(2, "climb", "task"))
     eventually(lambda: Result(True, "moved") in results(post))
+
+
+def test_a_copy_of_a_running_programs_folder_is_refused(rig):
+    post, _ = rig.enrol().start(1), rig.start(2)
+    first = device(rig, "service")
+    run_a_task(post)
+    shutil.copytree(rig.folder / "service", rig.folder / "home", ignore=shutil.ignore_patterns("*-journal", "*.new"))
+    assert b"owns this log" in device(rig, "home", stderr=subprocess.PIPE).communicate(timeout=120)[1]
+    assert run_a_task(post) == [Result(True, "service")]
+
+    end(first)
+    (rig.folder / "service").rename(rig.folder / "moved")
+    (rig.folder / "service").symlink_to("moved")  # Its own lock must not pass for that of another copy.
+    device(rig, "moved")
+    post.send(Outgoing(2, "climb", "task"))
+    eventually(lambda: Result(True, "moved") in results(post))
+
+
+def test_an_upgraded_outbox_leaves_the_inbox_to_its_nameless_owner(rig):
+    node = rig.enrol().start(2)
+    node.read_inbox(None, wait_s=0.1)
+    (rig.folder / "outbox.db.reports").write_text(node.read_reports(None, wait_s=0.1).next)  # As 0.5.0 did.
+    start(rig, [OUTBOX + "time.sleep(600)"])
+    eventually(lambda: node.status().get("reports_owner"))
+    assert node.status().get("inbox_owner") == ""
 
 
 def test_a_task_does_not_start_if_noting_it_has_outlasted_it(rig):

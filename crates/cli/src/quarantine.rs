@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use bstr::BStr;
 use embermesh_api::QuarantineName;
 use embermesh_bundle::NodeId;
-use embermesh_client::Client;
 use embermesh_client::json::Quarantined;
+use embermesh_client::{Client, Error};
 use embermesh_trust::Draft;
 use serde_json::json;
 
@@ -127,7 +127,9 @@ async fn take(client: &Client, page: Vec<Quarantined>, folder: &Path, target: &T
 async fn save(client: &Client, message: &Quarantined, path: &Path) -> Result<()> {
     let draft = Draft::holding(path, PRIVATE, message.base64.as_ref().map_or(&[], |body| &body.0))?;
     if message.base64.is_none() {
-        client.download_quarantined(message.name, &mut tokio::fs::File::from_std(draft.file().try_clone()?)).await?;
+        let mut file = tokio::fs::File::from_std(draft.file().try_clone()?);
+        let len = client.download_quarantined(message.name, &mut file).await?;
+        anyhow::ensure!(len == message.bytes, Error::unavailable(format!("only {len} of its bytes came")));
     }
     Ok(draft.keep()?)
 }
