@@ -351,3 +351,11 @@ The application had dropped that entry unread, so the report is true, and the ol
 | The search's check of recovery | Looser, and rightly so: a cancelled message need not arrive. Cancellations are drawn in the storm, so none can excuse a message that was already late. |
 | The search's check that a source with room accepts | As strict wherever keys do not change. In the new cases it begins only after the heal, and is in effect off unless the case demands recovery. |
 | The lab's sender | As strict: it retries what it used to give up, so more messages are judged. |
+
+## The clients of 0.6.0
+
+| test | a second reader's verdict |
+| --- | --- |
+| `test_a_task_that_comes_after_a_wait_longer_than_its_lifetime_…` | As strict, but narrower: it now presents a record, so it no longer covers a reader that keeps none. |
+| `test_what_the_application_took_just_before_a_crash_still_shows` | Stricter: it reads past the empty page, and now demands that the task came. |
+| `deliver_all`, in `crates/cli/tests/node/upgrade.rs` | As strict: earlier releases must still leave nothing, and 0.5.0 exactly its two exports. |
