@@ -1,9 +1,11 @@
 # A crowd on modems collapses under a light load
 
-**Found by** the tester who followed the manual as a pilot would, a model. Of 1,440 readings from 120 sensors, at half of what the manual allows, 661 arrived. Now 1,432 have when the run ends.
+**Found by** the tester who followed the manual as a pilot would, a model. Of 1,440 readings from 120 sensors, at half of what the manual allows, 661 arrived. Now 1,388 have when the run ends.
+
+**The script is still open,** since it demands 99%. It passed with 1,432 until the wait before a first try went by the sensor's own crowd in place of its post's. Whether that is the cause or only moved the timing is not traced.
 
 **The cause, the fix and the cost** are in [One budget for each modem](../budget-on-modems.md).
 
-**The tests** are the script, `tests/bugs/test_meshes.py`, and `modems/budget.rs` among the link's tests.
+**The tests** of what is mended are `tests/bugs/test_meshes.py`, and `modems/budget.rs` among the link's tests.
 
 **A fault of the first fix.** Sensors that had lost their post were to exchange tables once a carrier came, but a link's pace was reviewed only when it next had something to say. The first carrier now wakes each link.
