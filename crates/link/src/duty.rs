@@ -150,11 +150,11 @@ pub fn sustained_share(duty_cycle: f64) -> f64 {
 }
 
 impl RadioSpec {
-    /// Whether its duty cycle lets it save up for its longest burst. If not, it can never send.
+    /// Whether its longest burst fits in the usual savings of its duty cycle. If not, it could hardly ever send.
     pub fn can_send(&self) -> bool {
         let channel = Channel::new(*self);
         let burst = if self.is_modem() { Duration::from_nanos(channel.frame) } else { ip_burst(&channel, false) };
-        self.duty_cycle >= 1.0 || burst.as_secs_f64() <= self.duty_cycle * HOUR_S * Parts::of(self.duty_cycle).saved
+        self.duty_cycle >= 1.0 || burst.as_secs_f64() <= self.duty_cycle * HOUR_S * SAVED
     }
 }
 
