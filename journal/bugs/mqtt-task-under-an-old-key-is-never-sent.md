@@ -14,3 +14,7 @@ are recalled by key.
 
 **Cost.** A program that relied on the longer key must ask for it. A node of 0.5.0 refuses the field, so a node is
 upgraded before its gateway.
+
+**Mixed releases.** Beside a node of 0.5.0, one task stops all that a new gateway has for the mesh, until the node is
+upgraded. Nothing is lost. Beside a new node, a gateway of 0.5.0 ran a task twice when its spool was restored two hours
+later. With both on one release it ran once, and also when the node of 0.5.0 had accepted it before its upgrade.

@@ -15,3 +15,6 @@ its class. One that cannot be encrypted counts in `pieces_not_encrypted`.
 **Rejected.** Sending tasks as readings would put them behind backlogs again.
 
 **Cost.** No format changes. As for readings, the node must know the other gateway's key.
+
+**Left open.** Without that key the task still goes plain, even from a post that would hold a reading back. Waiting for
+the key would hold back fire alerts too, since the node cannot tell them from tasks.

@@ -275,8 +275,8 @@ def test_tasks_published_while_the_post_is_away_run_once_in_order_and_are_report
     drone, entries, position = rig.start(3), [], None
     while len(entries) <= len(keys):
         page = drone.read_inbox(position, wait_s=PATIENCE_S)
-        assert page.items or page.next != position
         entries, position = entries + page.items, page.next
+        assert page.items
     assert [entry.body.decode() for entry in entries] == in_turn
     drone.finish(entries[0].id, Result(False, "no lens"))
     finished = {"id": entries[0].id, "outcome": "finished", "result": {"succeeded": False, "text": "no lens"}}

@@ -37,7 +37,7 @@ impl Agent {
         self.drop_lost_fragments(set, &span);
         let mut arrived = self.joining.get(&set).cloned().unwrap_or_default();
         let whole = identity_of_whole(&fragment);
-        if self.spool.knows(&whole) {
+        if self.spool.knows(&whole) && self.placeholder_for(&whole).is_none() {
             return Ok(Arrival::Copy(whole));
         } else if total > 0 && arrived.covers(span.clone()) {
             self.refresh_fragment(origin, set, &fragment, age);

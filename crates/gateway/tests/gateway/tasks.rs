@@ -137,6 +137,21 @@ fn a_task_that_is_refused_after_a_pause_keeps_its_place_in_line() {
 }
 
 #[test]
+fn a_task_that_is_refused_after_a_pause_may_come_again_in_fragments() {
+    let mut rig = Rig::new("", TASKS, "");
+    let task = bundle("ipn:100.1", "ipn:41.1", 1, &payload(1000));
+    rig.now.mono += 3 * SECOND;
+    rig.agent.keep_time(rig.now);
+    assert_eq!(rig.receive(0, &task), Err(Rejection::Full));
+    rig.wait(2 * SECOND);
+    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 2, b"land")).unwrap();
+    for fragment in task.encode_fragments(600).unwrap() {
+        rig.agent.receive(Sender::Peer(0), &fragment).unwrap();
+    }
+    assert_eq!(rig.bodies_sent_to_mesh(), [payload(1000), b"land".to_vec()]);
+}
+
+#[test]
 fn a_refused_task_that_is_not_offered_again_never_runs_and_gives_up_its_place() {
     let (mut rig, _) = paused_among_tasks();
     rig.wait(120 * SECOND);
