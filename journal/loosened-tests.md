@@ -359,3 +359,12 @@ The application had dropped that entry unread, so the report is true, and the ol
 | `test_a_task_that_comes_after_a_wait_longer_than_its_lifetime_…` | As strict, but narrower: it now presents a record, so it no longer covers a reader that keeps none. |
 | `test_what_the_application_took_just_before_a_crash_still_shows` | Stricter: it reads past the empty page, and now demands that the task came. |
 | `deliver_all`, in `crates/cli/tests/node/upgrade.rs` | As strict: earlier releases must still leave nothing, and 0.5.0 exactly its two exports. |
+
+## The MQTT bridge and the gateway of 0.6.0
+
+| test | a second reader's verdict |
+| --- | --- |
+| `a_task_is_disclaimed_only_if_its_peer_has_refused_every_transfer_as_unacceptable` | As strict, with three more rows. One row now demands doubt in place of `expired`, and rightly so: a peer may keep what it has refused for now. |
+| `a_task_that_asks_keeps_its_key_as_long_as_it_lives_and_keeps_no_other` | It asserts the same, but of a narrower promise: the sender must now ask. A new test demands that any other key ends after its hour. |
+| `test_an_acceptance_waits_for_the_subscription_that_a_kill_has_taken` | Stricter: the old case is unchanged, and a second is added. |
+| `test_tasks_published_while_the_post_is_away_run_once_in_order_…` | It had become looser, and allowed an empty page. It is again as it was in 0.5.0. |
