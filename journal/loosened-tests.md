@@ -368,3 +368,14 @@ The application had dropped that entry unread, so the report is true, and the ol
 | `a_task_that_asks_keeps_its_key_as_long_as_it_lives_and_keeps_no_other` | It asserts the same, but of a narrower promise: the sender must now ask. A new test demands that any other key ends after its hour. |
 | `test_an_acceptance_waits_for_the_subscription_that_a_kill_has_taken` | Stricter: the old case is unchanged, and a second is added. |
 | `test_tasks_published_while_the_post_is_away_run_once_in_order_…` | It had become looser, and allowed an empty page. It is again as it was in 0.5.0. |
+
+## The choice among radios
+
+A second reader's verdicts. Only the tests in the first row are older than these changes.
+
+| test | verdict |
+| --- | --- |
+| The beacons' tests in `discovery.rs` and `audience.rs` | As strict: they only gained the field `sent`. |
+| `a_faint_radio_makes_nothing_late_beside_a_sound_one` | Stricter: it plays four pairs of radios where it played one. |
+| The modem that drops long frames, in `outside.rs` | Stricter about its rate and its meeting. **Looser** about recovery: long frames have 610 s to return, where they had 110 s. No promise names that time. |
+| `a_message_that_waits_unread_costs_a_metered_link_little` | **Looser:** its limit rose from 160,000 to 200,000 bytes a day. That is all of the least allowance, so it no longer guards the fifth that is kept for alerts. |
