@@ -14,6 +14,9 @@ QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "
 
 os.environ["EMBERMESH_VOLATILE"] = "1"  # The temporary folder may be a tmpfs.
 expect.set_options(timeout=PATIENCE_S * 1000)
+AGREE = """new MutationObserver(() => {
+  if (!window.leavesQuestionsOpen) document.querySelector("#question:not([hidden]) #question-yes")?.click();
+}).observe(document, { subtree: true, attributeFilter: ["hidden"] })"""
 
 
 @pytest.fixture
@@ -25,7 +28,8 @@ def page():
         page.set_default_timeout(PATIENCE_S * 1000)
         errors = []
         page.on("pageerror", lambda error: errors.append(error))
-        page.on("dialog", lambda dialog: dialog.accept())
+        page.on("dialog", lambda dialog: (errors.append(f"a box stops the page: {dialog.message}"), dialog.accept()))
+        page.add_init_script(AGREE)
         yield page
         assert errors == []
 

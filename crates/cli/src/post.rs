@@ -177,7 +177,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }),
         Action::Rules(target) => at_post(&target, async |client| {
             let list: RuleList = client.json("GET", "/v1/post/rules", NO_BODY).await?;
-            target.print(&list, || list.rules.join("\n"))
+            let line = |rule: &String| match list.unread.get(rule) {
+                Some(it) => {
+                    format!("{rule} (readings not judged: {}; the last is {}: {})", it.count, it.last, it.cause)
+                }
+                None => rule.clone(),
+            };
+            target.print(&list, || Vec::from_iter(list.rules.iter().map(line)).join("\n"))
         }),
         Action::AddRule { rule, target } => at_post(&target, async |client| {
             let done: Done = client.json("PUT", &path("rules", &rule), NO_BODY).await?;

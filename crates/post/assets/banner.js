@@ -1,6 +1,8 @@
 // The banner: the alerts that wait for an operator. Only what is in sight can be acknowledged.
 
 import { source, words } from "./alerts.js";
+import { call } from "./api.js";
+import { ask } from "./dialog.js";
 import { ago, button, byId, count, element, fill, note, number, repeatMark, wherePlaced, who } from "./text.js";
 
 /** A finger that is on its way to a button must not acknowledge an alert that has only just come under it. */
@@ -11,23 +13,33 @@ const ROW_PADDING = 5;
 const list = byId("banner-rows");
 /** The banner's rows, those of them that are wholly in sight, and how many alerts wait in all. */
 let [lineUp, inSight, waiting] = [[], [], 0];
-const settlings = {};
+/** For each row that can be read, where its button is and since when. */
+let shown = new Map();
+/** The rows whose beginnings have been in sight. */
+let begun = new Set();
+let settling;
 
 export function showBanner({ banner, unacknowledged }) {
-  const before = lineUp;
   [lineUp, waiting] = [arrange(banner), unacknowledged];
   byId("banner").hidden = !waiting;
   if (!waiting) byId("banner").classList.remove("tall");
-  if (before.some((row, index) => nameOf(row) !== nameOf(lineUp[index]))) settle("settling");
   fill(list, lineUp.map(bannerRow));
   showWhatIsInSight();
 }
 
-function settle(className) {
-  byId("banner").classList.add(className);
-  clearTimeout(settlings[className]);
-  settlings[className] = setTimeout(() => byId("banner").classList.remove(className), SETTLE_MS);
+/** Every button acknowledges through here. It goes by id, since a post that has been replaced has other numbers. */
+export async function acknowledge(subject, question) {
+  const ids = subject.split(" ");
+  if (!areSeen(ids) || (question && !(await ask(question)))) return;
+  await call("POST", "/v1/post/alerts/acknowledge", { ids, by: byId("operator").value.trim() || null });
 }
+
+function areSeen(ids) {
+  const settled = [...shown.values()].filter(({ since }) => performance.now() - since >= SETTLE_MS);
+  return ids.every((id) => settled.some((row) => row.ids.has(id)));
+}
+
+const acknowledger = (action, ids, label) => button(areSeen(ids) ? "" : "unseen", action, ids.join(" "), label);
 
 /** A row's oldest alert names it, since more of the same can join it. */
 const nameOf = (row) => row?.ids.at(-1);
@@ -51,19 +63,34 @@ function bannerRow({ latest, first, ids }) {
     {},
     source(latest),
     element("div", {}, words(latest.body), " ", repeatMark(latest), note(`${when} · ${wherePlaced(latest)}`)),
-    button("", "acknowledge", ids.join(" "), "Acknowledge"),
+    acknowledger("acknowledge", ids, "Acknowledge"),
   );
 }
 
-function showWhatIsInSight() {
-  const [box, before] = [list.getBoundingClientRect(), new Set(inSight.map(nameOf))];
-  const isWhole = ({ top, bottom }) => top >= Math.max(box.top, 0) - ROW_PADDING && bottom <= Math.min(box.bottom, innerHeight) + ROW_PADDING;
-  inSight = lineUp.filter((_, index) => isWhole(list.children[index].getBoundingClientRect()));
-  if (inSight.some((row) => !before.has(nameOf(row)))) settle("settling-head");
+function look() {
+  const [box, before, hadBegun] = [list.getBoundingClientRect(), shown, begun];
+  const [upper, lower] = [Math.max(box.top, 0) - ROW_PADDING, Math.min(box.bottom, innerHeight) + ROW_PADDING];
+  [inSight, shown, begun] = [[], new Map(), new Set()];
+  lineUp.forEach((row, index) => {
+    const [name, { top, bottom }] = [nameOf(row), list.children[index].getBoundingClientRect()];
+    const isWhole = top >= upper && bottom <= lower;
+    if (isWhole) inSight.push(row);
+    if (hadBegun.has(name) || (top >= upper && top < (upper + lower) / 2)) begun.add(name);
+    // A row that is too tall ever to be whole is read by scrolling to its end.
+    const isReadOut = bottom - top > box.height && begun.has(name) && bottom <= lower && bottom > (upper + lower) / 2;
+    const since = Math.abs(before.get(name)?.bottom - bottom) < 1 ? before.get(name).since : performance.now();
+    if (isWhole || isReadOut) shown.set(name, { bottom, since, ids: new Set(row.ids) });
+  });
+  for (const it of byId("banner").querySelectorAll("[data-action^=acknowledge]")) it.className = areSeen(it.dataset.subject.split(" ")) ? "" : "unseen";
+  clearTimeout(settling);
+  if (shown.size) settling = setTimeout(look, SETTLE_MS / 4);
+}
 
+function showWhatIsInSight() {
+  look();
   const ids = inSight.flatMap((row) => row.ids);
   const [hidden, nodes] = [waiting - ids.length, new Set(lineUp.map((row) => row.latest.node)).size];
-  const these = button("", "acknowledgeSeveral", ids.join(" "), hidden ? `Acknowledge these ${number(ids.length)}` : "Acknowledge all");
+  const these = acknowledger("acknowledgeSeveral", ids, hidden ? `Acknowledge these ${number(ids.length)}` : "Acknowledge all");
   const head = [element("h2", {}, count(waiting, "new alert")), note(nodes > 2 ? `from ${number(nodes)} nodes` : "")];
   fill(byId("banner-head"), inSight.length > 1 ? [...head, these] : head);
 

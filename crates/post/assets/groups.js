@@ -2,6 +2,7 @@
 
 import { call, inWords } from "./api.js";
 import { nodesCalled } from "./compose.js";
+import { ask } from "./dialog.js";
 import { button, byId, count, element, fill, note } from "./text.js";
 
 export const pathOf = (name) => `/v1/post/groups/${encodeURIComponent(name)}`;
@@ -18,7 +19,7 @@ export function showGroups(groups) {
 export async function saveGroup(members) {
   const name = byId("group-name").value.trim();
   const isTaken = [...byId("groups").options].some((option) => option.value === name);
-  if (isTaken && !confirm(`Replace the members of ${name}?`)) return null;
+  if (isTaken && !(await ask(`Replace the members of ${name}?`))) return null;
   try {
     const [namesake] = isTaken ? [] : nodesCalled(name);
     if (namesake) throw new RangeError(`that name already means ${namesake.spelling}; choose another`);

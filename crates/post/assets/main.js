@@ -3,9 +3,10 @@
 import { knowAlerts, raiseAlarm } from "./alarm.js";
 import { showAlerts } from "./alerts.js";
 import { Refused, call, get, inWords, token } from "./api.js";
-import { showBanner } from "./banner.js";
+import { acknowledge, showBanner } from "./banner.js";
 import { drawCharts } from "./chart.js";
 import { address, findRecipients, isTyping, knowRecipients, notePostIsBack, offerFiles, sendTask, spellGroup, suggestNames } from "./compose.js";
+import { ask, tell } from "./dialog.js";
 import { addRule, colourByField, fetchFields, rulePath, showFields } from "./fields.js";
 import { announceFile, closeViewer, openNewFile, showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
@@ -37,6 +38,8 @@ let [everyAlert, mostAlerts, mostFiles, mostHealth, mostTasks] = [false, ALERTS_
 let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
 /** Whether an operator may be counting on this page for alerts. */
 let hasBeenLive = false;
+/** Where a change takes effect. Only posts share theirs. */
+let reach = "";
 
 async function refresh() {
   const thisRound = ++round;
@@ -95,6 +98,7 @@ function showOverview(overview, taskCounts, groupSizes, spanS, { order, fields, 
   const nodes = overview.nodes.map(([node, role, heardS, place, name]) => ({ node, role, heardS, place, name }));
   document.body.classList.toggle("without-controls", overview.hide_controls);
   byId("name").textContent = status ? `${status.role} ${status.node}` : "";
+  reach = status && status.role !== "post" ? `on this ${status.role} only` : "at every post";
   showBanner(overview);
   knowAlerts(overview, byId("name").textContent);
   if (status) showSummary({ ...overview, nodes }, taskCounts);
@@ -158,17 +162,14 @@ function narrowHealth(name, value) {
 
 async function cancel(path, { cells: [, to, task] }) {
   // New tasks push the rows down, perhaps just before the click.
-  if (!confirm(`Cancel this for ${to.textContent}?\n\n${task.textContent}`)) return;
+  if (!(await ask(`Cancel this for ${to.textContent}?\n\n${task.textContent}`))) return;
   try {
     await call("POST", `${path}/cancel`);
   } catch (error) {
     const isSettled = error.cause === "unknown_message";
-    alert(isSettled ? "It already has its outcome." : `It may not have been cancelled. ${inWords(error)}`);
+    tell(isSettled ? "It already has its outcome." : `It may not have been cancelled. ${inWords(error)}`);
   }
 }
-
-// By id, because the post may have been replaced since this page was drawn, and then its numbers mean other alerts.
-const acknowledge = (ids) => call("POST", "/v1/post/alerts/acknowledge", { ids: ids.split(" "), by: byId("operator").value.trim() || null });
 
 const ACTIONS = {
   select: (node) => select([Number(node)]),
@@ -179,7 +180,7 @@ const ACTIONS = {
   },
   address: (node) => (address(node), byId("text").focus()),
   acknowledge,
-  acknowledgeSeveral: (ids) => confirm("Acknowledge the alerts that are in sight, at every post?") && acknowledge(ids),
+  acknowledgeSeveral: (ids) => acknowledge(ids, `Acknowledge the ${count(ids.split(" ").length, "alert")} that you have just seen, ${reach}?`),
   alertsMode() {
     everyAlert = !everyAlert && selected.length !== 1;
     if (selected.length === 1) select([]);
@@ -197,10 +198,10 @@ const ACTIONS = {
     if (!isTyping()) address(spellGroup(name));
     byId("map-card").scrollIntoView({ block: "nearest" });
   },
-  removeGroup: (name) => confirm(`Delete the group ${name} at every post? Its orders go on.`) && call("DELETE", groups.pathOf(name)),
-  removeRule: (rule) => confirm(`Remove the rule ${rule} at every post?`) && call("DELETE", rulePath(rule)),
+  removeGroup: async (name) => (await ask(`Delete the group ${name} ${reach}? Its orders go on.`)) && call("DELETE", groups.pathOf(name)),
+  removeRule: async (rule) => (await ask(`Remove the rule ${rule} ${reach}?`)) && call("DELETE", rulePath(rule)),
   addLayer: () => byId("layer-file").click(),
-  removeLayer: (name) => confirm(`Remove the layer ${name} at every post?`) && call("DELETE", layers.pathOf(name)),
+  removeLayer: async (name) => (await ask(`Remove the layer ${name} ${reach}?`)) && call("DELETE", layers.pathOf(name)),
   state: (state) => toggle("state", state),
   to: (node) => toggle("to", node),
   order: (key) => toggle("order", key),
@@ -208,7 +209,11 @@ const ACTIONS = {
     mapped = key;
     byId("map-card").scrollIntoView({ block: "nearest" });
   },
-  cancelMember: (node) => confirm(`Cancel this order for node ${node}?`) && call("POST", `${orderPath(mapped)}/cancel?node=${node}`),
+  async cancelMember(node) {
+    // Another order can be put on the map while the question is open.
+    const path = `${orderPath(mapped)}/cancel?node=${node}`;
+    if (await ask(`Cancel this order for node ${node}?`)) await call("POST", path);
+  },
   cancelTask: (id, opener) => cancel(`/v1/messages/${id}`, opener.closest("tr")),
   cancelOrder: (key, opener) => cancel(orderPath(key), opener.closest("tr")),
 };
@@ -220,7 +225,7 @@ document.onclick = async ({ target, detail }) => {
   try {
     await ACTIONS[opener.dataset.action](opener.dataset.subject, opener);
   } catch (error) {
-    alert(inWords(error));
+    tell(inWords(error));
   }
   refresh();
 };
@@ -251,7 +256,7 @@ onSubmit("login", () => {
 });
 byId("operator").value = sessionStorage.getItem("operator");
 byId("operator").oninput = ({ target }) => sessionStorage.setItem("operator", target.value);
-byId("logout").onclick = () => (token.forget(), location.reload());
+byId("logout").onclick = () => (token.forget(), sessionStorage.removeItem("operator"), location.reload());
 byId("span").onchange = byId("history-span").onchange = byId("colour-by").onchange = refresh;
 byId("layer-file").onchange = async ({ target }) => {
   byId("map-problem").textContent = "";

@@ -3,6 +3,8 @@
 //! A vantage is saved with all that was learnt before it. So after a crash the post sees again what it had not saved.
 //! The node may delete an entry once it is acknowledged, so an acknowledgement waits until alerts and pictures are saved.
 
+pub mod readings;
+
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
@@ -17,6 +19,7 @@ use crate::Post;
 use crate::picture::Log;
 use crate::picture::files::{File, Image, MOST_FILES};
 use crate::picture::nodes::Heard;
+use crate::picture::rules::Evidence;
 use crate::troubles::Part;
 
 const PAGE_ITEMS: usize = 1000;
@@ -75,6 +78,14 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
                 post.with(|picture, _| {
                     messages.iter().for_each(|&(message, in_doubt)| picture.hear(message, in_doubt, now))
                 });
+                for &(reading, in_doubt) in messages.iter().filter(|(it, _)| it.id.flow.class == Class::Reading) {
+                    if reading.body.is_none() {
+                        let evidence =
+                            Evidence::Own { contents: &readings::contents_of(&post, reading).await?, in_doubt };
+                        post.with(|picture, _| picture.judge(&Heard::of(reading, now), evidence, None, now));
+                    }
+                }
+                must_save |= post.with(|picture, _| !picture.alerts.changed().is_empty());
                 must_save |= messages.iter().any(|(it, _)| it.id.flow.class == Class::Alert || is_file(it));
                 for (message, possible_repeat) in messages.into_iter().filter(|(message, _)| is_file(message)) {
                     // One that was in doubt may have been listed when only part of it had come.
@@ -157,23 +168,25 @@ impl Unwritten {
     }
 }
 
-/// `None` if it is no picture, is too large or is gone.
-async fn keep_picture(post: &Post, message: &Delivery) -> Option<io::Result<Image>> {
-    let room = post.picture_bytes.checked_sub(message.len).filter(|_| message.len <= MAX_PICTURE_BYTES)?;
+/// A message's body, as far as the node has it and `wants_more` says of what has come.
+async fn fetch(post: &Post, message: &Delivery, wants_more: impl Fn(&[u8]) -> bool) -> Vec<u8> {
     let mut body = message.body.clone().unwrap_or_default();
-    while (body.len() as u64) < message.len {
+    while (body.len() as u64) < message.len && (body.is_empty() || wants_more(&body)) {
         let request = Request::ReadBody { id: message.id, offset: body.len() as u64, max_bytes: CHUNK_BYTES };
         match post.node.call(request).await {
             Ok(Reply::Body(chunk)) if !chunk.is_empty() => body.extend(chunk),
-            Ok(_) => return None,
-            Err(_) => {
-                sleep(RETRY_AFTER).await;
-                continue;
-            }
+            Ok(_) => break,
+            Err(_) => sleep(RETRY_AFTER).await,
         }
-        Image::media_type_of(&body)?;
     }
-    let image = Image::of(&body)?;
+    body
+}
+
+/// `None` if it is no picture, is too large or is gone.
+async fn keep_picture(post: &Post, message: &Delivery) -> Option<io::Result<Image>> {
+    let room = post.picture_bytes.checked_sub(message.len).filter(|_| message.len <= MAX_PICTURE_BYTES)?;
+    let body = fetch(post, message, |body| Image::media_type_of(body).is_some()).await;
+    let image = Image::of(&body).filter(|_| body.len() as u64 == message.len)?;
     let others = post.with(|picture, _| picture.files.keep_within(room));
     let kept = post.pictures.keep_only(others).await.and(post.pictures.put(message.id.to_string(), body).await);
     match &kept {

@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 
 use crate::clock::Moment;
 use crate::picture::nodes::Heard;
-use crate::picture::{Excerpt, Picture};
+use crate::picture::{Excerpt, Picture, words_of_alert};
 use crate::{Post, settings};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -84,7 +84,7 @@ pub(crate) async fn list(State(lookout): State<Lookout>) -> Result<Json<HeardAle
             node: alert.id.flow.source.0,
             name: source.and_then(|it| it.name.clone()),
             raised_s_ago: alert.age.as_secs_f64(),
-            body: Excerpt { bytes: alert.len, text: alert.body.and_then(|body| String::from_utf8(body).ok()) },
+            body: Excerpt { bytes: alert.len, text: alert.body.as_deref().and_then(words_of_alert) },
             latitude,
             longitude,
             checked: is_checked,
@@ -119,7 +119,7 @@ pub(crate) async fn follow(post: Post) -> Result<()> {
 fn show(mut alert: Delivery, location: Option<Location>, picture: &mut Picture, now: Moment) {
     let body = alert.body.as_deref().unwrap_or_default();
     let namesake = picture.alerts.number_of(&alert.id).and_then(|number| picture.alerts.get(number));
-    if namesake.is_some_and(|shown| shown.heard.body.text.as_deref() != str::from_utf8(body).ok()) {
+    if namesake.is_some_and(|shown| shown.heard.body.text != words_of_alert(body)) {
         let hash = blake3::hash(&[&alert.id.seq.to_be_bytes(), body].concat());
         alert.id.seq = u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index])) >> 16;
     }
@@ -131,10 +131,12 @@ fn show(mut alert: Delivery, location: Option<Location>, picture: &mut Picture, 
 /// After a restart, the node may list an alert for all posts under another of its ids.
 fn is_shown(alert: &Delivery, picture: &Picture, now: Moment) -> bool {
     let (flow, at) = (alert.id.flow, now.minus(alert.age));
+    let words = alert.body.as_deref().and_then(words_of_alert);
     let is_same = |shown: &Heard| {
         (shown.id.flow.source, shown.id.flow.epoch) == (flow.source, flow.epoch)
             && shown.id.flow.destination != flow.destination
-            && shown.body.text.as_deref().map(str::as_bytes) == alert.body.as_deref()
+            && words.is_some()
+            && shown.body.text == words
             && shown.at.since(at).max(at.since(shown.at)) < SAME_ALERT_WITHIN
     };
     picture.alerts.number_of(&alert.id).is_some() || picture.alerts.newest_first().any(|(_, one)| is_same(&one.heard))

@@ -104,6 +104,7 @@ impl Post {
         if daemon.credentials().certificate().role.is_carrier() {
             daemon.spawn(heard::follow(post.clone()));
         }
+        daemon.spawn(crate::follow::readings::judge_arrears(post.clone()));
         daemon.spawn(archive::remember(post.clone()));
         if is_a_post {
             daemon.spawn(share::service::run(post.clone()));

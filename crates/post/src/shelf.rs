@@ -61,6 +61,13 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
         self.rows.get_mut(key)
     }
 
+    pub fn edit_unsaved_or_default(&mut self, key: K) -> &mut V
+    where
+        V: Default,
+    {
+        self.rows.entry(key).or_default()
+    }
+
     pub fn edit_or_default(&mut self, key: K) -> &mut V
     where
         V: Default,

@@ -108,7 +108,8 @@ pub fn position(text: &str) -> Result<[f64; 2], String> {
             let (latitude, longitude) = (&inner[..at], &inner[at + separator.len()..]);
             Some([Axis::Latitude.degrees(latitude).ok()?, Axis::Longitude.degrees(longitude).ok()?])
         };
-        let mut ways: Vec<_> = inner.match_indices(separator).filter_map(both).collect();
+        // No latitude has more parts than this, and each try reads the whole text.
+        let mut ways: Vec<_> = inner.match_indices(separator).take(32).filter_map(both).collect();
         ways.dedup();
         ways
     };

@@ -78,9 +78,8 @@ impl Position {
         let given = || fields.iter().filter(|field| field.has_value() || !has_minus);
         let side = |axis| given().filter(|field| field.is_side(axis)).max_by_key(|it| it.side(axis).is_some());
         for (axis, angle) in AXES.into_iter().zip([north, east]) {
-            let would_flip = |field: &&Field| {
-                side(axis).is_none() && !angle.is_signed() && field.offers_sides(axis) && field.side(axis) == Some(-1.0)
-            };
+            let lacks_side = side(axis).is_none() && !angle.is_signed();
+            let would_flip = |field: &&Field| lacks_side && field.offers_sides(axis) && field.side(axis) == Some(-1.0);
             if let Some(Field { name, .. }) = fields.iter().find(would_flip) {
                 return Err(format!("`{name}` may be the hemisphere of `{}`; put a letter in the angle", angle.name));
             }
@@ -104,7 +103,8 @@ fn angle_among<'a>(fields: &'a [Field<'a>], axis: Axis) -> Result<Option<&'a Fie
     let given = || named().filter(|field| field.has_value() && !(has_own && field.has(BASE_WORDS)));
     let Some(best) = given().min_by_key(|field| field.words.len()) else { return Ok(None) };
     let size = |field: &Field| axis.degrees(field.value).map_or(f64::NAN, f64::abs);
-    match given().find(|it| it.words.len() == best.words.len() && (size(it) - size(best)).abs() > ROUNDING_DEGREES) {
+    let best_size = size(best);
+    match given().find(|it| it.words.len() == best.words.len() && (size(it) - best_size).abs() > ROUNDING_DEGREES) {
         Some(rival) => Err(format!("`{}` and `{}` give different places; keep one", best.name, rival.name)),
         None => Ok(Some(best)),
     }

@@ -14,7 +14,7 @@ use std::{fs, mem};
 
 use anyhow::Result;
 use embermesh_api::{Entry, Reply, Request, Vantage, Watch};
-use embermesh_bundle::{Class, Epoch, MessageId, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId};
 use rusqlite::ErrorCode;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -23,11 +23,13 @@ use tracing::{error, warn};
 use self::database::{Database, Reading};
 use crate::Post;
 use crate::clock::Moment;
-use crate::picture::fields::{MOST_FIELDS, fields_in};
+use crate::picture::fields::fields_in;
 use crate::picture::nodes::{Heard, is_after};
 use crate::troubles::Part;
 
 pub const DEFAULT_CAP_BYTES: u64 = 8 << 30;
+/// Of one reading.
+const MOST_FIELDS: usize = 64;
 const PAGE_ITEMS: usize = 1000;
 /// A page of the largest readings has only so many.
 const LONG_PAGE: usize = 16;
@@ -98,6 +100,7 @@ impl Archive {
 
     /// Also drops the fields that are more than one node may have.
     fn note_latest(&self, Reading { id, at, fields }: &mut Reading) {
+        fields.truncate(MOST_FIELDS);
         self.with_latest(|latest| {
             let known = latest.entry(id.flow.source).or_default();
             fields.retain(|(name, value)| {
@@ -151,9 +154,7 @@ async fn follow(post: &Post) -> Result<std::convert::Infallible> {
     let last: Vec<_> = post.with(|picture, _| picture.nodes.all().filter_map(|known| known.reading.cloned()).collect());
     let archive = post.archive.clone();
     spawn_blocking(move || last.iter().for_each(|heard| archive.note_latest(&mut reading_in(heard)))).await?;
-    // A vantage that is of no start has the node show all that it still has.
-    let oldest = Vantage { epoch: Epoch::new(0), index: u64::MAX, doubts: 0 };
-    let mut batch = Batch { vantage: saved.or(Some(oldest)), ..Batch::default() };
+    let mut batch = Batch { vantage: saved.or(Some(crate::follow::readings::oldest())), ..Batch::default() };
     loop {
         // To date old entries would stop the clock from counting its time off.
         let has_more = !post.clock.is_open() && watch(post, &mut batch).await;

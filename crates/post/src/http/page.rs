@@ -28,6 +28,7 @@ pub fn console() -> Router {
         script!("attachment.js"),
         script!("attempts.js"),
         script!("banner.js"),
+        script!("dialog.js"),
         script!("fields.js"),
         script!("files.js"),
         script!("groups.js"),

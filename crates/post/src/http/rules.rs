@@ -1,5 +1,7 @@
 //! The thresholds that turn a reading into an alert.
 
+use std::collections::BTreeMap;
+
 use axum::extract::State;
 use embermesh_client::json::Done;
 use embermesh_daemon::http::{Failure, Json, Path};
@@ -8,17 +10,20 @@ use utoipa::ToSchema;
 
 use crate::Post;
 use crate::orders::unknown;
-use crate::picture::rules::{MOST_RULES, Rule};
+use crate::picture::rules::{MOST_RULES, Rule, Unread};
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct RuleList {
     pub rules: Vec<String>,
+    /// By rule, the readings that it could not judge. Absent if there are none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unread: BTreeMap<String, Unread>,
 }
 
 /// List the rules
 #[utoipa::path(get, path = "/v1/post/rules", operation_id = "rules", responses((status = 200, body = RuleList), Failure))]
 pub(crate) async fn list(State(post): State<Post>) -> Json<RuleList> {
-    Json(RuleList { rules: post.with(|picture, _| picture.rules.all()) })
+    Json(post.with(|picture, _| RuleList { rules: picture.rules.all(), unread: picture.rules.unread.clone() }))
 }
 
 /// Have every post raise an alert when a reading meets a rule, such as `temp_c > 60`

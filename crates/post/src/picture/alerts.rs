@@ -28,9 +28,13 @@ fn number_after(last: u64, id: MessageId) -> u64 {
 pub struct Alerts {
     /// Numbered as they were first seen.
     table: Table<u64, Alert>,
+    /// Its alert may have been withdrawn.
+    last_number: u64,
     numbers: HashMap<MessageId, u64>,
     prints: HashMap<Print, u64>,
     by_node: BTreeMap<NodeId, BTreeSet<u64>>,
+    /// Those that have made way for others, and whose facts must go too.
+    pub forgotten: Vec<Print>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +84,8 @@ impl Alerts {
             table.iter().flat_map(|(&number, alert)| alert.ids().map(move |id| (id, number))).collect();
         let mut by_node: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         numbers.iter().for_each(|(id, &number)| _ = by_node.entry(id.flow.source).or_default().insert(number));
-        Ok(Self { table, numbers, prints, by_node })
+        let last_number = table.last_key_value().map_or(0, |(&last, _)| last);
+        Ok(Self { table, last_number, numbers, prints, by_node, forgotten: Vec::new() })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -97,6 +102,10 @@ impl Alerts {
 
     pub fn newest_first(&self) -> impl Iterator<Item = (u64, &Alert)> {
         self.table.iter().rev().map(|(&number, alert)| (number, alert))
+    }
+
+    pub fn ids_from(&self, node: NodeId) -> impl Iterator<Item = MessageId> {
+        self.by_node.get(&node).into_iter().flatten().map(|number| self.table[number].heard.id)
     }
 
     /// Each node's alerts, newest first.
@@ -122,7 +131,8 @@ impl Alerts {
 
     fn add(&mut self, alert: Alert) {
         let heard = &alert.heard;
-        let number = number_after(self.table.last_key_value().map_or(0, |(&last, _)| last), heard.id);
+        let number = number_after(self.last_number, heard.id);
+        self.last_number = number;
         if self.table.len() >= MOST_ALERTS {
             self.forget_one();
         }
@@ -173,15 +183,19 @@ impl Alerts {
         let acknowledged = acknowledged.map(|(&number, _)| number);
         let by_load = |numbers: &&BTreeSet<u64>| (numbers.len(), std::cmp::Reverse(numbers.first().copied()));
         let number = acknowledged.or_else(|| self.by_node.values().max_by_key(by_load)?.first().copied());
-        let Some((number, alert)) = number.and_then(|number| Some((number, self.table.remove(&number)?))) else {
-            return;
-        };
+        let print = number.and_then(|number| self.remove(number));
+        self.forgotten.extend(print);
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Print> {
+        let alert = self.table.remove(&number)?;
         let node = alert.heard.id.flow.source;
         alert.ids().for_each(|id| _ = self.numbers.remove(&id));
         self.prints.remove(&alert.print);
         if self.by_node.get_mut(&node).is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty()) {
             self.by_node.remove(&node);
         }
+        Some(alert.print)
     }
 }
 

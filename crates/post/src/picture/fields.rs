@@ -1,5 +1,6 @@
 //! The numbers in a reading, by name.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use ciborium::Value as Cbor;
@@ -9,10 +10,56 @@ use serde_json::Value;
 use super::Excerpt;
 use super::nodes::with_bare_words_as_null;
 
-pub const MOST_FIELDS: usize = 64;
+/// Of one reading. To parse it can take some thirty times as much memory.
+pub const MOST_READ_BYTES: usize = 2 << 20;
 const MOST_NAME_BYTES: usize = 64;
 
 pub type Fields = Vec<(String, f64)>;
+
+/// What could be read of a reading.
+#[derive(Default)]
+pub struct Contents {
+    pub fields: Fields,
+    /// In lower case.
+    text: String,
+    is_cut: bool,
+}
+
+impl Contents {
+    /// `body` is the beginning of a reading of `len` bytes, and so may end in the middle of a number.
+    pub fn of(body: &[u8], len: u64) -> Self {
+        let is_cut = (body.len() as u64) < len;
+        let is_break = |pair: &[u8]| b" ;\n".contains(&pair[0]) || (pair[0] == b',' && !pair[1].is_ascii_digit());
+        let body = if is_cut { &body[..body.windows(2).rposition(is_break).unwrap_or(0)] } else { body };
+        Self { fields: fields_in(body), text: String::from_utf8_lossy(body).to_ascii_lowercase(), is_cut }
+    }
+
+    /// `None` if the reading says nothing of the field. An error says why its value is not known.
+    pub fn value_of(&self, field: &str) -> Result<Option<f64>, &'static str> {
+        match self.fields.iter().find(|(name, _)| name == field) {
+            Some(&(_, value)) => Ok(Some(value)),
+            None if self.is_cut => Err("the post could read only its beginning, which lacks the field"),
+            None if self.mentions(field) => {
+                Err("it names the field, but not with a number in a form that the post reads")
+            }
+            None => Ok(None),
+        }
+    }
+
+    fn mentions(&self, field: &str) -> bool {
+        let leaf = field.rsplit('.').next().unwrap_or(field);
+        let is_in_a_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+        let stands_alone = |(at, _)| {
+            let (before, after) = (self.text.as_bytes()[..at].last(), self.text.as_bytes().get(at + leaf.len()));
+            // CBOR begins with a byte that is not text, and has each name's length before it.
+            let is_cbor =
+                self.text.starts_with('\u{fffd}') && before.is_some_and(|&it| usize::from(it) == 0x60 + leaf.len());
+            is_cbor || !(before.is_some_and(is_in_a_word) || after.is_some_and(is_in_a_word))
+        };
+        self.text.match_indices(&leaf.to_ascii_lowercase()).any(stands_alone)
+            && !self.fields.iter().any(|(name, _)| name.rsplit('.').next() == Some(leaf))
+    }
+}
 
 /// Reads an object in JSON or CBOR, or text such as `smoke=4 temp_c=41.5`. A field within another is named `outer.inner`.
 pub fn fields_in(body: &[u8]) -> Fields {
@@ -23,6 +70,7 @@ pub fn fields_in(body: &[u8]) -> Fields {
         let read =
             |json: &str, fields: &mut _| serde_json::Deserializer::from_str(json).deserialize_map(Collector(fields));
         if read(&text, &mut fields).is_err() {
+            fields.clear();
             _ = read(&with_bare_words_as_null(&text), &mut fields);
         }
     } else if let Some(0xa0..=0xbf) = body.first() {
@@ -30,12 +78,26 @@ pub fn fields_in(body: &[u8]) -> Fields {
             object.into_iter().for_each(|(name, value)| add(name, value, &mut fields));
         }
     } else {
-        let words = text.split(|c: char| c.is_whitespace() || ",;&\0".contains(c));
-        for (name, value) in words.filter_map(|word| word.split_once('=')) {
-            add(name.into(), value.parse::<f64>().ok().into(), &mut fields);
+        for word in text.split(|c: char| c.is_whitespace() || ";&\0".contains(c)) {
+            let is_fraction = |part: &str| part.starts_with(|c: char| c.is_ascii_digit()) && !part.contains('=');
+            for parts in Vec::from_iter(word.split(',')).chunk_by(|_, next| is_fraction(next)) {
+                if let Some((name, value)) = parts.join(",").split_once('=') {
+                    add(name.into(), value.trim_matches(['"', '\'']).into(), &mut fields);
+                }
+            }
         }
     }
+    let mut names = HashSet::new();
+    fields.retain(|(name, _)| names.insert(name.clone()));
     fields
+}
+
+/// Takes a decimal comma too, but not where it may as well part thousands, as in `1,013`.
+fn number_in(text: &str) -> Option<f64> {
+    let may_be_thousands = text.trim().split_once(',').is_some_and(|(whole, rest)| {
+        rest.len() == 3 && whole.parse::<i16>().is_ok_and(|whole| (1..1000).contains(&whole.unsigned_abs()))
+    });
+    text.trim().replacen(',', ".", 1).parse().ok().filter(|number: &f64| number.is_finite() && !may_be_thousands)
 }
 
 /// Leaves out what JSON cannot hold, such as bytes, tagged values and keys that are not text.
@@ -43,6 +105,7 @@ fn numbers_in(cbor: Cbor) -> Value {
     match cbor {
         Cbor::Integer(number) => (i128::from(number) as f64).into(),
         Cbor::Float(number) => number.into(),
+        Cbor::Text(text) => text.into(),
         Cbor::Map(all) => {
             all.into_iter().filter_map(|(name, it)| Some((name.into_text().ok()?, numbers_in(it)))).collect()
         }
@@ -51,13 +114,12 @@ fn numbers_in(cbor: Cbor) -> Value {
 }
 
 impl Excerpt {
-    /// An excerpt may end in the middle of a number.
+    pub fn contents(&self) -> Contents {
+        Contents::of(self.text.as_deref().unwrap_or_default().as_bytes(), self.bytes)
+    }
+
     pub fn fields(&self) -> Fields {
-        let text = self.text.as_deref().unwrap_or_default();
-        let is_whole = text.len() as u64 == self.bytes;
-        fields_in(
-            if is_whole { text } else { text.rsplit_once([',', ' ', ';', '\n']).unwrap_or_default().0 }.as_bytes(),
-        )
+        self.contents().fields
     }
 }
 
@@ -67,7 +129,8 @@ pub fn is_name(name: &str) -> bool {
 
 fn add(name: String, value: Value, fields: &mut Fields) {
     match value {
-        _ if fields.len() >= MOST_FIELDS || !is_name(&name) || fields.iter().any(|(known, _)| *known == name) => {}
+        _ if !is_name(&name) => {}
+        Value::String(text) => fields.extend(number_in(&text).map(|number| (name, number))),
         Value::Number(number) => fields.extend(number.as_f64().map(|number| (name, number))),
         Value::Object(inner) => {
             inner.into_iter().for_each(|(part, value)| add(format!("{name}.{part}"), value, fields))
@@ -106,12 +169,15 @@ mod tests {
         for (body, expected) in [
             (
                 br#"{"id": "7", "t": -4.5, "wind": {"mps": 3e1}, "ok": true, "row": [1]}"#.as_slice(),
-                "t:-4.5 wind.mps:30",
+                "id:7 t:-4.5 wind.mps:30",
             ),
             (b"{\"a\": 1, \"rh\": NaN, \"unit\": \"\xb0C\", \"t\": 61}\0", "a:1 t:61"),
             (b"smoke=4, t=41.5;name=ridge rh=nan", "smoke:4 t:41.5"),
             (b"\xa2\x61t\xf9\x3e\x00\x62rh\x18\x34", "rh:52 t:1.5"),
             (b"\xa4\x62id\x42\x00\xff\x01\x02\x62at\xc1\x05\x61t\x18\x46", "t:70"),
+            (br#"{"t": "95.20", "co": " 0,9", "name": "nan"}"#, "co:0.9 t:95.2"),
+            (br#"{"t": 60,8, "row": [1,2], "rh": -2,25}"#, "rh:-2.25 t:60.8"),
+            (b"co=0,9,rh=20,5v=4 t=\"61\" p=1,013 row=1,2,3", "5v:4 co:0.9 rh:20 t:61"),
             (b"41 C", ""),
             (b"\xff\x00=5", ""),
         ] {
@@ -123,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_number_that_an_excerpt_has_cut_is_left_out() {
-        for text in [r#"{"a": 1, "t": 10"#, "a=1 t=10"] {
+        for text in [r#"{"a": 1, "t": 10"#, "a=1 t=10", "a=1 t=10,", "a=1,t=10,5"] {
             assert_eq!(shown(Excerpt { bytes: 500, text: Some(text.into()) }.fields()), "a:1");
         }
     }

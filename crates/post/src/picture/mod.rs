@@ -20,7 +20,9 @@ use embermesh_daemon::fleet::Member;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::fields::Contents;
 use self::nodes::Heard;
+use self::rules::Evidence;
 use crate::clock::Moment;
 use crate::share::Ledger;
 use crate::shelf::{Row, Table, Which};
@@ -134,14 +136,11 @@ impl Picture {
         let moves = self.nodes.get(source).is_some_and(|known| known.moves());
         heard.place.inspect(|&fix| self.alerts.learn_place(source, moves, fix));
         let body = message.body.as_deref();
-        let reading = body.filter(|_| message.id.flow.class == Class::Reading);
-        if let Some(words) = reading.and_then(|body| self.rules.judge(heard.id, heard.at, body)) {
-            heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
-            heard.body = Excerpt { bytes: words.len() as u64, text: Some(words) };
-            self.alerts.raise(heard, None, in_doubt, now);
+        if let Some(body) = body.filter(|_| message.id.flow.class == Class::Reading && !self.rules.is_empty()) {
+            self.judge(&heard, Evidence::Own { contents: &Contents::of(body, message.len), in_doubt }, None, now);
         } else if message.is_an_alarm() {
             // An alert is small, and its last words may be those that matter.
-            heard.body.text = message.body.clone().and_then(|body| String::from_utf8(body).ok());
+            heard.body.text = body.and_then(words_of_alert);
             let borrowed = || self.nodes.place_at(source, heard.at).filter(|_| heard.may_borrow_place(moves));
             let fixed = |(latitude, longitude)| nodes::Place { latitude, longitude, reported: None, given_by: None };
             heard.place = heard.place.or_else(borrowed).or(location.map(Location::degrees).map(fixed));
@@ -160,6 +159,21 @@ impl Picture {
             self.nodes.note_alive(report.id.flow.destination, sent);
         }
     }
+}
+
+/// An alert must be read even if it is in CBOR, or in an old character set. Latin-1 stands for those.
+pub fn words_of_alert(body: &[u8]) -> Option<String> {
+    let from_cbor = || {
+        let mut rest = body;
+        let value: ciborium::Value = ciborium::from_reader(&mut rest).ok()?;
+        serde_json::to_string(&value).ok().filter(|_| rest.is_empty() && (value.is_map() || value.is_array()))
+    };
+    let from_latin_1 = || {
+        let text = String::from_iter(body.iter().copied().map(char::from)).trim_end_matches('\0').to_owned();
+        let is_text = text.chars().all(|c| !c.is_ascii_control() || c.is_whitespace());
+        (is_text && 2 * text.chars().filter(char::is_ascii).count() > body.len()).then_some(text)
+    };
+    String::from_utf8(body.into()).ok().or_else(from_cbor).or_else(from_latin_1)
 }
 
 /// As much of a body as is worth showing.
@@ -186,6 +200,13 @@ impl Excerpt {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_alert_is_read_in_latin_1_and_in_cbor() {
+        assert_eq!(words_of_alert(b"FIRE 140\xb0C at creek").unwrap(), "FIRE 140°C at creek");
+        assert_eq!(words_of_alert(b"\xa1\x64fire\x18\x8c").unwrap(), r#"{"fire":140}"#);
+        assert_eq!(words_of_alert(b"\x89PNG\r\n\x1a\n"), None);
+    }
 
     #[test]
     fn an_excerpt_is_cut_between_characters_and_never_guesses_at_bytes() {

@@ -22,6 +22,8 @@ use crate::shelf::{Row, Table, Which};
 const MOST_FIXES: usize = 256;
 /// Ages leave out the wait in a link's queue, so a fix that was sent before an alert can seem this much later.
 const SAME_MOMENT: Duration = Duration::from_secs(3);
+/// A message that seems this much older than one that was sent before it has been dated back by its program.
+const DATED_BACK: Duration = Duration::from_secs(30);
 /// A neighbour is alive all the time, which is not worth a write each time.
 const SAVE_ALIVE_EVERY_MS: u64 = 60_000;
 
@@ -103,9 +105,13 @@ pub struct Known<'a> {
     pub has_keys: bool,
 }
 
-/// Within one flow the numbers are exact, where ages are only bounds.
+/// Within one flow the numbers give the order of sending exactly, where ages are only bounds.
 pub(crate) fn is_after((id, at): (MessageId, Moment), (old_id, old_at): (MessageId, Moment)) -> bool {
-    if id.flow == old_id.flow { old_id.seq < id.seq } else { old_at < at }
+    if id.flow == old_id.flow && at.since(old_at).max(old_at.since(at)) < DATED_BACK {
+        old_id.seq < id.seq
+    } else {
+        old_at < at
+    }
 }
 
 impl Place {
@@ -356,6 +362,14 @@ mod tests {
                     given_by: Some(placed.id)
                 })
             );
+        }
+    }
+
+    #[test]
+    fn a_reading_that_is_dated_back_does_not_become_the_latest() {
+        let (fresh, old) = (message("reading", 1, 0, "t=95"), message("reading", 2, 900, "t=22"));
+        for order in [[&fresh, &old], [&old, &fresh]] {
+            assert_eq!(after(&order.map(Clone::clone)).get(DRONE).unwrap().reading.unwrap().id, fresh.id);
         }
     }
 

@@ -220,7 +220,7 @@ impl Ledger {
         }
     }
 
-    fn remove(&mut self, key: &Key) {
+    pub(super) fn remove(&mut self, key: &Key) {
         self.unsaved.insert(key.clone());
         let Some((turn, fact)) = self.facts.remove(key) else { return };
         self.by_turn.remove(&(key.topic(), turn));
@@ -235,7 +235,8 @@ impl Ledger {
     /// The facts that share a bound with this one, and that bound. The fleet and its operators bound the rest.
     fn peers_of(&mut self, fact: &Fact) -> Option<(&mut Bounded, usize)> {
         let (kind, most) = match fact.value {
-            Value::Alert { .. } => (0, MOST_ALERTS),
+            // The table of alerts says which go, well before this.
+            Value::Alert { .. } => (0, 2 * MOST_ALERTS),
             Value::Acknowledgement(_) => (1, 2 * MOST_ALERTS),
             Value::Task(_) => (TASKS, MOST_TASKS),
             Value::Removed => (3, MOST_REMOVALS),

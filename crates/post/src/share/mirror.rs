@@ -9,7 +9,9 @@ use embermesh_bundle::{MessageId, NodeId, Wire};
 use super::fact::{Drawing, Fact, Fix, Key, Said, Standing, Start, Topic, Value};
 use crate::clock::Moment;
 use crate::picture::Picture;
+use crate::picture::alerts::Print;
 use crate::picture::nodes::{Heard, Place};
+use crate::picture::rules::Evidence;
 
 /// A sign of life is a fact of its own once it is this much later than any that the node's other facts give.
 const ALIVE_AGAIN_AFTER: Duration = Duration::from_secs(20);
@@ -55,7 +57,9 @@ impl Picture {
 
     /// Writes facts for what has changed since the last save. Call it before each save.
     pub fn publish(&mut self, now: Moment) {
+        let forgotten = std::mem::take(&mut self.alerts.forgotten);
         let Some((me, _)) = self.ledger.me else { return };
+        forgotten.into_iter().for_each(|print| self.ledger.remove(&Key::Alert(print)));
         let in_touch = self.history.latest.iter().flat_map(|status| &status.neighbours).map(|one| one.node);
         for node in BTreeSet::from_iter(self.nodes.changed().into_iter().chain(in_touch).chain([me])) {
             self.publish_node(node, Some(now));
@@ -125,6 +129,7 @@ impl Picture {
         // Posts may place an alert differently, so only the one whose version stands corrects it.
         let has_moved = |old: &Fact| match (&old.value, &fix) {
             (Value::Alert { fix: Some(told), .. }, Some(fix)) => old.writer.post == me && told.degrees != fix.degrees,
+            (Value::Removed, _) => true,
             (_, fix) => fix.is_some() && !alert.is_hearsay,
         };
         if self.ledger.get(&key).map_or(!alert.is_hearsay, has_moved) {
@@ -137,6 +142,12 @@ impl Picture {
             (false, Some(Value::Acknowledgement(by))) => self.alerts.adopt_acknowledgement(alert.print, by.clone()),
             _ => {}
         }
+    }
+
+    /// Takes back an alert at every post. One that runs 0.5.0 goes on showing it.
+    pub(crate) fn withdraw_alert(&mut self, print: Print, now: Moment) {
+        self.alerts.withdraw(print);
+        self.ledger.write(Key::Alert(print), Value::Removed, now, None);
     }
 
     fn publish_task(&mut self, id: MessageId, now: Moment) {
@@ -215,7 +226,9 @@ impl Picture {
             (&Key::Reading(node), Value::Reading(said)) => {
                 let reading = said.heard(at, None);
                 self.hearsay.add(&reading);
-                self.rules.overhear(&reading);
+                if !self.rules.is_empty() {
+                    self.judge(&reading, Evidence::Hearsay(&reading.body.contents()), None, now);
+                }
                 self.nodes.adopt_reading(node, reading);
             }
             (&Key::Place(node), Value::Place(fix)) => self.nodes.adopt_place(node, fix.place(at)),
@@ -224,13 +237,15 @@ impl Picture {
             }
             (&Key::Alive(node), _) => self.nodes.adopt_alive(node, at),
             (&Key::Alert(print), Value::Alert { said, fix }) => {
-                self.alerts.adopt(print, said.heard(at, fix.as_ref().map(|fix| fix.place(at))), now);
-                if let Some(Value::Acknowledgement(by)) = self.ledger.value(&Key::Acknowledgement(print)) {
-                    self.alerts.adopt_acknowledgement(print, by.clone());
-                }
+                let alert = said.heard(at, fix.as_ref().map(|fix| fix.place(at)));
+                self.alerts.adopt(print, alert.clone(), now);
+                self.show(&Key::Acknowledgement(print), now);
+                self.judge(&alert, Evidence::Alert, None, now);
             }
+            (&Key::Alert(print), Value::Removed) => self.alerts.withdraw(print),
             (&Key::Acknowledgement(print), Value::Acknowledgement(by)) => {
                 self.alerts.adopt_acknowledgement(print, by.clone());
+                self.alerts.note_seen_by(print, at);
             }
             (&Key::Task(id), Value::Task(told)) => self.tasks.adopt(id, |task| {
                 (task.state, task.result, task.cancelled) = (told.state, told.result.clone(), told.cancelled);
@@ -242,7 +257,7 @@ impl Picture {
                 self.groups.members.insert(name.clone(), nodes.iter().copied().collect());
             }
             (Key::Group(name), Value::Removed) => _ = self.groups.members.remove(name),
-            (Key::Rule(rule), Value::Present) => rule.parse().into_iter().for_each(|rule| self.rules.add(rule)),
+            (Key::Rule(rule), Value::Present) => self.adopt_rule(rule, at, now),
             (Key::Rule(rule), Value::Removed) => _ = self.rules.remove(rule),
             (Key::Layer(name), Value::Removed) => _ = self.layers.remove(name),
             _ => {}
@@ -279,8 +294,41 @@ mod tests {
     use embermesh_api::{Outcome, Report};
 
     use super::*;
+    use crate::picture::Excerpt;
+    use crate::picture::alerts::{Acknowledger, MOST_ALERTS};
     use crate::picture::tasks::{MOST_TASKS, TaskState};
     use crate::shelf::Which;
+
+    impl Picture {
+        pub(crate) fn exchange_with(&mut self, other: &mut Self, now: Moment) {
+            self.tell(other, now);
+            other.tell(self, now);
+        }
+
+        fn tell(&mut self, other: &mut Self, now: Moment) {
+            self.publish(now);
+            other.publish(now);
+            let facts = Topic::ALL.into_iter().flat_map(|topic| self.ledger.since(topic, 0));
+            facts.for_each(|(_, fact)| other.merge(fact.clone(), now));
+        }
+    }
+
+    #[test]
+    fn a_post_whose_table_is_full_tells_of_every_new_alert() {
+        let mut picture = Picture::load(std::iter::empty(), &[], &[]).unwrap();
+        picture.begin_sharing(NodeId(1), [0; 4], Moment(0));
+        let raise = |picture: &mut Picture, node, seq| {
+            let id = format!("{node}-1-alert-00c0ffee1234-{seq}").parse().unwrap();
+            let heard = Heard { id, at: Moment(1), hops: 1, body: Excerpt::of(b"fire"), place: None };
+            picture.alerts.raise(heard, None, false, Moment(1));
+        };
+        (0..MOST_ALERTS).for_each(|count| raise(&mut picture, 10 + count / 10, count));
+        picture.alerts.acknowledge(u64::MAX, None, &Acknowledger { post: NodeId(1), name: None });
+        picture.publish(Moment(1));
+        (0..25).for_each(|seq| raise(&mut picture, 3, seq));
+        picture.publish(Moment(2));
+        assert!(picture.alerts.newest_first().all(|(_, alert)| picture.ledger.get(&Key::Alert(alert.print)).is_some()));
+    }
 
     #[test]
     fn another_post_learns_the_outcome_of_a_task_that_waited_while_a_days_others_ended() {

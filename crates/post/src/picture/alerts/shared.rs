@@ -75,6 +75,17 @@ impl Alerts {
         }
     }
 
+    pub fn withdraw(&mut self, print: Print) {
+        self.prints.get(&print).copied().and_then(|number| self.remove(number));
+    }
+
+    /// Some post had it by then, so it is no news to one that is told of it later.
+    pub fn note_seen_by(&mut self, print: Print, at: Moment) {
+        if let Some(alert) = self.prints.get(&print).and_then(|number| self.table.edit(number)) {
+            alert.arrived = alert.arrived.min(Some(at));
+        }
+    }
+
     pub fn adopt_acknowledgement(&mut self, print: Print, by: Option<Acknowledger>) {
         if let Some(alert) = self.prints.get(&print).and_then(|number| self.table.edit(number)) {
             (alert.acknowledged, alert.acknowledged_by) = (true, by);

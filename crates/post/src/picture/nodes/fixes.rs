@@ -39,18 +39,32 @@ pub fn speaks_of_a_place(text: &str) -> bool {
 }
 
 /// JSON has no word for a failed measurement. Python writes `NaN`, C `-nan` and Arduino `ovf`, and no parser takes all.
+/// A number that JSON forbids, such as `60,8`, is put in quotes.
 pub fn with_bare_words_as_null(text: &str) -> String {
     let (mut json, mut rest) = (String::with_capacity(text.len()), text);
     let is_mark = |c: char| c.is_whitespace() || "{}[]:,\"".contains(c);
+    let mut is_value = false;
     while let Some(first) = rest.chars().next() {
         let len = match first {
             '"' => string_len(rest),
             _ if is_mark(first) => first.len_utf8(),
+            _ if is_value => {
+                let is_decimal_comma = |at: usize| matches!(rest.as_bytes()[at..], [b',', b'0'..=b'9', ..]);
+                rest.match_indices(is_mark).map(|(at, _)| at).find(|&at| !is_decimal_comma(at)).unwrap_or(rest.len())
+            }
             _ => rest.find(is_mark).unwrap_or(rest.len()),
         };
         let (token, after) = rest.split_at(len);
         let is_json = is_mark(first) || serde_json::from_str::<&RawValue>(token).is_ok();
-        json.push_str(if is_json { token } else { "null" });
+        let is_number = || token.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'+' | b',' | b'-' | b'.'));
+        json.extend(if is_json {
+            ["", token, ""]
+        } else if is_number() {
+            ["\"", token, "\""]
+        } else {
+            ["", "null", ""]
+        });
+        is_value = first == ':' || (is_value && first.is_whitespace());
         rest = after;
     }
     json

@@ -1,0 +1,149 @@
+//! When one node was beyond one rule. Readings may be noted in any order, and give the same spells.
+//!
+//! A burst is readings that meet the rule, each within ten minutes of the next. A spell is one burst, or several with no
+//! clear or missing reading between them, as a sensor gives that reports every hour.
+
+use std::time::Duration;
+
+use embermesh_bundle::{MessageId, pieces_in};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Moment;
+
+/// A value that hovers at its threshold raises no new alert until it has stayed clear of it for this long.
+const CLEAR_FOR: Duration = Duration::from_secs(600);
+/// Of each list. To forget a burst or a run can repeat an alert, but hides none.
+const MOST_KEPT: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Spells {
+    /// The oldest first.
+    bursts: Vec<Burst>,
+    /// The first and last moments of clear readings, the oldest first. No gap between bursts fits unseen within one.
+    lulls: Vec<(Moment, Moment)>,
+    /// Consecutive readings of which none is clear, by the first and the number after the last.
+    runs: Vec<(MessageId, u64)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Burst {
+    first: (Moment, MessageId),
+    last: (Moment, MessageId),
+    /// It is of one spell with the burst before it.
+    continues: bool,
+    /// Absent if only other posts have judged its readings.
+    peak: Option<Peak>,
+    /// One burst of each spell has it.
+    alert: Option<MessageId>,
+}
+
+/// A reading that meets the rule, with what an alert needs of it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Peak {
+    pub id: MessageId,
+    pub at: Moment,
+    pub value: f64,
+}
+
+impl Spells {
+    pub fn is_empty(&self) -> bool {
+        self.bursts.is_empty()
+    }
+
+    /// Notes a reading that meets the rule. It is merged with its neighbours by [`Self::settle`].
+    pub fn note_met(&mut self, id: MessageId, at: Moment, value: Option<f64>, alert: Option<MessageId>) {
+        let peak = value.map(|value| Peak { id, at, value });
+        let index = self.bursts.partition_point(|burst| burst.first <= (at, id));
+        let continues = self.bursts.get(index).is_some_and(|next| next.continues);
+        self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert });
+    }
+
+    /// Notes a reading that meets the rule or lacks its field.
+    pub fn note_not_clear(&mut self, id: MessageId, bytes: u64) {
+        let (mut first, mut end) = (id, id.seq.saturating_add(pieces_in(bytes as _)));
+        self.runs.retain(|&(its_first, its_end)| {
+            let touches = its_first.flow == id.flow && its_first.seq <= end && first.seq <= its_end;
+            if touches {
+                (first, end) = (first.min(its_first), end.max(its_end));
+            }
+            !touches
+        });
+        self.runs.push((first, end));
+        self.runs.drain(..self.runs.len().saturating_sub(MOST_KEPT));
+    }
+
+    /// Returns whether it lies before a burst's beginning.
+    pub fn note_clear(&mut self, at: Moment) -> bool {
+        self.lulls.insert(self.lulls.partition_point(|lull| lull.0 <= at), (at, at));
+        self.lulls.dedup_by(|next, lull| {
+            let is_near = next.0.since(lull.1) <= CLEAR_FOR;
+            if is_near {
+                lull.1 = lull.1.max(next.1);
+            }
+            is_near
+        });
+        if self.lulls.len() > MOST_KEPT {
+            self.lulls[0].1 = self.lulls.remove(1).1;
+        }
+        let next = self.bursts.partition_point(|burst| burst.first.0 <= at);
+        if (1..self.bursts.len()).contains(&next) && self.bursts[next - 1].last.0 < at {
+            self.bursts[next].continues = false;
+        }
+        next < self.bursts.len()
+    }
+
+    /// Leaves each spell with one alert. Returns the readings that must raise one, and sets `has_spare` if any had several.
+    ///
+    /// The least id stays, so posts that know different parts of a spell never withdraw all its alerts between them.
+    pub fn settle(&mut self, near: Moment, has_spare: &mut bool) -> Vec<Peak> {
+        self.bursts.dedup_by(|next, burst| {
+            let is_near = next.first.0.since(burst.last.0) <= CLEAR_FOR;
+            if is_near {
+                *has_spare |= burst.alert.is_some() && next.alert.is_some();
+                burst.alert = burst.alert.into_iter().chain(next.alert).min();
+                (burst.last, burst.peak) = (burst.last.max(next.last), burst.peak.or(next.peak));
+            }
+            is_near
+        });
+        for next in 1..self.bursts.len() {
+            self.bursts[next].continues |= self.is_unbroken(self.bursts[next - 1].last, self.bursts[next].first);
+        }
+        let mut due = Vec::new();
+        for spell in self.bursts.chunk_by_mut(|_, next| next.continues) {
+            if let Some(least) = spell.iter().filter_map(|burst| burst.alert).min() {
+                *has_spare |= spell.iter_mut().filter_map(|burst| burst.alert.take_if(|id| *id != least)).count() > 0;
+            } else if let Some(burst) = spell.iter_mut().find(|burst| burst.peak.is_some()) {
+                burst.alert = burst.peak.map(|peak| peak.id);
+                due.extend(burst.peak);
+            }
+        }
+        self.forget_far_from(near);
+        due
+    }
+
+    fn is_unbroken(&self, (from, one): (Moment, MessageId), (to, other): (Moment, MessageId)) -> bool {
+        let has_both = |&(first, end): &(MessageId, u64)| {
+            [one, other].iter().all(|id| id.flow == first.flow && (first.seq..end).contains(&id.seq))
+        };
+        self.runs.iter().any(has_both) && !self.lulls.iter().any(|lull| lull.0 < to && from < lull.1)
+    }
+
+    /// A backlog may come in either direction, and needs the bursts beside its present reading.
+    fn forget_far_from(&mut self, near: Moment) {
+        if self.bursts.len() <= MOST_KEPT {
+            return;
+        }
+        let (gone, heir) = if near < self.bursts[MOST_KEPT / 2].first.0 { (MOST_KEPT, MOST_KEPT - 1) } else { (0, 1) };
+        if std::mem::take(&mut self.bursts[gone.max(heir)].continues) {
+            self.bursts[heir].alert = self.bursts[heir].alert.or(self.bursts[gone].alert);
+        }
+        self.bursts.remove(gone);
+    }
+
+    /// The alert of the spell that has this moment.
+    pub fn alert_at(&self, at: Moment) -> Option<MessageId> {
+        let mut spells = self.bursts.chunk_by(|_, next| next.continues);
+        let spell = spells.find(|spell| spell.iter().any(|burst| (burst.first.0..=burst.last.0).contains(&at)))?;
+        spell.iter().find_map(|burst| burst.alert)
+    }
+}

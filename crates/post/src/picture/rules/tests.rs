@@ -1,0 +1,152 @@
+use std::time::Duration;
+
+use embermesh_api::Delivery;
+
+use super::*;
+use crate::picture::Picture;
+
+const NOW: Moment = Moment(1 << 40);
+const LAST_MINUTE: u64 = 5000;
+
+fn post(number: u32, saved: &[Row]) -> Picture {
+    let mut picture = Picture::load(std::iter::empty(), &[], saved).unwrap();
+    picture.begin_sharing(NodeId(number), [0; 4], NOW);
+    picture.rules.add("t>60".parse().unwrap());
+    picture
+}
+
+fn hear(picture: &mut Picture, seq: usize, minute: u64, body: &str) {
+    let (hops, lifetime, later_start, source_date_s, health, name) = Default::default();
+    let (id, len) = (format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap(), body.len() as u64);
+    let (age, body) = (Duration::from_secs(60 * (LAST_MINUTE - minute)), Some(body.into()));
+    picture.hear(
+        &Delivery { id, len, body, hops, age, lifetime, later_start, source_date_s, health, name },
+        false,
+        NOW,
+    );
+}
+
+fn minutes_of_alerts(picture: &Picture) -> Vec<u64> {
+    let ages = picture.alerts.newest_first().map(|(_, alert)| NOW.since(alert.heard.at).as_secs() / 60);
+    Vec::from_iter(ages).into_iter().rev().map(|age| LAST_MINUTE - age).collect()
+}
+
+/// The minutes of those readings that raise an alert.
+fn alerts(readings: &[(u64, f64)]) -> Vec<u64> {
+    let mut picture = post(1, &[]);
+    for &(minute, value) in readings {
+        let seq = readings.iter().filter(|reading| reading.0 < minute).count();
+        hear(&mut picture, seq, minute, &format!("t={value}"));
+    }
+    minutes_of_alerts(&picture)
+}
+
+#[test]
+fn a_node_raises_one_alert_for_each_spell_beyond_a_rule() {
+    assert_eq!(alerts(&[(1, 60.0), (2, 61.0), (3, 99.0), (90, 99.0)]), [2]);
+    assert_eq!(alerts(&[(1, 61.0), (2, 59.0), (3, 61.0), (4, 59.0), (20, 61.0), (40, 61.0)]), [1, 20]);
+}
+
+#[test]
+fn a_peak_in_a_backlog_raises_an_alert_though_the_node_is_cool_by_now() {
+    assert_eq!(
+        alerts(&[(90, 20.0), (30, 70.0), (31, 70.0), (32, 20.0), (120, 70.0), (5, 70.0), (6, 20.0)]),
+        [30, 120, 5]
+    );
+}
+
+#[test]
+fn every_fire_has_one_alert_at_every_post_whatever_the_order_of_arrival() {
+    for seed in 0..1500 {
+        let mut dice = blake3::Hasher::new().update(&u32::to_le_bytes(seed)).finalize_xof();
+        let mut below = |bound: usize| {
+            let mut bytes = [0; 2];
+            dice.fill(&mut bytes);
+            usize::from(u16::from_le_bytes(bytes)) % bound
+        };
+        // The fires are found by the manual's words, from the readings in their true order.
+        let (mut readings, mut fires, mut minute, mut was_clear) = (Vec::new(), Vec::<(u64, u64)>::new(), 0, false);
+        for seq in 0..30 {
+            minute += [1, 4, 9, 11, 45][below(5)];
+            let body = ["t=70", "t=80", "t=90", "t=20", "battery=5"][below(5)];
+            match (body, fires.last_mut()) {
+                ("t=20" | "battery=5", _) => {}
+                (_, Some(fire)) if !was_clear || minute - fire.1 <= 10 => fire.1 = minute,
+                _ => fires.push((minute, minute)),
+            }
+            was_clear = body == "t=20" || (was_clear && body == "battery=5");
+            (0..=below(2)).for_each(|_| readings.insert(below(readings.len() + 1), (seq, minute, body)));
+        }
+        // One post has all the readings, or both have, or each has some.
+        let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
+        for &(seq, minute, body) in &readings {
+            hear(if seed % 3 == 2 && below(2) == 0 { &mut other } else { &mut one }, seq, minute, body);
+            if below(8) == 0 {
+                one.exchange_with(&mut other, NOW);
+                one.rules = Rules::load(&one.take_rows(Which::All)).unwrap();
+            }
+        }
+        if seed % 3 == 1 {
+            readings.iter().rev().for_each(|&(seq, minute, body)| hear(&mut other, seq, minute, body));
+        }
+        (0..2).for_each(|_| one.exchange_with(&mut other, NOW));
+        let [here, there] = [&one, &other].map(|picture| {
+            let minutes = minutes_of_alerts(picture);
+            Vec::from_iter(fires.iter().map(|fire| minutes.iter().filter(|it| (fire.0..=fire.1).contains(it)).count()))
+        });
+        assert_eq!(here, there, "seed {seed}");
+        // A post that lacks a reading must take it for a clear one.
+        assert!(here.iter().all(|&count| count == 1 || (count > 1 && seed % 3 == 2)), "seed {seed}: {here:?}");
+    }
+}
+
+#[test]
+fn a_clear_reading_that_is_sent_late_parts_two_peaks() {
+    let mut picture = post(1, &[]);
+    for (seq, (minute, body)) in [(10, "t=70"), (50, "t=90"), (30, "t=20")].into_iter().enumerate() {
+        hear(&mut picture, seq, minute, body);
+    }
+    assert_eq!(minutes_of_alerts(&picture), [10, 50]);
+}
+
+#[test]
+fn a_spell_whose_readings_move_to_another_post_has_one_alert() {
+    for are_joined in [true, false] {
+        let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
+        for minute in 0..60 {
+            hear(if minute < 30 { &mut one } else { &mut other }, minute as usize, minute, "t=70");
+            are_joined.then(|| one.exchange_with(&mut other, NOW));
+        }
+        (0..2).for_each(|_| one.exchange_with(&mut other, NOW));
+        assert_eq!([&one, &other].map(minutes_of_alerts), [[0], [0]]);
+    }
+}
+
+#[test]
+fn a_spell_that_an_earlier_release_saved_raises_no_second_alert() {
+    let at = NOW.0 - 60_000 * (LAST_MINUTE - 10);
+    let value = format!(r#"{{"from":{at},"to":{at},"clear_at":0,"next":"2-1-reading-00c0ffee1234-4"}}"#);
+    let mut picture = post(1, &[Row { name: r#"spells ["t > 60",2]"#.into(), value: Some(value) }]);
+    for (seq, minute, body) in [(4, 70, "t=70"), (5, 71, "t=20"), (6, 90, "t=70")] {
+        hear(&mut picture, seq, minute, body);
+    }
+    assert_eq!(minutes_of_alerts(&picture), [90]);
+}
+
+#[test]
+fn a_reading_that_a_rule_cannot_read_is_counted() {
+    let mut picture = post(1, &[]);
+    let unreadable = ["t=95C", "t: 95", "T=95", "{'t': 95}", r#"{"t": NaN}"#, r#"{"t": [95]}"#, "t=1,013"];
+    for (seq, body) in unreadable.iter().chain(&["battery=5", r#"{"cpu": {"t": 70}}"#, "t=20"]).enumerate() {
+        hear(&mut picture, seq, 1, body);
+    }
+    assert_eq!(picture.rules.unread["t > 60"].count, unreadable.len() as u64);
+}
+
+#[test]
+fn a_rule_has_one_spelling_and_nonsense_is_refused() {
+    assert_eq!(" wind.mps>=1.50e1 ".parse::<Rule>().unwrap().to_string(), "wind.mps >= 15");
+    for text in ["", "t", "> 6", "t > hot", "t > nan", "t => 6", "t = 6", "5 < t < 6", "t > 6,5"] {
+        assert!(text.parse::<Rule>().is_err(), "{text}");
+    }
+}
