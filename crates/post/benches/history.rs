@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use embermesh_api::Delivery;
 use embermesh_bundle::NodeId;
-use embermesh_post::archive::database::{Database, HOUR_MS, Reading};
+use embermesh_post::archive::database::{Database, HOUR_MS, Question, Reading};
 use embermesh_post::clock::Moment;
 use embermesh_post::picture::Picture;
 use embermesh_post::picture::fields::fields_in;
@@ -42,8 +42,17 @@ fn main() -> Result<()> {
     ] {
         let time = |_| {
             let started = Instant::now();
-            let series =
-                Database::open_to_read(&path)?.series(NodeId(100), field, Moment(now.0 - span)..now, step_ms)?;
+            let series = Database::open_to_read(&path)?
+                .series(
+                    &Question {
+                        node: NodeId(100),
+                        field: field.map(Into::into),
+                        span: Moment(now.0 - span)..now,
+                        step_ms,
+                    },
+                    None,
+                )?
+                .fields;
             anyhow::Ok((started.elapsed(), series["field_0"].len()))
         };
         let mut times: Vec<_> = (0..9).map(time).collect::<Result<_>>()?;

@@ -64,6 +64,8 @@ struct State {
     /// What happened before this may be older than it looks.
     unsure_before: Option<Moment>,
     saved: Table<(), Anchor>,
+    /// The wall clock less the post's time, as it was last given out.
+    wall_lead_ms: i64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,12 +86,22 @@ impl Clock {
         let by_wall_ms = now.wall_ms + former.map_or(0, |anchor| anchor.at.0.cast_signed() - anchor.wall_ms);
         let lead_ms = by_wall_ms.max(floor.0.cast_signed()) - now.mono.as_millis().cast_signed();
         let unsure_before = former.and_then(|anchor| anchor.unsure_before);
-        let state = State { lead_ms, floor, former, phase: Phase::Unread, unsure_before, saved };
+        let state = State { lead_ms, floor, former, phase: Phase::Unread, unsure_before, saved, wall_lead_ms: 0 };
         Ok(Self { machine, state: Arc::new(Mutex::new(state)) })
     }
 
     pub fn now(&self) -> Moment {
         self.state().at(self.machine.now().mono)
+    }
+
+    /// What turns a moment into a date. It moves only by a second or more, so a moment keeps its date.
+    pub fn wall_lead_ms(&self) -> i64 {
+        let (now, mut state) = (self.machine.now(), self.state());
+        let lead_ms = now.wall_ms - state.at(now.mono).0.cast_signed();
+        if lead_ms.abs_diff(state.wall_lead_ms) >= 1000 {
+            state.wall_lead_ms = (lead_ms + 500).div_euclid(1000) * 1000;
+        }
+        state.wall_lead_ms
     }
 
     pub fn unsure_before(&self) -> Option<Moment> {

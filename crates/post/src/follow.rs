@@ -39,7 +39,7 @@ pub enum Progress {
     #[default]
     Starting,
     Reached(Vantage),
-    /// The node lets it watch nothing now.
+    /// It cannot watch now, and is not waited for.
     Refused,
 }
 
@@ -50,11 +50,17 @@ pub fn until_kept(post: &Post, position: Position) -> Option<BoxFuture<'static, 
         Progress::Reached(vantage) => !vantage.is_behind(position),
         Progress::Refused => true,
     };
-    if is_kept(&post.progress.borrow()) {
+    let watchers = [&post.progress, &post.archive.progress];
+    if watchers.iter().all(|progress| is_kept(&progress.borrow())) {
         return None;
     }
-    let mut progress = post.progress.subscribe();
-    Some(Box::pin(async move { drop(timeout(HOLD_AT_MOST, progress.wait_for(is_kept)).await) }))
+    let watchers = watchers.map(|progress| progress.subscribe());
+    let both = async move {
+        for mut progress in watchers {
+            drop(progress.wait_for(is_kept).await);
+        }
+    };
+    Some(Box::pin(async move { _ = timeout(HOLD_AT_MOST, both).await }))
 }
 
 pub async fn follow(post: Post, log: Log) -> Result<()> {

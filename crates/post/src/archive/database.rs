@@ -3,23 +3,27 @@
 //! Both tables are ordered by time before node, so new rows fall on few pages, and the oldest can go in one stroke.
 //! journal/post-history.md compares the layouts.
 
+mod series;
+
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use embermesh_api::Vantage;
-use embermesh_bundle::{MessageId, NodeId, Wire};
-use rusqlite::{Connection, OpenFlags, OptionalExtension, Params};
+use embermesh_bundle::{MessageId, Wire};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params};
 
+pub use self::series::{Part, Point, Question};
 use super::figures::{Figure, Summary};
 use crate::clock::Moment;
 use crate::picture::fields::Fields;
 
 const MINUTE_MS: i64 = 60_000;
 pub const HOUR_MS: i64 = 60 * MINUTE_MS;
-/// A sensor that makes up names must not fill the memory. Beyond this, new fields are not kept.
-const MOST_NAMES: usize = 100_000;
+const MOST_CACHED_NAMES: usize = 100_000;
+/// To delete takes as much room in the log as it frees, so a write shrinks the history by no more than this.
+const SHRINKS_BY_BYTES: u64 = 1 << 20;
 /// Hours are summed up a few at each write, so that no write takes long.
 const SUMMED_AT_ONCE: i64 = 200;
 /// At the cap, single readings are kept for one part in so many of the time that hours are.
@@ -39,6 +43,19 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS vantage (only INTEGER PRIMARY KEY, text TEXT NOT NULL);
 ";
 
+/// SQLite has no checksums. `tally` sums those of an hour's single readings, and `seal` is that of its summaries. They are
+/// null in what 0.5.0 wrote, and so is `tally` once the hour has lost readings to the cap.
+const ADD_CHECKSUMS: &str = "
+    BEGIN;
+    ALTER TABLE hours ADD COLUMN tally INTEGER;
+    ALTER TABLE hours ADD COLUMN seal INTEGER;
+    COMMIT;
+";
+
+#[derive(Debug, thiserror::Error)]
+#[error("a part of it is damaged; ask for another node or a shorter time")]
+struct Damaged;
+
 pub struct Reading {
     pub id: MessageId,
     pub at: Moment,
@@ -48,11 +65,17 @@ pub struct Reading {
 /// By the numbers of their fields.
 type Summaries = BTreeMap<u32, Summary>;
 
-/// One reading, or those of a stretch of time that begins `at`.
-#[derive(Debug, PartialEq)]
-pub struct Point {
-    pub at: Moment,
-    pub summary: Summary,
+struct Hour {
+    /// Absent until its readings are summed up.
+    summaries: Option<Summaries>,
+    tally: Option<i64>,
+}
+
+/// A single reading, as the file has it.
+struct Kept {
+    at: i64,
+    summaries: Summaries,
+    checksum: i64,
 }
 
 pub struct Database {
@@ -64,10 +87,22 @@ impl Database {
     pub fn open(path: &Path) -> Result<Self> {
         let connection = Connection::open(path)?;
         connection.execute_batch(SCHEMA)?;
-        let numbers = (connection.prepare("SELECT name, number FROM fields")?)
-            .query_map([], |row| <(String, u32)>::try_from(row))?
-            .collect::<Result<_, _>>()?;
-        Ok(Self { connection, numbers })
+        if !connection.column_exists(None, "hours", "tally")? {
+            connection.execute_batch(ADD_CHECKSUMS)?;
+        }
+        Ok(Self { connection, numbers: HashMap::new() })
+    }
+
+    /// SQLite also calls a file corrupt when one read of it fails, so this reads it all and then has it checked.
+    pub fn is_broken(path: &Path) -> bool {
+        let check = || Self::open(path)?.one::<String>("PRAGMA quick_check(1)", []);
+        std::fs::File::open(path).and_then(|mut file| std::io::copy(&mut file, &mut std::io::sink())).is_ok()
+            && check().map_or_else(|failure| speaks_of_damage(&failure), |verdict| verdict.as_deref() != Some("ok"))
+    }
+
+    /// No reader may be open.
+    pub fn empty_log(&self) -> Result<()> {
+        self.one::<i64>("PRAGMA wal_checkpoint(TRUNCATE)", []).map(drop)
     }
 
     /// It sees the file as of one moment, and never holds up the writer.
@@ -85,6 +120,7 @@ impl Database {
     /// Writes all or nothing. After a failure, open the file again.
     pub fn write(&mut self, readings: &[Reading], vantage: Option<Vantage>, cap_bytes: u64, now: Moment) -> Result<()> {
         self.connection.execute_batch("BEGIN IMMEDIATE")?;
+        let cap_bytes = cap_bytes.max(self.bytes()?.saturating_sub(SHRINKS_BY_BYTES));
         readings.iter().try_for_each(|reading| self.add(reading))?;
         if let Some(vantage) = vantage {
             self.run("REPLACE INTO vantage VALUES (0, ?)", [String::from(vantage)])?;
@@ -103,7 +139,7 @@ impl Database {
     fn add(&mut self, reading: &Reading) -> Result<()> {
         let mut figures = Vec::new();
         for (name, value) in &reading.fields {
-            figures.extend(self.number_for(name)?.map(|number| (number, Figure(*value))));
+            figures.push((self.number_for(name)?, Figure(*value)));
         }
         let (at, node) = (reading.at.0.cast_signed(), reading.id.flow.source.0);
         let [a, b, c, d, e, ..] = *blake3::hash(&reading.id.to_bytes()).as_bytes();
@@ -113,53 +149,75 @@ impl Database {
         if figures.is_empty() || self.one::<u8>(seen, (minute, node, id))?.is_some() {
             return Ok(());
         }
-        self.run(
-            "INSERT INTO readings VALUES (?, ?, ?, ?, ?)",
-            (minute, node, id, at % MINUTE_MS, figures.to_bytes()),
-        )?;
-        match self.hour(hour, node)? {
-            None => self.run("INSERT INTO hours VALUES (?, ?, NULL)", (hour, node)),
-            Some(None) => Ok(()),
-            Some(Some(mut summaries)) => {
-                join(&mut summaries, summaries_of(figures));
-                self.set_hour(hour, node, summaries)
-            }
+        let (ms, bytes) = (at % MINUTE_MS, figures.to_bytes());
+        self.run("INSERT INTO readings VALUES (?, ?, ?, ?, ?)", (minute, node, id, ms, &bytes))?;
+        let count =
+            "INSERT INTO hours (hour, node, tally) VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET tally = tally + ?3";
+        self.run(count, (hour, node, checksum(at, node, &bytes)))?;
+        if let Some(Some(Hour { summaries: Some(mut summaries), .. })) = unless_damaged(self.hour(hour, node))? {
+            join(&mut summaries, summaries_of(figures));
+            self.set_hour(hour, node, summaries)?;
         }
+        Ok(())
     }
 
-    fn number_for(&mut self, name: &String) -> Result<Option<u32>> {
-        if !self.numbers.contains_key(name) && self.numbers.len() < MOST_NAMES {
-            self.run("INSERT INTO fields (name) VALUES (?)", [name])?;
-            self.numbers.insert(name.clone(), self.connection.last_insert_rowid().try_into()?);
+    fn number_for(&mut self, name: &String) -> Result<u32> {
+        if let Some(&number) = self.numbers.get(name) {
+            return Ok(number);
         }
-        Ok(self.numbers.get(name).copied())
+        self.run("INSERT OR IGNORE INTO fields (name) VALUES (?)", [name])?;
+        let number = self.number_of(name)?.ok_or(Damaged)?;
+        if self.numbers.len() >= MOST_CACHED_NAMES {
+            self.numbers.clear();
+        }
+        self.numbers.insert(name.clone(), number);
+        Ok(number)
     }
 
-    /// `Some(None)` if the hour has readings that have yet to be summed up.
-    fn hour(&self, hour: i64, node: u32) -> Result<Option<Option<Summaries>>> {
-        let row =
-            self.one::<Option<Vec<u8>>>("SELECT summaries FROM hours WHERE hour = ? AND node = ?", (hour, node))?;
+    fn number_of(&self, name: &str) -> Result<Option<u32>> {
+        self.one("SELECT number FROM fields WHERE name = ?", [name])
+    }
+
+    fn hour(&self, hour: i64, node: u32) -> Result<Option<Hour>> {
+        let sql = "SELECT summaries, tally, seal FROM hours WHERE hour = ? AND node = ?";
+        let row: Option<(Option<Vec<u8>>, _, Option<i64>)> =
+            self.connection.prepare_cached(sql)?.query_row((hour, node), |row| row.try_into()).optional()?;
+        let Some((bytes, tally, seal)) = row else { return Ok(None) };
+        ensure!(seal.is_none() || seal == bytes.as_ref().map(|bytes| checksum(hour, node, bytes)), Damaged);
         let read = |bytes: Vec<u8>| Vec::<(u32, Summary)>::from_bytes(&bytes).map(Summaries::from_iter);
-        Ok(row.map(|bytes| bytes.map(read).transpose()).transpose()?)
+        Ok(Some(Hour { summaries: bytes.map(read).transpose().or(Err(Damaged))?, tally }))
     }
 
     fn set_hour(&self, hour: i64, node: u32, summaries: Summaries) -> Result<()> {
         let bytes = Vec::from_iter(summaries).to_bytes();
-        self.run("UPDATE hours SET summaries = ? WHERE hour = ? AND node = ?", (bytes, hour, node))
+        let seal = checksum(hour, node, &bytes);
+        self.run("UPDATE hours SET summaries = ?, seal = ? WHERE hour = ? AND node = ?", (bytes, seal, hour, node))
     }
 
-    /// Each with its moment, the oldest first.
-    fn readings_in(&self, hour: i64, node: u32) -> Result<Vec<(i64, Summaries)>> {
+    /// The oldest first.
+    fn readings_in(&self, minute: i64, node: u32) -> Result<Vec<Kept>> {
         let sql = "SELECT ms, figures FROM readings WHERE minute = ? AND node = ?";
         let (mut select, mut readings) = (self.connection.prepare_cached(sql)?, Vec::new());
+        for row in select.query_map((minute, node), |row| <(u16, Vec<u8>)>::try_from(row))? {
+            let (ms, figures) = row?;
+            let (at, summaries) = (minute * MINUTE_MS + i64::from(ms), Wire::from_bytes(&figures).or(Err(Damaged))?);
+            readings.push(Kept { at, summaries: summaries_of(summaries), checksum: checksum(at, node, &figures) });
+        }
+        readings.sort_by_key(|kept| kept.at);
+        Ok(readings)
+    }
+
+    /// Shows each of an hour's single readings to `take`, and then fails if they are not those that were written.
+    fn check_hour(&self, hour: i64, node: u32, tally: Option<i64>, mut take: impl FnMut(Summaries)) -> Result<()> {
+        let mut sum = 0;
         for minute in 60 * hour..60 * (hour + 1) {
-            for row in select.query_map((minute, node), |row| <(i64, Vec<u8>)>::try_from(row))? {
-                let (ms, figures) = row?;
-                readings.push((minute * MINUTE_MS + ms, summaries_of(Wire::from_bytes(&figures)?)));
+            for kept in self.readings_in(minute, node)? {
+                sum += kept.checksum;
+                take(kept.summaries);
             }
         }
-        readings.sort_by_key(|&(at, _)| at);
-        Ok(readings)
+        ensure!(tally.is_none_or(|tally| tally == sum), Damaged);
+        Ok(())
     }
 
     fn sum_up_before(&self, hour: i64, most: i64) -> Result<()> {
@@ -169,8 +227,16 @@ impl Database {
             select.query_map((hour, most), |row| <(i64, u32)>::try_from(row))?.collect::<Result<_, _>>()?;
         for (hour, node) in due {
             let mut summaries = Summaries::new();
-            self.readings_in(hour, node)?.into_iter().for_each(|(_, reading)| join(&mut summaries, reading));
-            self.set_hour(hour, node, summaries)?;
+            let tally = self.hour(hour, node).map(|row| row.and_then(|row| row.tally));
+            match unless_damaged(
+                tally.and_then(|tally| self.check_hour(hour, node, tally, |it| join(&mut summaries, it))),
+            )? {
+                Some(()) => self.set_hour(hour, node, summaries)?,
+                // No checksum is negative, so the hour stays damaged, and costs no other.
+                None => {
+                    self.run("UPDATE hours SET summaries = x'', seal = -1 WHERE hour = ? AND node = ?", (hour, node))?
+                }
+            }
         }
         Ok(())
     }
@@ -182,56 +248,16 @@ impl Database {
         if !minutes.is_empty() && (is_long || minutes.start / 60 <= hours.start) {
             self.sum_up_before(minutes.start / 60 + 1, i64::MAX)?;
             self.run("DELETE FROM readings WHERE minute = ?", [minutes.start])?;
-            return Ok(true);
+            self.run("UPDATE hours SET tally = NULL WHERE hour = ? AND tally NOT NULL", [minutes.start / 60])?;
+            return Ok(self.extent("minute", "readings")? != minutes);
         }
         self.run("DELETE FROM hours WHERE hour = ?", [hours.start])?;
-        Ok(!hours.is_empty())
+        Ok(self.connection.changes() > 0)
     }
 
     fn extent(&self, column: &str, table: &str) -> Result<Range<i64>> {
         let end = |which| self.one::<Option<i64>>(&format!("SELECT {which}({column}) FROM {table}"), []);
         Ok(end("min")?.flatten().zip(end("max")?.flatten()).map_or(0..0, |(first, last)| first..last + 1))
-    }
-
-    /// A node's fields by name, or the one `field`, in points of `step_ms` each.
-    ///
-    /// A step of 0 gives each reading. An hour whose readings are no longer all here gives one point, whatever the step.
-    pub fn series(
-        &self,
-        NodeId(node): NodeId,
-        field: Option<&str>,
-        span: Range<Moment>,
-        step_ms: i64,
-    ) -> Result<BTreeMap<String, Vec<Point>>> {
-        let wanted =
-            field.map(|name| self.one::<u32>("SELECT number FROM fields WHERE name = ?", [name])).transpose()?;
-        let (span, kept) = (span.start.0.cast_signed()..span.end.0.cast_signed(), self.extent("hour", "hours")?);
-        let first_minute = self.extent("minute", "readings")?.start;
-        let mut series: BTreeMap<u32, Vec<Point>> = BTreeMap::new();
-        for hour in kept.start.max(span.start / HOUR_MS)..kept.end.min(span.end / HOUR_MS + 1) {
-            let Some(summaries) = self.hour(hour, node)? else { continue };
-            let is_enough = summaries.is_some() && (step_ms >= HOUR_MS || 60 * (hour + 1) <= first_minute);
-            let mut parts = if is_enough { Vec::new() } else { self.readings_in(hour, node)? };
-            let figures = parts.iter().map(|(_, reading)| reading.len() as u64).sum();
-            match summaries.filter(|it| it.values().map(|summary| summary.count).sum::<u64>() > figures) {
-                Some(summaries) => parts = vec![(hour * HOUR_MS, summaries)],
-                None => parts.retain(|(at, _)| span.contains(at)),
-            }
-            for (at, summaries) in parts {
-                let at = Moment((at - at % step_ms.max(1)).cast_unsigned());
-                for (number, summary) in
-                    summaries.into_iter().filter(|(it, _)| wanted.is_none_or(|one| one == Some(*it)))
-                {
-                    let points = series.entry(number).or_default();
-                    match points.last_mut().filter(|last| step_ms > 0 && last.at == at) {
-                        Some(last) => last.summary.add(summary),
-                        None => points.push(Point { at, summary }),
-                    }
-                }
-            }
-        }
-        let name_of = |number| self.one("SELECT name FROM fields WHERE number = ?", [number]);
-        series.into_iter().map(|(number, points)| Ok((name_of(number)?.unwrap_or_default(), points))).collect()
     }
 
     fn run(&self, sql: &str, params: impl Params) -> Result<()> {
@@ -241,6 +267,27 @@ impl Database {
     fn one<T: rusqlite::types::FromSql>(&self, sql: &str, params: impl Params) -> Result<Option<T>> {
         Ok(self.connection.prepare_cached(sql)?.query_row(params, |row| row.get(0)).optional()?)
     }
+}
+
+fn checksum(time: i64, node: u32, bytes: &[u8]) -> i64 {
+    let [a, b, c, d, ..] = *blake3::Hasher::new().update(&(time, node).to_bytes()).update(bytes).finalize().as_bytes();
+    u32::from_le_bytes([a, b, c, d]).into()
+}
+
+/// A damaged row can also have a value of the wrong type.
+fn is_of_a_row(failure: &anyhow::Error) -> bool {
+    use rusqlite::Error::{IntegralValueOutOfRange, InvalidColumnType};
+    failure.is::<Damaged>()
+        || matches!(failure.downcast_ref(), Some(InvalidColumnType(..) | IntegralValueOutOfRange(..)))
+}
+
+fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    result.map(Some).or_else(|failure| if is_of_a_row(&failure) { Ok(None) } else { Err(failure) })
+}
+
+pub fn speaks_of_damage(failure: &anyhow::Error) -> bool {
+    let code = failure.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    is_of_a_row(failure) || matches!(code, Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
 }
 
 fn summaries_of(figures: Vec<(u32, Figure)>) -> Summaries {
@@ -255,6 +302,8 @@ fn join(summaries: &mut Summaries, more: Summaries) {
 
 #[cfg(test)]
 mod tests {
+    use embermesh_bundle::NodeId;
+
     use super::*;
 
     const ALWAYS: Range<Moment> = Moment(0)..Moment(1 << 50);
@@ -276,9 +325,17 @@ mod tests {
         }
     }
 
+    fn question(node: u32, step_ms: i64) -> Question {
+        Question { node: NodeId(node), field: Some("t".into()), span: ALWAYS, step_ms }
+    }
+
+    fn in_memory() -> Database {
+        Database::open(Path::new(":memory:")).unwrap()
+    }
+
     /// The minute, count, least, mean and most of each point.
     fn points(database: &Database, step_ms: i64) -> Vec<(u64, u64, f64, f64, f64)> {
-        let series = database.series(NodeId(2), Some("t"), ALWAYS, step_ms).unwrap();
+        let series = database.series(&question(2, step_ms), None).unwrap().fields;
         assert_eq!(Vec::from_iter(series.keys()), ["t"]);
         let figures = |Point { at, summary: it }: &Point| (at.0 / 60_000, it.count, it.least.0, it.mean(), it.most.0);
         series["t"].iter().map(figures).collect()
@@ -296,6 +353,62 @@ mod tests {
         assert_eq!(points(&database, HOUR_MS), [(0, 60, 0.0, 29.5, 59.0), (60, 2, 0.0, 0.5, 1.0)]);
         assert_eq!(points(&database, HOUR_MS / 2)[1], (30, 30, 30.0, 44.5, 59.0));
         assert!(points(&database, 0).iter().map(|point| point.0).eq(0..62));
+    }
+
+    #[test]
+    fn a_long_answer_comes_in_parts_that_have_each_reading_and_each_point_once() {
+        let mut database = in_memory();
+        let wide =
+            |minute| Reading { fields: (0..64).map(|it| (format!("p{it}"), 1.0)).collect(), ..reading(2, minute) };
+        database.write(&Vec::from_iter((0..4000).map(wide)), None, u64::MAX, Moment(2000 * 60_000)).unwrap();
+        for step_ms in [0, 7 * MINUTE_MS, 90 * MINUTE_MS] {
+            let question = Question { field: None, ..question(2, step_ms) };
+            let part = |from| database.series(&question, from).unwrap();
+            let parts = Vec::from_iter(std::iter::successors(Some(part(None)), |last| last.next.map(Some).map(part)));
+            let points = Vec::from_iter(parts.iter().flat_map(|part| &part.fields["p9"]));
+            assert!(parts.len() > 1 && points.is_sorted_by(|one, next| one.at < next.at));
+            assert_eq!(points.iter().map(|point| point.summary.count).sum::<u64>(), 4000);
+        }
+    }
+
+    #[test]
+    fn damage_is_never_read_as_data_and_costs_no_other_node_its_history() {
+        for (harm, step_ms) in [
+            ("DELETE FROM readings WHERE node = 2 AND minute = 70", 0),
+            ("UPDATE readings SET figures = x'010110' WHERE node = 2 AND minute = 70", HOUR_MS),
+            ("UPDATE hours SET summaries = x'00' WHERE node = 2 AND hour = 0", HOUR_MS),
+            ("DELETE FROM hours WHERE node = 2 AND hour = 0", 0),
+        ] {
+            let mut database = in_memory();
+            fill(&mut database, 1..90, u64::MAX);
+            database.run(harm, []).unwrap();
+            assert!(database.series(&question(2, step_ms), None).is_err(), "{harm}");
+            [0..1, 90..130].into_iter().for_each(|minutes| fill(&mut database, minutes, u64::MAX));
+            assert!(database.series(&question(2, step_ms), None).is_err(), "{harm}");
+            assert_eq!(database.series(&question(3, 0), None).unwrap().fields["t"].len(), 130);
+        }
+    }
+
+    #[test]
+    fn a_history_without_checksums_opens_whole_and_goes_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("db");
+        let mut database = Database::open(&path).unwrap();
+        fill(&mut database, 1..90, u64::MAX);
+        database.connection.execute_batch("ALTER TABLE hours DROP tally; ALTER TABLE hours DROP seal").unwrap();
+        drop(database);
+        let mut database = Database::open(&path).unwrap();
+        [0..1, 90..130].into_iter().for_each(|minutes| fill(&mut database, minutes, u64::MAX));
+        assert!(points(&database, 0).iter().map(|point| point.0).eq(0..130));
+        assert!(!Database::is_broken(&path));
+    }
+
+    #[test]
+    fn a_new_field_is_kept_however_many_names_there_are() {
+        let mut database = in_memory();
+        let fields = (0..=MOST_CACHED_NAMES).map(|it| (it.to_string(), 1.0)).collect();
+        database.write(&[Reading { fields, ..reading(3, 0) }, reading(2, 0)], None, u64::MAX, Moment(0)).unwrap();
+        assert_eq!(points(&database, 0).len(), 1);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The numbers in readings: which there are, their latest values, and their past.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -9,17 +9,19 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use embermesh_bundle::NodeId;
 use embermesh_daemon::http::{Failure, Json, Path, Query};
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Post;
-use crate::archive::database::Point;
-use crate::clock::{Moment, date, rfc3339};
+use crate::archive::database::{Point, Question};
+use crate::clock::{Moment, rfc3339};
 use crate::orders::unknown;
 
 const DEFAULT_SPAN_S: u32 = 3600;
+/// An answer in JSON is made whole in memory.
+const MOST_POINTS: usize = 500_000;
 const CSV_HEADING: &[u8] = b"node,field,time,count,min,mean,max\n";
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -112,11 +114,18 @@ pub(crate) async fn json(
         mean: it.mean(),
         max: it.most.0,
     };
-    let write = move |series: Series| {
-        let fields = series.into_iter().map(|(name, points)| (name, points.into_iter().map(view).collect()));
-        Ok(Json(NodeHistory { fields: fields.collect() }).into_response())
-    };
-    read(post, node, stretch, now, write).await.map_err(unreadable)
+    let (mut parts, mut count) = (Box::pin(read(post, node, &stretch, now, Ok)), 0);
+    let mut fields: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    while let Some(part) = parts.try_next().await.map_err(unreadable)? {
+        count += part.values().map(Vec::len).sum::<usize>();
+        if count > MOST_POINTS {
+            let advice = "give a `field` or a longer `step_s`, or ask for history.csv";
+            return Err(Failure::bad_request(format!("that is over {MOST_POINTS} points; {advice}")));
+        }
+        part.into_iter()
+            .for_each(|(name, points)| fields.entry(name).or_default().extend(points.into_iter().map(view)));
+    }
+    spawn_blocking(|| Json(NodeHistory { fields }).into_response()).await.map_err(|panic| unreadable(panic.into()))
 }
 
 /// The same as CSV, for one node or all
@@ -132,22 +141,24 @@ pub(crate) async fn csv(
         Some(node) => vec![known(&post, node)?],
         None => post.with(|picture, _| picture.nodes.all().map(|known| known.node).collect()),
     };
-    let (now, today) = (post.now(), date(Duration::ZERO));
+    // A few seconds between the two clocks must not put an hour's row in the hour before.
+    let unit_ms = if stretch.step_s >= Some(3600) { 60_000 } else { 1 };
+    let (now, lead_ms) = (post.now(), (post.clock.wall_lead_ms() + unit_ms / 2).div_euclid(unit_ms) * unit_ms);
     let rows_of = move |node: NodeId| {
-        read(post.clone(), node, stretch.clone(), now, move |series| {
+        read(post.clone(), node, &stretch, now, move |series| {
             let mut rows = csv::Writer::from_writer(Vec::new());
             for (name, points) in series {
                 let name = without_formulas(&name);
                 for Point { at, summary: it } in points {
-                    let time = rfc3339((today - now.since(at)).max(std::time::UNIX_EPOCH));
+                    let time = rfc3339(UNIX_EPOCH + Duration::from_millis(at.0.saturating_add_signed(lead_ms)));
                     rows.serialize((node, &name, time, it.count, it.least.0, it.mean(), it.most.0))?;
                 }
             }
             Ok(rows.into_inner()?)
         })
     };
-    // A node at a time, since a season of the whole fleet fits in no memory. Only the first can still fail with a status.
-    let mut parts = Box::pin(stream::iter(nodes).then(rows_of));
+    // Only the first part can still fail with a status.
+    let mut parts = Box::pin(stream::iter(nodes).flat_map(rows_of));
     let first = parts.next().await.transpose().map_err(unreadable)?.unwrap_or_default();
     let body = Body::from_stream(stream::iter([Ok([CSV_HEADING, &first].concat())]).chain(parts));
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body))
@@ -162,18 +173,26 @@ fn without_formulas(name: &str) -> String {
 
 type Series = BTreeMap<String, Vec<Point>>;
 
-/// Reads and writes out on another thread, since the node shares this one.
-async fn read<T: Send + 'static>(
+/// Reads and writes out a part at a time, on another thread, since the node shares this one.
+fn read<T: Send + 'static, W: Fn(Series) -> anyhow::Result<T> + Copy + Send + 'static>(
     post: Post,
     node: NodeId,
-    stretch: Stretch,
+    stretch: &Stretch,
     now: Moment,
-    write: impl FnOnce(Series) -> anyhow::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
+    write: W,
+) -> impl Stream<Item = anyhow::Result<T>> + use<T, W> {
     let span = now.minus(Duration::from_secs(stretch.span_s.unwrap_or(DEFAULT_SPAN_S).into()))..Moment(now.0 + 1);
     let step_ms = 1000 * i64::from(stretch.step_s.unwrap_or(0));
-    spawn_blocking(move || write(post.archive.open_to_read()?.series(node, stretch.field.as_deref(), span, step_ms)?))
-        .await?
+    let question = Question { node, field: stretch.field.clone(), span, step_ms };
+    stream::try_unfold(Some(None), move |from| {
+        let (archive, question) = (post.archive.clone(), question.clone());
+        let next = move || {
+            let Some(from) = from else { return Ok(None) };
+            let part = archive.series(&question, from)?;
+            Ok(Some((write(part.fields)?, part.next.map(Some))))
+        };
+        async move { spawn_blocking(next).await? }
+    })
 }
 
 fn known(post: &Post, node: u32) -> Result<NodeId, Failure> {

@@ -1,0 +1,136 @@
+//! Brings readings from the inbox to the archive's file.
+//!
+//! A node that is short of room deletes what is acknowledged at once. So an acknowledgement waits until a reading is in the
+//! batch here, though not until that is written, nor while the file is failing or far behind.
+
+use std::convert::Infallible;
+use std::mem;
+use std::time::Duration;
+
+use anyhow::Result;
+use embermesh_api::{Entry, Reply, Request, Vantage, Watch};
+use embermesh_bundle::Class;
+use tokio::sync::{Mutex, Notify};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
+
+use super::database::{Database, Reading, speaks_of_damage};
+use super::{Batch, MOST_FIELDS};
+use crate::Post;
+use crate::follow::Progress;
+use crate::follow::readings::{contents_of, oldest};
+use crate::troubles::Part;
+
+const PAGE_ITEMS: usize = 1000;
+/// A page of the largest readings has only so many.
+const LONG_PAGE: usize = 16;
+/// Of the readings' bodies.
+const MOST_BYTES_IN_A_WRITE: u64 = 2 << 20;
+/// Readings that are written together share their pages.
+const WRITE_EVERY: Duration = Duration::from_secs(2);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// A write that takes longer does not hold up the application.
+const SLOW_WRITE: Duration = Duration::from_millis(500);
+
+pub(crate) async fn remember(post: Post) -> Result<()> {
+    loop {
+        if !post.troubles.has(Part::Folder) {
+            let Err(failure) = follow(&post).await;
+            post.archive.progress.send_replace(Progress::Refused);
+            post.troubles.begin(Part::History, format!("{}: {failure:#}", post.archive.path.display()));
+            if speaks_of_damage(&failure) {
+                let (archive, now) = (post.archive.clone(), post.now());
+                spawn_blocking(move || archive.set_aside_if_broken(now)).await?;
+            }
+        }
+        sleep(WRITE_EVERY).await;
+    }
+}
+
+async fn follow(post: &Post) -> Result<Infallible> {
+    let (archive, now) = (post.archive.clone(), post.now());
+    let last: Vec<_> = post.with(|picture, _| picture.nodes.all().filter_map(|known| known.reading.cloned()).collect());
+    let (database, vantage) = spawn_blocking(move || archive.open(&last, now)).await??;
+    let (batch, is_full) = (Mutex::new(Batch { vantage, ..Batch::default() }), Notify::new());
+    tokio::select! {
+        failure = watch(post, vantage.unwrap_or(oldest()), &batch, &is_full) => failure,
+        failure = write(post, database, vantage, &batch, &is_full) => failure,
+    }
+}
+
+async fn write(
+    post: &Post,
+    mut database: Database,
+    mut saved: Option<Vantage>,
+    batch: &Mutex<Batch>,
+    is_full: &Notify,
+) -> Result<Infallible> {
+    let mut may_have_damaged = true;
+    loop {
+        let mut due = mem::take(&mut *batch.lock().await);
+        (due.hearsay, due.vantage) = (post.with(|picture, _| picture.hearsay.take()), due.vantage.or(saved));
+        if mem::replace(&mut saved, due.vantage) != due.vantage || !due.hearsay.is_empty() {
+            let (archive, now) = (post.archive.clone(), post.now());
+            database = spawn_blocking(move || archive.write(database, due, now)).await??;
+        }
+        post.troubles.end(Part::History);
+        if may_have_damaged {
+            let archive = post.archive.clone();
+            let aside = spawn_blocking(move || archive.one_set_aside()).await?;
+            may_have_damaged = aside.is_some();
+            match aside.map(|it| format!("it was damaged, and is in {}; move or delete that", it.display())) {
+                Some(cause) => post.troubles.begin(Part::DamagedHistory, cause),
+                None => post.troubles.end(Part::DamagedHistory),
+            }
+        }
+        _ = timeout(WRITE_EVERY, is_full.notified()).await;
+    }
+}
+
+async fn watch(post: &Post, mut from: Vantage, batch: &Mutex<Batch>, is_full: &Notify) -> Result<Infallible> {
+    let (progress, mut wait) = (&post.archive.progress, Duration::ZERO);
+    loop {
+        let began = Instant::now();
+        // To date old entries would stop the clock from counting its time off. The first news ends that wait.
+        while post.clock.is_open() || batch.lock().await.bytes >= MOST_BYTES_IN_A_WRITE {
+            if began.elapsed() > SLOW_WRITE {
+                progress.send_replace(Progress::Refused);
+            }
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+        let watch = Watch { from: Some(from), max_entries: PAGE_ITEMS, wait: mem::replace(&mut wait, WRITE_EVERY) };
+        let Ok(Reply::InboxView(view)) = post.node.call(Request::WatchInbox(watch)).await else {
+            progress.send_replace(Progress::Refused);
+            sleep(mem::take(&mut wait)).await;
+            continue;
+        };
+        let (now, is_long) = (post.now(), view.items.len() >= LONG_PAGE);
+        if view.missed > 0 {
+            warn!("the node gave up {} messages before the post's history had seen them", view.missed);
+        }
+        let mut batch = batch.lock().await;
+        for (sighting, _) in view.items {
+            let Entry::Message(message) = sighting.entry else { continue };
+            let (id, at) = (message.id, now.minus(message.age));
+            if id.flow.class == Class::Reading {
+                batch.bytes += message.len + 1;
+                match message.body {
+                    Some(body) => batch.own.push((id, at, body)),
+                    None => {
+                        let fields = contents_of(post, &message).await?.fields.into_iter().take(MOST_FIELDS).collect();
+                        batch.large.push(Reading { id, at, fields });
+                    }
+                }
+            }
+        }
+        (from, batch.vantage) = (view.next, Some(view.next));
+        if batch.bytes >= MOST_BYTES_IN_A_WRITE {
+            is_full.notify_one();
+        }
+        let has_caught_up = matches!(*progress.borrow(), Progress::Reached(_));
+        if has_caught_up || !is_long {
+            progress.send_replace(Progress::Reached(from));
+        }
+    }
+}
