@@ -3,6 +3,7 @@
 import { Refused, call, inWords, isSure } from "./api.js";
 import { chosenFile, describeFile, dropFile, inBase64 } from "./attachment.js";
 import { attemptAt, earlierTry, keepForNextSend, similarTry } from "./attempts.js";
+import { nameFile } from "./tasks.js";
 import { ago, byId, count, duration, element, fill, number, who } from "./text.js";
 
 const ENDED = ["overdue", "expired"];
@@ -28,9 +29,9 @@ function contents() {
 
 /** Lists the files that a task can wait for. The one that is chosen stays, or the task would go at once. */
 export function offerFiles({ orders }) {
-  const [list, files] = [byId("after"), new Map(orders.filter((order) => order.file).map((order) => [order.key, order.file]))];
-  const chosen = list.value;
-  if (chosen) files.set(chosen, list.selectedOptions[0].textContent);
+  const [list, offered] = [byId("after"), orders.filter((order) => order.file && !order.cancelled)];
+  const [files, chosen] = [new Map(offered.map((order) => [order.key, nameFile(order, orders)])), list.value];
+  if (chosen && !files.has(chosen)) files.set(chosen, list.selectedOptions[0].textContent);
   fill(list, [["", "none; send it now"], ...files].map(([value, name]) => element("option", { value }, name)));
   [list.value, byId("after-choice").hidden] = [chosen, !files.size];
 }

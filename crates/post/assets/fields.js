@@ -16,7 +16,7 @@ new ResizeObserver(() => charts.forEach(draw)).observe(byId("history"));
 
 export const rulePath = (rule) => `/v1/post/rules/${encodeURIComponent(rule)}`;
 
-const figure = (value) => String(Number(value.toPrecision(7)));
+const figure = (value) => String(Number(value.toPrecision(12)));
 
 /** A history that cannot be read must not take the rest of the page with it. */
 export async function fetchFields(node) {
@@ -104,9 +104,10 @@ function draw({ canvas, points, spanS, stepS }) {
   const unit = roundUp((most - least) / 4 || 1);
   const bottom = unit * Math.floor(least / unit);
   const top = Math.max(bottom + unit, unit * Math.ceil(most / unit));
-  const x = (age) => width - RIGHT - (width - RIGHT - LEFT) * Math.min(1, age / spanS);
+  const left = Math.max(LEFT, ...[bottom, top].map((value) => pen.measureText(figure(value)).width + 8));
+  const x = (age) => width - RIGHT - (width - RIGHT - left) * Math.min(1, age / spanS);
   const y = (value) => TOP + ((height - TOP - BOTTOM) * (top - value)) / (top - bottom);
-  drawFrame(pen, { left: LEFT, width, height, spanS }, [bottom, top].map((value) => [figure(value), y(value)]));
+  drawFrame(pen, { left, width, height, spanS }, [bottom, top].map((value) => [figure(value), y(value)]));
 
   // A silence is left as a gap, and not drawn over.
   const gaps = points.slice(1).map((point, index) => points[index].s_ago - point.s_ago);

@@ -61,7 +61,7 @@ function detail(task, isAlive) {
 
 export function showOrders({ orders }) {
   byId("orders-card").hidden = !orders.length;
-  fill(byId("orders"), orders.map(orderRow));
+  fill(byId("orders"), orders.map((order) => orderRow(order, orders)));
 }
 
 function afterCancel({ overdue, delivered, done, failed }) {
@@ -78,13 +78,20 @@ export function bar(counts) {
   return element("div", { className: "bar" }, ...Object.entries(counts).map(share));
 }
 
-function orderRow(order) {
+/** A corrected file often has the name of the one that it replaces. */
+export function nameFile(order, orders) {
+  const namesakes = orders.filter(({ file }) => file === order.file).sort((a, b) => b.sent_s_ago - a.sent_s_ago);
+  return namesakes.length > 1 ? `${order.file} (${namesakes.indexOf(order) + 1} of ${namesakes.length}, sent ${ago(order.sent_s_ago)})` : order.file;
+}
+
+function orderRow(order, orders) {
+  const awaited = orders.find(({ key }) => key === order.after);
   const counts = Object.entries(order.counts);
   const legend = counts.map(([state, many]) => `${number(many)} ${words(state)}`).join(", ");
   return row(
     ago(order.sent_s_ago),
     button("link", "order", order.key, order.group || count(counts.reduce((sum, [, many]) => sum + many, 0), "node")),
-    order.file ? element("span", {}, body(order.file), " ", note(size(order.body.bytes))) : excerpt(order.body),
+    order.file ? element("span", {}, body(nameFile(order, orders)), " ", note(size(order.body.bytes))) : element("span", {}, excerpt(order.body), awaited && note(` after ${nameFile(awaited, orders)}`)),
     order.cancelled && !["delivered", "done"].includes(order.state) ? element("span", { className: "pill cancelled" }, "cancelled") : pill(order.state),
     element("div", {}, bar(order.counts), note(order.cancelled ? `${legend}. ${afterCancel(order.counts)}` : legend), " ", button("link", "mapOrder", order.key, "Map")),
     order.counts.held || order.counts.accepted || order.counts.handed_on ? button("", "cancelOrder", order.key, "Cancel") : null,

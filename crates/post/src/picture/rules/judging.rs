@@ -56,7 +56,8 @@ impl Picture {
                             let count = before.map_or(1, |before| before.count + u64::from(before.last != id));
                             self.rules.unread.insert(text.clone(), Unread { count, last: id, cause: cause.into() });
                         }
-                        Err(_) => continue,
+                        // Another post tells only the beginning of a text, and a doubt must not hide the next fire.
+                        Err(_) => matters = spells.note_clear(at),
                     }
                 }
             }
