@@ -34,3 +34,15 @@ def test_a_member_whose_task_failed_is_listed_and_not_shown_as_done(rig, page):
     expect(page.locator("#missing li")).to_contain_text("it has reported failure")
     expect(page.locator("#progress-legend")).to_contain_text("have it 0")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_files_of_one_name_are_told_apart_and_a_cancelled_one_is_not_offered(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    for key in "wrong", "cancelled", "corrected":
+        post.send_order("2,3", key, lifetime_s=3600, key=key, file="v2.bin")
+    post.cancel_order("cancelled")
+    post.send_order("2,3", "install", lifetime_s=3600, after="corrected")
+    log_in(page, rig)
+    expect(page.locator("#after option[value=corrected]")).to_contain_text("v2.bin (3 of 3, sent")
+    expect(page.locator("#after option[value=cancelled]")).to_have_count(0)
+    expect(page.locator("#orders")).to_contain_text("install after v2.bin (3 of 3")
