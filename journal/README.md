@@ -145,6 +145,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Health rides on readings](health-on-readings.md)
 - [Only a consumer's word delivers over MQTT](mqtt-consumers-acknowledge.md)
 - [A post's history is ordered by time, and summed up by the hour](post-history.md)
+- [One alert for each fire, in any order of arrival](post-rules-in-any-order.md)
 - [MQTT as one more custody hand-off](post-mqtt.md)
 - [The console watches, and does not read](post-watching.md)
 - [One reader for positions](reading-positions.md)
