@@ -37,6 +37,14 @@ def alert_from(node, body):
     return node.send(Outgoing(1, body if isinstance(body, str) else json.dumps(body), "alert"))
 
 
+def read_and_acknowledge(row):
+    """A row must stand still in sight, and Playwright scrolls anew at each try of a tap."""
+    row.evaluate("(it) => it.scrollIntoView({ block: 'nearest' })")
+    row.page.wait_for_timeout(100)
+    expect(row.get_by_text("Acknowledge")).not_to_have_class("unseen")
+    row.get_by_text("Acknowledge").tap()
+
+
 def take_everything(read):
     read(read(None).next, most=0)
 
@@ -220,9 +228,9 @@ def test_an_alert_that_nobody_reads_stays_on_top_through_a_flood_and_a_crash_unt
     expect(fire).to_be_in_viewport(ratio=1)
     expect(page.locator("#alerts li")).to_have_count(2)
 
-    page.locator("#banner li", has_text="smoke 59").get_by_text("Acknowledge").tap()
+    read_and_acknowledge(page.locator("#banner li", has_text="smoke 59"))
     expect(page.locator("#banner h2")).to_have_text("60 new alerts")
-    fire.get_by_text("Acknowledge").tap()
+    read_and_acknowledge(fire)
     expect(page.locator("#banner h2")).to_have_text("59 new alerts")
     expect(page.locator("#banner li", has_text="smoke")).to_have_count(59)
     page.get_by_text("Show more").tap()

@@ -5,7 +5,7 @@ import time
 import pytest
 from playwright.sync_api import expect
 from rig import eventually
-from test_console import alert_from, log_in
+from test_console import alert_from, log_in, read_and_acknowledge
 from test_console_truth import unacknowledged
 
 from embermesh import Outgoing
@@ -33,6 +33,8 @@ def test_a_row_whose_words_are_out_of_sight_cannot_be_acknowledged(rig, page, ho
     eventually(lambda: len(post.alerts()) == 13)
     log_in(page, rig)
     button = page.locator("#banner li").first.get_by_text("Acknowledge")
+    # A browser moves a touch to the nearest live button, which may be the one for all rows in sight.
+    page.evaluate("window.leavesQuestionsOpen = true")
     spot = page.locator("#banner-rows").evaluate(CUT_OFF)
     page.wait_for_timeout(1000)
     if how == "keys":
@@ -42,8 +44,7 @@ def test_a_row_whose_words_are_out_of_sight_cannot_be_acknowledged(rig, page, ho
         (page.mouse.click if how == "mouse" else page.touchscreen.tap)(*spot)
     page.wait_for_timeout(1000)
     assert len(unacknowledged(post)) == 13
-    page.locator("#banner-rows").evaluate("(list) => list.scrollTop = 0")
-    button.click()
+    read_and_acknowledge(page.locator("#banner li").first)
     expect(page.locator("#banner li")).to_have_count(12)
 
 
