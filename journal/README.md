@@ -157,6 +157,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 ## Narrow radios
 
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
+- [One budget for each modem](budget-on-modems.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [One meeting, on the best radio that works](choice-of-radio.md)
