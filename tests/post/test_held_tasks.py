@@ -36,6 +36,9 @@ def install(rig, post):
     device, handed = rig.start(2), []
     eventually(lambda: handed.extend(inbox(device)) or post.order("go").members[2] == "delivered")
     assert handed == ["v2.bin", "install"]
+    # An order shows a receipt as soon as it is heard, but only its report proves that a crash will leave it.
+    task = post.order("go").ids[2]
+    eventually(lambda: any(report.id == task for report in post.read_reports(None).items))
     return device
 
 

@@ -180,8 +180,8 @@ impl Post {
         };
         let to = match (order.group.take(), order.members.take()) {
             (Some(words), None) => {
-                let named = self.with(|picture, _| picture.groups.named(&words).cloned());
-                let members = match named {
+                let members = match self.with(|picture, _| self.others_named(picture, &words)) {
+                    Some(members) if members.is_empty() => Err(Refusal::ToSelf.into()),
                     Some(members) => Ok(members),
                     None => self.recipients(&words).await.and_then(checked),
                 };

@@ -166,7 +166,8 @@ fn send(
                 let revoked = nodes.iter().filter(|_| *refusal == Refusal::RevokedNode);
                 revoked.for_each(|&member| advance(source, member, Stage::Revoked));
             }
-            Err(_) => break,
+            // There may be room for some, and never for all at once.
+            Err(_) => group.members = group.members.iter().copied().take(group.members.len() / 2).collect(),
         }
     }
     Vec::new()

@@ -4,7 +4,7 @@
 //! A device runs an issuer's tasks in order, so one that waited at the device would hold up every later task for as long
 //! as the file took.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::{HeldFor, Hold, Refusal, Reply, Request, Stage};
@@ -69,20 +69,25 @@ pub(super) async fn list(desk: &impl Desk) -> Result<Holds, Failure> {
     }
 }
 
-/// Stops the order `key` if it waits for a file, and each order that waits for it, for the members that are meant.
+/// Stops the order `key` for the members that are meant, if it waits for a file. If it is a file, this stops each order
+/// that waits for it, for those of them that are not known to have it.
 pub(super) async fn stop(desk: &impl Desk, key: &str, is_meant: impl Fn(&NodeId) -> bool) -> Result<(), Failure> {
-    let waiting: Vec<String> = desk.with(|picture, _| {
-        let waits = |(own, order): &(&String, &Order)| {
-            order.after.iter().any(|after| *own == key || after.order == key) && order.held().any(|it| is_meant(&it))
+    let waiting: Vec<(String, BTreeSet<NodeId>)> = desk.with(|picture, _| {
+        let stopped = |(own, order): (&String, &Order)| {
+            order.after.as_ref().filter(|after| own == key || after.order == key)?;
+            let has_file =
+                |member| picture.groups.file_for(order, member, &picture.tasks) == Some(TaskState::Delivered);
+            let meant = BTreeSet::from_iter(order.held().filter(|it| is_meant(it) && (own == key || !has_file(*it))));
+            (!meant.is_empty()).then(|| (own.clone(), meant))
         };
-        picture.groups.orders.iter().filter(waits).map(|(key, _)| key.clone()).collect()
+        picture.groups.orders.iter().filter_map(stopped).collect()
     });
-    for key in &waiting {
-        if square(desk, key, &list(desk).await?, &is_meant).await?.is_err() {
+    for (key, meant) in &waiting {
+        if square(desk, key, &list(desk).await?, |member| meant.contains(member)).await?.is_err() {
             // A node with no room for the task must not keep its file from being cancelled. It is told again.
             desk.with(|picture, now| {
-                let meant = picture.groups.orders[key].held().filter(&is_meant);
-                let stages = meant.map(|member| (member, Stage::Stopped)).collect();
+                let held = picture.groups.orders[key].held().filter(|member| meant.contains(member));
+                let stages = held.map(|member| (member, Stage::Stopped)).collect();
                 take_in(picture, key, &stages, false, now)
             });
         }

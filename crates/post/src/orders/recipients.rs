@@ -46,11 +46,16 @@ impl Post {
                     |known: &Known| known.role != Some(Role::Post) && known.place.is_some_and(|at| area.contains(at));
                 Ok(self.with(|picture, _| self.those(picture, is_there)))
             }
-            _ => self.with(|picture, _| match picture.groups.named(term) {
-                Some(members) => Ok(members.clone()),
+            _ => self.with(|picture, _| match self.others_named(picture, term) {
+                Some(members) => Ok(members),
                 None => self.listed(picture, term).ok_or_else(|| unknown("group", term)),
             }),
         }
+    }
+
+    /// A group that another post has named may have this one in it.
+    pub(super) fn others_named(&self, picture: &Picture, name: &str) -> Option<BTreeSet<NodeId>> {
+        Some(picture.groups.named(name)? - &BTreeSet::from([self.me]))
     }
 
     /// A range has only the nodes that exist, but a number that is given by itself must be one.
