@@ -379,3 +379,14 @@ A second reader's verdicts. Only the tests in the first row are older than these
 | `a_faint_radio_makes_nothing_late_beside_a_sound_one` | Stricter: it plays four pairs of radios where it played one. |
 | The modem that drops long frames, in `outside.rs` | Stricter about its rate and its meeting. **Looser** about recovery: long frames have 610 s to return, where they had 110 s. No promise names that time. |
 | `a_message_that_waits_unread_costs_a_metered_link_little` | **Looser:** its limit rose from 160,000 to 200,000 bytes a day. That is all of the least allowance, so it no longer guards the fifth that is kept for alerts. |
+
+## Waiting tasks in the node
+
+| test | a second reader's verdict |
+| --- | --- |
+| The two tests of a restored folder in `test_held_tasks.py`, and `test_a_task_waits_for_its_file_through_a_crash_and_holds_up_no_other` | As strict in the end. They demand `overdue` first, and still `expired` once the member has answered. That the answer is needed is a change of behaviour, which the changelog names. |
+| `test_repeating_a_files_order_sends_what_went_with_the_disk_unless_it_is_cancelled` | Stricter: `overdue` in place of `unknown` shows that the node took the cancellation. |
+| The two changed tests in `picture/groups.rs` | As strict. The task that has lost its order now goes through a save and a load, as it does after real damage. |
+| The drills' checker | As strict for orders with no file, since each new excuse needs a file. For waiting tasks it has two gaps. Their order among themselves is not checked. And any repeat at a post that ever loses a disk excuses a run after `expired`, even if the post still had the order. |
+| `spread/src/tests.rs` | As strict: it only fills in a new field. |
+| `install` in `test_held_tasks.py` | Changed by this reader, so not read twice. It now waits for the task's report before the post is killed. An order shows a receipt before that is synced. With writes slowed by 30 ms, a kill just then and a lost folder gave `accepted` 24 times of 24, and never after the report. Each became `delivered` again, and ran once. No assertion changed. |

@@ -6,6 +6,6 @@
 
 **Cause.** The new refusal `awaiting_key` comes before `unknown_node`, and was not among those that are blamed on single members.
 
-**Fix.** It is now among them. The others are sent the file, and a repeat sends it to the newcomer once that is announced.
+**Fix.** It is now among them, and a post says `unknown_node`, as 0.5.0 did. The others are sent the file. The tester of the keys found this too, and mended it.
 
 **Test.** The script of this name, in `tests/bugs/scripts/groups/`.

@@ -85,7 +85,7 @@ fn save_task(source: &mut Source, hold: Digest, told: &Hold) -> Result<(), Refus
     let bytes = new.len() * MEMBER_BYTES + note.as_ref().map_or(0, |note| 2 * (note.key.len() + note.body.len()));
     if let Some(&&destination) = new.first() {
         match source.check_address(destination, Class::Task, told.body.len() as u64) {
-            Ok(()) | Err(Refusal::RevokedNode | Refusal::UnknownNode) => {}
+            Ok(()) | Err(Refusal::AwaitingKey | Refusal::RevokedNode | Refusal::UnknownNode) => {}
             Err(refusal) => return Err(refusal),
         }
         let flow = FlowId { destination, source: source.io.me, class: Class::Task, epoch: source.io.epoch };
