@@ -43,7 +43,7 @@ pub async fn feed(post: Post, settings: Cot, fleet: String) -> Result<()> {
 }
 
 async fn connect_and_send(post: &Post, settings: &Cot, schedule: &mut Schedule) -> Result<Infallible> {
-    schedule.sent.clear();
+    schedule.handle_new_connection();
     let mut pace = interval(Duration::from_secs(1) / u32::from(settings.events_per_s.get()));
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut next_event = async || loop {
@@ -97,6 +97,8 @@ struct Sent {
     point: (f64, f64),
     /// How often it has moved with no later observation.
     corrections: u32,
+    /// It went over a connection that has ended since.
+    may_be_lost: bool,
 }
 
 /// Holds subjects and not events, so what goes out is the latest state however long it waited for its turn.
@@ -112,14 +114,40 @@ struct Schedule {
     searched: Moment,
     /// Alerts go first, but a stream of them takes only every other turn.
     last_was_alert: bool,
+    alerts_taken: u64,
 }
 
 impl Schedule {
     fn new(settings: &Cot, fleet: String) -> Self {
         let [node_every, stale_after] =
             [settings.node_every_s, settings.stale_after_s].map(|seconds| Duration::from_secs(seconds.get().into()));
-        let (sent, nodes_due, alerts_due, last_was_alert) = Default::default();
-        Self { fleet, node_every, stale_after, sent, nodes_due, alerts_due, searched: Moment(0), last_was_alert }
+        let (sent, nodes_due, alerts_due, last_was_alert, alerts_taken) = Default::default();
+        Self {
+            fleet,
+            node_every,
+            stale_after,
+            sent,
+            nodes_due,
+            alerts_due,
+            searched: Moment(0),
+            last_was_alert,
+            alerts_taken,
+        }
+    }
+
+    fn handle_new_connection(&mut self) {
+        self.sent.values_mut().for_each(|sent| sent.may_be_lost = true);
+    }
+
+    /// Takes the most urgent and the longest unsent by turns. Short connections would otherwise all carry the same few.
+    fn next_alert(&mut self) -> Option<u64> {
+        self.alerts_taken += 1;
+        if self.alerts_taken % 2 == 1 {
+            return self.alerts_due.pop();
+        }
+        let sent_at = |&index: &usize| self.sent.get(&Subject::Alert(self.alerts_due[index])).map(|sent| sent.at);
+        let longest_unsent = (0..self.alerts_due.len()).rev().min_by_key(sent_at)?;
+        Some(self.alerts_due.remove(longest_unsent))
     }
 
     fn next(&mut self, picture: &Picture, now: Moment) -> Option<String> {
@@ -128,7 +156,7 @@ impl Schedule {
         }
         self.last_was_alert = !self.alerts_due.is_empty() && (!self.last_was_alert || self.nodes_due.is_empty());
         let subject = if self.last_was_alert {
-            Subject::Alert(self.alerts_due.pop()?)
+            Subject::Alert(self.next_alert()?)
         } else {
             Subject::Node(self.nodes_due.pop_front()?)
         };
@@ -137,7 +165,10 @@ impl Schedule {
         let fresh_for = self.fresh_for(picture, subject, &event, now)?;
         let last = self.sent.get(&subject).filter(|last| last.observed == event.observed);
         let corrections = last.map_or(0, |last| last.corrections + u32::from(last.point != event.point()));
-        self.sent.insert(subject, Sent { at: now, observed: event.observed, point: event.point(), corrections });
+        self.sent.insert(
+            subject,
+            Sent { at: now, observed: event.observed, point: event.point(), corrections, may_be_lost: false },
+        );
         Some(event.to_xml(&self.fleet, now, corrections, fresh_for))
     }
 
@@ -157,12 +188,13 @@ impl Schedule {
             Event::about(subject, picture).is_some_and(|event| {
                 let is_wanted = self.sent.get(&subject).is_none_or(|last| {
                     let has_moved = last.point != event.point();
-                    now.since(last.at)
-                        >= match subject {
-                            Subject::Alert(_) if has_moved => Duration::ZERO,
-                            _ if has_moved || event.observed > last.observed => self.node_every,
-                            _ => REPEAT_EVERY.max(self.node_every),
-                        }
+                    last.may_be_lost
+                        || now.since(last.at)
+                            >= match subject {
+                                Subject::Alert(_) if has_moved => Duration::ZERO,
+                                _ if has_moved || event.observed > last.observed => self.node_every,
+                                _ => REPEAT_EVERY.max(self.node_every),
+                            }
                 });
                 is_wanted && self.fresh_for(picture, subject, &event, now).is_some()
             })
@@ -318,6 +350,20 @@ mod tests {
         hear(&mut picture, 9, "alert", 1, 0, "fire");
         assert!(schedule.next(&picture, at(1)).unwrap().contains("ALERT sensor 9"));
         assert_eq!((2..20).filter_map(|t| schedule.next(&picture, at(t))).count(), 8);
+    }
+
+    #[test]
+    fn short_connections_carry_every_alert_and_each_has_the_latest() {
+        let ((mut picture, mut schedule), mut marked) = (fleet(), BTreeSet::new());
+        (0..20).for_each(|t| hear(&mut picture, 1, "alert", t, 0, &format!("n={t}")));
+        for connection in 2..10 {
+            schedule.handle_new_connection();
+            let events: Vec<_> = (0..8).filter_map(|t| schedule.next(&picture, at(10 * connection + t))).collect();
+            let has = |n: &u64| events.iter().any(|xml| xml.contains("ALERT") && xml.contains(&format!(">n={n}<")));
+            assert!(has(&19));
+            marked.extend((0..20).filter(has));
+        }
+        assert_eq!(marked.len(), 20);
     }
 
     #[test]
