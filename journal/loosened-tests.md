@@ -390,3 +390,14 @@ A second reader's verdicts. Only the tests in the first row are older than these
 | The drills' checker | As strict for orders with no file, since each new excuse needs a file. For waiting tasks it has two gaps. Their order among themselves is not checked. And any repeat at a post that ever loses a disk excuses a run after `expired`, even if the post still had the order. |
 | `spread/src/tests.rs` | As strict: it only fills in a new field. |
 | `install` in `test_held_tasks.py` | Changed by this reader, so not read twice. It now waits for the task's report before the post is killed. An order shows a receipt before that is synced. With writes slowed by 30 ms, a kill just then and a lost folder gave `accepted` 24 times of 24, and never after the report. Each became `delivered` again, and ran once. No assertion changed. |
+
+## Two syncs a commit, and retries after damage
+
+| test | a second reader's verdict |
+| --- | --- |
+| `between_commits_nothing_is_unsynced`, `a_power_cut_and_a_bad_page_together_hide_no_commit`, `a_torn_note_loses_no_commit_and_is_not_taken_for_damage` | Stricter: each has lost its excuse for the last commit. |
+| `a_commit_that_release_0_5_0_left_only_in_the_note_is_found` | As strict, on stored files. |
+| `a_running_store_loses_no_message_that_a_start_would_find_in_the_note` | Removed with its mechanism. The note no longer holds a copy of every second commit, so it cannot mend one. |
+| `the_usual_commit_is_one_write_and_a_sync_each_of_the_log_and_the_note`, `a_relay_on_a_trunk_syncs_and_signals_many_patient_readings_at_once`, `a_node_with_nothing_to_store_writes_the_time_down_ever_more_seldom` | As strict about commits, and looser about the disk: they allow twice the syncs, which is the fix's cost. |
+| `a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain` | Wider, with three distances and two refusals. Looser in one step: the test itself supplies the answer to the source's question. `tasks-never-reach-a-device-that-went-back.py` plays a real device. |
+| The excuse in `explore/lone_source.rs` | Looser than "an accepted retry arrives". It needs two bad pages, a later task and the report `expired`, but does not check that the outline was lost. |

@@ -30,3 +30,8 @@ Such a task gives way to a later one and is reported expired, as after a lost di
 A message that went again in this way was at first answered with `repeat: false`, which failed three of the search's first 500 cases with damage (`a_message_that_goes_again_under_its_key_is_still_called_a_repeat`).
 
 **Still open.** In 4 of 3,000 seeds a message is lost though its retry was accepted (`every_retry_after_damage_arrives`). They are not shrunk. I guessed that the outline of a later piece kept the retry from writing that piece, but mending those first changed none of them.
+
+**A second reader, a model, shrank them.** Each needs two bad pages and a restart. `store/retry-keeps-an-age-that-damage-made-unknown.py` shows such a loss on real processes when the log's first two pages go bad: 4 of 5 retries do not come, in five runs of five. Release 0.5.0 loses all 5, and bad second and third pages lose none.
+The source calls them `overdue` long before their lifetime ends, and in seed 3920000564 the destination refuses the pieces as invalid. The likely cause, which no patch has yet confirmed, is that the damage takes the clock's notes of the earlier start. The pieces keep that start's stamp, their guessed age exceeds their lifetime, and `check_arrival` answers `NotYet` for good.
+
+By reading alone: an upload or a group's message that goes again under its key is still answered with `repeat: false`. Only `submit` was mended.
