@@ -7,14 +7,12 @@
 **Cause.** For the gateway's sake, every booked task's key lasted its lifetime. But the bridge, `send --key` and both
 clients book unasked.
 
-**Fix.** A key outlasts its hour only with `lasting_key`. The gateway asks for that, and so do a post's orders, which
-are recalled by key.
+**Fix.** The bridge marks its bookings, so that their keys last only an hour. `send --key` and the clients keep the longer
+key. Their reply says `repeat`, and the command's help and the manual now say how long the key lasts.
 
-**Test.** `a_booked_tasks_key_makes_a_new_task_after_an_hour`, and `a_peers_task_asks_the_node_for_a_lasting_key`.
+**Tried first.** A key outlasted its hour only with a new field, which the gateway set. The tester of that fix, a model,
+found that a gateway of 0.5.0 then ran a task twice beside a new node, and that a new gateway stalled beside an old node.
 
-**Cost.** A program that relied on the longer key must ask for it. A node of 0.5.0 refuses the field, so a node is
-upgraded before its gateway.
+**Test.** `a_booked_tasks_brief_key_makes_a_new_task_after_an_hour`, and the script.
 
-**Mixed releases.** Beside a node of 0.5.0, one task stops all that a new gateway has for the mesh, until the node is
-upgraded. Nothing is lost. Beside a new node, a gateway of 0.5.0 ran a task twice when its spool was restored two hours
-later. With both on one release it ran once, and also when the node of 0.5.0 had accepted it before its upgrade.
+**Cost.** None.

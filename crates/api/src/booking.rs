@@ -63,7 +63,7 @@ pub struct Booking {
     /// It is left out of the text form, since what has been stored may have been tried.
     is_first_try: bool,
     /// It is left out of the text form too.
-    has_lasting_key: bool,
+    has_brief_key: bool,
 }
 
 impl Booking {
@@ -77,7 +77,7 @@ impl Booking {
             follows,
             named: starts.len().min(STARTS_NAMED) as u8,
             is_first_try: false,
-            has_lasting_key: false,
+            has_brief_key: false,
         }
     }
 
@@ -96,15 +96,15 @@ impl Booking {
         self.is_first_try
     }
 
-    /// Says whether a task's key is to last as long as the task, if that is over an hour. That suits a sender that may
-    /// lose the booking, and never uses a key for a second task.
+    /// A booked task's key lasts as long as the task. With this it lasts only its hour, as a sender expects for whom a
+    /// service in the node has booked unasked.
     #[must_use]
-    pub fn with_lasting_key(self, has_lasting_key: bool) -> Self {
-        Self { has_lasting_key, ..self }
+    pub fn with_brief_key(self) -> Self {
+        Self { has_brief_key: true, ..self }
     }
 
-    pub fn has_lasting_key(&self) -> bool {
-        self.has_lasting_key
+    pub fn has_brief_key(&self) -> bool {
+        self.has_brief_key
     }
 
     pub fn id(&self) -> MessageId {

@@ -29,7 +29,8 @@ pub struct Args {
     /// How long it may take to arrive, from 1s to 30d
     #[arg(long, short, value_name = "TIME", default_value = "1d")]
     lifetime: humantime::Duration,
-    /// Makes it safe to repeat the command, for an hour and on the same disk: it yields the same message
+    /// Makes it safe to repeat the command, for an hour and on the same disk: it yields the same message.
+    /// A task's key lasts as long as the task, if that is longer
     #[arg(long, short)]
     key: Option<String>,
     /// Send nothing yet, and print a booking: an id for this message

@@ -27,9 +27,6 @@ pub struct Message {
     /// No earlier try under the booking can have been accepted. If the node has restarted, it asks for a new one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub first_try: bool,
-    /// For a task with a key and a booking: the key lasts as long as the task, if that is over an hour.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub lasting_key: bool,
     /// Whether to report delivery. Tasks always do, and every class reports expiry.
     #[serde(default)]
     pub receipt: bool,
@@ -45,20 +42,8 @@ pub struct Message {
 
 impl From<Submission> for Message {
     fn from(Submission { envelope, body }: Submission) -> Self {
-        let FileQuery { to, class, lifetime_s, key, booking, first_try, lasting_key, receipt, age_s } = envelope.into();
-        Self {
-            to,
-            class,
-            lifetime_s,
-            key,
-            booking,
-            first_try,
-            lasting_key,
-            receipt,
-            age_s,
-            text: None,
-            base64: Some(Base64(body)),
-        }
+        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s } = envelope.into();
+        Self { to, class, lifetime_s, key, booking, first_try, receipt, age_s, text: None, base64: Some(Base64(body)) }
     }
 }
 
@@ -66,12 +51,11 @@ impl TryFrom<Message> for Submission {
     type Error = String;
 
     fn try_from(
-        Message { to, class, lifetime_s, key, booking, first_try, lasting_key, receipt, age_s, text, base64 }: Message,
+        Message { to, class, lifetime_s, key, booking, first_try, receipt, age_s, text, base64 }: Message,
     ) -> Result<Self, String> {
         let body = body_of(text, base64)?;
         Ok(Self {
-            envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, lasting_key, receipt, age_s }
-                .try_into()?,
+            envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s }.try_into()?,
             body,
         })
     }
@@ -105,9 +89,6 @@ pub struct FileQuery {
     /// No earlier try under the booking can have been accepted. If the node has restarted, it asks for a new one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub first_try: bool,
-    /// For a task with a key and a booking: the key lasts as long as the task, if that is over an hour.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub lasting_key: bool,
     /// Whether to report delivery.
     #[serde(default)]
     pub receipt: bool,
@@ -120,9 +101,8 @@ pub struct FileQuery {
 impl From<Envelope> for FileQuery {
     fn from(Envelope { to, class, lifetime, key, booking, receipt, age }: Envelope) -> Self {
         let first_try = booking.is_some_and(|booking| booking.is_first_try());
-        let lasting_key = booking.is_some_and(|booking| booking.has_lasting_key());
         let age_s = (!age.is_zero()).then_some(Seconds(age));
-        Self { to: To(to), class, lifetime_s: Seconds(lifetime), key, booking, first_try, lasting_key, receipt, age_s }
+        Self { to: To(to), class, lifetime_s: Seconds(lifetime), key, booking, first_try, receipt, age_s }
     }
 }
 
@@ -130,14 +110,14 @@ impl TryFrom<FileQuery> for Envelope {
     type Error = String;
 
     fn try_from(
-        FileQuery { to, class, lifetime_s, key, booking, first_try, lasting_key, receipt, age_s }: FileQuery,
+        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s }: FileQuery,
     ) -> Result<Self, String> {
         check_key(key.as_deref())?;
         let age = age_s.unwrap_or_default().0;
         if age > api::MAX_LIFETIME {
             return Err("`age_s` must be at most 30 days".into());
         }
-        let booking = booking.map(|booking| booking.for_first_try(first_try).with_lasting_key(lasting_key));
+        let booking = booking.map(|booking| booking.for_first_try(first_try));
         Ok(Self { to: to.0, class, lifetime: lifetime_s.0, key, booking, receipt, age })
     }
 }

@@ -58,7 +58,6 @@ impl Agent {
                     }
                 }
             }
-            envelope.booking = envelope.booking.map(|booking| booking.with_lasting_key(envelope.key.is_some()));
             let is_held_up = self.queues.slot(ticket).is_none_or(|slot| stopped.contains(&slot.lane));
             if is_held_up {
                 self.queues.release(ticket);

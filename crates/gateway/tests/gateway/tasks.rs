@@ -381,13 +381,3 @@ fn tasks_from_another_gateway_leave_in_order_whatever_their_sources_service() {
     rig.wait(5 * SECOND);
     assert_eq!(numbers(rig.sent_to(1)), [1, 2]);
 }
-
-#[test]
-fn a_peers_task_asks_the_node_for_a_lasting_key() {
-    let mut rig = Rig::new("", TASKS, "");
-    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 1, b"land")).unwrap();
-    rig.wait(SECOND);
-    let batch = rig.agent.next_for_mesh();
-    let (_, task) = rig.agent.booked(batch, [Ok(BOOKING.parse().unwrap())]).remove(0);
-    assert!(task.envelope.key.is_some() && task.envelope.booking.unwrap().has_lasting_key());
-}

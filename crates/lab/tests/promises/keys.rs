@@ -65,12 +65,12 @@ fn a_key_makes_a_new_message_after_a_lost_disk_or_an_hour() {
 }
 
 #[test]
-fn a_booked_tasks_key_makes_a_new_task_after_an_hour() {
+fn a_booked_tasks_brief_key_makes_a_new_task_after_an_hour() {
     let mut mesh = pair();
     let [first, second] = [(); 2].map(|()| {
         let mut message = keyed("photo", Class::Task, 300);
         message.envelope.lifetime = Duration::from_secs_f64(24.0 * HOUR_S);
-        message.envelope.booking = Some(crate::bookings::book(&mut mesh, &message).unwrap());
+        message.envelope.booking = Some(crate::bookings::book(&mut mesh, &message).unwrap().with_brief_key());
         let id = answer(&mut mesh, &message).unwrap().id;
         mesh.run_for(1.2 * HOUR_S);
         id
@@ -79,13 +79,13 @@ fn a_booked_tasks_key_makes_a_new_task_after_an_hour() {
 }
 
 #[test]
-fn a_task_that_asks_keeps_its_key_as_long_as_it_lives_and_keeps_no_other() {
+fn a_booked_task_keeps_its_key_as_long_as_it_lives_and_keeps_no_other() {
     for tasks in [1, 30] {
         let mut mesh = pair();
         let send = |mesh: &mut Harness, key: &str, class| {
             let mut message = keyed(key, class, 300);
             message.envelope.lifetime = Duration::from_secs_f64(3.5 * HOUR_S);
-            message.envelope.booking = Some(crate::bookings::book(mesh, &message).unwrap().with_lasting_key(true));
+            message.envelope.booking = Some(crate::bookings::book(mesh, &message).unwrap());
             answer(mesh, &message).unwrap().id
         };
         let reading = send(&mut mesh, "wind", Class::Reading);

@@ -45,7 +45,7 @@ pub struct Draft {
     pub(super) stamp: Stamp,
     /// Room for its key. Only the application's messages have one.
     pub(super) key_permit: Option<Permit>,
-    has_lasting_key: bool,
+    has_brief_key: bool,
 }
 
 impl Draft {
@@ -123,7 +123,7 @@ impl Source<'_> {
             self.io.mesh.expedite_lookup(flow.destination);
         }
         if let Some((key, permit)) = key.zip(draft.key_permit.as_ref()) {
-            let is_lasting = flow.class == Class::Task && draft.has_lasting_key;
+            let is_lasting = flow.class == Class::Task && draft.place != IdSource::Next && !draft.has_brief_key;
             let at_least_ms = if is_lasting { draft.head.lifetime_ms.into() } else { 0 };
             self.outbox.keys.insert(key, Keyed::new(id, body, at_least_ms), self.io.clock, permit, self.io.vault);
         }
@@ -213,8 +213,8 @@ impl Source<'_> {
         }
         let origin = origin_of(envelope);
         self.room().check_lodged(to, class, origin == Origin::AcceptedWithReceipt)?;
-        let has_lasting_key = envelope.booking.is_some_and(|booking| booking.has_lasting_key());
-        let mut draft = Draft { origin, has_lasting_key, ..self.draft_at(place, to, class, lifetime, len)? };
+        let has_brief_key = envelope.booking.is_some_and(|booking| booking.has_brief_key());
+        let mut draft = Draft { origin, has_brief_key, ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
             self.outbox.alert_limit.charge(self.io.keyring.is_post(to).then_some(to), now);
         }
@@ -273,7 +273,7 @@ impl Source<'_> {
         Draft {
             id,
             key_permit: None,
-            has_lasting_key: false,
+            has_brief_key: false,
             mirrors: mirrors_for(class),
             head: Head {
                 extensions: Vec::new(),

@@ -83,8 +83,7 @@ impl<D: Desk> Attempt<'_, D> {
         }
         let booked = by_member(&Vec::from_iter(bookings.values().flatten().copied()));
         let request = |members: BTreeSet<_>| {
-            // A post that has lost its folder finds an order's tasks by their keys.
-            let bookings = members.iter().map(|member| booked[member].with_lasting_key(true)).collect();
+            let bookings = members.iter().map(|member| booked[member]).collect();
             Request::SubmitGroup {
                 group: Group { bookings, ..self.group_of(members) },
                 body: self.contents.body.clone(),
