@@ -264,6 +264,17 @@ def best_post_is_in_reach(history: History) -> Findings:
             yield "the best post was out of reach", story
 
 
+def _was_retried_too_late(history: History, story: Story) -> bool:
+    """After its issuer's lost disk, a later task of its flow was retried first."""
+    flow, _, number = story.id.rpartition("-")
+    for loss in history.source_forgot(story) if story.is_task else ():
+        since = (each["id"].rpartition("-") for each in history.of("accepted") if each["t"] > loss.end)
+        numbers = [int(other) for its_flow, _, other in since if its_flow == flow]
+        if int(number) in numbers and max(numbers[: numbers.index(int(number))], default=0) > int(number):
+            return True
+    return False
+
+
 def reports_are_true(history: History) -> Findings:
     """Reports are true, and nothing ends early or late, whatever the clocks do."""
     for story in history.stories:
@@ -276,7 +287,7 @@ def reports_are_true(history: History) -> Findings:
             yield "delivered, and skipped", story
         ended = min(story.when("skipped"), story.reported("expired"))
         if ended < story.earliest_end - SLACK_S and not may_end_early(history, story):
-            yield "expired early", story
+            yield "given up behind a later retry" if _was_retried_too_late(history, story) else "expired early", story
         if _is_cancelled_unseen(history, story):
             yield "cancellation confirmed before it was read", story
         overdue = story.reported("overdue")
