@@ -179,7 +179,7 @@ const ACTIONS = {
     showOnMap(node, { node, place: place[0] == null ? null : place });
   },
   address: (node) => (address(node), byId("text").focus()),
-  acknowledge,
+  acknowledge: (ids) => acknowledge(ids),
   acknowledgeSeveral: (ids) => acknowledge(ids, `Acknowledge the ${count(ids.split(" ").length, "alert")} that you have just seen, ${reach}?`),
   alertsMode() {
     everyAlert = !everyAlert && selected.length !== 1;
