@@ -15,4 +15,4 @@ found that a gateway of 0.5.0 then ran a task twice beside a new node, and that 
 
 **Test.** `a_booked_tasks_brief_key_makes_a_new_task_after_an_hour`, and the script.
 
-**Cost.** None.
+**Cost.** None. With `send --key` and the clients, a standing task still needs a new key each time, as in 0.5.0.

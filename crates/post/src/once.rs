@@ -26,7 +26,8 @@ async fn try_once(desk: &impl Desk, message: &Submission, memory: Duration) -> A
     };
     // Tasks must not wait for a failing folder, and the node's keys cover a retry unless its disk fails too.
     let _ = desk.save().await;
-    let envelope = Envelope { booking: Some(booking.with_brief_key()), ..message.envelope.clone() };
+    let envelope =
+        Envelope { booking: message.envelope.booking.or(Some(booking.with_brief_key())), ..message.envelope.clone() };
     let refusal = match desk.call(Request::Submit(vec![Submission { envelope, body: message.body.clone() }])).await? {
         Reply::Submitted(mut results) => match results.remove(0) {
             Ok(accepted) => return Ok(Ok(accepted.id)),
