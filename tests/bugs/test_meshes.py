@@ -26,6 +26,8 @@ MENDED = {
 OPEN = {
     "an order crosses links that pass only short frames": ("light", 135, "COLLAPSE", "no receipt on a connected path"),
     "a crowd that sleeps starts together": ("light", 391, "BROKEN", "radio saturated (nodes)"),
+    "the post of a crowd at one percent restarts": ("light", 30195, "COLLAPSE", None),
+    "the post of a road with faint links restarts": ("light", 30168, "COLLAPSE", None),
 }
 
 
