@@ -80,7 +80,19 @@ Letting its beacons pass won nothing. The rest is not traced. To measure it, tak
 | `l20121`, `l20154`, `l56`: over 100 sensors that hear only their post | Joining takes 5 to 20 minutes. About one call in 15 is answered. The post could give turns to callers, as it does to backlogs. |
 | `l391`, `l9`, `l20018`, `l20021`: a saturated radio on LoRa | When everything collides, nobody hears a load or a crowd, so nothing slows down. In the one that was traced, it passed within two minutes. |
 | a mast of 36 sleepers at 1% | 2 of 221 had not arrived at the end, against 13. It was the only collapse in 109 meshes that add sleep, an order, uneven loss or a restart to a carrier, or put a valley behind a bowl. It is not traced, and has no test. |
-| the checker | The search has no large mesh on modems, no check for a stall on idle air, and none that every message gets its second disk in time. `tests/bugs/test_meshes.py` plays nine meshes. |
+| the checker | The search has no large mesh on modems, no check for a stall on idle air, and none that every message gets its second disk in time. `tests/bugs/test_meshes.py` plays eleven meshes. |
 | a captor | It can claim a crowd of 960, and so slow its neighbours' talk and repeats. That was not played. |
 
 Overloads on IP radios, sleepers' files and the misses of the 30 s were not worked on.
+
+## A second tester's trials
+
+A model that had not written these changes tried them.
+
+| trial | result |
+| --- | --- |
+| 24 starts of a real sensor at 1%, on a mock KISS modem, with a backlog | Restarts, wipes, a restored disk that had run, and `enrol --replace` each used about 3.5 s of air, with one gift. Putting back a folder that had never run used 65 s in three minutes, where an hour allows 36. The manual names that exception. |
+| the first 270 s of `l147`, on 70 real processes | All 350 messages arrived, and every promise held. |
+| 108 simulated meshes with a wiped sensor, files, traffic between sensors, rolling restarts, a long absence of the post, or sleep and an absence | None collapsed and 3 saturated a radio. Under 0.5.0, 11 collapsed and 5 more broke a promise. One of 42 further meshes collapsed, a camp at 1% after a long absence. |
+| `l30168` at eight other timings | None collapsed, against one under 0.5.0. So its collapse does not show a regression. |
+| a bowl of 36 with faint links at 3 kbit/s, whose post is away for half an hour | At one timing of nine, three readings came 42 minutes after the post was back. That is not traced. At every timing more came within five minutes than under 0.5.0. |

@@ -401,3 +401,16 @@ A second reader's verdicts. Only the tests in the first row are older than these
 | `the_usual_commit_is_one_write_and_a_sync_each_of_the_log_and_the_note`, `a_relay_on_a_trunk_syncs_and_signals_many_patient_readings_at_once`, `a_node_with_nothing_to_store_writes_the_time_down_ever_more_seldom` | As strict about commits, and looser about the disk: they allow twice the syncs, which is the fix's cost. |
 | `a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain` | Wider, with three distances and two refusals. Looser in one step: the test itself supplies the answer to the source's question. `tasks-never-reach-a-device-that-went-back.py` plays a real device. |
 | The excuse in `explore/lone_source.rs` | Looser than "an accepted retry arrives". It needs two bad pages, a later task and the report `expired`, but does not check that the outline was lost. |
+
+## The budget on modems, and duty cycles
+
+| test | a second reader's verdict |
+| --- | --- |
+| `lora::and_soon_after_the_post_is_back` | Stricter: it was expected to fail, and must now pass within the same limit. |
+| `sensors_on_modems_learn_their_island_…` | As strict, but of a narrower rule: sensors now learn their island only after a carrier has come, and it demands both halves of that. |
+| `test_meshes.py` | **Looser** than when it was added. Seed 135 may now also lack a receipt. Seed 1130 of `carried.py` was dropped with no reason given, though it passes, with 853 kB of its 1,200. |
+| seed 10023100162, widened | **Looser, and it covers a regression.** It fails at 61 timings of 120, against 12 under 0.5.0, and none with a build from just before 493fac93. We suspect the slower earnings at 1%, and did not trace it. |
+| seed 5000000077, added | **A regression:** 26 timings of 120 fail, against 9. Its own timing passed with the build that we tried, so the entry may show nothing. |
+| seed 5000000311, widened | Fair: both releases fail at all of 40 timings, and 0.5.0 does so in the added ways too. |
+| seed 10000000196, added | An old bug: 3 timings of 120 fail, against 2. |
+| seed 950000319, added | An old bug: 26 timings of 40 fail in both releases. |
