@@ -13,3 +13,12 @@
 **Cost.** A small commit makes two syncs and writes two pages, where it made one. So by arithmetic a busy card wears up to twice as fast, and messages that are submitted one at a time are accepted up to half as fast. Neither was measured. A sensor that commits only twice a minute already wrote both pages.
 
 **Tests that changed.** The usual commit is now required to make two syncs. Two tests that counted a node's syncs to count its commits now count those of the log, with the same limits. The test that a running store finds a message in the note went with the turns.
+
+**Measured cost.** 8c097293 and 05228889 ran in turn on an idle machine, so the figures include the other fixes between them. The disk happened to be faster for the second, which may hide some of the cost.
+
+| each of three runs | 0.5.0 | now |
+| --- | --- | --- |
+| the disk's syncs a second | 4,531; 4,360; 4,258 | 5,455; 4,543; 5,946 |
+| single accepts a second | 2,073; 1,972; 1,923 | 1,586; 1,488; 1,739 |
+| booked batches, thousands a second | 92; 78; 91 | 70; 63; 79 |
+| bytes of whole pages for a lone sensor's reading | 4,096 | 8,192 |

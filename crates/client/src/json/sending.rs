@@ -17,7 +17,7 @@ pub struct Message {
     pub to: To,
     pub class: Class,
     pub lifetime_s: Seconds,
-    /// A retry under the same key yields the same message, for an hour and on the same disk.
+    /// A retry under the same key yields the same message, for at least an hour and on the same disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
     /// From `/v1/bookings`. A retry under it yields the same message, whatever has become of the disk.
@@ -81,7 +81,7 @@ pub struct FileQuery {
     pub class: Class,
     #[param(value_type = f64)]
     pub lifetime_s: Seconds,
-    /// A retry under the same key yields the same message, for an hour and on the same disk.
+    /// A retry under the same key yields the same message, for at least an hour and on the same disk.
     pub key: Option<String>,
     /// From `/v1/bookings`. A retry under it yields the same message, whatever has become of the disk.
     #[param(value_type = Option<String>)]
