@@ -414,3 +414,13 @@ A second reader's verdicts. Only the tests in the first row are older than these
 | seed 5000000311, widened | Fair: both releases fail at all of 40 timings, and 0.5.0 does so in the added ways too. |
 | seed 10000000196, added | An old bug: 3 timings of 120 fail, against 2. |
 | seed 950000319, added | An old bug: 26 timings of 40 fail in both releases. |
+
+## The audit's new finding, and the tests of upgrades and waiting tasks
+
+A model that had written none of these read them.
+
+| change | verdict |
+| --- | --- |
+| The audit names a task that is given up behind a later retry | The audit is as strict. The expected failure on modems is looser by that one bug, which 0.5.0 has too. The reader saw that the name did not require the task to end after the retry, and it now does. |
+| `install()` in `test_held_tasks.py` waits for the report | No assertion changed. The tests no longer kill the post before a receipt is synced, when `delivered` can briefly go back to `accepted`. |
+| The cases for 0.5.0 in both tests of upgrades | Older releases are checked as before. The gateway's case shows only that the spool opens, but on real processes each export left once. |
