@@ -267,7 +267,7 @@ def best_post_is_in_reach(history: History) -> Findings:
 def _was_retried_too_late(history: History, story: Story) -> bool:
     """After its issuer's lost disk, a later task of its flow was retried first."""
     flow, _, number = story.id.rpartition("-")
-    for loss in history.source_forgot(story) if story.is_task else ():
+    for loss in history.source_forgot(story) if story.is_task and number.isdecimal() else ():
         since = (each["id"].rpartition("-") for each in history.of("accepted") if loss.end < each["t"] < story.skipped)
         numbers = [int(other) for its_flow, _, other in since if its_flow == flow]
         if int(number) in numbers and max(numbers[: numbers.index(int(number))], default=0) > int(number):
