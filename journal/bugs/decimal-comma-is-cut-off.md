@@ -10,4 +10,4 @@
 
 **Test:** The script of this name, and `numbers_are_read_as_devices_write_them`.
 
-**Cost and limits:** None is known.
+**Cost and limits:** It bred [a worse bug](column-after-a-comma-hides-a-fire.md).

@@ -118,7 +118,8 @@ async fn watch(post: &Post, mut from: Vantage, batch: &Mutex<Batch>, is_full: &N
                 match message.body {
                     Some(body) => batch.own.push((id, at, body)),
                     None => {
-                        let fields = contents_of(post, &message).await?.fields.into_iter().take(MOST_FIELDS).collect();
+                        let fields =
+                            contents_of(post, &message).await?.into_fields().into_iter().take(MOST_FIELDS).collect();
                         batch.large.push(Reading { id, at, fields });
                     }
                 }

@@ -16,10 +16,14 @@ const MOST_NAME_BYTES: usize = 64;
 
 pub type Fields = Vec<(String, f64)>;
 
+/// A number with its comma taken as a decimal mark, and taken otherwise. They are equal where there is no doubt.
+pub type Meanings = [f64; 2];
+type Written = Vec<(String, Meanings)>;
+
 /// What could be read of a reading.
 #[derive(Default)]
 pub struct Contents {
-    pub fields: Fields,
+    fields: Written,
     /// In lower case.
     text: String,
     is_cut: bool,
@@ -31,11 +35,15 @@ impl Contents {
         let is_cut = (body.len() as u64) < len;
         let is_break = |pair: &[u8]| b" ;\n".contains(&pair[0]) || (pair[0] == b',' && !pair[1].is_ascii_digit());
         let body = if is_cut { &body[..body.windows(2).rposition(is_break).unwrap_or(0)] } else { body };
-        Self { fields: fields_in(body), text: String::from_utf8_lossy(body).to_ascii_lowercase(), is_cut }
+        Self { fields: written_in(body), text: String::from_utf8_lossy(body).to_ascii_lowercase(), is_cut }
+    }
+
+    pub fn into_fields(self) -> Fields {
+        beyond_doubt(self.fields)
     }
 
     /// `None` if the reading says nothing of the field. An error says why its value is not known.
-    pub fn value_of(&self, field: &str) -> Result<Option<f64>, &'static str> {
+    pub fn meanings_of(&self, field: &str) -> Result<Option<Meanings>, &'static str> {
         match self.fields.iter().find(|(name, _)| name == field) {
             Some(&(_, value)) => Ok(Some(value)),
             None if self.is_cut => Err("the post could read only its beginning, which lacks the field"),
@@ -61,9 +69,17 @@ impl Contents {
     }
 }
 
-/// Reads an object in JSON or CBOR, or text such as `smoke=4 temp_c=41.5`. A field within another is named `outer.inner`.
 pub fn fields_in(body: &[u8]) -> Fields {
-    let (body, mut fields) = (crate::without_byte_order_mark(body), Fields::new());
+    beyond_doubt(written_in(body))
+}
+
+fn beyond_doubt(fields: Written) -> Fields {
+    fields.into_iter().filter_map(|(name, [one, other])| (one == other).then_some((name, one))).collect()
+}
+
+/// Reads an object in JSON or CBOR, or text such as `smoke=4 temp_c=41.5`. A field within another is named `outer.inner`.
+fn written_in(body: &[u8]) -> Written {
+    let (body, mut fields) = (crate::without_byte_order_mark(body), Written::new());
     let text = String::from_utf8_lossy(body);
     if text.trim_start().starts_with('{') {
         // The fields before a flaw still count, and what follows the object is left unread.
@@ -92,12 +108,22 @@ pub fn fields_in(body: &[u8]) -> Fields {
     fields
 }
 
-/// Takes a decimal comma too, but not where it may as well part thousands, as in `1,013`.
-fn number_in(text: &str) -> Option<f64> {
-    let may_be_thousands = text.trim().split_once(',').is_some_and(|(whole, rest)| {
-        rest.len() == 3 && whole.parse::<i16>().is_ok_and(|whole| (1..1000).contains(&whole.unsigned_abs()))
-    });
-    text.trim().replacen(',', ".", 1).parse().ok().filter(|number: &f64| number.is_finite() && !may_be_thousands)
+/// A comma after a whole number may begin its fraction, part its thousands, or end it.
+fn number_in(text: &str) -> Option<Meanings> {
+    let parse = |text: &str| text.parse().ok().filter(|number: &f64| number.is_finite());
+    let mut parts = text.trim().split(',');
+    let first = parts.next()?;
+    let digits = Vec::from_iter(parts.take_while(|part| part.replacen('.', "", 1).parse::<u128>().is_ok()));
+    let is_unix_time = |part: &str| matches!(part.len(), 10 | 13) && part.starts_with(['1', '2']);
+    let (Ok(whole), Some(second)) = (first.parse::<i64>(), digits.first().filter(|part| !is_unix_time(part))) else {
+        return parse(first).map(|number| [number; 2]);
+    };
+    let decimal = parse(&format!("{first}.{second}")).or(parse(first))?;
+    let has_three_digits = |part: &&str| part.find('.').unwrap_or(part.len()) == 3;
+    if (1..1000).contains(&whole.unsigned_abs()) && digits.iter().all(has_three_digits) {
+        return Some([decimal, parse(&format!("{first}{}", digits.concat())).unwrap_or(decimal)]);
+    }
+    Some([decimal, if digits.len() == 1 { decimal } else { parse(first)? }])
 }
 
 /// Leaves out what JSON cannot hold, such as bytes, tagged values and keys that are not text.
@@ -119,7 +145,7 @@ impl Excerpt {
     }
 
     pub fn fields(&self) -> Fields {
-        self.contents().fields
+        self.contents().into_fields()
     }
 }
 
@@ -127,11 +153,11 @@ pub fn is_name(name: &str) -> bool {
     (1..=MOST_NAME_BYTES).contains(&name.len()) && !name.contains(|c: char| c.is_control() || c == '\u{fffd}')
 }
 
-fn add(name: String, value: Value, fields: &mut Fields) {
+fn add(name: String, value: Value, fields: &mut Written) {
     match value {
         _ if !is_name(&name) => {}
         Value::String(text) => fields.extend(number_in(&text).map(|number| (name, number))),
-        Value::Number(number) => fields.extend(number.as_f64().map(|number| (name, number))),
+        Value::Number(number) => fields.extend(number.as_f64().map(|number| (name, [number; 2]))),
         Value::Object(inner) => {
             inner.into_iter().for_each(|(part, value)| add(format!("{name}.{part}"), value, fields))
         }
@@ -139,7 +165,7 @@ fn add(name: String, value: Value, fields: &mut Fields) {
     }
 }
 
-struct Collector<'a>(&'a mut Fields);
+struct Collector<'a>(&'a mut Written);
 
 impl<'a> Visitor<'a> for Collector<'_> {
     type Value = ();
@@ -178,6 +204,7 @@ mod tests {
             (br#"{"t": "95.20", "co": " 0,9", "name": "nan"}"#, "co:0.9 t:95.2"),
             (br#"{"t": 60,8, "row": [1,2], "rh": -2,25}"#, "rh:-2.25 t:60.8"),
             (b"co=0,9,rh=20,5v=4 t=\"61\" p=1,013 row=1,2,3", "5v:4 co:0.9 rh:20 t:61"),
+            (b"a=95.5,1700000000 b=95,2027-01-09 c=95,1799494800 d=95,20.5 p=1,013.25", "a:95.5 b:95 c:95 d:95"),
             (b"41 C", ""),
             (b"\xff\x00=5", ""),
         ] {

@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 pub use self::judging::Evidence;
 use self::spells::Spells;
-use super::fields::is_name;
+use super::fields::{Contents, is_name};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
@@ -54,6 +54,16 @@ impl fmt::Display for Rule {
 }
 
 impl Rule {
+    /// A doubt about a comma matters only if it changes the verdict.
+    fn value_in(&self, contents: &Contents) -> Result<Option<f64>, &'static str> {
+        match contents.meanings_of(&self.field)? {
+            Some([one, other]) if self.is_met_by(one) != self.is_met_by(other) => {
+                Err("its comma can be read in two ways, of which only one meets the rule")
+            }
+            meanings => Ok(meanings.map(|[decimal, _]| decimal)),
+        }
+    }
+
     fn is_met_by(&self, value: f64) -> bool {
         let is_beyond = if self.sign.starts_with('>') { value > self.limit } else { value < self.limit };
         is_beyond || (self.sign.ends_with('=') && value == self.limit)

@@ -45,7 +45,7 @@ impl Picture {
                 Evidence::Alert => continue,
                 Evidence::Own { contents, .. } | Evidence::Hearsay(contents) => {
                     let is_own = matches!(evidence, Evidence::Own { .. });
-                    match contents.value_of(&rule.field) {
+                    match rule.value_in(contents) {
                         Ok(Some(value)) if !rule.is_met_by(value) => matters = spells.note_clear(at),
                         Ok(value) => {
                             spells.note_not_clear(id, reading.body.bytes);

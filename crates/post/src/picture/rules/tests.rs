@@ -144,6 +144,18 @@ fn a_reading_that_a_rule_cannot_read_is_counted() {
 }
 
 #[test]
+fn whatever_follows_a_comma_hides_no_fire() {
+    let tails = ["1700000000", "2027-01-09", "125", "5", "20,1013", "20.5", "12:30:05", "4th", "ok", "", "-3", "1e3"];
+    for (number, alerts) in [("95", 1), ("95.5", 1), ("20", 0), ("20.5", 0)] {
+        for tail in tails {
+            let mut picture = post(1, &[]);
+            hear(&mut picture, 0, 1, &format!("t={number},{tail}"));
+            assert_eq!(minutes_of_alerts(&picture).len(), alerts, "{number},{tail}");
+        }
+    }
+}
+
+#[test]
 fn a_rule_has_one_spelling_and_nonsense_is_refused() {
     assert_eq!(" wind.mps>=1.50e1 ".parse::<Rule>().unwrap().to_string(), "wind.mps >= 15");
     for text in ["", "t", "> 6", "t > hot", "t > nan", "t => 6", "t = 6", "5 < t < 6", "t > 6,5"] {
