@@ -37,12 +37,34 @@ def alert_from(node, body):
     return node.send(Outgoing(1, body if isinstance(body, str) else json.dumps(body), "alert"))
 
 
+# Brings the button's row into sight, and gives the button's middle if a finger there would press it.
+AIM = """(it) => {
+  const row = it.closest("li");
+  if (row) {
+    const [own, list] = [row, row.parentNode].map((part) => part.getBoundingClientRect());
+    row.parentNode.scrollTop += Math.max(own.bottom - list.bottom, Math.min(own.top - list.top, 0));
+  }
+  window.wasPressed = false;
+  addEventListener("click", ({ target }) => (window.wasPressed = "subject" in target.dataset), { capture: true, once: true });
+  const { x, y, width, height } = it.getBoundingClientRect();
+  const middle = [x + width / 2, y + height / 2];
+  return document.elementFromPoint(...middle) === it && middle;
+}"""
+
+
+def press_when_live(button):
+    """A row must stand still to be acknowledged. Playwright's own tap scrolls at each try, so it might wait for ever."""
+
+    def is_pressed():
+        if middle := button.evaluate(AIM):
+            button.page.touchscreen.tap(*middle)
+            return button.page.evaluate("wasPressed")
+
+    eventually(is_pressed)
+
+
 def read_and_acknowledge(row):
-    """A row must stand still in sight, and Playwright scrolls anew at each try of a tap."""
-    row.evaluate("(it) => it.scrollIntoView({ block: 'nearest' })")
-    row.page.wait_for_timeout(100)
-    expect(row.get_by_text("Acknowledge")).not_to_have_class("unseen")
-    row.get_by_text("Acknowledge").tap()
+    press_when_live(row.get_by_text("Acknowledge"))
 
 
 def take_everything(read):
@@ -235,10 +257,10 @@ def test_an_alert_that_nobody_reads_stays_on_top_through_a_flood_and_a_crash_unt
     expect(page.locator("#banner li", has_text="smoke")).to_have_count(59)
     page.get_by_text("Show more").tap()
     while len(waiting := page.locator("#banner li").all()) > 1:
-        page.locator("#banner-head button").tap()
+        press_when_live(page.locator("#banner-head button"))
         expect(page.locator("#banner li")).not_to_have_count(len(waiting))
     for row in waiting:
-        row.get_by_text("Acknowledge").tap()
+        read_and_acknowledge(row)
     expect(page).to_have_title("post 1")
     rig.kill(1)
     assert [alert["acknowledged"] for alert in rig.restart(1).alerts()] == [True] * 61

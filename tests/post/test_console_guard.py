@@ -5,7 +5,7 @@ import time
 import pytest
 from playwright.sync_api import expect
 from rig import eventually
-from test_console import alert_from, log_in, read_and_acknowledge
+from test_console import alert_from, log_in, press_when_live, read_and_acknowledge
 from test_console_truth import unacknowledged
 
 from embermesh import Outgoing
@@ -69,7 +69,7 @@ def test_a_fire_shows_and_sounds_while_a_question_is_open_and_is_not_part_of_its
         alert_from(sensor, text)
     log_in(page, rig)
     page.evaluate("window.leavesQuestionsOpen = true")
-    page.get_by_text("Acknowledge all").click()
+    press_when_live(page.get_by_text("Acknowledge all"))
     expect(page.locator("#question")).to_be_visible()
     alert_from(sensor, "FIRE")
     expect(page.locator("#banner li", has_text="FIRE")).to_be_in_viewport(ratio=1)
@@ -88,7 +88,7 @@ def test_an_alert_that_is_taller_than_the_banner_is_acknowledged_once_it_has_bee
     log_in(page, rig)
     expect(page.locator("#banner li")).to_have_count(1)
     page.locator("#banner-rows").evaluate("(list) => list.scrollTop = list.scrollHeight")
-    page.locator("#banner li").get_by_text("Acknowledge").click()
+    press_when_live(page.locator("#banner li").get_by_text("Acknowledge"))
     expect(page.locator("#banner")).to_be_hidden()
 
 

@@ -6,7 +6,7 @@ import signal
 import pytest
 from playwright.sync_api import expect
 from rig import eventually
-from test_console import alert_from, log_in, on_map, painted, photograph, send
+from test_console import alert_from, log_in, on_map, painted, photograph, press_when_live, send
 from test_console_truth import unacknowledged
 
 from embermesh import Outgoing, Refused
@@ -39,7 +39,7 @@ def test_no_alert_is_acknowledged_unseen_and_the_banner_counts_those_out_of_sigh
     seen = page.locator("#banner li").evaluate_all(WHOLLY_IN_SIGHT)
     expect(page.locator("#banner-hidden")).to_contain_text(f"{13 - len(seen)} alerts out of sight")
     assert "FIRE" in seen or "FIRE" in page.inner_text("#banner-hidden")
-    page.get_by_text(f"Acknowledge these {len(seen)}").click()
+    press_when_live(page.get_by_text(f"Acknowledge these {len(seen)}"))
     expect(page.locator("#banner li")).to_have_count(13 - len(seen))
     assert unacknowledged(post) == sorted({*batches[0], "FIRE"} - set(seen))
 
@@ -54,7 +54,7 @@ def test_a_page_from_before_the_post_was_replaced_acknowledges_no_other_alert(ri
     # The page stands still for as long as its question is open, and here for as long as its request is held.
     held = []
     page.route("**/alerts/acknowledge", lambda route: held.append(route))
-    page.get_by_text("Acknowledge all").click()
+    press_when_live(page.get_by_text("Acknowledge all"))
     eventually(lambda: page.title() and held)
     rig.kill(2)
     post = rig.replace_post()
@@ -93,7 +93,7 @@ def test_an_acknowledged_alert_does_not_cover_one_that_waits_and_a_repeated_one_
     for text in "fire", "battery low":
         alert_from(sensor, text)
     log_in(page, rig)
-    page.locator("#banner li", has_text="battery").get_by_text("Acknowledge").click()
+    press_when_live(page.locator("#banner li", has_text="battery").get_by_text("Acknowledge"))
     expect(page.locator("#banner li")).to_have_count(1)
     expect(page.locator("#alerts .body")).to_have_text("fire")
     first, last = (int(word) for word in page.inner_text("#banner li .note").split()[1:] if word.isdigit())

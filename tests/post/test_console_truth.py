@@ -6,7 +6,7 @@ import signal
 import pytest
 from playwright.sync_api import expect
 from rig import eventually
-from test_console import alert_from, log_in, send, take_everything
+from test_console import alert_from, log_in, press_when_live, send, take_everything
 
 from embermesh import Node, Outgoing, Refused
 
@@ -27,7 +27,7 @@ def test_each_alert_stays_up_whole_until_that_one_is_acknowledged(rig, page):
     for text in fire, "battery low", "battery low":
         alert_from(sensor, text)
     log_in(page, rig)
-    page.locator("#banner li", has_text="2 times").get_by_text("Acknowledge").click()
+    press_when_live(page.locator("#banner li", has_text="2 times").get_by_text("Acknowledge"))
     expect(page.locator("#banner li .body")).to_have_text([fire])
     assert unacknowledged(post) == [fire]
 
@@ -39,7 +39,7 @@ def test_a_double_click_acknowledges_one_alert(rig, page):
     log_in(page, rig)
     expect(page.locator("#banner li")).to_have_count(2)
     top = page.locator("#banner li").first.get_by_text("Acknowledge")
-    top.click()
+    press_when_live(top)
     expect(page.locator("#banner li")).to_have_count(1)
     top.hover()
     page.mouse.down(click_count=2)

@@ -7,7 +7,7 @@ import os
 import pytest
 from playwright.sync_api import expect
 from rig import eventually
-from test_console import log_in, painted, take_everything
+from test_console import log_in, painted, press_when_live, take_everything
 from test_sharing import earn_health, start_beside
 
 from embermesh import Outgoing, Refused
@@ -84,7 +84,7 @@ def test_a_sensor_that_heats_up_shows_on_the_map_in_a_chart_and_as_an_alert(rig,
     expect(page.locator("#banner li")).to_contain_text(["temp_c is 61 (rule: temp_c > 60)"])
     page.select_option("#colour-by", "temp_c")
     expect(page.locator("#field-legend")).to_contain_text("84 to 100 1")
-    page.click("#banner li [data-action=acknowledge]")
+    press_when_live(page.locator("#banner li [data-action=acknowledge]"))
     eventually(lambda: painted(page, HOTTEST))
     assert painted(page, COLDEST)[-1] < 0.5 < painted(page, HOTTEST)[0]
 

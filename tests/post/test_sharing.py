@@ -8,7 +8,7 @@ import subprocess
 
 from playwright.sync_api import expect
 from rig import BINARY, eventually, free_port
-from test_console import log_in
+from test_console import log_in, press_when_live
 
 from embermesh import Alert, Outgoing, Result
 
@@ -70,7 +70,7 @@ def test_all_posts_show_the_same_and_a_replaced_one_gets_it_back(rig, page):
     sensor.finish(task, Result(True, "looked"))
     log_in(page, rig)
     page.fill("#operator", "Ana")
-    page.locator("#banner li", has_text="flames").locator("[data-action=acknowledge]").click()
+    press_when_live(page.locator("#banner li", has_text="flames").locator("[data-action=acknowledge]"))
     expected = {
         "reading": reading,
         "place": [-122.6, 38.8],
