@@ -18,9 +18,9 @@ from embermesh import Outgoing, Refused, Result
 MARKUP = '<img src=x onerror="document.title=1"><b>bold</b> &amp;'
 
 
-def log_in(page, rig):
+def log_in(page, rig, name="post 1"):
     page.goto(f"http://127.0.0.1:{rig.console_port}/console#token={rig.token}")
-    expect(page.locator("#name")).to_have_text("post 1")
+    expect(page.locator("#name")).to_have_text(name)
 
 
 def send(page, to, text):

@@ -1,10 +1,11 @@
 """The console's numbers and colours are true."""
 
+import pytest
 from playwright.sync_api import expect
 from rig import eventually
-from test_console import log_in
+from test_console import log_in, send
 
-from embermesh import Outgoing
+from embermesh import Outgoing, Refused
 
 
 def test_a_long_number_is_shown_whole_and_colours_the_map_after_a_restart(rig, page):
@@ -46,3 +47,47 @@ def test_files_of_one_name_are_told_apart_and_a_cancelled_one_is_not_offered(rig
     expect(page.locator("#after option[value=corrected]")).to_contain_text("v2.bin (3 of 3, sent")
     expect(page.locator("#after option[value=cancelled]")).to_have_count(0)
     expect(page.locator("#orders")).to_contain_text("install after v2.bin (3 of 3")
+
+
+def test_a_task_whose_file_was_cancelled_meanwhile_is_not_called_accepted(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    post.send_order("2,3", "image", lifetime_s=3600, key="v2", file="v2.bin")
+    log_in(page, rig)
+    page.select_option("#after", "v2")
+    post.cancel_order("v2")
+    send(page, "2, 3", "install")
+    expect(page.locator("#sent")).to_contain_text("cancelled")
+
+
+def test_held_tasks_are_counted_and_a_cancelled_one_does_not_blame_its_file(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    post.send_order("2,3", "image", lifetime_s=3600, key="v2", file="v2.bin")
+    post.send_order("2,3", "install", lifetime_s=3600, key="install", after="v2")
+    post.call("POST", "/v1/post/orders/install/cancel", node=3)
+    log_in(page, rig)
+    expect(page.locator("#tasks-note")).to_contain_text("1 task that the post holds")
+    page.locator("#orders tr", has_text="install").get_by_text("Map").click()
+    expect(page.locator("#missing li", has_text="expired")).to_contain_text("; it was cancelled")
+
+
+def test_a_group_cannot_take_a_name_that_means_other_nodes(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    for name in "7-9", "2, 3", "role:drone", " Area :north", "role:sensor & 2-9":
+        with pytest.raises(Refused, match="mistaken"):
+            post.set_group(name, [2])
+    for name in "sector 7-9", "2027-01-09", "crew: north", "7 & spare":
+        post.set_group(name, [2])
+    log_in(page, rig)
+    for field, words in ("#find", "2, 3"), ("#group-name", "7-9"):
+        page.fill(field, words)
+        page.keyboard.press("Enter")
+    expect(page.locator("#group-problem")).to_contain_text("mistaken")
+
+
+def test_a_trucks_console_says_that_its_rules_and_charts_are_its_own(rig, page):
+    rig.enrol("1,truck,,\n2,sensor,38.5,-122.5\n3,post,38.5,-122.7\n").start(1, "[post]")
+    log_in(page, rig, "truck 1")
+    expect(page.locator("#rules-card h2")).to_have_text("Rules that raise alerts on this truck only")
+    page.fill("#find", "2")
+    page.keyboard.press("Enter")
+    expect(page.locator("#history-partial")).to_be_visible()

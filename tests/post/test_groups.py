@@ -32,14 +32,15 @@ def test_an_order_can_go_to_ranges_a_role_an_area_or_those_in_several(rig):
     hole = [[-122.95, 38.55], [-122.85, 38.55], [-122.9, 38.65], [-122.95, 38.55]]
     shape = {"type": "Polygon", "coordinates": [ring, hole]}
     post.call("PUT", "/v1/post/layers/sectors", {"type": "Feature", "properties": {"Name": "North"}, "geometry": shape})
-    post.set_group("3-4", [7])
+    post.set_group("crew 3-4", [7])
     meanings = {
         "1-3, 7": "2,3,7",
         "role:sensor": "2,4,7",
         "area:north": "2,3",
         "area:sectors & role:sensor": "2",
         "area:38.55,-123,39,-122": "4",
-        "3-4": "7",
+        "3-4": "3,4",
+        "crew 3-4": "7",
     }
     assert {words: group(rig, "members", words) for words in meanings} == meanings
     assert post.send_order("role:sensor", "go", lifetime_s=60).members.keys() == {2, 4, 7}

@@ -173,8 +173,47 @@ fn the_later_edit_and_reading_stand_though_the_earlier_were_dated_a_year_ahead()
     for post in [1, 2] {
         assert_eq!(
             (groups(&mut posts, post), readings(&mut posts, post)),
-            (r#"{"north": {(2)}}"#.into(), vec!["to 2".into()])
+            (r#"{"north": {(2)}, "north (post 1)": {(1)}}"#.into(), vec!["to 2".into()])
         );
+    }
+}
+
+#[test]
+fn nothing_that_was_set_at_a_post_is_dropped_by_an_edit_that_did_not_know_of_it() {
+    for (setter, remover) in [(1, 2), (2, 1)] {
+        let mut posts = fleet(3, 0, 1_000_000);
+        trunk(&mut posts, setter, 3, 30.0);
+        for post in [setter, remover] {
+            at(&mut posts, post, |picture, now| {
+                set_north(picture, post);
+                picture.rules.add("t > 60".parse().unwrap());
+                picture.set_layer("edge".into(), Some(Drawing::of(&[post as u8])), now);
+            });
+            posts.run_for(40.0);
+        }
+        at(&mut posts, remover, |picture, now| {
+            picture.groups.members.remove(&"north".into());
+            picture.rules.remove(&"t > 60".into());
+            picture.set_layer("edge".into(), None, now);
+        });
+        trunk(&mut posts, 1, 2, 999.0);
+        posts.run_for(30.0);
+        let copy = format!("north (post {setter})");
+        for post in [1, 2] {
+            assert_eq!(groups(&mut posts, post), format!("{{{copy:?}: {{({setter})}}}}"));
+            let rest = at(&mut posts, post, |it, _| (it.rules.all(), Vec::from_iter(it.layers.keys().cloned())));
+            assert_eq!(rest, (vec!["t > 60".into()], vec![format!("edge (post {setter})")]));
+        }
+
+        at(&mut posts, remover, |picture, _| {
+            (picture.groups.members.remove(&copy), picture.rules.remove(&"t > 60".into()))
+        });
+        posts.run_for(30.0);
+        trunk(&mut posts, remover, 3, 999.0);
+        posts.run_for(60.0);
+        for post in [1, 2, 3] {
+            assert_eq!((groups(&mut posts, post), at(&mut posts, post, |it, _| it.rules.all())), ("{}".into(), vec![]));
+        }
     }
 }
 

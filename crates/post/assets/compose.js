@@ -178,6 +178,7 @@ export async function sendTask() {
     const words = to.group ? `${to.group}, ${count(members.length, "member")}` : named;
     const spacing = attempt.task.text.trim() === text.trim() ? "" : " Its text is spaced as in the first try.";
     const changes = (group ? changesTo(group, members) : "") + spacing;
+    if (hasEnded && !isRepeat) return say("bad", "It has already ended. Its lifetime is over, or its file was cancelled or has run out of time.");
     if (hasEnded) {
       return say("bad", "Nothing new was sent. An earlier try got through, and was cancelled or has run out of time. Send again for a new task.");
     }
@@ -246,7 +247,7 @@ async function sendToMany(attempt) {
   if (lapsed.size && !cancelled) return sendToMany(attempt);
   const possible = members.filter((member) => !member.refused || member.refused.retry);
   const isOver = possible.length > 0 && possible.every((member) => ENDED.includes(member.state));
-  return { members: members.map((member) => member.node), refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || isOver) };
+  return { members: members.map((member) => member.node), refused, isRepeat: attempt.wasTried, hasEnded: cancelled || isOver };
 }
 
 async function hasOrder(key) {

@@ -75,7 +75,7 @@ async function refresh() {
     showFiles(files, { ...only, last: lastFile.files[0], hasMore: files.length === mostFiles });
     announceFile(lastFile.files[0]);
     showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
-    showTasks(tasks, filter, tasks.tasks.length === mostTasks, new Map(overview.nodes.map(([node, , , , name]) => [node, name])), overview.status?.node);
+    showTasks({ ...tasks, ...orders }, filter, tasks.tasks.length === mostTasks, new Map(overview.nodes.map(([node, , , , name]) => [node, name])), overview.status?.node);
     showOrders(orders);
     offerFiles(orders);
     showProgress(order);
@@ -99,6 +99,8 @@ function showOverview(overview, taskCounts, groupSizes, spanS, { order, fields, 
   document.body.classList.toggle("without-controls", overview.hide_controls);
   byId("name").textContent = status ? `${status.role} ${status.node}` : "";
   reach = status && status.role !== "post" ? `on this ${status.role} only` : "at every post";
+  byId("rules-reach").textContent = reach;
+  byId("history-partial").hidden = !nodes.some(({ node, role }) => role === "post" && node !== status?.node);
   showBanner(overview);
   knowAlerts(overview, byId("name").textContent);
   if (status) showSummary({ ...overview, nodes }, taskCounts);

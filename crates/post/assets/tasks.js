@@ -21,7 +21,7 @@ export const pill = (state) => element("span", { className: `pill ${state}`, tit
 const row = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
 
 /** `names` has each node's name, by its number. `me` is this post's. */
-export function showTasks({ tasks, counts }, filter, hasMore, names, me) {
+export function showTasks({ tasks, counts, orders }, filter, hasMore, names, me) {
   const called = (node) => who({ node, name: names.get(Number(node)) });
   const chip = (className, action, subject, label, isOn) =>
     Object.assign(button(`pill ${className}`, action, subject, label), { ariaPressed: isOn });
@@ -32,7 +32,9 @@ export function showTasks({ tasks, counts }, filter, hasMore, names, me) {
     ...(filter.order ? [chip("", "order", filter.order, "only one order ×", true)] : []),
   ]);
   fill(byId("tasks"), tasks.map((task) => taskRow(task, called(task.to), task.from === (me ?? task.from))));
-  fill(byId("tasks-note"), hasMore ? [button("link", "olderTasks", "", "Older")] : tasks.length ? [] : [note("There are none.")]);
+  const held = orders.reduce((sum, order) => sum + (order.counts.held ?? 0), 0);
+  const remark = held ? `Orders has ${count(held, "task")} that the post holds for a file.` : tasks.length ? "" : "There are none.";
+  fill(byId("tasks-note"), [...(hasMore ? [button("link", "olderTasks", "", "Older")] : []), ...(remark ? [note(` ${remark}`)] : [])]);
 }
 
 function taskRow(task, device, isOwn) {

@@ -121,6 +121,8 @@ impl Post {
                 let is_number = name.trim().bytes().all(|byte| byte.is_ascii_digit());
                 let checked = if is_number {
                     Err("its name would be mistaken for a node".into())
+                } else if picture.groups.named(name).is_none() && self.is_a_selector(picture, name) {
+                    Err("its name would be mistaken for a list of nodes, a role or an area".into())
                 } else {
                     self.check_members(picture, members)
                 };

@@ -144,6 +144,10 @@ impl OrderView {
 /// `file` is the state of the file that an unsent task is to follow. `waits_for` is the node's word on whichever is open.
 fn why_missing(state: TaskState, file: Option<TaskState>, waits_for: Option<&String>) -> Option<String> {
     let why = match (state, file, waits_for) {
+        // A file that is still on its way has ended no task.
+        (TaskState::Expired, Some(TaskState::Accepted | TaskState::HandedOn), _) => {
+            return why_missing(state, None, None);
+        }
         (TaskState::Held | TaskState::Expired, Some(file), _) if !file.has_it() => {
             return Some(format!("its file is missing: {}", why_missing(file, None, waits_for)?));
         }

@@ -13,6 +13,11 @@ use crate::{Post, watch};
 
 const MAX_CHARACTERS: usize = 100_000;
 
+fn kind_and_value(term: &str) -> (String, &str) {
+    let (kind, value) = term.split_once(':').unwrap_or_default();
+    (kind.trim().to_lowercase(), value)
+}
+
 impl Post {
     /// A named group comes first, so no name is ever taken for anything else.
     pub(crate) async fn recipients(&self, words: &str) -> Result<BTreeSet<NodeId>, Failure> {
@@ -34,8 +39,8 @@ impl Post {
     }
 
     async fn meant_by(&self, term: &str) -> Result<BTreeSet<NodeId>, Failure> {
-        let (kind, value) = term.split_once(':').unwrap_or_default();
-        match kind.trim().to_lowercase().as_str() {
+        let (kind, value) = kind_and_value(term);
+        match kind.as_str() {
             "role" => {
                 let role: Role = value.trim().to_lowercase().parse().map_err(Failure::bad_request)?;
                 Ok(self.with(|picture, _| self.those(picture, |known| known.role == Some(role))))
@@ -51,6 +56,13 @@ impl Post {
                 None => self.listed(picture, term).ok_or_else(|| unknown("group", term)),
             }),
         }
+    }
+
+    /// Whether the words mean nodes without naming a group.
+    pub(super) fn is_a_selector(&self, picture: &Picture, words: &str) -> bool {
+        words.split('&').all(|term| {
+            matches!(kind_and_value(term).0.as_str(), "role" | "area") || self.listed(picture, term).is_some()
+        })
     }
 
     /// A group that another post has named may have this one in it.

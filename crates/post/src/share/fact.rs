@@ -7,6 +7,7 @@ use embermesh_bundle::{Malformed, MessageId, NodeId, Reader, Wire, wire_enum, wi
 use crate::clock::Moment;
 use crate::picture::Excerpt;
 use crate::picture::alerts::{Acknowledger, Print};
+use crate::picture::nodes::is_after;
 use crate::picture::tasks::TaskState;
 
 /// Ages leave out the wait in a link's queue, so two events that seem this close may be in either order.
@@ -209,6 +210,22 @@ impl Fact {
         self.replaces.iter().any(|&(post, rank)| post == other.writer.post && rank >= other.rank)
     }
 
+    /// What an edit that replaces this one knows of.
+    pub fn lineage(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.replaces.iter().copied().chain([(self.writer.post, self.rank)])
+    }
+
+    /// Whether it only repeats an edit under another name. An operator's own edit outranks all that it replaces.
+    pub fn is_a_copy(&self) -> bool {
+        self.replaces.iter().any(|&(_, rank)| rank == self.rank)
+    }
+
+    /// Whether they are different edits of one thing, and neither was made in knowledge of the other.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        let is_ordered = self.writer == other.writer || self.has_replaced(other) || other.has_replaced(self);
+        self.key.is_edited() && !is_ordered && self.value != other.value
+    }
+
     /// What to write over this fact, if the `loser` that it outranks knew better.
     ///
     /// Ranks follow the writers' clocks, which may be wrong. Ages do not, but no two posts reckon them quite alike, so they
@@ -220,7 +237,10 @@ impl Fact {
         }
         let is_later = match self.message().zip(loser.message()) {
             _ if self.writer == loser.writer || self.has_replaced(loser) || self.key.topic() == Topic::Alerts => false,
-            Some((own, other)) if own.flow == other.flow => other.seq > own.seq,
+            Some((own, other)) if own.flow == other.flow => {
+                // Never back to a lower number, which a post of 0.5.0 would undo without end.
+                other.seq > own.seq && (!are_ages_sure || is_after((other, loser.at), (own, self.at)))
+            }
             _ => are_ages_sure && loser.at.since(self.at) > AGES_AGREE_WITHIN + now.since(loser.at) / DRIFT,
         };
         is_later.then(|| (loser.value.clone(), loser.at))

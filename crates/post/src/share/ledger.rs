@@ -174,12 +174,21 @@ impl Ledger {
         }
     }
 
+    /// Writes an outranked edit's value under `key`, with the edit's own moment.
+    pub(super) fn write_again(&mut self, key: Key, edit: Fact) {
+        let rank = self.get(&key).map_or(edit.rank, |old| old.rank.saturating_add(1).max(edit.rank));
+        self.write_ranked(key.clone(), edit.value.clone(), edit.at, edit.dated, rank);
+        // Whoever removes it now does so in knowledge of that edit.
+        if let Some((_, again)) = self.facts.get_mut(&key) {
+            again.replaces = highest_ranks(again.replaces.iter().copied().chain(edit.lineage()));
+        }
+    }
+
     fn write_ranked(&mut self, key: Key, value: Value, at: Moment, dated: Option<Moment>, rank: u64) {
         let Some((post, start)) = self.me else { return };
         let (writer, number) = (Writer { topic: key.topic(), post, start }, self.last_turn + 1);
         let old = self.get(&key).filter(|_| key.is_edited());
-        let lineage = old.iter().flat_map(|old| old.replaces.iter().copied().chain([(old.writer.post, old.rank)]));
-        let replaces = Vec::from_iter(BTreeMap::from_iter(lineage));
+        let replaces = highest_ranks(old.into_iter().flat_map(Fact::lineage));
         if key.is_edited() || key.topic() == Topic::Alerts {
             self.last_pressing = number;
         }
@@ -244,6 +253,10 @@ impl Ledger {
         };
         Some((&mut self.bounded[kind], most))
     }
+}
+
+fn highest_ranks(ranks: impl Iterator<Item = (NodeId, u64)>) -> Vec<(NodeId, u64)> {
+    Vec::from_iter(BTreeMap::from_iter(BTreeSet::from_iter(ranks)))
 }
 
 fn row(table: &str, key: &impl Wire, value: Option<&[u8]>) -> Row {

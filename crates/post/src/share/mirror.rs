@@ -198,25 +198,31 @@ impl Picture {
     /// The picture's own changes must have been published.
     pub(super) fn merge(&mut self, fact: Fact, now: Moment) {
         let key = fact.key.clone();
-        let is_own = |old: &&Fact| old.rank == 0 && self.ledger.me.is_some_and(|(me, _)| me == old.writer.post);
-        let inherited = self.ledger.get(&key).filter(is_own).cloned();
-        let displaced = inherited.filter(|old| old.value != fact.value && !fact.has_replaced(old));
-        if self.ledger.merge(fact, now) {
+        let rivals = self.ledger.get(&key).filter(|old| old.clashes_with(&fact)).map(|old| [old.clone(), fact.clone()]);
+        let has_changed = self.ledger.merge(fact, now);
+        if let Some(loser) = rivals.into_iter().flatten().find(|it| self.ledger.value(&key) != Some(&it.value)) {
+            self.keep(loser, now);
+        }
+        if has_changed {
             self.show(&key, now);
-            displaced.into_iter().for_each(|old| self.rename(old, now));
         }
     }
 
-    /// Before they shared anything, two posts may have given one name to different things. Both are kept.
-    fn rename(&mut self, old: Fact, now: Moment) {
-        let renamed = |name: &str| format!("{name:.RENAMED_CHARACTERS$} (post {})", old.writer.post);
-        let key = match &old.key {
-            Key::Group(name) => Key::Group(renamed(name)),
-            Key::Layer(name) => Key::Layer(renamed(name)),
+    /// Keeps what an edit had set, since the edit that stands was made without knowing of it.
+    fn keep(&mut self, loser: Fact, now: Moment) {
+        let renamed = |name: &str| format!("{name:.RENAMED_CHARACTERS$} (post {})", loser.writer.post);
+        let key = match (&loser.key, &loser.value) {
+            _ if loser.is_a_copy() && !matches!(loser.key, Key::Rule(_)) => return,
+            (Key::Group(name), Value::Members(_)) => Key::Group(renamed(name)),
+            (Key::Layer(name), Value::Layer(_)) => Key::Layer(renamed(name)),
+            (Key::Rule(_), Value::Present) => loser.key.clone(),
             _ => return,
         };
-        self.ledger.inherit(key.clone(), old.value, now);
-        self.show(&key, now);
+        // A third post may bring the same clash again, after an operator has dealt with the copy.
+        if key == loser.key || self.ledger.get(&key).is_none_or(|copy| copy.rank < loser.rank) {
+            self.ledger.write_again(key.clone(), loser);
+            self.show(&key, now);
+        }
     }
 
     fn show(&mut self, key: &Key, now: Moment) {

@@ -123,6 +123,15 @@ fn a_spell_whose_readings_move_to_another_post_has_one_alert() {
 }
 
 #[test]
+fn a_reading_that_is_dated_back_does_not_replace_another_posts_fresh_one() {
+    let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
+    hear(&mut one, 0, LAST_MINUTE, "t=95");
+    hear(&mut other, 1, LAST_MINUTE - 30, "t=22");
+    (0..2).for_each(|_| one.exchange_with(&mut other, NOW));
+    assert_eq!([one, other].map(|it| it.nodes.get(NodeId(2)).unwrap().reading.unwrap().id.seq), [0, 0]);
+}
+
+#[test]
 fn a_spell_that_an_earlier_release_saved_raises_no_second_alert() {
     let at = NOW.0 - 60_000 * (LAST_MINUTE - 10);
     let value = format!(r#"{{"from":{at},"to":{at},"clear_at":0,"next":"2-1-reading-00c0ffee1234-4"}}"#);
