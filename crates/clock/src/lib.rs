@@ -105,6 +105,10 @@ pub struct Stamp {
 wire_struct!(Stamp { at, least, slack });
 
 impl Stamp {
+    pub fn first_hand(at: u64) -> Self {
+        Self { at, least: 0, slack: 0 }
+    }
+
     pub fn older_by(self, span: Duration) -> Self {
         Self { least: self.least.saturating_add(u32::try_from(span.as_millis()).unwrap_or(u32::MAX)), ..self }
     }
@@ -287,7 +291,7 @@ impl Clock {
                 totals = merged.keep(pairs.concat(), &past.stamps);
                 calendar
             }
-            None if past.latest_stamp > 0 => Calendar::after_a_gap(steady_at_start, wall_ms, 0),
+            None if past.latest_stamp > 0 => Calendar::after_a_gap(steady_at_start, wall_ms),
             None => Calendar::new(wall_ms, Starts::new(Vec::new())),
         };
         let run = run_of(start);

@@ -404,3 +404,25 @@ fn stamps_that_outlive_the_calendar_are_as_old_as_their_dates_say_or_of_any_age(
         assert_eq!((old.guessed, new), (!is_dated, Age::default()));
     }
 }
+
+#[test]
+fn a_lost_calendar_ages_nothing_by_the_time_off_before_it_was_stamped() {
+    let (mut bench, mut dates, mut stamps) = (Bench::new(0), Dates::default(), Vec::new());
+    for _ in 0..3 {
+        bench.restart(DAY_MS as u64, 0);
+        bench.meet(0, true);
+        for _ in 0..5 {
+            bench.run(700, 0);
+            let stamp = bench.stamp();
+            dates.note(stamp.at, bench.clock.dater().date_s(stamp));
+            stamps.push((stamp, bench.true_ms));
+        }
+    }
+    let past = Past { dates, latest_stamp: bench.latest_stamp, ..Past::default() };
+    bench.clock = Clock::start(past, Epoch::new(1), bench.now()).0;
+    bench.meet(0, true);
+    for (stamp, then_ms) in stamps {
+        let (age, true_ms) = (bench.clock.age(stamp), bench.true_ms - then_ms);
+        assert!((true_ms..true_ms + 3000).contains(&age.most) && age.least < 11_000, "{age:?} {true_ms}");
+    }
+}

@@ -21,7 +21,7 @@ pub use escape_buffer::{EscapeBuffer, Placeholder};
 pub use held::Held;
 pub use note::{Checksum, Encoded, Note, NoteKinds, fingerprint};
 pub use objects::{HeldStub, ObjectIndex, PartNote};
-pub use outline::{OUTLINE_BYTES, Outline};
+pub use outline::{DatedOutline, OUTLINE_BYTES, Outline};
 pub use permit::{NoRoom, Permit};
 pub use shelf::{Name as SharedName, SharedNote, Shelf};
 pub use stored::{Origin, StoredPiece};

@@ -1,9 +1,10 @@
 //! A source must report a message, and later tasks must list an earlier one, even if damage has taken its record. So a
 //! source writes the index entries of its pieces too.
 
-use embermesh_bundle::{Class, FlowId, Seq, wire_struct};
-use embermesh_clock::Stamp;
+use embermesh_bundle::{Class, FlowId, Reader, Seq, wire_struct};
+use embermesh_clock::{Dater, Dates, Stamp};
 use embermesh_store::RecordId;
+use embermesh_wire::control::Trailing;
 use embermesh_wire::piece::{NO_SHARE, Retried};
 
 use crate::{Held, Note, Origin};
@@ -29,6 +30,29 @@ impl Note for Outline {
     const TAG: u8 = 73;
 }
 
+/// The usual form of one. It has its stamp's date, since the same damage may take the calendar, and is no longer for that.
+#[derive(Clone, Debug)]
+pub struct DatedOutline {
+    flow: FlowId,
+    seq: Seq,
+    /// The steady time of a first-hand stamp.
+    at: u64,
+    unix_s: [u8; 4],
+    lifetime_ms: u32,
+    to_end: u32,
+    bytes: u16,
+    flags: u8,
+    retried: Trailing<Retried>,
+}
+wire_struct!(DatedOutline { flow, seq, at, unix_s, lifetime_ms, to_end, bytes, flags, retried });
+
+impl Note for DatedOutline {
+    const TAG: u8 = 180;
+}
+
+const IS_FIRST: u8 = 1;
+const WANTS_RECEIPT: u8 = 2;
+
 impl Outline {
     /// Reports hang on a message's first piece, and the last shows that it was accepted. Only a task needs the rest.
     pub fn of(flow: FlowId, held: Held) -> Option<Self> {
@@ -36,6 +60,30 @@ impl Outline {
         let is_own = origin != Origin::Received && flow.class != Class::Control && held.port.is_none();
         let is_needed = is_own && (is_first || to_end == 1 || flow.class == Class::Task);
         is_needed.then_some(Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin })
+    }
+
+    pub fn to_dated_record(self, dater: Dater) -> Vec<u8> {
+        let Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin } = self;
+        let (unix_s, wants_receipt) = (dater.date_s(stamp), origin == Origin::AcceptedWithReceipt);
+        if unix_s == 0 || !stamp.is_first_hand() || !(wants_receipt || origin == Origin::Accepted) {
+            return self.to_record();
+        }
+        let flags = u8::from(is_first) * IS_FIRST + u8::from(wants_receipt) * WANTS_RECEIPT;
+        let (unix_s, retried) = (unix_s.to_be_bytes(), Trailing(retried.is_one().then_some(retried)));
+        DatedOutline { flow, seq, at: stamp.at, unix_s, lifetime_ms, to_end, bytes, flags, retried }.to_record()
+    }
+
+    /// Reads a record of either form, and adds any date to `dates`.
+    pub fn recover(record: &[u8], dates: &mut Dates) -> Option<Self> {
+        if let [Self::TAG, rest @ ..] = record {
+            return Reader::new(rest).get().ok();
+        }
+        let DatedOutline { flow, seq, at, unix_s, lifetime_ms, to_end, bytes, flags, retried } =
+            DatedOutline::from_record(record).ok()?;
+        dates.note(at, u32::from_be_bytes(unix_s));
+        let origin = if flags & WANTS_RECEIPT > 0 { Origin::AcceptedWithReceipt } else { Origin::Accepted };
+        let (stamp, is_first, retried) = (Stamp::first_hand(at), flags & IS_FIRST > 0, retried.0.unwrap_or_default());
+        Some(Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin })
     }
 
     /// The entry of a piece that is lost. Its `record` is the outline's, which reads as a damaged piece.

@@ -290,7 +290,7 @@ impl Vault {
     /// Writes the [`Outline`] of a piece, if it needs one and has none.
     pub fn outline(&mut self, flow: FlowId, held: Held) {
         let outline = Outline::of(flow, held).filter(|_| self.store.outline_of(held.record).is_none());
-        if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&outline.to_record())) {
+        if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&outline.to_dated_record(self.dater))) {
             self.attach_outline(held.record, outline);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_api::position::Kind;
 use embermesh_api::status::Holding;
-use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Reader, Seq, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Seq, Wire};
 use embermesh_clock::{Clock, Dates, Past};
 use embermesh_store::{Failed, Full, RecordId, Store};
 use embermesh_vault::{
@@ -122,9 +122,7 @@ impl DiskContents {
         let mut stubs = Vec::new();
         store.scan(&mut |record, bytes| {
             if !StoredPiece::is_one(bytes) {
-                if let [Outline::TAG, rest @ ..] = bytes
-                    && let Ok(outline) = Reader::new(rest).get::<Outline>()
-                {
+                if let Some(outline) = Outline::recover(bytes, &mut contents.dates) {
                     return outlines.push((outline.flow, outline.stand_in(record)));
                 }
                 if let Ok(PartNote { content, part, .. }) = PartNote::from_record(bytes) {
@@ -397,7 +395,7 @@ impl Core {
             AnyNote::Meter(note) => self.common.meters.recover(note, slot, &mut self.common.vault),
             AnyNote::Demand(note) => self.objects.demands.recover(note, slot, &mut self.common.vault),
             AnyNote::Charter(note) => self.objects.recover(note, slot, &mut self.common),
-            AnyNote::Outline(_) | AnyNote::Shared(_) | AnyNote::Part(_) => {
+            AnyNote::Outline(_) | AnyNote::DatedOutline(_) | AnyNote::Shared(_) | AnyNote::Part(_) => {
                 unreachable!("these are set apart as the disk is read")
             }
         }

@@ -1,7 +1,9 @@
 //! Every kind of note, as a start finds them on the disk.
 
 use embermesh_bundle::{Malformed, Reader, Wire, wire_struct};
-use embermesh_vault::{Checksum, Note, NoteKinds, Outline, PartNote, Placeholder, SharedNote, note_kinds};
+use embermesh_vault::{
+    Checksum, DatedOutline, Note, NoteKinds, Outline, PartNote, Placeholder, SharedNote, note_kinds,
+};
 
 use super::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::common::CalendarNote;
@@ -44,6 +46,7 @@ note_kinds! {
         Shared(SharedNote),
         Checksum(Checksum),
         Outline(Outline),
+        DatedOutline(DatedOutline),
         Placeholder(Placeholder),
         Grace(GraceNote),
     }

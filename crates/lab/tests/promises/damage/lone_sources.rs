@@ -165,9 +165,8 @@ fn a_message_that_goes_again_under_its_key_is_still_called_a_repeat() {
     }
 }
 
-/// An open bug, whose cause is not traced.
+/// In these the damage takes the calendar too, and only their outlines can date the messages.
 #[test]
-#[should_panic(expected = "lost after a retry")]
 fn every_retry_after_damage_arrives() {
     let failed = |seed| Some((seed, Case::from_seed(seed, Default::default()).symptoms().pop()?.detail));
     let seeds = [3_900_000_579, 3_920_000_564, 3_920_001_372, 3_920_001_842];
