@@ -57,7 +57,7 @@ fn a_task_in_doubt_holds_up_the_next_until_it_is_cancelled_and_ends_in_doubt() {
         lacks(&mut mesh, old);
         mesh.meet(1, 2, 3.0 * HOUR_S);
         // The second `in_doubt` answers the cancellation.
-        assert_eq!(mesh.outcomes(old), [InDoubt, InDoubt, Overdue], "{restarted:?}");
+        assert_eq!(mesh.outcomes(old), [InDoubt, InDoubt, Overdue, InDoubt], "{restarted:?}");
         assert!(mesh.delivered(2) == [new] && mesh.holdings(1).is_empty());
     }
 }
@@ -84,7 +84,7 @@ fn an_issuer_awaits_a_cancelled_doubt_until_its_skip_is_read_and_asks_again_if_i
         assert!(mesh.was_skipped(old) && mesh.delivered(2) == [new] && mesh.holdings(1).is_empty());
         assert_eq!((trace(&mut mesh, old).waiting_for, mesh.outcomes(old)), (None, vec![InDoubt, InDoubt]));
         mesh.run_for(5.0 * HOUR_S);
-        assert_eq!(mesh.outcomes(old), [InDoubt, InDoubt, Overdue]);
+        assert_eq!(mesh.outcomes(old), [InDoubt, InDoubt, Overdue, InDoubt]);
     }
 }
 

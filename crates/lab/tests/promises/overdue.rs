@@ -19,7 +19,7 @@ fn a_task_that_is_given_up_early_and_ends_in_doubt_is_overdue_only_at_its_end() 
         mesh.run_for(HOUR_S - 70.0);
         assert_eq!(mesh.outcomes(id), [InDoubt]);
         mesh.run_for(20.0);
-        assert_eq!((mesh.outcomes(id), mesh.holdings(1)), (vec![InDoubt, Overdue], vec![]));
+        assert_eq!((mesh.outcomes(id), mesh.holdings(1)), (vec![InDoubt, Overdue, InDoubt], vec![]));
     }
 }
 

@@ -79,8 +79,12 @@ impl Reporter<'_> {
         let due: Vec<Awaited> = self.fates.awaited_in(id).filter(is_due).cloned().collect();
         for batch in due.chunks(PER_BATCH / 4) {
             let Ok(permit) = self.io.vault.permit_to_note(batch.len() * AWAITED_BYTES) else { return };
-            if self.report(batch.iter().map(|one| Report { id: one.id, outcome: Outcome::Overdue }).collect()).is_err()
-            {
+            let reports = batch.iter().flat_map(|one| {
+                // No answer will follow this warning, so the last one is repeated.
+                let outcome = (one.told == Told::GivenUp).then_some(Outcome::InDoubt);
+                [Outcome::Overdue].into_iter().chain(outcome).map(|outcome| Report { id: one.id, outcome })
+            });
+            if self.report(reports.collect()).is_err() {
                 return;
             }
             for one in batch {
