@@ -211,6 +211,72 @@ fn a_task_from_before_a_lost_disk_does_not_run_after_the_retry_of_a_later_one() 
     assert!(mesh.delivered(2) == [id] && mesh.was_skipped(earlier));
 }
 
+#[test]
+fn tasks_that_are_retried_in_any_order_after_a_lost_disk_run_in_their_first() {
+    let orders = [[0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (order, way) in orders.into_iter().flat_map(|order| (0..4).map(move |way| (order, way))) {
+        let mut mesh = Harness::unpacked(&[Post, Post, Drone]);
+        let tasks = [20_000, 5000, 100].map(|bytes| booked(&mut mesh, Class::Task, bytes, DAY_S));
+        let ids = tasks.each_ref().map(|task| try_once(&mut mesh, task));
+        mesh.act(1, WIPE);
+        for place in order {
+            try_once(&mut mesh, &tasks[place]);
+            mesh.run_for(5.0);
+            mesh.act(1, POWER_CUT.into_iter().filter(|_| way == 1));
+        }
+        if way == 2 {
+            mesh.meet(1, 3, 40.0);
+            mesh.meet(2, 3, 40.0);
+        }
+        mesh.connect_with_loss(1, 2, if way == 3 { 0.3 } else { 0.0 });
+        mesh.run_for(90.0);
+        assert_eq!(mesh.delivered(2), ids, "{order:?} {way}");
+        assert_eq!(ids.map(|id| mesh.outcomes(id)), [[Delivered], [Delivered], [Delivered]], "{order:?} {way}");
+    }
+}
+
+#[test]
+fn a_retry_that_arrives_alone_waits_for_an_earlier_task_that_was_retried_after_it() {
+    let mut mesh = unpacked_pair();
+    let tasks = [300, 300].map(|bytes| booked(&mut mesh, Class::Task, bytes, DAY_S));
+    mesh.act(1, WIPE);
+    let [later, earlier] = [1, 0].map(|place| try_once(&mut mesh, &tasks[place]));
+    // Damage keeps the earlier one at home.
+    crate::damage::spoil_bytes(&mesh, 1, earlier, 100);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.inbox(2), []);
+    try_once(&mut mesh, &tasks[0]);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.delivered(2), [earlier, later]);
+}
+
+#[test]
+fn a_new_task_between_two_retries_in_reverse_runs_after_both() {
+    let mut mesh = pair();
+    let tasks = [300, 300].map(|bytes| booked(&mut mesh, Class::Task, bytes, DAY_S));
+    mesh.act(1, WIPE);
+    let (later, new) = (try_once(&mut mesh, &tasks[1]), mesh.task(1, 2, DAY_S));
+    let earlier = try_once(&mut mesh, &tasks[0]);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [earlier, later, new]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the earlier is skipped")]
+fn retries_in_reverse_both_run_if_a_restart_lay_between_their_bookings() {
+    let mut mesh = pair();
+    let tasks = [POWER_CUT, WIPE].map(|fault| {
+        let task = booked(&mut mesh, Class::Task, 300, DAY_S);
+        try_once(&mut mesh, &task);
+        mesh.act(1, fault);
+        task
+    });
+    let [later, earlier] = [1, 0].map(|place| try_once(&mut mesh, &tasks[place]));
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.delivered(2), [earlier, later], "the earlier is skipped");
+}
+
 /// Without the record, nobody can tell these histories apart.
 #[test]
 fn when_both_ends_have_lost_their_disks_a_retry_runs_only_if_the_record_shows_that_nothing_newer_has() {

@@ -14,6 +14,7 @@ use embermesh_wire::prior_age_extension;
 
 use super::Source;
 use super::identity::refill::Repeat;
+use super::identity::relist::list_in;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
 use crate::flow::{Held, Proof};
@@ -144,10 +145,16 @@ impl Source<'_> {
             // `overdue` would take that report back.
             flow.source.warn(Warning::Overdue, &draft.pieces().into(), flow.holdings.kept());
         }
-        let is_later = |other: &Held| other.is_first && other.seq > seq && other.origin == Origin::AcceptedWithReceipt;
-        let passed =
-            flow.get(seq).copied().filter(|_| is_spent || (id.class == Class::Task && flow.all().any(is_later)));
-        passed.map_or(Ok(()), |first| Ok(self.give_up(id, &first)?))
+        let beyond = Ranges::from(if id.class == Class::Task { seq + 1..Seq::MAX } else { 0..0 });
+        let later = || flow.among(&beyond).filter(|one| one.is_first && one.origin == Origin::AcceptedWithReceipt);
+        // A later retry has passed nothing, since it was sealed in ignorance of this one.
+        let is_passed = is_spent || later().any(|one| !one.retried.is_one());
+        let next = later().next().copied();
+        match (flow.get(seq).copied(), next) {
+            (Some(first), _) if is_passed => Ok(self.give_up(id, &first)?),
+            (Some(first), Some(next)) => list_in(self, id, &next, &first),
+            _ => Ok(()),
+        }
     }
 
     /// Takes back what has been written of a message that is not accepted. None of that has left.

@@ -239,7 +239,9 @@ impl Flow {
         if old.is_none() {
             self.holdings.insert_own(held);
         }
-        self.holdings.take_custody(&piece);
+        if !self.relay.exchanges.iter().any(|exchange| exchange.succeeds.contains(held.seq)) {
+            self.holdings.take_custody(&piece);
+        }
         self.relay.repairable.add(&self.holdings.set_mirrors(&piece, |_| held.mirrors));
         self.relay.spent.pieces.subtract(&piece);
         self.set_share(held.seq, held.depth, may_split);

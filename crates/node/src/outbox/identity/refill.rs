@@ -71,7 +71,13 @@ fn head_again(source: &mut Source, repeat: &Repeat, outline: &Held) -> Result<He
     })
 }
 
-fn write_again(source: &mut Source, piece: MessageId, outline: &Held, head: Head, body: &[u8]) -> Result<(), Refusal> {
+pub(super) fn write_again(
+    source: &mut Source,
+    piece: MessageId,
+    outline: &Held,
+    head: Head,
+    body: &[u8],
+) -> Result<(), Refusal> {
     let (MessageId { flow: id, seq }, mut sealed) = (piece, Vec::new());
     let mut piece = source.outbox.packers.make_piece((id, seq), head, body, &mut sealed, &mut source.io);
     piece.travel.mirrors = mirrors_for(id.class);
