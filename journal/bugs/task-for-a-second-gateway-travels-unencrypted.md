@@ -18,3 +18,4 @@ its class. One that cannot be encrypted counts in `pieces_not_encrypted`.
 
 **Left open.** Without that key the task still goes plain, even from a post that would hold a reading back. Waiting for
 the key would hold back fire alerts too, since the node cannot tell them from tasks.
+[A later fix](task-for-an-unannounced-gateway-travels-unencrypted.md) mends that.

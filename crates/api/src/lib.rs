@@ -637,6 +637,8 @@ pub struct HeardAlert {
 impl Delivery {
     /// A gateway puts this into each bundle that it sends to another as an alert.
     pub const IN_TRANSIT: &[u8] = b"embermesh bundle in transit";
+    /// A gateway puts this at the front of each task that it sends to another, in whichever class.
+    pub const TASK_IN_TRANSIT: &[u8] = b"embermesh task in transit";
 
     /// Whether it is an alert for a post's people, and not a bundle that two gateways hurry through the mesh.
     pub fn is_an_alarm(&self) -> bool {
@@ -645,9 +647,18 @@ impl Delivery {
 
     /// Whether an alert's body is a bundle for another gateway.
     pub fn is_in_transit(body: &[u8]) -> bool {
-        // Every bundle begins with this byte, and no text does.
-        body.starts_with(&[0x9f]) && body.windows(Self::IN_TRANSIT.len()).any(|bytes| bytes == Self::IN_TRANSIT)
+        is_bundle_with(Self::IN_TRANSIT, body)
     }
+
+    /// Whether a body that begins so is a task for another gateway.
+    pub fn is_task_in_transit(start: &[u8]) -> bool {
+        is_bundle_with(Self::TASK_IN_TRANSIT, start)
+    }
+}
+
+fn is_bundle_with(mark: &[u8], body: &[u8]) -> bool {
+    // Every bundle begins with this byte, and no text does.
+    body.starts_with(&[0x9f]) && body.windows(mark.len()).any(|bytes| bytes == mark)
 }
 
 /// What an application has been handed. It outlives the node's disk, and so can stand in for the node's own ledger.

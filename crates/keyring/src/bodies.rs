@@ -19,7 +19,7 @@ use crate::{BODY_DOMAIN, Keyring, PATTERN_DOMAIN};
 #[derive(Clone, Copy)]
 pub enum Body<'a> {
     Plain(&'a [u8]),
-    /// It is encrypted even in an alert.
+    /// It is encrypted even in an alert, and if need be under a key that was [sought](Keyring::seek_key).
     Private(&'a [u8]),
     Packed {
         pattern: Option<&'a [u8]>,
@@ -70,8 +70,12 @@ impl Keyring {
         body: Body,
         buffer: &'a mut Vec<u8>,
     ) -> Piece<'a> {
-        let encrypts = if let Body::Private(_) = body { self.destination_decodes(flow) } else { self.may_code(flow) };
-        let key = encrypts.then(|| self.key_for(flow, &head.seal)).flatten();
+        let key = match body {
+            Body::Private(_) if self.destination_decodes(flow) => {
+                self.key_for(flow, &head.seal).or_else(|| self.found_key(flow))
+            }
+            _ => self.may_code(flow).then(|| self.key_for(flow, &head.seal)).flatten(),
+        };
         let (is_packed, pattern, bytes) = match body {
             Body::Plain(bytes) | Body::Private(bytes) => (false, None, bytes),
             Body::Packed { pattern, bytes } => (true, pattern, bytes),
@@ -107,9 +111,10 @@ impl Keyring {
     /// The same piece, sealed with the newest keys and in a form that its destination reads. Its bytes go in `buffer`,
     /// which is empty. One that this node cannot decrypt, or cannot encrypt again, stays as it is.
     pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
-        if self.awaits_key(flow)
-            || (piece.coding.is_encrypted && self.destination_decodes(flow) && !self.knows(flow.destination))
-        {
+        // A stub's body is a whole group's key, and an old release has no use for it.
+        let must_stay =
+            if self.destination_decodes(flow) { !self.knows(flow.destination) } else { piece.head.object().is_some() };
+        if self.awaits_key(flow) || (piece.coding.is_encrypted && must_stay) {
             return piece;
         }
         self.find_key(flow, &mut piece);

@@ -6,6 +6,7 @@ mod bodies;
 mod ends;
 mod missing;
 mod objects;
+mod sought;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -74,6 +75,7 @@ pub struct Keyring {
     /// The key that last decrypted a piece, and all else that the cipher was given.
     last_decrypted: (Option<FlowKey>, Vec<u8>),
     announced: announced::Announced,
+    sought: BTreeMap<NodeId, Option<Box<Certificate>>>,
     revoked: BTreeMap<NodeId, u16>,
     /// In a fleet that admits old releases, the nodes that are known to run none of them.
     upgraded: BTreeSet<NodeId>,
@@ -89,6 +91,7 @@ impl Keyring {
             flow_keys: None,
             last_decrypted: Default::default(),
             announced: Default::default(),
+            sought: BTreeMap::new(),
             revoked: BTreeMap::new(),
             upgraded: BTreeSet::new(),
             location: None,

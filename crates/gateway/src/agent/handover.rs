@@ -13,6 +13,7 @@ use crate::spool::Ticket;
 /// These are in the range that RFC 9171 leaves for private use. They never leave the mesh.
 const EXPORT_BLOCK: Type = Type::Unrecognised(229);
 const IN_TRANSIT_BLOCK: Type = Type::Unrecognised(230);
+const TASK_BLOCK: Type = Type::Unrecognised(231);
 /// Within a node's limit on alerts. The rest cross as readings.
 const ALERTS_APART_MS: u64 = 1_250;
 const ALERTS_IN_A_BURST: u64 = 20;
@@ -46,6 +47,12 @@ impl Mark {
 /// Tells a post that the alert which carries this bundle is no alarm for its people.
 pub(super) fn mark_in_transit(bundle: &mut Bundle) {
     put_private(bundle, IN_TRANSIT_BLOCK, Delivery::IN_TRANSIT.to_vec());
+}
+
+/// Has the node wait until it can encrypt this bundle. It looks for that in a message's first piece.
+pub(super) fn mark_as_task(bundle: &mut Bundle) {
+    put_private(bundle, TASK_BLOCK, Delivery::TASK_IN_TRANSIT.to_vec());
+    bundle.extensions.sort_by_key(|block| block.kind != TASK_BLOCK);
 }
 
 /// A gateway that does not know the block drops it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission, Warning};
 use embermesh_bundle::{Class, MessageId, NodeId, PIECE_BYTES};
 
-use super::handover::{Mark, mark_in_transit};
+use super::handover::{Mark, mark_as_task, mark_in_transit};
 use super::labels::is_export;
 use super::{Agent, expired};
 use crate::bp::status::{Event, Subject};
@@ -287,6 +287,10 @@ impl Agent {
         mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
         if is_urgent {
             mark_in_transit(&mut bundle);
+        }
+        // What 0.5.0 booked has no such mark, and must stay the same message.
+        if is_task && envelope.booking.is_none_or(|booking| booking.len != bundle.encode().len() as u64) {
+            mark_as_task(&mut bundle);
         }
         Ok(Submission { envelope, body: bundle.encode() })
     }

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_api::{
-    Accepted, Booking, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission, Warning,
+    Accepted, Address, Booking, Delivery, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission,
+    Warning,
 };
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
@@ -47,6 +48,8 @@ pub struct Draft {
     /// Room for its key. Only the application's messages have one.
     pub(super) key_permit: Option<Permit>,
     has_brief_key: bool,
+    /// It carries a task to another gateway.
+    is_private: bool,
 }
 
 impl Draft {
@@ -83,6 +86,10 @@ impl Source<'_> {
             // Damage may have left only its key.
             let is_repeat =
                 matches!(place, IdSource::Retried(..)) && matches!(self.id_under(key, to, class, None), Ok(Some(_)));
+            if let (Address::Node(node), true) = (to, Delivery::is_task_in_transit(body)) {
+                // Its tries must not use up the limit on alerts.
+                refused.note(to, class, self.require_key_of(node))?;
+            }
             let mut draft = refused.note(to, class, self.check_envelope(envelope, len, place))?;
             refused.note(to, class, self.write_whole(&mut draft, body))?;
             let accepted = refused.note(to, class, self.accept(&draft, key, fingerprint))?;
@@ -281,6 +288,7 @@ impl Source<'_> {
             id,
             key_permit: None,
             has_brief_key: false,
+            is_private: false,
             mirrors: mirrors_for(class),
             head: Head {
                 extensions: Vec::new(),
@@ -316,13 +324,24 @@ impl Source<'_> {
     /// Writes the draft's next piece. On failure the whole draft is abandoned.
     pub(super) fn write_piece(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {
         let (id, seq, now) = (draft.id.flow, draft.next_seq, self.io.now());
+        if seq == draft.id.seq && Delivery::is_task_in_transit(body) {
+            self.require_key_of(id.destination).inspect_err(|_| self.abandon(draft))?;
+            draft.is_private = true;
+        }
         if draft.head.retry.is_some() && self.io.flows.get(&id).is_some_and(|flow| flow.held().contains(seq)) {
             // This piece of the first try has come back, and may be its only copy.
             draft.next_seq += 1;
             return Ok(());
         }
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
-        let mut piece = self.outbox.packers.make_piece((id, seq), draft.head.clone(), body, &mut sealed, &mut self.io);
+        let mut piece = self.outbox.packers.make_piece(
+            (id, seq),
+            draft.head.clone(),
+            body,
+            draft.is_private,
+            &mut sealed,
+            &mut self.io,
+        );
         piece.travel.mirrors = draft.mirrors;
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
         let (record, bytes) = self.io.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;

@@ -19,14 +19,25 @@ impl Source<'_> {
     /// Any receipt says whether its signer reads coded pieces. An old release gives none for those, so it is sent a
     /// question that it does read.
     pub fn ask_for_release(&mut self, refused: FlowId) {
-        let is_asking = self
-            .io
-            .flows
-            .get(&FlowId { class: Class::Control, epoch: self.io.epoch, ..refused })
-            .is_some_and(|flow| !flow.held().is_empty());
         let may_be_old = self.io.keyring.may_meet_old_releases() && !refused.is_for_any_post();
-        if may_be_old && self.io.keyring.may_code(&refused) && !is_asking {
-            _ = self.send_control(refused.destination, &Control::AskTime);
+        if may_be_old && self.io.keyring.may_code(&refused) {
+            self.ask_for_a_receipt(refused.destination);
+        }
+    }
+
+    /// A task between two gateways travels in another class, and waits for its key all the same.
+    pub(super) fn require_key_of(&mut self, node: NodeId) -> Result<(), Refusal> {
+        if ![self.io.me, NodeId::ANY_POST].contains(&node) && !self.io.keyring.seek_key(node) {
+            self.ask_for_a_receipt(node);
+            return Err(Refusal::AwaitingKey);
+        }
+        Ok(())
+    }
+
+    fn ask_for_a_receipt(&mut self, node: NodeId) {
+        let id = FlowId { destination: node, source: self.io.me, class: Class::Control, epoch: self.io.epoch };
+        if self.io.flows.get(&id).is_none_or(|flow| flow.held().is_empty()) {
+            _ = self.send_control(node, &Control::AskTime);
         }
     }
 

@@ -40,18 +40,19 @@ impl Packers {
         (flow, seq): (FlowId, Seq),
         mut head: Head,
         plain: &[u8],
+        is_private: bool,
         buffer: &'a mut Vec<u8>,
         io: &mut Io,
     ) -> Piece<'a> {
-        // It is not for crews to read, and may hold a task.
-        let is_private = flow.class == Class::Alert && Delivery::is_in_transit(plain);
+        // It is not for crews to read.
+        let is_private = is_private || (flow.class == Class::Alert && Delivery::is_in_transit(plain));
         if flow.class == Class::Alert && head.port().is_none() && !is_private {
             let timing = Timing::new(&head, io.clock.uptime(), io.clock.report_time().is_confirmed);
             io.keyring.sign_alert(&flow, &mut head, plain, timing);
         }
         io.keyring.name_later_keys(&flow, &mut head);
         let packed = match flow.class {
-            _ if !(io.tuning.packing && io.keyring.may_code(&flow)) => None,
+            _ if is_private || !(io.tuning.packing && io.keyring.may_code(&flow)) => None,
             Class::Bulk => self.pack_part(flow, plain, head.message(seq).start == seq),
             // A pattern of one flow would give each member other bytes.
             _ if head.group_tag().is_some() => pack_alone(plain),

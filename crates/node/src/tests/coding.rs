@@ -444,3 +444,40 @@ fn a_relay_cannot_read_an_alert_that_carries_a_gateways_bundle() {
         assert_eq!(mesh.outcomes(alert), [Delivered]);
     }
 }
+
+#[test]
+fn a_gateways_task_waits_for_a_key_that_its_node_was_never_given_and_no_relay_reads_it() {
+    for (class, padding) in [(Alert, 0), (Reading, 5000)] {
+        let mut mesh = Mesh::new(&[Sensor, Truck, Truck], &[(1, 2)]);
+        let body = [&[0x9f], Delivery::TASK_IN_TRANSIT, &vec![0; padding], b"gate code"].concat();
+        for _ in 0..100 {
+            assert_eq!(mesh.try_send(1, 3, class, &body), Err(embermesh_api::Refusal::AwaitingKey));
+        }
+        mesh.send(1, 3, Alert, &[&[0x9f], Delivery::IN_TRANSIT, b"fire"].concat());
+        mesh.connect(2, 3);
+        mesh.run_for(60);
+        mesh.cut(2, 3);
+        let task = mesh.send(1, 3, class, &body);
+        mesh.run_for(120);
+        assert!(!records(&mesh, 2).iter().any(|record| record.windows(9).any(|bytes| bytes == b"gate code")));
+        assert_eq!(mesh.status(1).counters.pieces_not_encrypted, 1);
+        mesh.start(1);
+        mesh.connect(2, 3);
+        mesh.run_for(120);
+        assert_eq!(mesh.outcomes(task), [Delivered]);
+    }
+}
+
+#[test]
+fn a_files_key_is_not_sent_plain_to_a_member_that_has_gone_back() {
+    let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[]);
+    let members = [NodeId(2), NodeId(3)];
+    members.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(member, true));
+    let group = embermesh_api::Group::new(members, Bulk, std::time::Duration::from_secs(600));
+    mesh.call(1, Request::SubmitGroup { group, body: vec![7; 20_000] });
+    let post = mesh.core(1).common_mut();
+    let &stub = post.vault.objects.stubs().next().unwrap();
+    post.hear_release(stub.flow.destination, false);
+    let piece = post.vault.get_piece(post.flows[&stub.flow].get(stub.seq).unwrap().record).unwrap().piece;
+    assert!(post.keyring.reseal(&stub.flow, piece, &mut Vec::new()).coding.is_encrypted);
+}

@@ -31,5 +31,5 @@ pub fn list_in(source: &mut Source, flow: FlowId, later: &Held, earlier: &Held) 
     let mut open = OpenTasks::default();
     order.after.iter().for_each(|&span| open.push(span));
     order.after = open.list()?;
-    write_again(source, MessageId { flow, seq: later.seq }, later, head, &body)
+    write_again(source, MessageId { flow, seq: later.seq }, later, head, &body, false)
 }
