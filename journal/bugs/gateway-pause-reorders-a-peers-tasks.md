@@ -17,4 +17,4 @@ peer's copy lives, and run it twice.
 **Cost.** If the peer drops the task, later ones wait two minutes.
 
 **Left open.** Tasks can still pass one that a peer offers again only after two minutes, that comes in
-fragments during the pause, or that is refused for a full spool. `refused-task-is-passed-at-a-gateway.py` shows each.
+fragments during the pause, or that is refused for a full spool. [A later fix](refused-task-is-passed-at-a-gateway.md) mends those.

@@ -41,7 +41,7 @@ use self::custodian::Custodian;
 use self::labels::{describe, identity, is_export, is_marked, kind_of, slot};
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
-use self::placeholders::UNKNOWN_AGE;
+use self::placeholders::{Placeholder, UNKNOWN_AGE};
 pub use self::to_mesh::Batch;
 pub use self::to_peers::{Outgoing, Transferred, Waiting};
 use crate::Settings;
@@ -94,8 +94,7 @@ pub struct Agent {
     /// Bundles that the node has accepted, and that stay for a receipt or a report.
     with_the_node: HashSet<Ticket>,
     unanswered_claims: HashMap<Ticket, (Counter, Claim)>,
-    /// Until when each [placeholder](placeholders) stays.
-    placeholders: HashMap<Ticket, u64>,
+    placeholders: HashMap<Digest, Placeholder>,
     node_is_away: bool,
     /// Bundles that have been passed on, and stay until their status reports have room. Each has its mesh message.
     unreported: BTreeMap<Ticket, Option<MessageId>>,
@@ -121,6 +120,7 @@ pub struct Agent {
     boot: Option<Digest>,
     /// When the gateway will have read what gathered while it last stood still.
     caught_up_ms: u64,
+    paused_ms: u64,
     opened: (Instant, u64),
     clock_ms: u64,
     wall_ms: i64,
@@ -162,6 +162,7 @@ impl Agent {
             commits_ended: 0,
             boot: None,
             caught_up_ms: 0,
+            paused_ms: 0,
             opened: (now.mono, spool.state.clock_ms),
             clock_ms: spool.state.clock_ms,
             wall_ms: now.wall_ms,
@@ -177,6 +178,9 @@ impl Agent {
                     agent.discard(ticket);
                 }
                 continue;
+            } else if parcel.age_on_arrival_ms == millis(UNKNOWN_AGE) {
+                agent.resume_place(&parcel, &bundle);
+                continue;
             }
             parcel.joins = parcel.joins.map(|_| agent.set_of(parcel.origin, &bundle));
             agent.spool.count_as(ticket, kind_of(&agent.routes, parcel.origin, &bundle));
@@ -186,8 +190,6 @@ impl Agent {
                 agent.joining.entry(set).or_default().insert(span);
             } else if agent.spool.is_cached(ticket) {
                 agent.cache.make_dormant(ticket);
-            } else if parcel.age_on_arrival_ms == millis(UNKNOWN_AGE) {
-                agent.keep_place(ticket, bundle.primary.lifetime);
             }
         }
         agent
@@ -313,8 +315,6 @@ impl Agent {
         // Fragments are only ever joined, so they need not wait for the disk.
         if joins.is_some() {
             self.queues.release(parcel.ticket)
-        } else if age == UNKNOWN_AGE {
-            self.keep_place(parcel.ticket, bundle.primary.lifetime)
         } else {
             self.uncommitted.push(parcel.ticket)
         }
@@ -475,7 +475,7 @@ impl Agent {
         self.unqueue(ticket);
         self.spool.remove(ticket);
         self.offers.remove(&ticket);
-        self.placeholders.remove(&ticket);
+        name.and_then(|name| self.placeholders.remove(&name));
         self.last_reports_due_ms.remove(&ticket);
         self.with_the_node.remove(&ticket);
         self.unanswered_claims.remove(&ticket);

@@ -170,6 +170,11 @@ impl Spool {
         self.next_ticket
     }
 
+    /// Leaves the next ticket to something that is not stored.
+    pub fn skip_ticket(&mut self) {
+        self.next_ticket.0 += 1;
+    }
+
     /// A share can be overrun by one bundle, so that no bundle is too large for it.
     pub fn has_room_for(&self, origin: Origin) -> bool {
         self.used_bytes.get(&origin).is_none_or(|&used| used < self.share_bytes)

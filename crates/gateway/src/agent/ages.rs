@@ -19,12 +19,13 @@ impl Agent {
         self.set_time(now);
         if self.clock_ms >= before_ms + SHORTEST_PAUSE_MS {
             self.caught_up_ms = self.clock_ms + CATCHING_UP_MS;
+            self.paused_ms = self.clock_ms - before_ms;
         }
     }
 
-    /// Whether what a peer has sent may have lain unread through a pause.
-    pub(super) fn has_just_paused(&self) -> bool {
-        self.clock_ms < self.caught_up_ms
+    /// The pause through which what a peer has sent may have lain unread.
+    pub(super) fn recent_pause(&self) -> Option<Duration> {
+        (self.clock_ms < self.caught_up_ms).then_some(Duration::from_millis(self.paused_ms))
     }
 
     /// Says that the monotonic clock has run since the machine's boot of this name. A restart within one boot is then

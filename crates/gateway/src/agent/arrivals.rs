@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, MessageId, NodeId};
 
 use super::handover::Mark;
 use super::labels::{class_of, is_marked, kind_of};
-use super::placeholders::UNKNOWN_AGE;
+use super::reassembly::identity_of_whole;
 use super::{Agent, Rejection, Taken, describe, expired, identity};
 use crate::bp::custody::{CUSTODY_BLOCK, Claim, Signal};
 use crate::bp::status::{Event, Subject};
@@ -93,7 +93,9 @@ impl Agent {
             self.witnesses.hear_peer(&bundle, self.now());
         }
         let has_room = self.can_report(&subject, received) || self.spool.knows(&identity(&bundle));
-        let outcome = if has_room { self.admit(sender, bundle, claim.is_some()) } else { Err(Rejection::Full) };
+        let outcome = self
+            .admit(sender, bundle, claim.is_some(), has_room)
+            .map_err(|it| if has_room { it } else { Rejection::Full });
         match &outcome {
             Ok(Arrival::Copy(_) | Arrival::Part { is_new: false, .. }) => {}
             Ok(_) => _ = self.report(&subject, received),
@@ -124,7 +126,13 @@ impl Agent {
         self.settings.gateways.iter().any(|gateway| gateway.node == node)
     }
 
-    fn admit(&mut self, sender: Sender, mut bundle: Bundle, is_claimed: bool) -> Result<Arrival, Rejection> {
+    fn admit(
+        &mut self,
+        sender: Sender,
+        mut bundle: Bundle,
+        is_claimed: bool,
+        can_report: bool,
+    ) -> Result<Arrival, Rejection> {
         let hop = match (self.route(sender, &bundle), sender) {
             // The mesh cannot take it back, so it waits here for settings that give it a route.
             (Err(cause), Sender::Gateway { .. }) => {
@@ -158,17 +166,24 @@ impl Agent {
             || (matches!(sender, Sender::Gateway { .. }) && next.is_some_and(|peer| peer.custody));
         bundle.span()?;
         let is_task = class_of(&self.routes, origin, &bundle) == Some(Class::Task);
+        let is_part = bundle.primary.flags.is_fragment && needs_whole;
+        let peers_task = (is_task && self.peer(sender).is_some()).then(|| bundle.clone());
         // Only a date could say whether it lay in the socket, and that may be wrong. Its sender will offer it again.
-        if is_task && self.peer(sender).is_some() && self.has_just_paused() {
-            if !bundle.primary.flags.is_fragment {
-                self.accept(sender, hop, bundle, UNKNOWN_AGE, false)?;
+        let outcome = if !can_report || (peers_task.is_some() && self.recent_pause().is_some()) {
+            Err(Rejection::Full)
+        } else if is_part {
+            self.gather(sender, hop, bundle, age)
+        } else {
+            self.accept(sender, hop, bundle, age, false)
+        };
+        if let (Some(task), Err(rejection)) = (peers_task, &outcome) {
+            let name = if is_part { identity_of_whole(&task) } else { identity(&task) };
+            match rejection {
+                Rejection::Full => self.keep_place(sender, name, task, age),
+                Rejection::Unacceptable(_) => self.give_up_place(&name),
             }
-            return Err(Rejection::Full);
         }
-        if bundle.primary.flags.is_fragment && needs_whole {
-            return self.gather(sender, hop, bundle, age);
-        }
-        self.accept(sender, hop, bundle, age, false)
+        outcome
     }
 
     /// `replaces_fragments` lets it pass a full share, because it frees as much as it takes.
@@ -191,7 +206,7 @@ impl Agent {
             return Ok(Arrival::Record);
         }
         let name = identity(&bundle);
-        let placeholder = self.placeholder_for(&name).filter(|_| age != UNKNOWN_AGE);
+        let placeholder = self.placeholder_for(&name);
         if placeholder.is_none() && self.spool.knows(&name) {
             return Ok(Arrival::Copy(name));
         }
@@ -217,12 +232,12 @@ impl Agent {
         if hop == Some(Hop::Application) && class == Some(Class::Task) && !self.spool.has_room_to_remember_a_task() {
             return Err(Rejection::Full);
         }
+        if !replaces_fragments && !self.is_awaited(&name) {
+            self.require_room(kind_of(&self.routes, origin, &bundle))?;
+        }
         if let Some(ticket) = placeholder {
             let parcel = Parcel { ticket, ..self.parcel(name, origin, millis(age), None) };
             return self.take_place(parcel, &bundle).map(|()| Arrival::New(name));
-        }
-        if !replaces_fragments {
-            self.require_room(kind_of(&self.routes, origin, &bundle))?;
         }
         self.hold(origin, &bundle, age, None).map(|_| Arrival::New(name))
     }

@@ -46,7 +46,7 @@ impl Agent {
         arrived.insert(span.clone());
         if !arrived.covers(0..total) {
             let room = self.require_room(kind_of(&self.routes, origin, &fragment));
-            room.or_else(|full| self.may_overrun(origin, set).then_some(()).ok_or(full))?;
+            room.or_else(|full| (self.is_awaited(&whole) || self.may_overrun(origin, set)).then_some(()).ok_or(full))?;
             self.hold(origin, &fragment, age, Some(set))?;
             self.joining.insert(set, arrived);
             return Ok(Arrival::Part { whole, is_new: true });
@@ -128,7 +128,7 @@ impl Agent {
     }
 }
 
-fn identity_of_whole(fragment: &Bundle) -> Digest {
+pub(super) fn identity_of_whole(fragment: &Bundle) -> Digest {
     let id = Id { fragment_info: None, ..fragment.primary.id.clone() };
     identity(&Bundle::new(id, Eid::Null, Eid::Null, Duration::ZERO, Vec::new()))
 }

@@ -153,9 +153,44 @@ fn a_task_that_is_refused_after_a_pause_may_come_again_in_fragments() {
 
 #[test]
 fn a_refused_task_that_is_not_offered_again_never_runs_and_gives_up_its_place() {
-    let (mut rig, _) = paused_among_tasks();
-    rig.wait(120 * SECOND);
-    assert_eq!(rig.bodies_sent_to_mesh(), [[3]]);
+    for restarts in [false, true] {
+        let (mut rig, _) = paused_among_tasks();
+        rig.wait(HOUR - 200 * SECOND);
+        restarts.then(|| rig.lose_power());
+        rig.wait(190 * SECOND);
+        assert!(rig.sent_to_mesh().is_empty());
+        rig.wait(7 * SECOND);
+        assert_eq!(rig.bodies_sent_to_mesh(), [[3]]);
+    }
+}
+
+#[test]
+fn a_task_whose_fragments_are_refused_after_a_pause_keeps_its_place() {
+    let mut rig = Rig::new("", TASKS, "");
+    let fragments = bundle("ipn:100.1", "ipn:41.1", 1, &payload(1000)).encode_fragments(600).unwrap();
+    rig.now.mono += 3 * SECOND;
+    rig.agent.keep_time(rig.now);
+    fragments.iter().for_each(|it| assert_eq!(rig.agent.receive(Sender::Peer(0), it), Err(Rejection::Full)));
+    rig.wait(2 * SECOND);
+    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 2, b"land")).unwrap();
+    fragments.iter().for_each(|it| _ = rig.agent.receive(Sender::Peer(0), it).unwrap());
+    assert_eq!(rig.bodies_sent_to_mesh(), [payload(1000), b"land".to_vec()]);
+}
+
+#[test]
+fn tasks_that_a_full_spool_refuses_keep_their_order_however_they_are_offered_again() {
+    let mut rig = Rig::new("spool_bytes = 1000000\nmax_bundle_bytes = 65536", TASKS, "");
+    let bodies: Vec<_> = (0..400_u64).map(|number| number.to_be_bytes().repeat(500)).collect();
+    let mut owed: Vec<_> =
+        (0..).zip(&bodies).map(|(number, body)| bundle("ipn:100.1", "ipn:41.1", number, body)).collect();
+    let mut sent = Vec::new();
+    for round in 0..400 {
+        owed.retain(|task| rig.receive(0, task).is_err());
+        assert!(round > 0 || owed.len() > 300);
+        owed.reverse();
+        sent.extend(rig.bodies_sent_to_mesh());
+    }
+    assert!(sent == bodies, "{} were sent, or not in order", sent.len());
 }
 
 #[test]
