@@ -233,7 +233,6 @@ def test_a_backlog_that_no_earlier_start_was_given_is_sent_whole_and_in_order(ri
     assert [reply["key"] for reply in broker.on("reply") if "refused" in reply and reply["key"] != "probe"] == []
 
 
-@pytest.mark.xfail(reason="a limit: a post cannot tell a crash from a restored copy", raises=AssertionError)
 def test_a_task_that_was_on_its_way_to_a_post_that_crashed_is_not_passed_by_the_next(rig, broker):
     broker.start_post()
     broker.await_subscription()

@@ -116,7 +116,11 @@ def test_the_bridge_works_with_a_broker_that_takes_the_username_for_the_client_i
     assert_carries_both_ways_through_a_restart(rig, broker, broker.start_post(port=port))
 
 
-@pytest.mark.xfail(reason="a limit: only the broker knows that it repeats a publication", raises=AssertionError)
+def test_a_copy_of_a_post_sends_no_task_again_though_the_broker_says_yes_to_every_unsubscription(rig, broker):
+    disguise = Disguise(broker, lambda kind, body: body[:-1] + b"\0" if kind == UNSUBACK else body)
+    test_mqtt_acks.assert_a_copy_refuses_what_its_original_sent(rig, broker, disguise)
+
+
 def test_a_copy_of_a_post_sends_no_task_again_though_the_broker_marks_no_repeats(rig, broker):
     test_mqtt_acks.assert_a_copy_refuses_what_its_original_sent(rig, broker, Disguise(broker, hides_repeats=True))
 

@@ -411,11 +411,19 @@ def test_an_acceptance_comes_though_the_broker_is_killed_while_the_node_is_accep
     post = broker.start_post(port=link.port)
     broker.await_subscription()
     leave_and_have_the_broker_save(rig, broker)
-    link.has_given = lambda given: b"evacuate" in given and link.cut_for_good()
+
+    def cut_as_the_order_begins(_):
+        until = time.monotonic() + 0.5
+        while link.is_up and time.monotonic() < until:
+            if texts_of_tasks(post):
+                link.cut_for_good()
+
+    link.has_given = cut_as_the_order_begins
+    link.passes = lambda sent, _: b'"key":"all"' not in sent or link.cut_for_good()
     publish_as_another(broker, {"members": members, "key": "all", "lifetime_s": 600, "text": "evacuate"})
-    eventually(lambda: texts_of_tasks(post))
+    eventually(lambda: texts_of_tasks(post) and not link.is_up)
     restart_the_broker_and_return(broker, signal.SIGKILL)
-    link.is_up = True
+    link.has_given, link.passes, link.is_up = lambda _: None, lambda *_: True, True
     assert "refused" not in eventually(lambda: broker.replies("all"))[0]
 
 
@@ -448,11 +456,79 @@ def test_a_repeat_that_waits_for_a_subscriber_withholds_no_expiry_report(rig, br
     eventually(lambda: "expired" in outcomes(post, task))
 
 
-def test_tasks_and_orders_that_have_come_wait_for_no_answer_from_the_broker(rig, broker):
-    link = Link(broker)
+def test_tasks_and_orders_that_have_come_are_not_refused_because_another_senders_overtake_them(rig, broker):
+    def send_another_during_each_wait(sent, _):
+        if b"/mark/" in sent:
+            waits.append(post.send(Outgoing(3, "local", "task")))
+        return True
+
+    link, waits = Link(broker), []
     post = broker.start_post(port=link.port)
     broker.await_subscription()
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    keys = [f"task {number}" for number in range(200)]
+    for key in keys:
+        broker.publish(task(key))
+    broker.publish({"members": [3], "key": "all", "lifetime_s": 600, "text": "all"})
+    link.passes = send_another_during_each_wait
+    rig.nodes[1].send_signal(signal.SIGCONT)
+    eventually(lambda: broker.replies("all"))
+    assert [reply for reply in broker.on("reply") if "refused" in reply and reply["key"] != "probe"] == []
+    drone = rig.start(3)
+    assert waits and [body for body in run_until(drone, "all") if body != "local"] == [*keys, "all"]
+
+
+def run_until(device, last, position=None):
+    bodies = []
+    while last not in bodies:
+        page = eventually(lambda at=position: (page := device.read_inbox(at)).items and page)
+        bodies, position = bodies + [entry.body.decode() for entry in page.items], page.next
+    return bodies
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_backlog_of_tasks_keeps_its_order_through_restarts_of_the_post(rig, broker, how):
+    broker.start_post()
+    drone = rig.start(3)
+    broker.await_subscription()
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    keys = [f"task {number}" for number in range(600)]
+    for key in keys:
+        broker.publish(task(key))
+    rig.nodes[1].send_signal(signal.SIGCONT)
+    for key in keys[25::200]:
+        eventually(lambda key=key: broker.replies(key))
+        rig.nodes[1].send_signal(how)
+        rig.nodes[1].wait()
+        rig.restart(1)
+    eventually(lambda: broker.replies(keys[-1]))
+    assert [reply for reply in broker.on("reply") if "refused" in reply and reply["key"] != "probe"] == []
+    assert run_until(drone, keys[-1]) == keys
+
+
+def crash_while_it_waits_for_the_broker(rig, broker, request):
+    link = Link(broker)
+    broker.start_post(port=link.port)
+    broker.await_subscription()
+    broker.publish(task("first"))
+    eventually(lambda: broker.replies("first"))
     link.passes = lambda *_: False
-    broker.publish(task("climb"))
-    broker.publish({"members": [3], "key": "all", "lifetime_s": 600, "text": "land"})
-    eventually(lambda: texts_of_tasks(post) == ["climb", "land"])
+    broker.publish(request)
+    files = (rig.home(1) / "post").rglob
+    eventually(lambda: any(b"climb" in it.read_bytes() for it in files("*") if it.is_file()))
+    rig.kill(1)
+    link.passes = lambda *_: True
+    rig.restart(1)
+    broker.publish(task("land"))
+    assert run_until(rig.start(3), "land") == ["first", "climb", "land"]
+
+
+def test_a_task_that_waited_for_the_broker_as_the_post_crashed_is_sent_in_its_turn(rig, broker):
+    crash_while_it_waits_for_the_broker(rig, broker, task("climb"))
+
+
+@pytest.mark.xfail(reason="an open bug: an order is not booked before that wait", raises=AssertionError)
+def test_an_order_that_waited_for_the_broker_as_the_post_crashed_is_sent_in_its_turn(rig, broker):
+    crash_while_it_waits_for_the_broker(
+        rig, broker, {"members": [3], "key": "climb", "lifetime_s": 600, "text": "climb"}
+    )

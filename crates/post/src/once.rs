@@ -8,15 +8,21 @@ use embermesh_daemon::http::Failure;
 
 use crate::orders::Desk;
 
+/// For one task. Any other for its device lapses a booking while that is being saved.
+pub const MOST_BOOKINGS: usize = 16;
+
 type Answer<T> = Result<Result<T, Refusal>, Failure>;
 
 /// The message has a key, which stands for it for `memory` from its first try.
 pub async fn submit(desk: &impl Desk, message: &Submission, memory: Duration) -> Answer<MessageId> {
-    match try_once(desk, message, memory).await? {
-        // A booking that has lapsed was never used, so the message can have another. A caller that keeps its own must get that.
-        Err(Refusal::BookingLapsed) if message.envelope.booking.is_none() => try_once(desk, message, memory).await,
-        answer => Ok(answer),
+    for _ in 1..MOST_BOOKINGS {
+        match try_once(desk, message, memory).await? {
+            // A booking that has lapsed was never used, so the message can have another. A caller that keeps its own must get that.
+            Err(Refusal::BookingLapsed) if message.envelope.booking.is_none() => {}
+            answer => return Ok(answer),
+        }
     }
+    try_once(desk, message, memory).await
 }
 
 async fn try_once(desk: &impl Desk, message: &Submission, memory: Duration) -> Answer<MessageId> {
@@ -26,6 +32,11 @@ async fn try_once(desk: &impl Desk, message: &Submission, memory: Duration) -> A
     };
     // Tasks must not wait for a failing folder, and the node's keys cover a retry unless its disk fails too.
     let _ = desk.save().await;
+    submit_as(desk, message, booking).await
+}
+
+/// The `booking` is from [`book`], and has been saved.
+pub async fn submit_as(desk: &impl Desk, message: &Submission, booking: Booking) -> Answer<MessageId> {
     let envelope =
         Envelope { booking: message.envelope.booking.or(Some(booking.with_brief_key())), ..message.envelope.clone() };
     let refusal = match desk.call(Request::Submit(vec![Submission { envelope, body: message.body.clone() }])).await? {
@@ -44,7 +55,7 @@ async fn try_once(desk: &impl Desk, message: &Submission, memory: Duration) -> A
 }
 
 /// Finds the message's booking, or makes one and keeps it.
-async fn book(desk: &impl Desk, message: &Submission, memory: Duration) -> Answer<Booking> {
+pub async fn book(desk: &impl Desk, message: &Submission, memory: Duration) -> Answer<Booking> {
     let keep = |&booking: &Booking| {
         desk.with(|picture, now| picture.bookings.keep(key_of(message).clone(), booking, now.plus(memory)));
     };
@@ -58,6 +69,6 @@ async fn book(desk: &impl Desk, message: &Submission, memory: Duration) -> Answe
     }
 }
 
-fn key_of(message: &Submission) -> &String {
+pub fn key_of(message: &Submission) -> &String {
     message.envelope.key.as_ref().expect("only a message with a key is submitted once")
 }

@@ -1,6 +1,6 @@
 //! What has been published and awaits a consumer's acknowledgement, and when to publish it again.
 //!
-//! Nothing here is stored. After a restart an item is published again, and its consumer answers again.
+//! Only the acknowledged parts of messages are stored. After a restart the rest is published again, and answered again.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -219,6 +219,24 @@ impl Acks {
         let state = self.state();
         let had = state.awaited.get(&Name::of(item)).and_then(|it| it.had.iter().find(|had| had.contains(&offset)));
         had.map_or(offset, |had| had.end)
+    }
+
+    /// What a consumer has acknowledged of a message, unless that is nothing or all.
+    pub fn parts_had(&self, item: &Item) -> Option<Vec<Range<u64>>> {
+        let state = self.state();
+        let (it, Content::Message(message, _)) = (state.awaited.get(&Name::Message(item.id))?, &item.content) else {
+            return None;
+        };
+        (1..message.len).contains(&it.had.count()).then(|| it.had.iter().collect())
+    }
+
+    /// Takes what [`Self::parts_had`] gave in an earlier start.
+    pub fn resume(&self, item: &Item, topic: &str, had: &[Range<u64>], now: Instant) {
+        let state = &mut *self.state();
+        state.published.entry(item.id.flow).or_default().insert_one(item.id.seq);
+        let resumed =
+            || Awaited { had: had.iter().cloned().collect(), pass_began: Some(now), ..Awaited::new(item, topic, now) };
+        state.awaited.entry(Name::of(item)).or_insert_with(resumed);
     }
 
     /// The items of the node's log that have been acknowledged, and not yet forgotten.

@@ -7,36 +7,34 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use embermesh_api::Submission;
-use embermesh_client::json::{Message, Problem};
+use embermesh_client::json::Problem;
 use embermesh_daemon::http::Failure;
 use futures_util::FutureExt;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::Publish;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::info;
 
 use super::acceptances::{self, Acceptances};
-use super::marks::Marks;
+use super::fence::{Fence, MOST_AT_ONCE, Pass};
+use super::marks::{Marks, Standing};
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
+use super::submitting::{Heading, RETRY_AFTER, message_in, submit};
 use super::{to_json, unclaimed};
+use crate::Post;
 use crate::clock::Moment;
-use crate::http::groups::{NewOrder, OrderView};
 use crate::troubles::Part;
-use crate::{Post, once};
 
 /// Well under what the session reads, so a payload within it was not cut short.
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
 pub const KEY_MEMORY: Duration = Duration::from_secs(3600);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
 const CATCH_UP_EVERY: Duration = Duration::from_secs(60);
@@ -46,13 +44,15 @@ pub struct Lasting {
     marks: Marks,
     /// Whether this post has begun to subscribe for a claim that it has yet to make.
     is_claiming: AtomicBool,
+    /// Whether it has hung up once, to see if the broker marks its repeats.
+    has_tried_broker: AtomicBool,
     /// Held from when a request goes to the node until its acceptance is kept.
     submitting: Arc<Mutex<()>>,
 }
 
 impl Lasting {
     pub fn new(marks: Marks) -> Self {
-        Self { marks, is_claiming: false.into(), submitting: Arc::default() }
+        Self { marks, is_claiming: false.into(), has_tried_broker: false.into(), submitting: Arc::default() }
     }
 }
 
@@ -69,12 +69,14 @@ pub struct Inward {
     is_outclaimed: bool,
     lasting: Arc<Lasting>,
     acceptances: Acceptances,
+    fence: Fence,
 }
 
 impl Inward {
     pub fn new(post: Post, topic: &str, client_id: &str, may_send: bool, lasting: Arc<Lasting>) -> Self {
         Self {
             acceptances: Acceptances::new(post.clone(), format!("{topic}/reply")),
+            fence: Fence::new(post.clone(), lasting.marks.clone()),
             post,
             client_id: client_id.to_owned(),
             topic: topic.to_owned(),
@@ -257,7 +259,9 @@ impl Inward {
         let (acceptances, marks) = (&self.acceptances, &self.lasting.marks);
         // Marks are of use only to a post that takes tasks, and a broker need not allow any other their topics.
         let leaves_marks = self.objection.is_none();
-        let have_parted = leaves_marks && marks.have_parted(broker).await?;
+        let standing = if leaves_marks { marks.check(broker).await? } else { Standing::Unknown };
+        self.post.with(|picture, _| picture.intake.note_check(standing == Standing::InStep));
+        let have_parted = standing == Standing::Parted;
         drop(self.lasting.submitting.lock().await);
         let owed = acceptances.owed(have_parted);
         if have_parted {
@@ -306,6 +310,13 @@ impl Inward {
                 // A broker sends its repeats first.
                 let is_new = |it: &Publish| !it.dup && it.qos != QoS::AtMostOnce;
                 if next.as_ref().map_or(is_subscribed.load(Relaxed), is_new) && catch_up_at <= Instant::now() {
+                    if leaves_marks
+                        && next.as_ref().is_some_and(|it| it.topic == self.send_topic)
+                        && self.post.with(|picture, _| picture.intake.has_doubts())
+                        && !self.lasting.has_tried_broker.swap(true, Relaxed)
+                    {
+                        bail!("this post connects once more, to see whether the broker marks what it repeats");
+                    }
                     catch_up_at = Instant::now() + CATCH_UP_EVERY;
                     replies.push(self.catch_up(broker).boxed());
                 }
@@ -330,15 +341,16 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let mut taking = pin!(self.take(broker, publication));
+                    let behind = publications.peek(MOST_AT_ONCE - 1);
+                    let mut taking = pin!(self.answer(&publication, leaves_marks.then_some(broker), &behind));
                     let reply = loop {
                         tokio::select! {
                             biased;
                             Some(sent) = replies.next() => sent?,
-                            reply = &mut taking => break reply,
+                            reply = &mut taking => break reply?,
                         }
                     };
-                    replies.push(reply.boxed());
+                    replies.push(self.reply(broker, &publication, &reply).boxed());
                 }
             }
         };
@@ -356,7 +368,7 @@ impl Inward {
                 ended = &mut unsubscribed, if !has_ended => has_ended = ended.map(|_| true)?,
                 Some(sent) = replies.next() => sent?,
                 next = timeout(QUIET, publications.recv()) => match next {
-                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(&broker, own).await),
+                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.reply(&broker, &own, &self.answer(&own, None, &[]).await?)),
                     // The last acknowledgement arrives before this does.
                     Err(_) if is_answered => return broker.unsubscribe(&self.send_topic).await.map(drop),
                     _ => {}
@@ -365,14 +377,19 @@ impl Inward {
         }
     }
 
-    /// Returns once the node has accepted or refused the publication. The future then waits for the broker.
-    async fn take<'a>(&'a self, broker: &'a Broker, publication: Publish) -> impl Future<Output = Result<()>> + 'a {
+    /// Sends the reply and the acknowledgement at once. The future waits for the broker.
+    fn reply<'a>(
+        &'a self,
+        broker: &'a Broker,
+        publication: &Publish,
+        reply: &Value,
+    ) -> impl Future<Output = Result<()>> + use<'a> {
         if publication.topic != self.send_topic {
             // A lasting session remembers the topics of earlier settings.
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
-        let (topic, reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
-        let (full, short) = (to_json(&reply), acceptances::short_form(&reply).as_ref().map(to_json));
+        let topic = format!("{}/reply", self.topic);
+        let (full, short) = (to_json(reply), acceptances::short_form(reply).as_ref().map(to_json));
         let key = reply["key"].as_str().unwrap_or_default().to_owned();
         let (reply, fallback) = match short {
             Some(short) if !broker.may_fit(&topic, &full) => (short, None),
@@ -381,9 +398,9 @@ impl Inward {
         // The reply goes first, so a broker that has the acknowledgement has the reply too. But one that refuses replies
         // may hang up on them, and would bring the same publication back for ever.
         let is_refusing = self.post.troubles.has(Part::Replies);
-        is_refusing.then(|| broker.acknowledge(&publication));
+        is_refusing.then(|| broker.acknowledge(publication));
         let sent = broker.publish(&topic, reply);
-        (!is_refusing).then(|| broker.acknowledge(&publication));
+        (!is_refusing).then(|| broker.acknowledge(publication));
         async move {
             let verdict = match (sent.await?, fallback) {
                 (Verdict::TooLarge, Some(short)) => {
@@ -397,54 +414,78 @@ impl Inward {
         }
     }
 
-    async fn answer(&self, publication: &Publish) -> Value {
-        #[derive(Default, Deserialize)]
-        struct Heading {
-            key: Option<String>,
-            group: Option<IgnoredAny>,
-            members: Option<IgnoredAny>,
-            #[serde(alias = "bookings")]
-            booking: Option<IgnoredAny>,
+    /// Returns once the node has accepted or refused the publication. It first crosses the fence, if a `broker` has marks.
+    async fn answer(&self, publication: &Publish, broker: Option<&Broker>, behind: &[Publish]) -> Result<Value> {
+        let heading = Heading::of(&publication.payload);
+        if let Some(refusal) = self.refusal_of(publication, &heading) {
+            acceptances::note_reply(&self.post, &refusal);
+            return Ok(refusal);
         }
-        let payload = crate::without_byte_order_mark(&publication.payload);
-        let Heading { key, group, members, booking } = serde_json::from_slice(payload).unwrap_or_default();
-        let (may_predate_start, was_taken) = self.post.with(|picture, now| {
+        // A booking of the publisher's own makes any repeat the same message.
+        let (Some(broker), Some(key), None) = (broker, &heading.key, heading.booking) else {
+            return Ok(self.send(publication, Pass::Free).await);
+        };
+        let pass = if heading.is_order() {
+            let is_known = self.post.with(|picture, _| picture.groups.orders.contains_key(key));
+            if is_known { Pass::Free } else { self.fence.pass_unbooked(broker, key).await? }
+        } else if let Ok(message) = message_in(&publication.payload) {
+            let behind = (0..behind.len()).map_while(|index| self.plain_message_in(&behind[index]));
+            self.fence.pass_message(broker, &message, behind).await?
+        } else {
+            Pass::Free
+        };
+        let reply = self.send(publication, pass.clone()).await;
+        if matches!(pass, Pass::Booked(_)) && reply["refused"]["cause"] == "booking_lapsed" {
+            return Ok(self.send(publication, self.fence.pass_unbooked(broker, key).await?).await);
+        }
+        Ok(reply)
+    }
+
+    /// A message that can be booked ahead of its turn.
+    fn plain_message_in(&self, publication: &Publish) -> Option<Submission> {
+        let heading = Heading::of(&publication.payload);
+        let is_plain = publication.topic == self.send_topic && !heading.is_order() && heading.booking.is_none();
+        (is_plain && self.refusal_of(publication, &heading).is_none()).then(|| message_in(&publication.payload).ok())?
+    }
+
+    /// The reply to a publication that must not go to the node.
+    fn refusal_of(&self, publication: &Publish, Heading { key, booking, .. }: &Heading) -> Option<Value> {
+        let (may_have_been_sent, was_taken) = self.post.with(|picture, now| {
             let caught_up = picture.intake.caught_up();
             // The time in which the broker could not repeat it does not count against its key.
             let was_taken = key.as_ref().filter(|_| publication.dup).is_some_and(|key| {
                 picture.bookings.renew(key, caught_up.unwrap_or(Moment(0)), now)
                     || picture.groups.orders.contains_key(key)
             });
-            (picture.intake.may_predate_start(&publication.payload), was_taken)
+            (picture.intake.may_have_been_sent(key.as_ref(), &publication.payload), was_taken)
         });
-        if publication.dup && may_predate_start && !was_taken && booking.is_none() {
+        if publication.dup && may_have_been_sent && !was_taken && booking.is_none() {
             let why = "the broker first gave this to an earlier start of this post, which may have sent it";
-            let reply = unclaimed::in_doubt(key.as_ref(), why);
-            acceptances::note_reply(&self.post, &reply);
-            return reply;
+            return Some(unclaimed::in_doubt(key.as_ref(), why));
         }
         let objection = if was_taken && !publication.retain {
             // Whatever has changed since, a refusal might be untrue.
-            None
+            return None;
         } else if publication.topic != self.send_topic {
             let topic = String::from_utf8_lossy(&publication.topic);
-            Some(format!("it was published on {topic}, and this post now listens on {}", self.send_topic))
+            format!("it was published on {topic}, and this post now listens on {}", self.send_topic)
         } else if publication.retain {
-            Some("a retained message would be sent again at every connection".into())
-        } else if payload.len() > MAX_PAYLOAD_BYTES {
-            Some(format!("a payload may have {MAX_PAYLOAD_BYTES} bytes"))
+            "a retained message would be sent again at every connection".into()
+        } else if crate::without_byte_order_mark(&publication.payload).len() > MAX_PAYLOAD_BYTES {
+            format!("a payload may have {MAX_PAYLOAD_BYTES} bytes")
         } else {
-            self.objection.clone()
+            self.objection.clone()?
         };
-        let is_order = group.or(members).is_some();
-        let (post, payload) = (self.post.clone(), publication.payload.slice_ref(payload));
+        Some(json!({ "key": key, "refused": Problem::from(Failure::bad_request(objection)) }))
+    }
+
+    async fn send(&self, publication: &Publish, pass: Pass) -> Value {
+        let (post, payload) = (self.post.clone(), publication.payload.clone());
         let submitting = self.lasting.submitting.clone().lock_owned().await;
         // The connection may end while the node accepts it, and a broker that was killed will not ask again.
         let answered = tokio::spawn(async move {
-            let outcome = match objection {
-                Some(objection) => Err(Failure::bad_request(objection).into()),
-                None => submit(&post, &payload, is_order).await,
-            };
+            let (key, outcome) = (Heading::of(&payload).key, submit(&post, &payload, pass).await);
+            key.iter().for_each(|key| post.with(|picture, _| picture.intake.forget_unbooked(key)));
             let reply = outcome.unwrap_or_else(|problem| json!({ "key": key, "refused": problem }));
             acceptances::note_reply(&post, &reply);
             drop(submitting);
@@ -457,35 +498,4 @@ impl Inward {
             Err(ended) => std::panic::resume_unwind(ended.into_panic()),
         }
     }
-}
-
-async fn submit(post: &Post, payload: &[u8], is_order: bool) -> Result<Value, Problem> {
-    loop {
-        let outcome = if is_order { send_order(post, payload).await } else { send_message(post, payload).await };
-        match outcome.map_err(Problem::from) {
-            // It may have taken effect, so it can be called neither accepted nor refused.
-            // But an order needs the post's folder, and tasks that need only the node must not wait behind it.
-            Err(problem) if problem.cause == "unavailable" && !(is_order && post.troubles.has(Part::Folder)) => {
-                sleep(RETRY_AFTER).await;
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
-async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
-    let message: Message = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
-    let key =
-        message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
-    // The publisher cannot know whether the broker has given this before, and a broker does not mark every repeat.
-    let submission = Submission::try_from(Message { first_try: false, ..message }).map_err(Failure::bad_request)?;
-    let id = once::submit(post, &submission, KEY_MEMORY).await??;
-    Ok(json!({ "key": key, "id": id }))
-}
-
-async fn send_order(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
-    let order: NewOrder = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
-    let key = order.key.clone();
-    post.send_order(order).await?;
-    Ok(json!(OrderView::current(post, &key).await?))
 }

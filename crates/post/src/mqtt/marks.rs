@@ -1,8 +1,11 @@
-//! Shows when the broker has gone back to an older state.
+//! Shows when the broker or the post's folder has gone back to an older state.
 //!
 //! A *mark* is a subscription to a topic on which nobody publishes. The broker saves it along with its queues, no other
 //! client sees it, and the answer to an unsubscription says whether it was there. So asking uses a mark up, and one whose
 //! answer was lost looks the next time like one that the broker has lost.
+//!
+//! A broker that goes back has old marks again, which would vouch for an old copy of the folder. So a post that notices it
+//! leaves a *scar*: a mark with the next number, which stays.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -17,6 +20,15 @@ use crate::picture::marks::{Marker, Trail};
 /// So many answers in a row must be lost before a sound broker is taken to have gone back.
 const TWINS: usize = 3;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    /// This folder has left the broker's latest marks.
+    InStep,
+    /// One of the two has gone back.
+    Parted,
+    Unknown,
+}
+
 #[derive(Clone)]
 pub struct Marks {
     post: Post,
@@ -27,14 +39,32 @@ impl Marks {
     pub fn new(post: Post, prefix: &str) -> Self {
         post.with(|picture, _| {
             if picture.trails.get(&Marker::Intake).is_none_or(|trail| trail.prefix != prefix) {
-                picture.trails.insert(Marker::Intake, Trail { prefix: prefix.into(), marks: Vec::new() });
+                picture.trails.insert(Marker::Intake, Trail { prefix: prefix.into(), ..Trail::default() });
             }
         });
         Self { post }
     }
 
+    pub async fn check(&self, broker: &Broker) -> Result<Standing> {
+        let (has_marks, have_parted) = (!self.all().is_empty(), self.have_parted(broker).await?);
+        let scar = self.read(|trail| trail.scar.wrapping_add(1));
+        // This also finds out a broker that says yes to every unsubscription.
+        let is_scarred = self.take(broker, scar.into()).await?;
+        if have_parted || is_scarred {
+            tokio::try_join!(self.put(broker, scar.into()), self.take(broker, scar.wrapping_add(1).into()))?;
+            self.edit(|trail| trail.scar = scar);
+        }
+        Ok(if have_parted {
+            Standing::Parted
+        } else if has_marks && !is_scarred {
+            Standing::InStep
+        } else {
+            Standing::Unknown
+        })
+    }
+
     /// Whether the broker lacks every mark that [`Self::renew`] has left.
-    pub async fn have_parted(&self, broker: &Broker) -> Result<bool> {
+    async fn have_parted(&self, broker: &Broker) -> Result<bool> {
         let marks = self.all();
         for &mark in marks.iter().rev() {
             if self.take(broker, mark).await? {

@@ -4,6 +4,7 @@
 mod acceptances;
 mod acks;
 mod allowance;
+mod fence;
 mod inward;
 mod items;
 mod leftovers;
@@ -13,6 +14,7 @@ mod packets;
 mod publisher;
 mod requests;
 mod session;
+mod submitting;
 mod unclaimed;
 
 use std::convert::Infallible;
@@ -197,7 +199,10 @@ fn sieve(post: Post, root: &str, acks: [Arc<Acks>; 2]) -> Sieve {
     let (ack_topic, has_warned) = (format!("{root}/ack"), AtomicBool::new(false));
     Arc::new(move |publication| {
         if publication.topic != ack_topic {
-            (!publication.dup).then(|| post.with(|picture, _| picture.intake.note_first_given(&publication.payload)));
+            if !publication.dup && publication.qos != QoS::AtMostOnce {
+                publication.dup =
+                    post.with(|picture, _| picture.intake.note_given_as_new(&publication.payload, publication.pkid));
+            }
             return false;
         }
         match Ack::parse(&publication.payload) {

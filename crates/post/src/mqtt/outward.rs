@@ -323,10 +323,8 @@ impl Reader {
             _ => None,
         });
         let messages: Vec<_> = messages.collect();
-        // A message that ended unanswered is in doubt, and its source must not wait for the head of the inbox to hear that.
-        let is_unanswered =
-            |item: &Item| item.kind() == Kind::Skipped && self.publisher.acks.may_have_published(item.id);
-        let skipped: Vec<_> = early.iter().filter(|item| is_unanswered(item)).map(|item| item.id).collect();
+        // The source of a message that was cancelled or ended unanswered must not wait for the head of the inbox to hear that.
+        let skipped: Vec<_> = early.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect();
         let passes_any = !(skipped.is_empty() && messages.is_empty());
         if !skipped.is_empty() {
             // Their notices have been put by.

@@ -18,7 +18,7 @@ use super::packets::Verdict;
 use super::session::Broker;
 use crate::Post;
 use crate::clock::Moment;
-use crate::picture::Log;
+use crate::picture::{Log, Picture};
 use crate::troubles::Part;
 
 const FIRST_WAVE_BYTES: usize = 128 << 10;
@@ -98,6 +98,21 @@ impl Publisher {
         self.acks.forget(item);
         self.leftovers.pass(item);
         self.offsets.remove(&item.id);
+        self.post.with(|picture, _| picture.parts_had.remove(&item.id));
+    }
+
+    /// Saves which parts of a message are acknowledged, or after a restart recalls that.
+    fn keep_parts(&self, item: &Item, topic: &str, now: Moment) {
+        let (Some(left), had) = (item.time_left(now), self.acks.parts_had(item)) else { return };
+        self.post.with(|Picture { parts_had, .. }, _| match (had, parts_had.get(&item.id)) {
+            (Some(had), saved) if saved.is_none_or(|(saved, _)| *saved != had) => {
+                parts_had.insert(item.id, (had, now.plus(left)));
+                let ended: Vec<_> = parts_had.iter().filter(|(_, (_, end))| *end < now).map(|(&id, _)| id).collect();
+                ended.iter().for_each(|id| _ = parts_had.remove(id));
+            }
+            (None, Some((saved, _))) => self.acks.resume(item, topic, saved, Instant::now()),
+            _ => {}
+        });
     }
 
     /// Nothing waits any more.
@@ -215,6 +230,7 @@ impl Publisher {
                 continue;
             }
             let topic = item.topic(&self.root);
+            self.keep_parts(item, &topic, moment);
             let rest = if self.refused_at.contains_key(&topic) { REFUSED_REST } else { KIND_REST };
             let is_resting = self.resting_until.contains_key(&topic)
                 || self.kind_refused_at.get(&item.kind()).is_some_and(|&at| now < at + rest);

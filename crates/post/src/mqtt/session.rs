@@ -1,6 +1,6 @@
 //! One MQTT 5 connection. It uses only the library's codec, to tie each acknowledgement to its message.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::os::fd::AsFd;
 use std::pin::pin;
@@ -48,7 +48,7 @@ const SOUND_AFTER: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 
 /// Sees each publication as it arrives, on any connection, and returns whether that has dealt with it.
-pub type Sieve = Arc<dyn Fn(&Publish) -> bool + Send + Sync>;
+pub type Sieve = Arc<dyn Fn(&mut Publish) -> bool + Send + Sync>;
 
 /// Where the broker is, and how to be let in.
 pub struct Door {
@@ -105,11 +105,22 @@ pub struct Broker {
 }
 
 /// What the broker sends. Each holds some of the room for such things.
-pub struct Publications(mpsc::UnboundedReceiver<(Publish, OwnedSemaphorePermit)>);
+pub struct Publications {
+    seen: VecDeque<(Publish, OwnedSemaphorePermit)>,
+    rest: mpsc::UnboundedReceiver<(Publish, OwnedSemaphorePermit)>,
+}
 
 impl Publications {
     pub async fn recv(&mut self) -> Option<Publish> {
-        self.0.recv().await.map(|(publication, _)| publication)
+        let next = if self.seen.is_empty() { self.rest.recv().await } else { self.seen.pop_front() };
+        next.map(|(publication, _)| publication)
+    }
+
+    /// The next ones, as far as they have come. They stay in the queue.
+    pub fn peek(&mut self, most: usize) -> Vec<Publish> {
+        let lacking = most.saturating_sub(self.seen.len());
+        self.seen.extend(std::iter::from_fn(|| self.rest.try_recv().ok()).take(lacking));
+        self.seen.iter().map(|(publication, _)| publication.clone()).collect()
     }
 }
 
@@ -178,7 +189,8 @@ impl Session {
         let can_retain = terms.and_then(|it| it.retain_available) != Some(0);
         let (packets, mut to_send) = mpsc::unbounded_channel();
         let (publications, received) = mpsc::unbounded_channel();
-        let (received, room) = (Publications(received), Arc::new(Semaphore::new(MOST_WAITING_BYTES)));
+        let (received, room) =
+            (Publications { seen: VecDeque::new(), rest: received }, Arc::new(Semaphore::new(MOST_WAITING_BYTES)));
         let awaited = Mutex::new(HashMap::<u16, Awaited>::new());
         let awaited = || awaited.lock().expect("nothing panics while it is held");
         let (began, pings_answered) = (Instant::now(), AtomicU64::new(0));
@@ -219,8 +231,10 @@ impl Session {
                         awaited().extract_if(is_passed).for_each(|(_, it)| _ = it.done.send(Verdict::Unheard));
                         continue;
                     }
-                    Incoming::Other(Packet::Publish(publication)) if sieve(&publication) => continue,
-                    Incoming::Other(Packet::Publish(publication)) => {
+                    Incoming::Other(Packet::Publish(mut publication)) => {
+                        if sieve(&mut publication) {
+                            continue;
+                        }
                         let bytes = publication.topic.len() + publication.payload.len() + WAITING_OVERHEAD_BYTES;
                         let _ = publications.send((publication, room.clone().acquire_many_owned(bytes as u32).await?));
                         continue;

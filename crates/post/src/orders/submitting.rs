@@ -54,8 +54,12 @@ impl<D: Desk> Attempt<'_, D> {
     pub async fn submit(&self, members: &[NodeId], given: Option<&[Booking]>) -> Result<ByMember<MessageId>, Failure> {
         let mut answers = self.submit_once(members, given).await?;
         // A booking that has lapsed was never used, so the message can have another.
-        let lapsed: Vec<_> = members.iter().copied().filter(|to| answers[to] == Err(Refusal::BookingLapsed)).collect();
-        if given.is_none() && !lapsed.is_empty() {
+        for _ in 1..crate::once::MOST_BOOKINGS {
+            let lapsed: Vec<_> =
+                members.iter().copied().filter(|to| answers[to] == Err(Refusal::BookingLapsed)).collect();
+            if given.is_some() || lapsed.is_empty() {
+                break;
+            }
             answers.extend(self.submit_once(&lapsed, None).await?);
         }
         Ok(answers)

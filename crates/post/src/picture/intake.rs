@@ -1,6 +1,6 @@
 //! What the MQTT bridge must remember of the publications that it has taken, since a broker repeats them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,16 @@ const MOST_FIRST_GIVEN: usize = 100_000;
 pub struct Intake {
     /// Its one row says when the broker last had nothing more to repeat. It is `None` until that has happened.
     caught_up: Table<(), Option<Moment>>,
-    /// The digests of what the broker has given for the first time in this start, until this start has caught up.
-    first_given: Option<HashSet<blake3::Hash>>,
+    /// The digests and packet ids of what the broker has given as new in this start, until this start has caught up.
+    first_given: Option<HashMap<blake3::Hash, Given>>,
+    /// It has a row unless the folder may be an old copy that has not caught up since.
+    is_latest: Table<(), ()>,
+    /// Whether this start has asked the broker about that.
+    is_checked: bool,
+    /// The keys of requests that may be sent though this folder has no booking for them.
+    unbooked: Table<String, ()>,
+    /// Those of them that an earlier start has left.
+    inherited: HashSet<String>,
     /// For each topic, whether the last claim to come through the broker's queue was another post's.
     pub is_ceded: Table<String, bool>,
     /// The topics that are ceded only because no claim has come through the queue yet.
@@ -23,6 +31,12 @@ pub struct Intake {
     pub left: Table<String, Moment>,
     /// The latest reply under each key, unless that was a refusal.
     pub acceptances: Table<String, Acceptance>,
+}
+
+struct Given {
+    packet_id: u16,
+    /// The broker has given it as new twice, so its word counts for nothing.
+    is_suspect: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,9 +50,14 @@ pub struct Acceptance {
 
 impl Intake {
     pub fn load(saved: &[Row]) -> Result<Self> {
+        let unbooked: Table<String, ()> = Table::load("unbooked", saved)?;
         Ok(Self {
             caught_up: Table::load("caught_up", saved)?,
-            first_given: Some(HashSet::new()),
+            first_given: Some(HashMap::new()),
+            is_latest: Table::load("is_latest", saved)?,
+            is_checked: false,
+            inherited: unbooked.keys().cloned().collect(),
+            unbooked,
             is_ceded: Table::load("is_ceded", saved)?,
             unclaimed: Table::load("unclaimed", saved)?,
             left: Table::load("left", saved)?,
@@ -48,6 +67,8 @@ impl Intake {
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.caught_up.take_rows(which, out);
+        self.is_latest.take_rows(which, out);
+        self.unbooked.take_rows(which, out);
         self.is_ceded.take_rows(which, out);
         self.unclaimed.take_rows(which, out);
         self.left.take_rows(which, out);
@@ -66,18 +87,50 @@ impl Intake {
         *self.caught_up.get(&())?
     }
 
-    pub fn note_first_given(&mut self, payload: &[u8]) {
-        let given = self.first_given.as_mut().filter(|given| given.len() < MOST_FIRST_GIVEN);
-        given.map(|given| given.insert(blake3::hash(payload)));
+    /// Returns whether it is a repeat that the broker has failed to mark.
+    pub fn note_given_as_new(&mut self, payload: &[u8], packet_id: u16) -> bool {
+        let Some(all) = self.first_given.as_mut().filter(|all| all.len() < MOST_FIRST_GIVEN) else { return false };
+        let known = all.entry(blake3::hash(payload)).and_modify(|it| it.is_suspect |= it.packet_id == packet_id);
+        let given = known.or_insert(Given { packet_id, is_suspect: false });
+        given.is_suspect && given.packet_id == packet_id
     }
 
-    /// Whether a repeat may first have been given to an earlier start. Nothing shows that this folder is that start's last.
-    pub fn may_predate_start(&self, payload: &[u8]) -> bool {
-        self.first_given.as_ref().is_some_and(|given| !given.contains(&blake3::hash(payload)))
+    /// The broker has or has not shown that no post has sent more than this folder knows of.
+    pub fn note_check(&mut self, is_latest: bool) {
+        self.is_checked = true;
+        if !is_latest && self.first_given.is_some() {
+            self.is_latest.remove(&());
+        }
+    }
+
+    /// Whether [`Self::may_have_been_sent`] can hold for any request.
+    pub fn has_doubts(&self) -> bool {
+        self.first_given.is_some() && (self.may_be_a_copy() || !self.inherited.is_empty())
+    }
+
+    /// Whether an earlier start may have sent a repeat whose key has no booking here.
+    pub fn may_have_been_sent(&self, key: Option<&String>, payload: &[u8]) -> bool {
+        self.first_given.as_ref().is_some_and(|all| all.get(&blake3::hash(payload)).is_none_or(|it| it.is_suspect))
+            && (self.may_be_a_copy() || key.is_some_and(|key| self.inherited.contains(key)))
+    }
+
+    fn may_be_a_copy(&self) -> bool {
+        !self.is_checked || self.is_latest.is_empty()
+    }
+
+    pub fn note_unbooked(&mut self, key: &str) {
+        self.inherited.remove(key);
+        self.unbooked.insert(key.into(), ());
+    }
+
+    pub fn forget_unbooked(&mut self, key: &String) {
+        self.unbooked.remove(key);
     }
 
     pub fn catch_up(&mut self, moment: Moment) {
         self.caught_up.insert((), Some(moment));
         self.first_given = None;
+        self.is_latest.insert((), ());
+        self.inherited.drain().for_each(|key| _ = self.unbooked.remove(&key));
     }
 }

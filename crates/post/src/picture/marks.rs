@@ -19,4 +19,7 @@ pub struct Trail {
     /// Those that the broker may have, the oldest first.
     #[serde(default)]
     pub marks: Vec<u64>,
+    /// The number of the latest scar.
+    #[serde(default)]
+    pub scar: u8,
 }

@@ -54,6 +54,8 @@ pub struct Picture {
     pub notices: Table<MessageId, ()>,
     /// The latest offers to the broker that had no answer, with the length of each message.
     pub offers: Table<u64, Vec<(MessageId, u64)>>,
+    /// What a consumer has acknowledged of each message that goes to it in parts, and when that message ends.
+    pub parts_had: Table<MessageId, (Vec<std::ops::Range<u64>>, Moment)>,
     pub trails: Table<marks::Marker, marks::Trail>,
 }
 
@@ -99,6 +101,7 @@ impl Picture {
             bookmarks: Table::load("bookmarks", saved)?,
             notices: Table::load("notices", saved)?,
             offers: Table::load("offers", saved)?,
+            parts_had: Table::load("parts_had", saved)?,
             trails: Table::load("trails", saved)?,
         })
     }
@@ -119,6 +122,7 @@ impl Picture {
         self.notices.take_rows(which, &mut rows);
         self.bookmarks.take_rows(which, &mut rows);
         self.offers.take_rows(which, &mut rows);
+        self.parts_had.take_rows(which, &mut rows);
         self.trails.take_rows(which, &mut rows);
         rows
     }

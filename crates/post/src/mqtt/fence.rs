@@ -1,0 +1,101 @@
+//! Lets a start tell a folder that has merely crashed from a copy whose original has sent more.
+//!
+//! Between saving a request's booking and sending it, the post replaces its [marks](super::marks). So a folder whose marks
+//! the broker still has knows every request that was sent. What cannot be booked beforehand is saved as *unbooked*: an
+//! order, or a task whose booking another task has overtaken. Only a crash while that waits leaves it in doubt.
+
+use std::collections::HashMap;
+use std::sync::{Mutex, MutexGuard};
+
+use anyhow::Result;
+use embermesh_api::{Booking, Refusal, Submission};
+
+use super::inward::KEY_MEMORY;
+use super::marks::Marks;
+use super::session::Broker;
+use crate::{Post, once};
+
+/// How many requests may share one round trip to the broker.
+pub const MOST_AT_ONCE: usize = 64;
+
+/// How a request may be sent.
+#[derive(Clone)]
+pub enum Pass {
+    /// Under no other booking.
+    Booked(Booking),
+    Free,
+    Refused(Refusal),
+}
+
+/// It lasts for one connection.
+pub struct Fence {
+    post: Post,
+    marks: Marks,
+    /// By key, for the requests that have not had their turn.
+    passes: Mutex<HashMap<String, Pass>>,
+}
+
+impl Fence {
+    pub fn new(post: Post, marks: Marks) -> Self {
+        Self { post, marks, passes: Mutex::default() }
+    }
+
+    /// The messages `behind` it share the wait.
+    pub async fn pass_message(
+        &self,
+        broker: &Broker,
+        message: &Submission,
+        behind: impl Iterator<Item = Submission>,
+    ) -> Result<Pass> {
+        let key = once::key_of(message);
+        if let Some(pass) = self.passes().remove(key).or_else(|| self.booking_of(key).map(Pass::Booked)) {
+            return Ok(pass);
+        }
+        match once::book(&self.post, message, KEY_MEMORY).await {
+            Ok(Ok(booking)) => self.passes().insert(key.clone(), Pass::Booked(booking)),
+            Ok(Err(refusal)) => return Ok(Pass::Refused(refusal)),
+            Err(_) => return self.pass_unbooked(broker, key).await,
+        };
+        for next in behind.take_while(|next| self.booking_of(once::key_of(next)).is_none()) {
+            let Ok(Ok(booking)) = once::book(&self.post, &next, KEY_MEMORY).await else { break };
+            self.passes().insert(once::key_of(&next).clone(), Pass::Booked(booking));
+        }
+        self.cross(broker, key).await
+    }
+
+    /// What has overtaken one booking has most likely overtaken those behind it, so they are given up too.
+    pub async fn pass_unbooked(&self, broker: &Broker, key: &String) -> Result<Pass> {
+        self.passes().insert(key.clone(), Pass::Free);
+        for (key, pass) in self.passes().iter_mut() {
+            self.withdraw(key, &std::mem::replace(pass, Pass::Free));
+            self.post.with(|picture, _| picture.intake.note_unbooked(key));
+        }
+        self.cross(broker, key).await
+    }
+
+    async fn cross(&self, broker: &Broker, key: &String) -> Result<Pass> {
+        self.marks.renew(broker).await?;
+        Ok(self.passes().remove(key).expect("requests take their turns one at a time"))
+    }
+
+    fn withdraw(&self, key: &String, pass: &Pass) {
+        self.post.with(|picture, _| match pass {
+            Pass::Booked(_) => picture.bookings.forget(key),
+            _ => picture.intake.forget_unbooked(key),
+        });
+    }
+
+    fn booking_of(&self, key: &str) -> Option<Booking> {
+        self.post.with(|picture, now| picture.bookings.get(key, now))
+    }
+
+    fn passes(&self) -> MutexGuard<'_, HashMap<String, Pass>> {
+        self.passes.lock().expect("nothing panics while it is held")
+    }
+}
+
+impl Drop for Fence {
+    fn drop(&mut self) {
+        self.passes().iter().for_each(|(key, pass)| self.withdraw(key, pass));
+    }
+}

@@ -1,0 +1,81 @@
+//! Reads a request that has come over MQTT, and takes it to the node.
+
+use std::time::Duration;
+
+use embermesh_api::Submission;
+use embermesh_client::json::{Message, Problem};
+use embermesh_daemon::http::Failure;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::fence::Pass;
+use super::inward::KEY_MEMORY;
+use crate::http::groups::{NewOrder, OrderView};
+use crate::troubles::Part;
+use crate::{Post, once, without_byte_order_mark};
+
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// What can be read even of a request that is wrong.
+#[derive(Default, Deserialize)]
+pub struct Heading {
+    pub key: Option<String>,
+    group: Option<IgnoredAny>,
+    members: Option<IgnoredAny>,
+    #[serde(alias = "bookings")]
+    pub booking: Option<IgnoredAny>,
+}
+
+impl Heading {
+    pub fn of(payload: &[u8]) -> Self {
+        serde_json::from_slice(without_byte_order_mark(payload)).unwrap_or_default()
+    }
+
+    pub fn is_order(&self) -> bool {
+        self.group.or(self.members).is_some()
+    }
+}
+
+pub fn message_in(payload: &[u8]) -> Result<Submission, Failure> {
+    let message: Message = serde_json::from_slice(without_byte_order_mark(payload)).map_err(Failure::bad_request)?;
+    message.key.as_ref().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
+    // The publisher cannot know whether the broker has given this before, and a broker does not mark every repeat.
+    Submission::try_from(Message { first_try: false, ..message }).map_err(Failure::bad_request)
+}
+
+pub async fn submit(post: &Post, payload: &[u8], mut pass: Pass) -> Result<Value, Problem> {
+    let is_order = Heading::of(payload).is_order();
+    loop {
+        let outcome = if is_order { send_order(post, payload).await } else { send_message(post, payload, &pass).await };
+        match outcome.map_err(Problem::from) {
+            // It may have taken effect, so it can be called neither accepted nor refused.
+            // But an order needs the post's folder, and tasks that need only the node must not wait behind it.
+            Err(problem) if problem.cause == "unavailable" && !(is_order && post.troubles.has(Part::Folder)) => {
+                if let Pass::Booked(booking) = &mut pass {
+                    *booking = booking.for_first_try(false);
+                }
+                sleep(RETRY_AFTER).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn send_message(post: &Post, payload: &[u8], pass: &Pass) -> Result<Value, Failure> {
+    let message = message_in(payload)?;
+    let id = match pass {
+        Pass::Booked(booking) => once::submit_as(post, &message, *booking).await?,
+        Pass::Free => once::submit(post, &message, KEY_MEMORY).await?,
+        Pass::Refused(refusal) => Err(refusal.clone()),
+    };
+    Ok(json!({ "key": once::key_of(&message), "id": id? }))
+}
+
+async fn send_order(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
+    let order: NewOrder = serde_json::from_slice(without_byte_order_mark(payload)).map_err(Failure::bad_request)?;
+    let key = order.key.clone();
+    post.send_order(order).await?;
+    Ok(json!(OrderView::current(post, &key).await?))
+}
