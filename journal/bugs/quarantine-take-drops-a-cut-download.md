@@ -9,4 +9,6 @@ empty quarantine.
 
 **Test.** `test_take_drops_no_file_whose_download_was_cut_off`, in `clients/python/tests/test_quarantine.py`.
 
-**Cost.** None. `quarantine show` and `doubt show`, which delete nothing, still do not compare it.
+**Twins.** `quarantine show` and `doubt show` wrote a part and ended with status 0. The Rust client's downloads now ask whether a byte follows.
+
+**Cost.** One more small call for each download.

@@ -9,7 +9,7 @@ import subprocess
 import threading
 
 import pytest
-from rig import eventually
+from rig import BINARY, eventually
 
 from embermesh import Outgoing, Refused
 
@@ -61,6 +61,8 @@ def test_take_drops_no_file_whose_download_was_cut_off(rig):
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         with pytest.raises(subprocess.CalledProcessError, match="status 75"):
             rig.run("quarantine", "take", "--socket", "proxy.sock", "taken")
+        show = [BINARY, "quarantine", "show", "--socket", "proxy.sock", next(post.quarantine()).name]
+        assert subprocess.run(show, cwd=rig.folder, capture_output=True, check=False).returncode == 75
         proxy.shutdown()
     rig.run("quarantine", "take", "--socket", direct, "taken")
     assert [file.read_bytes() == photo for file in (rig.folder / "taken").iterdir()] == [True]

@@ -45,10 +45,8 @@ impl Client {
     }
 
     /// Writes the body of an unacknowledged inbox entry, or of a message in doubt. Returns its length.
-    ///
-    /// Compare that with the entry's, since behind a proxy a reply that was cut off can look whole.
     pub async fn download(&self, id: MessageId, sink: &mut (impl AsyncWrite + Unpin)) -> Result<u64, Error> {
-        self.download_part(id, json::BodyQuery::default(), sink).await
+        self.download_whole(&format!("/v1/messages/{id}/body"), sink).await
     }
 
     pub async fn download_part(
@@ -60,7 +58,19 @@ impl Client {
         self.download_from(&format!("/v1/messages/{id}/body"), part, sink).await
     }
 
-    pub(crate) async fn download_from(
+    /// Behind a proxy, a reply that was cut off can look whole. So this also asks whether any byte follows it.
+    pub(crate) async fn download_whole(&self, path: &str, sink: &mut (impl AsyncWrite + Unpin)) -> Result<u64, Error> {
+        let len = self.download_from(path, json::BodyQuery::default(), sink).await?;
+        match self
+            .download_from(path, json::BodyQuery { offset: len, max_bytes: Some(1) }, &mut tokio::io::sink())
+            .await?
+        {
+            0 => Ok(len),
+            _ => Err(Error::unavailable(format!("only {len} of its bytes came"))),
+        }
+    }
+
+    async fn download_from(
         &self,
         path: &str,
         part: json::BodyQuery,

@@ -19,7 +19,7 @@ impl Client {
         name: QuarantineName,
         sink: &mut (impl AsyncWrite + Unpin),
     ) -> Result<u64, Error> {
-        self.download_from(&format!("/v1/quarantine/{name}/body"), json::BodyQuery::default(), sink).await
+        self.download_whole(&format!("/v1/quarantine/{name}/body"), sink).await
     }
 
     /// Deletes messages from the quarantine, and passes over any that are not there.

@@ -139,6 +139,8 @@ impl Sleeper {
             if now < nap.until {
                 command.interrupt();
                 self.lingers_until = self.lingers_until.max(now + AFTER_AN_EARLY_END);
+            } else {
+                command.handle_time_up(nap.until - nap.from);
             }
         }
         Some(Turn::Wakes { slept: now - nap.from })
@@ -170,5 +172,26 @@ impl Sleeper {
         let guess = (self.lateness.len() < NAPS_TO_MEASURE).then_some(LATENESS_UNTIL_MEASURED);
         let worst = self.lateness.iter().copied().chain(guess).max().filter(|_| self.command.is_some());
         TIMER_LEAD + worst.map_or(Duration::ZERO, |worst| (worst + worst / 4 + 2 * STALE_FOR).min(self.longest_lead))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::task::Poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_rtcwake_that_has_not_suspended_by_the_end_of_its_time_is_ended() {
+        for (name, may_finish) in [("/sbin/rtcwake", false), ("radio-off", true)] {
+            let script = if may_finish { "sleep 0.2" } else { "exec sleep 30" };
+            let sleep_command = Some(["sh", "-c", script, name].map(String::from).into());
+            let mut sleeper = Sleeper::new(&Power { sleep_command, ..Default::default() });
+            let needed_at = Instant::ZERO + Duration::from_millis(150);
+            assert!(sleeper.fall_asleep(Instant::ZERO, needed_at).is_some() && sleeper.wake(needed_at).is_some());
+            let command = sleeper.command.as_mut().unwrap();
+            assert_eq!(poll_fn(|cx| command.poll_exit(cx).map_or(Poll::Pending, Poll::Ready)).await, may_finish);
+        }
     }
 }

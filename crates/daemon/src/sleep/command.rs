@@ -1,9 +1,10 @@
 //! The operator's command that suspends the machine. The node never waits for it, so one that fails or hangs costs only power.
 
+use std::path::Path;
 use std::pin::pin;
 use std::process::Stdio;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::process::{Child, Command};
@@ -11,18 +12,23 @@ use tokio::process::{Child, Command};
 use crate::Fault;
 use crate::settings::{MILLISECONDS, SECONDS};
 
+/// More than lies between the start of a nap and of its command.
+const START_SLACK: Duration = Duration::from_millis(200);
+
 pub struct SleepCommand {
     /// The program, and then its arguments.
     words: Vec<String>,
     running: Option<Child>,
     /// The one that runs has been told to end, so it may well end badly.
     is_signalled: bool,
+    /// When the last one began, by a clock that stands still during a suspend.
+    began: Instant,
     pub fault: Fault,
 }
 
 impl SleepCommand {
     pub fn new(words: Vec<String>) -> Self {
-        Self { words, running: None, is_signalled: false, fault: Fault::new("sleep_command") }
+        Self { words, running: None, is_signalled: false, began: Instant::now(), fault: Fault::new("sleep_command") }
     }
 
     /// Returns the time that it has been given, which is at most `span`, or `None` if it was not started.
@@ -35,6 +41,7 @@ impl SleepCommand {
         let fill_in = |word: &String| word.replace(SECONDS, &seconds).replace(MILLISECONDS, &milliseconds);
         let mut command = Command::new(program);
         command.args(self.words[1..].iter().map(fill_in)).stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
+        self.began = Instant::now();
         let started = command.spawn().inspect_err(|cause| self.fault.fail(format!("cannot run {program}: {cause}")));
         (self.running, self.is_signalled) = (Some(started.ok()?), false);
         Some(span)
@@ -68,6 +75,14 @@ impl SleepCommand {
             && !std::mem::replace(&mut self.is_signalled, true)
         {
             _ = kill_process_group(group, Signal::TERM);
+        }
+    }
+
+    /// `rtcwake` sets its alarm and then syncs the disks. If that takes the whole `span`, it would suspend with no alarm left.
+    pub fn handle_time_up(&mut self, span: Duration) {
+        let is_rtcwake = self.words.iter().any(|word| Path::new(word).ends_with("rtcwake"));
+        if is_rtcwake && self.began.elapsed() + START_SLACK >= span {
+            self.interrupt();
         }
     }
 
