@@ -4,7 +4,7 @@ A task is noted, with the inbox position, in one transaction before it starts. S
 its issuer is told that it was interrupted.
 
 An inbox has one reader, and a source hears `delivered` of whatever that reader passes. So every message that is not a
-task is first saved as a file.
+task is first saved as a file. While one cannot be saved, the tasks behind it are taken ahead of their turn.
 """
 
 import logging
@@ -13,12 +13,13 @@ import os
 import sqlite3
 import threading
 from collections.abc import Awaitable, Callable, Generator
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
 from .bookmark import sync_folder
 from .errors import Refused, Unreachable
-from .model import Message, Result
+from .model import Message, Result, Skipped
 from .moments import steady_s
 from .node import LONG_POLL_S, Node
 from .readers import named_reader
@@ -28,9 +29,11 @@ from .state import connect, lock
 CarryOut = Callable[[bytes], Result | str | bytes | bool | None]
 
 MAX_RESULT_BYTES = 512
+SAVE_AGAIN_S = 10.0
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS bookmark (only INTEGER PRIMARY KEY, position TEXT);
     CREATE TABLE IF NOT EXISTS untold (task TEXT PRIMARY KEY, succeeded INTEGER, text TEXT);
+    CREATE TABLE IF NOT EXISTS ahead (task TEXT PRIMARY KEY);
     INSERT OR IGNORE INTO bookmark VALUES (1, NULL);
 """
 
@@ -54,38 +57,97 @@ def run_tasks(
 
     It raises `Refused` if another application owns the inbox, as a second copy with another file does.
     """
-    lock(path := Path(path))
+    lock(Path(path))
+    path = Path(path).absolute()  # A task may change the working directory.
     state, recorder = connect(path, SCHEMA), Recorder(f"{path}.ids")
     node = named_reader(path, socket, "inbox", _position_in(state), ousts_nameless=True)
+    folder, save_at, seen = Path(save_in or f"{path}.received").absolute(), 0.0, None
     while True:
+        _acknowledge_ahead(node, state, recorder)
         tell_results(Node(socket, patience_s=0), state)
-        take_one(node, state, recorder, carry_out, Path(save_in or f"{path}.received"))
+        if steady_s() >= save_at:
+            if not take_one(node, state, recorder, carry_out, folder):
+                save_at = steady_s() + SAVE_AGAIN_S
+        elif not _take_one_ahead(node, state, recorder, carry_out):
+            seen = node.watch_inbox(seen, wait_s=max(0.0, save_at - steady_s())).next
 
 
-def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut, save_in: Path) -> None:
+def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut, save_in: Path) -> bool:
+    """Returns False if the next entry is a message that cannot be saved."""
     # One at a time, so that a task which expires or is cancelled while an earlier one runs is skipped.
     page = node.read_inbox(_position_in(state), most=1, wait_s=LONG_POLL_S, recorder=recorder)
     task, read_at = None, steady_s()
     for entry in page.items:
         if isinstance(entry, Message) and entry.class_ == "task":
-            task = entry
+            task = None if entry.id in _taken_ahead(state) else entry
         elif isinstance(entry, Message):
-            _save(node, entry, save_in)
+            try:
+                _save(node, entry, save_in)
+            except OSError as error:
+                log.error("%s cannot be saved, and waits at the node: %s", entry.id, error)
+                return False
     recorder.save(page.next)
     with state:
         state.execute("UPDATE bookmark SET position = ?", (page.next,))
+        state.executemany("DELETE FROM ahead WHERE task = ?", [(entry.id,) for entry in page.items])
         if task:
-            state.execute("INSERT INTO untold VALUES (?, 0, 'interrupted; it may have run in part')", (task.id,))
+            _note_start(state, task)
     if task:
         # The issuer gets its receipt however long the task takes, and the task starts however long the node is away.
         acknowledging = threading.Thread(target=lambda: node.read_inbox(page.next, most=0), daemon=True)
         acknowledging.start()
-        # A slow disk or a suspend can outlast it.
-        is_alive = task.age_s + steady_s() - read_at < (task.lifetime_s or math.inf)
-        result = _result_of(carry_out, task) if is_alive else Result(False, "not started; its lifetime had ended")
-        with state:
-            state.execute("REPLACE INTO untold VALUES (?, ?, ?)", (task.id, result.succeeded, result.text))
+        _run(state, carry_out, task, read_at)
         acknowledging.join()
+    return True
+
+
+def _take_one_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut) -> bool:
+    """Runs the first task that waits further on, and returns whether there was one."""
+    taken = _taken_ahead(state)
+    # The node cannot know that a task which it has served never started, so few are asked for at first.
+    for most in 2, 4, 16, 1000:
+        page, read_at = node.read_inbox(_position_in(state), most=most, recorder=recorder), steady_s()
+        entries = [entry for entry in page.items if entry.id not in taken]
+        if skipped := [entry.id for entry in entries if isinstance(entry, Skipped)]:
+            with suppress(Refused):
+                node.disclaim(skipped)
+        for task in entries:
+            if isinstance(task, Message) and task.class_ == "task":
+                with state:
+                    state.execute("INSERT INTO ahead VALUES (?)", (task.id,))
+                    _note_start(state, task)
+                recorder.save_ahead(task.id)
+                _run(state, carry_out, task, read_at)
+                return True
+    return False
+
+
+def _acknowledge_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder) -> None:
+    """If the node refuses, the tasks are acknowledged in their turn."""
+    if tasks := _taken_ahead(state):
+        with suppress(Refused):
+            node.acknowledge_ahead(tasks)
+            position = node.read_inbox(_position_in(state), most=0, recorder=recorder).next
+            recorder.save(position)
+            with state:
+                state.execute("UPDATE bookmark SET position = ?", (position,))
+                state.execute("DELETE FROM ahead")
+
+
+def _taken_ahead(state: sqlite3.Connection) -> set[str]:
+    return {task for (task,) in state.execute("SELECT task FROM ahead")}
+
+
+def _note_start(state: sqlite3.Connection, task: Message) -> None:
+    state.execute("INSERT INTO untold VALUES (?, 0, 'interrupted; it may have run in part')", (task.id,))
+
+
+def _run(state: sqlite3.Connection, carry_out: CarryOut, task: Message, read_at: float) -> None:
+    # A slow disk or a suspend can outlast it.
+    is_alive = task.age_s + steady_s() - read_at < (task.lifetime_s or math.inf)
+    result = _result_of(carry_out, task) if is_alive else Result(False, "not started; its lifetime had ended")
+    with state:
+        state.execute("REPLACE INTO untold VALUES (?, ?, ?)", (task.id, result.succeeded, result.text))
 
 
 def tell_results(node: Node, state: sqlite3.Connection) -> None:

@@ -237,6 +237,14 @@ class Node:
     def watch_reports(self, after: str | None, *, most: int = 1000, wait_s: float = 0) -> View[Report]:
         return View.from_json(self._read("/v1/reports/watch", after, most, wait_s, None), Report.from_json)
 
+    def acknowledge_ahead(self, message_ids: Iterable[str]) -> None:
+        """Names messages that were handled before their turn. The `next` of a later page acknowledges them."""
+        self.call("POST", "/v1/inbox/acknowledge", {"reader": self._reader, "ids": list(message_ids)}, skipped="false")
+
+    def disclaim(self, message_ids: Iterable[str]) -> None:
+        """Says that this reader never acted on these skipped messages."""
+        self.call("POST", "/v1/inbox/disclaim", {"reader": self._reader, "ids": list(message_ids)})
+
     def take_over(self, log: Literal["inbox", "reports"], position: str | None) -> None:
         """Makes this application the owner, whoever is now. It acknowledges everything before `position`."""
         self.call("GET", f"/v1/{log}", None, reader=self._reader, claim="take_over", max=0, **{"from": position})

@@ -10,8 +10,9 @@ import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
-from typing import Final, Literal
+from typing import Any, Final, Literal
 
 from . import moments
 from .errors import Error, Refused
@@ -123,16 +124,10 @@ class Outbox:
         has_warned = False
         while True:
             self._has_more.clear()
-            fronts, has_moved = self._waiting.sql(FRONT_OF_EACH_LINE), False
-            for number, to, body, class_, lifetime_s, booking, saved_at, crc in fronts:
+            fronts, has_moved = self._waiting.sql_when_sound(FRONT_OF_EACH_LINE), False
+            for step in self._steps_for(fronts):
                 try:
-                    if crc not in (None, zlib.crc32(body)) or not moments.is_sound(saved_at):
-                        log.error("a saved %s is damaged, and so is lost", class_)
-                        has_moved |= self._forget(number)
-                    elif to == ALL_POSTS:
-                        has_moved |= self._address(number)
-                    else:
-                        has_moved |= self._offer(number, _message(to, class_, body, lifetime_s, booking), saved_at)
+                    has_moved |= step()
                 except Error as error:
                     if not has_warned:
                         log.warning("messages wait for the node: %s", error)
@@ -141,6 +136,23 @@ class Outbox:
                 has_warned = False
             if not has_moved:
                 self._has_more.wait(RETRY_S if fronts else None)
+
+    def _steps_for(self, fronts: list[Any]) -> list[Callable[[], bool]]:
+        """An alert's copies go in one call. That gives them one date, by which posts know them for one alert."""
+        steps: list[Callable[[], bool]] = []
+        alerts: dict[tuple[str, bytes], dict[int, Outgoing]] = {}
+        for number, to, body, class_, lifetime_s, booking, saved_at, crc in fronts:
+            if crc not in (None, zlib.crc32(body)) or not moments.is_sound(saved_at):
+                log.error("a saved %s is damaged, and so is lost", class_)
+                steps.append(partial(self._forget, number))
+            elif to == ALL_POSTS:
+                steps.append(partial(self._address, number))
+            else:
+                copies = alerts.setdefault((saved_at, body), {}) if class_ == "alert" else {}
+                if not copies:
+                    steps.append(partial(self._offer, copies, saved_at))
+                copies[number] = _message(to, class_, body, lifetime_s, booking)
+        return steps
 
     def _address(self, number: int) -> bool:
         """Replaces an alert with one for each post, if the node knows of any."""
@@ -155,48 +167,62 @@ class Outbox:
         self._waiting.transact(replace_it)
         return True
 
-    def _offer(self, number: int, saved: Outgoing, saved_at: str) -> bool:
-        """Makes one try, and returns whether the next message of its line may follow."""
-        try:
-            if not saved.booking:
-                saved = self._node.book(saved)
-                # Saved before any try, so that a try after a crash is the same message.
-                self._waiting.sql("UPDATE waiting SET booking = ? WHERE number = ?", saved.booking, number)
-                self._tries[number] = {"is_first": True}
-            age_s = min(moments.seconds_since(saved_at), 30 * DAY_S)
-            self._send_aged(number, saved, age_s if age_s >= 1 else 0)
-        except Refused as refusal:
-            if refusal.cause == "booking_lapsed":
-                self._waiting.sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
-                return False
-            if refusal.cause == "reports_unread":
-                self._reporter.is_owner_gone.set()
-            if refusal.retry:
-                return False
-            if refusal.cause in AWAITS_A_DECREE:
-                raise
-            log.error("the node refuses this %s, which is kept until the next start: %s", saved.class_, refusal)
-            self._waiting.sql("UPDATE waiting SET refusal = ? WHERE number = ?", refusal.cause, number)
-            self._tries.pop(number, None)
-            return True
-        return self._forget(number)
+    def _offer(self, copies: dict[int, Outgoing], saved_at: str) -> bool:
+        """Makes one try of each, and returns whether the next message of any of their lines may follow."""
+        booked, has_moved = {}, False
+        for number, saved in copies.items():
+            try:
+                booked[number] = saved if saved.booking else self._book(number, saved)
+            except Refused as refusal:
+                has_moved |= self._handle_refusal(number, saved, refusal)
+        age_s = min(moments.seconds_since(saved_at), 30 * DAY_S)
+        for number, answer in zip(booked, self._send_aged(booked, age_s if age_s >= 1 else 0), strict=True):
+            if isinstance(answer, Refused):
+                has_moved |= self._handle_refusal(number, booked[number], answer)
+            else:
+                self._has_sent = True
+                has_moved |= self._forget(number)
+        return has_moved
+
+    def _book(self, number: int, saved: Outgoing) -> Outgoing:
+        booked = self._node.book(saved)
+        # Saved before any try, so that a try after a crash is the same message.
+        self._waiting.sql("UPDATE waiting SET booking = ? WHERE number = ?", booked.booking, number)
+        self._tries[number] = {"is_first": True}
+        return booked
+
+    def _handle_refusal(self, number: int, saved: Outgoing, refusal: Refused) -> bool:
+        if refusal.cause == "booking_lapsed":
+            self._waiting.sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
+            return False
+        if refusal.cause == "reports_unread":
+            self._reporter.is_owner_gone.set()
+        if refusal.retry:
+            return False
+        if refusal.cause in AWAITS_A_DECREE:
+            raise refusal
+        log.error("the node refuses this %s, which is kept until the next start: %s", saved.class_, refusal)
+        self._waiting.sql("UPDATE waiting SET refusal = ? WHERE number = ?", refusal.cause, number)
+        self._tries.pop(number, None)
+        return True
 
     def _forget(self, number: int) -> Literal[True]:
         self._waiting.sql("DELETE FROM waiting WHERE number = ?", number)
         self._tries.pop(number, None)
         return True
 
-    def _send_aged(self, number: int, saved: Outgoing, age_s: float) -> None:
-        message = replace(saved, age_s=age_s)
-        message.tries.update(self._tries.get(number, {}))
-        self._tries[number] = message.tries
+    def _send_aged(self, booked: dict[int, Outgoing], age_s: float) -> list[Accepted | Refused]:
+        messages = [replace(saved, age_s=age_s) for saved in booked.values()]
+        for number, message in zip(booked, messages, strict=True):
+            message.tries.update(self._tries.get(number, {}))
+            self._tries[number] = message.tries
         try:
-            self._node.send(message)
-            self._has_sent = True
+            answers = self._node.send_batch(messages)
         except Refused as refusal:
-            if not (age_s and refusal.cause == "bad_request"):
-                raise
-            self._send_aged(number, saved, 0)  # A node before 0.5.0 takes no age.
+            answers = [refusal] * len(messages)
+        if age_s and all(isinstance(answer, Refused) and answer.cause == "bad_request" for answer in answers):
+            return self._send_aged(booked, 0)  # A node before 0.5.0 takes no age.
+        return answers
 
 
 def _message(to: To, class_: Class, body: bytes, lifetime_s: float, booking: str | None = None) -> Outgoing:

@@ -23,20 +23,20 @@ def named_reader(
     *,
     ousts_nameless: bool,
 ) -> Node:
-    """A reader that is named after `path`. It takes the log from the name that the file had before it was moved."""
+    """A reader that is named after `path`. It takes the log from any name that the file had before a move."""
     place, last = path.resolve(), FileBookmark(f"{path}.reader")
     try:
-        former = Path(json.loads(last.load() or ""))
+        places = [Path(json.loads(line)) for line in (last.load() or "").splitlines()]
     except ValueError:
-        former = None
+        places = []
     node = Node(socket, patience_s=math.inf, reader=_name_of(place))
     owner = node.status().get(f"{log}_owner")
-    has_moved = former and former != place and owner == _name_of(former) and not is_locked_by_another(former, path)
+    has_moved = any(it != place and owner == _name_of(it) and not is_locked_by_another(it, path) for it in places)
     if has_moved or (ousts_nameless and owner == ""):
         node.take_over(log, position)  # To resign in the owner's name would free its other log too.
-    if former != place:
+    if place not in places:
         with suppress(OSError):  # It is needed only after a move.
-            last.save(json.dumps(str(place)))
+            last.save("\n".join(json.dumps(str(it)) for it in [*places, place]))
     return node
 
 

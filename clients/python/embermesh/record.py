@@ -159,10 +159,18 @@ class Recorder:
         if messages := [entry for entry in self._served if entry["kind"] != "skipped"]:
             for entry in messages:
                 self._last_save.unsure.add(_run_of(entry))
-            line = self._line_of_last_save()
-            # They count whatever position the application presents, as a line does once another follows it.
-            self._confirm_last_save()
-            self._append(line + self._line_of_last_save())
+            self._append_for_good()
+
+    def save_ahead(self, message_id: str) -> None:
+        """Adds a message of the last page that the application has taken before its turn."""
+        self._last_save.note(next(entry for entry in self._served if entry["id"] == message_id))
+        self._append_for_good()
+
+    def _append_for_good(self) -> None:
+        """Has the last save count whatever position is presented, as a line does once another follows it."""
+        line = self._line_of_last_save()
+        self._confirm_last_save()
+        self._append(line + self._line_of_last_save())
 
     def _append(self, line: str) -> None:
         # After a failure the file may end in part of a line.

@@ -2,8 +2,10 @@
 
 import logging
 import os
+import re
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from .bookmark import FileBookmark
@@ -17,6 +19,17 @@ LOOK_AGAIN_S = 10.0
 log = logging.getLogger("embermesh")
 
 
+class Forgiving(FileBookmark):
+    """A damaged position counts as none, which only repeats some reports."""
+
+    def load(self) -> str | None:
+        with suppress(ValueError, OSError):
+            if (position := super().load()) is None or re.fullmatch(r"[\w.-]+", position, re.ASCII):
+                return position
+        log.error("%s is damaged, so some reports may come again", self.path)
+        return None
+
+
 class Reporter:
     """The first outbox on a node owns its reports, and the others watch them."""
 
@@ -24,7 +37,7 @@ class Reporter:
         self, path: Path, socket: str | os.PathLike[str] | None, on_report: Callable[[Report], object]
     ) -> None:
         self._path, self._socket, self._on_report = path, socket, on_report
-        self._read, self._watched = FileBookmark(f"{path}.reports"), FileBookmark(f"{path}.watched")
+        self._read, self._watched = Forgiving(f"{path}.reports"), Forgiving(f"{path}.watched")
         # The node refuses messages because their owner reads no reports.
         self.is_owner_gone = threading.Event()
         # It owns the reports or has saved where to watch from, so a later run hears those that come from now on.

@@ -28,6 +28,8 @@ SCHEMA = f"""
     {TABLE}
     UPDATE waiting SET refusal = NULL WHERE refusal NOT NULL;
 """
+# SQLite finds nothing wrong with a row that has been zeroed.
+IS_SOUND = "number > 0 AND typeof(body) = 'blob' AND class IN ('alert', 'reading')"
 LOG_BYTES = 160 << 10  # Room for the largest commit. SQLite ignores what follows the last one.
 BALLAST_BYTES = 256 << 10  # Enough to move a whole log into the file.
 
@@ -50,6 +52,16 @@ class Waiting:
 
     def sql(self, statement: str, *values: object) -> list[Any]:
         return self.transact(lambda state: state.execute(statement, values).fetchall())
+
+    def sql_when_sound(self, query: str) -> list[Any]:
+        """Like `sql`, after mending any rows that could mislead it."""
+
+        def work(state: sqlite3.Connection) -> list[Any]:
+            if state.execute(f"SELECT 1 FROM waiting WHERE ({IS_SOUND}) IS NOT TRUE LIMIT 1").fetchall():
+                raise sqlite3.DatabaseError("it has rows that no outbox wrote")
+            return state.execute(query).fetchall()
+
+        return self.transact(work)
 
     def transact(self, work: Callable[[sqlite3.Connection], Answer]) -> Answer:
         with self._turn:
@@ -97,6 +109,7 @@ class Waiting:
         with closing(connect(draft, f"PRAGMA secure_delete = ON; {TABLE}")) as new, new:
             rows = salvage(self._path, "waiting", TABLE)
             kept = new.executemany("INSERT OR IGNORE INTO waiting VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", rows).rowcount
+            kept -= new.execute(f"DELETE FROM waiting WHERE ({IS_SOUND}) IS NOT TRUE").rowcount
         Path(f"{self._path}-wal").unlink(missing_ok=True)
         sync_folder(self._path.parent)
         draft.replace(self._path)

@@ -1,5 +1,6 @@
 """`Outbox` and `run_tasks` on a full disk, in an outage, and in programs that differ from the manual's."""
 
+import shutil
 import subprocess
 import time
 from functools import partial
@@ -75,32 +76,53 @@ def test_a_function_that_did_not_do_the_work_is_not_called_a_success(rig):
     assert results(post)[2:] == [Result(True), Result(True, "done")]
 
 
-def fail_to_save_a_file(rig):
+def pass_a_file_that_does_not_fit(rig):
     post, device = rig.enrol().start(1), rig.start(2)
-    file = post.send(Outgoing(2, bytes(1 << 20), "bulk"))
+    file = post.send(Outgoing(2, bytes(1 << 20), "bulk", receipt=True))
     eventually(lambda: device.read_inbox(None).items)
-    post.send(Outgoing(2, "photograph it", "task"))
-    eventually(lambda: len(device.read_inbox(None).items) == 2)
+    tasks = post.send_batch([Outgoing(2, f"photograph {number}", "task") for number in range(20)])
     program = start(rig, [FILL_THE_DISK.format(1 << 19) + DEVICE], stdout=subprocess.DEVNULL)
-    eventually(lambda: program.poll() or results(post))
-    return post, file
+    eventually(lambda: program.poll() or (len(results(post)) == 20 and ended(post, "delivered") == set(tasks)))
+    assert results(post) == [Result(True, f"photographed {number}") for number in range(20)]
+    return post, file, program
 
 
-def test_a_file_that_does_not_fit_leaves_the_disk_free_and_cancelling_it_frees_the_tasks(rig):
-    post, file = fail_to_save_a_file(rig)
-    assert not list((rig.folder / "tasks.db.received").iterdir())
+def ended(post, outcome):
+    return {report.id for report in post.read_reports(None).items if report.outcome == outcome}
+
+
+def test_a_file_that_does_not_fit_leaves_the_disk_free_and_cancelling_it_frees_later_files(rig):
+    post, file, _ = pass_a_file_that_does_not_fit(rig)
+    eventually(lambda: not list((rig.folder / "tasks.db.received").iterdir()))
     post.cancel(file)
-    while not results(post):
-        program = start(rig, [FILL_THE_DISK.format(1 << 19) + DEVICE], stdout=subprocess.DEVNULL)
-        eventually(lambda program=program: program.poll() or results(post))
-        assert len(rig.processes) < 200
-    assert results(post) == [Result(True, "photographed it")]
+    small = post.send(Outgoing(2, "map", "bulk", receipt=True))
+    eventually(lambda: small in ended(post, "delivered"))
 
 
-@pytest.mark.xfail(reason="an open bug: the inbox is read in order", raises=AssertionError, strict=True)
-def test_a_task_passes_a_file_that_does_not_fit(rig):
-    post, _ = fail_to_save_a_file(rig)
-    assert results(post)
+@pytest.mark.parametrize("loses_its_disk", [False, True])
+def test_tasks_pass_a_file_that_does_not_fit_and_run_once(rig, loses_its_disk):
+    post, file, program = pass_a_file_that_does_not_fit(rig)
+    program.kill()
+    program.wait()
+    rig.kill(2)
+    if loses_its_disk:
+        shutil.rmtree(rig.home(2) / "data")
+        (rig.home(2) / "data").mkdir()
+    rig.restart(2)
+    program = start(rig, [DEVICE], stdout=subprocess.DEVNULL)
+    post.send(Outgoing(2, "photograph 20", "task"))
+    eventually(lambda: Result(True, "photographed 20") in results(post))
+    assert list(dict.fromkeys(result.text for result in results(post)[19:])) == ["photographed 19", "photographed 20"]
+    eventually(lambda: file in ended(post, "in_doubt" if loses_its_disk else "delivered"))
+
+
+def test_an_alerts_copies_have_one_date_however_slow_the_outboxs_disk_is(rig):
+    rig.enrol("1,post,,\n2,sensor,,\n3,post,,\n")
+    posts, _ = [rig.start(1), rig.start(3)], rig.start(2)
+    slowly = "forget = outbox._forget; outbox._forget = lambda it: time.sleep(1.1) or forget(it)\n"
+    start(rig, [OUTBOX + slowly + "outbox.alert('fire'); time.sleep(600)"])
+    eventually(lambda: all(map(bodies, posts)))
+    assert len({post.call("GET", "/v1/inbox")["entries"][0]["source_date_s"] for post in posts}) == 1
 
 
 def test_the_age_of_an_alert_includes_its_wait_in_the_outbox(rig):

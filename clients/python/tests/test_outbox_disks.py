@@ -40,7 +40,7 @@ def run_on_a_small_disk(program, tmp_path):
 
 
 def drain(waiting):
-    while fronts := waiting.sql(FRONT_OF_EACH_LINE):
+    while fronts := waiting.sql_when_sound(FRONT_OF_EACH_LINE):
         yield int(fronts[0][2])
         waiting.sql("DELETE FROM waiting WHERE number = ?", fronts[0][0])
 
@@ -52,6 +52,32 @@ def test_a_bad_page_takes_only_its_own_rows_and_brings_none_back(tmp_path, caplo
     left = list(drain(Waiting(path)))
     assert left == sorted(set(left)) and left[0] > deleted and len(left) >= 100 - deleted - most_lost
     assert "is damaged" in caplog.text
+
+
+@pytest.mark.parametrize("byte", [b"\0", b"\xff"])
+def test_a_bad_sector_takes_no_more_than_its_page(tmp_path, byte):
+    for sector in range(32):
+        backlog(path := tmp_path / f"{sector}.db", [300] * 40)
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), byte * 512, 512 * sector)
+        waiting, left = Waiting(path), []
+        while fronts := waiting.sql_when_sound(FRONT_OF_EACH_LINE):
+            assert isinstance(fronts[0][2], bytes) and fronts[0][0] not in left
+            left.append(fronts[0][0])
+            waiting.sql("PRAGMA synchronous = OFF")
+            waiting.sql("DELETE FROM waiting WHERE number = ?", left[-1])
+        assert len(left) >= 40 - 13, sector
+
+
+@pytest.mark.parametrize("byte", [b"\0", b"\xff"])
+def test_reports_come_though_their_position_is_damaged(rig, byte):
+    post, _ = rig.enrol().start(1), rig.start(2)
+    (rig.folder / "outbox.db.reports").write_bytes(byte * 40)
+    told = OUTBOX.replace("db')", "db', on_report=lambda it: open(it.outcome, 'w'))")
+    start(rig, [told + "outbox.alert('fire'); time.sleep(600)"])
+    eventually(lambda: bodies(post))
+    post.read_inbox(post.read_inbox(None).next, most=0)
+    eventually((rig.folder / "delivered").exists)
 
 
 def test_a_long_reading_with_a_bad_page_is_reported_and_not_sent(rig):

@@ -74,3 +74,33 @@ embermesh.run_tasks("tasks.db", lambda _: "ran")
     run_a_task(post)
     post.send(Outgoing(2, "drop", "task", lifetime_s=10))
     assert eventually(lambda: results(post)[1:]) == [Result(False, "not started; its lifetime had ended")]
+
+
+def test_a_program_that_has_moved_goes_on_after_its_node_is_restored_from_before_that(rig):
+    post, _ = rig.enrol().start(1), rig.start(2)
+    program, data = device(rig, "service"), rig.home(2) / "data"
+    run_a_task(post)
+    end(program)
+    rig.kill(2)
+    shutil.copytree(data, rig.folder / "copy")
+    (rig.folder / "service").rename(rig.folder / "moved")
+    for is_restored in False, True:
+        rig.restart(2)
+        program, task = device(rig, "moved"), post.send(Outgoing(2, "climb", "task"))
+        eventually(lambda task=task: any(it.id == task and it.result for it in post.read_reports(None).items))
+        if not is_restored:
+            end(program)
+            rig.kill(2)
+            shutil.rmtree(data)
+            (rig.folder / "copy").rename(data)
+
+
+def test_files_are_saved_beside_the_programs_own_though_a_task_has_changed_the_folder(rig):
+    post, _ = rig.enrol().start(1), rig.start(2)
+    (rig.folder / "scratch").mkdir()
+    start(rig, ["import os, embermesh; embermesh.run_tasks('tasks.db', lambda _: os.chdir('scratch'))"])
+    run_a_task(post)
+    file = post.send(Outgoing(2, "map", "bulk"))
+    assert eventually(lambda: list(rig.folder.rglob(f"*.received/{file}"))) == [
+        rig.folder / f"tasks.db.received/{file}"
+    ]
