@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Entry, HeldFor, Hold, Outcome, Record, Reply, Request, Stage};
+use embermesh_api::{Entry, Group, HeldFor, Hold, Outcome, Record, Reply, Request, Stage};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_lab::explore::{Case, FIRST_ROLLOUT};
@@ -224,4 +224,46 @@ fn a_file_that_took_many_starts_can_be_waited_for() {
         let trial = Case::from_seed(seed, Default::default()).play().unwrap();
         assert!(trial.summary.kept(), "{seed}");
     }
+}
+
+#[test]
+fn it_runs_on_a_member_whose_disk_is_newer_than_the_order_and_older_than_its_file() {
+    let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+    mesh.connect(1, 3);
+    mesh.run_for(30.0);
+    let (members, lifetime) =
+        ([(NodeId(2), HeldFor { file: None, stage: Stage::Waits })].into(), Duration::from_secs(DAY_S));
+    mesh.call(
+        1,
+        Request::Hold(Box::new(Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, members })),
+    );
+    mesh.run_for(60.0);
+    mesh.act(2, [Kill, Erase, Start]);
+    mesh.act(1, [Kill, Start]);
+    mesh.run_for(60.0);
+    let file = mesh.send(1, 2, Class::Bulk, b"image", DAY_S as f64).unwrap();
+    let mut rollout = Rollout { mesh, file, lifetime };
+    rollout.meet();
+    assert_eq!(rollout.runs(), 1);
+}
+
+#[test]
+fn a_member_that_has_forgotten_an_errand_among_many_does_not_say_that_it_never_had_it() {
+    let mut rollout = Rollout::new(300);
+    rollout.mesh.act(1, [Snapshot(0)]);
+    rollout.meet();
+    rollout.mesh.run_for(300.0);
+    let mut free = Vec::new();
+    for round in 0..2 {
+        for number in 0..200 {
+            let group = Group::new([NodeId(2)], Class::Task, Duration::from_secs(60));
+            let group = Group { key: Some(format!("{round} {number}")), is_errand: true, ..group };
+            rollout.mesh.call(1, Request::SubmitGroup { group, body: b"x".into() });
+        }
+        rollout.mesh.run_for(300.0);
+        free.push(rollout.mesh.status(2).store_free_bytes);
+    }
+    assert!(free[0] < free[1] + 2000, "{free:?}");
+    rollout.mesh.act(1, [Kill, Restore(0), Start]);
+    assert_eq!((rollout.run_for(120), rollout.runs()), (Stage::InDoubt, 401));
 }

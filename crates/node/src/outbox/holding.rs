@@ -45,6 +45,10 @@ pub fn take(source: &mut Source, request: RequestId, told: Hold) -> Result<Optio
     let saved = save_task(source, hold, &told);
     let (holds, io) = (&mut source.outbox.holds, &mut source.io);
     for (member, news) in told.members {
+        // The post names a member that was refused only when the order is repeated.
+        if news.stage.is_open() && io.keyring.check_device(member) != Err(Refusal::RevokedNode) {
+            holds.forget_refusal(hold, member, io.vault);
+        }
         // A lack of room for new members must not keep a cancellation from the others.
         if saved.is_ok() || holds.member(hold, member).is_some() {
             holds.advance(hold, member, news, io.clock, io.vault);

@@ -165,6 +165,13 @@ impl HeldTasks {
         self.save_member(note, vault);
     }
 
+    /// A member that was revoked has keys again.
+    pub fn forget_refusal(&mut self, hold: Digest, member: NodeId, vault: &mut Vault) {
+        if self.member(hold, member).is_some_and(|note| note.stage == Stage::Revoked) {
+            self.members.remove(&(hold, member)).into_iter().for_each(|(_, slot)| vault.erase(slot));
+        }
+    }
+
     /// Moves on every task that waits for `file`.
     pub fn follow_file(&mut self, file: MessageId, stage: Stage, clock: &Clock, vault: &mut Vault) {
         for note in self.notes_of(file, |note| note.file == Some(file)) {

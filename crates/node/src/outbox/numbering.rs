@@ -37,6 +37,8 @@ pub struct Numbering {
     unused: Ranges,
     refused: Ranges,
     lapsed: Ranges,
+    /// Those of `lapsed` that were passed over, and never booked.
+    skipped: Ranges,
     newly_lapsed: Ranges,
     forgotten_below: Seq,
     /// When the bookings below each number may lapse, soonest first.
@@ -57,6 +59,7 @@ impl Numbering {
     /// The numbers that are passed over are a hole, as those of a lapsed booking are.
     fn resume(&mut self) {
         self.lapsed.insert(self.next..self.next());
+        self.skipped.insert(self.next..self.next());
         self.next = self.next();
         self.forget_old_holes();
     }
@@ -89,7 +92,8 @@ impl Numbering {
 
     /// Whether one more hole is allowed, beside those that the flow's `floor` has still to pass.
     pub fn may_book(&self, floor: Seq) -> bool {
-        self.unused.iter().len() + self.lapsed.iter().rev().take_while(|hole| hole.end > floor).count() < MOST_HOLES
+        let lapsed = self.lapsed.without(&self.skipped);
+        self.unused.iter().len() + lapsed.iter().rev().take_while(|hole| hole.end > floor).count() < MOST_HOLES
     }
 
     /// Lapses the old bookings. If there are too many holes, so do those under which a message was refused.
@@ -155,6 +159,7 @@ impl Numbering {
         let excess = self.lapsed.iter().len().saturating_sub(MOST_LAPSED_REMEMBERED);
         let forgotten = self.lapsed.split_lowest(excess).last();
         self.forgotten_below = self.forgotten_below.max(forgotten.map_or(0, |last| last + 1));
+        self.skipped.remove(0..self.forgotten_below);
     }
 
     /// Those above every used number are in nobody's way, and stay.
@@ -170,6 +175,17 @@ impl Numbering {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn numbers_that_were_passed_over_bar_no_booking() {
+        let mut numbering = Numbering::default();
+        for _ in 0..4 * MOST_HOLES {
+            assert!(numbering.may_book(0));
+            let seq = numbering.book(1, Instant::ZERO);
+            numbering.take(seq..seq + 1, Instant::ZERO);
+            numbering.skip_to(seq + 5);
+        }
+    }
 
     #[test]
     fn a_booking_that_is_stretched_over_other_numbers_was_never_given() {

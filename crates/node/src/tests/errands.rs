@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Group, Outcome, Reply, Request};
+use embermesh_api::{Group, HeldFor, Hold, Outcome, Reply, Request, Stage};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_trust::Ruling;
@@ -119,4 +119,27 @@ fn a_second_task_that_is_cancelled_after_its_turn_stays_in_doubt() {
 #[should_panic(expected = "a cancellation names no errand")]
 fn so_does_one_that_is_cancelled_before_it_arrives() {
     assert_eq!(cancel_the_second(false).last(), Some(&Outcome::InDoubt), "a cancellation names no errand");
+}
+
+#[test]
+fn a_held_task_that_was_refused_between_the_decrees_of_a_rotation_can_be_repeated() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    let order = |mesh: &mut Mesh| {
+        let (members, lifetime) =
+            ([(NodeId(2), HeldFor { file: None, stage: Stage::Due })].into(), Duration::from_secs(3600));
+        mesh.call(
+            1,
+            Request::Hold(Box::new(Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, members })),
+        );
+        mesh.call(1, Request::ReleaseHeld);
+        mesh.run_for(60);
+    };
+    let new = rotate(&mut mesh, 2);
+    mesh.publish(1, revocation(2));
+    order(&mut mesh);
+    mesh.publish(1, Ruling::Announce(new));
+    mesh.run_for(60);
+    assert!(mesh.bodies(2).is_empty());
+    order(&mut mesh);
+    assert_eq!(mesh.bodies(2), ["install"]);
 }

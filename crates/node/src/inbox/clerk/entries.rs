@@ -32,8 +32,7 @@ impl Clerk<'_> {
 
     fn note_fresh_files(&mut self, id: FlowId, pieces: &Ranges) {
         let files = self.io.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(pieces));
-        let older = files.filter(|file| self.may_predate_loss(self.dated(file), file.retried.earlier_s()));
-        for seq in older.map(|file| file.seq).collect::<Vec<_>>() {
+        for seq in files.map(|file| file.seq).collect::<Vec<_>>() {
             self.books.fresh_files.add(MessageId { flow: id, seq }, self.io.vault);
         }
     }

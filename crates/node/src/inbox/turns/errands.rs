@@ -17,6 +17,8 @@ use crate::keys::Digest;
 
 /// For this long after a task's lifetime, its issuer can still learn that it had its turn.
 const ANSWERS_FOR_MS: u64 = QUESTION_LIFETIME.as_millis() as u64;
+/// Of the errands that are over, only the latest are kept, so that they cannot fill a small store.
+const MOST_ENDED: usize = 32;
 
 /// The task that had its turn on an errand. It bars others for its lifetime.
 #[derive(Clone, Debug)]
@@ -36,6 +38,13 @@ impl Note for ErrandNote {
     }
 }
 
+impl ErrandNote {
+    /// For how long the lifetime has surely been over, if it is.
+    fn over_for_ms(&self, clock: &Clock) -> Option<u64> {
+        clock.age(self.stamp).least.checked_sub(self.lifetime_ms.into())
+    }
+}
+
 #[derive(Default)]
 pub struct Errands(BTreeMap<(NodeId, Digest), (ErrandNote, NoteSlot)>);
 
@@ -50,7 +59,7 @@ impl Errands {
         let is_here = |MessageId { flow, seq }| clerk.io.flows.get(&flow).is_some_and(|flow| flow.held().contains(seq));
         self.0.get(&(task.flow.source, errand)).is_some_and(|(note, _)| {
             note.task != task
-                && clerk.io.clock.age(note.stamp).least < note.lifetime_ms.into()
+                && note.over_for_ms(clerk.io.clock).is_none()
                 && (is_here(note.task) || may_have_been_served(clerk, note.task))
         })
     }
@@ -63,7 +72,7 @@ impl Errands {
         let Some(mark) = call.resumed else { return true };
         let (clock, tasks) = (clerk.io.clock, FlowId { class: Class::Task, ..message.flow });
         let over_ms = clock.age(sent).most.saturating_add(u64::from(call.over_s) * 1000);
-        let is_sure = over_ms < ANSWERS_FOR_MS && !may_have_run_before_loss(clerk, tasks, sent, mark);
+        let is_sure = over_ms < self.remembered_for_ms(clock) && !may_have_run_before_loss(clerk, tasks, sent, mark);
         // Only the application's position shows whether this disk is old.
         clerk.books.log.is_open() && clerk.send_control(issuer, &Control::CalledOff { errand, task, is_sure }).is_ok()
     }
@@ -72,7 +81,9 @@ impl Errands {
     pub fn forget_unserved(&mut self, clerk: &mut Clerk, id: FlowId, pieces: &Ranges) {
         let is_free =
             |task: MessageId| task.flow == id && pieces.contains(task.seq) && !may_have_been_served(clerk, task);
-        let freed: Vec<_> = self.0.extract_if(.., |_, (note, _)| is_free(note.task)).collect();
+        // Those that are over bar nothing, and their count says how far back the memory goes.
+        let is_alive = |note: &ErrandNote| note.over_for_ms(clerk.io.clock).is_none();
+        let freed: Vec<_> = self.0.extract_if(.., |_, (note, _)| is_alive(note) && is_free(note.task)).collect();
         freed.into_iter().for_each(|(_, (_, slot))| clerk.io.vault.erase(slot));
     }
 
@@ -83,10 +94,16 @@ impl Errands {
     }
 
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
-        let over = self
-            .0
-            .extract_if(.., |_, (note, _)| clock.age(note.stamp).least >= u64::from(note.lifetime_ms) + ANSWERS_FOR_MS);
+        let limit = Some(self.remembered_for_ms(clock));
+        let over = self.0.extract_if(.., |_, (note, _)| note.over_for_ms(clock) > limit);
         over.for_each(|(_, (_, slot))| vault.erase(slot));
+    }
+
+    /// No errand that ended within this time has been forgotten.
+    fn remembered_for_ms(&self, clock: &Clock) -> u64 {
+        let mut ended = Vec::from_iter(self.0.values().filter_map(|(note, _)| note.over_for_ms(clock)));
+        ended.sort_unstable();
+        ended.get(MOST_ENDED - 1).map_or(ANSWERS_FOR_MS, |&over_ms| over_ms.min(ANSWERS_FOR_MS))
     }
 }
 
