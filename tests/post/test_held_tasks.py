@@ -105,14 +105,17 @@ def test_a_post_that_has_been_replaced_refuses_a_task_that_it_may_have_sent(rig)
     assert handed_since(post, device) == []
 
 
-def test_an_old_folder_beside_a_new_disk_says_that_it_cannot_tell(rig):
+def test_an_old_folder_beside_a_new_disk_asks_the_members_who_has_had_the_task(rig):
     post = hold_and_copy(rig)
     device = install(rig, post)
     rig.replace_post()
     restore(rig, "post")
     assert handed_since(post, device) == []
     order = json.loads(group(rig, "cancel", "go", "--json"))
-    assert order["counts"] == {"unknown": 2} and "cannot tell" in order["members"][0]["why"]
+    assert set(order["counts"]) <= {"overdue", "in_doubt"}
+    absent = rig.start(3)
+    settled = {2: "in_doubt", 3: "expired"}
+    eventually(lambda: "install" not in inbox(absent) + inbox(device) and post.order("go").members == settled)
 
 
 def test_repeating_a_files_order_sends_what_went_with_the_disk_unless_it_is_cancelled(rig):

@@ -13,6 +13,8 @@ use crate::shelf::{Row, Table, Which};
 
 /// Two clocks that agree can be this far apart.
 const COUNTED_WITHIN: Duration = Duration::from_secs(5);
+/// A clock that has never been set must leave room for the moments of old readings.
+const EARLIEST_START: Moment = Moment(366 * 86_400_000);
 
 /// Milliseconds since 1970, by the wall clock as it was when the post first started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +65,10 @@ struct State {
     phase: Phase,
     /// What happened before this may be older than it looks.
     unsure_before: Option<Moment>,
+    /// The time off before this start that became known too late to be counted.
+    left_out: Duration,
+    /// News has been dated before the time off was known, and [`Clock::take_gap`] has yet to say so.
+    has_gap: bool,
     saved: Table<(), Anchor>,
     /// The wall clock less the post's time, as it was last given out.
     wall_lead_ms: i64,
@@ -82,11 +88,21 @@ impl Clock {
     pub fn start(machine: embermesh_daemon::Clock, saved: &[Row], latest: Option<Moment>) -> Result<Self> {
         let (now, saved) = (machine.now(), Table::<(), Anchor>::load("clock", saved)?);
         let former = saved.get(&()).copied();
-        let floor = latest.max(former.map(|anchor| anchor.at)).unwrap_or(Moment(0));
+        let floor = latest.max(former.map(|anchor| anchor.at)).unwrap_or(EARLIEST_START);
         let by_wall_ms = now.wall_ms + former.map_or(0, |anchor| anchor.at.0.cast_signed() - anchor.wall_ms);
         let lead_ms = by_wall_ms.max(floor.0.cast_signed()) - now.mono.as_millis().cast_signed();
         let unsure_before = former.and_then(|anchor| anchor.unsure_before);
-        let state = State { lead_ms, floor, former, phase: Phase::Unread, unsure_before, saved, wall_lead_ms: 0 };
+        let state = State {
+            lead_ms,
+            floor,
+            former,
+            phase: Phase::Unread,
+            unsure_before,
+            left_out: Duration::ZERO,
+            has_gap: false,
+            saved,
+            wall_lead_ms: 0,
+        };
         Ok(Self { machine, state: Arc::new(Mutex::new(state)) })
     }
 
@@ -132,7 +148,24 @@ impl Clock {
 
     /// Call it before news is dated.
     pub fn fix(&self) {
-        self.state().phase = Phase::Fixed;
+        let mut state = self.state();
+        state.has_gap |= state.phase != Phase::Fixed && state.unsure_before >= Some(state.floor);
+        state.phase = Phase::Fixed;
+    }
+
+    /// Says once that this start's moments may seem closer to earlier ones than they are.
+    pub fn take_gap(&self) -> bool {
+        std::mem::take(&mut self.state().has_gap)
+    }
+
+    /// How much more time has passed since `then` than the clock shows. Absent while the last time off is a guess.
+    pub fn left_out_since(&self, then: Moment) -> Option<Duration> {
+        let state = self.state();
+        if state.unsure_before < Some(then) {
+            Some(Duration::ZERO)
+        } else {
+            state.former.is_none().then_some(state.left_out)
+        }
     }
 
     /// Another post has told of what happened before `moment`, and may have left out time for which it was off.
@@ -172,7 +205,8 @@ impl State {
             self.unsure_before = Some(self.at(mono));
         }
         let is_sure = passed.is_some_and(|passed| passed.is_sure);
-        if is_sure && due.since(self.at(mono)) <= COUNTED_WITHIN {
+        self.left_out = due.since(self.at(mono));
+        if is_sure && self.left_out <= COUNTED_WITHIN {
             self.unsure_before = former.unsure_before;
         }
         self.former.take_if(|_| is_sure || passed.is_none());

@@ -96,9 +96,17 @@ pub trait Desk {
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Unavailable>>;
     /// Returns once every change so far is synced.
     fn save(&self) -> impl Future<Output = Result<(), Failure>>;
+    /// As [`crate::clock::Clock::left_out_since`].
+    fn left_out_since(&self, _: Moment) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
 }
 
 impl Desk for Post {
+    fn left_out_since(&self, then: Moment) -> Option<Duration> {
+        self.clock.left_out_since(then)
+    }
+
     fn with<T>(&self, work: impl FnOnce(&mut Picture, Moment) -> T) -> T {
         Post::with(self, work)
     }

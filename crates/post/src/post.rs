@@ -132,7 +132,11 @@ impl Post {
 
     pub(crate) fn with<T>(&self, work: impl FnOnce(&mut Picture, Moment) -> T) -> T {
         // The node's own loop comes through here, and must outlive a panic in a view.
-        work(&mut self.picture.lock().unwrap_or_else(PoisonError::into_inner), self.clock.now())
+        let mut picture = self.picture.lock().unwrap_or_else(PoisonError::into_inner);
+        if self.clock.take_gap() {
+            picture.rules.forget_spells(|_| true);
+        }
+        work(&mut picture, self.clock.now())
     }
 
     /// The channel is used once every change so far is synced, and closed if that fails.

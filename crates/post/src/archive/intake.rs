@@ -1,7 +1,7 @@
 //! Brings readings from the inbox to the archive's file.
 //!
 //! A node that is short of room deletes what is acknowledged at once. So an acknowledgement waits until a reading is in the
-//! batch here, though not until that is written, nor while the file is failing or far behind.
+//! batch here, and until that is written if the node might not keep it. It does not wait while the file is failing or slow.
 
 use std::convert::Infallible;
 use std::mem;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use embermesh_api::{Entry, Reply, Request, Vantage, Watch};
 use embermesh_bundle::Class;
+use tokio::sync::watch::Sender;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,11 +28,29 @@ const PAGE_ITEMS: usize = 1000;
 const LONG_PAGE: usize = 16;
 /// Of the readings' bodies.
 const MOST_BYTES_IN_A_WRITE: u64 = 2 << 20;
+/// What a reading takes in the node's store, beyond its body.
+const OVERHEAD_BYTES: u64 = 100;
 /// Readings that are written together share their pages.
 const WRITE_EVERY: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// A write that takes longer does not hold up the application.
 const SLOW_WRITE: Duration = Duration::from_millis(500);
+
+struct Queue {
+    batch: Mutex<Batch>,
+    is_full: Notify,
+    written: Sender<Option<Vantage>>,
+}
+
+/// A node keeps acknowledged messages in a twentieth of its store, until it is three quarters full. This leaves a margin.
+fn is_kept_by_the_node(post: &Post, bytes: u64) -> bool {
+    post.with(|picture, _| {
+        let status = picture.history.latest.as_ref();
+        status.is_some_and(|it| {
+            bytes < it.store_capacity_bytes / 100 && it.store_free_bytes > it.store_capacity_bytes / 2
+        })
+    })
+}
 
 pub(crate) async fn remember(post: Post) -> Result<()> {
     loop {
@@ -52,10 +71,11 @@ async fn follow(post: &Post) -> Result<Infallible> {
     let (archive, now) = (post.archive.clone(), post.now());
     let last: Vec<_> = post.with(|picture, _| picture.nodes.all().filter_map(|known| known.reading.cloned()).collect());
     let (database, vantage) = spawn_blocking(move || archive.open(&last, now)).await??;
-    let (batch, is_full) = (Mutex::new(Batch { vantage, ..Batch::default() }), Notify::new());
+    let batch = Mutex::new(Batch { vantage, ..Batch::default() });
+    let queue = Queue { batch, is_full: Notify::new(), written: Sender::new(vantage) };
     tokio::select! {
-        failure = watch(post, vantage.unwrap_or(oldest()), &batch, &is_full) => failure,
-        failure = write(post, database, vantage, &batch, &is_full) => failure,
+        failure = watch(post, vantage.unwrap_or(oldest()), &queue) => failure,
+        failure = write(post, database, vantage, &queue) => failure,
     }
 }
 
@@ -63,8 +83,7 @@ async fn write(
     post: &Post,
     mut database: Database,
     mut saved: Option<Vantage>,
-    batch: &Mutex<Batch>,
-    is_full: &Notify,
+    Queue { batch, is_full, written }: &Queue,
 ) -> Result<Infallible> {
     let mut may_have_damaged = true;
     loop {
@@ -74,6 +93,7 @@ async fn write(
             let (archive, now) = (post.archive.clone(), post.now());
             database = spawn_blocking(move || archive.write(database, due, now)).await??;
         }
+        written.send_replace(saved);
         post.troubles.end(Part::History);
         if may_have_damaged {
             let archive = post.archive.clone();
@@ -88,7 +108,7 @@ async fn write(
     }
 }
 
-async fn watch(post: &Post, mut from: Vantage, batch: &Mutex<Batch>, is_full: &Notify) -> Result<Infallible> {
+async fn watch(post: &Post, mut from: Vantage, Queue { batch, is_full, written }: &Queue) -> Result<Infallible> {
     let (progress, mut wait) = (&post.archive.progress, Duration::ZERO);
     loop {
         let began = Instant::now();
@@ -126,7 +146,12 @@ async fn watch(post: &Post, mut from: Vantage, batch: &Mutex<Batch>, is_full: &N
             }
         }
         (from, batch.vantage) = (view.next, Some(view.next));
-        if batch.bytes >= MOST_BYTES_IN_A_WRITE {
+        let (bytes, readings) = (batch.bytes, (batch.own.len() + batch.large.len()) as u64);
+        drop(batch);
+        if bytes > 0 && !is_kept_by_the_node(post, bytes + readings * OVERHEAD_BYTES) {
+            is_full.notify_one();
+            _ = timeout(SLOW_WRITE, written.subscribe().wait_for(|&up_to| up_to == Some(from))).await;
+        } else if bytes >= MOST_BYTES_IN_A_WRITE {
             is_full.notify_one();
         }
         let has_caught_up = matches!(*progress.borrow(), Progress::Reached(_));

@@ -42,8 +42,10 @@ pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
     let holds = list(desk).await?;
     let open: Vec<String> = desk.with(|picture, _| {
         let is_open = |&(key, order): &(&String, &Order)| {
-            order.awaits_its_node()
-                || (order.after.is_some() && holds.get(&group_key(key, &order.digest)) == Some(&true))
+            let at_the_node = order.after.as_ref().and_then(|_| holds.get(&group_key(key, &order.digest)));
+            // The node takes the post's word for what is left of the lifetime.
+            let is_timed = || at_the_node.is_some() || desk.left_out_since(order.sent).is_some();
+            (order.awaits_its_node() && is_timed()) || at_the_node == Some(&true)
         };
         picture.groups.newest_orders().into_iter().rev().filter(is_open).map(|(key, _)| key.clone()).collect()
     });
@@ -118,7 +120,7 @@ pub(super) async fn exchange(
     let hold = desk.with(|picture, now| {
         refuse_the_revoked(picture, key);
         let order = &picture.groups.orders[key];
-        let after = order.after.as_ref()?;
+        let (after, now) = (order.after.as_ref()?, now.plus(desk.left_out_since(order.sent).unwrap_or_default()));
         let accepted = order.members.iter().filter(|(_, answer)| !matches!(answer, Some(Err(_))));
         let held_for = |&member: &NodeId| {
             let stage = stage_of(picture, order, member);

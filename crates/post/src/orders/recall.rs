@@ -128,7 +128,6 @@ fn set_aside_the_unsure(picture: &mut Picture, key: &String, now: Moment) -> Opt
     let after = order.after.as_ref()?;
     let may_have_been_sent = |&member: &NodeId| match picture.groups.file_for(order, member, &picture.tasks) {
         Some(TaskState::Expired) => false,
-        _ if is_from_a_lost_disk(picture, &after.order, member) => true,
         // The node still awaits the file's receipt.
         Some(state) if state < TaskState::Unknown => false,
         // Its key would be gone by now.

@@ -115,6 +115,10 @@ impl Alerts {
 
     /// An alert that is here already keeps its number and its acknowledgement. `sealed` has its source's date and its body.
     pub fn raise(&mut self, heard: Heard, sealed: Option<(u32, &[u8])>, possible_repeat: bool, now: Moment) {
+        if self.make_way_for(&heard) {
+            let print = Print::of_words(&heard);
+            return self.add(Alert { possible_repeat, ..Alert::new(heard, print, now) });
+        }
         if let Some(number) = self.numbers.get(&heard.id) {
             if let Some(alert) = self.table.edit(number) {
                 alert.possible_repeat &= possible_repeat;

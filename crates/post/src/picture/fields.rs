@@ -42,15 +42,15 @@ impl Contents {
         beyond_doubt(self.fields)
     }
 
-    /// `None` if the reading says nothing of the field. An error says why its value is not known.
-    pub fn meanings_of(&self, field: &str) -> Result<Option<Meanings>, &'static str> {
-        match self.fields.iter().find(|(name, _)| name == field) {
-            Some(&(_, value)) => Ok(Some(value)),
-            None if self.is_cut => Err("the post could read only its beginning, which lacks the field"),
-            None if self.mentions(field) => {
+    /// Each value that the reading gives for the field. An error says why none is known, though it may give one.
+    pub fn meanings_of(&self, field: &str) -> Result<Vec<Meanings>, &'static str> {
+        let all = Vec::from_iter(self.fields.iter().filter(|(name, _)| name == field).map(|&(_, meanings)| meanings));
+        match all[..] {
+            [] if self.is_cut => Err("the post could read only its beginning, which lacks the field"),
+            [] if self.mentions(field) => {
                 Err("it names the field, but not with a number in a form that the post reads")
             }
-            None => Ok(None),
+            _ => Ok(all),
         }
     }
 
@@ -64,8 +64,8 @@ impl Contents {
                 self.text.starts_with('\u{fffd}') && before.is_some_and(|&it| usize::from(it) == 0x60 + leaf.len());
             is_cbor || !(before.is_some_and(is_in_a_word) || after.is_some_and(is_in_a_word))
         };
-        self.text.match_indices(&leaf.to_ascii_lowercase()).any(stands_alone)
-            && !self.fields.iter().any(|(name, _)| name.rsplit('.').next() == Some(leaf))
+        self.text.match_indices(&leaf.to_ascii_lowercase()).filter(|&found| stands_alone(found)).count()
+            > self.fields.iter().filter(|(name, _)| name.rsplit('.').next() == Some(leaf)).count()
     }
 }
 
@@ -73,7 +73,10 @@ pub fn fields_in(body: &[u8]) -> Fields {
     beyond_doubt(written_in(body))
 }
 
-fn beyond_doubt(fields: Written) -> Fields {
+/// A reading has one moment, and so only one value for each name.
+fn beyond_doubt(mut fields: Written) -> Fields {
+    let mut names = HashSet::new();
+    fields.retain(|(name, _)| names.insert(name.clone()));
     fields.into_iter().filter_map(|(name, [one, other])| (one == other).then_some((name, one))).collect()
 }
 
@@ -82,12 +85,14 @@ fn written_in(body: &[u8]) -> Written {
     let (body, mut fields) = (crate::without_byte_order_mark(body), Written::new());
     let text = String::from_utf8_lossy(body);
     if text.trim_start().starts_with('{') {
-        // The fields before a flaw still count, and what follows the object is left unread.
-        let read =
-            |json: &str, fields: &mut _| serde_json::Deserializer::from_str(json).deserialize_map(Collector(fields));
-        if read(&text, &mut fields).is_err() {
+        // The fields before a flaw still count, and further objects may follow the first.
+        let read = |json: &str, fields: &mut Written| {
+            let mut objects = serde_json::Deserializer::from_str(json);
+            std::iter::repeat_with(|| objects.deserialize_map(Collector(fields))).find_map(Result::err)
+        };
+        if read(&text, &mut fields).is_some_and(|flaw| !flaw.is_eof()) {
             fields.clear();
-            _ = read(&with_bare_words_as_null(&text), &mut fields);
+            read(&with_bare_words_as_null(&text), &mut fields);
         }
     } else if let Some(0xa0..=0xbf) = body.first() {
         if let Ok(Value::Object(object)) = ciborium::from_reader(body).map(numbers_in) {
@@ -103,8 +108,6 @@ fn written_in(body: &[u8]) -> Written {
             }
         }
     }
-    let mut names = HashSet::new();
-    fields.retain(|(name, _)| names.insert(name.clone()));
     fields
 }
 

@@ -54,14 +54,15 @@ impl fmt::Display for Rule {
 }
 
 impl Rule {
-    /// A doubt about a comma matters only if it changes the verdict.
+    /// The first value that meets the rule, or else any. A doubt about a comma matters only if it changes the verdict.
     fn value_in(&self, contents: &Contents) -> Result<Option<f64>, &'static str> {
-        match contents.meanings_of(&self.field)? {
-            Some([one, other]) if self.is_met_by(one) != self.is_met_by(other) => {
-                Err("its comma can be read in two ways, of which only one meets the rule")
-            }
-            meanings => Ok(meanings.map(|[decimal, _]| decimal)),
+        let all = contents.meanings_of(&self.field)?;
+        let is_met = |&value: &f64| self.is_met_by(value);
+        let met = all.iter().find(|meanings| meanings.iter().all(is_met));
+        if met.is_none() && all.iter().flatten().any(is_met) {
+            return Err("its comma can be read in two ways, of which only one meets the rule");
         }
+        Ok(met.or(all.first()).map(|&[decimal, _]| decimal))
     }
 
     fn is_met_by(&self, value: f64) -> bool {
@@ -148,9 +149,14 @@ impl Rules {
         self.parsed.insert(rule.to_string(), rule);
     }
 
-    pub fn remove(&mut self, text: &String) -> Option<()> {
-        let spells: Vec<_> = self.spells.keys().filter(|(rule, _)| rule == text).cloned().collect();
+    /// The next reading that meets one of these rules raises an alert.
+    pub fn forget_spells(&mut self, is_meant: impl Fn(&String) -> bool) {
+        let spells: Vec<_> = self.spells.keys().filter(|(rule, _)| is_meant(rule)).cloned().collect();
         spells.iter().for_each(|key| _ = self.spells.remove(key));
+    }
+
+    pub fn remove(&mut self, text: &String) -> Option<()> {
+        self.forget_spells(|rule| rule == text);
         self.parsed.remove(text);
         self.arrears.remove(text);
         self.unread.remove(text);

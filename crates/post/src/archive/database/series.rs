@@ -70,6 +70,7 @@ impl Database {
         let (minutes, hours) = (self.extent("minute", "readings")?, self.extent("hour", "hours")?);
         let has_hours = hours.contains(&(minutes.start / 60)) && hours.contains(&((minutes.end - 1) / 60));
         ensure!(minutes.is_empty() || has_hours, Damaged);
+        let is_in_hours = step_ms > 0 && step_ms % HOUR_MS == 0;
         let (mut points, mut next) = (Points::default(), None);
         'part: for hour in hours.start.max(span.start / HOUR_MS)..hours.end.min(span.end / HOUR_MS + 1) {
             let its_minutes = minutes.start.max(60 * hour)..minutes.end.min(60 * (hour + 1));
@@ -82,7 +83,7 @@ impl Database {
                     continue;
                 };
                 let mut figures = 0;
-                if row.summaries.is_none() || (step_ms < HOUR_MS && !its_minutes.is_empty()) {
+                if row.summaries.is_none() || (!is_in_hours && !its_minutes.is_empty()) {
                     self.check_hour(hour, node, row.tally, |reading| figures += reading.len() as u64)?;
                 }
                 if let Some(whole) = row.summaries.filter(|it| it.values().map(|it| it.count).sum::<u64>() > figures) {

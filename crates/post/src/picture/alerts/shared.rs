@@ -1,6 +1,6 @@
 //! What makes an alert the same one at every post.
 
-use embermesh_bundle::{MessageId, NodeId, Wire, wire_struct};
+use embermesh_bundle::{Class, MessageId, NodeId, Wire, wire_struct};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,6 +24,10 @@ impl Print {
     fn of(what: impl Wire) -> Self {
         let digest = blake3::hash(&what.to_bytes());
         Self(std::array::from_fn(|index| digest.as_bytes()[index]))
+    }
+
+    pub(super) fn of_words(heard: &Heard) -> Self {
+        Self::of((heard.id, heard.body.text.clone()))
     }
 
     /// For an alert that an earlier release saved, without its date. Copies that were acknowledged are matched by their
@@ -67,7 +71,15 @@ impl Alerts {
         self.prints.contains_key(&print) || self.table.len() >= MOST_ALERTS
     }
 
+    /// A reading has one alert, which is raised anew if the reading proves to meet more rules. Returns whether it does.
+    pub(super) fn make_way_for(&mut self, heard: &Heard) -> bool {
+        let says_less = |number: &u64| self.table[number].heard.body.bytes < heard.body.bytes;
+        let known = self.numbers.get(&heard.id).copied().filter(|_| heard.id.flow.class == Class::Reading);
+        known.filter(says_less).and_then(|number| self.remove(number)).is_some()
+    }
+
     pub fn adopt(&mut self, print: Print, heard: Heard, now: Moment) {
+        self.make_way_for(&heard);
         let known = self.prints.get(&print).or(self.numbers.get(&heard.id));
         match known.and_then(|number| self.table.edit(number)) {
             Some(alert) => alert.heard.place = heard.place.or(alert.heard.place),

@@ -72,7 +72,9 @@ impl Picture {
         }
         for (its_id, (at, words)) in due {
             let place = reading.place.filter(|_| its_id == id).or_else(|| self.nodes.place_at(node, at));
-            let words = words.join("; ");
+            let earlier = self.alerts.number_of(&its_id).and_then(|it| self.alerts.get(it)?.heard.body.text.clone());
+            let is_new = |part: &&String| earlier.as_ref().is_none_or(|earlier| !earlier.contains(*part));
+            let words = Vec::from_iter(earlier.iter().chain(words.iter().filter(is_new)).cloned()).join("; ");
             let body = Excerpt { bytes: words.len() as u64, text: Some(words) };
             let in_doubt = matches!(evidence, Evidence::Own { in_doubt: true, .. });
             self.alerts.raise(Heard { id: its_id, at, hops: reading.hops, body, place }, None, in_doubt, now);

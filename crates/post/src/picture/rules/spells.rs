@@ -12,6 +12,8 @@ use crate::clock::Moment;
 
 /// A value that hovers at its threshold raises no new alert until it has stayed clear of it for this long.
 const CLEAR_FOR: Duration = Duration::from_secs(600);
+/// The readings of a gap may have gone to another post, or may say that all is well by leaving the field out.
+const LONGEST_GAP: Duration = Duration::from_secs(90 * 60);
 /// Of each list. To forget a burst or a run can repeat an alert, but hides none.
 const MOST_KEPT: usize = 32;
 
@@ -125,7 +127,9 @@ impl Spells {
         let has_both = |&(first, end): &(MessageId, u64)| {
             [one, other].iter().all(|id| id.flow == first.flow && (first.seq..end).contains(&id.seq))
         };
-        self.runs.iter().any(has_both) && !self.lulls.iter().any(|lull| lull.0 < to && from < lull.1)
+        to.since(from) <= LONGEST_GAP
+            && self.runs.iter().any(has_both)
+            && !self.lulls.iter().any(|lull| lull.0 < to && from < lull.1)
     }
 
     /// A backlog may come in either direction, and needs the bursts beside its present reading.

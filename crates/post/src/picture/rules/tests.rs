@@ -4,6 +4,7 @@ use embermesh_api::Delivery;
 
 use super::*;
 use crate::picture::Picture;
+use crate::picture::alerts::Acknowledger;
 
 const NOW: Moment = Moment(1 << 40);
 const LAST_MINUTE: u64 = 5000;
@@ -71,7 +72,7 @@ fn every_fire_has_one_alert_at_every_post_whatever_the_order_of_arrival() {
             let body = ["t=70", "t=80", "t=90", "t=20", "battery=5"][below(5)];
             match (body, fires.last_mut()) {
                 ("t=20" | "battery=5", _) => {}
-                (_, Some(fire)) if !was_clear || minute - fire.1 <= 10 => fire.1 = minute,
+                (_, Some(fire)) if minute - fire.1 <= if was_clear { 10 } else { 90 } => fire.1 = minute,
                 _ => fires.push((minute, minute)),
             }
             was_clear = body == "t=20" || (was_clear && body == "battery=5");
@@ -145,7 +146,16 @@ fn a_spell_that_an_earlier_release_saved_raises_no_second_alert() {
 #[test]
 fn a_reading_that_a_rule_cannot_read_is_counted() {
     let mut picture = post(1, &[]);
-    let unreadable = ["t=95C", "t: 95", "T=95", "{'t': 95}", r#"{"t": NaN}"#, r#"{"t": [95]}"#, "t=1,013"];
+    let unreadable = [
+        "t=95C",
+        "t: 95",
+        "T=95",
+        "{'t': 95}",
+        r#"{"t": NaN}"#,
+        r#"{"t": [95]}"#,
+        "t=1,013",
+        r#"{"t": "97C", "cpu": {"t": 40}}"#,
+    ];
     for (seq, body) in unreadable.iter().chain(&["battery=5", r#"{"cpu": {"t": 70}}"#, "t=20"]).enumerate() {
         hear(&mut picture, seq, 1, body);
     }
@@ -161,6 +171,37 @@ fn whatever_follows_a_comma_hides_no_fire() {
             hear(&mut picture, 0, 1, &format!("t={number},{tail}"));
             assert_eq!(minutes_of_alerts(&picture).len(), alerts, "{number},{tail}");
         }
+    }
+}
+
+#[test]
+fn a_fire_hours_after_the_last_has_its_own_alert_though_no_clear_reading_came() {
+    assert_eq!(alerts(&[(1, 70.0), (300, 200.0), (301, 300.0)]), [1, 300]);
+}
+
+#[test]
+fn every_value_in_a_batch_of_samples_is_judged() {
+    for body in ["t=20\nt=95", "{\"t\": 20}\n{\"t\": 95}\n", "{\"t\": 20, \"rh\": NaN}\r\n{\"t\": 95}"] {
+        let mut picture = post(1, &[]);
+        hear(&mut picture, 0, 1, body);
+        assert_eq!(minutes_of_alerts(&picture), [1], "{body}");
+    }
+}
+
+#[test]
+fn a_rule_that_comes_late_alerts_though_the_reading_has_met_another() {
+    let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
+    hear(&mut one, 0, 1, "t=70 smoke=9");
+    one.alerts.acknowledge(u64::MAX, None, &Acknowledger { post: NodeId(1), name: None });
+    one.exchange_with(&mut other, NOW);
+    one.rules.add("smoke > 5".parse().unwrap());
+    let reading = one.nodes.get(NodeId(2)).unwrap().reading.unwrap().clone();
+    one.judge(&reading, Evidence::Own { contents: &reading.body.contents(), in_doubt: false }, Some("smoke > 5"), NOW);
+    one.exchange_with(&mut other, NOW);
+    let restarted = post(1, &one.take_rows(Which::All));
+    for picture in [one, other, restarted] {
+        let shown = picture.alerts.newest_first().map(|(_, it)| (it.heard.body.text.as_deref(), it.acknowledged));
+        assert_eq!(Vec::from_iter(shown), [(Some("t is 70 (rule: t > 60); smoke is 9 (rule: smoke > 5)"), false)]);
     }
 }
 
