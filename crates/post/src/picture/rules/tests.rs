@@ -180,6 +180,16 @@ fn a_fire_hours_after_the_last_has_its_own_alert_though_no_clear_reading_came() 
 }
 
 #[test]
+#[should_panic(expected = "an open bug")]
+fn so_has_one_within_the_hour() {
+    let mut picture = post(1, &[]);
+    for (seq, minute, body) in [(0, 1, "t=70"), (1, 30, "battery=90"), (2, 60, "t=200")] {
+        hear(&mut picture, seq, minute, body);
+    }
+    assert_eq!(minutes_of_alerts(&picture), [1, 60], "an open bug");
+}
+
+#[test]
 fn every_value_in_a_batch_of_samples_is_judged() {
     for body in ["t=20\nt=95", "{\"t\": 20}\n{\"t\": 95}\n", "{\"t\": 20, \"rh\": NaN}\r\n{\"t\": 95}"] {
         let mut picture = post(1, &[]);
