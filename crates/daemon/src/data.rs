@@ -75,6 +75,9 @@ impl DataFolder {
         let store = LogStore::open(disk, self.settings.storage_bytes)?;
         let mut node = Node::open(self.config.clone(), Box::new(store), now, rand::random())?;
         self.away_since.take().into_iter().for_each(|since| node.backdate_loss(now.mono - since));
+        if self.site.holds_a_copy() {
+            node.note_copied_store();
+        }
         // A kill that stands for a loss of power must not leave the machine's clock running.
         if let (Some(boot), None) = (Clock::boot_name(), &self.settings.faults.undo_journal) {
             node.name_boot(&boot);

@@ -179,10 +179,64 @@ fn a_task_that_was_started_is_not_called_expired_by_a_copy_from_before_it_was_se
     }
 }
 
+#[test]
+fn nor_if_the_application_keeps_no_record() {
+    restore_with_no_record(restore_files);
+}
+
 /// An open bug.
 #[test]
 #[should_panic(expected = "Some(Expired)")]
-fn nor_if_the_application_keeps_no_record() {
+fn nor_if_the_copy_is_then_an_image_of_the_whole_disk() {
+    restore_with_no_record(|mesh| mesh.act(2, [Kill, Restore(0)]));
+}
+
+#[test]
+fn nor_if_a_later_task_passes_it_with_no_word_from_their_issuer() {
+    let mut device = Device::new(None);
+    device.mesh.run_for(1.0);
+    device.mesh.act(2, [Snapshot(0)]);
+    let [task] = device.send(Class::Task, [60.0]);
+    assert_eq!(device.read(10).items.len(), 1);
+    restore_files(&mut device.mesh);
+    // Damage keeps it from coming again.
+    crate::damage::spoil_bytes(&device.mesh, 1, task, 100);
+    let [later] = device.send(Class::Task, [DAY_S]);
+    device.mesh.act(2, [Start]);
+    device.mesh.run_for(20.0);
+    device.mesh.cut(1, 2);
+    device.mesh.run_for(60.0);
+    assert_eq!(device.work(), [(task, false), (later, true)]);
+    device.mesh.meet(1, 2, 60.0);
+    assert_eq!(device.mesh.outcomes(task), [Overdue, InDoubt]);
+}
+
+#[test]
+fn restored_files_cost_no_expiry_of_a_newer_task_or_beside_a_record() {
+    for record in [None, Some(Record::default())] {
+        let mut device = Device::new(record.clone());
+        device.mesh.run_for(1.0);
+        device.mesh.act(2, [Snapshot(0)]);
+        let [older] = device.send(Class::Task, [10.0]);
+        restore_files(&mut device.mesh);
+        device.mesh.act(2, [Start]);
+        device.mesh.run_for(1.0);
+        device.mesh.act(2, POWER_CUT);
+        device.mesh.run_for(20.0);
+        let [newer] = device.send(Class::Task, [10.0]);
+        device.mesh.run_for(20.0);
+        assert_eq!(device.work(), [(older, false), (newer, false)]);
+        let last = [older, newer].map(|task| device.mesh.outcomes(task).pop().unwrap());
+        assert_eq!(last, [if record.is_some() { Expired } else { InDoubt }, Expired]);
+    }
+}
+
+fn restore_files(mesh: &mut Harness) {
+    mesh.act(2, [Kill]);
+    mesh.mesh().restore_files(NodeId(2), 0).unwrap();
+}
+
+fn restore_with_no_record(restore: fn(&mut Harness)) {
     for (copied_at, is_cancelled) in (0..3).flat_map(|step| [(step, false), (step, true)]) {
         let mut device = Device::new(None);
         let copy = |device: &mut Device, step| {
@@ -196,7 +250,7 @@ fn nor_if_the_application_keeps_no_record() {
             device.position = Some(empty.next);
             copy(&mut device, 2);
         }
-        device.mesh.act(2, [Kill, Restore(0)]);
+        restore(&mut device.mesh);
         if is_cancelled {
             device.mesh.call(1, Request::Cancel(task));
         }

@@ -15,6 +15,7 @@ use super::books::milestone::MilestoneNote;
 use super::books::record::KeepsRecordNote;
 use super::books::served::ServedNote;
 use super::border::Destination;
+use super::clerk::copied::CopiedNote;
 use super::clerk::lacks::LackedNote;
 use super::desk::named::NamedNote;
 use super::turns::called_off::CalledOffNote;
@@ -27,6 +28,7 @@ note_kinds! {
     /// The inbox's notes.
     pub enum InboxNote {
         Enrolment(EnrolmentNote),
+        Copied(CopiedNote),
         Lacked(LackedNote),
         Listed(ListedNote),
         Ledger(LedgerNote),
@@ -65,6 +67,7 @@ impl Destination<'_> {
         let (books, vault) = (&mut *self.clerk.books, &mut *self.clerk.io.vault);
         match note {
             InboxNote::Enrolment(note) => books.recover_enrolment(note, slot),
+            InboxNote::Copied(note) => self.clerk.recover_copied(note, slot),
             InboxNote::Lacked(LackedNote { flow, pieces }) => {
                 books.lacks.insert(flow, (pieces, slot)).into_iter().for_each(|(_, other)| vault.erase(other))
             }

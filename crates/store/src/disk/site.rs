@@ -27,6 +27,8 @@ const PACKAGE_STATE: &str = "/var/lib/embermesh";
 const LATE_MOUNT: Duration = Duration::from_secs(15);
 /// A tag's time of access, in seconds, on a file system that keeps none.
 const READS_ARE_NOT_NOTED: u64 = 1;
+/// FAT rounds the times of files to this.
+const COARSEST_TIME_S: i64 = 2;
 pub(super) const TAG_PREFIX: &str = "tag-";
 /// Not empty, since programs copy an empty file without reading it.
 pub(crate) const TAG_CONTENT: &[u8] = b"\n";
@@ -215,6 +217,15 @@ impl Site {
             Err(Away::Empty) => self.ensure_on_a_disk(),
             found => found,
         }
+    }
+
+    /// Whether the folder's files have been copied into place since the store was last opened, as by a restore.
+    pub fn holds_a_copy(&self) -> bool {
+        let Some(seen) = self.last_seen.as_ref().filter(|_| !self.is_tagged) else { return false };
+        let Ok(tag) = self.folder.join(&seen.tag).metadata() else { return true };
+        // No copy can keep a file's time of change, and the record was written last.
+        let has_changed = self.record.metadata().is_ok_and(|record| tag.ctime() > record.mtime() + COARSEST_TIME_S);
+        has_changed || (self.link().exists() && !self.is_linked_in(&self.folder))
     }
 
     /// Call it once the store is open, and before anything is accepted onto it. Further calls cost nothing.
@@ -411,6 +422,32 @@ mod tests {
         let unchanged = FileTimes::new().set_accessed(UNIX_EPOCH + Duration::from_secs(READS_ARE_NOT_NOTED));
         File::open(site_in(root).link()).unwrap().set_times(unchanged).unwrap();
         assert!(site_in(root).look().is_err(), "it runs under the mount point");
+    }
+
+    #[test]
+    fn a_restored_folder_is_told_from_one_that_has_stayed() {
+        // Whether the copy is from before the last opening, and whether the record is on another disk.
+        for (is_older, is_apart) in [(false, false), (true, false), (false, true), (true, true)] {
+            let root = used_site();
+            let (root, data) = (root.path(), root.path().join("data"));
+            let tag_now = || data.join(site_in(root).last_seen.unwrap().tag);
+            let copied = tag_now();
+            if is_older {
+                site_in(root).remember().unwrap();
+            }
+            assert!(!site_in(root).holds_a_copy());
+            fs::remove_file(tag_now()).unwrap();
+            fs::write(copied, TAG_CONTENT).unwrap();
+            if is_apart {
+                fs::remove_file(site_in(root).link()).unwrap();
+                let earlier = SystemTime::now() - Duration::from_secs(60);
+                File::open(site_in(root).record).unwrap().set_modified(earlier).unwrap();
+            }
+            let mut site = site_in(root);
+            assert!(site.holds_a_copy(), "{is_older} {is_apart}");
+            site.remember().unwrap();
+            assert!(!site.holds_a_copy() && !site_in(root).holds_a_copy());
+        }
     }
 
     #[test]

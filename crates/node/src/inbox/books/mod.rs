@@ -70,6 +70,8 @@ pub struct Books {
     lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
     enrolment_slot: NoteSlot,
+    /// When it last found that its store had been [copied into place](super::clerk::copied).
+    pub copied: Option<(Stamp, NoteSlot)>,
     pub served: Served,
     pub ahead: Ahead,
     pub inherited: Option<Inherited>,
@@ -138,6 +140,7 @@ impl Books {
             keeper,
             lost_at,
             enrolment_slot,
+            copied: None,
             served,
             ahead,
             inherited,

@@ -2,6 +2,7 @@
 //! message's source told. The clerk knows neither whose turn it is nor how a page is put together.
 
 mod answers;
+pub mod copied;
 pub mod doubt;
 mod entries;
 pub mod lacks;
