@@ -2,6 +2,7 @@
 
 use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_api::Read;
+use embermesh_lab::explore::Case;
 use embermesh_lab::faults::Action::{Kill, SetClock, Start};
 use embermesh_lab::sim::Harness;
 
@@ -117,4 +118,14 @@ fn a_task_that_was_passed_in_doubt_on_its_successors_guess_is_reported_expired()
     mesh.run_for(60.0);
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(missing)), (vec![next], vec![Overdue, Expired]));
+}
+
+/// At 60% loss a hello can come half a minute late, and the first question about an expired file then looks that old.
+#[test]
+fn a_question_that_seems_slow_on_its_way_leaves_nothing_new_in_doubt() {
+    for timing in 0..20 {
+        let mut case = Case::from_script(include_str!("cases/slow-question.jsonl"), Default::default()).unwrap();
+        case.workload.seed += timing;
+        assert_eq!(case.symptoms(), [], "{timing}");
+    }
 }

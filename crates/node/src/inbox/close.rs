@@ -26,7 +26,7 @@ impl Destination<'_> {
             return Err(Deferred::ForOwner);
         }
         self.clerk.make_room_for_ledger(id);
-        let (mut asked, mut alive): (Ranges, Ranges) = Default::default();
+        let (mut asked, mut alive, mut marginal): (Ranges, Ranges, Ranges) = Default::default();
         let mut needs_the_record = false;
         for span in spans {
             let holds_up_nothing = span.ends_in_s == 0 && id.class != Class::Task;
@@ -81,6 +81,9 @@ impl Destination<'_> {
             }
             self.expire_entries(id, &pieces.without(&self.clerk.served_in(id)))?;
             asked.add(&pieces);
+            if may_have_arrived && self.clerk.is_doubted_for_slowness(asked_at, span.oldest_s) {
+                marginal.add(&self.clerk.ledger_mut(id).tally.in_doubt.intersection(&pieces));
+            }
             if span.ends_in_s > 0 {
                 alive.add(&pieces);
             }
@@ -88,6 +91,10 @@ impl Destination<'_> {
         self.clerk.io.out.replan_all(self.clerk.io.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
         if needs_the_record {
             return Err(Deferred::ForOwner);
+        }
+        // An answer of `in_doubt` would end the questions, and the next may be quick enough to clear these.
+        if !marginal.is_empty() && self.clerk.ledger_mut(id).vouching.put_off_answer() {
+            asked.subtract(&marginal);
         }
         let told = self.clerk.tell_outcomes(id, &asked, &alive).or(Err(Deferred::ForRoom));
         // Only the application can end what it has been served, and it may take long. Those are told of once it has.

@@ -26,6 +26,8 @@ pub struct Vouching {
     /// The issuer's start that gave it.
     answered_in: Option<Epoch>,
     asked: Option<Asked>,
+    /// How many of the source's own questions have been answered with a marginal doubt left out.
+    answers_put_off: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +72,12 @@ impl Vouching {
     /// Whether the issuer has said that this flow's start came before `start`.
     pub fn is_before(&self, start: Epoch) -> bool {
         self.answer.as_ref().is_some_and(|answer| answer.2.later.contains(&start))
+    }
+
+    /// Returns false once the source has been left to ask again often enough.
+    pub fn put_off_answer(&mut self) -> bool {
+        self.answers_put_off = self.answers_put_off.saturating_add(1);
+        u32::from(self.answers_put_off) <= MOST_ANSWERS
     }
 
     pub fn answered_in(&self) -> Option<Epoch> {

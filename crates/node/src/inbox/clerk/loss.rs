@@ -151,6 +151,15 @@ impl Clerk<'_> {
         }
     }
 
+    /// Whether what may predate the loss would be shown to be newer, had its `stamp` taken no time to come.
+    pub fn is_doubted_for_slowness(&self, stamp: Stamp, earlier_s: u32) -> bool {
+        self.books.lost_at().is_some_and(|lost_at| {
+            let (loss, message) = self.io.clock.ages_together(lost_at, stamp);
+            let message = message.plus(u64::from(earlier_s) * 1000);
+            !loss.is_surely_older_than(message) && loss.is_surely_older_than(Age { most: message.least, ..message })
+        })
+    }
+
     pub fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32) -> bool {
         self.books.may_predate_loss(stamp, earlier_s, self.io.clock)
     }
