@@ -75,6 +75,9 @@ fn damage_the_destination(mesh: Harness, place: u64, length: usize) -> Harness {
 
 /// Enough later commits leave the post's ledgers without an echo.
 fn damage_after_more_commits(mut mesh: Harness, commits: usize, place: u64, length: usize) -> Harness {
+    if length > PAGE_BYTES {
+        mesh.disk(1).use_real_files();
+    }
     if length >= PAGE_BYTES {
         move_to_a_card(&mut mesh, 1);
     }
@@ -100,7 +103,7 @@ fn a_bad_sector_or_page_anywhere_on_a_destination_causes_no_doubt_and_no_second_
 }
 
 fn assert_no_doubt_after_bad_pages(pages: usize) {
-    for (place, commits) in (0..PLACES).flat_map(|place| [0, 4, 12].map(|commits| (place, commits))) {
+    for (place, commits) in (0..PLACES).flat_map(|place| [0, 4, 12, 30].map(|commits| (place, commits))) {
         let mesh = Harness::unpacked(&[Post, Sensor, Drone, Sensor]);
         let mut mesh = damage_after_more_commits(mesh, commits, place, pages * PAGE_BYTES);
         assert_eq!(mesh.in_doubt(1), [], "it counts as a lost disk");
@@ -113,9 +116,14 @@ fn a_bad_page_causes_no_doubt_while_or_after_second_copies_move() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as a lost disk")]
 fn two_bad_pages_in_a_row_cause_no_doubt() {
     assert_no_doubt_after_bad_pages(2);
+}
+
+#[test]
+#[should_panic(expected = "it counts as a lost disk")]
+fn nor_do_four() {
+    assert_no_doubt_after_bad_pages(4);
 }
 
 #[test]

@@ -42,6 +42,7 @@ struct Shared {
     /// The store asks for the free space after every datagram. With no limit, the answer needs no lock.
     is_limited: AtomicBool,
     has_real_pages: AtomicBool,
+    has_real_files: AtomicBool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -120,6 +121,11 @@ impl SimDisk {
         self.0.has_real_pages.store(true, Ordering::Relaxed);
     }
 
+    /// Its files are otherwise too short for damage to reach over several pages of one.
+    pub fn use_real_files(&self) {
+        self.0.has_real_files.store(true, Ordering::Relaxed);
+    }
+
     pub fn fail_next_read(&self) {
         self.state().faults.fail_next_read = true;
     }
@@ -164,6 +170,17 @@ impl SimDisk {
     /// Spoils `length` bytes, or up to the end of their file.
     pub fn scramble_at(&self, position: u64, length: usize) {
         self.state().files.written_from(position).iter_mut().take(length).for_each(|byte| *byte = !*byte);
+    }
+
+    /// Spoils `length` bytes, in as many files as that takes.
+    pub fn scramble_across_files(&self, position: u64, length: usize) {
+        let end = self.data_bytes().min(position + length as u64);
+        let mut position = position;
+        while position < end {
+            let in_file = self.state().files.written_from(position).len() as u64;
+            self.scramble_at(position, (end - position) as usize);
+            position += in_file.max(1);
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -327,7 +344,11 @@ impl Disk for SimDisk {
     }
 
     fn segment_floor_bytes(&self) -> u64 {
-        SEGMENT_FLOOR_BYTES
+        if self.0.has_real_files.load(Ordering::Relaxed) {
+            super::folder::SEGMENT_FLOOR_BYTES
+        } else {
+            SEGMENT_FLOOR_BYTES
+        }
     }
 
     fn salt(&self) -> u64 {

@@ -57,7 +57,10 @@ impl LogStore {
     /// How far apart to keep two copies. Padding is garbage, and where room is short compaction must gain from every commit.
     pub(super) fn apart_bytes(&self, spare_bytes: u64) -> u64 {
         let most_bytes = (spare_bytes / 32).min(self.budget.most_garbage_bytes(self.used_bytes) / 8);
-        [self.disk.page_bytes(), SECTOR_BYTES].into_iter().find(|&bytes| bytes <= most_bytes).unwrap_or(0)
+        [self.disk.worst_fault_bytes(), self.disk.page_bytes(), SECTOR_BYTES]
+            .into_iter()
+            .find(|&bytes| bytes <= most_bytes)
+            .unwrap_or(0)
     }
 
     /// Leaves an eighth of what the disk has, since the reserve must grow with the log.

@@ -42,7 +42,7 @@ impl LogStore {
             + twins.held_back_bytes()
             + (tombstones.len() + moves) as u64 * MAX_TOMBSTONE_BYTES
             + TAIL_FRAMING_BYTES;
-        let is_echoed = apart_bytes == self.disk.page_bytes() && echo_bytes <= self.budget.echo_bytes();
+        let is_echoed = apart_bytes >= self.disk.page_bytes() && echo_bytes <= self.budget.echo_bytes();
         let due = match apart_bytes {
             0 => 0,
             _ if is_echoed => far,
@@ -97,7 +97,8 @@ impl LogStore {
     pub(super) fn partner_of(&self, id: RecordId, retired: &[u64], batch: &Batch) -> Partner {
         let Some(slot) = self.index.partner(id).map(|partner| self.index.get(partner)) else { return Partner::None };
         let is_near = |end: &Address| {
-            end.plus(self.disk.page_bytes()) > batch.head().address && retired.binary_search(&end.segment()).is_err()
+            end.plus(self.disk.worst_fault_bytes()) > batch.head().address
+                && retired.binary_search(&end.segment()).is_err()
         };
         slot.address()
             .map(|start| start.plus(slot.entry_bytes()))
@@ -117,10 +118,10 @@ impl LogStore {
 
     /// A second copy may have moved to the next segment, and compaction must not copy its first to just beside it.
     pub(super) fn note_last_page(&mut self, twins: &mut Twins, head: Address) {
-        let page_bytes = self.disk.page_bytes();
+        let near_bytes = self.disk.worst_fault_bytes();
         for id in self.index.ids() {
             let end = self.index.find(id).and_then(|slot| Some(slot.address()?.plus(slot.entry_bytes())));
-            if let Some(end) = end.filter(|end| end.plus(page_bytes) > head) {
+            if let Some(end) = end.filter(|end| end.plus(near_bytes) > head) {
                 _ = self.read(id, &mut Reader::new(0), |record| twins.note(record, end));
             }
         }
@@ -128,7 +129,7 @@ impl LogStore {
 
     /// Has the first commit write the copies at the end of the log again, since only memory knew which were yet to move.
     pub(super) fn take_over(&mut self, Unspaced { from, rescued, tombstones }: Unspaced) {
-        let has_room = self.apart_bytes(self.spare_bytes(self.disk.available_bytes())) == self.disk.page_bytes();
+        let has_room = self.apart_bytes(self.spare_bytes(self.disk.available_bytes())) >= self.disk.page_bytes();
         let from = from.filter(|_| has_room && self.budget.echo_bytes() > 0);
         for (address, dead, is_rescued) in tombstones {
             if (is_rescued || from.is_some_and(|from| address >= from)) && self.segments.contains(dead.start.segment())

@@ -69,7 +69,17 @@ struct History {
 
 impl History {
     fn new(seed: u64) -> Self {
-        let (mut random, disk) = (ChaCha8Rng::seed_from_u64(seed), SimDisk::new());
+        Self::on(SimDisk::new(), seed)
+    }
+
+    fn with_real_files(seed: u64) -> Self {
+        let disk = SimDisk::new();
+        disk.use_real_files();
+        Self::on(disk, seed)
+    }
+
+    fn on(disk: SimDisk, seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
         disk.use_real_pages();
         let cap_bytes = *[1_000_000, 4_000_000].choose(&mut random).unwrap();
         let longest_message = *[400, 3000, 16_000].choose(&mut random).unwrap();
@@ -166,8 +176,10 @@ impl History {
 }
 
 /// Spoils a page after each step, mostly near the end, for as long as the store has the room to keep copies a page apart.
+/// In further histories of the larger store it spoils two in a row.
 fn assert_after_bad_pages(seeds: u64, promise: &str, holds: impl Fn(&History, &[Vec<u8>]) -> bool) {
-    for mut history in (0..seeds).map(History::new) {
+    let larger = (0..seeds.min(100)).map(History::with_real_files).filter(|one| one.cap_bytes > 1_000_000);
+    for (mut history, pages) in (0..seeds).map(|seed| (History::new(seed), 1)).chain(larger.map(|one| (one, 2))) {
         for step in 0..100 {
             history.step();
             if history.store.used_bytes() > history.cap_bytes / 3 {
@@ -177,7 +189,7 @@ fn assert_after_bad_pages(seeds: u64, promise: &str, holds: impl Fn(&History, &[
             for reach in [PAGE as u64, 2 * PAGE as u64, 4 * PAGE as u64, end] {
                 let (damaged, seed) = (history.disk.snapshot(), history.seed);
                 let position = history.random.random_range(end.saturating_sub(reach)..end);
-                damaged.scramble_at(position, PAGE);
+                damaged.scramble_at(position, pages * PAGE);
                 let found = contents(&mut open(&damaged, history.cap_bytes));
                 assert!(holds(&history, &found), "{promise}: seed {seed}, step {step}, byte {position} of {end}");
             }

@@ -134,16 +134,33 @@ fn two_bad_pages_take_no_more_of_a_backlog_than_lay_there() {
     }
 }
 
-/// An open bug: a message and its outline lie only a page apart.
+#[test]
+fn what_two_bad_pages_take_is_reported() {
+    assert_all_are_reported(unpacked_pair, 2);
+}
+
+/// An open bug: a message and its outline lie only two pages apart.
 #[test]
 #[should_panic(expected = "is unreported")]
-fn what_two_bad_pages_take_is_reported() {
+fn so_is_what_three_take() {
+    assert_all_are_reported(unpacked_pair, 3);
+}
+
+/// An open bug: there they lie only a sector apart.
+#[test]
+#[should_panic(expected = "is unreported")]
+fn so_is_what_one_takes_from_a_small_store() {
+    assert_all_are_reported(|| with_small_stores(&[Post, Sensor], &[2]), 1);
+}
+
+fn assert_all_are_reported(start: fn() -> Harness, bad_pages: usize) {
     for page in 0..8 {
-        let mut mesh = unpacked_pair();
+        let mut mesh = start();
+        mesh.disk(2).use_real_files();
         move_to_a_card(&mut mesh, 2);
         let ids: Vec<_> = (0..100).map(|_| mesh.reading(2, 1, 60.0)).collect();
         mesh.act(2, [Kill]);
-        mesh.disk(2).scramble_at(page * PAGE_BYTES as u64, 2 * PAGE_BYTES);
+        mesh.disk(2).scramble_at(page * PAGE_BYTES as u64, bad_pages * PAGE_BYTES);
         mesh.act(2, [Start]);
         mesh.meet(1, 2, 200.0);
         ids.into_iter().for_each(|id| assert!(!mesh.outcomes(id).is_empty(), "{id} is unreported"));
@@ -165,7 +182,28 @@ fn a_message_that_goes_again_under_its_key_is_still_called_a_repeat() {
     }
 }
 
-/// In these the damage takes the calendar too, and only their outlines can date the messages.
+/// The damage takes the calendar too, and only their outlines can date the messages.
+#[test]
+fn retries_arrive_however_many_of_the_first_pages_are_bad() {
+    for pages in 1..10 {
+        let mut mesh = unpacked_pair();
+        move_to_a_card(&mut mesh, 1);
+        mesh.run_for(600.0);
+        let notes_bytes = mesh.disk(1).data_bytes() as usize;
+        let messages: Vec<_> = (0..40).map(|_| booked(&mut mesh, Class::Reading, 900, 300.0)).collect();
+        for message in &messages {
+            try_once(&mut mesh, message);
+            mesh.run_for(0.01);
+        }
+        mesh.act(1, [Kill]);
+        mesh.disk(1).scramble_across_files(0, notes_bytes + pages * PAGE_BYTES);
+        mesh.act(1, [Start]);
+        let ids: Vec<_> = messages.iter().map(|message| try_once(&mut mesh, message)).collect();
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(mesh.received(2), ids, "{pages}");
+    }
+}
+
 #[test]
 fn every_retry_after_damage_arrives() {
     let failed = |seed| Some((seed, Case::from_seed(seed, Default::default()).symptoms().pop()?.detail));
