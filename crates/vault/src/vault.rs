@@ -1,8 +1,9 @@
 //! Writing and reading records, and the commits that make them durable.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, PIECE_BYTES, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, PIECE_BYTES, Ranges, Wire};
 use embermesh_clock::Dater;
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
 use embermesh_wire::object::Content;
@@ -62,6 +63,8 @@ impl NoteSlot {
 pub struct Vault {
     store: Box<dyn Store>,
     pub escape_buffer: EscapeBuffer,
+    /// The pieces of large messages that are in the quarantine. Each makes way for a copy with a seal in force.
+    pub quarantined: BTreeMap<MessageId, Ranges>,
     pub dater: Dater,
     pub objects: ObjectIndex,
     shelf: Shelf,
@@ -84,6 +87,7 @@ impl Vault {
         Self {
             store,
             escape_buffer: EscapeBuffer::default(),
+            quarantined: BTreeMap::new(),
             dater: Dater::default(),
             objects: ObjectIndex::default(),
             shelf: Shelf::default(),

@@ -63,7 +63,8 @@ pub enum Control {
     OutcomesAtPost { notice: SharedNotice, posts: Vec<NodeId> },
     /// From one post to another: a run of pieces that its `Leftovers` lacked. Or from a source: pieces that its revoked keys sealed.
     Parts { flow: FlowId, run: Vec<u8> },
-    /// From an issuer: run no task on this errand.
+    /// From an issuer: run no task on this errand. It has a [retired](Self::is_retired) tag, so that earlier releases
+    /// sign for it.
     CallOff(CallOff),
     /// From a device: no task but this one has had its turn on the errand, if it `is_sure`.
     CalledOff { errand: [u8; 10], task: Option<MessageId>, is_sure: bool },
@@ -73,6 +74,7 @@ wire_enum!(Control {
     1 => Outcomes(notice),
     2 => Finished { task, result },
     3 => Plan(visits),
+    7 => CallOff(call),
     8 => Close { flow, spans },
     9 => Vouch { query, can_wait },
     10 => Vouched { query, voucher, hindsight },
@@ -82,7 +84,6 @@ wire_enum!(Control {
     80 => HeldUp(holdup),
     81 => AskTime,
     82 => Time(runs),
-    150 => CallOff(call),
     151 => CalledOff { errand, task, is_sure },
     225 => Leftovers { flow, pieces },
     226 => OutcomesAtPost { notice, posts },
@@ -97,7 +98,7 @@ impl Control {
 
     /// With these, 0.2.0 settled the order of tasks. A device asks afresh in each start.
     pub fn is_retired(body: &[u8]) -> bool {
-        matches!(body, [4..=7, ..])
+        matches!(body, [4..=6, ..] | [7, 1..=255, ..])
     }
 
     /// Such an order is neither obeyed nor signed for. Its sender keeps it, and it waits here for an upgrade.
@@ -121,7 +122,20 @@ pub struct CallOff {
     /// With this, it asks for an answer.
     pub resumed: Option<Resumed>,
 }
-wire_struct!(CallOff { errand, left_s, over_s, resumed });
+
+/// It begins with a zero, where 0.2.0 wrote a node's number under the same tag.
+impl Wire for CallOff {
+    fn encode(&self, out: &mut Vec<u8>) {
+        ((0u8, self.errand), ((self.left_s, self.over_s), self.resumed)).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((0u8, errand), ((left_s, over_s), resumed)) = input.get()? else {
+            return Err(Malformed("a retired control message"));
+        };
+        Ok(Self { errand, left_s, over_s, resumed })
+    }
+}
 
 /// A last field that earlier releases neither write nor read.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -18,7 +18,7 @@ use embermesh_spread::Layout;
 use embermesh_trust::FlowKey;
 use embermesh_vault::{Note, NoteSlot, Origin, StoredPiece, Ticket, Vault};
 use embermesh_wire::object::Content;
-use embermesh_wire::piece::Piece;
+use embermesh_wire::piece::{Piece, messages_of};
 
 use self::dropped::DroppedPieces;
 use self::versions::{Alleged, PieceDigest, Rival, Versions};
@@ -98,7 +98,7 @@ impl Quarantine {
             Alleged::by(flow, &stored.piece).map(|(message, body)| (message, message.digest(held.seq, &body)))
         });
         match found.filter(|&(message, digest)| !self.holds(message, held.seq, digest)) {
-            Some((message, digest)) => self.versions.insert(message, Rival { digest, held }),
+            Some((message, digest)) => self.versions.insert(message, Rival { digest, held }, vault),
             None => vault.remove(held.record),
         }
     }
@@ -186,7 +186,7 @@ impl Warden<'_> {
             quarantine.turn_away(flow.source, &mut self.common.vault);
             return false;
         };
-        quarantine.versions.insert(message, Rival { digest, held });
+        quarantine.versions.insert(message, Rival { digest, held }, &mut self.common.vault);
         quarantine.written = self.common.vault.sync();
         true
     }
@@ -225,6 +225,25 @@ impl Warden<'_> {
             for message in begun.filter(|message| message.pieces().end <= range.end).collect::<Vec<_>>() {
                 versions.remove_version(message, 0, &mut self.common.vault);
             }
+        }
+        if !self.room().may_grow_quarantine(0) {
+            self.make_way_for_new_seals(flow);
+        }
+    }
+
+    /// A large message may not fit twice, so it is replaced piece by piece. It can be read whole meanwhile.
+    fn make_way_for_new_seals(&mut self, flow: FlowId) {
+        let (versions, vault) = (&mut self.quarantine.versions, &mut self.common.vault);
+        let Some(held) = self.common.flows.get(&flow).map(|one| one.held()) else { return };
+        let stored = held.without(&vault.escape_buffer.pieces_of(flow));
+        let large = vault.quarantined.range(messages_of(flow)).flat_map(|(&id, _)| versions.of(id));
+        let before = versions.footprint();
+        for (message, _) in large.collect::<Vec<_>>() {
+            versions.remove_among(message, &stored, vault);
+        }
+        if versions.footprint() != before {
+            // Only a commit gives the room back.
+            vault.sync();
         }
     }
 

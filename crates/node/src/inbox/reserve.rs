@@ -43,7 +43,8 @@ impl Destination<'_> {
         }
         let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
         let bytes_each = (piece.head.len + piece.coding.pattern_bytes().len() as u64).div_ceil(pieces) + extra;
-        let bytes = (pieces - pieces_here(self.clerk.io.flows, key, pieces)) * bytes_each
+        let replacing = self.pieces_to_replace(key, pieces);
+        let bytes = (pieces - pieces_here(self.clerk.io.flows, key, pieces) - replacing) * bytes_each
             + largest_awaited * (PIECE_BYTES as u64 + extra);
         // One issuer's tasks may stay for a month, and must not shut out another's. A few always fit, so that it is told.
         let here: u64 = self.clerk.io.flows.range(every_epoch_of(id)).map(|(_, flow)| flow.bytes()).sum();
@@ -68,17 +69,23 @@ impl Destination<'_> {
         });
         match placement? {
             Placement::Store if pieces > 1 => {
-                _ = self
-                    .clerk
-                    .books
-                    .arrivals
-                    .arriving
-                    .insert(key, Arriving { pieces, bytes_each, arrival, progress: (0, self.clerk.io.now()) })
+                _ = self.clerk.books.arrivals.arriving.insert(
+                    key,
+                    Arriving { pieces, replacing, bytes_each, arrival, progress: (0, self.clerk.io.now()) },
+                )
             }
             Placement::Store => {}
             Placement::EscapeBuffer => self.let_into_escape_buffer(key, pieces, bytes),
         }
         Ok(())
+    }
+
+    /// How many of a message's missing pieces have a copy in the quarantine.
+    fn pieces_to_replace(&self, id: MessageId, pieces: u64) -> u64 {
+        let Some(old) = self.clerk.io.vault.quarantined.get(&id) else { return 0 };
+        let mut old = old.intersection(&(id.seq..id.seq + pieces).into());
+        self.clerk.io.flows.get(&id.flow).into_iter().for_each(|flow| old.subtract(flow.held()));
+        old.count()
     }
 
     fn let_into_escape_buffer(&mut self, id: MessageId, pieces: u64, bytes: u64) {
@@ -92,11 +99,17 @@ impl Destination<'_> {
         let now = self.clerk.io.now();
         let arriving: Vec<_> =
             self.clerk.books.arrivals.arriving.range(messages_of(id)).map(|(&first, &one)| (first, one)).collect();
-        for (first, Arriving { pieces, bytes_each, arrival, progress }) in arriving {
+        for (first, Arriving { pieces, bytes_each, arrival, progress, .. }) in arriving {
             let here = pieces_here(self.clerk.io.flows, first, pieces);
-            let bytes = (pieces - here) * bytes_each;
+            let replacing = self.pieces_to_replace(first, pieces);
+            let bytes = (pieces - here - replacing) * bytes_each;
             let progress = if here == progress.0 { progress } else { (here, now) };
-            self.clerk.books.arrivals.arriving.entry(first).and_modify(|one| one.progress = progress);
+            self.clerk
+                .books
+                .arrivals
+                .arriving
+                .entry(first)
+                .and_modify(|one| (one.progress, one.replacing) = (progress, replacing));
             if [0, pieces].contains(&here) || progress.1 + KEPT_WITHOUT_A_PIECE <= now {
                 self.clerk.books.arrivals.arriving.remove(&first);
             } else if arrival != Arrival::InDoubt

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Reader, Variant, Wire};
 use embermesh_routing::Gossip;
 use embermesh_vault::{NoteKinds, StoredPiece};
-use embermesh_wire::control::Control;
+use embermesh_wire::control::{CallOff, Control};
 use embermesh_wire::parcel::Contents;
 use embermesh_wire::piece::Head;
 use embermesh_wire::{FIRST_OPTIONAL_TAG, Record};
@@ -148,4 +148,12 @@ fn no_two_kinds_of_record_share_a_tag() {
     tags.sort_unstable();
     assert_eq!(tags.windows(2).find(|pair| pair[0] == pair[1]), None);
     assert!(!tags.iter().any(|&tag| StoredPiece::is_one(&[tag])));
+}
+
+/// Releases up to 0.5.0 sign for the tags 4 to 7 unread, and never for a tag that they do not know.
+#[test]
+fn earlier_releases_sign_for_word_that_an_errand_is_called_off() {
+    let call = Control::CallOff(CallOff { errand: [9; 10], left_s: 60, over_s: 0, resumed: None });
+    assert!(matches!(call.to_bytes()[..], [4..=7, ..]));
+    assert_eq!(Control::read(&call.to_bytes()).unwrap(), call);
 }

@@ -3,9 +3,9 @@
 use embermesh_api::Outcome::Delivered;
 use embermesh_api::Refusal;
 use embermesh_bundle::Class::{Reading, Task};
-use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_keyring::Keyring;
+use embermesh_bundle::{Epoch, FlowId, NodeId, Wire};
+use embermesh_keyring::{Body, Keyring};
 use embermesh_trust::{Certificate, Ruling};
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::{Head, Piece, SealKind, Travel};
@@ -100,6 +100,47 @@ fn rotation_loses_no_waiting_message() {
         [1, 4, 4, 1].into_iter().for_each(|node| _ = rotate(mesh, node));
         mesh.start(4);
     });
+}
+
+#[test]
+fn a_source_may_get_its_posts_next_certificate_before_the_post_has_those_keys() {
+    loses_nothing("the sensor is served first", |mesh| {
+        let post = mesh.roster.get(NodeId(1)).unwrap();
+        mesh.roster.insert(mesh.authority.certify(post.node, post.role, post.issuer, 1));
+        let new = rotate(mesh, 4);
+        mesh.publish(4, Ruling::Announce(new));
+    });
+}
+
+#[test]
+fn a_new_source_uses_the_next_joint_key_only_once_that_is_announced() {
+    let mesh = Mesh::new(&[Post, Sensor], &[]);
+    let flow = FlowId { destination: NodeId::ANY_POST, source: NodeId(2), class: Reading, epoch: Epoch::new(1) };
+    let mut sensor = Keyring::new(mesh.authority.give_joint_key(&mesh.credentials(2), 1));
+    let is_for_the_first_key = |sensor: &mut Keyring| {
+        let (head, mut buffer) = (Head::from_bytes(&[0, 9, 0, 4]).unwrap(), Vec::new());
+        let piece = sensor.make_piece(&flow, 0, head, Body::Plain(b"41 C"), &mut buffer);
+        Keyring::new(mesh.credentials(1)).is_genuine(&flow, &piece)
+    };
+    assert!(is_for_the_first_key(&mut sensor));
+    sensor.announce(mesh.authority.decree(Ruling::Announce(mesh.authority.certify_joint_key(1))).into());
+    assert!(!is_for_the_first_key(&mut sensor));
+}
+
+#[test]
+fn a_node_that_is_enrolled_after_a_rotation_gives_its_mirror_seals_in_force() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    let new = rotate(&mut mesh, 1);
+    mesh.publish(2, Ruling::Announce(new));
+    mesh.publish(2, revocation(1));
+    mesh.start(3);
+    mesh.send(3, 1, Reading, b"first");
+    mesh.connect(2, 3);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    mesh.connect(1, 2);
+    mesh.run_for(90);
+    assert_eq!(mesh.bodies(1), ["first"]);
 }
 
 #[test]

@@ -378,6 +378,34 @@ fn a_quarantine_beyond_its_share_shuts_out_neither_others_nor_new_seals() {
     }
 }
 
+#[test]
+fn a_file_that_fits_only_once_takes_the_room_of_its_quarantined_copy() {
+    let mut file = vec![0; 450_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut file);
+    for (arrived_bytes, restarts) in [(400_000, false), (u64::MAX, false), (u64::MAX, true)] {
+        let mut mesh = Mesh::with_caps(&[Post, Truck, Sensor], &[(1, 2), (2, 3)], &[(3, 1_000_000)]);
+        mesh.run_for(30);
+        mesh.set_application_stuck(3, true);
+        let id = mesh.send(1, 3, Bulk, &file);
+        for _ in 0..300 {
+            if mesh.core(3).common().vault.store().used_bytes() < arrived_bytes {
+                mesh.run_for(1);
+            }
+        }
+        mesh.cut(2, 3);
+        mesh.publish(3, revocation(1));
+        assert_eq!(ids(&mut mesh, 3), [id]);
+        rekey(&mut mesh, 1, 1);
+        mesh.set_application_stuck(3, false);
+        if restarts {
+            mesh.start(3);
+        }
+        mesh.connect(2, 3);
+        mesh.run_for(300);
+        assert_eq!((mesh.outcomes(id), ids(&mut mesh, 3)), (vec![Delivered], vec![]));
+    }
+}
+
 /// The rogue seals with the key that `source` has now, which the post then revokes.
 fn capture_and_revoke(mesh: &mut Mesh, source: u32, conduct: impl Conduct) {
     mesh.capture(&[1], conduct);

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{FlowId, MessageId, NodeId, Seq, Wire, pieces_in};
+use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Seq, Wire, pieces_in};
 use embermesh_keyring::plain_body;
 use embermesh_store::RECORD_OVERHEAD;
 use embermesh_vault::Vault;
@@ -125,7 +125,10 @@ impl Versions {
         u64::from_be_bytes(message.digest(message.id.seq, &digests))
     }
 
-    pub fn insert(&mut self, message: Alleged, rival: Rival) {
+    pub fn insert(&mut self, message: Alleged, rival: Rival, vault: &mut Vault) {
+        if !message.is_one_piece() {
+            vault.quarantined.entry(message.id).or_default().insert_one(rival.held.seq);
+        }
         let rivals = self.pieces.entry((message, rival.held.seq)).or_default();
         *self.versions.entry((message, rivals.len())).or_default() += 1;
         rivals.push(rival);
@@ -142,12 +145,25 @@ impl Versions {
         vault.remove(held.record);
         if left == 0 {
             self.pieces.remove(&(message, held.seq));
+            let pieces = vault.quarantined.entry(message.id).or_default();
+            pieces.remove(held.seq..held.seq + 1);
+            if pieces.is_empty() {
+                vault.quarantined.remove(&message.id);
+            }
         }
         if let Some(pieces @ 2..) = self.versions.remove(&(message, left)) {
             self.versions.insert((message, left), pieces - 1);
         }
         let its_own = self.by_source.entry(message.id.flow.source).or_default();
         (self.all, *its_own) = (self.all - rival.footprint(), *its_own - rival.footprint());
+    }
+
+    /// Removes these pieces from every version.
+    pub fn remove_among(&mut self, message: Alleged, pieces: &Ranges, vault: &mut Vault) {
+        let places = pieces.iter().flat_map(|range| self.pieces.range((message, range.start)..(message, range.end)));
+        for held in places.flat_map(|(_, rivals)| rivals).map(|rival| rival.held).collect::<Vec<_>>() {
+            self.remove(message, held, vault);
+        }
     }
 
     /// Leaves the pieces that it shares with another version.

@@ -18,6 +18,8 @@ const NEEDS_ALIKE_WITHIN: u64 = 32;
 #[derive(Clone, Copy, Debug)]
 pub struct Arriving {
     pub pieces: u64,
+    /// How many of the missing pieces will take the room of their quarantined copies.
+    pub replacing: u64,
     pub bytes_each: u64,
     pub arrival: Arrival,
     /// How many pieces were here at the last look, and when that last changed.
@@ -73,8 +75,9 @@ impl Arrivals {
     }
 
     pub fn bytes_still_to_come(&self, flows: &Flows) -> u64 {
-        let missing =
-            |(id, one): (&MessageId, &Arriving)| (one.pieces - pieces_here(flows, *id, one.pieces)) * one.bytes_each;
+        let missing = |(id, one): (&MessageId, &Arriving)| {
+            (one.pieces - pieces_here(flows, *id, one.pieces)).saturating_sub(one.replacing) * one.bytes_each
+        };
         self.arriving.iter().map(missing).sum()
     }
 
