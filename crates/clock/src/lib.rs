@@ -403,7 +403,7 @@ impl Clock {
     /// must not hold back the tasks from since then.
     fn go_on_without_a_date(&mut self) {
         if let Some((at, total_ms)) = self.timed_since.take().filter(|_| self.is_guessing()) {
-            self.calendar.starts.give_up_to(at);
+            self.calendar.starts.give_up_to(at, self.calendar.is_attested);
             self.calendar.starts.settle(total_ms, self.beyond_own(total_ms), Basis::Confirmed);
             (self.calendar.is_attested, self.news.ages) = (false, true);
             self.tell_and_save();
@@ -730,7 +730,11 @@ impl Clock {
             // Clocks that have stood still agree, however long that was for.
             return self.guess(self.possible(theirs));
         } else if is_lost && !self.is_guessing() {
-            if said.is_confirmed || theirs >= self.total_ms().cast_signed() {
+            let ahead_ms = theirs.saturating_sub_unsigned(self.total_ms());
+            let is_timed = ahead_ms >= -tolerance_ms.cast_signed()
+                && self.calendar.starts.time_postponed(ahead_ms.max(0).cast_unsigned()).is_some();
+            self.news.ages |= is_timed;
+            if said.is_confirmed || ahead_ms >= 0 || is_timed {
                 self.date_at(theirs);
             }
             return;
@@ -816,6 +820,7 @@ impl Clock {
 
     /// Moves the date, and leaves all ages as they are.
     fn date_at(&mut self, dated_ms: i64) {
+        self.calendar.starts.end_postponement(Basis::Unknown);
         let shift_ms = dated_ms.saturating_sub_unsigned(self.total_ms());
         self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(shift_ms);
         if !std::mem::replace(&mut self.calendar.is_attested, true) || shift_ms != 0 {

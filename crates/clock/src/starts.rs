@@ -28,8 +28,10 @@ pub enum Basis {
     Guessed,
     /// The date was settled, and says nothing of the time off.
     Unknown,
+    /// Later starts have been timed without it. The date that was confirmed before it still waits for a second clock.
+    Postponed,
 }
-wire_enum!(Basis { 0 => Confirmed, 1 => Guessed, 2 => Unknown });
+wire_enum!(Basis { 0 => Confirmed, 1 => Guessed, 2 => Unknown, 3 => Postponed });
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Start {
@@ -46,6 +48,12 @@ pub struct Start {
     pub basis: Basis,
 }
 wire_struct!(Start { at, proven_ms, proven_to, earliest_ms, latest_ms, disputed_ms, basis });
+
+impl Start {
+    fn is_postponed(&self) -> bool {
+        self.basis == Basis::Postponed
+    }
+}
 
 /// The time off between two moments, from the surest figure to the most cautious.
 #[derive(Clone, Copy, Debug, Default)]
@@ -143,13 +151,29 @@ impl Starts {
 
     /// Whether some time off has been given up as unknown.
     pub(super) fn has_unknown(&self) -> bool {
-        self.later.iter().any(|start| start.basis == Basis::Unknown)
+        self.later.iter().any(|start| matches!(start.basis, Basis::Unknown | Basis::Postponed))
     }
 
     /// Gives up waiting for a second clock for the starts up to steady time `at`.
-    pub(super) fn give_up_to(&mut self, at: u64) {
+    pub(super) fn give_up_to(&mut self, at: u64, had_a_date: bool) {
+        let had_a_date = had_a_date || self.later.iter().any(Start::is_postponed);
         let guessed = self.later.iter_mut().filter(|start| start.at <= at && start.basis == Basis::Guessed);
-        guessed.for_each(|start| start.basis = Basis::Unknown);
+        guessed.for_each(|start| start.basis = if had_a_date { Basis::Postponed } else { Basis::Unknown });
+    }
+
+    /// A second clock shows that the postponed starts left out `ms` between them.
+    pub(super) fn time_postponed(&mut self, ms: u64) -> Option<()> {
+        let first = self.later.iter().position(Start::is_postponed)?;
+        let last = self.later.iter().rposition(Start::is_postponed)?;
+        self.later[last].disputed_ms = self.later[last].disputed_ms.saturating_add(ms);
+        self.later[last..].iter_mut().for_each(|start| start.earliest_ms = start.earliest_ms.saturating_add(ms));
+        self.later[first..].iter_mut().for_each(|start| start.latest_ms = start.latest_ms.saturating_add(ms));
+        self.end_postponement(Basis::Confirmed);
+        Some(())
+    }
+
+    pub(super) fn end_postponement(&mut self, basis: Basis) {
+        self.later.iter_mut().filter(|start| start.is_postponed()).for_each(|start| start.basis = basis);
     }
 
     /// Records that the node has been off for `total_ms` since steady time `since`. If it has started several times,
@@ -214,6 +238,10 @@ impl Starts {
             (is_precious, (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1))
         };
         let index = (0..self.later.len() - 1).min_by_key(blur)?;
+        if self.later[..=index].iter().any(Start::is_postponed) {
+            // The totals that are set aside here could not be corrected later.
+            self.end_postponement(Basis::Unknown);
+        }
         let totals = [index, index + 1].map(|index| {
             let &Start { at, earliest_ms, latest_ms, .. } = self.get(index);
             Total { at, end: self.later[index].at, earliest_ms, latest_ms }

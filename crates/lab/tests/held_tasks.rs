@@ -267,3 +267,16 @@ fn a_member_that_has_forgotten_an_errand_among_many_does_not_say_that_it_never_h
     rollout.mesh.act(1, [Kill, Restore(0), Start]);
     assert_eq!((rollout.run_for(120), rollout.runs()), (Stage::InDoubt, 401));
 }
+
+#[test]
+fn one_that_a_power_cut_has_outlasted_holds_up_no_later_one() {
+    let mut rollout = Rollout::new(3600);
+    [1, 3].into_iter().for_each(|node| rollout.mesh.act(node, [Kill]));
+    rollout.mesh.run_for(4000.0);
+    [1, 3].into_iter().for_each(|node| rollout.mesh.act(node, [Start]));
+    rollout.meet();
+    let members = [(NodeId(2), HeldFor { file: Some(rollout.file), stage: Stage::Due })].into();
+    let hold = Hold { key: "next".into(), body: b"reboot".into(), lifetime: rollout.lifetime, age: None, members };
+    rollout.mesh.call(1, Request::Hold(Box::new(hold)));
+    assert_eq!((rollout.run_for(30), rollout.runs()), (Stage::Expired, 1));
+}

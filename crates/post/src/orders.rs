@@ -300,7 +300,9 @@ fn give_up(picture: &mut Picture, key: &String, member: NodeId, now: Moment) {
     let Some(order) = picture.groups.orders.edit(key) else { return };
     order.given_up.insert(member);
     // A crash may have come between a task's acceptance and the record of it.
-    if let Some(booking) = picture.bookings.get(&member_key(key, &order.digest, member), now) {
+    if let Some(booking) = picture.bookings.get(&member_key(key, &order.digest, member), now)
+        && (!matches!(order.members.get(&member), Some(Some(Err(_)))) || picture.tasks.get(&booking.id()).is_some())
+    {
         recall::note_sent(picture, key, booking.id(), now);
     }
 }

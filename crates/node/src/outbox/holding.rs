@@ -109,6 +109,7 @@ pub fn release(source: &mut Source, request: RequestId) -> Option<Reply> {
     let (mut put_off, mut results, mut written) = (BTreeSet::new(), Vec::new(), Vec::new());
     for (_, hold) in oldest_first {
         source.outbox.holds.stop_if_over(hold, source.io.clock, source.io.vault);
+        source.outbox.holds.stop_if_in_the_way(hold, source.io.clock, source.io.vault);
         call_off(source, hold);
         let due = |source: &Source| -> BTreeSet<_> {
             let members = source.outbox.holds.members(hold);

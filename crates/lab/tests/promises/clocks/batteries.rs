@@ -132,3 +132,22 @@ fn a_board_with_a_battery_does_not_take_the_word_of_one_clock_that_is_ahead() {
 fn nor_does_a_board_with_none() {
     assert!(a_backlog_outlasts_a_post_that_boots_ahead(&[2]), "withheld");
 }
+
+#[test]
+fn a_battery_clock_still_times_a_blackout_after_further_restarts() {
+    for (off_s, restarts) in [(300.0, 1), (4.0 * HOUR_S, 1), (4.0 * HOUR_S, 3)] {
+        let mut mesh = fleet(&[1, 2]);
+        let (stale, mut live) = (mesh.task(1, 3, 250.0), vec![mesh.task(1, 3, DAY_S)]);
+        mesh.act(3, [Kill]);
+        black_out(&mut mesh, off_s, &[1, 2]);
+        for _ in 0..restarts {
+            mesh.meet(1, 2, 10.0);
+            live.push(mesh.task(1, 3, HOUR_S));
+            mesh.act(1, POWER_CUT);
+            mesh.meet(1, 2, 10.0);
+        }
+        mesh.act(3, [Start]);
+        mesh.meet(1, 3, 400.0);
+        assert_eq!((mesh.delivered(3), mesh.outcomes(stale).pop()), (live, Some(Expired)), "{off_s} {restarts}");
+    }
+}
