@@ -22,6 +22,12 @@ const WIDEST_S: f32 = 5.0;
 /// In a crowd it may grow to so many frames for each rival, and nothing narrows it below that. If all of them are failing,
 /// they then take about half of their receiver's time, however many they are.
 const WINDOW_FOR_EACH: f32 = 4.0;
+/// Under a duty cycle it may grow to the time that earns so much of a frame for each, or they would ask faster than their
+/// receiver could afford to reply.
+const REPLY_FRAMES: f32 = 0.5;
+/// Hidden rivals show only in failures, so among them each widens the back-off so many times. One that gets through narrows
+/// it at once, and so has finished before the rest come back.
+const GROWTH_AMONG_HIDDEN: f32 = 8.0;
 /// Only so many frames of it hold for other peers, since the one that does not answer may be beyond a poor link.
 const SHARED_WINDOW: f32 = 2.0;
 /// The back-off is no narrower than this many frames, times the pressure.
@@ -84,6 +90,8 @@ pub struct Access {
     pub crowd: u32,
     /// How many more than a few this radio or a neighbour's hears.
     pub rivals: u32,
+    /// A neighbour hears a crowd that this radio does not.
+    pub has_hidden_rivals: bool,
     /// It is quick, and one end of one of its meetings is a carrier. Hubs hear the same sensors but not one another, so much collides there unheard.
     pub is_amid_carriers: bool,
     /// When this radio's last datagram should have left.
@@ -126,6 +134,7 @@ impl Access {
             load: Load::new(Duration::from_nanos(channel.frame), now),
             crowd: 0,
             rivals: 0,
+            has_hidden_rivals: false,
             is_amid_carriers: false,
             free_at: now,
             asked: None,
@@ -385,7 +394,8 @@ impl Access {
         (self.overdue_at, self.back_off) = shared;
         self.rests.retain(|(other, until)| *other != peer && self.free_at < *until);
         self.rests.push((peer, own.0 + own.1));
-        self.window = (2.0 * window).min(self.widest());
+        let growth = if self.has_hidden_rivals { GROWTH_AMONG_HIDDEN } else { 2.0 };
+        self.window = (growth * window).min(self.widest());
     }
 
     /// A reply of `bytes` has come. It is timed if it is known to answer the last try.
@@ -396,7 +406,8 @@ impl Access {
             self.time(now - asked_at, bytes);
         }
         // The window was doubled when the frame went.
-        (self.window, self.overdue_at, self.back_off) = ((self.window / 4.0).max(1.0), now, Duration::ZERO);
+        let window = if self.has_hidden_rivals { 1.0 } else { (self.window / 4.0).max(1.0) };
+        (self.window, self.overdue_at, self.back_off) = (window, now, Duration::ZERO);
     }
 
     /// A reply of `bytes` has come so long after the end of the frame that asked for it.
@@ -429,11 +440,11 @@ impl Access {
 
     fn widest(&self) -> f32 {
         let timely = (WIDEST_S / self.frames(1.0).as_secs_f32()).clamp(4.0, WIDEST_FRAMES);
-        timely.max(0.5 / self.share).max(self.stable_window())
+        timely.max(REPLY_FRAMES / self.share).max(self.stable_window())
     }
 
     fn stable_window(&self) -> f32 {
-        WINDOW_FOR_EACH * self.rivals as f32
+        WINDOW_FOR_EACH.max(REPLY_FRAMES / self.share) * self.rivals as f32
     }
 
     fn window(&self, now: Instant) -> f32 {

@@ -11,8 +11,9 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::Modem;
-use crate::Lane;
+use super::peer::Peer;
 use crate::ip::FEW;
+use crate::{Lane, Outbound};
 
 /// The shares of a crowd in trouble add up to one part in this many. Senders that cannot hear each other carry little more.
 const CHANNEL_PARTS: f32 = 8.0;
@@ -79,6 +80,16 @@ impl Modem {
         (now < self.talk_gate()).then(|| self.budget.stretch.recip())
     }
 
+    /// A neighbour is watched only once it has been sent something, so a message's first frame would pass for talk.
+    pub(super) fn find_ways(&mut self, source: &mut impl Outbound) {
+        self.uplink = source.next_hop(NodeId::ANY_POST);
+        let is_budgeted = self.role == Role::Sensor && self.budget.stretch > 1.0;
+        for (&id, meeting) in &mut self.meetings {
+            let is_under_way = meeting.has_message && meeting.exchange.awaits_ack();
+            meeting.has_message = is_budgeted && (is_under_way || source.has_message_for(id));
+        }
+    }
+
     /// Whether what it has for this peer waits for the budget. Nothing makes way for that.
     pub(super) fn is_held_back(&self, id: NodeId) -> bool {
         self.now < self.talk_gate() && !self.is_on_the_way(id)
@@ -92,6 +103,9 @@ impl Modem {
         let is_on_a_route = match meeting {
             _ if self.uplink == Some(id) => true,
             _ if self.is_cut_off() => peer.depth < self.depth,
+            Some(meeting) if meeting.has_message => true,
+            // News of routes is of little use to one that hears the post itself, and it drowns that post.
+            Some(_) if self.access.has_hidden_rivals && peer.hears_a_post && !may_take(Lane::Normal) => false,
             Some(meeting) => meeting.is_watched || meeting.has_fed && peer.depth > self.depth,
             None => false,
         };
@@ -105,7 +119,13 @@ impl Modem {
             .any(|peer| peer.role != Role::Sensor && peer.calls < PATIENT_CALLS && self.hidden_among(peer.crowd) > 0.0)
     }
 
-    fn hidden_among(&self, crowd: u32) -> f32 {
+    /// Whether the hub of a crowd has restarted, and is being called. Repeats in the old meeting would only drown the calls.
+    pub(super) fn is_rejoining(&self, id: NodeId) -> bool {
+        let is_called = |peer: &Peer| peer.live_session().is_none() && peer.crowd > FEW && peer.calls < PATIENT_CALLS;
+        self.attempts.contains_key(&id) && is_called(&self.peers[&id])
+    }
+
+    pub(super) fn hidden_among(&self, crowd: u32) -> f32 {
         (crowd as f32 - UNEVEN * self.crowd as f32 - FEW as f32).max(0.0)
     }
 }

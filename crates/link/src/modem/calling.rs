@@ -164,8 +164,8 @@ impl Modem {
         let doublings = ((f32::from(peer.calls) - EAGER_CALLS) / CALLS_A_DOUBLING).clamp(0.0, MOST_DOUBLINGS);
         let backed_off = first.clamp(LEAST_SPREAD, SPREAD * POST_CROWD) * doublings.exp2();
         let backed_off = if peer.is_serving && peer.crowd > FEW { backed_off.min(first) } else { backed_off };
-        // With an offer, the peer has heard, and half of the price has been paid.
-        let frames = if peer.offer.is_some() { backed_off / 4.0 } else { backed_off.max(first) };
+        // With an offer, the peer has heard, and half of the price has been paid. In a crowd, dozens may have got that far.
+        let frames = if peer.offer.is_some() && peer.crowd <= FEW { backed_off / 4.0 } else { backed_off.max(first) };
         let frames = if peer.calls > 1 { frames.max(1.0 / self.access.share) } else { frames };
         self.peers.entry(id).and_modify(|peer| peer.is_serving = false);
         self.access.frames(frames * self.dice.random::<f32>())
@@ -217,17 +217,17 @@ impl Modem {
 
     /// Whether the peer would shorten the way to a post, beyond what those that are met or being called will.
     fn is_shortcut(&self, id: NodeId) -> bool {
-        let (peer, depth) = (&self.peers[&id], self.peers[&id].depth);
+        let (peer, depth) = (&self.peers[&id], self.peers[&id].depth_offered());
         let hopeful_calls =
             if peer.role == Role::Post && self.is_among_few(peer) { HOPEFUL_CALLS_OF_A_POST } else { HOPEFUL_CALLS };
-        let rank = |peer: &Peer| (peer.depth, peer.offer.is_none(), peer.standing(), peer.calls == 0);
+        let rank = |peer: &Peer| (peer.depth_offered(), peer.offer.is_none(), peer.standing(), peer.calls == 0);
         let is_no_worse = |other: &NodeId| {
             let rival = &self.peers[other];
             *other != id && rival.calls < hopeful_calls && rank(rival) <= rank(peer)
         };
-        let has_rival =
-            self.meetings.keys().any(|met| self.peers[met].depth <= depth) || self.attempts.keys().any(is_no_worse);
-        depth.saturating_add(1) < self.depth && !has_rival
+        let has_rival = self.meetings.keys().any(|met| self.peers[met].depth_offered() <= depth)
+            || self.attempts.keys().any(is_no_worse);
+        depth < self.depth && !has_rival
     }
 
     /// When a handshake that gives no first route may begin. On a busy channel it would hold up the neighbours' first.

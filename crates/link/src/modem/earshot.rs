@@ -54,9 +54,10 @@ impl Modem {
         })
     }
 
-    /// A meeting is dear on a modem, so the caller chooses even among a few.
+    /// A meeting is dear on a modem, so the caller chooses even among a few. It must also choose if it has met all that it
+    /// hears, but one of those has a crowd. That meeting is not kept unasked.
     pub fn has_bystanders(&self) -> bool {
-        self.crowd > FEW || self.crowd as usize > self.meetings.len()
+        self.widest_crowd() > FEW || self.crowd as usize > self.meetings.len()
     }
 
     pub fn contenders(&self) -> u32 {
@@ -134,6 +135,7 @@ impl Modem {
         (peer.incarnation, peer.called_at) = (call.incarnation, now);
         (peer.depth, peer.followers) = (if call.is_joining { CUT_OFF } else { call.depth }, call.followers);
         peer.joining = call.is_joining.then(|| (call.depth, peer.joining.map_or(now, |(_, since)| since)));
+        peer.hears_a_post |= call.depth <= 1;
         // A hub that is back has yet to count its crowd, and cannot while that drowns it. So its word lowers the
         // crowd only in a meeting, and step by step.
         let least = match call.role {
@@ -261,6 +263,7 @@ impl Modem {
 
     pub(super) fn plan_probe(&mut self, id: NodeId) {
         let Some((meeting, peer)) = self.meetings.get_mut(&id).zip(self.peers.get(&id)) else { return };
+        meeting.dependants = if peer.role == Role::Post { peer.crowd.saturating_sub(FEW) } else { 0 };
         let age = peer.heard_at - meeting.opened_at;
         let mut silence = peer.interval.mul_f32(if meeting.is_watched || peer.role.is_carrier() {
             MISSED_IF_WATCHED

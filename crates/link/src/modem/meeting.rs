@@ -21,6 +21,8 @@ const DEAD_CHANCE: f32 = 0.0003;
 const SILENT_TRIES: u8 = 7;
 const SILENT_FRAMES: f32 = 30.0;
 const SILENT_FOR: Duration = Duration::from_secs(4);
+/// A post also has the time to earn a frame for each of its crowd, up to this. To give it up sets all of them seeking other ways.
+const LONGEST_ROUND: Duration = Duration::from_secs(20);
 /// Where one end can move, leaving is likelier than any run of losses, and so many tries are enough whatever the loss.
 /// Routes lead into the gap until then, and a meeting that was ended wrongly resumes with one short call.
 const MOVING_TRIES: u8 = 4;
@@ -48,6 +50,10 @@ pub struct Meeting {
     /// When a frame or call last came that is known to be the peer's.
     pub proven_at: Instant,
     pub is_watched: bool,
+    /// A message waits for the peer, or is on its way there. Only a sensor in a crowd keeps track of that.
+    pub has_message: bool,
+    /// If the peer is a post, how many more than a few it hears.
+    pub dependants: u32,
     /// Its normal lane has just been given something to send.
     pub is_woken: bool,
     /// The peer has sent something in the normal lane, so receipts may have to go back this way.
@@ -106,6 +112,8 @@ impl Meeting {
             probe_at: now,
             proven_at: now,
             is_watched: false,
+            has_message: false,
+            dependants: 0,
             is_woken: false,
             has_fed: false,
             can_move: false,
@@ -189,9 +197,10 @@ impl Meeting {
         let is_in_vain = |asks: Unanswered| {
             // A peer that has spent its duty cycle needs time to earn a reply.
             let patience = || (access.frames(SILENT_FRAMES.max(2.0 / access.share)) + 4 * access.lag()).max(SILENT_FOR);
+            let round = || access.frames(self.dependants as f32 / access.share).min(LONGEST_ROUND);
             let is_dead = asks.silent_tries >= SILENT_TRIES
                 && self.chance_of_silence(access) < DEAD_CHANCE
-                && asks.last_at - asks.silent_since >= patience().mul_f32(access.stretch());
+                && asks.last_at - asks.silent_since >= patience().mul_f32(access.stretch()).max(round());
             let missed_since = self.unpolled_since(asks).unwrap_or(asks.silent_since);
             let has_left =
                 self.can_move && asks.silent_tries >= MOVING_TRIES && asks.last_at - missed_since >= patience();

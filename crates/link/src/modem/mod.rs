@@ -10,6 +10,7 @@
 //! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
 //! | `meeting`, `exchange`, `outgoing` | whose move it is in a meeting, and its lanes |
 //! | `turns`, `price` | the turns that backlogs take, and what a link costs |
+//! | `reception` | which neighbours are faint |
 //! | `choice` | making way for another radio |
 //! | `foreign`, `length` | other networks' packets, and modems that drop long frames |
 //! | `sleep` | holding back what is for a peer that sleeps |
@@ -36,6 +37,7 @@ mod outgoing;
 mod peer;
 mod price;
 mod receive;
+mod reception;
 mod sleep;
 mod transmit;
 mod turns;
@@ -276,7 +278,8 @@ impl Modem {
     }
 
     fn cost_to(&self, peer: NodeId) -> u32 {
-        self.meetings.get(&peer).map_or_else(|| clean_cost(&self.access), |meeting| meeting.price.cost(&self.access))
+        let tried = self.meetings.get(&peer).map_or(0, |meeting| meeting.price.cost(&self.access));
+        tried.max(clean_cost(&self.access).saturating_mul(self.peers[&peer].reception.hops().into()))
     }
 
     /// Starts the meeting that the peer's session names.

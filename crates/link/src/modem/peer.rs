@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, Role};
 
+use super::reception::Reception;
 use super::wire::{CUT_OFF, Call, Depth, Handle};
 use crate::handshake::{Answer, Offer};
 use crate::rota::Hours;
@@ -26,8 +27,11 @@ pub struct Peer {
     pub followers: u8,
     /// The depth that it will have once its own calls succeed, and since when it has said so.
     pub joining: Option<(Depth, Instant)>,
+    /// It has said that it is, or soon will be, one hop from a post.
+    pub hears_a_post: bool,
     pub called_at: Instant,
     pub starts: Starts,
+    pub reception: Reception,
     /// When its last beacon came, what that said, and how soon it promised the next.
     pub beaconed_at: Option<Instant>,
     pub banner: Vec<u8>,
@@ -70,8 +74,10 @@ impl Peer {
             depth: CUT_OFF,
             followers: 0,
             joining: None,
+            hears_a_post: false,
             called_at: now,
             starts: Starts::default(),
+            reception: Reception::default(),
             beaconed_at: None,
             banner: Vec::new(),
             interval,
@@ -117,6 +123,11 @@ impl Peer {
     /// Of two next hops, the lower is the better. A relay with many followers runs out of airtime first.
     pub fn standing(&self) -> (Depth, u8) {
         (self.depth, if self.role == Role::Sensor { self.followers.saturating_sub(1) } else { 0 })
+    }
+
+    /// This node's depth, if its route began with the peer.
+    pub fn depth_offered(&self) -> Depth {
+        self.depth.saturating_add(self.reception.hops())
     }
 
     /// How many may be calling it at once.

@@ -8,6 +8,7 @@ use super::Modem;
 use super::access::GATHER;
 use super::greet::Response;
 use super::meeting::Owed;
+use super::reception::Serial;
 use super::wire::{Body, Call, Cue, Header, Purpose, Word, at_least};
 use crate::ip::FEW;
 use crate::session::Session;
@@ -24,6 +25,7 @@ impl Modem {
         let bytes = datagram.len().min(self.spec.mtu);
         self.access.crowd = self.crowd;
         self.access.rivals = self.widest_crowd().saturating_sub(FEW);
+        self.access.has_hidden_rivals = self.hidden_among(self.largest_crowd) > 0.0;
         self.access.is_amid_carriers = self.access.is_quick() && self.meetings.values().any(|meeting| meeting.can_move);
         self.access.heard(self.now, bytes);
         if datagram.first() == Some(&CAST) {
@@ -35,6 +37,7 @@ impl Modem {
             && let Ok(call) = Call::parse(body)
             && self.admit(from, &call)
         {
+            self.rate_reception(call.node, Serial::Call(call.counter), bytes);
             if let Purpose::Greeting { word: Word::Proceed(_, certificate) | Word::Offer(certificate, _), .. } =
                 call.purpose
             {
@@ -66,9 +69,10 @@ impl Modem {
     }
 
     fn hear_frame(&mut self, header: Header, datagram: &[u8]) {
-        let senders = self.bearers_of(header.from);
+        let (senders, bytes) = (self.bearers_of(header.from), datagram.len().min(self.spec.mtu));
         if header.to == self.handle {
-            if senders.iter().any(|id| self.open_frame(*id, header, datagram).is_some()) {
+            if let Some(&id) = senders.iter().find(|id| self.open_frame(**id, header, datagram).is_some()) {
+                self.rate_reception(id, Serial::Frame(header), bytes);
                 return;
             }
             if header.cue.asks() {
@@ -82,7 +86,7 @@ impl Modem {
             let bytes = if header.cue.invites() { self.access.channel.frame_bytes } else { REPLY_BYTES };
             self.access.hush(self.now, bytes, &mut self.dice);
         }
-        self.access.overheard(self.now, header, datagram.len().min(self.spec.mtu), &mut self.dice);
+        self.access.overheard(self.now, header, bytes, &mut self.dice);
         if !matches!(header.cue, Cue::Ask | Cue::Done) {
             self.put_off_handshakes();
         }
@@ -95,6 +99,7 @@ impl Modem {
                 self.access.give_way(self.now, &mut self.dice);
             }
             self.hear(id);
+            self.rate_reception(id, Serial::Frame(header), bytes);
             self.consider_calling(id);
         }
     }
@@ -228,7 +233,7 @@ impl Modem {
         let is_relay = self.peers[&id].role == Role::Sensor && self.peers[&id].depth < self.depth;
         let has_changed = meeting.price.heard_means(now, is_short && is_relay, &self.access);
         if meeting.price.answered(arrived.max(has_arrived.into())) || has_changed {
-            self.events.push_back(Event::Cost { peer: id, cost: meeting.price.cost(&self.access) });
+            self.events.push_back(Event::Cost { peer: id, cost: self.cost_to(id) });
         }
         Some(())
     }

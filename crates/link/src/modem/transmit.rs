@@ -67,7 +67,7 @@ impl Modem {
     pub fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut impl Outbound, out: &mut Vec<u8>) -> bool {
         self.now = self.now.max(now);
         self.set_distance(source.distance());
-        self.uplink = source.next_hop(NodeId::ANY_POST);
+        self.find_ways(source);
         self.break_step();
         self.seek_second_disk(duty, source);
         loop {
@@ -217,7 +217,7 @@ impl Modem {
         }
         let gate = gates[Lane::Normal as usize].max(call_at);
         let turn = |peer: NodeId| peer.0.wrapping_sub(self.last_asked.0).wrapping_sub(1);
-        for (&peer, meeting) in meetings() {
+        for (&peer, meeting) in meetings().filter(|(peer, one)| one.tries() == 0 || !self.is_rejoining(**peer)) {
             let (rested_at, mut allowed) =
                 (self.access.rested_at(peer).max(meeting.next_try_at(&self.access)), allowed);
             allowed[Lane::Urgent as usize] = urgent_at(peer);
