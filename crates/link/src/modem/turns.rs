@@ -200,10 +200,15 @@ impl Modem {
         self.beacons.due() <= self.now || self.attempts.values().any(|attempt| attempt.at <= self.now)
     }
 
-    /// Whether the normal lane has something for another peer. If not, to invite costs no more airtime than to decline.
+    /// Whether the normal lane has something to pass on. If not, to invite costs no more airtime than to decline.
     pub(super) fn owes_others(&self, id: NodeId) -> bool {
-        let mut others = self.meetings.iter().filter(|(other, _)| **other != id);
+        let mut others = self.meetings.iter().filter(|(other, _)| **other != id && self.is_way_on(**other));
         others.any(|(_, one)| one.exchange.due(Lane::Normal).is_some_and(|at| at <= self.now))
+    }
+
+    /// A hub keeps what it is given, or sends it by another radio, unless its way to a post is on this one.
+    fn is_way_on(&self, peer: NodeId) -> bool {
+        self.role == Role::Sensor || self.peers[&peer].depth < self.depth
     }
 
     /// Whether urgent bytes wait for another peer, which is probably still there. Backlogs make way for them.
@@ -219,12 +224,10 @@ impl Modem {
 
     /// When a peer's backlog is welcome, as things stand.
     fn room_at(&self, id: NodeId) -> Option<Instant> {
-        // A hub keeps what it is given, or sends it by another radio, unless its way to a post is on this one.
-        let is_way_on = |other| self.role == Role::Sensor || self.peers[other].depth < self.depth;
         let mut backlogs =
             self.meetings.iter().filter(|(other, one)| **other != id && one.exchange.has_more(Lane::Normal));
         let is_behind = self.host.credit < 1.0
-            && backlogs.any(|(other, _)| is_way_on(other) && self.is_listening(*other) && !self.is_held_back(*other));
+            && backlogs.any(|(other, _)| self.is_way_on(*other) && self.is_listening(*other) && !self.is_held_back(*other));
         let idle = IDLE * (SPARSE as f32 / self.crowd.max(SPARSE) as f32).powi(2);
         (!self.is_pressed(id)).then(|| if is_behind { self.access.load.below_at(idle) } else { Instant::ZERO })
     }
