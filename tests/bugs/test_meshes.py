@@ -19,6 +19,11 @@ MENDED = {
     "a slope loses its post": ("light", 150, 3000),
     "receipts are late at one percent": ("light", 94, 1500),
     "a crowd sleeps": ("light", 417, 2200),
+    "the post of a crowd at one percent restarts": ("light", 30195, 1300),
+    "the post of a road with faint links restarts": ("light", 30168, 250),
+    "a slope with faint links is given an order": ("light", 6035, 2200),
+    "the post of a hidden crowd on LoRa restarts": ("light", 30101, 1000),
+    "a task waits behind a sensor's talk": ("light", 20121, 1200),
     "a drone is drowned before it can count": ("carried", 61, 6000),
     "sensors are first heard late": ("carried", 87, 620),
 }
@@ -26,8 +31,7 @@ MENDED = {
 OPEN = {
     "an order crosses links that pass only short frames": ("light", 135, "COLLAPSE", "no receipt on a connected path"),
     "a crowd that sleeps starts together": ("light", 391, "BROKEN", "radio saturated (nodes)"),
-    "the post of a crowd at one percent restarts": ("light", 30195, "COLLAPSE", None),
-    "the post of a road with faint links restarts": ("light", 30168, "COLLAPSE", None),
+    "a hidden crowd on LoRa restarts and speaks together": ("light", 41497, "COLLAPSE", None),
 }
 
 

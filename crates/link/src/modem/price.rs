@@ -6,7 +6,7 @@ use super::access::{Access, average_loss};
 use super::wire::BARE_BYTES;
 
 /// Above this load, losses are put down to collisions and do not raise the price.
-const CLEAR: f32 = 0.15;
+pub const CLEAR: f32 = 0.15;
 /// Collisions do not explain so many losses of one parcel, whose later tries are invited.
 const TOO_MANY_TRIES: u8 = 8;
 /// About how many tries the loss is averaged over.

@@ -9,6 +9,7 @@ use embermesh_bundle::NodeId;
 use smallvec::SmallVec;
 
 use super::Modem;
+use super::price::CLEAR;
 use super::wire::{Handle, Header, NUMBERS};
 use crate::Event;
 
@@ -17,10 +18,14 @@ const FAINTER_FROM: [f32; 2] = [0.9, 1.6];
 const CLEARER_BELOW: [f32; 2] = [0.4, 1.0];
 /// It must be past them by so many standard errors.
 const DOUBT: f32 = 0.5;
+/// A streak is put down to luck unless its chance was below e to the minus this.
+const LUCK: f32 = 1.5;
 /// A longer gap was a cut or a new meeting, which say nothing of the link.
 const LONGEST_GAP: u32 = 8;
 /// About how many datagrams the counts cover.
 const MEMORY: f32 = 256.0;
+/// A link that has stayed clear for so many is not judged on a busy channel, where new routes would only add to the load.
+const KNOWN_AFTER: f32 = 96.0;
 /// Frames are numbered for each receiver, and so many of a neighbour's latest receivers are followed.
 const RECEIVERS: usize = 4;
 
@@ -32,6 +37,9 @@ pub struct Reception {
     missed: f32,
     /// Of those that were heard, in full frames.
     airtime: f32,
+    /// The same since the last gap, and the most that that has lately been.
+    streak: f32,
+    longest_streak: f32,
     doublings: usize,
 }
 
@@ -49,12 +57,17 @@ impl Reception {
     }
 
     /// Returns how many were missed before this one, if that is known.
-    fn count(&mut self, serial: Serial, airtime: f32) -> Option<u32> {
+    fn count(&mut self, serial: Serial, airtime: f32, load: f32) -> Option<u32> {
         let gap = self.step(serial)?.checked_sub(1).filter(|gap| *gap <= LONGEST_GAP)?;
+        if load > CLEAR && self.doublings == 0 && self.heard > KNOWN_AFTER {
+            return None;
+        }
         let kept = 1.0 - (1 + gap) as f32 / MEMORY;
         self.heard = self.heard * kept + 1.0;
         self.missed = self.missed * kept + gap as f32;
         self.airtime = self.airtime * kept + airtime;
+        self.streak = airtime + if gap == 0 { self.streak } else { 0.0 };
+        self.longest_streak = self.streak.max(self.longest_streak * (1.0 - gap as f32 / MEMORY));
         Some(gap)
     }
 
@@ -71,6 +84,11 @@ impl Reception {
         }
     }
 
+    /// The most fade that could have let the longest streak through. Collisions come and go, but a faint link stays so.
+    fn ceiling(&self) -> f32 {
+        (self.missed.ln_1p() + LUCK) / self.longest_streak
+    }
+
     /// The least and the most that the fade is likely to be.
     fn fade(&self) -> Option<[f32; 2]> {
         let doubt = DOUBT * (self.missed + 1.0).sqrt();
@@ -84,12 +102,17 @@ impl Modem {
     pub(super) fn rate_reception(&mut self, id: NodeId, serial: Serial, bytes: usize) -> Option<()> {
         // Where an end moves, the past says little of the link.
         let peer = self.peers.get_mut(&id).filter(|peer| !peer.role.is_carrier() && !self.role.is_carrier())?;
-        let gap = peer.reception.count(serial, self.access.airtime(bytes).div_duration_f32(self.access.frames(1.0)))?;
+        let gap = peer.reception.count(
+            serial,
+            self.access.airtime(bytes).div_duration_f32(self.access.frames(1.0)),
+            self.access.load.peak(self.now),
+        )?;
         let former = peer.reception.doublings;
-        let [low, high] = peer.reception.fade().filter(|_| gap > 0 || former > 0)?;
-        let common = self.common_fade();
-        let least = FAINTER_FROM.iter().filter(|from| low - common > **from).count();
-        let most = CLEARER_BELOW.iter().filter(|below| high - common >= **below).count();
+        let fade = peer.reception.fade().filter(|_| gap > 0 || former > 0)?;
+        let (ceiling, common) = (peer.reception.ceiling(), self.common_fade());
+        let [low, high] = fade.map(|fade| (fade - common).min(ceiling));
+        let least = FAINTER_FROM.iter().filter(|from| low > **from).count();
+        let most = CLEARER_BELOW.iter().filter(|below| high >= **below).count();
         let (doublings, cost) = (former.clamp(least, most), self.cost_to(id));
         self.peers.get_mut(&id)?.reception.doublings = doublings;
         if self.cost_to(id) != cost {

@@ -227,7 +227,8 @@ impl Modem {
         let mut backlogs =
             self.meetings.iter().filter(|(other, one)| **other != id && one.exchange.has_more(Lane::Normal));
         let is_behind = self.host.credit < 1.0
-            && backlogs.any(|(other, _)| self.is_way_on(*other) && self.is_listening(*other) && !self.is_held_back(*other));
+            && backlogs
+                .any(|(other, _)| self.is_way_on(*other) && self.is_listening(*other) && !self.is_held_back(*other));
         let idle = IDLE * (SPARSE as f32 / self.crowd.max(SPARSE) as f32).powi(2);
         (!self.is_pressed(id)).then(|| if is_behind { self.access.load.below_at(idle) } else { Instant::ZERO })
     }
