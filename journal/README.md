@@ -159,6 +159,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [One budget for each modem](budget-on-modems.md)
+- [Judging a link before using it](faint-links.md)
+- [Crowds that drown or exhaust their post](hidden-crowds.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)
 - [One meeting, on the best radio that works](choice-of-radio.md)

@@ -1,8 +1,8 @@
 # A crowd on modems collapses under a light load
 
-**Found by** the tester who followed the manual as a pilot would, a model. Of 1,440 readings from 120 sensors, at half of what the manual allows, 661 arrived. Now 1,388 have when the run ends.
+**Found by** the tester who followed the manual as a pilot would, a model. Of 1,440 readings from 120 sensors, at half of what the manual allows, 661 arrived. The budget took that to 1,388.
 
-**The script is still open,** since it demands 99%. It passed with 1,432 until the wait before a first try went by the sensor's own crowd in place of its post's. Whether that is the cause or only moved the timing is not traced.
+**The rest had a second cause.** The post was short of airtime, and declined its relays' backlogs for as long as it owed receipts. [Mending that](../hidden-crowds.md) brings all 1,440. The script is its test.
 
 **The cause, the fix and the cost** are in [One budget for each modem](../budget-on-modems.md).
 
