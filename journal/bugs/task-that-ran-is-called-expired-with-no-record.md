@@ -2,9 +2,8 @@
 
 **Found by** a model that reviewed the manual's limits. [We had thought it unavoidable.](../served-across-a-restore.md#options-for-n3)
 
-**Open.** The fix below was built and taken back, and is `experiments/empty-page-before-tasks.patch`. A waiting read of 0.5.0 returns with its task, and programs rely on that: seven tests and a tester's
-script broke. The search of every schedule with two faults also found a needless `in_doubt`, when the application froze. `restores::nor_if_the_application_keeps_no_record` is expected to fail. The first and third options
-below are still to be tried.
+**Mended for a restored folder, and open for a disk image:** see [the last section](#a-copy-shows-in-its-tag). A first fix was built and taken back, and is `experiments/empty-page-before-tasks.patch`. A waiting read of 0.5.0 returns with its task, and programs rely on that: seven tests and a tester's
+script broke. The search of every schedule with two faults also found a needless `in_doubt`, when the application froze.
 
 **How it showed.** A device's disk is copied, a task starts, and the copy is restored before the application stores its next position. The disk and the position are as if the task had never come.
 
@@ -12,10 +11,10 @@ below are still to be tried.
 
 | option | verdict |
 | --- | --- |
-| Say `in_doubt` of every task that is older than the start, unless a record has come | Not built. Any reboot would cost the expiry reports of tasks that never came near the device. |
+| Say `in_doubt` of every task that is older than the start, unless a record has come | Built, as `experiments/every-restart-may-be-a-restore.patch`. It mends the image too, but any reboot costs the expiry reports of tasks that never came near the device. Of 117 tests that were run, 11 failed. |
 | Tell a neighbour before serving | Not built. A device that is alone could run nothing. |
-| Go by the tag that is kept outside the data folder | Not built. An image of the whole card brings the old tag back too. |
-| **Change the position before the task is served** | Built, and taken back. |
+| Go by the tag that is kept outside the data folder | Chosen, though an image of the whole card brings the old tag back too. |
+| Change the position before the task is served | Built, and taken back. |
 
 **The fix that was tried.** The commit that marks a task as served also revises the log. An owner with no record first gets an empty page, the *prelude*, with the new position. It stores that, as it does after any page, and its next read gets the task. Any copy of the disk then either has the mark, or does not know the position. A plain restart costs no expiry.
 
@@ -31,3 +30,18 @@ At first any position that was behind got a prelude, also when the page's tasks 
 **Cost.** One more local call, and one more saved position, for each page of tasks. A program that reads once and expects its task must read again, as three tests and the application of `restores` now do. The clients and connectors keep a record, and so get no preludes once they have presented it.
 
 **What is left.** A reader that does not wait gets no prelude, since it may not read again for long. One with no position would gain nothing. Both still need a record.
+
+## A copy shows in its tag
+
+We had thought that the evidence outside the folder must be written for each task. But a copy of the tag is another file. It has another name, or is not the one that is linked beside the record,
+or has changed since the record was written. So a start can tell that its folder was copied into place, at no cost while it runs (`Site::holds_a_copy`).
+
+The node notes that moment. If the owner has no record, a task that may be older and that ends unserved is then `in_doubt`. Live tasks run as before (`inbox/clerk/copied.rs`).
+
+**Tests.** `restores::nor_if_the_application_keeps_no_record`, two more beside it, and the script of this name, which gets `expired` without the fix.
+With every simulated restore shown as a copy, 1,500 fresh seeds passed.
+
+**Cost.** A folder that was only moved to another card, or given a new owner, looks the same. An application with no record then gets `in_doubt` for older tasks that expire.
+
+**What is left.** An image or a snapshot leaves every file as it was, and so does a restore in place that skips the unchanged tag. `nor_if_the_copy_is_then_an_image_of_the_whole_disk` is expected to fail.
+A kill between the new tag and the start's first commit loses the evidence. Only tasks are treated so, and a reading that was served and never acknowledged can still be called expired.

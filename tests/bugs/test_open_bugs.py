@@ -84,6 +84,7 @@ def test_the_audit_is_prompt_on_modems(options, tmp_path):
     done = play(*audit, *options.split(), PYTHONPATH=str(ROOT))
     if done.returncode == ONLY_LATE:
         raise BugShows("messages are late")
+    # A later retry that has already left its issuer can still pass an earlier one.
     if re.findall(r"^ +(.+): \d+ \(BROKEN\)$", done.stdout, re.MULTILINE) == ["given up behind a later retry"]:
         raise BugShows("a live task is given up")
     assert done.returncode == 0, done.stdout + done.stderr
