@@ -4,7 +4,6 @@ import random
 import socket
 import time
 
-import pytest
 from modems import SerialMock
 from rig import eventually, free_port
 from test_kiss import channel  # noqa: F401
@@ -14,7 +13,6 @@ from embermesh import Outgoing
 ALERTS = 10
 
 
-@pytest.mark.xfail(reason="an open bug: a modem with no airtime left keeps the meeting", raises=TimeoutError)
 def test_alerts_arrive_in_time_beside_a_modem_whose_duty_cycle_is_spent(rig, channel):  # noqa: F811
     rig.enrol()
     addresses = {node: f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}" for node in (1, 2)}

@@ -20,14 +20,24 @@ fn fleet(seed: u64, roles: &[Role], links: &[Link], tariff: Option<(NodeId, Tari
     fleet_of(Workload { seed, ..Harness::workload(roles) }, links, tariff)
 }
 
+fn fleet_of(workload: Workload, links: &[Link], tariff: Option<(NodeId, Tariff)>) -> Harness {
+    rationed_fleet(workload, links, tariff, 1.0)
+}
+
 /// Each node has the radios of its links, and has run for a few minutes.
-fn fleet_of(mut workload: Workload, links: &[Link], tariff: Option<(NodeId, Tariff)>) -> Harness {
+fn rationed_fleet(
+    mut workload: Workload,
+    links: &[Link],
+    tariff: Option<(NodeId, Tariff)>,
+    duty_cycle: f64,
+) -> Harness {
     let seed = workload.seed;
     println!("seed {seed}, {links:?}, {tariff:?}");
     let modem = |name, rate_bps, overhead_us| Radio {
         shared: true,
         collisions: true,
         overhead_us,
+        duty_cycle,
         ..Radio::ideal(name, rate_bps, 20.0, 240)
     };
     workload.radios = vec![
@@ -289,6 +299,64 @@ fn a_lossy_modem_is_not_given_up_for_a_radio_that_bars_its_readings() {
             expect_in_time(mesh, 2, 1, Class::Reading);
             mesh.run_for(30.0);
         }
+    }
+}
+
+#[track_caller]
+fn expect_all_in_time(mesh: &mut Harness, ids: &[MessageId]) {
+    let due_s = mesh.mesh().now_s() + 30.0;
+    for &id in ids {
+        let left_s = due_s - mesh.mesh().now_s();
+        expect_within(mesh, id, left_s);
+    }
+}
+
+#[test]
+fn a_modem_with_no_airtime_left_makes_way_for_a_metered_radio() {
+    for (seed, duty_cycle) in SEEDS.flat_map(|seed| [0.01, 0.02, 0.1].map(|duty_cycle| (seed, duty_cycle))) {
+        for (from, to, class) in [(2, 1, Class::Alert), (1, 2, Class::Task), (2, 1, Class::Reading)] {
+            let workload = Workload { seed, ..Harness::workload(&[Post, Sensor]) };
+            let tariff = only_urgent_at(1 + seed as u32 % 2).filter(|_| class.is_urgent() && seed % 4 < 2);
+            let mesh = &mut rationed_fleet(workload, &[(1, 2, LORA), (1, 2, SATELLITE)], tariff, duty_cycle);
+            for (count, pause_s) in [(10, 5.0), (10, 70.0), (10, 20.0), (1, 130.0), (10, 60.0), (10, 1800.0)] {
+                let ids = Vec::from_iter((0..count).map(|_| send(mesh, from, to, class, 200)));
+                expect_all_in_time(mesh, &ids);
+                mesh.run_for(pause_s);
+            }
+            bill(mesh);
+            expect_in_time(mesh, 2, 1, Class::Reading);
+            let bytes = bill(mesh);
+            assert!(bytes < 200.0, "{bytes} bytes beside a modem that has recovered");
+        }
+    }
+}
+
+#[test]
+fn a_crowded_modem_makes_way_for_a_metered_radio() {
+    for seed in SEEDS {
+        let links = Vec::from_iter((2..=9).flat_map(|sensor| [(1, sensor, LORA), (1, sensor, SATELLITE)]));
+        let mesh = &mut fleet(seed, &[&[Post][..], &[Sensor; 8]].concat(), &links, None);
+        for _ in 0..5 {
+            let ids = Vec::from_iter((0..80).map(|index| send(mesh, 2 + index % 8, 1, Class::Alert, 200)));
+            expect_all_in_time(mesh, &ids);
+            mesh.run_for(60.0);
+        }
+    }
+}
+
+#[test]
+fn a_backlog_that_the_metered_radio_bars_stays_on_its_modem() {
+    for seed in SEEDS {
+        let links = [(1, 2, LORA), (1, 2, SATELLITE)];
+        let mesh = &mut fleet(seed, &[Post, Sensor], &links, only_urgent_at(1 + seed as u32 % 2));
+        let mut bytes = 0.0;
+        for round in 0..10 {
+            let ids = Vec::from_iter((0..30).map(|_| send(mesh, 2, 1, Class::Reading, 200)));
+            expect_all_in_time(mesh, &ids);
+            // A neighbour's bar is learnt only by meeting it there.
+            bytes += bill(mesh) * f64::from(round.min(1));
+        }
+        assert!(bytes < 1000.0, "{bytes} bytes");
     }
 }
 

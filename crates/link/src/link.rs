@@ -109,6 +109,7 @@ impl Link {
         self.events.shrink_to(16);
         self.now = self.now.max(now);
         self.ip.handle_timeout(now);
+        self.end_fallbacks();
         self.review_modems();
         self.modems.iter_mut().for_each(|modem| modem.handle_timeout(now));
         self.gather_events();

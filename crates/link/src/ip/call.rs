@@ -61,7 +61,8 @@ impl IpLink {
             peer.is_untold = false;
             self.end_greeting(id);
         }
-        *out = self.call(index, purpose?, &[]);
+        let request = self.fallback_request(id, index).filter(|_| intent == Intent::Open);
+        *out = self.call(index, purpose?, request.as_slice());
         Some(address)
     }
 

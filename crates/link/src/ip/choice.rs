@@ -1,10 +1,19 @@
 //! What the IP radios do for the choice between them and the modems. `link/choice.rs` has the rule.
 
-use embermesh_bundle::NodeId;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
 
 use super::IpLink;
+use super::greeting::Step;
 use super::meeting::PATIENCE;
+use super::peer::Path;
 use crate::Dialect;
+
+/// The longest that one request puts a metered radio ahead of the modems.
+pub const LONGEST_FALLBACK: Duration = Duration::from_secs(60);
+/// A caller that no modem serves asks for enough to open a meeting.
+const SHORTEST_FALLBACK: Duration = Duration::from_secs(3);
 
 /// Each missed datagram adds the first to a score, and each that is heard takes off the second, so it rises above 60% loss.
 const MISSED: u64 = 2;
@@ -72,6 +81,47 @@ impl IpLink {
         self.flapping.forget(id);
     }
 
+    /// The metered radio that hears a peer, and is left idle for a modem's sake.
+    pub fn standby_radio(&self, id: NodeId) -> Option<usize> {
+        self.standby(id).map(|path| path.route.radio)
+    }
+
+    fn standby(&self, id: NodeId) -> Option<&Path> {
+        let mut paths = self.peers.get(&id)?.paths.iter();
+        paths.find(|path| path.present && !path.faintness.is_faint && self.shuns(id, path.route.radio))
+    }
+
+    /// Calls a peer on its standby radio, which ranks ahead of the modems for this long.
+    pub fn fall_back(&mut self, id: NodeId, span: Duration) {
+        if let Some((route, incarnation)) = self.standby(id).and_then(|path| Some((path.route, path.incarnation()?))) {
+            self.fallbacks.insert(id, self.now + span);
+            self.greet(id, route, incarnation, Step::Replying);
+            self.plan(id);
+        }
+    }
+
+    /// What follows a call for a meeting on a metered radio: the seconds for which the peer should prefer it to a modem.
+    pub(super) fn fallback_request(&self, id: NodeId, radio: usize) -> Option<u8> {
+        let left = self.fallbacks.get(&id).map_or(Duration::ZERO, |&until| until.max(self.now) - self.now);
+        self.radios[radio].is_metered.then_some(left.max(SHORTEST_FALLBACK).as_secs() as u8)
+    }
+
+    pub(super) fn hear_fallback_request(&mut self, id: NodeId, seconds: u8) {
+        if self.met_on_modems.contains_key(&id) {
+            let asked = self.now + Duration::from_secs(seconds.into()).min(LONGEST_FALLBACK);
+            self.fallbacks.entry(id).and_modify(|until| *until = asked.max(*until)).or_insert(asked);
+        }
+    }
+
+    pub fn fallback_deadline(&self) -> Option<Instant> {
+        self.fallbacks.values().min().copied()
+    }
+
+    /// Returns the peers for which the modems rank first again.
+    pub fn end_fallbacks(&mut self) -> Vec<NodeId> {
+        self.fallbacks.extract_if(.., |_, until| *until <= self.now).map(|(id, _)| id).collect()
+    }
+
     /// Whether the peer is met on a modem that is better than this radio.
     pub(super) fn shuns(&self, id: NodeId, radio: usize) -> bool {
         self.met_on_modems.get(&id).is_some_and(|&dialect| self.is_fallback(id, radio, dialect))
@@ -80,7 +130,7 @@ impl IpLink {
     fn is_fallback(&self, id: NodeId, radio: usize, dialect: Dialect) -> bool {
         let mut paths = self.peers.get(&id).into_iter().flat_map(|peer| &peer.paths);
         // Release 0.5.0 would go on calling on a metered radio, and each call is paid for.
-        self.radios[radio].is_metered && dialect.ranks_metered_last()
+        self.radios[radio].is_metered && dialect.ranks_metered_last() && !self.fallbacks.contains_key(&id)
             || paths.any(|path| path.route.radio == radio && path.faintness.is_faint)
     }
 }

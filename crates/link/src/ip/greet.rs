@@ -81,6 +81,9 @@ impl IpLink {
                 }
             }
         }
+        if let (false, &[seconds, ..]) = (call.is_beacon(), tail) {
+            self.hear_fallback_request(id, seconds);
+        }
         if self.shuns(id, route.radio) {
             self.turned_away = (!call.is_beacon()).then_some(id);
             return self.plan(id);

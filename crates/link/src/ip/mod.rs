@@ -28,7 +28,7 @@ mod receive;
 mod sleep;
 mod transmit;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
@@ -37,6 +37,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 
+pub use self::choice::LONGEST_FALLBACK;
 pub use self::earshot::FEW;
 use self::flapping::{EXCHANGES_TO_BE_OF_USE, Flapping};
 pub use self::meeting::LONGEST_ROUND_TRIP;
@@ -86,6 +87,8 @@ pub struct IpLink {
     /// The same, if it was a call that a better meeting stands in the way of.
     pub turned_away: Option<NodeId>,
     met_on_modems: FxHashMap<NodeId, Dialect>,
+    /// Until when a metered radio ranks ahead of the modems, for the peers that those have served too slowly.
+    fallbacks: BTreeMap<NodeId, Instant>,
     pub strangers: Strangers,
     flapping: Flapping,
     pub events: VecDeque<Event>,
@@ -119,6 +122,7 @@ impl IpLink {
             speaker: None,
             turned_away: None,
             met_on_modems: FxHashMap::default(),
+            fallbacks: BTreeMap::new(),
             strangers: Strangers::default(),
             flapping: Flapping::default(),
             events: VecDeque::new(),
@@ -284,7 +288,7 @@ impl IpLink {
 
     pub fn poll_deadline(&self) -> Option<Instant> {
         let radios = self.radios.iter().map(|radio| radio.deadline(self.now));
-        radios.chain(self.timers.first().map(|(at, _)| *at)).min()
+        radios.chain(self.timers.first().map(|(at, _)| *at)).chain(self.fallback_deadline()).min()
     }
 
     /// A timer that is so late that peers will have given up shows that this node has been paused.

@@ -4,14 +4,39 @@
 //! A node calls a neighbour that it has met only on a better radio, and a meeting there ends the other. A call on a worse
 //! radio suggests that the present meeting has failed at the caller's end, so it *challenges* that meeting, which must then
 //! answer or end. Ends that rank differently thus keep whichever meeting works.
+//!
+//! A modem that answers may still be too slow. Either end can then *fall back*: its calls on a metered radio put that radio
+//! first for a while, at both ends. The modem's meeting lasts until the other is up.
 
-use embermesh_bundle::NodeId;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
 
 use super::Link;
 use crate::Event;
 use crate::modem::Elsewhere;
 
 impl Link {
+    /// Whether the node has both a modem and a metered radio.
+    pub fn can_fall_back(&self) -> bool {
+        !self.modems.is_empty() && self.specs.iter().any(|spec| spec.is_metered)
+    }
+
+    /// The metered radio that could take over a meeting on a modem.
+    pub fn standby_radio(&self, peer: NodeId) -> Option<usize> {
+        self.ip.standby_radio(peer).map(|place| self.ip_radios[place])
+    }
+
+    /// Moves the meeting to that radio, if the peer answers there, and leaves the modems alone for `span`.
+    pub fn fall_back(&mut self, peer: NodeId, span: Duration, now: Instant) {
+        self.advance(now);
+        self.ip.fall_back(peer, span);
+    }
+
+    pub(super) fn end_fallbacks(&mut self) {
+        self.ip.end_fallbacks().into_iter().for_each(|peer| self.rank_ip_meeting(peer));
+    }
+
     /// Follows any datagram that a radio has been given. Its `speaker` on an IP radio may have become faint, or clear.
     pub(super) fn review_choice(&mut self, speaker: Option<NodeId>) {
         let on_modem = self.modems.iter_mut().find_map(|modem| modem.turned_away.take());

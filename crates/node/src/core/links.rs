@@ -31,6 +31,9 @@ impl Core {
             Event::Stalled { peer } => self.relaying().consider_abandoning(peer),
             Event::Down { peer } => {
                 self.objects.part(peer);
+                if let Some(neighbour) = self.common.neighbours.get(&peer) {
+                    self.relay.fallback.part(neighbour, self.common.now());
+                }
                 self.relaying().part(peer);
             }
         }
