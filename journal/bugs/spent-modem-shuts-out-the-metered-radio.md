@@ -1,6 +1,6 @@
 # A modem with no airtime left shuts out a metered radio
 
-Found by a tester of the fixes to radios, a model. It is open, and was bred by the fix for
+Found by a tester of the fixes to radios, a model. It was bred by the fix for
 [a barred reading that never took the modem](barred-reading-never-takes-the-modem.md).
 
 **How it showed.** Two real nodes shared a sound metered radio with no limits, and LoRa at 5,470 bit/s. The sensor sent
@@ -14,7 +14,7 @@ five alerts of 200 B.
 | the same at 10% | all in 25 s |
 | the same with no duty cycle | all in 4 s |
 
-**Cause.** A metered radio now ranks behind every modem, and a modem makes way only when its tries go unanswered. One
+**Cause.** A metered radio now ranks behind every modem, and a modem made way only when its tries went unanswered. One
 that waits for airtime makes no tries, and tries on a crowded channel do not count toward faintness.
 
 **The search's seeds.** Three have a crowded modem at 3 kbit/s beside a satellite. These are the failures in 20 timings.
@@ -28,11 +28,19 @@ that waits for airtime makes no tries, and tries on a crowded channel do not cou
 So the modem alone is overloaded in both releases, and in the first and last case only 0.5.0 is relieved by the satellite.
 The second has a further cause, which is not traced: with its faint and deaf second radio made free, 5 and 16 fail.
 
-**Test.** `tests/daemon/test_metered.py` is expected to fail. Release 0.5.0 passes it.
+**Fix.** The node dates the tasks, alerts and readings that wait for a neighbour on a modem. After 10 s it calls on the
+metered radio, and the call asks the peer to rank that radio first for a while. We weighed three other ways, and built none.
 
-**Ways to mend it.** Neither has been tried. A modem could make way once an urgent message has waited for airtime. Or a
-metered radio could rank last only if it bars a class or has an allowance, which pays for messages beside a free path,
-as 0.5.0 did.
+- The link could time its urgent lane by itself. But a new meeting's hellos stall there too, so at 1% the two would flap for ever.
+- The sender could end the modem's meeting and leave the rest to a challenge. But a peer with no airtime cannot probe.
+- A metered radio with no limits could rank first. That pays for everything beside a sound modem.
+
+**Tests.** `tests/daemon/test_metered.py` failed before and passes now. `crates/lab/tests/radios.rs` has a spent modem, a
+crowded one, and a backlog that the metered radio bars. Seed 10500100198 failed at 4 of 10 timings, and now at none.
+
+**Cost.** A backlog that would have crossed the modem in 10 to 30 s is now partly paid for, and so is a file that is under way
+during the minute. A node learns its neighbour's bar only in a metered meeting, so it may open one in vain each day. Each
+call on a metered radio is a byte longer.
 
 **A lead from reading the code.** `cost::is_paid` goes by whether a price holds an odd number of 50 s. A free route of 50
 to 100 s thus passes for a paid one, and a paid one with as much airtime for a free one. A link to a node that saves
