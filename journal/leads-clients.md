@@ -29,3 +29,14 @@ Models found all of these, most by reading. "Fixed" names its entry, as bugs/NAM
 | `group set g 1,040` means nodes 1 and 40 | Not a bug. Its help names commas as separators, and it prints how many members the group has. |
 | After a restart or a lost disk, a result is taken for a task that was never served | Open, by design. The node cannot tell then, and refusing would lose true results. |
 | A task that goes as a file has no words at the console; a late alert may get no place after a restart | Open. The console leaves those blank, and says nothing false. |
+
+## Leads on libraries and system calls
+
+| lead | end |
+| --- | --- |
+| `rtcwake` suspends after its alarm | Fixed: rtcwake-can-suspend-with-no-alarm-left. |
+| A group's file key travels in the clear | Fixed: group-files-key-travels-plain-to-a-member-that-went-back. A member whose key is unknown was refused already. |
+| A passing `EIO` makes `Outbox.alert` raise | Mended earlier, by reading: it catches every error of SQLite. |
+| A relay can tell that a group's file was sent before | A limit, now in the manual. A retry after a lost disk needs the same key. |
+| Timers for radios and for the outbox's retries count only time awake | Not reproduced, since that needs a real suspend. At 5% awake, a second becomes 20 s. |
+| Neither helper calls `stay_awake` | Left. Each call replaces the last, so a helper's would cut short the application's own. |

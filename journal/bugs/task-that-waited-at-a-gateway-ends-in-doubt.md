@@ -13,3 +13,6 @@
   script gets `expired` for a task that the peer has: the power fails before the node has the acknowledgement, and the spool is restored from an idle copy. Without the patch that is `in_doubt`.
 - **Why no rule at the start can do it.** After that power cut, both disks hold what they would if the task had only waited. So `in_doubt` is the one answer that is true of both.
   The connector would have to hand a waiting entry back to the node, on disk, and fetch it again before each try. That is a new call, and two syncs a second at a bridge.
+- **Tried again, and not kept** (`experiments/disclaim-since-a-take-over.patch`). A gateway now takes the inbox over at each of its starts, so the node can save where that was, and trust it through a restart of the node alone.
+  That works in virtual time, and the script still fails. The gateway's record lists each waiting message as unsure, and the restarted node goes by that.
+  Letting a disclaimer overrule the record would give a false `expired` after a restore that no position shows. The gateway would first have to tell what its present start has put on record from what earlier ones did.
