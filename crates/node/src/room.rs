@@ -7,6 +7,7 @@
 mod memory;
 mod objects;
 mod own;
+mod passage;
 mod quarantine;
 mod usage;
 

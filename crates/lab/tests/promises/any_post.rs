@@ -2,7 +2,7 @@
 
 use embermesh_api::{Outcome, Refusal, Reply, Request};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
-use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_lab::explore::{FIRST_ANY_POST, FIRST_STALLED, search};
 use embermesh_lab::faults::Action::{Erase, Kill, LoseUnsynced, Start, StartApplication, StopApplication};
@@ -279,4 +279,69 @@ fn the_first_seeds_find_nothing() {
         let found = search(first..first + 40, Tuning::default(), |_| {});
         assert!(found.failures.is_empty(), "{:#?}", found.failures);
     }
+}
+
+#[test]
+fn a_drone_takes_it_from_a_stalled_post_or_from_its_source_to_another_post() {
+    for stop in [1, 3] {
+        let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Sensor, Drone]);
+        [(1, 3), (3, 4)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(20.0);
+        mesh.act(1, [StopApplication]);
+        let sent = send_one_of_each(&mut mesh);
+        for node in [2, 2, stop, 2, stop, 2] {
+            mesh.connect(5, node);
+            mesh.run_for(20.0);
+            mesh.cut(5, node);
+            mesh.run_for(40.0);
+        }
+        assert_eq!(sorted(mesh.delivered(2)), sorted(sent), "by way of node {stop}");
+    }
+}
+
+#[test]
+fn a_truck_that_stays_at_a_stalled_post_is_given_it_once() {
+    let mut mesh = Harness::unpacked(&[Post, Post, Sensor, Truck]);
+    [(1, 3), (1, 4)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.act(1, [StopApplication]);
+    let sent = send_one_of_each(&mut mesh);
+    mesh.run_for(200.0);
+    let pieces_sent = |mesh: &mut Harness| [1, 3, 4].map(|node| mesh.status(node).counters.pieces_sent);
+    let before = pieces_sent(&mut mesh);
+    mesh.run_for(1800.0);
+    assert_eq!(pieces_sent(&mut mesh), before);
+    mesh.cut(1, 4);
+    mesh.run_for(60.0);
+    mesh.connect(2, 4);
+    mesh.run_for(30.0);
+    assert_eq!(sorted(mesh.delivered(2)), sorted(sent));
+}
+
+#[test]
+fn a_file_passes_through_a_post_that_has_no_room_for_it() {
+    for links in [&LAYOUTS[1][..], &LAYOUTS[2], &[(3, 1), (1, 2)]] {
+        let mut workload = Harness::workload(&[Post, Post, Sensor, Sensor, Sensor]);
+        workload.nodes[0].storage_bytes = 200_000;
+        let mut mesh = Harness::of(workload, Options::default());
+        links.iter().for_each(|&(a, b)| mesh.connect(a, b));
+        mesh.run_for(20.0);
+        let file = mesh.send(3, ANY, Bulk, &vec![7; 400_000], DAY_S).unwrap();
+        assert!(mesh.run_until(150.0, |mesh| mesh.delivered(2) == [file]), "{links:?}");
+        println!("{} s, {} pieces", mesh.mesh().now_s(), mesh.status(1).counters.pieces_received);
+        mesh.run_for(10.0);
+        assert_eq!(mesh.outcomes(file), [Outcome::Delivered], "{links:?}");
+        assert_eq!([1, 3, 4, 5].map(|node| holds(&mesh, node, file)), [0; 4], "{links:?}");
+    }
+}
+
+#[test]
+fn a_stalled_post_does_not_count_as_unread_what_another_has_delivered() {
+    let mut mesh = line();
+    mesh.act(1, [StopApplication]);
+    send_one_of_each(&mut mesh);
+    mesh.send(3, 1, Reading, b"41", DAY_S).unwrap();
+    mesh.run_for(20.0);
+    assert_eq!(mesh.status(1).inbox_unread, 4);
+    mesh.run_for(120.0);
+    assert_eq!((mesh.delivered(2).len(), mesh.status(1).inbox_unread), (3, 1));
 }

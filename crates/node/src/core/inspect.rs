@@ -50,7 +50,8 @@ impl Core {
                 |pieces: &Ranges| flow.among(pieces).next().map(|held| self.common.clock.age(held.stamp).least);
             owed[id.class as usize].messages += messages_in(flow, &pieces);
             owed[id.class as usize].bytes += flow.bytes_of(&pieces);
-            oldest_ms = oldest_ms.max(age_of_first(&pieces));
+            // Control messages wait in a healthy mesh too, above all as second copies of unread reports.
+            oldest_ms = oldest_ms.max(age_of_first(&pieces).filter(|_| id.class != Class::Control));
             if self.common.keyring.is_for_me(id) {
                 let cleared = self.parts.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt()));
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
@@ -103,7 +104,7 @@ impl Core {
             quarantine_turned_away: self.parts.decrees.quarantine.turned_away(),
             tasks_behind_a_gap,
             blocking_tasks: self.parts.outbox.blocking_tasks(self.common.me),
-            inbox_unread: self.parts.inbox.log().unread(),
+            inbox_unread: self.parts.inbox.unread(),
             inbox_before_a_task: (self.parts.inbox.log().unacknowledged())
                 .take_while(|(stored, _)| stored.batch.flow.class != Class::Task)
                 .map(|(_, items)| items.end - items.start)
@@ -239,6 +240,9 @@ impl Core {
                 Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
                 _ if !is_whole => "the rest of its pieces",
                 _ if !self.parts.inbox.log().is_open() => "the application's first read since this node started",
+                _ if self.parts.inbox.newcomer.withholds(id.flow, &self.common.keyring) => {
+                    "word that its source or a founding post knows of this post, or the revocation of those posts"
+                }
                 _ if id.flow.class == Class::Task => "an earlier task from the same issuer, or that issuer's word",
                 _ => "a neighbour to confirm the time",
             };

@@ -124,6 +124,7 @@ impl Flows {
         self.iter().map(|(id, _)| id)
     }
 
+    #[cfg(test)]
     pub fn values(&self) -> impl Iterator<Item = &Flow> {
         self.range(..).map(|(_, flow)| flow)
     }

@@ -56,7 +56,8 @@ fn stopped_messages(clerk: &mut Clerk, flow: FlowId) -> Vec<Ranges> {
 /// What to give now to `post`, which has `theirs`, in sets that each fill a control message. Parts move only toward the largest.
 pub(super) fn parts_for(clerk: &mut Clerk, post: NodeId, flow: FlowId, theirs: &Ranges) -> Vec<Ranges> {
     let is_busy = clerk.count_on_their_way(post, &Control::Parts { flow, run: Vec::new() }) > 0;
-    let hop = clerk.io.mesh.router().route(post).filter(|_| !is_busy && clerk.io.flows.contains_key(&flow));
+    let hop =
+        clerk.io.mesh.router().route_for(flow.class, post).filter(|_| !is_busy && clerk.io.flows.contains_key(&flow));
     let Some(hop) = hop else { return Vec::new() };
     let mut lacked = Ranges::default();
     for message in stopped_messages(clerk, flow) {

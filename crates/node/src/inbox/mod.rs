@@ -23,6 +23,7 @@ mod deferred;
 mod desk;
 mod evidence;
 mod leftovers;
+mod newcomer;
 pub mod part;
 mod ports;
 mod recollection;
@@ -53,6 +54,7 @@ use books::ledgers::Ledgers;
 use books::ports::Ports;
 use books::stalled::Stalled;
 use desk::Desk;
+use newcomer::Newcomer;
 use standstill::Standstill;
 use stranded::Strays;
 use turns::Turns;
@@ -66,6 +68,7 @@ pub use books::ledger::Announcement;
 pub use books::served::ServedNote;
 pub use border::Destination;
 pub use clerk::quota::largest_of;
+pub use newcomer::KnownNote;
 pub use recollection::ServedSoFar;
 pub use recover::InboxNote;
 pub use turns::SKIP_MARGIN_MS;
@@ -78,12 +81,13 @@ pub struct Inbox {
     strays: Strays,
     pub unannounced: Unannounced,
     pub standstill: Standstill,
+    pub newcomer: Newcomer,
 }
 
 impl Inbox {
     pub fn new(me: NodeId, epoch: Epoch) -> Self {
-        let (turns, desk, ports, strays, unannounced, standstill) = Default::default();
-        Self { books: Books::new(me, epoch), turns, desk, ports, strays, unannounced, standstill }
+        let (turns, desk, ports, strays, unannounced, standstill, newcomer) = Default::default();
+        Self { books: Books::new(me, epoch), turns, desk, ports, strays, unannounced, standstill, newcomer }
     }
 
     pub fn room(&self) -> &dyn InboxRoom {
@@ -101,6 +105,18 @@ impl Inbox {
             open.map(move |held| MessageId { flow: id, seq: held.seq })
         });
         whole.chain(self.strays.stranded(&self.books.ledgers, flows))
+    }
+
+    /// An entry stays in the log after another post has delivered its message, but the application is not given it.
+    pub fn unread(&self) -> u64 {
+        let has_left = |id: FlowId, seq| {
+            let tally = self.books.ledgers.get(&id).map(|ledger| &ledger.tally);
+            tally.is_some_and(|tally| tally.is_closed(seq) && !tally.expired.contains(seq))
+        };
+        let runs = self.books.log.unacknowledged().filter(|(stored, _)| stored.batch.flow.is_for_any_post());
+        let entries =
+            runs.flat_map(|(stored, items)| items.map(|item| (stored.batch.flow, stored.batch.pieces(item..item + 1))));
+        self.books.log.unread() - entries.filter(|(id, pieces)| has_left(*id, pieces.start)).count() as u64
     }
 
     pub fn log(&self) -> &Log<EntryRange> {

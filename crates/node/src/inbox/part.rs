@@ -11,6 +11,8 @@ pub(super) const RECORDED: Recorded = Recorded(());
 pub struct DestinationPart {
     /// The pieces that are held here, and that this node's ledger has in doubt.
     pub(super) in_doubt: Ranges,
+    /// Those of messages for any post that do not fit here, and are on their way to another.
+    pub(super) passing: Ranges,
     /// The last sweep had to leave expired entries, because the inbox had not been read.
     pub(super) has_lapsed_entries: bool,
 }
@@ -20,7 +22,12 @@ impl DestinationPart {
         &self.in_doubt
     }
 
+    pub fn passing(&self) -> &Ranges {
+        &self.passing
+    }
+
     pub fn handle_removed(&mut self, pieces: &Ranges) {
         self.in_doubt.subtract(pieces);
+        self.passing.subtract(pieces);
     }
 }

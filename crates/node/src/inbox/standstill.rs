@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Class, Instant, NodeId};
 
 use super::clerk::Clerk;
-use crate::flow::flows_to;
+use super::newcomer::Newcomer;
+use crate::flow::{Flow, flows_to};
 
 /// An application restarts, and a burst drains, in less. It is looked at with the chores, so it takes two of their periods.
 const STALLED_AFTER: Duration = Duration::from_secs(50);
@@ -14,14 +15,20 @@ const REFUSALS_APART: Duration = Duration::from_secs(100);
 /// Nothing is offered to a post that is passed over, so only time can end that.
 const FULL_FOR: Duration = Duration::from_secs(300);
 
+/// An application may take one class and leave another, as a bridge does whose consumer is down.
+#[derive(Default)]
+struct Unread {
+    /// The owner's position, and how many messages of the class it had acknowledged, at the last look.
+    progress: (u64, u64),
+    /// Since when one for any post has waited, and neither has changed.
+    since: Option<Instant>,
+}
+
 #[derive(Default)]
 pub struct Standstill {
-    /// The owner's position, and how many messages it had acknowledged, at the last look.
-    progress: (u64, u64),
-    /// Since when a message for any post has waited, and the application has acknowledged nothing.
-    unread_since: Option<Instant>,
-    /// Since when it has held one in doubt.
-    in_doubt_since: Option<Instant>,
+    unread: [Unread; Class::ALL.len()],
+    /// Since when it has held one that it may not give to its application.
+    withheld_since: Option<Instant>,
     /// The first and the last of a series of refusals.
     refused: Option<(Instant, Instant)>,
     full_until: Instant,
@@ -33,25 +40,35 @@ impl Standstill {
         let first = self.refused.filter(|&(_, last)| now - last < REFUSALS_APART).map_or(now, |(first, _)| first);
         self.refused = Some((first, now));
         if now - first >= STALLED_AFTER {
-            self.full_until = now + FULL_FOR;
+            self.stay_full(now);
         }
     }
 
-    /// Returns whether the post is stalled.
-    pub(super) fn review(&mut self, clerk: &Clerk) -> bool {
+    pub(super) fn stay_full(&mut self, now: Instant) {
+        self.full_until = now + FULL_FOR;
+    }
+
+    /// Returns whether the post is stalled. Its application has acknowledged `delivered` messages of each class.
+    pub(super) fn review(&mut self, clerk: &Clerk, delivered: [u64; Class::ALL.len()], newcomer: &Newcomer) -> bool {
         let (now, log) = (clerk.io.now(), &clerk.books.log);
-        let progress = (log.acknowledged(), clerk.io.counters.delivered);
-        let mut flows = clerk.io.flows.range(flows_to(NodeId::ANY_POST));
-        let has_doubts = flows.clone().any(|(_, flow)| !flow.destination.in_doubt.is_empty());
-        self.in_doubt_since = has_doubts.then(|| self.in_doubt_since.unwrap_or(now));
-        let has_moved = std::mem::replace(&mut self.progress, progress) != progress;
+        let flows = || clerk.io.flows.range(flows_to(NodeId::ANY_POST));
+        let has_waiting = |flow: &Flow| flow.whole_messages(&flow.sendable()).next().is_some();
+        let withholds = flows().any(|(&id, flow)| {
+            !flow.destination.in_doubt.is_empty() || (has_waiting(flow) && newcomer.withholds(id, clerk.io.keyring))
+        });
+        self.withheld_since = withholds.then(|| self.withheld_since.unwrap_or(now));
         let is_read_out = log.is_open() && log.unread() == 0;
-        self.unread_since.take_if(|_| has_moved || is_read_out);
-        if !is_read_out && flows.any(|(_, flow)| flow.whole_messages(&flow.sendable()).next().is_some()) {
-            self.unread_since.get_or_insert(now);
+        for (&class, unread) in Class::ALL.iter().zip(&mut self.unread) {
+            let progress = (log.acknowledged(), delivered[class as usize]);
+            let has_moved = std::mem::replace(&mut unread.progress, progress) != progress;
+            unread.since.take_if(|_| has_moved || is_read_out);
+            if !is_read_out && flows().any(|(id, flow)| id.class == class && has_waiting(flow)) {
+                unread.since.get_or_insert(now);
+            }
         }
-        [self.unread_since, self.in_doubt_since].into_iter().flatten().any(|since| now - since >= STALLED_AFTER)
-            || now < self.full_until
-            || clerk.io.keyring.lacks_joint_key()
+        // Stalling would only shut out what the others cannot deliver, and this post can.
+        let withheld_since = self.withheld_since.filter(|_| !clerk.io.mesh.router().are_others_stalled());
+        let mut waits = self.unread.iter().filter_map(|unread| unread.since).chain(withheld_since);
+        waits.any(|since| now - since >= STALLED_AFTER) || now < self.full_until || clerk.io.keyring.lacks_joint_key()
     }
 }

@@ -105,7 +105,7 @@ impl Pulse {
     /// `route` leads to the post that is to have it.
     pub(super) fn health(&self, route: Option<Hop>, io: &Io) -> Health {
         let (mut backlog, mut oldest_ms, store) = (0, 0, io.vault.store());
-        for flow in io.flows.values() {
+        for (_, flow) in io.flows.iter().filter(|(id, _)| id.class != Class::Control) {
             let owed = flow.owed();
             backlog += flow.among(&owed).filter(|held| held.is_first).count() as u64;
             oldest_ms = oldest_ms.max(flow.among(&owed).next().map_or(0, |held| io.clock.age(held.stamp).least));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_wire::{Answer, Purpose, Reason, Terms};
 
+use super::any_post;
 use super::chain::Holder;
 use super::exchange::Answered;
 use crate::io::LinkCall;
@@ -61,7 +62,7 @@ impl Holder<'_> {
             // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
             flow.relay.sole_copy.subtract(&taken);
             if purpose.moves_custody() && self.common.keyring.is_for_me(id) {
-                flow.open_exchange(from, self.rounds.current()).note_passed_on(&taken, now);
+                any_post::handle_passed_on(self.common, from, id, &taken);
             } else if purpose.moves_custody() {
                 flow.holdings.hand_over_to_neighbour(&taken);
                 // The right to make a first mirror has gone with them.

@@ -1,34 +1,52 @@
 //! What a relay does differently for a flow that ends at every post.
 //!
 //! Posts join their parts of a message only slowly. So its pieces take one way together, and each second disk has all of them.
-//! A post that is stalled passes what it holds toward another, and keeps it until either has delivered it.
+//! A post that is stalled passes what it holds toward another, and keeps it until either has delivered it. What it has no
+//! room for, it relays. While only stalled posts are in reach, carriers are given copies as if none were.
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
-use embermesh_wire::Queue;
+use embermesh_bundle::{FlowId, NodeId, Ranges};
+use embermesh_wire::{Query, Queue};
 
 use super::exchange::Exchange;
 use super::outlook::Outlook;
+use super::queries::{Outgoing, send_query};
 use super::view::View;
 use crate::common::Common;
-use crate::flow::{Flow, Held};
+use crate::flow::{Flow, Held, Proof};
 use crate::neighbour::Neighbour;
 
 /// The receipt may go back another way. And a relay of release 0.4.0 hands the pieces straight back, which must not make a tight loop.
 const PASSED_ON_AGAIN_AFTER: Duration = Duration::from_secs(300);
 
 impl Outlook<'_> {
-    /// What this post has for its next hop toward another, while it is stalled. What is in doubt here need not be so there.
+    /// Whether only stalled posts are in reach, and this neighbour may carry the flow to another.
+    pub(super) fn may_carry_past_stall(&self, neighbour: &Neighbour) -> bool {
+        let (router, class) = (&self.view.router, self.id.class);
+        self.id.is_for_any_post()
+            && neighbour.role.is_carrier()
+            && !neighbour.is_metered
+            && router.reaches_only_stalled(class)
+            && self.view.keyring.other_posts().into_iter().any(|post| router.route_for(class, post).is_none())
+    }
+
+    /// What this stalled post has for its next hop toward another, or for a carrier. What is in doubt here need not be so there.
     pub(super) fn to_pass_on(&self, neighbour: &Neighbour) -> Option<Ranges> {
         let is_held = !self.id.class.is_urgent() && neighbour.holds.contains(&Queue::of(self.id, false));
-        if self.view.router.nearest_post().is_none() || self.next_hop() != Some(neighbour.node) || is_held {
+        let is_next_hop =
+            self.view.router.nearest_post_for(self.id.class).is_some() && self.next_hop() == Some(neighbour.node);
+        if is_held || !(is_next_hop || self.may_carry_past_stall(neighbour)) {
             return None;
         }
-        let passed = self.flow.exchange(neighbour.node).map(|exchange| &exchange.passed_on);
-        let recent = passed.filter(|it| !it.pieces.is_empty() && !self.has_come(it.at + PASSED_ON_AGAIN_AFTER));
+        let exchange = self.flow.exchange(neighbour.node);
+        let passed = exchange.map(|exchange| &exchange.passed_on);
+        let recent =
+            passed.filter(|it| !is_next_hop || !(it.pieces.is_empty() || self.has_come(it.at + PASSED_ON_AGAIN_AFTER)));
         let mut pieces = self.flow.mirrorable().without(&self.flow.too_old);
-        recent.into_iter().for_each(|passed| pieces.subtract(&passed.pieces));
+        // A carrier that has handed them to this post takes them up again when it leaves.
+        exchange.filter(|_| !is_next_hop).into_iter().for_each(|exchange| pieces.subtract(&exchange.precedes));
+        recent.into_iter().for_each(|passed| pieces.subtract(&passed.pieces.without(&relayed(self.id, self.flow))));
         // What has been served stays past its lifetime, but no neighbour would store it.
         let is_live = |held: &&Held| self.view.clock.age(held.stamp).least < held.lifetime_ms.into();
         Some(self.flow.among(&pieces).filter(is_live).map(|held| held.seq).collect())
@@ -41,12 +59,36 @@ pub(super) fn waits_unread(flow: &Flow) -> bool {
     flow.whole_messages(&flow.relay.attested.pieces.intersection(flow.held())).next().is_some()
 }
 
-impl Exchange {
-    pub(super) fn note_passed_on(&mut self, pieces: &Ranges, now: Instant) {
-        self.succeeds.subtract(pieces);
-        self.passed_on.gather(pieces, now, PASSED_ON_AGAIN_AFTER);
-    }
+/// The pieces that a stalled post holds only to relay them.
+fn relayed(id: FlowId, flow: &Flow) -> Ranges {
+    let passing = flow.destination.passing();
+    if passing.is_empty() { Ranges::default() } else { passing.without(&of_use_alone(id, flow, flow.held())) }
+}
 
+/// `peer` has taken custody of `pieces` from this stalled post, which keeps those that it could yet deliver.
+pub(super) fn handle_passed_on(common: &mut Common, peer: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
+    let (now, flow) = (common.now(), common.flows.get_mut(&id)?);
+    let gone = relayed(id, flow).intersection(pieces);
+    flow.holdings.hand_over_to_neighbour(&gone);
+    flow.discard(&gone, Proof::Unusable, &mut common.vault);
+    let (kept, exchange) = (pieces.without(&gone), flow.exchange_mut(peer)?);
+    exchange.succeeds.subtract(&kept);
+    exchange.passed_on.gather(&kept, now, PASSED_ON_AGAIN_AFTER);
+    Some(())
+}
+
+/// Takes from a query to a post what that post has relayed, and asks those who took it.
+pub(super) fn follow_relayed(flow: &Flow, query: &mut Query) -> Outgoing {
+    let mut out = Outgoing::new();
+    let Some(hops) = query.hops.checked_add(1) else { return out };
+    for exchange in &flow.relay.exchanges {
+        let pieces = query.pieces.extract(&exchange.succeeds);
+        send_query(Query { pieces, hops, is_entrusted: true, ..*query }, exchange.peer, &mut out);
+    }
+    out
+}
+
+impl Exchange {
     pub(super) fn is_with_destination(&self, id: FlowId) -> bool {
         self.peer == id.destination || self.is_with_any_post
     }
@@ -57,7 +99,7 @@ pub(super) fn first_choice(view: &View, id: FlowId) -> NodeId {
     if !id.is_for_any_post() || view.keyring.is_for_me(id) {
         return id.destination;
     }
-    let nearest = view.router.nearest_post();
+    let nearest = view.router.nearest_post_for(id.class);
     let called = || view.ways.called.keys().copied().find(|&node| view.keyring.is_post(node));
     nearest.filter(|post| view.neighbours.contains_key(post)).or_else(called).or(nearest).unwrap_or(id.destination)
 }

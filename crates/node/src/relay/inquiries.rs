@@ -6,6 +6,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 use embermesh_routing::Demand;
 use embermesh_wire::{Pending, Query, Record, SharedNotice};
 
+use super::any_post;
 use super::chain::Holder;
 use super::queries::FIRST_WAIT;
 use super::queries::Outgoing;
@@ -121,6 +122,10 @@ impl Taker<'_> {
     fn answer_as_destination(&mut self, from: NodeId, mut query: Query) {
         let (id, time) = (query.flow, (self.common.now(), self.common.stretch(query.flow.destination)));
         self.distrust_ages(id);
+        if id.is_for_any_post() && query.is_entrusted {
+            let onward = any_post::follow_relayed(self.common.flow_mut(id), &mut query);
+            self.common.tell_all(id, onward);
+        }
         let here = self.already_here(id);
         if let Some(pending) = self.pending(&query, &query.pieces.without(&here)) {
             query.pieces.subtract(&pending.stored.union(&pending.no_room));

@@ -164,6 +164,7 @@ impl<'a> Outlook<'a> {
         let peer = neighbour.node;
         self.hops.contains(&peer)
             || (self.hops.is_empty() && (neighbour.may_want_copies || self.last_resort(neighbour).is_some()))
+            || self.may_carry_past_stall(neighbour)
             || self.uplink == Some(peer)
             || self.mirror.iter().chain(&self.spare).any(|(partner, _)| *partner == peer)
             || self.flow.relay.absences.iter().any(|absence| absence.peer == peer)
@@ -413,11 +414,16 @@ impl<'a> Outlook<'a> {
     }
 
     fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
-        if !self.hops.is_empty() || self.awaits_meeting || self.is_grounded() {
+        let is_past_stall = self.may_carry_past_stall(neighbour);
+        if !(self.hops.is_empty() || is_past_stall) || self.awaits_meeting || self.is_grounded() {
             return None;
         }
         let (view, id) = (self.view, &self.id);
-        let rule = view.scheme.copy_rule(id, self.to_post, neighbour.encounter()?, view.now())?;
+        let mut rule = view.scheme.copy_rule(id, self.to_post, neighbour.encounter()?, view.now())?;
+        if is_past_stall {
+            // The scheme takes a post in reach for the best of prospects.
+            rule.hand_over_after = Some(Duration::ZERO);
+        }
         let mut lacking = self.lacked_by(neighbour);
         let shareless = lacking.extract(&self.flow.relay.no_share);
         if lacking.is_empty() {
@@ -458,7 +464,9 @@ impl<'a> Outlook<'a> {
     /// Leaves out what only waits here for a better placed carrier, and what has arrived or `peer` believes has.
     fn worth_carrying(&self, peer: NodeId, mut pieces: Ranges) -> Ranges {
         pieces.subtract(&self.flow.only_cached());
-        pieces.subtract(&self.flow.relay.at_destination);
+        if !(self.id.is_for_any_post() && self.view.router.reaches_only_stalled(self.id.class)) {
+            pieces.subtract(&self.flow.relay.at_destination);
+        }
         pieces.remove(0..self.flow.exchange(peer).map_or(0, |exchange| exchange.stale_below));
         pieces
     }

@@ -75,7 +75,7 @@ impl Planner<'_> {
 
     /// Queues the mirrors of what waits here, at its destination, and what a stalled post passes on. Returns when to look again.
     pub fn plan_mirrors(&mut self, id: FlowId) -> Option<Instant> {
-        let passes_on = id.is_for_any_post() && self.common.router.nearest_post().is_some();
+        let passes_on = id.is_for_any_post() && self.common.router.is_stalled();
         let is_mirroring = |flow: &Flow| {
             passes_on
                 || !flow.relay.repairable.is_empty()

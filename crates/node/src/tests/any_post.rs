@@ -1,8 +1,10 @@
 //! Messages for any post, where the posts change or have different parts of them.
 
+use std::time::Duration;
+
 use embermesh_api::status::State;
-use embermesh_api::{Entry, Outcome, Request};
-use embermesh_bundle::Class::{Bulk, Reading};
+use embermesh_api::{Entry, Outcome, Read, Request, RequestId};
+use embermesh_bundle::Class::{Alert, Bulk, Reading};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_clock::Age;
@@ -162,4 +164,147 @@ fn a_backlog_in_doubt_is_offered_once_to_a_relay_that_already_mirrors_it() {
     assert_eq!((mesh.status(1).in_doubt, mesh.bodies(4).len()), (0, 100));
     let offers = mesh.count_sent(1, "Offer");
     assert!((1..20).contains(&offers), "{offers}");
+}
+
+/// Post 1 and sensors 2 and 3 found a fleet. Posts 4 and 5 are added, and only they have their announcements.
+fn with_added_posts() -> Mesh {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    for node in [4, 5] {
+        let post = mesh.authority.certify(NodeId(node), Post, true, 0);
+        mesh.roster.insert(post.clone());
+        mesh.decrees.push(mesh.authority.decree(Ruling::Announce(post)));
+    }
+    [4, 5].into_iter().for_each(|node| mesh.start(node));
+    mesh
+}
+
+fn carry_to_added_post(mesh: &mut Mesh) -> MessageId {
+    mesh.connect(2, 3);
+    let id = mesh.send(2, ANY, Reading, b"41");
+    mesh.run_for(40);
+    mesh.cut(2, 3);
+    mesh.connect(3, 4);
+    mesh.run_for(200);
+    id
+}
+
+#[test]
+fn added_posts_do_not_deliver_what_would_be_reported_expired_without_their_word() {
+    let mut mesh = with_added_posts();
+    mesh.connect(4, 5);
+    let id = carry_to_added_post(&mut mesh);
+    assert_eq!(mesh.core(4).trace(id).state, State::Arrived);
+    mesh.call(2, Request::Cancel(id));
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    assert_eq!((mesh.outcomes(id), mesh.bodies(4).len() + mesh.bodies(5).len()), (vec![Outcome::Expired], 0));
+}
+
+#[test]
+fn an_added_post_delivers_once_the_source_or_a_founder_knows_of_it_or_no_founder_is_left() {
+    let remedies: [fn(&mut Mesh); 3] =
+        [|mesh| mesh.connect(2, 3), |mesh| mesh.connect(1, 4), |mesh| mesh.publish(4, revocation(1))];
+    for (index, remedy) in remedies.into_iter().enumerate() {
+        let mut mesh = with_added_posts();
+        mesh.set_application_stuck(1, true);
+        carry_to_added_post(&mut mesh);
+        assert!(mesh.bodies(4).is_empty());
+        remedy(&mut mesh);
+        mesh.run_for(30);
+        assert_eq!(mesh.bodies(4), ["41"], "remedy {index}");
+    }
+}
+
+#[test]
+fn an_added_post_remembers_that_a_founder_knows_of_it() {
+    let mut mesh = with_added_posts();
+    mesh.connect(1, 4);
+    mesh.run_for(90);
+    mesh.cut(1, 4);
+    mesh.start(4);
+    carry_to_added_post(&mut mesh);
+    assert_eq!(mesh.bodies(4), ["41"]);
+}
+
+#[test]
+fn a_large_file_in_a_dead_applications_page_leaves_once_another_post_has_delivered_it() {
+    let mut mesh = Mesh::new(&[Post, Post, Sensor], &[(3, 1), (1, 2)]);
+    mesh.run_for(10);
+    mesh.set_application_stuck(1, true);
+    let id = mesh.send(3, ANY, Bulk, &[b'7'; 100_000]);
+    mesh.run_for(120);
+    assert_eq!((mesh.outcomes(id), mesh.owes(1, id)), (vec![Outcome::Delivered], false));
+}
+
+#[test]
+fn an_alert_leaves_a_post_whose_application_takes_only_readings() {
+    let mut mesh = Mesh::new(&[Post, Post, Sensor], &[(3, 1), (1, 2)]);
+    mesh.run_for(10);
+    mesh.set_application_stuck(1, true);
+    mesh.send(3, ANY, Alert, b"flames");
+    for _ in 0..12 {
+        let reading = mesh.send(3, 1, Reading, b"41");
+        mesh.run_for(8);
+        read_again(&mut mesh);
+        mesh.core(1).destination().acknowledge_ahead(&Default::default(), &[reading], Some(false)).unwrap();
+        mesh.run_for(1);
+        read_again(&mut mesh);
+    }
+    assert_eq!((mesh.status(1).counters.delivered, mesh.bodies(2)), (12, vec!["flames"]));
+}
+
+/// Post 1's application takes a page, and confirms what it has acknowledged by id, but passes no entry.
+fn read_again(mesh: &mut Mesh) {
+    let read = Read { from: Some(mesh.core(1).inbox().log().position(0)), max_entries: 100, wait: Duration::ZERO };
+    mesh.core(1).destination().read_inbox(RequestId(0), &Default::default(), &read).unwrap();
+    mesh.run_for(1);
+}
+
+#[test]
+fn second_copies_of_unread_reports_are_no_backlog() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.set_reports_unread(2);
+    mesh.send(2, ANY, Alert, b"flames");
+    mesh.run_for(120);
+    assert!(mesh.status(1).owed.iter().any(|backlog| backlog.messages > 0));
+    assert_eq!([1, 2].map(|node| mesh.status(node).oldest_owed_s), [None; 2]);
+}
+
+#[test]
+fn a_post_with_a_doubt_takes_what_waits_at_a_post_whose_application_is_down() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Post, Sensor], &[(1, 3), (3, 4), (4, 5)]);
+    mesh.send(2, ANY, Reading, b"old");
+    mesh.run_for(60);
+    mesh.set_application_stuck(4, true);
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.connect(1, 2);
+    mesh.run_for(300);
+    mesh.send(5, ANY, Alert, b"flames");
+    mesh.run_for(30);
+    assert_eq!((mesh.status(1).in_doubt, mesh.bodies(1)), (1, vec!["flames"]));
+}
+
+#[test]
+#[should_panic(expected = "delivered and expired")]
+fn a_post_that_is_added_after_a_cancellation_does_not_deliver_a_stray_copy() {
+    let mut mesh = with_added_posts();
+    let id = carry_to_added_post(&mut mesh);
+    mesh.call(2, Request::Cancel(id));
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    assert_eq!(mesh.outcomes(id), [Outcome::Expired]);
+    mesh.publish(4, revocation(1));
+    mesh.run_for(700);
+    assert!(mesh.bodies(4).is_empty(), "delivered and expired");
+}
+
+#[test]
+#[should_panic(expected = "relays can read it")]
+fn a_reading_for_an_unannounced_posts_number_is_encrypted() {
+    let mut mesh = with_added_posts();
+    let id = mesh.send(2, 4, Reading, b"41");
+    let common = mesh.core(2).common_mut();
+    let stored = common.vault.get_piece(common.flows[&id.flow].get(id.seq).unwrap().record).unwrap();
+    assert!(stored.piece.coding.is_encrypted, "relays can read it");
 }

@@ -109,7 +109,8 @@ pub struct Router {
     neighbours: BTreeMap<NodeId, Neighbour>,
     gradients: Table,
     nearest_carrier: Option<NodeId>,
-    nearest_post: Option<NodeId>,
+    /// For each of [`nearest::CLASSES`].
+    nearest_posts: [Option<NodeId>; 3],
     /// The posts in reach that cannot now deliver messages for any post. This node can be one.
     stalled: Vec<NodeId>,
     trails: Trails,
@@ -150,7 +151,7 @@ impl Router {
             neighbours: BTreeMap::new(),
             gradients: Table::default(),
             nearest_carrier: None,
-            nearest_post: None,
+            nearest_posts: [None; 3],
             stalled: Vec::new(),
             trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
             told_of_me: BTreeSet::new(),
@@ -175,12 +176,12 @@ impl Router {
 
     /// The best way to `destination`, if a path exists now. It may [bar](Hop::bar) all but what is urgent.
     pub fn route(&self, destination: NodeId) -> Option<Hop> {
-        self.gradient_or_trail(self.bound_for(destination))
+        self.gradient_or_trail(self.bound_for(Class::Alert, destination))
     }
 
     /// The best way that a message of `class` may take.
     pub fn route_for(&self, class: Class, destination: NodeId) -> Option<Hop> {
-        self.routes(self.bound_for(destination)).find(|hop| hop.bar().admits(class))
+        self.routes(self.bound_for(class, destination)).find(|hop| hop.bar().admits(class))
     }
 
     pub fn route_of(&self, flow: FlowId) -> Option<Hop> {
@@ -200,16 +201,17 @@ impl Router {
 
     /// The same as [`Self::downhill`], but only over links that take the flow's class.
     pub fn downhill_of(&self, flow: FlowId) -> SmallVec<[NodeId; 4]> {
-        match self.route(flow.destination) {
+        let destination = self.bound_for(flow.class, flow.destination);
+        match self.gradient_or_trail(destination) {
             None => SmallVec::new(),
-            Some(hop) if hop.bar().admits(flow.class) => self.downhill(flow.destination),
+            Some(hop) if hop.bar().admits(flow.class) => self.downhill(destination),
             Some(_) => self.route_of(flow).map(|hop| hop.via).into_iter().collect(),
         }
     }
 
     /// The neighbours that are worth using toward `destination` and cannot loop, the best first.
     pub fn downhill(&self, destination: NodeId) -> SmallVec<[NodeId; 4]> {
-        let destination = self.bound_for(destination);
+        let destination = self.bound_for(Class::Alert, destination);
         match self.gradient_in_use(destination) {
             Some(gradient) => SmallVec::from_slice(&gradient.downhill),
             None => self.trails.get(destination).map(|trail| trail.via).into_iter().collect(),
@@ -324,7 +326,7 @@ impl Router {
     /// The route to `destination` is through a suspect, which may also be sitting on the refresh that would unlock another.
     /// Returns when to call it again.
     pub fn look_further(&mut self, destination: NodeId, now: Instant) -> Option<Instant> {
-        let destination = self.bound_for(destination);
+        let destination = self.bound_for(Class::Alert, destination);
         let gradient = self.gradients.get_mut(destination)?;
         let (was_starved, again_at) = (gradient.starved().is_some(), gradient.look_further(now));
         if was_starved && gradient.starved().is_none() {

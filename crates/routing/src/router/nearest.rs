@@ -2,32 +2,45 @@
 //!
 //! Each hop is then nearer to some post than the last, so the route cannot loop while adverts are true.
 //!
-//! A post that cannot deliver is *stalled*, and is passed over while any other is not. Word of that follows its gradient.
+//! A post that cannot deliver is *stalled*, and is passed over for any other whose way takes the class. Word of that follows
+//! its gradient.
 
-use embermesh_bundle::{NodeId, Role};
+use embermesh_bundle::{Class, NodeId, Role};
 
 use super::Router;
 use crate::cost;
 use crate::gossip::MAX_ENTRIES;
 use crate::table::Kind;
 
+/// The classes that a link can bar apart. Alerts stand for all that is urgent.
+pub(super) const CLASSES: [Class; 3] = [Class::Alert, Class::Reading, Class::Bulk];
+
 impl Router {
-    /// The post that a message for any post would go to now. A post has one only while it is stalled.
+    /// The post that an alert for any post would go to now. A post has one only while it is stalled.
     pub fn nearest_post(&self) -> Option<NodeId> {
-        self.nearest_post
+        self.nearest_post_for(Class::Alert)
+    }
+
+    pub fn nearest_post_for(&self, class: Class) -> Option<NodeId> {
+        self.nearest_posts[CLASSES.iter().position(|&one| one == class).unwrap_or(0)]
+    }
+
+    /// Whether `class` can reach a post from here, but only stalled ones.
+    pub fn reaches_only_stalled(&self, class: Class) -> bool {
+        self.nearest_post_for(class).map_or(self.is_stalled(), |post| self.stalled.contains(&post))
     }
 
     /// The node whose route serves for `destination`.
     ///
     /// A relay of release 0.4.0 looks up any post as it would a device. The nodes on the trail of that answer must keep to it,
     /// since their nearest post may lie back through that relay.
-    pub(super) fn bound_for(&self, destination: NodeId) -> NodeId {
+    pub(super) fn bound_for(&self, class: Class, destination: NodeId) -> NodeId {
         let is_free = destination == NodeId::ANY_POST && self.trails.get(destination).is_none();
-        self.nearest_post.filter(|_| is_free).unwrap_or(destination)
+        is_free.then(|| self.nearest_post_for(class)).flatten().unwrap_or(destination)
     }
 
     pub(super) fn answers_to(&self, destination: NodeId) -> bool {
-        let is_any_post = self.role == Role::Post && self.nearest_post.is_none();
+        let is_any_post = self.role == Role::Post && self.nearest_post().is_none();
         destination == self.me || (destination == NodeId::ANY_POST && is_any_post)
     }
 
@@ -36,12 +49,18 @@ impl Router {
         if is_stalled != self.is_stalled() {
             self.stalled = is_stalled.then_some(self.me).into_iter().collect();
             self.talkative.extend(self.neighbours.keys());
+            self.changed.insert(NodeId::ANY_POST);
             self.choose_nearest_post();
         }
     }
 
     pub fn is_stalled(&self) -> bool {
         self.stalled.contains(&self.me)
+    }
+
+    /// Whether there are other posts in reach, and all of them are stalled.
+    pub fn are_others_stalled(&self) -> bool {
+        self.reachable_posts().map(|post| self.stalled.contains(&post)).min() == Some(true)
     }
 
     pub(super) fn hear_stalled(&mut self, from: NodeId, mut posts: Vec<NodeId>) {
@@ -58,32 +77,37 @@ impl Router {
         let stalled: Vec<NodeId> = all.take(MAX_ENTRIES).collect();
         if stalled != self.stalled {
             self.stalled = stalled;
+            self.changed.insert(NodeId::ANY_POST);
             self.talkative.extend(self.neighbours.keys());
         }
     }
 
     /// The present choice has an advantage of half its first hop. One of a whole hop would allow loops.
-    pub(super) fn choose_nearest_post(&mut self) {
-        self.review_stalled();
+    fn best_post_for(&self, class: Class) -> Option<NodeId> {
         let may_choose = |post| match self.role {
             Role::Post => self.is_stalled() && !self.stalled.contains(&post),
             _ => true,
         };
         let posts = self.gradients.reachable(Kind::Post).filter(|&(post, _)| may_choose(post));
-        let costs = posts.map(|(post, way)| {
-            let advantage = if Some(post) == self.nearest_post { cost::price(way.link_cost) / 2 } else { 0 };
+        let costs = posts.filter(|(_, way)| cost::bar(way.distance().cost).admits(class)).map(|(post, way)| {
+            let advantage = if Some(post) == self.nearest_post_for(class) { cost::price(way.link_cost) / 2 } else { 0 };
             (self.stalled.contains(&post), way.distance().cost - advantage, post)
         });
-        let nearest = costs.min().map(|(.., post)| post);
-        if self.role == Role::Post && nearest.is_some() != self.nearest_post.is_some() {
+        costs.min().map(|(.., post)| post)
+    }
+
+    pub(super) fn choose_nearest_post(&mut self) {
+        self.review_stalled();
+        let nearest = CLASSES.map(|class| self.best_post_for(class));
+        if self.role == Role::Post && nearest[0].is_some() != self.nearest_post().is_some() {
             // Relays of release 0.4.0 must look up any post again.
             self.drop_trail(NodeId::ANY_POST);
             for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
                 self.tell_of_trail(peer, NodeId::ANY_POST, false);
             }
         }
-        let is_another = std::mem::replace(&mut self.nearest_post, nearest) != nearest;
-        if is_another || nearest.is_some_and(|post| self.changed.contains(&post)) {
+        let is_another = std::mem::replace(&mut self.nearest_posts, nearest) != nearest;
+        if is_another || nearest.iter().flatten().any(|post| self.changed.contains(post)) {
             self.changed.insert(NodeId::ANY_POST);
         }
     }
@@ -105,7 +129,7 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
-    use embermesh_bundle::Instant;
+    use embermesh_bundle::{Bar, Instant};
 
     use super::*;
     use crate::gossip::{Advert, Distance, Gossip, Serial};
@@ -135,6 +159,18 @@ mod tests {
         hear_of(&mut post, 2, 3, Distance { serial: Serial::default(), cost: 10 });
         assert_eq!(post.next_trails(relay), Some(Gossip::TrailsLost(vec![NodeId::ANY_POST])));
         assert!(!post.answer(relay, NodeId::ANY_POST, Instant::ZERO));
+    }
+
+    #[test]
+    fn a_class_keeps_to_a_stalled_post_if_the_way_to_the_other_bars_it() {
+        let mut sensor = Router::new(NodeId(11), Role::Sensor, 0);
+        for (post, bar) in [(1, Bar::Nothing), (2, Bar::Readings)] {
+            sensor.meet_behind(bar, NodeId(post), Role::Post, 100);
+            hear_of(&mut sensor, post, post, Distance { serial: Serial::default(), cost: 0 });
+        }
+        sensor.hear(NodeId(1), Gossip::Stalled(vec![NodeId(1)]), Instant::ZERO);
+        let next_hop = |class| sensor.route_for(class, NodeId::ANY_POST).map(|hop| hop.via.0);
+        assert_eq!([Class::Alert, Class::Reading, Class::Bulk].map(next_hop), [Some(2), Some(1), Some(1)]);
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl Desk {
         let messages = clerk.io.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
         self.record_delivery(clerk, id, pieces)?;
         clerk.io.counters.delivered += messages as u64;
+        self.delivered[id.class as usize] += messages as u64;
         Ok(())
     }
 
@@ -109,9 +110,12 @@ impl Desk {
     pub fn mark_delivered_elsewhere(&mut self, clerk: &mut Clerk, id: FlowId, delivered: &Ranges) {
         let Some(flow) = clerk.io.flows.get(&id) else { return };
         let mut messages = clerk.messages_among(id, &flow.sendable().intersection(delivered));
-        // The application fetches a large body after its page, and may be doing so now.
+        // The application fetches a large body after its page.
+        let is_idle = self.fetches_until <= clerk.io.now();
         messages.retain(|one| {
-            (one.end - one.start) * PIECE_BYTES as u64 <= MAX_INLINE_BYTES || !clerk.served_in(id).contains(one.start)
+            is_idle
+                || (one.end - one.start) * PIECE_BYTES as u64 <= MAX_INLINE_BYTES
+                || !clerk.served_in(id).contains(one.start)
         });
         let pieces: Ranges = messages.into_iter().collect();
         if !pieces.is_empty() && self.record_delivery(clerk, id, &pieces).is_ok() {

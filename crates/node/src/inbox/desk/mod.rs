@@ -8,6 +8,7 @@ mod serve;
 mod watch;
 mod withdraw;
 
+use embermesh_bundle::{Class, Instant};
 use embermesh_vault::NoteSlot;
 
 use super::books::watched::Requeued;
@@ -19,6 +20,10 @@ pub struct Desk {
     requeued: Requeued,
     /// This start has shown the owner its entries before this index.
     shown_end: u64,
+    /// How many messages of each class the owner has acknowledged in this start.
+    pub delivered: [u64; Class::ALL.len()],
+    /// Until then the application may be fetching the large bodies of its page.
+    fetches_until: Instant,
 }
 
 impl Desk {
