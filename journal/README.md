@@ -8,6 +8,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [An alert for all posts is one message to each, whose body crosses a link once](alerts-for-all-posts.md)
 - [Alerts that a crew can check](alerts-for-crews.md)
 - [A message for any post](any-post.md)
+- [Posts that cannot deliver, and posts that nobody knows](posts-that-cannot-deliver.md)
 - [Ids before messages](bookings.md)
 - [A chain in which nobody acts](chains-and-probes.md)
 - [Checking the promises of 0.5.0 together](check-of-0.5.0.md)
