@@ -27,6 +27,17 @@ def test_what_waited_for_a_subscriber_until_its_end_is_reported_expired(rig, bro
     assert [end_of(post, it) for it in sent] == [["expired"], ["expired"]]
 
 
+def test_what_an_earlier_start_published_without_an_answer_ends_in_doubt(rig, broker):
+    broker.answers = lambda _: False
+    post, _ = start_device(rig, broker)
+    sent = [post.send(Outgoing(3, "land", kind, receipt=True, lifetime_s=15)) for kind in ("task", "reading")]
+    eventually(lambda: broker.on("task/1") and broker.on("reading/1"))
+    rig.kill(3)
+    eventually(lambda: all(outcomes(post, it) for it in sent))
+    rig.restart(3)
+    assert [end_of(post, it) for it in sent] == [["in_doubt"], ["in_doubt"]]
+
+
 def test_a_task_that_the_broker_took_without_an_answer_ends_in_doubt(rig, broker):
     def pass_it_and_lose_the_answer(sent, _):
         if b"land" in sent:
