@@ -60,6 +60,8 @@ pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
         for key in &open {
             let _ = exchange(desk, key, false, |_| false).await?;
         }
+        // Otherwise a task that has run would be shown as held for a moment after a crash.
+        let _ = desk.save().await;
     }
     Ok(())
 }

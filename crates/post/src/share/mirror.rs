@@ -200,8 +200,12 @@ impl Picture {
         let key = fact.key.clone();
         let rivals = self.ledger.get(&key).filter(|old| old.clashes_with(&fact)).map(|old| [old.clone(), fact.clone()]);
         let has_changed = self.ledger.merge(fact, now);
-        if let Some(loser) = rivals.into_iter().flatten().find(|it| self.ledger.value(&key) != Some(&it.value)) {
-            self.keep(loser, now);
+        if let Some([one, other]) = rivals {
+            let (winner, loser) = if self.ledger.value(&key) == Some(&one.value) { (one, other) } else { (other, one) };
+            // One copy is enough, so its author makes it. But a correction of the ranks hides the clash from the author.
+            if self.ledger.me.is_some_and(|(me, _)| me == loser.writer.post) || loser.outranks(&winner) {
+                self.keep(loser, now);
+            }
         }
         if has_changed {
             self.show(&key, now);

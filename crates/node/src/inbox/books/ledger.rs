@@ -9,7 +9,7 @@ use embermesh_wire::{MOST_RANGES, SharedNotice, Tally};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
+use embermesh_bundle::{FlowId, Instant, Port, Ranges, Seq, Wire};
 
 use super::milestone::{Milestone, MilestoneNote};
 use super::vouching::Vouching;
@@ -20,6 +20,8 @@ use crate::flow::Flow;
 const NOTICES_APART: Duration = Duration::from_millis(1500);
 /// Unless this many pieces wait for one, and are taking up their source's store.
 const NOTICE_AT_PIECES: u64 = 96;
+/// A post's picture has a small share of that store, and stands still while the share is full.
+const NOTICE_AT_PIECES_OF_THE_PICTURE: u64 = 32;
 /// A notice takes the place of one that is still queued, so the pages of a long tally are spaced out.
 const PAGES_APART: Duration = Duration::from_millis(500);
 
@@ -302,7 +304,8 @@ impl Ledger {
         // Only good news is held back.
         let turn = flow.relay.receipt().turn(id).filter(|_| untold_among(&self.published.delivered) == waiting);
         let due = self.quiet_until.max(turn.unwrap_or(now));
-        if waiting < NOTICE_AT_PIECES && now < due {
+        let most = if flow.port() == Some(Port::PICTURE) { NOTICE_AT_PIECES_OF_THE_PICTURE } else { NOTICE_AT_PIECES };
+        if waiting < most && now < due {
             return Some(Announcement::Later(due));
         }
         self.announced_at = Some(now);
