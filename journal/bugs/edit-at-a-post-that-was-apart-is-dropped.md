@@ -7,12 +7,13 @@ no word (L11).
 anything.
 
 **Fix.** That rule now holds for every edit that another displaces without knowing of it. A group or layer is kept as `NAME (post N)`, and a rule
-stays in force. Any post that sees the clash makes the copy, with the rank of the edit, so the copies of several posts agree.
+stays in force. The author makes the copy, and so does a post that corrects a wrong clock's rank, since the author may then never see the clash.
 
-**Tried, and wrong guesses.** The old rule let only the author make the copy. With a wrong clock, the author may hear the other post's correction
-first, and so never see the clash. The first version also made a copy of a copy, when a third post brought the same clash after the copy had been
-deleted.
+**Tried, and wrong guesses.** At first every post that saw the clash made the copy, so a layer crossed several times, and a deleted copy came back as
+a copy of a copy. Even one copy made 4 of 20 timings of seed 9000041057 late, which led to [the cause of late
+layers](large-layers-are-late-through-small-stores.md).
 
 **Test.** `nothing_that_was_set_at_a_post_is_dropped_by_an_edit_that_did_not_know_of_it`.
 
-**Cost.** An operator has a copy to delete. A second clash replaces that post's first copy. A clash that only posts of 0.5.0 see still loses the edit.
+**Cost.** An operator has a copy to delete. A second clash replaces that post's first copy. An edit whose author runs 0.5.0 or has burnt is still
+lost.
