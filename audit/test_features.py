@@ -87,11 +87,11 @@ class Features(unittest.TestCase):
         self.assertEqual(findings([kit, *naps], []), set())
         self.assertEqual(findings([kit, *naps[1:]], []), {"never slept"})
 
-    def test_a_missing_message_is_only_late_if_a_node_still_holds_it(self) -> None:
+    def test_a_missing_message_is_lost_unless_a_node_still_holds_it(self) -> None:
         missing = [each for each in FAULTLESS if each != READING]
         lost, held = (
             History(each).by_id["reading"] for each in (missing, [*missing, event(300, "held", 3, id="reading")])
         )
         self.assertEqual(weigh("never delivered", lost), Verdict.BROKEN)
-        self.assertEqual(weigh("never delivered", held), Verdict.LATE)
+        self.assertEqual(weigh("never delivered", held), Verdict.UNFINISHED)
         self.assertEqual(weigh("wrong bytes", held), Verdict.BROKEN)

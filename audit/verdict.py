@@ -1,6 +1,7 @@
 """Prints what a record shows, and whether each promise was kept."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from enum import IntEnum
 from math import inf
 
@@ -9,11 +10,11 @@ from .history import History, Story
 from .promises import CHECKS, DELIVERY_S, deadline, may_be_lost
 
 EXAMPLES = 3
-LATENESS = {
-    *("late on a connected path", "late at every post", "late receipt on a connected path", "left over at the end"),
+LATENESS = {"late on a connected path", "late at every post", "late receipt on a connected path"}
+STILL_OWED = {
     *("no receipt", "no final expiry report", "no word from the posts", "result never reported"),
     *("overdue never settled", "doubt never settled", "a blocker was not named", "never slept"),
-    *("an order is still on its way", "an order showed no outcome"),
+    *("an order is still on its way", "an order showed no outcome", "left over at the end"),
 }
 
 
@@ -22,14 +23,20 @@ class Verdict(IntEnum):
 
     kept = 0
     BROKEN = 1
+    UNFINISHED = 4
+    """Nothing is known to be lost or false, but something had yet to come at the end."""
     LATE = 3
-    """Nothing was lost or false, but something was late, or had yet to come at the end."""
+
+
+def worst(verdicts: Iterable[Verdict]) -> Verdict:
+    return min(verdicts, key=list(Verdict).index, default=Verdict.kept)
 
 
 def weigh(what: str, example: object) -> Verdict:
     is_held = isinstance(example, Story) and example.when("held") < inf
-    is_late = what in LATENESS or (what in ("never delivered", "reached no post") and is_held)
-    return Verdict.LATE if is_late else Verdict.BROKEN
+    if what in STILL_OWED or (what in ("never delivered", "reached no post") and is_held):
+        return Verdict.UNFINISHED
+    return Verdict.LATE if what in LATENESS else Verdict.BROKEN
 
 
 def judge(history: History) -> Verdict:
@@ -39,13 +46,13 @@ def judge(history: History) -> Verdict:
         findings = defaultdict(list)
         for what, example in check(history):
             findings[weigh(what, example), what].append(example)
-        print(f"{min((verdict for verdict, _ in findings), default=Verdict.kept).name:6}  {check.__doc__}")
+        print(f"{worst(verdict for verdict, _ in findings).name:6}  {check.__doc__}")
         for (verdict, what), examples in findings.items():
             verdicts.append(verdict)
             print(f"        {what}: {len(examples)} ({verdict.name})")
             for each in examples[:EXAMPLES]:
                 print(" " * 9, history.tell(each) if isinstance(each, Story) else each)
-    return min(verdicts, default=Verdict.kept)
+    return worst(verdicts)
 
 
 def _describe(history: History) -> None:

@@ -17,7 +17,8 @@ from listing import BINARY, ROOT, allowed, at_timings, listed
 from playing import FINDS, BugShows, play, play_script
 
 TIMINGS = 20
-ONLY_LATE = 3  # The audit's exit code.
+# By the audit's exit code.
+ON_MODEMS = {3: "messages are late", 4: "messages or reports have yet to come at the end"}
 
 pytestmark = pytest.mark.xfail(reason="an open bug", raises=BugShows)
 
@@ -82,8 +83,8 @@ def test_a_kept_case_passes_at_every_timing(case, tmp_path):
 def test_the_audit_is_prompt_on_modems(options, tmp_path):
     audit = sys.executable, "-m", "audit", "local", BINARY, tmp_path / "out", "--varied", "--burnt-s=130"
     done = play(*audit, *options.split(), PYTHONPATH=str(ROOT))
-    if done.returncode == ONLY_LATE:
-        raise BugShows("messages are late")
+    if done.returncode in ON_MODEMS:
+        raise BugShows(ON_MODEMS[done.returncode])
     # A later retry that has already left its issuer can still pass an earlier one.
     if re.findall(r"^ +(.+): \d+ \(BROKEN\)$", done.stdout, re.MULTILINE) == ["given up behind a later retry"]:
         raise BugShows("a live task is given up")

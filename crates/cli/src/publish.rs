@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use embermesh_bundle::NodeId;
 use embermesh_client::json::Published;
 use embermesh_client::{Client, Error};
 use embermesh_trust::{DecreeFile, Ruling};
@@ -28,6 +29,9 @@ pub fn run(Args { decrees: paths, target }: Args) -> anyhow::Result<ExitCode> {
                 Ruling::Revoke { node, up_to_generation } => {
                     let later = if published.has_later_keys { "; it has later ones, and is not shut out" } else { "" };
                     format!("published: node {node}'s keys up to generation {up_to_generation} are revoked{later}")
+                }
+                Ruling::Announce(new) if new.node == NodeId::ANY_POST => {
+                    format!("published: the posts' joint key is of generation {}", new.generation)
                 }
                 Ruling::Announce(new) => {
                     format!("published: node {} has keys of generation {}", new.node, new.generation)

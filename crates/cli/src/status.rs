@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use bytesize::ByteSize;
 use embermesh_api::reader_called;
 use embermesh_api::status::{LinkStatus, NeighbourStatus, RadioStatus, Status};
-use embermesh_bundle::Role;
+use embermesh_bundle::{NodeId, Role};
 
 use crate::target::Target;
 use crate::words::{list, span};
@@ -149,7 +149,10 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         .iter()
         .map(|node| format!("node {node} is not announced here, so its messages wait (see `embermesh publish`)"));
     let refused = status.seals_refused_by.iter().map(|node| {
-        format!("node {node} refuses this node's messages: most likely this node is not announced there (see `embermesh publish`)")
+        let who = if *node == NodeId::ANY_POST { "a post".into() } else { format!("node {node}") };
+        format!(
+            "{who} refuses this node's messages: most likely this node is not announced there (see `embermesh publish`)"
+        )
     });
     faults
         .chain(unannounced)
