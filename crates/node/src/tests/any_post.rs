@@ -308,3 +308,21 @@ fn a_reading_for_an_unannounced_posts_number_is_encrypted() {
     let stored = common.vault.get_piece(common.flows[&id.flow].get(id.seq).unwrap().record).unwrap();
     assert!(stored.piece.coding.is_encrypted, "relays can read it");
 }
+
+#[test]
+#[should_panic(expected = "it stays in doubt")]
+fn what_is_in_doubt_at_one_post_goes_to_another_although_both_have_a_lasting_doubt() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Post, Sensor], &[(1, 3), (3, 4)]);
+    for (source, post) in [(2, 1), (5, 4)] {
+        mesh.send(source, ANY, Reading, source.to_string().as_bytes());
+        mesh.run_for(60);
+        mesh.burn(post);
+        mesh.start(post);
+        mesh.run_for(60);
+    }
+    for (source, post) in [(2, 1), (5, 4)] {
+        mesh.connect(source, post);
+        mesh.run_for(400);
+    }
+    assert_eq!(mesh.bodies(1), ["5"], "it stays in doubt");
+}
