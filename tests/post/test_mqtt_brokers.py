@@ -1,5 +1,6 @@
 """The MQTT bridge, against brokers whose habits are not mosquitto's."""
 
+import signal
 import socket
 import subprocess
 import threading
@@ -123,6 +124,31 @@ def test_a_copy_of_a_post_sends_no_task_again_though_the_broker_says_yes_to_ever
 
 def test_a_copy_of_a_post_sends_no_task_again_though_the_broker_marks_no_repeats(rig, broker):
     test_mqtt_acks.assert_a_copy_refuses_what_its_original_sent(rig, broker, Disguise(broker, hides_repeats=True))
+
+
+def test_a_backlog_is_sent_though_the_broker_answers_nothing_until_a_request_is_acknowledged(rig, broker):
+    def hold_answers(kind, body):
+        if kind == PUBLISH and b'"task 0"' in body and b"/send" in body:
+            first.append(body[18:20])
+        elif kind == PUBLISH and b'"task 99"' in body:
+            has_all.set()
+        elif kind == PUBACK and is_holding.is_set() and body[:2] in first:
+            is_freed.set()
+        elif kind == SUBACK and has_all.is_set():
+            is_holding.set()
+            is_freed.wait()
+        return body
+
+    first, has_all, is_holding, is_freed = [], threading.Event(), threading.Event(), threading.Event()
+    post = broker.start_post(port=Disguise(broker, hold_answers).port)
+    broker.await_subscription()
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    keys = [f"task {number}" for number in range(100)]
+    for key in keys:
+        broker.publish(task(key))
+    rig.nodes[1].send_signal(signal.SIGCONT)
+    eventually(lambda: broker.replies(keys[-1]))
+    assert texts_of_tasks(post) == keys
 
 
 def test_an_alert_waits_though_the_broker_never_says_that_nobody_subscribes(rig, broker):

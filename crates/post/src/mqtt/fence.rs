@@ -73,6 +73,10 @@ impl Fence {
         self.cross(broker, key).await
     }
 
+    pub fn holds(&self, key: &str) -> bool {
+        self.passes().contains_key(key)
+    }
+
     async fn cross(&self, broker: &Broker, key: &String) -> Result<Pass> {
         self.marks.renew(broker).await?;
         Ok(self.passes().remove(key).expect("requests take their turns one at a time"))

@@ -26,7 +26,7 @@ use super::marks::{Marks, Standing};
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
 use super::submitting::{Heading, RETRY_AFTER, message_in, submit};
-use super::{to_json, unclaimed};
+use super::{prodding, to_json, unclaimed};
 use crate::Post;
 use crate::clock::Moment;
 use crate::troubles::Part;
@@ -255,7 +255,8 @@ impl Inward {
         Ok(())
     }
 
-    pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
+    /// Finds out whether the broker or the folder has gone back. Also returns the acceptances that the broker may lack.
+    async fn compare_with(&self, broker: &Broker) -> Result<(Standing, Vec<String>)> {
         let (acceptances, marks) = (&self.acceptances, &self.lasting.marks);
         // Marks are of use only to a post that takes tasks, and a broker need not allow any other their topics.
         let leaves_marks = self.objection.is_none();
@@ -273,6 +274,17 @@ impl Inward {
         if leaves_marks {
             acceptances.renew(broker, marks).await?;
         }
+        Ok((standing, owed))
+    }
+
+    pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
+        let (acceptances, marks, leaves_marks) = (&self.acceptances, &self.lasting.marks, self.objection.is_none());
+        let ends = (&self.post, broker, self.send_topic.as_str());
+        let (standing, owed) = tokio::select! {
+            compared = self.compare_with(broker) => compared?,
+            never = prodding::prod(ends, None, &mut publications, || !self.is_ceded(&self.send_topic)) => match never {},
+        };
+        prodding::resume(&self.post, &self.send_topic, standing == Standing::InStep, &mut publications);
         let mark = async {
             loop {
                 acceptances.news.notified().await;
@@ -333,6 +345,7 @@ impl Inward {
                     broker.acknowledge(&publication);
                 } else if self.is_ceded(&topic) && !publication.retain {
                     info!("left a publication on {topic} to the post that has claimed it");
+                    self.post.with(|picture, _| picture.intake.forget_early(&publication.payload));
                     if topic == self.send_topic && self.is_unclaimed() {
                         unclaimed::leave(&self.post, &publication.payload);
                         let _ = self.post.save().await;
@@ -341,16 +354,19 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let behind = publications.peek(MOST_AT_ONCE - 1);
+                    let behind: Vec<_> = publications.peek(MOST_AT_ONCE - 1).map(|it| it.clone()).collect();
+                    let mut head = publication.clone();
                     let mut taking = pin!(self.answer(&publication, leaves_marks.then_some(broker), &behind));
+                    let is_waiting = || Heading::of(&publication.payload).key.is_some_and(|key| self.fence.holds(&key));
                     let reply = loop {
                         tokio::select! {
                             biased;
                             Some(sent) = replies.next() => sent?,
                             reply = &mut taking => break reply?,
+                            never = prodding::prod(ends, Some(&mut head), &mut publications, is_waiting) => match never {},
                         }
                     };
-                    replies.push(self.reply(broker, &publication, &reply).boxed());
+                    replies.push(self.reply(broker, &head, &reply).boxed());
                 }
             }
         };
@@ -388,6 +404,7 @@ impl Inward {
             // A lasting session remembers the topics of earlier settings.
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
+        self.post.with(|picture, _| picture.intake.forget_early(&publication.payload));
         let topic = format!("{}/reply", self.topic);
         let (full, short) = (to_json(reply), acceptances::short_form(reply).as_ref().map(to_json));
         let key = reply["key"].as_str().unwrap_or_default().to_owned();

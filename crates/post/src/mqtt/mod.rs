@@ -11,6 +11,7 @@ mod leftovers;
 mod marks;
 mod outward;
 mod packets;
+mod prodding;
 mod publisher;
 mod requests;
 mod session;

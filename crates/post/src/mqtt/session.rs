@@ -106,21 +106,28 @@ pub struct Broker {
 
 /// What the broker sends. Each holds some of the room for such things.
 pub struct Publications {
-    seen: VecDeque<(Publish, OwnedSemaphorePermit)>,
+    seen: VecDeque<Publish>,
     rest: mpsc::UnboundedReceiver<(Publish, OwnedSemaphorePermit)>,
 }
 
 impl Publications {
     pub async fn recv(&mut self) -> Option<Publish> {
-        let next = if self.seen.is_empty() { self.rest.recv().await } else { self.seen.pop_front() };
-        next.map(|(publication, _)| publication)
+        if self.seen.is_empty() {
+            self.rest.recv().await.map(|(publication, _)| publication)
+        } else {
+            self.seen.pop_front()
+        }
     }
 
-    /// The next ones, as far as they have come. They stay in the queue.
-    pub fn peek(&mut self, most: usize) -> Vec<Publish> {
-        let lacking = most.saturating_sub(self.seen.len());
-        self.seen.extend(std::iter::from_fn(|| self.rest.try_recv().ok()).take(lacking));
-        self.seen.iter().map(|(publication, _)| publication.clone()).collect()
+    /// The next ones, at least `wanted` if so many have come. They stay in the queue.
+    pub fn peek(&mut self, wanted: usize) -> impl Iterator<Item = &mut Publish> {
+        let lacking = wanted.saturating_sub(self.seen.len());
+        self.seen.extend(std::iter::from_fn(|| Some(self.rest.try_recv().ok()?.0)).take(lacking));
+        self.seen.iter_mut()
+    }
+
+    pub fn put_back(&mut self, publication: Publish) {
+        self.seen.push_front(publication);
     }
 }
 

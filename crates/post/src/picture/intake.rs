@@ -23,6 +23,8 @@ pub struct Intake {
     unbooked: Table<String, ()>,
     /// Those of them that an earlier start has left.
     inherited: HashSet<String>,
+    /// The requests that the broker has been told to let go of before their answers, in order.
+    pub early: Table<u64, Vec<u8>>,
     /// For each topic, whether the last claim to come through the broker's queue was another post's.
     pub is_ceded: Table<String, bool>,
     /// The topics that are ceded only because no claim has come through the queue yet.
@@ -58,6 +60,7 @@ impl Intake {
             is_checked: false,
             inherited: unbooked.keys().cloned().collect(),
             unbooked,
+            early: Table::load("early", saved)?,
             is_ceded: Table::load("is_ceded", saved)?,
             unclaimed: Table::load("unclaimed", saved)?,
             left: Table::load("left", saved)?,
@@ -68,6 +71,7 @@ impl Intake {
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.caught_up.take_rows(which, out);
         self.is_latest.take_rows(which, out);
+        self.early.take_rows(which, out);
         self.unbooked.take_rows(which, out);
         self.is_ceded.take_rows(which, out);
         self.unclaimed.take_rows(which, out);
@@ -116,6 +120,17 @@ impl Intake {
 
     fn may_be_a_copy(&self) -> bool {
         !self.is_checked || self.is_latest.is_empty()
+    }
+
+    pub fn keep_early(&mut self, payload: &[u8]) {
+        if self.early.values().all(|kept| kept != payload) {
+            self.early.insert(self.early.last_key_value().map_or(0, |(last, _)| last + 1), payload.into());
+        }
+    }
+
+    pub fn forget_early(&mut self, payload: &[u8]) {
+        let number = self.early.iter().find(|(_, kept)| *kept == payload).map(|(&number, _)| number);
+        number.and_then(|number| self.early.remove(&number));
     }
 
     pub fn note_unbooked(&mut self, key: &str) {
