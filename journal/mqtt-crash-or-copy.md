@@ -34,6 +34,9 @@ I first kept the old limit of two bookings for that last step. Another sender's 
 
 A crash during the wait of an order, or of overtaken tasks, leaves just those `in_doubt`. Orders could be booked beforehand too, except those that wait for a file.
 
+By reading, a copy that is made during the wait itself knows only a task's first booking. If that lapses, and the original sends the task and is lost before the broker has its acknowledgement, the copy sends it again.
+Release 0.5.0 had the same gap, for the length of a sync.
+
 ## Tests that changed
 
 | test | change, and why |

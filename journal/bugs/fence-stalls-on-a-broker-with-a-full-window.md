@@ -11,3 +11,5 @@
 **Test.** `test_a_backlog_is_sent_though_the_broker_answers_nothing_until_a_request_is_acknowledged`. On rumqttd, all 600 then ran in order.
 
 **Cost.** A second for each batch on such a broker. If the folder is lost just then, that request gets no reply.
+
+**Left open.** A post that is killed in such a backlog gets no answer from rumqttd after its restart, with or without the wait. Acknowledging its own claim early too did not help. The cause is not known.
