@@ -20,4 +20,4 @@ Only the nearest later task is sealed again, so that a reversed backlog costs on
 - A copy of the later retry that has already left cannot be called back. If it runs first, the device must skip the earlier task. To hold every retry back for tasks that may never be retried would stop an issuer for good after a lost disk.
 - If the two were booked in different starts, the earlier still lists the later, and is skipped. `retries_in_reverse_both_run_if_a_restart…` is expected to fail. A booking names only some earlier starts,
   so sealing again across starts could close a circle of tasks that wait for each other. It was not built.
-- Seed 2065 of the shuffled search holds up a new task, and is the only one of 4,000 to fail. By its steps it has no retries in reverse, but it was not traced, or played before this change.
+- Seed 2065 of the shuffled search holds up a new task, and is the only one of 4,000 to fail. It does so under the old rule too. The device names a further blocker once the first two are cancelled, and the search cancels only once.

@@ -30,7 +30,7 @@ Each keeps its test or seeds that are expected to fail.
 | case | why |
 | --- | --- |
 | The source restarts on a clock that nobody has checked, before any receipt (seed 130084663). | No fix is possible. `first_meetings.rs` plays two histories in which both nodes see the same, and in one the message has been delivered. |
-| The first messages of a flow meet a blackout with no battery, or a post whose clock is far ahead. | They have no milestone. A source that has met the new disk could seal that fact. Not built. |
+| The first messages of a flow meet a blackout with no battery, or a post whose clock is far ahead. | They have no milestone. In `experiments/met-since-the-loss.patch` the destination's question names its runs since the loss, and a source that is its neighbour clears what it accepted after hearing one. A trial of that logic mended the blackout and passed the promises' and the node's tests. The patch passes one value differently, and has not been compiled or searched. |
 | A retry comes from a source that has lost its disk (8500002270). | Nothing is left that can time its booking. The booking could carry its floor, but applications store bookings, so their form would change. Not built. |
 | Every question about the message is slow, as at a duty cycle of 1%. | [One slow question no longer does it.](slow-question-leaves-a-doubt.md) |
 | A node is killed between the sync and the reply for a page (3000700054, 8271002262). | From the shrunk cases, no loss or damage is involved. The disk must say "served" first, so the doubt is true. |
