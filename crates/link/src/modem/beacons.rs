@@ -24,7 +24,7 @@ const SETTLED_PAUSE: f32 = 1000.0;
 const BUSY_PAUSE: f32 = 1000.0;
 /// A carrier whose company has not changed is parked, and pauses for this part of the time for which it has been.
 const STILL_PART: u32 = 32;
-/// Frames stand in for a settled node's beacons for up to so many pauses.
+/// Frames stand in for beacons for up to so many pauses.
 const MOST_SKIPPED: f32 = 5.0;
 /// However fast the radio, fixed nodes need no shorter pause to find a new link well within 60 s.
 const TIMELY_PAUSE: Duration = Duration::from_secs(15);
@@ -91,8 +91,19 @@ impl Beacons {
     /// A frame has gone. It shows the neighbours that this node is there, and makes any that is new beacon in its turn.
     pub fn sent_frame(&mut self, now: Instant, access: &Access) {
         let is_settled = self.pause >= access.frames(SETTLED_PAUSE) && !self.is_owed;
-        if let Some(sent_at) = self.sent_at.filter(|_| is_settled) {
-            self.regular = self.regular.max((now + self.pause).min(sent_at + self.pause.mul_f32(MOST_SKIPPED)));
+        if is_settled {
+            self.skip(now, self.pause);
+        }
+    }
+
+    /// A frame has taken the last of a duty cycle's savings, and a beacon would hold up the next.
+    pub fn sent_last_frame(&mut self, now: Instant, access: &Access) {
+        self.skip(now, access.airtime(CALL_BYTES).mul_f32(DUTY_STRETCH / access.share));
+    }
+
+    fn skip(&mut self, now: Instant, pause: Duration) {
+        if let Some(sent_at) = self.sent_at {
+            self.regular = self.regular.max((now + pause).min(sent_at + pause.mul_f32(MOST_SKIPPED)));
         }
     }
 

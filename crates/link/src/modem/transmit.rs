@@ -92,7 +92,13 @@ impl Modem {
                     self.write_call(peer, out)
                 }
                 Some(Move::Reply(peer) | Move::Invited(peer) | Move::Ask { peer, .. }) => {
-                    self.write_frame(peer, self.means(duty), source, out)
+                    let means = self.means(duty);
+                    let is_last = means.frames[Lane::Normal as usize] <= 1;
+                    let written = self.write_frame(peer, means, source, out);
+                    if written.is_some() && is_last {
+                        self.beacons.sent_last_frame(self.now, &self.access);
+                    }
+                    written
                 }
             };
             if written.is_some() {

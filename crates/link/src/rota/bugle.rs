@@ -17,6 +17,8 @@ const CROWD_STRETCH_ON_MODEMS: f64 = 16.0;
 const ROUTINE_STRETCH: u32 = 60;
 /// So many that somebody waits for may go before they are paid for.
 const MOST_OWED: u32 = 8;
+/// But only as many as a duty cycle earns in this time. The neighbour may be saving up for its answer.
+const OWED_EARNED_IN: Duration = Duration::from_secs(60);
 
 pub struct Bugle {
     /// When the next goes that a neighbour waits for, and the next that nobody does.
@@ -67,7 +69,8 @@ impl Bugle {
     /// Plans one that a neighbour waits for.
     pub fn sound(&mut self, at: Instant) {
         if !self.is_metered {
-            (at + (self.paid_at - at).saturating_sub(self.price() * MOST_OWED)).bring_forward(&mut self.pressing);
+            (at + (self.paid_at - at).saturating_sub(self.price() * self.most_owed()))
+                .bring_forward(&mut self.pressing);
         }
     }
 
@@ -82,6 +85,10 @@ impl Bugle {
     pub fn sent(&mut self, now: Instant) {
         (self.pressing, self.routine) = (None, None);
         (self.sent_at, self.paid_at) = (Some(now), self.paid_at.max(now) + self.price());
+    }
+
+    fn most_owed(&self) -> u32 {
+        (OWED_EARNED_IN.mul_f64(self.share).div_duration_f64(self.airtime).ceil() as u32).min(MOST_OWED)
     }
 
     fn price(&self) -> Duration {
