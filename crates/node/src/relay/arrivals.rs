@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, PIECE_BYTES, Ranges};
-use embermesh_wire::{MOST_RANGES, Pending, Purpose, Query, Record, SharedNotice};
+use embermesh_wire::{MOST_RANGES, Patience, Pending, Purpose, Query, Record, SharedNotice};
 
 use super::queries::{LONGEST_WAIT, Outgoing};
 use super::receive::Taker;
 use crate::expiring::DatedRanges;
-use crate::flow::Flow;
+use crate::flow::{Flow, flows_to};
 use crate::neighbour::SILENCE;
 
 const _: () = assert!(2 * LONGEST_WAIT.as_secs() < SILENCE.as_secs(), "an honest relay would become a suspect");
@@ -95,6 +95,25 @@ impl Taker<'_> {
             no_room: no_room.split_lowest(MOST_RANGES),
             blocked_below: self.blocked_below(self.common.me, id),
         })
+    }
+
+    /// A source in earshot counts this post as a second disk until it hears that its messages wait unread, and does not ask
+    /// while their receipt is held back. So a stalled post says it unasked.
+    pub(super) fn tell_of_unread(&mut self) {
+        if !self.common.router.is_stalled() {
+            return;
+        }
+        for id in Vec::from_iter(self.common.flows.range(flows_to(NodeId::ANY_POST)).map(|(&id, _)| id)) {
+            let flow = &self.common.flows[&id];
+            let (receipt, pieces) = (flow.relay.receipt, flow.sendable());
+            let is_due = receipt.patience() > Patience::NONE
+                && self.common.neighbours.contains_key(&id.source)
+                && receipt.told_unread.is_none_or(|seq| !pieces.contains(seq));
+            if let Some(last) = is_due.then(|| flow.whole_messages(&pieces).last().map(|held| held.seq)).flatten() {
+                self.common.flow_mut(id).relay.receipt.told_unread = Some(last);
+                self.hear_query(id.source, Query { flow: id, pieces, is_entrusted: true, hops: 0 });
+            }
+        }
     }
 
     /// A relay may have lied about the age of a piece that looks too old to deliver, so another copy may take its place.

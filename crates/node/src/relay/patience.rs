@@ -26,6 +26,8 @@ pub struct NextReceipt {
     active_at: Instant,
     latest: Option<Seq>,
     has_had_word: bool,
+    /// A stalled post has told the source that this piece waits unread.
+    pub(super) told_unread: Option<Seq>,
 }
 
 impl NextReceipt {

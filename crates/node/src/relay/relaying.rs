@@ -120,5 +120,6 @@ impl Relaying<'_> {
         self.board.forget_old(self.common.now());
         self.ways.review_tracks(self.common);
         self.courier().copying(Copies::handle_chores);
+        self.taker().tell_of_unread();
     }
 }

@@ -246,6 +246,29 @@ fn a_post_that_is_left_with_an_unread_reading_does_not_count_on_a_relays_spare()
     assert!(owes(&mesh, HOP, id), "nobody else must keep it");
 }
 
+#[test]
+fn readings_for_any_post_outlive_one_fire_that_takes_their_source_and_a_stalled_post_on_lora() {
+    const OTHER_POST: u32 = 5;
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor, Post]);
+    workload.radios = vec![Radio { rate_bps: 5400, overhead_us: 20_000.0, ..modem() }];
+    let mut mesh = Harness::of(workload, Options::default());
+    [(POST, SOURCE), (SOURCE, BYSTANDER)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(HOUR_S);
+    mesh.act(POST, [StopApplication]);
+    let sent = [(); 4].map(|()| {
+        let reading = Envelope { receipt: false, ..envelope(NodeId::ANY_POST.0, Class::Reading, None) };
+        let id = accepted(mesh.call(SOURCE, submit(Envelope { lifetime: Duration::from_secs_f64(DAY_S), ..reading })));
+        mesh.run_for(30.0);
+        id
+    });
+    [POST, SOURCE].into_iter().for_each(|node| mesh.act(node, [Kill]));
+    mesh.connect(BYSTANDER, OTHER_POST);
+    mesh.run_until(HOUR_S, |mesh| mesh.delivered(OTHER_POST).len() == sent.len());
+    let mut delivered = mesh.delivered(OTHER_POST);
+    delivered.sort();
+    assert_eq!(delivered, sent);
+}
+
 /// The source burns behind a modem, and the post's application has stopped behind a trunk.
 fn unread_reading_is_kept_beyond_a_trunk(receipt: bool) -> bool {
     let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
