@@ -36,6 +36,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
             findings.add(Promise::Kept, "owed by no synced disk", || format!("at {at_s:.3} s, {}", story.describe()));
         }
     }
+    if case.inside.demands_second_disks && case.inside.looks_apart_s == 0.0 {
+        for story in case.accepted() {
+            if let Some(until_s) = losses.exposed_too_long_s(&story) {
+                findings
+                    .add(Promise::Kept, "second copy late", || format!("until {until_s:.3} s, {}", story.describe()));
+            }
+        }
+    }
 }
 
 impl Case<'_> {
@@ -56,6 +64,17 @@ struct Losses<'a> {
 impl Losses<'_> {
     fn was_owed(&mut self, story: &Story, at_s: f64) -> bool {
         story.earliest_end_s() > at_s + SLACK_S && !self.case.superseded(story) && !self.could_be_lost(story, at_s)
+    }
+
+    /// Until when it was on one disk, if a fire at its source just before then would have broken the promise.
+    fn exposed_too_long_s(&mut self, story: &Story) -> Option<f64> {
+        let (case, life) = (self.case, story.life);
+        let copied_s = case.inside.copied_s.get(&story.msg).copied().unwrap_or(case.script.workload.duration_s);
+        let ends = [life.delivered_s, story.earliest_end_s() - SLACK_S, case.troubles.source_lost_s(story)];
+        let until_s = ends.into_iter().fold(copied_s, f64::min);
+        let is_late = until_s > life.accepted_s + SECOND_COPY_S
+            && life.accepted_s <= self.last_chance_s((until_s, story.sent.from), story.sent.bytes);
+        is_late.then_some(until_s)
     }
 
     fn could_be_lost(&mut self, story: &Story, by_s: f64) -> bool {

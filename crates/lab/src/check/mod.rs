@@ -116,6 +116,10 @@ pub struct Inside {
     pub without_custodian: Vec<(f64, Msg)>,
     /// How much later than their loss those may have been noticed.
     pub looks_apart_s: f64,
+    /// When each message was first whole on the synced disks of others than its source. Only a small run notes this.
+    pub copied_s: rustc_hash::FxHashMap<Msg, f64>,
+    /// Whether each of those had to be in time.
+    pub demands_second_disks: bool,
     /// Until then a source may lack an announcement, and so refuse a message. It is 0 unless keys change.
     pub keys_known_s: f64,
     pub sightings: Vec<Sighting>,

@@ -211,6 +211,7 @@ impl Case {
         let (script, digest) = (self.with_crashes(&mesh), mesh.digest());
         let (record, mut inside) = mesh.finish()?;
         inside.namings = namings;
+        inside.demands_second_disks = self.options.demands_second_disks;
         let script = script.as_played(&record).into_owned();
         self.check_silence(&pieces_sent, &script, &record, &mut findings);
         // Posts that share never stop asking each other, and a lone source has its own check.

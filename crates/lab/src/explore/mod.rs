@@ -14,6 +14,7 @@ mod overload;
 mod packing;
 mod radios;
 mod script;
+mod second_disks;
 mod sharing;
 mod shrink;
 mod sleep;
@@ -66,6 +67,8 @@ pub const FIRST_SLEEP: u64 = 10_000_000_000;
 pub const FIRST_KEYS: u64 = 11_000_000_000;
 /// The seeds from here on give cases with a second radio, which may be metered, or stay faint or deaf.
 pub const FIRST_RADIOS: u64 = 10_500_000_000;
+/// The seeds from here on give cases of several of those kinds, in which every message must reach a second disk in time.
+pub const FIRST_SECOND_DISK: u64 = 12_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

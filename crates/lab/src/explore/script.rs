@@ -21,6 +21,7 @@ enum Line {
     Mischief { duplicate: f64, reorder: f64, most_lateness_ms: u64 },
     Packable { admits_old_releases: bool },
     AnyPost,
+    SecondDisks,
     Newcomer(NodeId),
     WakeEveryS(f64),
     Radio(Radio),
@@ -56,6 +57,7 @@ impl Case {
                 }
                 Line::Newcomer(node) => case.options.newcomer = Some(node),
                 Line::AnyPost => case.workload.is_for_any_post = true,
+                Line::SecondDisks => case.options.demands_second_disks = true,
                 Line::WakeEveryS(period_s) => case.workload.wake_every_s = Some(period_s),
                 Line::Radio(radio) => case.workload.radios.push(radio),
                 Line::Node(node) => case.workload.nodes.push(node),
@@ -84,6 +86,7 @@ impl Case {
         ];
         lines.extend(is_packable.then_some(Line::Packable { admits_old_releases: options.admits_old_releases }));
         lines.extend(workload.is_for_any_post.then_some(Line::AnyPost));
+        lines.extend(options.demands_second_disks.then_some(Line::SecondDisks));
         lines.extend(options.newcomer.map(Line::Newcomer));
         lines.extend(workload.wake_every_s.map(Line::WakeEveryS));
         lines.extend(radios.into_iter().map(Line::Radio));

@@ -108,6 +108,9 @@ impl Inspector {
         }
         self.events_read = log.events().len();
         self.find_custodians(t_s, log);
+        if self.every_step {
+            self.find_second_disks(t_s, hosts, log);
+        }
         if self.counts_copies {
             self.count_copies(t_s, hosts);
         }
@@ -156,6 +159,22 @@ impl Inspector {
             if !*closed && !is_owed() {
                 *closed = true;
                 self.inside.without_custodian.push((t_s, msg));
+            }
+        }
+    }
+
+    fn find_second_disks(&mut self, t_s: f64, hosts: &[Host], log: &Log) {
+        for (id, msg) in log.ids() {
+            if self.closed[msg as usize] || self.inside.copied_s.contains_key(&msg) {
+                continue;
+            }
+            let others = hosts.iter().zip(&self.synced).filter(|(host, _)| host.id != id.flow.source);
+            let mut lacking = Ranges::from(pieces(&self.script, id, msg));
+            for holding in others.flat_map(|(_, disk)| &disk.flows).filter(|one| one.flow == id.flow) {
+                lacking.subtract(&holding.held);
+            }
+            if lacking.is_empty() {
+                self.inside.copied_s.insert(msg, t_s);
             }
         }
     }

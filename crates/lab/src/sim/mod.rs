@@ -56,6 +56,8 @@ pub struct Options {
     pub newcomer: Option<NodeId>,
     /// The limits on one node's metered radios. The checker knows of none, so they are for scripted tests.
     pub tariff: Option<(NodeId, Tariff)>,
+    /// Whether a case of the search fails for any late second copy, even if no source burns.
+    pub demands_second_disks: bool,
 }
 
 impl Default for Options {
@@ -70,6 +72,7 @@ impl Default for Options {
             admits_old_releases: false,
             newcomer: None,
             tariff: None,
+            demands_second_disks: false,
         }
     }
 }

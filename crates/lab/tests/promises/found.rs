@@ -219,3 +219,29 @@ cases! {
     a_pattern_is_not_used_where_it_is_longer_than_a_last_piece: [6_000_001_363],
     a_packed_piece_that_was_asked_for_is_not_refused_for_its_pattern: [6_000_101_067],
 }
+
+#[test]
+fn the_search_sees_a_late_second_copy_though_nothing_burns() {
+    let symptoms = |duty_cycle: f64| {
+        let script = std::fs::read_to_string("tests/promises/cases/file-for-a-neighbour.jsonl").unwrap();
+        let mut case = Case::from_script(&script, Tuning::default()).unwrap();
+        case.workload.radios[0].duty_cycle = duty_cycle;
+        Vec::from_iter(case.symptoms().into_iter().map(|symptom| symptom.name))
+    };
+    assert_eq!(symptoms(1.0), [""; 0]);
+    // The file needs 7 s of air, and a first start at 1% has under 3.
+    assert_eq!(symptoms(0.01), ["second copy late"]);
+}
+
+/// The relay needs nearly all of its airtime, so about one timing in eight still ends with a file on its way.
+#[test]
+fn beacons_and_reveilles_leave_a_relay_at_one_percent_the_airtime_for_four_small_files() {
+    let script = std::fs::read_to_string("tests/promises/cases/10023100162.jsonl").unwrap();
+    let mut case = Case::from_script(&script, Tuning::default()).unwrap();
+    let mut unfinished = 0;
+    for _ in 0..40 {
+        unfinished += usize::from(!case.symptoms().is_empty());
+        case.workload.seed += 1;
+    }
+    assert!(unfinished <= 13, "{unfinished} timings of 40");
+}
