@@ -168,6 +168,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Starting a mesh on modems](cold-starts-on-modems.md)
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
+- [Judging the second copy of every message](every-second-copy.md)
 - [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Metered radios](metered-radios.md)

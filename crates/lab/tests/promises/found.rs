@@ -223,7 +223,7 @@ cases! {
 #[test]
 fn the_search_sees_a_late_second_copy_though_nothing_burns() {
     let symptoms = |duty_cycle: f64| {
-        let script = std::fs::read_to_string("tests/promises/cases/file-for-a-neighbour.jsonl").unwrap();
+        let script = std::fs::read_to_string("tests/promises/cases/tight/file-for-a-neighbour.jsonl").unwrap();
         let mut case = Case::from_script(&script, Tuning::default()).unwrap();
         case.workload.radios[0].duty_cycle = duty_cycle;
         Vec::from_iter(case.symptoms().into_iter().map(|symptom| symptom.name))
@@ -236,7 +236,7 @@ fn the_search_sees_a_late_second_copy_though_nothing_burns() {
 /// The relay needs nearly all of its airtime, so about one timing in eight still ends with a file on its way.
 #[test]
 fn beacons_and_reveilles_leave_a_relay_at_one_percent_the_airtime_for_four_small_files() {
-    let script = std::fs::read_to_string("tests/promises/cases/10023100162.jsonl").unwrap();
+    let script = std::fs::read_to_string("tests/promises/cases/tight/10023100162.jsonl").unwrap();
     let mut case = Case::from_script(&script, Tuning::default()).unwrap();
     let mut unfinished = 0;
     for _ in 0..40 {
