@@ -56,7 +56,7 @@ A node that has lost its disk may just have sent a burst, and may be lost again.
 the two frames of its handshake take 0.65 s, so it can take no copy in its first 65 s. Only a witness of its past could change that.
 
 In seed 5033000703 the source restarts 50 times while it accepts 50 readings, and once more at 167 s. It meets its neighbour only after the last reading,
-so no rule of admission applies. It then has 15 s of airtime, and spends it on two meetings, on calls to a post that has left, and on an exchange for each of some 50 flows.
+so no rule of admission applies. It then has 15 s of airtime, and spends it on two meetings, on calls to a post that has left, and probably on the headers of some 50 flows, one for each start.
 The readings alone would need 5.3 s, so this one is a fault of design, and not of physics.
 
 ## Not tried
