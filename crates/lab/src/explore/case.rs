@@ -122,10 +122,15 @@ pub struct Symptom {
     pub harm: Harm,
 }
 
+// A case lasts until all should have come, so these are no mere delays.
+const NO_POST: &str = "reached no post";
+const NO_OUTCOME: &str = "neither delivered nor reported expired";
+const NO_RECEIPT: &str = "no receipt by the end";
+
 /// Worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
-    /// Something was lost, untrue, out of order or wrongly refused, or a node failed.
+    /// Something never came, or was untrue, out of order or wrongly refused, or a node failed.
     Wrong,
     NeedlessDoubt,
     /// Something was slow, or would not stop.
@@ -167,7 +172,9 @@ impl Case {
                     detail: one.examples[0].clone(),
                     harm: match one.promise {
                         _ if one.needless_doubt => Harm::NeedlessDoubt,
-                        _ if one.what == crate::check::OVER_DUTY => Harm::Wrong,
+                        _ if [crate::check::OVER_DUTY, NO_POST, NO_OUTCOME, NO_RECEIPT].contains(&one.what) => {
+                            Harm::Wrong
+                        }
                         Promise::Prompt | Promise::Settles | Promise::Airtime => Harm::Delay,
                         _ => Harm::Wrong,
                     },
@@ -413,7 +420,7 @@ impl Case {
             if script.is_for_any_post(msg) && !happened(msg, EventKind::Delivered) {
                 let is_alive = sent.at_s + sent.lifetime_s > self.settled_s && !happened(msg, EventKind::Cancelled);
                 if is_alive && inside.without_custodian.iter().all(|&(_, lost)| lost != msg) {
-                    findings.add(Promise::Settles, "reached no post", example);
+                    findings.add(Promise::Settles, NO_POST, example);
                 }
             }
             // A post that has burnt may have taken the only word of a message whose lifetime is over.
@@ -435,12 +442,12 @@ impl Case {
                 continue;
             }
             if !happened(msg, EventKind::Delivered) && !happened(msg, EventKind::ReportExpired) {
-                findings.add(Promise::Settles, "neither delivered nor reported expired", example);
+                findings.add(Promise::Settles, NO_OUTCOME, example);
             } else if matches!(sent.kind, Class::Task | Class::Bulk)
                 && !happened(msg, EventKind::ReportDelivered)
                 && !happened(msg, EventKind::ReportExpired)
             {
-                findings.add(Promise::Settles, "no receipt by the end", example);
+                findings.add(Promise::Settles, NO_RECEIPT, example);
             }
         }
         for node in &self.workload.nodes {

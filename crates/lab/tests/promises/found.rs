@@ -216,6 +216,7 @@ cases! {
     a_groups_file_arrives_at_a_duty_cycle_of_one_percent: [7_500_002_410],
     a_late_answer_does_not_let_a_wrong_clock_decide_between_edits: [9_000_040_812, 9_000_040_917],
     a_post_is_not_passed_over_for_an_ask_that_never_left: [9_000_041_057],
+    large_layers_cross_a_row_of_small_stores_in_time: [10_000_000_111, 9_000_042_531],
     a_pattern_is_not_used_where_it_is_longer_than_a_last_piece: [6_000_001_363],
     a_packed_piece_that_was_asked_for_is_not_refused_for_its_pattern: [6_000_101_067],
 }
