@@ -27,6 +27,8 @@ const OBJECT_KIND: u16 = 7;
 const GROUP_KIND: u16 = 14;
 /// The extension that names a task's errand. A device runs only one of the tasks that an issuer sends on one errand.
 const ERRAND_KIND: u16 = 22;
+/// The extension that keeps a control message from being obeyed. It is odd, and no release may ever understand it.
+const FOR_RELAYS_KIND: u16 = 27;
 const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
@@ -112,6 +114,10 @@ wire_struct!(Extension { kind, value });
 impl Extension {
     pub fn naming(port: Port) -> Self {
         Self { kind: PORT_KIND, value: vec![port.number()] }
+    }
+
+    pub fn for_relays() -> Self {
+        Self { kind: FOR_RELAYS_KIND, value: Vec::new() }
     }
 
     pub fn naming_object(content: Content) -> Self {

@@ -117,6 +117,11 @@ impl Ends for Parts {
         self.source(common).resume_cancellation(id, spans, stamp);
     }
 
+    fn recall(&mut self, common: &mut Common, id: FlowId, pieces: &Ranges, until: Instant) {
+        let lasts = until - common.now();
+        _ = self.source(common).recall(id, pieces, lasts);
+    }
+
     fn ask_for_release(&mut self, common: &mut Common, id: FlowId) {
         self.source(common).ask_for_release(id);
     }

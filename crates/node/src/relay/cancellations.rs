@@ -91,7 +91,8 @@ fn read_cancellation(common: &mut Common, id: FlowId, held: &Held) -> Option<(Fl
         && piece.head.seal != SealKind::Tag;
     let is_signed = is_sound
         && if id.source == common.me {
-            common.keyring.is_own(&id, &piece)
+            // Its own recall cancels nothing.
+            piece.head.is_understood() && common.keyring.is_own(&id, &piece)
         } else {
             common.keyring.is_genuine(&id, &piece)
         };

@@ -39,6 +39,8 @@ pub struct Exchange {
     pub answers_for: Ranges,
     /// It and this node are each other's second disk for these.
     pub mirrors: Ranges,
+    /// It was a mirror of these before their source started afresh, and so needs their notice.
+    pub keeps_old: Ranges,
     /// The part of `has` that their destination, which is one of the two, gave the other with no promise.
     pub spares: Ranges,
     /// The part of `spares` that it has had since that time.
@@ -73,6 +75,7 @@ impl Exchange {
             spares: Ranges::default(),
             spares_checked: DatedRanges::default(),
             passed_on: DatedRanges::default(),
+            keeps_old: Ranges::default(),
             precedes: Ranges::default(),
             expected: ExpiringRanges::default(),
             awaits_notice: ExpiringRanges::default(),
@@ -186,7 +189,7 @@ impl Exchange {
         if pieces.contains(self.stale_below.wrapping_sub(1)) {
             self.stale_below = 0;
         }
-        let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.precedes];
+        let sets = [&mut self.has, &mut self.keeps_old, &mut self.succeeds, &mut self.answers_for, &mut self.precedes];
         sets.into_iter().for_each(|set| set.subtract(pieces));
         // A post that forgot having passed on its doubts would offer them again at every round trip.
         self.passed_on.pieces.subtract(&over);
@@ -198,6 +201,7 @@ impl Exchange {
     pub fn is_idle(&self, now: Instant) -> bool {
         self.has.is_empty()
             && self.mirrors.is_empty()
+            && self.keeps_old.is_empty()
             && self.spares_checked.pieces.is_empty()
             && self.stale_below == 0
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())

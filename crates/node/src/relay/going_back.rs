@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_vault::Vault;
 use embermesh_wire::piece::SealKind;
 
@@ -16,6 +16,19 @@ use crate::flow::Held;
 const SILENT_FOR: Duration = Duration::from_secs(60);
 /// A carrier brings back no refusal at all.
 const LONG_SILENT_FOR: Duration = Duration::from_secs(3600);
+
+/// A relay of this release replaces its copies unasked, so it is left this long.
+const RECALLED_AFTER: Duration = Duration::from_secs(20);
+const RECALL_LASTS: Duration = Duration::from_secs(8);
+
+/// An old relay keeps a coded copy that is refused, and takes the plain one for a duplicate. So its source recalls it.
+#[derive(Clone, Copy, Debug)]
+pub enum Recall {
+    /// If this is then still the first piece that has brought no word.
+    Due(Seq, Instant),
+    /// No relay has the recall after this, so the pieces can go again.
+    Over(Instant),
+}
 
 impl Holder<'_> {
     /// An old destination refuses a coded piece with a true signature as if it were full. This has the piece replaced, and
@@ -42,8 +55,9 @@ impl Holder<'_> {
         if !std::mem::replace(&mut flow.relay.has_sought_coded, is_old) && is_old {
             flow.relay.reseals |= flow.holdings.all().any(|held| is_coded(held, &mut self.common.vault));
         }
-        if is_old {
-            return None;
+        let is_recalling = matches!(flow.relay.recall.as_deref(), Some(Recall::Over(_)));
+        if is_old || is_recalling {
+            return self.review_recall(id);
         }
         let wait = match keyring.seal_kind(&id) != SealKind::Tag && self.common.router.route_of(id).is_some() {
             true => SILENT_FOR * stretch_of(id, self.common),
@@ -63,6 +77,41 @@ impl Holder<'_> {
         self.common.flow_mut(id).relay.release_asked_at = Some(now);
         self.ends.ask_for_release(self.common, id);
         Some(now + age)
+    }
+
+    /// Returns when to look again.
+    fn review_recall(&mut self, id: FlowId) -> Option<Instant> {
+        let (now, stretch) = (self.common.now(), stretch_of(id, self.common));
+        let before = self.common.flows.get_mut(&id)?.relay.recall.take().map(|recall| *recall);
+        let recall @ (Recall::Due(_, at) | Recall::Over(at)) = match before {
+            Some(Recall::Over(at)) if now < at => Recall::Over(at),
+            Some(Recall::Over(_)) => {
+                let pieces = self.common.flow_mut(id).start_afresh(id);
+                self.take_up_again(id, &pieces);
+                let first = self.first_stuck(id)?;
+                Recall::Due(first.seq, now + self.common.clock.least_age(first.stamp).max(SILENT_FOR * stretch))
+            }
+            _ => match (before, self.first_stuck(id)?.seq) {
+                (Some(Recall::Due(seq, at)), first) if seq == first && now < at => Recall::Due(seq, at),
+                (Some(Recall::Due(seq, _)), first) if seq == first => {
+                    let (pieces, lasts) = (self.common.flows[&id].unattested(now, stretch), RECALL_LASTS * stretch);
+                    self.ends.recall(self.common, id, &pieces, now + lasts);
+                    Recall::Over(now + 2 * lasts)
+                }
+                (_, first) => Recall::Due(first, now + RECALLED_AFTER * stretch),
+            },
+        };
+        self.common.flows.get_mut(&id)?.relay.recall = Some(Box::new(recall));
+        Some(at)
+    }
+
+    /// The first piece that has brought no word through a relay, if it was signed and coded.
+    fn first_stuck(&mut self, id: FlowId) -> Option<Held> {
+        let is_signed = self.common.keyring.seal_kind(&id) != SealKind::Tag;
+        let flow = self.common.flows.get(&id).filter(|flow| flow.relay.reseals && is_signed)?;
+        self.common.router.route_of(id).filter(|hop| hop.via != id.destination)?;
+        let first = flow.get(flow.unattested(self.common.now(), stretch_of(id, self.common)).first()?)?;
+        is_coded(first, &mut self.common.vault).then_some(*first)
     }
 }
 

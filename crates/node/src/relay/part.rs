@@ -11,6 +11,7 @@ use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
 
 use super::exchange::Exchange;
+use super::going_back::Recall;
 use super::patience::NextReceipt;
 use super::queries::{OpenQuestion, QueryTimers};
 use super::rush::RushPart;
@@ -80,6 +81,7 @@ pub struct RelayPart {
     pub(super) release_asked_at: Option<Instant>,
     /// This source has looked for coded pieces since it learnt that the destination reads none.
     pub(super) has_sought_coded: bool,
+    pub(super) recall: Option<Box<Recall>>,
     /// When its seals were last refused, unless the destination has taken a piece from this node since.
     pub(super) seals_refused_at: Option<Instant>,
     /// Their seals may be of no use. A relay takes a copy with another seal in their place, and a source expects a refusal.
@@ -282,7 +284,11 @@ impl Flow {
         let RelayPart { spent, no_share, outdated, repairable, exchanges, .. } = &mut self.relay;
         [&mut spent.pieces, no_share].into_iter().for_each(|set| set.subtract(&pieces));
         [outdated, repairable].into_iter().for_each(|set| set.add(&pieces));
-        exchanges.iter_mut().filter(|one| !one.is_with_destination(id)).for_each(|exchange| exchange.forget(&pieces));
+        for exchange in exchanges.iter_mut().filter(|one| !one.is_with_destination(id)) {
+            let kept = exchange.mirroring().union(&exchange.keeps_old).intersection(&pieces);
+            exchange.forget(&pieces);
+            exchange.keeps_old.add(&kept);
+        }
         pieces
     }
 

@@ -327,6 +327,47 @@ fn a_source_asks_for_the_release_of_a_silent_device_behind_an_old_relay_or_a_gap
     }
 }
 
+/// The scripted device says nothing of coded pieces, so its relay keeps them as an old one does.
+#[test]
+fn a_source_recalls_the_coded_task_that_a_relay_keeps_for_a_device_that_has_gone_back() {
+    for hop in [2, 3] {
+        let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), true);
+        let task = mesh.send(1, ROGUE, Task, b"turn north");
+        let has_read = Rc::new(RefCell::new(false));
+        let plain = has_read.clone();
+        mesh.capture(&[hop], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+            if let Record::Hello(_) = record {
+                voice.claim_route(from, NodeId(ROGUE), Sensor);
+            }
+            *plain.borrow_mut() |= pieces.iter().any(|piece| piece.body() == b"turn north");
+            voice.swallow(from, record, pieces)
+        });
+        mesh.run_for(30);
+        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), false);
+        mesh.run_for(80);
+        assert_eq!((has_read.take(), mesh.outcomes(task)), (true, vec![]), "{hop}");
+    }
+}
+
+#[test]
+fn a_recall_that_reaches_its_destination_cancels_nothing() {
+    let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+    mesh.run_for(30);
+    mesh.cut(2, 3);
+    let task = mesh.send(1, 3, Task, b"turn north");
+    mesh.run_for(30);
+    mesh.core(1).source().recall(task.flow, &(0..1).into(), std::time::Duration::from_secs(90)).unwrap();
+    mesh.send(1, 3, Reading, b"first");
+    mesh.run_for(10);
+    mesh.connect(2, 3);
+    mesh.run_for(120);
+    mesh.start(1);
+    mesh.run_for(300);
+    assert_eq!(mesh.outcomes(task), [Delivered]);
+    assert!(mesh.status(3).counters.rejected > 0);
+}
+
 #[test]
 fn a_source_takes_no_more_readings_than_can_reach_an_old_neighbour_in_their_long_form() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
