@@ -254,3 +254,20 @@ fn a_sensor_sleeps_though_its_only_mirror_does_too() {
         assert!(share > 0.7, "it slept for {share} of the time");
     });
 }
+
+/// An open bug: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "kept awake")]
+fn a_revoked_sensor_does_not_keep_its_neighbour_awake() {
+    let (roles, links) = chain(4);
+    play(&roles, &links, 10.0, |mesh| {
+        let ruling = embermesh_trust::Ruling::Revoke { node: NodeId(4), up_to_generation: 0 };
+        let decree = mesh.mesh().fleet().decree(ruling);
+        mesh.call(1, embermesh_api::Request::Publish(Box::new(decree)));
+        for _ in 0..200 {
+            mesh.act(4, [Kill, Start]);
+            mesh.run_for(6.0);
+        }
+        assert!(awake_share(mesh, 3) < 0.25, "kept awake");
+    });
+}
