@@ -13,3 +13,5 @@ Found by a model that read the journal.
 **Cost.** One to three bytes for each alert. An island whose clocks all agree on a date that is behind has its alerts shown as too old.
 
 **Still open.** The id is not signed, since that takes a signature for each post (../alerts-for-crews.md). With no confirmed date, as from 0.5.0 or in an alert for a device, the relays' word stands.
+
+No fix is possible where the source or the truck has no confirmed date. An alert that a captor has held for two hours then has the same bytes as one just raised on a clock that is two hours behind, and the source is out of reach.
