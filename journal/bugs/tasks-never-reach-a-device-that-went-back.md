@@ -18,7 +18,7 @@ Only the device's own hello or receipt makes a source stop encrypting, as before
 
 **Cost.** In a fleet that 0.4.0 founded, a flow that has waited an hour sends one small question, and gets an answer.
 
-**What is left.** If the relay beside the device runs 0.4.0 or 0.5.0, it keeps the coded copy, and takes the plain one for a duplicate. That task waits until it is cancelled or the relay is upgraded (`task-stays-at-an-old-relay-of-a-device-that-went-back`).
+**What is left.** If the relay beside the device runs 0.4.0 or 0.5.0, it keeps the coded copy, and takes the plain one for a duplicate. These ideas were set aside, before [a recall](task-stays-at-an-old-relay-of-a-device-that-went-back.md) mended that.
 
 | idea | why not |
 | --- | --- |
