@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 use embermesh_vault::Vault;
 use embermesh_wire::piece::SealKind;
 
 use super::chain::Holder;
 use super::inquiries::stretch_of;
+use super::part::RecallStep;
 use crate::flow::Held;
 
 /// An old relay passes on no refusal of signed pieces, so on a live route their silence is the only sign.
@@ -20,15 +21,6 @@ const LONG_SILENT_FOR: Duration = Duration::from_secs(3600);
 /// A relay of this release replaces its copies unasked, so it is left this long.
 const RECALLED_AFTER: Duration = Duration::from_secs(20);
 const RECALL_LASTS: Duration = Duration::from_secs(8);
-
-/// An old relay keeps a coded copy that is refused, and takes the plain one for a duplicate. So its source recalls it.
-#[derive(Clone, Copy, Debug)]
-pub enum Recall {
-    /// If this is then still the first piece that has brought no word.
-    Due(Seq, Instant),
-    /// No relay has the recall after this, so the pieces can go again.
-    Over(Instant),
-}
 
 impl Holder<'_> {
     /// An old destination refuses a coded piece with a true signature as if it were full. This has the piece replaced, and
@@ -55,7 +47,7 @@ impl Holder<'_> {
         if !std::mem::replace(&mut flow.relay.has_sought_coded, is_old) && is_old {
             flow.relay.reseals |= flow.holdings.all().any(|held| is_coded(held, &mut self.common.vault));
         }
-        let is_recalling = matches!(flow.relay.recall.as_deref(), Some(Recall::Over(_)));
+        let is_recalling = matches!(flow.relay.recall.as_deref(), Some(RecallStep::Over(_)));
         if is_old || is_recalling {
             return self.review_recall(id);
         }
@@ -83,22 +75,22 @@ impl Holder<'_> {
     fn review_recall(&mut self, id: FlowId) -> Option<Instant> {
         let (now, stretch) = (self.common.now(), stretch_of(id, self.common));
         let before = self.common.flows.get_mut(&id)?.relay.recall.take().map(|recall| *recall);
-        let recall @ (Recall::Due(_, at) | Recall::Over(at)) = match before {
-            Some(Recall::Over(at)) if now < at => Recall::Over(at),
-            Some(Recall::Over(_)) => {
+        let recall @ (RecallStep::Due(_, at) | RecallStep::Over(at)) = match before {
+            Some(RecallStep::Over(at)) if now < at => RecallStep::Over(at),
+            Some(RecallStep::Over(_)) => {
                 let pieces = self.common.flow_mut(id).start_afresh(id);
                 self.take_up_again(id, &pieces);
                 let first = self.first_stuck(id)?;
-                Recall::Due(first.seq, now + self.common.clock.least_age(first.stamp).max(SILENT_FOR * stretch))
+                RecallStep::Due(first.seq, now + self.common.clock.least_age(first.stamp).max(SILENT_FOR * stretch))
             }
             _ => match (before, self.first_stuck(id)?.seq) {
-                (Some(Recall::Due(seq, at)), first) if seq == first && now < at => Recall::Due(seq, at),
-                (Some(Recall::Due(seq, _)), first) if seq == first => {
+                (Some(RecallStep::Due(seq, at)), first) if seq == first && now < at => RecallStep::Due(seq, at),
+                (Some(RecallStep::Due(seq, _)), first) if seq == first => {
                     let (pieces, lasts) = (self.common.flows[&id].unattested(now, stretch), RECALL_LASTS * stretch);
                     self.ends.recall(self.common, id, &pieces, now + lasts);
-                    Recall::Over(now + 2 * lasts)
+                    RecallStep::Over(now + 2 * lasts)
                 }
-                (_, first) => Recall::Due(first, now + RECALLED_AFTER * stretch),
+                (_, first) => RecallStep::Due(first, now + RECALLED_AFTER * stretch),
             },
         };
         self.common.flows.get_mut(&id)?.relay.recall = Some(Box::new(recall));

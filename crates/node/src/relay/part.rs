@@ -11,7 +11,6 @@ use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
 
 use super::exchange::Exchange;
-use super::going_back::Recall;
 use super::patience::NextReceipt;
 use super::queries::{OpenQuestion, QueryTimers};
 use super::rush::RushPart;
@@ -81,7 +80,7 @@ pub struct RelayPart {
     pub(super) release_asked_at: Option<Instant>,
     /// This source has looked for coded pieces since it learnt that the destination reads none.
     pub(super) has_sought_coded: bool,
-    pub(super) recall: Option<Box<Recall>>,
+    pub(super) recall: Option<Box<RecallStep>>,
     /// When its seals were last refused, unless the destination has taken a piece from this node since.
     pub(super) seals_refused_at: Option<Instant>,
     /// Their seals may be of no use. A relay takes a copy with another seal in their place, and a source expects a refusal.
@@ -95,6 +94,15 @@ pub struct RelayPart {
     pub(super) keeping: NoteSlot,
     pub(super) lingers_until: Option<Instant>,
     pub(super) alarm: Option<Instant>,
+}
+
+/// An old relay keeps a coded copy that is refused, and takes the plain one for a duplicate. So its source recalls it.
+#[derive(Clone, Copy, Debug)]
+pub enum RecallStep {
+    /// If this is then still the first piece that has brought no word.
+    Due(Seq, Instant),
+    /// No relay has the recall after this, so the pieces can go again.
+    Over(Instant),
 }
 
 impl RelayPart {
