@@ -219,6 +219,7 @@ cases! {
     large_layers_cross_a_row_of_small_stores_in_time: [10_000_000_111, 9_000_042_531],
     a_pattern_is_not_used_where_it_is_longer_than_a_last_piece: [6_000_001_363],
     a_packed_piece_that_was_asked_for_is_not_refused_for_its_pattern: [6_000_101_067],
+    a_mirror_gets_its_notice_though_an_announcement_made_the_source_start_afresh: [11_000_102_150],
 }
 
 #[test]
