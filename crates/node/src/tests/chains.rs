@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embermesh_bundle::Class::Reading;
+use embermesh_bundle::Class::{Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_vault::Vault;
@@ -88,4 +88,21 @@ fn a_receipt_that_comes_by_another_way_is_not_sent_back_to_the_post() {
     relay.relaying().herald().hear_notice(NodeId(3), notice, None);
     assert!(relay.common().flows[&id.flow].held().is_empty());
     assert!(!relay.common().link_calls.iter().any(|call| matches!(call, LinkCall::Wake(NodeId(1), _))));
+}
+
+#[test]
+fn a_relay_keeps_nothing_for_a_link_that_passes_only_short_frames() {
+    for (from, to, class, failing) in [(1, 3, Task, (2, 3)), (1, 3, Task, (1, 2)), (3, 1, Reading, (2, 1))] {
+        let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (1, 4), (4, 5), (5, 3)]);
+        mesh.run_for(15);
+        mesh.send(from, to, class, b"first");
+        mesh.run_for(5);
+        mesh.longest_bytes.extend([(failing, 80), ((failing.1, failing.0), 80)]);
+        for second in 0..60 {
+            mesh.send(from, to, class, blake3::hash(&[second]).to_hex().as_bytes());
+            mesh.run_for(1);
+            let arrived = mesh.bodies(to).len() - 1;
+            assert!(arrived + 29 > second.into(), "{arrived} of {class:?} after {second} s beside {failing:?}");
+        }
+    }
 }

@@ -67,6 +67,8 @@ pub struct Mesh {
     pub hosts: BTreeMap<u32, Host>,
     rogue: Option<Rogue>,
     links: BTreeSet<(u32, u32)>,
+    /// The longest datagram that passes, on those links that have a limit, by sender and receiver.
+    pub longest_bytes: BTreeMap<(u32, u32), usize>,
     in_flight: VecDeque<(Instant, Datagram)>,
     /// Everything that has been on the air.
     pub tape: Vec<Datagram>,
@@ -119,6 +121,7 @@ impl Mesh {
             hosts,
             rogue,
             links: BTreeSet::new(),
+            longest_bytes: BTreeMap::new(),
             in_flight,
             tape,
         };
@@ -245,6 +248,9 @@ impl Mesh {
     }
 
     pub fn inject(&mut self, Datagram { from, to, mut bytes }: Datagram) {
+        if self.longest_bytes.get(&(from, to)).is_some_and(|&longest| bytes.len() > longest) {
+            return;
+        }
         let (now, address) = (self.clocks(), SocketAddr::from((Ipv4Addr::from(from), 1)));
         let work_before = self.hosts.get(&to).map_or(0, |host| host.node.work());
         match self.hosts.get_mut(&to) {
