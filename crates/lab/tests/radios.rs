@@ -225,6 +225,23 @@ fn tasks_and_files_take_a_free_path_over_lora_beside_a_metered_link() {
 }
 
 #[test]
+fn a_long_free_path_through_sleepers_is_preferred_to_a_metered_link() {
+    for seed in SEEDS {
+        let roles = [&[Post][..], &[Sensor; 5]].concat();
+        let workload = Workload { seed, wake_every_s: Some(5.0), ..Harness::workload(&roles) };
+        let links = Vec::from_iter((1..6).map(|node| (node, node + 1, LORA)).chain([(1, 6, SATELLITE)]));
+        let mesh = &mut fleet_of(workload, &links, None);
+        mesh.run_for(600.0);
+        bill(mesh);
+        let file = send(mesh, 6, 1, Class::Bulk, 2000);
+        expect_within(mesh, file, 120.0);
+        let bytes = bill(mesh);
+        assert!(bytes < 2000.0, "{bytes} bytes");
+        assert!(!mesh.status(6).post_routes[0].is_last_resort);
+    }
+}
+
+#[test]
 fn a_file_has_a_paid_mirror_only_once_it_stops_moving_on_a_free_path() {
     let mesh = &mut fleet(0, &[Post, Post, Truck], &[(1, 3, SUB_GHZ), (2, 3, SATELLITE)], None);
     bill(mesh);

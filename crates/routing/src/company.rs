@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role, wire_struct};
 
+use crate::cost::price;
 use crate::policy::{GATHERED_MARGIN_S, GATHERED_UP_TO};
 use crate::{Router, Scheme};
 
@@ -96,7 +97,9 @@ impl Candidate {
     /// Whether it offers a way to `destination` that is better than `route` by enough to pay for a meeting.
     fn improves_on(&self, destination: NodeId, route: Option<u32>) -> bool {
         let offer = self.distance(destination).map(|cost| cost.saturating_add(self.cost));
-        offer.is_some_and(|offer| route.is_none_or(|cost| offer.saturating_add((self.cost / 2).max(cost / 8)) < cost))
+        offer.is_some_and(|offer| {
+            route.is_none_or(|cost| offer.saturating_add((self.cost / 2).max(price(cost) / 8)) < cost)
+        })
     }
 }
 
@@ -335,7 +338,7 @@ impl<'a> Choice<'a> {
         let cost = situation.cost_to(post)?;
         self.best_unmet(|one| {
             let distance = one.distance(post).filter(|distance| distance.saturating_add(one.cost / 2) < cost)?;
-            Some(distance.saturating_add(one.cost)).filter(|offer| *offer <= cost.saturating_add(cost / 4))
+            Some(distance.saturating_add(one.cost)).filter(|offer| *offer <= cost.saturating_add(price(cost) / 4))
         })
     }
 

@@ -105,8 +105,8 @@ impl Gradient {
             .map(|selected| (selected.distance().cost, now + selected.time_for(MENDING_BYTES, MENDED_WITHIN)));
         let present = self.selected.map(|selected| selected.via);
         let handicapped = |one: &&Candidate| {
-            let (bar, price) = (cost::bar(one.distance().cost), u64::from(cost::price(one.distance().cost)));
-            (bar, if Some(one.via) == present { price * 9 } else { price * 10 }, one.via)
+            let (terms, price) = (cost::terms(one.distance().cost), u64::from(cost::price(one.distance().cost)));
+            (terms, if Some(one.via) == present { price * 9 } else { price * 10 }, one.via)
         };
         self.selected = self.feasible().min_by_key(handicapped).copied();
         let may_mend = self.selected.is_none() && self.starved().is_some();
@@ -151,7 +151,7 @@ impl Gradient {
         let present = self.selected?.distance();
         if let Some((best, _)) = self.best_since.take_if(|(_, since)| now - *since >= SURELY_HEARD_AFTER) {
             // Neighbours are not told of small changes.
-            let told = Distance { cost: best.cost / 2, ..best };
+            let told = Distance { cost: cost::half(best.cost), ..best };
             self.best_advertised = self.best_advertised.map(|old| if old.beats(told) { told } else { old });
         }
         Some(self.best_since.get_or_insert((present, now)).1 + SURELY_HEARD_AFTER)
@@ -160,7 +160,10 @@ impl Gradient {
     /// The neighbour and serial that would unlock a much better route than any that is feasible now.
     pub fn starved(&self) -> Option<(NodeId, Serial)> {
         let cheapest = self.candidates.iter().min_by_key(|one| (one.distance().cost, one.via))?;
-        let much_better = |selected: Candidate| cheapest.distance().cost / 2 < selected.distance().cost / 3;
+        let much_better = |selected: Candidate| {
+            let (new, old) = (cheapest.distance().cost, selected.distance().cost);
+            (cost::terms(new), cost::price(new) / 2) < (cost::terms(old), cost::price(old) / 3)
+        };
         let needed = self.best_advertised?.serial.next();
         let locked = self.feasible().all(|one| one.via != cheapest.via);
         (locked && self.selected.is_none_or(much_better)).then_some((cheapest.via, needed))

@@ -16,7 +16,7 @@ mod router;
 mod table;
 mod trails;
 
-pub use cost::METERED_PENALTY;
+pub use cost::{METERED_PENALTY, Terms};
 pub use discoveries::Demand;
 pub use gossip::{Gossip, Lookup, Way};
 pub use pause::{Haste, Pace};

@@ -288,10 +288,7 @@ fn hung_disk(waited: Duration) -> FaultStatus {
 fn post_route((post, hop): (NodeId, Hop)) -> PostRoute {
     // Every penalty is a multiple of this one, and takes no time.
     let (cost_us, penalty_us) = (hop.airtime(1000).as_micros(), u128::from(METERED_PENALTY));
-    PostRoute {
-        post,
-        via: hop.via,
-        airtime_ms: (cost_us % penalty_us) as f64 / 1e3,
-        is_last_resort: cost_us >= penalty_us,
-    }
+    let is_last_resort = hop.is_paid() || hop.terms().is_suspect;
+    let airtime_us = if is_last_resort { cost_us % penalty_us } else { cost_us };
+    PostRoute { post, via: hop.via, airtime_ms: airtime_us as f64 / 1e3, is_last_resort }
 }

@@ -283,7 +283,7 @@ fn can_wait(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient
         (_, None) => gradient.role != Role::Post && gradient.selected.is_some_and(|next| next.via != peer),
         // Lookups go by whether anybody, or too many, lie beyond a neighbour. One more among many changes neither.
         (told, _) if gradient.role != Role::Post => told.is_some() || knows_many,
-        (Some(told), Some(now)) => now.cost / 2 < told.cost && told.cost / 2 < now.cost,
+        (Some(told), Some(now)) => cost::half(now.cost) < told.cost && cost::half(told.cost) < now.cost,
         (None, Some(_)) => false,
     }
 }

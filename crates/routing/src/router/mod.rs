@@ -15,7 +15,7 @@ use embermesh_bundle::{Bar, Class, FlowId, Instant, NodeId, Role};
 use smallvec::SmallVec;
 
 use crate::company::link_cost;
-use crate::cost;
+use crate::cost::{self, Terms};
 use crate::discoveries::Discoveries;
 use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
@@ -40,9 +40,13 @@ impl Hop {
         Duration::from_micros(bytes.saturating_mul(cost::price(self.cost).into()) / 10)
     }
 
-    /// Whether it seems to cross a metered link.
+    /// Whether it crosses a metered link.
     pub fn is_paid(self) -> bool {
         cost::is_paid(self.cost)
+    }
+
+    pub fn terms(self) -> Terms {
+        cost::terms(self.cost)
     }
 
     pub fn bar(self) -> Bar {
@@ -252,12 +256,12 @@ impl Router {
 
     /// Adds a neighbour or changes its cost, given in µs of airtime for 1,000 bytes.
     pub fn meet(&mut self, peer: NodeId, role: Role, airtime_us: u32) {
-        self.meet_behind(Bar::Nothing, peer, role, airtime_us);
+        self.meet_behind(Terms::default(), peer, role, airtime_us);
     }
 
-    /// The same, for a link that may not take every class.
-    pub fn meet_behind(&mut self, bar: Bar, peer: NodeId, role: Role, airtime_us: u32) {
-        let cost = cost::new(bar, link_cost(airtime_us));
+    /// The same, for a link that is barred, suspect or metered.
+    pub fn meet_behind(&mut self, terms: Terms, peer: NodeId, role: Role, airtime_us: u32) {
+        let cost = cost::new(terms, link_cost(airtime_us));
         if let Some(known) = self.neighbours.get_mut(&peer) {
             known.cost = cost;
             for (destination, gradient) in self.gradients.all_mut() {
