@@ -237,7 +237,8 @@ fn a_long_free_path_through_sleepers_is_preferred_to_a_metered_link() {
         expect_within(mesh, file, 120.0);
         let bytes = bill(mesh);
         assert!(bytes < 2000.0, "{bytes} bytes");
-        assert!(!mesh.status(6).post_routes[0].is_last_resort);
+        let route = &mesh.status(6).post_routes[0];
+        assert_eq!((route.via, route.is_last_resort), (NodeId(5), false));
     }
 }
 

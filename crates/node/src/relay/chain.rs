@@ -3,7 +3,7 @@
 //! This keeps that so when a holder goes or loses its copy. [Queries](super::queries) check it.
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
-use embermesh_wire::{MOST_RANGES, Purpose, Record};
+use embermesh_wire::{MOST_RANGES, Record};
 
 use super::copies::Copies;
 use super::ends::Ends;
@@ -65,23 +65,6 @@ impl Holder<'_> {
 
     pub(super) fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
         take_up_again(self.common, self.rounds, id, pieces);
-    }
-
-    /// Takes back what is on its way over a poor link that the route has left. Such a link may answer probes for ever, and
-    /// pass nothing longer. A modem shortens its frames until they pass.
-    pub(super) fn leave_poor_links(&mut self, id: FlowId) {
-        let Common { flows, neighbours, router, talk, .. } = &*self.common;
-        let is_left = |peer| {
-            neighbours.get(&peer).is_some_and(|neighbour| neighbour.is_poor)
-                && talk.air_to(peer).is_some_and(|air| !air.is_modem)
-                && router.route_of(id).is_some()
-                && !router.downhill_of(id).contains(&peer)
-        };
-        let left = flows.get(&id).into_iter().flat_map(|flow| &flow.relay.exchanges).filter(|one| is_left(one.peer));
-        let stuck = left.fold(Ranges::default(), |all, one| all.union(&one.open(|it| it == Purpose::Forward)));
-        if !stuck.is_empty() {
-            self.take_up_again(id, &stuck);
-        }
     }
 
     pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {

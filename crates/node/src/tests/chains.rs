@@ -98,11 +98,12 @@ fn a_relay_keeps_nothing_for_a_link_that_passes_only_short_frames() {
         mesh.send(from, to, class, b"first");
         mesh.run_for(5);
         mesh.longest_bytes.extend([(failing, 80), ((failing.1, failing.0), 80)]);
+        let body = |second: u8| blake3::hash(&[second]).to_hex();
         for second in 0..60 {
-            mesh.send(from, to, class, blake3::hash(&[second]).to_hex().as_bytes());
+            mesh.send(from, to, class, body(second).as_bytes());
             mesh.run_for(1);
-            let arrived = mesh.bodies(to).len() - 1;
-            assert!(arrived + 29 > second.into(), "{arrived} of {class:?} after {second} s beside {failing:?}");
+            let is_in_time = second < 29 || mesh.bodies(to).contains(&body(second - 29).as_str());
+            assert!(is_in_time, "a {class:?} is late after {second} s beside {failing:?}");
         }
     }
 }
