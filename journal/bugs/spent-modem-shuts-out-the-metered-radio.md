@@ -41,7 +41,3 @@ crowded one, and a backlog that the metered radio bars. Seed 10500100198 failed 
 **Cost.** A backlog that would have crossed the modem in 10 to 30 s is now partly paid for, and so is a file that is under way
 during the minute. A node learns its neighbour's bar only in a metered meeting, so it may open one in vain each day. Each
 call on a metered radio is a byte longer.
-
-**A lead from reading the code.** `cost::is_paid` goes by whether a price holds an odd number of 50 s. A free route of 50
-to 100 s thus passes for a paid one, and a paid one with as much airtime for a free one. A link to a node that saves
-power counts 12 times, so a few such hops on LoRa suffice. Queries along such a free route end up 14 times further apart.

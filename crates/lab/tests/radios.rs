@@ -225,12 +225,12 @@ fn tasks_and_files_take_a_free_path_over_lora_beside_a_metered_link() {
 }
 
 #[test]
-fn a_long_free_path_through_sleepers_is_preferred_to_a_metered_link() {
+fn a_long_free_path_is_preferred_to_a_metered_link() {
     for seed in SEEDS {
         let roles = [&[Post][..], &[Sensor; 5]].concat();
-        let workload = Workload { seed, wake_every_s: Some(5.0), ..Harness::workload(&roles) };
         let links = Vec::from_iter((1..6).map(|node| (node, node + 1, LORA)).chain([(1, 6, SATELLITE)]));
-        let mesh = &mut fleet_of(workload, &links, None);
+        let mesh = &mut fleet(seed, &roles, &links, None);
+        (2..6).for_each(|relay| _ = mesh.call(relay, embermesh_api::Request::SavePower(true)));
         mesh.run_for(600.0);
         bill(mesh);
         let file = send(mesh, 6, 1, Class::Bulk, 2000);
