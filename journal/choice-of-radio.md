@@ -58,5 +58,17 @@ fast one ends a meeting that takes minutes to renew, and some messages never arr
 doubles with each failure, up to 32 minutes. Of eight such seeds, six then passed, and the other two delivered everything.
 
 Of the 1,000 unused seeds from 10,500,100,000, four fail: -198 and -424 never fall quiet, -328 saturates a radio, and -534
-leaves a message undelivered. They are not traced. Seeds 10500004011 and -4774, in which a node starts 2,000 times, did not
-end in minutes. The range draws no tariff, foreign packet or long period, which only the scripted tests have.
+leaves a message undelivered. Seeds 10500004011 and -4774, in which a node starts 2,000 times, take minutes
+to play, since each event checks as many flows. This is how the six stand with the
+[fallback on a metered radio](bugs/spent-modem-shuts-out-the-metered-radio.md).
+
+| seed | timings of 10 that fail, before and after | what is known |
+| --- | --- | --- |
+| -100198 | 4, 0 | The satellite relieves the modem. |
+| -100424 | 8, 9 | Control messages queue on two hops at 3 kbit/s and 29% loss. Neither has a satellite that works both ways. |
+| -100534 | 10, 10 | Three of four such hops have none. It fails with no satellite too, and under 0.5.0. |
+| -100328 | 1, 1 | A modem is busy for 9.15 s of 10. No message is late. |
+| -4011 | one was played, and fails | The air never goes quiet after the restarts. It is the same without the deaf radio after the heal. |
+| -4774 | one was played, and passes | |
+
+The range draws no tariff, foreign packet or long period, which only the scripted tests have.
