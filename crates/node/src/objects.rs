@@ -16,7 +16,7 @@ use embermesh_link::{Air, Lane};
 use embermesh_spread::{Contact, Interest, Layout, Output, PART_BYTES, PartStore, Spreader, Stance};
 use embermesh_vault::{HeldStub, NoteSlot, ObjectIndex, Origin};
 use embermesh_wire::Record;
-use embermesh_wire::object::{Cast, CharterTalk, Content, PartTalk, ShortName, Symbols};
+use embermesh_wire::object::{Burden, Cast, CharterTalk, Content, KeepingTalk, PartTalk, ShortName, Symbols};
 
 pub use self::charters::CharterNote;
 use self::charters::{Bond, Charters};
@@ -28,7 +28,7 @@ use crate::common::Common;
 use crate::flow::Flow;
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::io::LinkCall;
-use crate::room::{Clearing, Tenure};
+use crate::room::{Clearing, Room, Tenure};
 
 /// A group's stubs come and go in their thousands, and each would otherwise have a review of its own.
 const REVIEWS_APART: Duration = Duration::from_millis(250);
@@ -55,6 +55,8 @@ pub struct Objects {
     pub detours: Detours,
     pub demands: Demands,
     tenures: BTreeMap<Content, Tenure>,
+    /// The spare ones of which only some parts fit.
+    ferried: BTreeSet<Content>,
     /// How often each has been evicted, and until when it is not fetched again.
     bars: BTreeMap<Content, (u8, Option<Instant>)>,
     /// Those whose stub has been here and gone, so that being a member is no reason to fetch them again.
@@ -73,6 +75,7 @@ impl Objects {
             detours: Detours::default(),
             demands: Demands::default(),
             tenures: BTreeMap::new(),
+            ferried: BTreeSet::new(),
             bars: BTreeMap::new(),
             served: BTreeSet::new(),
             is_review_due: false,
@@ -111,6 +114,7 @@ impl Objects {
     }
 
     pub fn part(&mut self, peer: NodeId) {
+        self.is_review_due |= self.tenures.keys().any(|&content| self.spreader.relieved_by(content) == Some(peer));
         self.spreader.part(peer);
         self.passed_over.remove(&peer);
     }
@@ -122,6 +126,11 @@ impl Objects {
 
     pub fn hear_parts(&mut self, from: NodeId, object: ShortName, talk: PartTalk, now: Instant) {
         self.spreader.hear(from, object, talk, now);
+    }
+
+    pub fn hear_keeping(&mut self, from: NodeId, object: ShortName, talk: KeepingTalk) {
+        self.is_review_due |= matches!(talk, KeepingTalk::Relieved(_));
+        self.spreader.hear_keeping(from, object, talk);
     }
 
     /// Those of the flow's stubs whose object no neighbour keeps whole.
@@ -214,6 +223,9 @@ impl<'a> Curator<'a> {
                     let lane = if talk == PartTalk::Crowded { Lane::Urgent } else { Lane::Normal };
                     common.tell(peer, lane, Record::Parts { object, talk });
                 }
+                Output::TellOfKeeping(peer, object, talk) => {
+                    common.tell(peer, Lane::Normal, Record::Keeping { object, talk })
+                }
                 Output::Wake(peer) => common.link_calls.push(LinkCall::Wake(peer, Lane::Normal)),
                 Output::WakeCasts(radio) => common.link_calls.push(LinkCall::WakeCasts(radio)),
                 Output::ExpectCasts(radio, turns) => common.link_calls.push(LinkCall::ExpectCasts(radio, turns)),
@@ -261,10 +273,11 @@ impl<'a> Curator<'a> {
         let (objects, premises) = (&mut *self.objects, &mut self.premises);
         let (me, index) = (premises.common.me, &premises.common.vault.objects);
         let mut rights: BTreeMap<Content, Tenure> = BTreeMap::new();
-        let mut listed = BTreeSet::new();
+        let (mut listed, mut issuers) = (BTreeSet::new(), BTreeMap::new());
         for note in objects.charters.in_force() {
             let right = rights.entry(note.charter().content).or_insert(Tenure::Spare);
             *right = if note.bond == Bond::Heard { *right } else { Tenure::Guarded };
+            issuers.insert(note.charter().content, note.charter().issuer);
             listed.extend(note.charter().members.contains(me.0.into()).then_some(note.charter().content));
         }
         // A stub outweighs the end of a charter, since an issuer on an old disk may not have known of that stub.
@@ -276,13 +289,24 @@ impl<'a> Curator<'a> {
         rights.extend(kept.map(|stub| (stub.content, Tenure::Guarded)));
         let claimed = index.stubs().filter(|stub| [stub.flow.source, stub.flow.destination].contains(&me));
         rights.extend(claimed.map(|stub| (stub.content, Tenure::Claimed)));
+        issuers.retain(|content, _| rights[content] == Tenure::Guarded);
+        let relieved =
+            issuers.iter().filter(|&(&content, &issuer)| objects.spreader.relieved_by(content) == Some(issuer));
+        rights.extend(relieved.map(|(&content, _)| (content, Tenure::Spare)));
         objects
             .served
             .extend(objects.tenures.iter().filter(|(_, tenure)| **tenure == Tenure::Claimed).map(|(it, _)| it));
         objects.served.retain(|content| rights.contains_key(content));
         // A revoked charter moves no more parts, so the quarantine has no use for an object that lacks some.
         let stays = |it: Content| rights.contains_key(&it) || index.is_quarantined(it) && is_whole(index, it);
-        for content in index.contents().filter(|&content| !stays(content)).collect::<Vec<_>>() {
+        // A load would no longer be evicted once a stub has claimed it, though the rest may never fit.
+        let is_stuck = |it: Content| {
+            objects.ferried.contains(&it)
+                && index.is_claimed(me, it)
+                && !is_whole(index, it)
+                && !premises.fits(Tenure::Claimed, room_for_parts(Layout::of(it).parts()))
+        };
+        for content in index.contents().filter(|&content| !stays(content) || is_stuck(content)).collect::<Vec<_>>() {
             premises.common.vault.remove_object(content);
         }
         objects.demands.retain(|content| rights.contains_key(content), &mut premises.common.vault);
@@ -308,6 +332,9 @@ impl<'a> Curator<'a> {
                 premises.common.vault.objects.drop_from_memory(content);
             }
         }
+        objects.ferried.clear();
+        let guarded_bytes = room_for_parts(issuers.keys().map(|&content| Layout::of(content).parts()).sum());
+        let mut burden = premises.room().burden_of_guarding(guarded_bytes);
         for (right, missing, content) in queue {
             let has_made_room = right == Tenure::Claimed && missing > 0 && premises.make_room(missing);
             let was_guarded = former.get(&content) == Some(&Tenure::Guarded);
@@ -317,6 +344,13 @@ impl<'a> Curator<'a> {
             let is_barred =
                 tenure != Tenure::Claimed && objects.bars.get(&content).is_some_and(|(_, until)| until.is_some());
             let has_room = missing == 0 || has_made_room || (!is_barred && premises.fits(tenure, missing));
+            // The claimed ones come first.
+            if right == Tenure::Claimed && !has_room {
+                burden = Burden::Blocking;
+            }
+            let is_ferried = tenure == Tenure::Spare && !has_room && !is_barred;
+            let load_parts = if is_ferried { premises.parts_to_ferry(content) } else { 0 };
+            objects.ferried.extend(is_ferried.then_some(content));
             let interest = match right {
                 Tenure::Claimed => Interest::Needed,
                 _ if listed.contains(&content) && !objects.served.contains(&content) => Interest::Needed,
@@ -327,14 +361,18 @@ impl<'a> Curator<'a> {
             premises.common.vault.objects.set_spare(content, tenure == Tenure::Spare);
             objects.tenures.insert(content, tenure);
             let is_lasting = tenure != Tenure::Spare && premises.common.vault.objects.is_all_on_disk(content);
-            stances
-                .extend(chartered.contains(&content).then_some((content, Stance { interest, has_room, is_lasting })));
+            let guards_for = issuers.get(&content).map(|&issuer| (issuer, burden));
+            let stance = Stance { interest, has_room, load_parts, guards_for, is_lasting };
+            stances.extend(chartered.contains(&content).then_some((content, stance)));
         }
         objects.spreader.follow(&stances);
     }
 
     fn split(&mut self) -> (&mut Spreader, Stockroom<'_, 'a>) {
-        (&mut self.objects.spreader, Stockroom { premises: &mut self.premises, tenures: &self.objects.tenures })
+        (
+            &mut self.objects.spreader,
+            Stockroom { premises: &mut self.premises, tenures: &self.objects.tenures, ferried: &self.objects.ferried },
+        )
     }
 }
 
@@ -343,8 +381,16 @@ impl Premises<'_> {
         room_for_parts(Layout::of(content).parts().saturating_sub(self.common.vault.objects.held(content).count()))
     }
 
+    fn room(&self) -> Room<'_> {
+        self.common.room(self.inbox, self.outbox)
+    }
+
+    fn parts_to_ferry(&self, content: Content) -> u64 {
+        self.room().room_to_ferry(room_for_parts(self.common.vault.objects.held(content).count())) / room_for_parts(1)
+    }
+
     fn fits(&self, tenure: Tenure, bytes: u64) -> bool {
-        self.common.room(self.inbox, self.outbox).fits_object(tenure, bytes)
+        self.room().fits_object(tenure, bytes)
     }
 
     /// Returns whether they fit, or will after the next commit.
@@ -368,6 +414,7 @@ impl Premises<'_> {
 struct Stockroom<'a, 'b> {
     premises: &'a mut Premises<'b>,
     tenures: &'a BTreeMap<Content, Tenure>,
+    ferried: &'a BTreeSet<Content>,
 }
 
 impl PartStore for Stockroom<'_, '_> {
@@ -379,10 +426,15 @@ impl PartStore for Stockroom<'_, '_> {
         self.premises.common.vault.get_part(content, part)
     }
 
+    fn discard(&mut self, content: Content, parts: &Ranges) {
+        self.premises.common.vault.remove_parts(content, parts);
+    }
+
     fn keep(&mut self, content: Content, part: u64, bytes: &[u8]) -> bool {
         let (tenure, missing) =
             (self.tenures.get(&content).copied().unwrap_or(Tenure::Spare), self.premises.bytes_missing(content));
-        let fits = self.premises.fits(tenure, missing);
+        let fits =
+            self.premises.fits(tenure, if self.ferried.contains(&content) { room_for_parts(1) } else { missing });
         let fits_in_memory = tenure == Tenure::Claimed && self.premises.fits_in_memory(missing);
         let common = &mut *self.premises.common;
         // The first part needs its charter saved, and the last makes this a second disk.

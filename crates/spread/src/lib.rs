@@ -10,11 +10,15 @@
 //! | `way` | who supplies this node |
 //! | `intake` | what it has asked for, and has gathered |
 //! | `customers` | what it has been asked for, and how each part goes |
+//! | `ferry` | which parts it carries, if it has no room for all |
+//! | `guards` | which of the issuer's neighbours must keep the object |
 //! | `pace`, `rounds` | how much of a radio that may take, and when |
 //! | `transfer`, `spreader` | one object, and all of them |
 
 mod code;
 mod customers;
+mod ferry;
+mod guards;
 mod intake;
 mod layout;
 mod pace;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_link::Air;
-use embermesh_wire::object::{Cast, Content, PartTalk, ShortName, Symbols};
+use embermesh_wire::object::{Cast, Content, KeepingTalk, PartTalk, ShortName, Symbols};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -103,6 +103,11 @@ impl Spreader {
         self.transfers.values().filter(|one| one.is_sought()).map(|one| one.layout.content)
     }
 
+    /// The neighbour that has said that it has another second disk.
+    pub fn relieved_by(&self, content: Content) -> Option<NodeId> {
+        self.transfers.get(&content.short_name())?.guards.relieved_by
+    }
+
     pub fn lacks_room_for(&self, content: Content) -> bool {
         self.transfers.get(&content.short_name()).is_some_and(|transfer| !transfer.stance.has_room)
     }
@@ -129,6 +134,13 @@ impl Spreader {
         };
         self.out.extend(answer.map(|answer| Output::Tell(from, name, answer)));
         self.plan_soon();
+    }
+
+    pub fn hear_keeping(&mut self, from: NodeId, name: ShortName, talk: KeepingTalk) {
+        if let Some(transfer) = self.transfers.get_mut(&name).filter(|_| self.contacts.contains_key(&from)) {
+            transfer.hear_keeping(from, talk);
+            self.plan_soon();
+        }
     }
 
     pub fn hear_cast(&mut self, radio: usize, cast: &Cast, now: Instant, store: &mut impl PartStore) {

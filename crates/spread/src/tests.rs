@@ -42,6 +42,10 @@ impl PartStore for Disk {
     fn keep(&mut self, _: Content, part: u64, bytes: &[u8]) -> bool {
         self.0.insert(part, bytes.to_vec()).is_none()
     }
+
+    fn discard(&mut self, _: Content, parts: &Ranges) {
+        self.0.retain(|&part, _| !parts.contains(part));
+    }
 }
 
 /// Members on a channel that loses nothing. Each may send one frame in each step, and node 0 has the object.
@@ -61,8 +65,11 @@ impl Field {
         let object = Sealed::new(&noise(len), &key());
         let mut nodes: Vec<_> = (0..count).map(|it| (Spreader::new(id(it), it as u64), Disk::default())).collect();
         nodes[0].1.0.extend(object.parts().map(|(part, bytes)| (part, bytes.to_vec())));
-        let stances =
-            [(object.layout.content, Stance { interest: Interest::Needed, has_room: true, is_lasting: true })].into();
+        let stances = [(
+            object.layout.content,
+            Stance { interest: Interest::Needed, has_room: true, is_lasting: true, load_parts: 0, guards_for: None },
+        )]
+        .into();
         nodes.iter_mut().for_each(|(spreader, _)| spreader.follow(&stances));
         Self { object, nodes, links: Vec::new(), now: Instant::ZERO, forger: None, casters: Vec::new() }
     }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_bundle::{Instant, NodeId, Ranges};
-use embermesh_wire::object::{Content, PartTalk, Stock, Symbols};
+use embermesh_wire::object::{Content, KeepingTalk, PartTalk, Stock, Symbols};
 
 use crate::customers::Customers;
+use crate::ferry::Ferry;
+use crate::guards::Guards;
 use crate::intake::Intake;
 use crate::layout::{Layout, lineage_of};
 use crate::view::{Interest, Output, PartStore, Stance};
@@ -29,6 +31,10 @@ pub struct Transfer {
     pub leader: Option<NodeId>,
     way: Way,
     intake: Intake,
+    ferry: Ferry,
+    /// The parts that it ferries, as of the last planning.
+    load: Ranges,
+    pub guards: Guards,
     pub customers: Customers,
 }
 
@@ -44,6 +50,9 @@ impl Transfer {
             leader: None,
             way: Way::default(),
             intake: Intake::default(),
+            ferry: Ferry::default(),
+            load: Ranges::default(),
+            guards: Guards::default(),
             customers: Customers::default(),
         }
     }
@@ -53,6 +62,8 @@ impl Transfer {
         self.way.part(peer);
         self.intake.part(peer);
         self.customers.part(peer);
+        self.ferry.part(peer);
+        self.guards.part(peer);
     }
 
     /// Those who count on this node, to send or to receive.
@@ -69,14 +80,19 @@ impl Transfer {
                 if asks {
                     // It has only just learnt of the object, so it knows of nothing that it was asked for.
                     self.intake.part(from);
+                    self.ferry.tell_again(from);
+                    self.guards.tell_again(from);
                 }
                 if matches!(stock, Stock::Supplied { remoteness, .. } if remoteness.hops == 0) {
+                    self.ferry.hear_is_whole(from);
                     self.customers.part(from);
                 }
                 self.way.hear(from, stock, asks);
             }
             PartTalk::Unknown => {
                 self.way.hear_unknown(from);
+                self.ferry.part(from);
+                self.guards.part(from);
                 self.intake.part(from);
                 self.customers.part(from);
             }
@@ -90,6 +106,15 @@ impl Transfer {
             PartTalk::Lack(lacks) => self.customers.hear_lack(from, &lacks, &self.layout),
         }
         None
+    }
+
+    pub fn hear_keeping(&mut self, from: NodeId, talk: KeepingTalk) {
+        match talk {
+            KeepingTalk::Burden(burden) => self.guards.hear_burden(from, burden),
+            KeepingTalk::Relieved(is_relieved) => self.guards.relieved_by = is_relieved.then_some(from),
+            KeepingTalk::Ferries(shortfall) => self.ferry.hear_ferries(from, shortfall),
+            KeepingTalk::HasRoom => self.ferry.hear_has_room(from),
+        }
     }
 
     /// Returns the answer to a cast that seems to be `from` that node, if it needs one.
@@ -112,8 +137,9 @@ impl Transfer {
                 tracing::debug!(part, supplier = ?self.way.supplier, is_cast = from.is_none(), "a part has come");
                 self.intake.wanted.remove(part..part + 1);
                 self.way.handle_arrival();
-                self.stance.has_room = self.stance.has_room && store.keep(self.layout.content, part, &bytes);
-                self.passing.extend((!self.stance.has_room).then_some((part, bytes)));
+                if !self.keep(part, &bytes, store) {
+                    self.passing.insert(part, bytes);
+                }
             }
             Some(false) => {
                 out.push(Output::Rejected);
@@ -127,12 +153,31 @@ impl Transfer {
         true
     }
 
+    /// Returns whether the part was stored.
+    fn keep(&mut self, part: u64, bytes: &[u8], store: &mut impl PartStore) -> bool {
+        let content = self.layout.content;
+        if !self.stance.has_room {
+            if !self.load.contains(part) {
+                return false;
+            }
+            // The last load may yet serve somebody else, so it makes way only as the next comes.
+            let held = store.held(content);
+            let excess = (held.count() + 1).saturating_sub(self.stance.load_parts);
+            store.discard(content, &held.without(&self.load).iter().flatten().take(excess as usize).collect());
+        }
+        let is_stored = store.keep(content, part, bytes);
+        if !is_stored {
+            (self.stance.has_room, self.stance.load_parts, self.load) = (false, 0, Ranges::default());
+        }
+        is_stored
+    }
+
     pub fn read(&self, part: u64, store: &mut impl PartStore) -> Option<Vec<u8>> {
         self.passing.get(&part).cloned().or_else(|| store.read(self.layout.content, part))
     }
 
     pub fn has_whole_neighbour(&self) -> bool {
-        self.way.has_whole_neighbour()
+        self.way.keepers().any(|peer| !self.guards.relieved.contains(&peer))
     }
 
     /// A neighbour has needed it, and no whole copy is in reach.
@@ -158,15 +203,20 @@ impl Transfer {
         out: &mut Vec<Output>,
     ) -> Option<Instant> {
         let name = self.layout.content.short_name();
-        let mut tell = |peer, talk| out.push(Output::Tell(peer, name, talk));
         self.held = store.held(self.layout.content);
         let (missing, parts) = (self.layout.all().without(&self.held), self.held.count() as u32);
-        let first_missing = missing.first().unwrap_or_default() as u32;
+        self.choose_load();
+        // To those for whom it ferries, it is as good as a node that also has all that they have.
+        let of_use =
+            missing.without(&(0..self.ferry.first_part().filter(|_| !self.load.is_empty()).unwrap_or(0)).into());
+        let first_missing = of_use.first().unwrap_or(self.layout.parts()) as u32;
         let mut choose_at = None;
         match missing.is_empty() {
             true => self.way.hold_whole(self.stance.is_lasting),
             false => choose_at = self.way.choose(now, (first_missing, parts), contacts),
         }
+        self.speak_of_keeping(contacts, |peer, talk| out.push(Output::TellOfKeeping(peer, name, talk)));
+        let mut tell = |peer, talk| out.push(Output::Tell(peer, name, talk));
         self.leader = self.way.supplier.or(self.leader);
         let is_in_need = self.is_in_demand || self.stance.interest == Interest::Needed;
         let is_free = self.way.supplier.is_some_and(|peer| !contacts[&peer].is_metered);
@@ -175,7 +225,7 @@ impl Transfer {
         let passing = if is_filling { Ranges::default() } else { self.to_pass_on() };
         self.passing.retain(|&part, _| passing.contains(part));
         let in_stock = self.in_stock();
-        let wanted = if is_filling { missing } else { passing.without(&in_stock) };
+        let wanted = if is_filling { missing } else { passing.union(&self.load).without(&in_stock) };
         self.intake.wanted = wanted.intersection(&self.layout.checkable_with(&in_stock));
 
         let stock = match self.way.remoteness {
@@ -186,6 +236,29 @@ impl Transfer {
         self.intake.ask(self.way.supplier, &mut tell);
         let silent_at = (!self.intake.wanted.is_empty()).then(|| self.way.await_parts(now, contacts)).flatten();
         [choose_at, advertise_at, silent_at, self.customers.account(now, tell)].into_iter().flatten().min()
+    }
+
+    fn choose_load(&mut self) {
+        let is_customer = |peer| self.customers.wants().any(|(customer, _)| customer == peer);
+        self.ferry.follow(self.way.stocks().filter_map(|(peer, stock)| match stock {
+            Stock::CutOff { first_missing, is_in_need, .. } if is_in_need || is_customer(peer) => {
+                Some((peer, first_missing))
+            }
+            _ => None,
+        }));
+        self.load = self.ferry.load(self.stance.load_parts, &self.layout);
+    }
+
+    fn speak_of_keeping(&mut self, contacts: &Contacts, mut tell: impl FnMut(NodeId, KeepingTalk)) {
+        if let Some((issuer, burden)) = self.stance.guards_for.filter(|(issuer, _)| contacts.contains_key(issuer)) {
+            self.guards.report(issuer, burden, &mut tell);
+        }
+        self.guards.relieve(self.way.keepers(), &mut tell);
+        if self.stance.has_room {
+            self.ferry.retire(tell);
+        } else if self.way.remoteness.is_none() {
+            self.ferry.announce(contacts, tell);
+        }
     }
 
     /// The first few parts that each customer wants, and those with which they are checked.

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{NodeId, Ranges};
 use embermesh_link::{Air, CastingTurns};
-use embermesh_wire::object::{Content, PartTalk, SYMBOL_BYTES, ShortName};
+use embermesh_wire::object::{Burden, Content, KeepingTalk, PartTalk, SYMBOL_BYTES, ShortName};
 
 /// What these multiply a link's cost by.
 const POOR: u32 = 8;
@@ -17,6 +17,7 @@ pub trait PartStore {
     fn read(&mut self, content: Content, part: u64) -> Option<Vec<u8>>;
     /// Returns whether there was room. The part has been checked.
     fn keep(&mut self, content: Content, part: u64, bytes: &[u8]) -> bool;
+    fn discard(&mut self, content: Content, parts: &Ranges);
 }
 
 /// Why a node would fetch an object that no neighbour has asked it for.
@@ -33,6 +34,10 @@ pub struct Stance {
     pub interest: Interest,
     /// Without room for the whole object, a node passes parts on through its memory.
     pub has_room: bool,
+    /// It then stores up to so many for those who are cut off.
+    pub load_parts: u64,
+    /// The issuer for which it is a second disk, or would be unless relieved.
+    pub guards_for: Option<(NodeId, Burden)>,
     /// What it has is on its disk and is never evicted, so a whole copy counts as a second disk.
     pub is_lasting: bool,
 }
@@ -63,6 +68,8 @@ impl Contact {
 pub enum Output {
     /// It must keep its order with the symbols, unless it is `Crowded`.
     Tell(NodeId, ShortName, PartTalk),
+    /// It must keep its order with `Tell`.
+    TellOfKeeping(NodeId, ShortName, KeepingTalk),
     /// [`Spreader::pull`](crate::Spreader::pull) has something.
     Wake(NodeId),
     /// [`Spreader::pull_cast`](crate::Spreader::pull_cast) has something for this radio.

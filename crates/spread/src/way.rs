@@ -78,8 +78,14 @@ impl Way {
         (self.supplier, self.remoteness, self.lost) = (None, Some(remoteness), None);
     }
 
-    pub fn has_whole_neighbour(&self) -> bool {
-        self.heard.values().any(|stock| matches!(stock, Stock::Supplied { remoteness, .. } if remoteness.cost == 0))
+    pub fn stocks(&self) -> impl Iterator<Item = (NodeId, Stock)> {
+        self.heard.iter().map(|(&peer, &stock)| (peer, stock))
+    }
+
+    /// The neighbours that have a whole copy which lasts.
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        let is_lasting = |stock| matches!(stock, Stock::Supplied { remoteness, .. } if remoteness.cost == 0);
+        self.stocks().filter_map(move |(peer, stock)| is_lasting(stock).then_some(peer))
     }
 
     /// `progress` is the first part that this node lacks, and how many it has. Returns when to choose again.

@@ -256,7 +256,11 @@ impl Vault {
     }
 
     pub fn remove_object(&mut self, content: Content) {
-        for part in self.objects.held(content).iter().flatten() {
+        self.remove_parts(content, &self.objects.held(content));
+    }
+
+    pub fn remove_parts(&mut self, content: Content, parts: &Ranges) {
+        for part in parts.iter().flatten() {
             self.objects.remove_part(content, part).into_iter().for_each(|record| self.remove(record));
         }
     }

@@ -126,6 +126,41 @@ wire_enum!(PartTalk {
     6 => Crowded,
 });
 
+/// What it costs a node to be an object's second disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Burden {
+    #[default]
+    Light,
+    /// A large file for the node would not fit. This is the percentage of the store that is taken.
+    Heavy(u8),
+    /// One is waiting for the room.
+    Blocking,
+}
+wire_enum!(Burden { 0 => Light, 1 => Heavy(percent), 2 => Blocking });
+
+/// Word of a node that needs an object, and has no whole copy in reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shortfall {
+    /// How many nodes have passed the word on.
+    pub hops: u8,
+    pub first_missing: u32,
+}
+wire_struct!(Shortfall { hops, first_missing });
+
+/// What nodes that are short of room say about an object. Release 0.5.0 skips it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeepingTalk {
+    /// To the issuer.
+    Burden(Burden),
+    /// From the issuer: whether another of its neighbours is the second disk.
+    Relieved(bool),
+    /// The sender has no room for all of it, so what it lacks is no need of its own.
+    Ferries(Option<Shortfall>),
+    /// It has room after all.
+    HasRoom,
+}
+wire_enum!(KeepingTalk { 0 => Burden(burden), 1 => Relieved(is_relieved), 2 => Ferries(shortfall), 3 => HasRoom });
+
 /// Consecutive symbols of one part, in a record or a cast.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Symbols {

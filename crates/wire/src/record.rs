@@ -4,7 +4,7 @@ use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Variant, wire_
 use embermesh_routing::Gossip;
 use embermesh_trust::{Decree, Generations, RevocationPage};
 
-use crate::object::{CharterTalk, PartTalk, ShortName, Symbols};
+use crate::object::{CharterTalk, KeepingTalk, PartTalk, ShortName, Symbols};
 use crate::parcel::Parcel;
 use crate::{
     Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Patience, Query, Queue, RunHeader, SharedNotice,
@@ -93,6 +93,10 @@ pub enum Record {
         talk: PartTalk,
     },
     Symbols(Symbols),
+    Keeping {
+        object: ShortName,
+        talk: KeepingTalk,
+    },
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -121,6 +125,7 @@ wire_enum!(Record {
     210 => Charter(talk),
     211 => Parts { object, talk },
     212 => Symbols(symbols),
+    213 => Keeping { object, talk },
 });
 
 impl From<RunHeader> for Record {

@@ -117,6 +117,7 @@ impl Core {
             Record::DecreeSums(sums) => return self.registrar().hear_decree_sums(from, &sums),
             Record::Charter(talk) => return self.objects.hear_charter(from, talk, &mut self.common),
             Record::Parts { object, talk } => self.objects.hear_parts(from, object, talk, self.common.now()),
+            Record::Keeping { object, talk } => self.objects.hear_keeping(from, object, talk),
             Record::Symbols(symbols) => self.curator().hear_symbols(from, &symbols),
             record => return self.relaying().hear_record(from, record, input),
         }

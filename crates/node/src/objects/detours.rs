@@ -1,18 +1,20 @@
 //! Objects in a fleet that may still have relays of release 0.4.0, which pass a stub on but know nothing of its object.
 //!
-//! A member that gets no parts *pleads* with the issuer, which then sends them end to end on a port.
+//! A member that gets no parts *pleads* with the issuer, which then sends them end to end on a port. If the issuer is
+//! gone, it pleads with a post, which fetches them from whoever has them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_api::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortSubmission};
-use embermesh_bundle::{Backoff, Class, Instant, NodeId, Port, Ranges, Wire, wire_enum};
+use embermesh_bundle::{Backoff, Class, Instant, NodeId, Port, Ranges, Role, Wire, wire_enum};
 use embermesh_spread::{Layout, PART_BYTES, PartStore, lineage_of};
 use embermesh_vault::HeldStub;
 use embermesh_wire::MOST_RANGES;
 use embermesh_wire::object::Content;
 
-use super::Curator;
+use super::charters::{Bond, Charters};
+use super::{Curator, is_whole};
 use crate::common::Common;
 use crate::flow::flows_to;
 
@@ -51,7 +53,7 @@ struct Vigil {
 pub struct Detours {
     /// At a member.
     waits: BTreeMap<Content, Vigil>,
-    /// At an issuer: the parts that each member has yet to be sent.
+    /// At an issuer or a post: the parts that each member has yet to be sent.
     owed: BTreeMap<(NodeId, Content), Ranges>,
     pub due_at: Option<Instant>,
 }
@@ -72,22 +74,19 @@ impl Detours {
 impl Curator<'_> {
     pub fn hear_on_port(&mut self, message: &PortMessage) {
         let (from, common) = (message.id.flow.source, &mut *self.premises.common);
-        let has_stub = |content, ends: [NodeId; 2]| {
-            common
-                .vault
-                .objects
-                .stubs()
-                .any(|it| it.content == content && [it.flow.source, it.flow.destination] == ends)
-        };
         match DetourTalk::from_bytes(&message.body) {
-            Ok(DetourTalk::Plea { content, parts }) if has_stub(content, [common.me, from]) => {
+            Ok(DetourTalk::Plea { content, parts }) if serves(from, content, &self.objects.charters, common) => {
+                if !is_whole(&common.vault.objects, content) {
+                    self.objects.demands.note(content, &mut common.vault);
+                    self.objects.review_soon();
+                }
                 // What is on its way may be just what the plea lacked.
                 if !is_sending_to(from, common) {
                     self.objects.detours.owed.insert((from, content), parts.intersection(&Layout::of(content).all()));
                     self.objects.detours.due_at = Some(common.now());
                 }
             }
-            Ok(DetourTalk::Parts { content, parts }) if has_stub(content, [from, common.me]) => {
+            Ok(DetourTalk::Parts { content, parts }) if common.vault.objects.is_claimed(common.me, content) => {
                 let (layout, (_, mut store)) = (Layout::of(content), self.split());
                 for (part, bytes) in parts {
                     if !store.held(content).contains(part)
@@ -111,7 +110,8 @@ impl Curator<'_> {
         }
         let mut dispatches = self.poll_pleas();
         let (detours, common) = (&mut self.objects.detours, &mut *self.premises.common);
-        detours.owed.retain(|&(to, content), owed| !owed.is_empty() && common.vault.objects.is_claimed(to, content));
+        let charters = &self.objects.charters;
+        detours.owed.retain(|&(to, content), owed| !owed.is_empty() && serves(to, content, charters, common));
         for (&(to, content), owed) in &detours.owed {
             (now + crate::io::STALL).bring_forward(&mut detours.due_at);
             let on_port = common.flows.census().own_bytes_on(Port::OBJECTS);
@@ -159,14 +159,31 @@ impl Curator<'_> {
             if wait.since + patience(wait.pleas) <= now {
                 (wait.since, wait.pleas) = (now, wait.pleas.saturating_add(1));
                 let parts = Layout::of(content).all().without(&held).split_lowest(MOST_RANGES);
-                let submission = submission(stub.flow.source, &DetourTalk::Plea { content, parts });
-                let plea = Dispatch { submission, content, parts: Ranges::default() };
-                pleas.extend((!is_sending_to(stub.flow.source, common)).then_some(plea));
+                let plea = DetourTalk::Plea { content, parts };
+                let asked = stand_in_for(stub.flow.source, wait.pleas, common).into_iter().chain([stub.flow.source]);
+                for to in asked.filter(|&to| !is_sending_to(to, common)) {
+                    pleas.push(Dispatch { submission: submission(to, &plea), content, parts: Ranges::default() });
+                }
             }
             (wait.since + patience(wait.pleas)).bring_forward(due_at);
         }
         pleas
     }
+}
+
+/// An issuer knows who still waits for its object. Any other post goes by the charter.
+fn serves(member: NodeId, content: Content, charters: &Charters, common: &Common) -> bool {
+    let mut others = charters.in_force().filter(|note| !matches!(note.bond, Bond::Own(_)));
+    common.vault.objects.is_claimed(member, content)
+        || common.role == Role::Post && others.any(|note| note.charter().content == content)
+}
+
+/// If the issuer is out of reach and has left a plea unanswered, the posts in reach take turns.
+fn stand_in_for(issuer: NodeId, pleas: u8, common: &Common) -> Option<NodeId> {
+    let is_in_reach = |node: &NodeId| common.router.route(*node).is_some();
+    let turn = pleas.checked_sub(2).filter(|_| !is_in_reach(&issuer))?;
+    let posts = Vec::from_iter(common.keyring.other_posts().into_iter().filter(is_in_reach));
+    posts.into_iter().cycle().nth(turn.into())
 }
 
 fn submission(to: NodeId, message: &DetourTalk) -> PortSubmission {

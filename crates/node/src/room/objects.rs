@@ -1,6 +1,7 @@
 //! Room for [objects](crate::objects). One that is spare counts toward no level, and is evicted before it is in the way.
 
 use embermesh_store::Full;
+use embermesh_wire::object::Burden;
 
 use super::{COPIES, Clearing, OWN, PASSING, Room};
 
@@ -27,11 +28,33 @@ impl Room<'_> {
         }
     }
 
+    /// It is light while the largest file that this node may be sent still fits.
+    pub fn burden_of_guarding(&self, bytes: u64) -> Burden {
+        let percent = bytes / self.share(1).max(1);
+        if percent < PASSING - OWN { Burden::Light } else { Burden::Heavy(percent.min(100) as u8) }
+    }
+
+    /// What some parts of an object that does not fit may take, if those that are here take `held_bytes`. They leave as
+    /// much for other objects.
+    pub fn room_to_ferry(&self, held_bytes: u64) -> u64 {
+        (self.share(SPARE_OBJECTS) + held_bytes)
+            .saturating_sub(self.vault.store().used_bytes())
+            .min(self.free_on_disk(SPARE_OBJECTS).unwrap_or(0).saturating_add(held_bytes))
+            / 2
+    }
+
     /// Whether `bytes` more leave the store under `level` with everything counted, and leave as much free on its disk.
     fn is_really_under(&self, level: u64, bytes: u64) -> bool {
+        self.vault.store().used_bytes() + bytes <= self.share(level) && self.free_on_disk(level) >= Some(bytes)
+    }
+
+    /// How far the disk is under `level`, if it is.
+    fn free_on_disk(&self, level: u64) -> Option<u64> {
         let store = self.vault.store();
-        store.used_bytes() + bytes <= self.share(level)
-            && (store.limit() == Full::Cap || store.free_bytes() >= bytes + self.graded_bytes() / 100 * (100 - level))
+        if store.limit() == Full::Cap {
+            return Some(u64::MAX);
+        }
+        store.free_bytes().checked_sub(self.graded_bytes() / 100 * (100 - level))
     }
 }
 

@@ -6,10 +6,11 @@ use embermesh_api::Outcome::Delivered;
 use embermesh_api::{Group, Quarantined, Reply, Request};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId, pieces_in};
-use embermesh_trust::Ruling;
+use embermesh_trust::{Authority, Ruling};
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
+use crate::objects::is_whole;
 
 /// The first comes with its entry in the inbox. The second takes several seconds a hop.
 const SHORT: usize = 60_000;
@@ -387,4 +388,116 @@ fn a_restored_issuer_does_not_end_the_file_of_an_order_that_it_has_forgotten() {
     mesh.connect(2, 4);
     mesh.run_for(300);
     assert!(MEMBERS.iter().all(|&member| mesh.bodies(member).last() == Some(&&*file(SHORT))));
+}
+
+#[test]
+fn a_file_that_waits_for_an_absent_member_keeps_no_later_one_from_the_issuers_neighbours() {
+    for (has_large_neighbour, is_plain) in [(true, false), (true, true), (false, false)] {
+        let links = [(1, 2), (1, 3), (1, 5)];
+        let mut mesh = five(&links[..2 + usize::from(has_large_neighbour)], &[(2, 1_000_000), (3, 1_000_000)]);
+        send_to(&mut mesh, 1, &[2, 3, 4], 300_000);
+        mesh.run_for(60);
+        let ids = match is_plain {
+            true => [2, 3].map(|member| mesh.send(1, member, Class::Bulk, &noise(450_000))).into(),
+            false => send_to(&mut mesh, 1, &[2, 3], 450_000),
+        };
+        for _ in 0..if has_large_neighbour { 40 } else { 90 } {
+            mesh.run_for(1);
+            let has_the_first = |node| {
+                let index = &mesh.core(node).common_mut().vault.objects;
+                index.contents().any(|content| content.len == 300_000 && is_whole(index, content))
+            };
+            assert!([2, 3, 5].into_iter().any(has_the_first), "it is left on one disk");
+        }
+        assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]), "{has_large_neighbour}, {is_plain}");
+        assert_eq!(mesh.status(1).on_one_disk, 0);
+    }
+}
+
+fn noise(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+#[test]
+fn a_drone_that_is_too_small_for_it_brings_it_to_two_islands_in_loads() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Drone, Sensor, Sensor], &[], &[(3, 500_000)]);
+    let ids = send(&mut mesh, LONG);
+    [1, 4, 5].repeat(2).into_iter().for_each(|node| call_at(&mut mesh, node));
+    mesh.start(3);
+    [1, 4].repeat(2).into_iter().for_each(|node| call_at(&mut mesh, node));
+    [1, 5, 4].repeat(9).into_iter().for_each(|node| call_at(&mut mesh, node));
+    assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
+    assert_eq!(stored(&mut mesh, 3), 0);
+}
+
+#[test]
+fn it_crosses_several_small_relays_whose_links_are_up_by_turns() {
+    let small = [2, 3, 6].map(|relay| (relay, 500_000));
+    let mut mesh = Mesh::with_caps(&[Post, Drone, Drone, Sensor, Sensor, Drone], &[(4, 5)], &small);
+    send(&mut mesh, LONG);
+    for (one, other) in [(1, 2), (2, 3), (3, 6), (6, 4)].repeat(24) {
+        mesh.connect(one, other);
+        mesh.run_for(30);
+        mesh.cut(one, other);
+        mesh.run_for(30);
+    }
+    assert_eq!(MEMBERS.map(|member| mesh.hosts[&member].inbox.len()), [1; 2]);
+}
+
+#[test]
+fn a_cancelled_file_does_not_come_through_a_mirror_after_its_issuer_is_restored() {
+    for (case, wait_s) in (0..16).flat_map(|case| [0, 2, 60].map(|wait_s| (case, wait_s))) {
+        let [backup_has_it, cancels_first, mirror_restarts, stays_near] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut mesh = five(&[(1, 2), (4, 5)], &[]);
+        let before = mesh.hosts[&1].disk.snapshot();
+        let ids = send(&mut mesh, SHORT);
+        let cancel = |mesh: &mut Mesh| {
+            for request in ids.iter().flat_map(|&id| [Request::CancelIfLost(id), Request::Cancel(id)]) {
+                assert!(matches!(mesh.call(1, request), Reply::Done));
+            }
+            mesh.run_for(30);
+        };
+        mesh.run_for(60);
+        let backup = if backup_has_it { mesh.hosts[&1].disk.snapshot() } else { before };
+        if cancels_first {
+            cancel(&mut mesh);
+        }
+        mesh.start_on(1, backup);
+        mesh.run_for(wait_s);
+        if !cancels_first {
+            cancel(&mut mesh);
+        }
+        if !stays_near {
+            mesh.cut(1, 2);
+        }
+        if mirror_restarts {
+            mesh.start(2);
+        }
+        mesh.connect(2, 4);
+        mesh.run_for(300);
+        assert_eq!(MEMBERS.map(|member| mesh.bodies(member)), [["(skipped)"]; 2], "{case} after {wait_s} s");
+    }
+}
+
+#[test]
+fn a_member_behind_an_old_relay_gets_it_from_a_second_disk_after_its_issuer_has_burnt() {
+    let (roles, links) =
+        ([Post, Sensor, Sensor, Sensor, Sensor, Sensor, Post], [(1, 2), (2, 6), (6, 7), (6, 3), (3, 4)]);
+    let mut mesh = Mesh::of(Authority::from_seed([7; 32]).admitting_old_releases(), &roles, &links, &[]);
+    mesh.run_for(60);
+    MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), true));
+    send(&mut mesh, SHORT);
+    for second in 0..120 {
+        // Nobody speaks of objects to a node of release 0.4.0.
+        [6, 4].into_iter().for_each(|node| mesh.core(node).curator().objects.part(NodeId(3)));
+        if second == 10 {
+            assert!(stored(&mut mesh, 2) > SHORT && stored(&mut mesh, 7) == 0);
+            mesh.cut(1, 2);
+            mesh.burn(1);
+        }
+        mesh.run_for(1);
+    }
+    assert!(stored(&mut mesh, 3) == 0 && mesh.bodies(4) == [file(SHORT)]);
 }
