@@ -216,7 +216,10 @@ impl<'a> Curator<'a> {
         }
         let (spreader, store) = self.split();
         let (outputs, common) = (spreader.plan(now, &store), &mut *self.premises.common);
-        self.objects.spreader.sought().for_each(|content| self.objects.demands.note(content, &mut common.vault));
+        self.objects
+            .spreader
+            .sought()
+            .for_each(|(content, from)| self.objects.demands.note(content, from, &mut common.vault));
         for output in outputs {
             match output {
                 Output::Tell(peer, object, talk) => {
@@ -362,7 +365,8 @@ impl<'a> Curator<'a> {
             objects.tenures.insert(content, tenure);
             let is_lasting = tenure != Tenure::Spare && premises.common.vault.objects.is_all_on_disk(content);
             let guards_for = issuers.get(&content).map(|&issuer| (issuer, burden));
-            let stance = Stance { interest, has_room, load_parts, guards_for, is_lasting };
+            let load_from = objects.demands.load_from(content);
+            let stance = Stance { interest, has_room, load_parts, load_from, guards_for, is_lasting };
             stances.extend(chartered.contains(&content).then_some((content, stance)));
         }
         objects.spreader.follow(&stances);

@@ -63,18 +63,6 @@ impl Ferry {
         self.shortfall.map(|(word, _)| word.first_missing.into())
     }
 
-    /// At most so many parts, with those by which they are checked.
-    pub fn load(&self, most: u64, layout: &Layout) -> Ranges {
-        let mut load = Ranges::default();
-        for part in self.first_part().into_iter().flat_map(|first| first..layout.parts()) {
-            if load.count() + lineage_of(part).filter(|&part| !load.contains(part)).count() as u64 > most {
-                break;
-            }
-            lineage_of(part).for_each(|part| load.insert_one(part));
-        }
-        load
-    }
-
     pub fn announce(&mut self, contacts: &Contacts, mut tell: impl FnMut(NodeId, KeepingTalk)) {
         for &peer in contacts.keys() {
             let word = self.shortfall.filter(|(_, from)| *from != peer).map(|(word, _)| word);
@@ -87,4 +75,16 @@ impl Ferry {
     pub fn retire(&mut self, mut tell: impl FnMut(NodeId, KeepingTalk)) {
         std::mem::take(&mut self.told).into_keys().for_each(|peer| tell(peer, KeepingTalk::HasRoom));
     }
+}
+
+/// At most so many parts, with those by which they are checked.
+pub fn load(first: u64, most: u64, layout: &Layout) -> Ranges {
+    let mut load = Ranges::default();
+    for part in first..layout.parts() {
+        if load.count() + lineage_of(part).filter(|&part| !load.contains(part)).count() as u64 > most {
+            break;
+        }
+        lineage_of(part).for_each(|part| load.insert_one(part));
+    }
+    load
 }

@@ -98,9 +98,10 @@ impl Spreader {
         self.transfers.get(&content.short_name()).is_some_and(Transfer::has_whole_neighbour)
     }
 
-    /// The objects that a neighbour has needed, and of which no whole copy was in reach at the last planning.
-    pub fn sought(&self) -> impl Iterator<Item = Content> {
-        self.transfers.values().filter(|one| one.is_sought()).map(|one| one.layout.content)
+    /// The objects that a neighbour has needed, and of which no whole copy was in reach at the last planning. One that is
+    /// ferried comes with the first part of its next load.
+    pub fn sought(&self) -> impl Iterator<Item = (Content, Option<u64>)> {
+        self.transfers.values().filter(|one| one.is_sought()).map(|one| (one.layout.content, one.load_from()))
     }
 
     /// The neighbour that has said that it has another second disk.

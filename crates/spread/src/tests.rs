@@ -67,7 +67,14 @@ impl Field {
         nodes[0].1.0.extend(object.parts().map(|(part, bytes)| (part, bytes.to_vec())));
         let stances = [(
             object.layout.content,
-            Stance { interest: Interest::Needed, has_room: true, is_lasting: true, load_parts: 0, guards_for: None },
+            Stance {
+                interest: Interest::Needed,
+                has_room: true,
+                is_lasting: true,
+                load_parts: 0,
+                load_from: None,
+                guards_for: None,
+            },
         )]
         .into();
         nodes.iter_mut().for_each(|(spreader, _)| spreader.follow(&stances));

@@ -6,7 +6,7 @@ use embermesh_bundle::{Instant, NodeId, Ranges};
 use embermesh_wire::object::{Content, KeepingTalk, PartTalk, Stock, Symbols};
 
 use crate::customers::Customers;
-use crate::ferry::Ferry;
+use crate::ferry::{self, Ferry};
 use crate::guards::Guards;
 use crate::intake::Intake;
 use crate::layout::{Layout, lineage_of};
@@ -185,6 +185,10 @@ impl Transfer {
         self.is_in_demand && self.way.remoteness.is_none()
     }
 
+    pub fn load_from(&self) -> Option<u64> {
+        self.ferry.first_part().or(self.stance.load_from).filter(|_| self.stance.load_parts > 0)
+    }
+
     pub fn in_stock(&self) -> Ranges {
         self.held.union(&self.passing.keys().copied().collect())
     }
@@ -207,8 +211,7 @@ impl Transfer {
         let (missing, parts) = (self.layout.all().without(&self.held), self.held.count() as u32);
         self.choose_load();
         // To those for whom it ferries, it is as good as a node that also has all that they have.
-        let of_use =
-            missing.without(&(0..self.ferry.first_part().filter(|_| !self.load.is_empty()).unwrap_or(0)).into());
+        let of_use = missing.without(&(0..self.load_from().unwrap_or(0)).into());
         let first_missing = of_use.first().unwrap_or(self.layout.parts()) as u32;
         let mut choose_at = None;
         match missing.is_empty() {
@@ -246,7 +249,8 @@ impl Transfer {
             }
             _ => None,
         }));
-        self.load = self.ferry.load(self.stance.load_parts, &self.layout);
+        self.load =
+            self.load_from().map(|first| ferry::load(first, self.stance.load_parts, &self.layout)).unwrap_or_default();
     }
 
     fn speak_of_keeping(&mut self, contacts: &Contacts, mut tell: impl FnMut(NodeId, KeepingTalk)) {

@@ -36,6 +36,8 @@ pub struct Stance {
     pub has_room: bool,
     /// It then stores up to so many for those who are cut off.
     pub load_parts: u64,
+    /// Where they last needed a load to begin, which may have been before a restart.
+    pub load_from: Option<u64>,
     /// The issuer for which it is a second disk, or would be unless relieved.
     pub guards_for: Option<(NodeId, Burden)>,
     /// What it has is on its disk and is never evicted, so a whole copy counts as a second disk.

@@ -77,7 +77,7 @@ impl Curator<'_> {
         match DetourTalk::from_bytes(&message.body) {
             Ok(DetourTalk::Plea { content, parts }) if serves(from, content, &self.objects.charters, common) => {
                 if !is_whole(&common.vault.objects, content) {
-                    self.objects.demands.note(content, &mut common.vault);
+                    self.objects.demands.note(content, None, &mut common.vault);
                     self.objects.review_soon();
                 }
                 // What is on its way may be just what the plea lacked.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_api::Outcome::Delivered;
 use embermesh_api::{Group, Quarantined, Reply, Request};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_bundle::{Class, MessageId, NodeId, pieces_in};
+use embermesh_bundle::{Class, MessageId, NodeId, Role, pieces_in};
 use embermesh_trust::{Authority, Ruling};
 
 use super::keys::{revocation, rotate};
@@ -483,8 +483,18 @@ fn a_cancelled_file_does_not_come_through_a_mirror_after_its_issuer_is_restored(
 
 #[test]
 fn a_member_behind_an_old_relay_gets_it_from_a_second_disk_after_its_issuer_has_burnt() {
+    burn_the_issuer_behind_an_old_relay(Post);
+}
+
+#[test]
+#[should_panic(expected = "the file has not come")]
+fn a_member_behind_an_old_relay_needs_no_other_post_for_that() {
+    burn_the_issuer_behind_an_old_relay(Sensor);
+}
+
+fn burn_the_issuer_behind_an_old_relay(bystander: Role) {
     let (roles, links) =
-        ([Post, Sensor, Sensor, Sensor, Sensor, Sensor, Post], [(1, 2), (2, 6), (6, 7), (6, 3), (3, 4)]);
+        ([Post, Sensor, Sensor, Sensor, Sensor, Sensor, bystander], [(1, 2), (2, 6), (6, 7), (6, 3), (3, 4)]);
     let mut mesh = Mesh::of(Authority::from_seed([7; 32]).admitting_old_releases(), &roles, &links, &[]);
     mesh.run_for(60);
     MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), true));
@@ -499,5 +509,39 @@ fn a_member_behind_an_old_relay_gets_it_from_a_second_disk_after_its_issuer_has_
         }
         mesh.run_for(1);
     }
-    assert!(stored(&mut mesh, 3) == 0 && mesh.bodies(4) == [file(SHORT)]);
+    assert!(stored(&mut mesh, 3) == 0 && mesh.bodies(4) == [file(SHORT)], "the file has not come");
+}
+
+#[test]
+fn a_small_drone_remembers_through_a_restart_which_load_is_next() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Drone, Sensor, Sensor], &[(4, 5)], &[(3, 500_000)]);
+    send(&mut mesh, LONG);
+    for _ in 0..7 {
+        [1, 4].into_iter().for_each(|node| call_at(&mut mesh, node));
+        mesh.start(3);
+    }
+    assert_eq!(MEMBERS.map(|member| mesh.hosts[&member].inbox.len()), [1; 2]);
+}
+
+#[test]
+#[should_panic(expected = "it carries no loads")]
+fn a_drone_that_is_a_member_and_too_small_for_it_brings_it_to_the_others() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Drone, Sensor], &[], &[(3, 500_000)]);
+    send_to(&mut mesh, 1, &[3, 4], LONG);
+    [1, 4].repeat(7).into_iter().for_each(|node| call_at(&mut mesh, node));
+    assert_eq!(mesh.hosts[&4].inbox.len(), 1, "it carries no loads");
+}
+
+#[test]
+#[should_panic(expected = "both guard the first")]
+fn a_file_whose_issuer_is_away_keeps_no_later_one_from_both_its_second_disks() {
+    let (roles, links) = ([Post, Sensor, Sensor, Sensor, Post], [(1, 2), (1, 3), (5, 2), (5, 3)]);
+    let mut mesh = Mesh::with_caps(&roles, &links, &[(2, 1_000_000), (3, 1_000_000)]);
+    send_to(&mut mesh, 1, &[2, 3, 4], 300_000);
+    mesh.run_for(60);
+    [2, 3].into_iter().for_each(|node| mesh.cut(1, node));
+    mesh.run_for(300);
+    let ids = send_to(&mut mesh, 5, &[2, 3], 450_000);
+    mesh.run_for(120);
+    assert!(ids.iter().any(|&id| mesh.outcomes(id) == [Delivered]), "both guard the first");
 }
