@@ -14,8 +14,8 @@ tenth of the relay's store. Loads in blind rotation need no word from the member
 **Test.** `a_drone_that_is_too_small_for_it_brings_it_to_two_islands_in_loads` and `it_crosses_several_small_relays_whose_links_are_up_by_turns`, in
 `crates/node/src/tests/objects.rs`. Both failed before the fix. Also the script of this name.
 
-**Cost.** A load takes half of the room that is free for spare objects: 148 kB of a store of 500 kB. The first trip only learns of the need, and so does the
-first after a restart.
+**Cost.** A load takes half of the room that is free for spare objects: 148 kB of a store of 500 kB. The first trip only learns of the need. The note of a
+need gains the start of the next load, or a drone that restarts on every way back would carry nothing.
 
-**Left as it is.** The shortfall is not saved, so a relay that restarts on every way back carries nothing. A member that is too small for its own file
-carries no loads either, since the parts of a claimed object cannot be evicted. Neither has a test.
+**Left as it is.** A member that is too small for its own file carries no loads, since the parts of a claimed object cannot be evicted. Its test is
+expected to fail.

@@ -114,7 +114,7 @@ impl Field {
                     let (spreader, disk) = &mut self.nodes[to.0 as usize];
                     spreader.hear_symbols(Some(id(node)), &symbols, disk);
                 }
-                Output::WakeCasts(_) | Output::ExpectCasts(..) | Output::Rejected => {}
+                Output::TellOfKeeping(..) | Output::WakeCasts(_) | Output::ExpectCasts(..) | Output::Rejected => {}
             }
         }
         let (spreader, disk) = &mut self.nodes[node];
