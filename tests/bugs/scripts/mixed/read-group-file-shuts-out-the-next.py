@@ -9,15 +9,19 @@ do (node/src/objects.rs, review_tenures). With CONTROL=1 the third member is in 
 from kit import *
 
 small = {1: "[post]", 2: "storage_bytes = 1000000", 3: "storage_bytes = 1000000"}
-wires, post, member, *_ = fleet(["post", "sensor", "sensor", "sensor", "truck"], [(1, n) for n in (2, 3, 4, 5)], settings=small)
+wires, post, member, *_ = fleet(
+    ["post", "sensor", "sensor", "sensor", "truck"], [(1, n) for n in (2, 3, 4, 5)], settings=small
+)
 [node.follow() for node in nodes], [wires.join(1, n) for n in (2, 3, 4, 5)]
 time.sleep(3)
 CONTROL or wires.cut(1, 4)
+
 
 def arrives(key, size, members):
     order = {"members": members, "key": key, "lifetime_s": 259200, "file": key, "base64": b64(os.urandom(size))}
     need("members" in post.call("/v1/post/orders", order), "the order was refused")
     return until(lambda: post.states(key)[2] == post.states(key)[3] == "delivered", 100)
+
 
 need(arrives("map", 300000, [2, 3, 4]), "the first file did not come")
 time.sleep(10)
