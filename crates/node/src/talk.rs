@@ -131,11 +131,10 @@ impl Talk {
         self.radios.extend(radio.map(|radio| (peer, radio)));
     }
 
-    /// How many times longer to wait for an answer on a modem, for the lack of free air. To ask again, or to suspect
+    /// How many times longer to wait for an answer, for the lack of free air. To ask again, or to suspect
     /// a neighbour, would only take more.
     pub fn crowding(&self, radio: usize) -> u32 {
-        let modem = self.allowances.get(radio).filter(|it| it.air.is_modem);
-        modem.map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
+        self.allowances.get(radio).map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
     }
 
     pub fn radio_to(&self, peer: NodeId) -> Option<usize> {

@@ -326,14 +326,14 @@ impl Radio {
 
     /// Whether frames are worth saving at the price of some delay. That adds up along a path, and only among carriers are paths
     /// short and the talk that keeps them heavy. A slow radio spaces its probes and acknowledgements widely anyway.
+    /// But on any channel that a crowd has filled, its queues cost more time than that.
     pub fn is_contested(&self, now: Instant) -> bool {
         let has_carriers = self.beacons.hubs[1] > 0 || self.role.is_carrier();
         // The hub of a throng takes its queues for its own doing, and so makes no cuts.
         let is_busy_hub = || self.crowd > THRONG && self.airtime.load(now, Duration::from_secs(1)) > BUSY_HUB_FROM;
-        has_carriers
-            && !self.channel.is_slow()
-            && self.crowd.max(self.beacons.largest_crowd(now)) > FEW
-            && (self.airtime.governor.has_cut_within(now, CONTESTED_FOR) || is_busy_hub())
+        let has_queued = || self.airtime.governor.has_cut_within(now, CONTESTED_FOR) || is_busy_hub();
+        self.crowd.max(self.beacons.largest_crowd(now)) > FEW
+            && (self.is_held_back(now) || has_carriers && !self.channel.is_slow() && has_queued())
     }
 
     /// How many contend for the channel, or none if it is not known to be full. Where a node hears only a few, most

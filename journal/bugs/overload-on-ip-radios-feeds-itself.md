@@ -1,0 +1,29 @@
+# Partly open: an overload on IP radios feeds itself
+
+**Found by** the search of overloads, in seeds 2000007014, 2000007015 and 2271000013 among others.
+
+**Showed as** meshes of 120 nodes or more on one slow channel that stayed full for minutes after the overload, or for good.
+
+**Cause.** In 200 s of seed 2271000013, nodes sent 70,000 datagrams for about 26,000 records, most of them routing. They suspected 120 honest neighbours because receipts were late, and each suspicion brought retractions and lookups.
+
+**Fix.** Two rules that were kept to other meshes now hold here too. The waits for an answer stretch as the free air shrinks, as on modems. A crowd that holds a radio back makes it *contested*, so that records share frames and acknowledgements wait for a ride.
+
+Each cell has the messages that missed the minute, and those that never arrived.
+
+| seed | before | longer waits alone | fewer frames alone | both, as chosen |
+| --- | --- | --- | --- | --- |
+| 2000007014 | 116, 0 | 88, 0 | 98, 0 | none |
+| 2000007015 | 17, 0 | 9, 0 | 25, 0 | none |
+| 2271000055 | 22, 0 | 2, 0 | none | none |
+| 2271000013 | 98, 86 | 95, 54 | 92, 74 | 96, 39 |
+| 2399000002, not tuned on | 83, 82 | | | 69, 0 |
+
+**Test.** The first two seeds are in the range of overloads that `tests/bugs/test_search.py` plays, and are no longer excused.
+
+**What failed.** The second rule first held for any radio that was held back, in a crowd or not, and the third column is of that form. With it 2271000013 delivered everything, and 2 of 24 unused seeds failed in place of 3. But among six nodes a second copy then took 34 s, and two tests of custody failed.
+Stretching the waits only below a fifth of free air lost most of the gain. Dropping the tables of sensors, or pacing lookups as on modems, made some seeds worse.
+
+**Cost.** On a full channel, a relay that discards messages can take up to eight times as long to be suspected. With the first form of the rule, one seed of `copy-pressure` had 290 late readings in place of 223, which is within chance.
+On one of `heal-storm`, the p99 over the floor went from 10 to 13 s for tasks, and from 54 to 51 s for readings.
+
+**Still open.** Seed 2000007019, with 300 nodes at 50 kbit/s, never recovers. `copy-pressure` still misses the 30 s, and [the arithmetic](../copy-pressure-together.md) does not excuse it: its backlog needs about 53 s of the post's air, and the promise allows 90.
