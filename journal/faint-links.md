@@ -38,4 +38,4 @@ Each neighbour that is heard takes about 60 more bytes of memory. Overheard head
 
 ## What is left
 
-Seed 135 still counts as a collapse. Its order to 112 sensors along 13 hops at 10% takes about 460 s, from 790. A carrier's links are not judged, and nor is the direction away from the listener.
+Seed 135 has little margin. Its order to 112 sensors along 13 hops at 10% took 790 s, and 460 before the last two rules. Nearly all of it now arrives within five minutes. A carrier's links are not judged, and nor is the direction away from the listener.

@@ -29,6 +29,18 @@ The switches are in [a patch](../experiments/faint-links-and-hidden-crowds.patch
 
 The last rule of the first table is in none of those rows. Alone, it took its mesh from 1,392 readings of 1,440 to all.
 
+## On seeds that were not tuned on
+
+These are from 60,001 on, with [the prices of faint links](faint-links.md) too. The run was stopped by the clock, so the few that were under way are not counted, and they may be the harder ones.
+The earlier rate was 5 collapses in 350, so this sample is too small to show that they have ended.
+
+| generator | kept | late | a saturated radio | collapse |
+| --- | --- | --- | --- | --- |
+| `light.py` | 104 | 37 | 2 | 0 |
+| `carried.py` | 39 | 8 | 0 | 0 |
+
+The two are `l60016` and `l60033`, both at 3 kbit/s. The first fails alike without these changes, and the second was not compared.
+
 ## What failed
 
 None of these gained more than chance: waits that grow with the load times the hidden rivals, a random wait before the first try, wider spreads of calls, a budget four times as tight, no calls to sensors while a post is being called, and no data on replies meanwhile.

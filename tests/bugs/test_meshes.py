@@ -24,12 +24,12 @@ MENDED = {
     "a slope with faint links is given an order": ("light", 6035, 2200),
     "the post of a hidden crowd on LoRa restarts": ("light", 30101, 1000),
     "a task waits behind a sensor's talk": ("light", 20121, 1200),
+    "an order crosses links that pass only short frames": ("light", 135, 4000),
     "a drone is drowned before it can count": ("carried", 61, 6000),
     "sensors are first heard late": ("carried", 87, 620),
 }
 # The generator, its seed, its verdict, and what may break besides the 30 s. Every message still arrives.
 OPEN = {
-    "an order crosses links that pass only short frames": ("light", 135, "COLLAPSE", "no receipt on a connected path"),
     "a crowd that sleeps starts together": ("light", 391, "BROKEN", "radio saturated (nodes)"),
     "a hidden crowd on LoRa restarts and speaks together": ("light", 41497, "COLLAPSE", None),
 }
