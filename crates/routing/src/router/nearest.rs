@@ -165,7 +165,7 @@ mod tests {
     fn a_class_keeps_to_a_stalled_post_if_the_way_to_the_other_bars_it() {
         let mut sensor = Router::new(NodeId(11), Role::Sensor, 0);
         for (post, bar) in [(1, Bar::Nothing), (2, Bar::Readings)] {
-            sensor.meet_behind(bar, NodeId(post), Role::Post, 100);
+            sensor.meet_behind(cost::Terms { bar, ..Default::default() }, NodeId(post), Role::Post, 100);
             hear_of(&mut sensor, post, post, Distance { serial: Serial::default(), cost: 0 });
         }
         sensor.hear(NodeId(1), Gossip::Stalled(vec![NodeId(1)]), Instant::ZERO);
