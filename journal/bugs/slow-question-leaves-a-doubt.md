@@ -16,6 +16,9 @@ The source then asks again, as it does about anything unanswered, and a quicker 
 
 **Test.** `a_question_that_seems_slow_on_its_way_leaves_nothing_new_in_doubt`. A first test paused the destination while the question came, and passed without the fix too.
 
+**Wrong guesses.** At first any time on the way counted, as in the table. In seed 850001356 a link has a delay of 1 s and a task is only 0.8 s newer than the loss, so its source asked in vain for five minutes.
+Putting off only four answers mended that seed, but brought back all ten failures of 860002503. So the first 3 s on the way now do not count.
+
 **Cost.** Where every question is that slow, `in_doubt` comes five questions later, which is about five minutes on a connected path.
 
 **What is left.** The case `reading-in-doubt-behind-a-slow-backlog` is hardly changed: it has such a doubt at 4 timings of 100, against 5.

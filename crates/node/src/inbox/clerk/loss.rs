@@ -14,6 +14,9 @@ use crate::flow::Held;
 use crate::inbox::books::milestone::MilestoneNote;
 use crate::inbox::books::record::Recall;
 
+/// Every question can seem this slow on a link with a delay of a second, so asking again would gain nothing.
+const PROMPT_MS: u64 = 3000;
+
 impl Clerk<'_> {
     /// The stamp by which to judge whether a message came before a loss. A captured relay can make one that was delivered
     /// look new, but cannot change the date under its seal.
@@ -151,12 +154,13 @@ impl Clerk<'_> {
         }
     }
 
-    /// Whether what may predate the loss would be shown to be newer, had its `stamp` taken no time to come.
+    /// Whether what may predate the loss would be shown to be newer, had its `stamp` come promptly.
     pub fn is_doubted_for_slowness(&self, stamp: Stamp, earlier_s: u32) -> bool {
         self.books.lost_at().is_some_and(|lost_at| {
             let (loss, message) = self.io.clock.ages_together(lost_at, stamp);
             let message = message.plus(u64::from(earlier_s) * 1000);
-            !loss.is_surely_older_than(message) && loss.is_surely_older_than(Age { most: message.least, ..message })
+            let if_prompt = Age { most: message.least.saturating_add(PROMPT_MS), ..message };
+            !loss.is_surely_older_than(message) && loss.is_surely_older_than(if_prompt)
         })
     }
 
