@@ -44,6 +44,7 @@ impl Outlook<'_> {
         let recent =
             passed.filter(|it| !is_next_hop || !(it.pieces.is_empty() || self.has_come(it.at + PASSED_ON_AGAIN_AFTER)));
         let mut pieces = self.flow.mirrorable().without(&self.flow.too_old);
+        self.flow.relay.others_receipt.iter().for_each(|notice| pieces.subtract(&notice.0.tally.delivered));
         // A carrier that has handed them to this post takes them up again when it leaves.
         exchange.filter(|_| !is_next_hop).into_iter().for_each(|exchange| pieces.subtract(&exchange.precedes));
         recent.into_iter().for_each(|passed| pieces.subtract(&passed.pieces.without(&relayed(self.id, self.flow))));

@@ -126,6 +126,11 @@ impl Taker<'_> {
             let onward = any_post::follow_relayed(self.common.flow_mut(id), &mut query);
             self.common.tell_all(id, onward);
         }
+        if let Some(notice) = self.common.flow_mut(id).relay.others_receipt.clone()
+            && !query.pieces.extract(&notice.0.tally.delivered).is_empty()
+        {
+            self.herald().send_notice(from, notice);
+        }
         let here = self.already_here(id);
         if let Some(pending) = self.pending(&query, &query.pieces.without(&here)) {
             query.pieces.subtract(&pending.stored.union(&pending.no_room));

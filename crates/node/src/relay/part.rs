@@ -7,8 +7,8 @@
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
 use embermesh_vault::{NoteSlot, Vault};
-use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
+use embermesh_wire::{Purpose, SharedNotice};
 
 use super::exchange::Exchange;
 use super::patience::NextReceipt;
@@ -69,6 +69,8 @@ pub struct RelayPart {
     pub(super) attested: DatedRanges,
     /// The part of a file that is attested, and so is sent nowhere unless a query shows that it is wanted.
     pub(super) at_destination: Ranges,
+    /// Another post's, for bodies that this one keeps for its application.
+    pub(super) others_receipt: Option<SharedNotice>,
     pub(super) receipt: NextReceipt,
     pub(super) stall: Option<Stall>,
     pub(super) query_timers: QueryTimers,

@@ -227,13 +227,28 @@ fn an_added_post_remembers_that_a_founder_knows_of_it() {
 }
 
 #[test]
-fn a_large_file_in_a_dead_applications_page_leaves_once_another_post_has_delivered_it() {
-    let mut mesh = Mesh::new(&[Post, Post, Sensor], &[(3, 1), (1, 2)]);
-    mesh.run_for(10);
-    mesh.set_application_stuck(1, true);
-    let id = mesh.send(3, ANY, Bulk, &[b'7'; 100_000]);
-    mesh.run_for(120);
-    assert_eq!((mesh.outcomes(id), mesh.owes(1, id)), (vec![Outcome::Delivered], false));
+fn a_large_file_stays_for_a_slow_application_and_another_posts_receipt_passes_it() {
+    for is_source_away in [false, true] {
+        let mut mesh = Mesh::new(&[Post, Post, Sensor], &[(3, 1), (1, 2)]);
+        mesh.run_for(10);
+        mesh.set_application_stuck(1, true);
+        let id = mesh.send(3, ANY, Bulk, &[b'7'; 100_000]);
+        mesh.run_for(30);
+        if is_source_away {
+            mesh.cut(3, 1);
+            mesh.run_for(120);
+            mesh.connect(3, 1);
+        }
+        mesh.run_for(90);
+        assert_eq!(mesh.outcomes(id), [Outcome::Delivered], "away: {is_source_away}");
+        mesh.count_sent(1, "Offer");
+        mesh.run_for(1000);
+        assert!(mesh.count_sent(1, "Offer") < 5);
+        assert_eq!(mesh.core(1).destination().read_body(id, 99_999, 1).unwrap(), b"7");
+        mesh.set_application_stuck(1, false);
+        mesh.run_for(30);
+        assert!(!mesh.owes(1, id));
+    }
 }
 
 #[test]

@@ -110,11 +110,9 @@ impl Desk {
     pub fn mark_delivered_elsewhere(&mut self, clerk: &mut Clerk, id: FlowId, delivered: &Ranges) {
         let Some(flow) = clerk.io.flows.get(&id) else { return };
         let mut messages = clerk.messages_among(id, &flow.sendable().intersection(delivered));
-        // The application fetches a large body after its page.
-        let is_idle = self.fetches_until <= clerk.io.now();
+        // The application fetches a large body after its page, and may take as long as it likes.
         messages.retain(|one| {
-            is_idle
-                || (one.end - one.start) * PIECE_BYTES as u64 <= MAX_INLINE_BYTES
+            (one.end - one.start) * PIECE_BYTES as u64 <= MAX_INLINE_BYTES
                 || !clerk.served_in(id).contains(one.start)
         });
         let pieces: Ranges = messages.into_iter().collect();

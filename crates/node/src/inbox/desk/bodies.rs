@@ -15,8 +15,6 @@ use super::Desk;
 use crate::inbox::clerk::Clerk;
 
 pub const MOST_PAGE_BYTES: u64 = 2 << 20;
-/// A live application asks for the next part of a body well within this.
-pub(super) const FETCHES_APART: Duration = Duration::from_secs(45);
 
 /// A message's length, its hops, any health that it carries, its sealed date or zero, any name, and its prior age.
 pub type About = (u64, u8, Option<Box<Health>>, u32, Option<String>, Duration);
@@ -34,9 +32,6 @@ impl Desk {
         let open = flow
             .filter(|flow| has_entry || flow.destination.in_doubt.contains(id.seq))
             .and_then(|flow| flow.get(id.seq));
-        if open.is_some() {
-            self.fetches_until = clerk.io.now() + FETCHES_APART;
-        }
         let first = open.or(clerk.books.retained.get(id.flow, id.seq)).filter(|held| held.is_first);
         let first = *first.ok_or(Refusal::UnknownMessage)?;
         if let Some(content) = clerk.io.vault.objects.stub_in(first.record).map(|stub| stub.content) {

@@ -8,7 +8,7 @@ mod serve;
 mod watch;
 mod withdraw;
 
-use embermesh_bundle::{Class, Instant};
+use embermesh_bundle::Class;
 use embermesh_vault::NoteSlot;
 
 use super::books::watched::Requeued;
@@ -22,8 +22,6 @@ pub struct Desk {
     shown_end: u64,
     /// How many messages of each class the owner has acknowledged in this start.
     pub delivered: [u64; Class::ALL.len()],
-    /// Until then the application may be fetching the large bodies of its page.
-    fetches_until: Instant,
 }
 
 impl Desk {

@@ -10,7 +10,7 @@ use embermesh_api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Rea
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::Desk;
-use super::bodies::{FETCHES_APART, MOST_PAGE_BYTES};
+use super::bodies::MOST_PAGE_BYTES;
 use crate::flow::flows_to;
 use crate::inbox::clerk::Clerk;
 
@@ -186,7 +186,6 @@ impl Desk {
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
         let page = clerk.books.log.page(items, clerk.io.now())?;
         self.shown_end = self.shown_end.max(page_end);
-        self.fetches_until = clerk.io.now() + FETCHES_APART;
         clerk.hand_over(page, served_end)
     }
 
