@@ -1,6 +1,6 @@
 //! Which nodes are the ends of a flow, and under which keys. Every post is the destination of a flow for any post.
 
-use embermesh_bundle::{Class, FlowId, NodeId, Role};
+use embermesh_bundle::{Class, FlowId, NodeId};
 use embermesh_trust::{Certificate, Credentials};
 use embermesh_wire::piece::Head;
 
@@ -42,20 +42,6 @@ impl Keyring {
         if flow.is_for_any_post() { self.other_posts() } else { vec![flow.destination] }
     }
 
-    /// If this post was added to the fleet, the posts that the fleet began with, and that are not revoked.
-    pub fn founders_before_me(&self) -> Vec<NodeId> {
-        let was_added = |post| self.announced.generations(post).any(|one| one.generation == 0);
-        if self.me().role != Role::Post || !was_added(self.me().node) {
-            return Vec::new();
-        }
-        self.other_posts().into_iter().filter(|&post| !was_added(post)).collect()
-    }
-
-    /// Whether this post's credentials list `node`. If not, that node's own are newer, and list this post.
-    pub fn was_enrolled_after(&self, node: NodeId) -> bool {
-        self.credentials.roster().get(node).is_some()
-    }
-
     /// Whether this post has heard of a later joint key than its credentials have.
     pub fn lacks_joint_key(&self) -> bool {
         let own = self.credentials.as_any_post().map(|joint| joint.certificate().generation);
@@ -86,7 +72,7 @@ impl Keyring {
 mod tests {
     use std::sync::Arc;
 
-    use embermesh_bundle::{Epoch, Wire};
+    use embermesh_bundle::{Epoch, Role, Wire};
     use embermesh_trust::Authority;
     use embermesh_wire::{SharedNotice, Tally};
 

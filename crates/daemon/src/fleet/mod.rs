@@ -138,11 +138,10 @@ impl Fleet {
             false => Changes::default(),
         };
         let member = self.member(node)?;
-        // An announcement of first keys would make a founding post pass for one that was added.
-        if member.generation > 0 || member.role != Role::Post {
-            // An earlier try may have saved the list and been cut short, or this folder may be from a backup.
-            let announcement = self.write_decree(Ruling::Announce(self.certify(&member, member.generation)))?;
-            changes.announcements = Vec::from_iter((member.generation > 0).then_some(announcement));
+        // An earlier try may have saved the list and been cut short, or this folder may be from a backup.
+        let announcement = self.write_decree(Ruling::Announce(self.certify(&member, member.generation)))?;
+        if member.generation > 0 {
+            changes.announcements = vec![announcement];
         }
         self.write_identity(&member, &self.register(&self.members)?)?;
         self.write_settings(node)?;
@@ -283,20 +282,11 @@ impl Fleet {
         let mut decrees = revocations.clone();
         if let Some(joint) = &self.joint {
             credentials = self.authority.give_joint_key(&credentials, joint.generation);
-            if member.role == Role::Post {
-                // The sources of messages for any post must hear that it is to be asked. And it must be able to tell the
-                // posts that were added from the founders, whom every source knows.
-                let first_keys = credentials.posts().filter_map(|post| match self.members.get(&post) {
-                    Some(listed) => Some(self.certify(listed, 0)),
-                    None => credentials.roster().get(post).cloned(),
-                });
-                for keys in first_keys.chain((member.generation > 0).then(|| self.certify(member, member.generation))) {
-                    let is_added_now = !self.members.is_empty() && !self.members.contains_key(&keys.node);
-                    let announcement = Ruling::Announce(keys);
-                    if is_added_now || self.path_of(&announcement).exists() {
-                        decrees.push(self.authority.decree(announcement));
-                    }
-                }
+            // It delivers messages for any post from its first start, so their sources must hear that it is to be asked.
+            let announcement = Ruling::Announce(self.certify(member, member.generation));
+            let is_added_now = !self.members.is_empty() && !self.members.contains_key(&member.node);
+            if member.role == Role::Post && (is_added_now || self.path_of(&announcement).exists()) {
+                decrees.push(self.authority.decree(announcement));
             }
         }
         credentials.with_decrees(decrees).save(&folder.join(names.credentials))?;

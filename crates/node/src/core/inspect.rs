@@ -240,9 +240,6 @@ impl Core {
                 Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
                 _ if !is_whole => "the rest of its pieces",
                 _ if !self.parts.inbox.log().is_open() => "the application's first read since this node started",
-                _ if self.parts.inbox.newcomer.withholds(id.flow, &self.common.keyring) => {
-                    "word that its source or a founding post knows of this post, or the revocation of those posts"
-                }
                 _ if id.flow.class == Class::Task => "an earlier task from the same issuer, or that issuer's word",
                 _ => "a neighbour to confirm the time",
             };

@@ -380,7 +380,6 @@ impl Core {
             AnyNote::Placeholder(_) | AnyNote::Grace(_) => self.common.vault.erase(slot),
             AnyNote::Decree(DecreeNote(decree)) => self.registrar().recover_decree(*decree, slot, false),
             AnyNote::Published(PublishedNote(decree)) => self.registrar().recover_decree(*decree, slot, true),
-            AnyNote::Known(_) => self.parts.inbox.newcomer.recover(),
             AnyNote::Generation(GenerationNote(generation)) => self.registrar().recover_generation(generation, slot),
             AnyNote::RevokedKeys(page) => self.registrar().recover_revoked_keys(page, slot),
             AnyNote::RevocationPage(RevocationPageNote(page)) => self.registrar().recover_page(*page, slot),

@@ -98,7 +98,6 @@ impl Timer {
                 core.relaying().holder().check_on_partners();
                 core.relaying().holder().adopt_orphans();
                 core.destination().review_stranded();
-                core.destination().ask_founders();
                 let is_stalled = core.destination().review_standstill();
                 core.common.router.set_stalled(is_stalled);
                 core.relaying().do_chores();

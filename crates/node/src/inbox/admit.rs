@@ -5,7 +5,7 @@ use embermesh_clock::Age;
 use embermesh_keyring::{Unproven, is_readable};
 use embermesh_vault::NoRoom;
 use embermesh_wire::Reason;
-use embermesh_wire::piece::{Piece, SealKind};
+use embermesh_wire::piece::Piece;
 
 use super::border::Destination;
 use super::clerk::quota::largest_of;
@@ -39,9 +39,6 @@ impl Destination<'_> {
     /// Checks a piece that has reached its destination, before it is stored.
     pub fn check_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Unwelcome> {
         self.check_seal(id, piece)?;
-        if piece.head.seal == SealKind::Tag && !id.is_for_any_post() {
-            self.newcomer.hear_from(id.source, &mut self.clerk.io);
-        }
         let is_whole_file = id.class == Class::Bulk && piece.head.first.is_none() && piece.head.port().is_none();
         if piece.head.is_understood() && !is_readable(piece) || piece.head.object().is_some() && !is_whole_file {
             // Its source has sealed something that cannot be read, which would hold up the inbox.
@@ -131,10 +128,6 @@ impl Destination<'_> {
             self.clerk.expire_rest_of_skipped(id);
         }
         let waiting = self.clerk.waiting(id, usize::MAX);
-        if !waiting.is_empty() && self.newcomer.withholds(id, self.clerk.io.keyring) {
-            self.newcomer.ask_founders(&mut self.clerk);
-            return Some(self.newcomer.ask(id.source, &mut self.clerk));
-        }
         let had_entry = |seq| self.clerk.books.ledgers.get(&id).is_some_and(|ledger| ledger.withdrawn.contains(seq));
         let (old, new): (Vec<Held>, Vec<Held>) =
             waiting.into_iter().partition(|held| self.clerk.is_doubtful(id, held) && !had_entry(held.seq));

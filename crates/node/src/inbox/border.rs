@@ -17,7 +17,6 @@ use super::clerk::Clerk;
 use super::desk::Desk;
 use super::desk::bodies::About;
 use super::leftovers;
-use super::newcomer::Newcomer;
 use super::standstill::Standstill;
 use super::stranded::Strays;
 use super::turns::Turns;
@@ -35,13 +34,12 @@ pub struct Destination<'a> {
     pub(super) strays: &'a mut Strays,
     pub(super) unannounced: &'a mut Unannounced,
     pub(super) standstill: &'a mut Standstill,
-    pub(super) newcomer: &'a mut Newcomer,
 }
 
 impl<'a> Destination<'a> {
     pub fn new(inbox: &'a mut Inbox, io: Io<'a>, outbox: &'a mut dyn OutboxHandle) -> Self {
-        let Inbox { books, turns, desk, ports, strays, unannounced, standstill, newcomer } = inbox;
-        Self { clerk: Clerk::new(books, io, outbox), turns, desk, ports, strays, unannounced, standstill, newcomer }
+        let Inbox { books, turns, desk, ports, strays, unannounced, standstill } = inbox;
+        Self { clerk: Clerk::new(books, io, outbox), turns, desk, ports, strays, unannounced, standstill }
     }
 
     pub fn handle_timeout(&mut self) {
@@ -55,11 +53,7 @@ impl<'a> Destination<'a> {
 
     /// Returns whether this is a post that is stalled.
     pub fn review_standstill(&mut self) -> bool {
-        self.clerk.io.role == Role::Post && self.standstill.review(&self.clerk, self.desk.delivered, self.newcomer)
-    }
-
-    pub fn ask_founders(&mut self) {
-        self.newcomer.ask_founders(&mut self.clerk);
+        self.clerk.io.role == Role::Post && self.standstill.review(&self.clerk, self.desk.delivered)
     }
 
     /// A stalled post lets go of what another has delivered. With no room, a later notice says the same.

@@ -23,7 +23,6 @@ mod deferred;
 mod desk;
 mod evidence;
 mod leftovers;
-mod newcomer;
 pub mod part;
 mod ports;
 mod recollection;
@@ -54,7 +53,6 @@ use books::ledgers::Ledgers;
 use books::ports::Ports;
 use books::stalled::Stalled;
 use desk::Desk;
-use newcomer::Newcomer;
 use standstill::Standstill;
 use stranded::Strays;
 use turns::Turns;
@@ -68,7 +66,6 @@ pub use books::ledger::Announcement;
 pub use books::served::ServedNote;
 pub use border::Destination;
 pub use clerk::quota::largest_of;
-pub use newcomer::KnownNote;
 pub use recollection::ServedSoFar;
 pub use recover::InboxNote;
 pub use turns::SKIP_MARGIN_MS;
@@ -81,13 +78,12 @@ pub struct Inbox {
     strays: Strays,
     pub unannounced: Unannounced,
     pub standstill: Standstill,
-    pub newcomer: Newcomer,
 }
 
 impl Inbox {
     pub fn new(me: NodeId, epoch: Epoch) -> Self {
-        let (turns, desk, ports, strays, unannounced, standstill, newcomer) = Default::default();
-        Self { books: Books::new(me, epoch), turns, desk, ports, strays, unannounced, standstill, newcomer }
+        let (turns, desk, ports, strays, unannounced, standstill) = Default::default();
+        Self { books: Books::new(me, epoch), turns, desk, ports, strays, unannounced, standstill }
     }
 
     pub fn room(&self) -> &dyn InboxRoom {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Instant, NodeId};
 
 use super::clerk::Clerk;
-use super::newcomer::Newcomer;
 use crate::flow::{Flow, flows_to};
 
 /// An application restarts, and a burst drains, in less. It is looked at with the chores, so it takes two of their periods.
@@ -27,8 +26,8 @@ struct Unread {
 #[derive(Default)]
 pub struct Standstill {
     unread: [Unread; Class::ALL.len()],
-    /// Since when it has held one that it may not give to its application.
-    withheld_since: Option<Instant>,
+    /// Since when it has held one in doubt.
+    in_doubt_since: Option<Instant>,
     /// The first and the last of a series of refusals.
     refused: Option<(Instant, Instant)>,
     full_until: Instant,
@@ -49,14 +48,12 @@ impl Standstill {
     }
 
     /// Returns whether the post is stalled. Its application has acknowledged `delivered` messages of each class.
-    pub(super) fn review(&mut self, clerk: &Clerk, delivered: [u64; Class::ALL.len()], newcomer: &Newcomer) -> bool {
+    pub(super) fn review(&mut self, clerk: &Clerk, delivered: [u64; Class::ALL.len()]) -> bool {
         let (now, log) = (clerk.io.now(), &clerk.books.log);
         let flows = || clerk.io.flows.range(flows_to(NodeId::ANY_POST));
         let has_waiting = |flow: &Flow| flow.whole_messages(&flow.sendable()).next().is_some();
-        let withholds = flows().any(|(&id, flow)| {
-            !flow.destination.in_doubt.is_empty() || (has_waiting(flow) && newcomer.withholds(id, clerk.io.keyring))
-        });
-        self.withheld_since = withholds.then(|| self.withheld_since.unwrap_or(now));
+        let has_doubts = flows().any(|(_, flow)| !flow.destination.in_doubt.is_empty());
+        self.in_doubt_since = has_doubts.then(|| self.in_doubt_since.unwrap_or(now));
         let is_read_out = log.is_open() && log.unread() == 0;
         for (&class, unread) in Class::ALL.iter().zip(&mut self.unread) {
             let progress = (log.acknowledged(), delivered[class as usize]);
@@ -67,8 +64,8 @@ impl Standstill {
             }
         }
         // Stalling would only shut out what the others cannot deliver, and this post can.
-        let withheld_since = self.withheld_since.filter(|_| !clerk.io.mesh.router().are_others_stalled());
-        let mut waits = self.unread.iter().filter_map(|unread| unread.since).chain(withheld_since);
+        let in_doubt_since = self.in_doubt_since.filter(|_| !clerk.io.mesh.router().are_others_stalled());
+        let mut waits = self.unread.iter().filter_map(|unread| unread.since).chain(in_doubt_since);
         waits.any(|since| now - since >= STALLED_AFTER) || now < self.full_until || clerk.io.keyring.lacks_joint_key()
     }
 }

@@ -11,7 +11,7 @@ use crate::decrees::{
     DecreeNote, Dropped, GenerationNote, PublishedNote, RevocationPageNote, RevokedKeys, TurnedAwayNote,
 };
 use crate::flight_plan::FlightPlan;
-use crate::inbox::{InboxNote, KnownNote};
+use crate::inbox::InboxNote;
 use crate::log::LogNote;
 use crate::meters::MeterNote;
 use crate::objects::{CharterNote, DemandNote};
@@ -22,7 +22,6 @@ use crate::releases::UpgradedNote;
 note_kinds! {
     pub enum AnyNote {
         Inbox(InboxNote),
-        Known(KnownNote),
         Outbox(OutboxNote),
         Log(LogNote),
         Owner(OwnerNote),

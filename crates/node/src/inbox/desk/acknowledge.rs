@@ -112,8 +112,7 @@ impl Desk {
         let mut messages = clerk.messages_among(id, &flow.sendable().intersection(delivered));
         // The application fetches a large body after its page, and may take as long as it likes.
         messages.retain(|one| {
-            (one.end - one.start) * PIECE_BYTES as u64 <= MAX_INLINE_BYTES
-                || !clerk.served_in(id).contains(one.start)
+            (one.end - one.start) * PIECE_BYTES as u64 <= MAX_INLINE_BYTES || !clerk.served_in(id).contains(one.start)
         });
         let pieces: Ranges = messages.into_iter().collect();
         if !pieces.is_empty() && self.record_delivery(clerk, id, &pieces).is_ok() {
