@@ -424,3 +424,12 @@ A model that had written none of these read them.
 | The audit names a task that is given up behind a later retry | The audit is as strict. The expected failure on modems is looser by that one bug, which 0.5.0 has too. The reader saw that the name did not require the task to end after the retry, and it now does. |
 | `install()` in `test_held_tasks.py` waits for the report | No assertion changed. The tests no longer kill the post before a receipt is synced, when `delivered` can briefly go back to `accepted`. |
 | The cases for 0.5.0 in both tests of upgrades | Older releases are checked as before. The gateway's case shows only that the spool opens, but on real processes each export left once. |
+
+## Stalled and added posts
+
+The fixes altered no earlier test. A model that had not written them then undid two, and changed their new tests. Nobody else has read those changes yet.
+
+| change | reason |
+| --- | --- |
+| Three tests of an added post's wait are gone, and the one of a false `expired` is expected to fail. | The wait [hid alerts](bugs/added-post-hides-a-carried-alert.md). |
+| The test of a dead application's file wants the body kept, where it wanted it gone. It wants the receipt within the same 120 s. | [A slow application needs the body](bugs/slow-application-loses-a-file-of-its-page.md). |

@@ -4,7 +4,8 @@ Testers showed six ways in which a message for [any post](any-post.md) reached n
 
 ## A post that was added
 
-A source cannot ask a post of which nobody has heard, and that post cannot tell a partition from a fire that took all the others. So either it waits, or `expired` can be false. It now waits.
+A source cannot ask a post of which nobody has heard, and that post cannot tell a partition from a fire that took all the others. So either it waits, or `expired` can be false. Waiting was built and then undone, because [it hid alerts](bugs/added-post-hides-a-carried-alert.md).
+The rest of this section describes that trial, which is `experiments/added-post-waits-until-known.patch`.
 
 | option | verdict |
 | --- | --- |
@@ -32,7 +33,7 @@ A fleet whose posts have no application would also copy all its readings to ever
 | routes | Each class has its own nearest post, among those whose way takes it. |
 | carriers | While only stalled posts are in reach, and some other post is not, holders give carriers copies. The stalled post gives them custody, which they hand back and take up again as they leave. |
 | room | A stalled post relays what does not fit, through an eighth of its store. Queries and notices follow. |
-| bodies | A served body is kept against another post's receipt only within 45 s of the application's last page or fetch. |
+| bodies | A served body stays until it is acknowledged, and another post's receipt passes it. [Dropping it after 45 s failed](bugs/slow-application-loses-a-file-of-its-page.md). |
 
 No record on the air changed. A 400 kB file crosses a post of 200 kB after 78 s, most of which is the wait for the stall. The post was sent 244 pieces for the file's 196.
 
