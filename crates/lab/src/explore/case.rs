@@ -138,6 +138,14 @@ pub enum Harm {
 }
 
 impl Case {
+    /// Gives the healed mesh more time to settle.
+    pub(super) fn prolong(&mut self, extra_s: f64) {
+        let contacts = self.workload.contacts.iter_mut().chain(&mut self.one_way);
+        contacts.filter(|it| it.end_s >= self.workload.duration_s).for_each(|contact| contact.end_s += extra_s);
+        self.workload.duration_s += extra_s;
+        self.settled_s += extra_s;
+    }
+
     fn workload_with_bodies(&self) -> Workload {
         let bodies = if self.is_packable { super::packing::bodies(&self.workload) } else { Default::default() };
         Workload { bodies, ..self.workload.clone() }

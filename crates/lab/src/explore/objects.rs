@@ -49,10 +49,7 @@ pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
             workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count: 1, every_s: 0.0, group });
         }
     }
-    let lasting = workload.contacts.iter_mut().chain(&mut case.one_way).filter(|it| it.end_s >= workload.duration_s);
-    lasting.for_each(|contact| contact.end_s += extra_s);
-    workload.duration_s += extra_s;
-    case.settled_s += extra_s;
+    case.prolong(extra_s);
     case.twists.sort_by(|one, other| one.0.total_cmp(&other.0));
     case
 }

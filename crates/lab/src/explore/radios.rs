@@ -1,6 +1,7 @@
 //! Cases whose nodes have a second radio of another kind, which may stay bad after the heal.
 
-use embermesh_node::Tuning;
+use embermesh_bundle::Bar;
+use embermesh_node::{Tariff, Tuning};
 use embermesh_workload::{Contact, Radio};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -10,6 +11,8 @@ use super::{Case, FIRST_MODEM};
 
 /// Each seed has so many of the other kind's to find one with a single radio in.
 const TRIES: u64 = 32;
+/// From here on the second radio is metered, and one node limits it. The free radio must keep every promise alone.
+const FIRST_TARIFF: u64 = super::FIRST_RADIOS + 400_000_000;
 
 /// A case on IP radios or on modems. Beside each of its links runs one that is sound, faint, deaf at one end, or missing.
 pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
@@ -26,6 +29,7 @@ pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
     ];
     // The traffic was drawn for the first radio, so a slower one must not take its place.
     let kinds = &kinds[..if case.workload.radios[0].collisions { 3 } else { 2 }];
+    let kinds = if seed < FIRST_TARIFF { kinds } else { &kinds[1..2] };
     let radio = case.workload.radios.len();
     case.workload.radios.push(kinds.choose(&mut dice).expect("not empty").clone());
     case.workload.nodes.iter_mut().for_each(|node| node.radios.push(radio));
@@ -41,6 +45,13 @@ pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
             4 => case.one_way.push(Contact { a: beside.b, b: beside.a, ..beside }),
             _ => {}
         }
+    }
+    if seed >= FIRST_TARIFF {
+        let tariff = Tariff {
+            bar: Bar::from_bits(dice.random_range(0..3)),
+            bytes_a_day: dice.random_bool(0.5).then_some(200_000),
+        };
+        case.options.tariff = case.workload.nodes.choose(&mut dice).map(|node| (node.id, tariff));
     }
     case
 }

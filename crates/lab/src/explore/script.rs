@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use embermesh_bundle::NodeId;
-use embermesh_node::Tuning;
+use embermesh_bundle::{Bar, NodeId};
+use embermesh_node::{Tariff, Tuning};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, Node, Radio, Traffic, Workload};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,7 @@ enum Line {
     SecondDisks,
     Newcomer(NodeId),
     WakeEveryS(f64),
+    Tariff { node: NodeId, bar: u8, bytes_a_day: Option<u64> },
     Radio(Radio),
     Node(Node),
     WithoutBattery(NodeId),
@@ -56,6 +57,9 @@ impl Case {
                     (case.is_packable, case.options.admits_old_releases) = (true, admits_old_releases);
                 }
                 Line::Newcomer(node) => case.options.newcomer = Some(node),
+                Line::Tariff { node, bar, bytes_a_day } => {
+                    case.options.tariff = Some((node, Tariff { bar: Bar::from_bits(bar), bytes_a_day }));
+                }
                 Line::AnyPost => case.workload.is_for_any_post = true,
                 Line::SecondDisks => case.options.demands_second_disks = true,
                 Line::WakeEveryS(period_s) => case.workload.wake_every_s = Some(period_s),
@@ -89,6 +93,11 @@ impl Case {
         lines.extend(options.demands_second_disks.then_some(Line::SecondDisks));
         lines.extend(options.newcomer.map(Line::Newcomer));
         lines.extend(workload.wake_every_s.map(Line::WakeEveryS));
+        lines.extend(options.tariff.map(|(node, Tariff { bar, bytes_a_day })| Line::Tariff {
+            node,
+            bar: bar as u8,
+            bytes_a_day,
+        }));
         lines.extend(radios.into_iter().map(Line::Radio));
         lines.extend(nodes.into_iter().map(Line::Node));
         lines.extend(without_battery.into_iter().map(Line::WithoutBattery));

@@ -20,6 +20,10 @@ const KINDS: [u64; 11] = [
     FIRST_OBJECT,
 ];
 const PERIODS_S: [f64; 7] = [2.0, 5.0, 10.0, 10.0, 10.0, 12.0, 30.0];
+/// The seeds from here on have long periods, and so many more of them to settle in.
+const FIRST_LONG: u64 = super::FIRST_SLEEP + 400_000_000;
+const LONG_PERIODS_S: [f64; 3] = [40.0, 50.0, 60.0];
+const SETTLING_PERIODS: f64 = 20.0;
 /// Each seed has so many of the other kind's to find one with a sensor in.
 const TRIES: u64 = 16;
 
@@ -32,6 +36,9 @@ pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
     let (mut period_s, prompt_s) = (PERIODS_S[(seed % 7) as usize], PROMPT_WAKE_EVERY.as_secs_f64());
     if !case.workload.nodes.iter().all(|node| case.kept_its_disk(node.id)) {
         period_s = period_s.min(prompt_s);
+    } else if seed >= FIRST_LONG {
+        period_s = LONG_PERIODS_S[(seed % 3) as usize];
+        case.prolong(SETTLING_PERIODS * period_s);
     }
     if period_s > prompt_s {
         case.demand = Demand::Eventually;
