@@ -71,4 +71,6 @@ to play, since each event checks as many flows. This is how the six stand with t
 | -4011 | one was played, and fails | The air never goes quiet after the restarts. It is the same without the deaf radio after the heal. |
 | -4774 | one was played, and passes | |
 
-The range draws no tariff, foreign packet or long period, which only the scripted tests have.
+The seeds from 10,900,000,000 add a tariff. Of 400, two fail: -1030 and -1066. Both have a modem at 1%, and fail without the
+tariff too. The second passes with no satellite. Those from 10,400,000,000 sleep for 40 to 60 s. Of 360, two fail: -45 and
+-1238. None of the four is traced. No range draws foreign packets, which only the scripted tests have.
