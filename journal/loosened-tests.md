@@ -433,3 +433,15 @@ The fixes altered no earlier test. A model that had not written them then undid 
 | --- | --- |
 | Three tests of an added post's wait are gone, and the one of a false `expired` is expected to fail. | The wait [hid alerts](bugs/added-post-hides-a-carried-alert.md). |
 | The test of a dead application's file wants the body kept, where it wanted it gone. It wants the receipt within the same 120 s. | [A slow application needs the body](bugs/slow-application-loses-a-file-of-its-page.md). |
+
+## Bad pages, restored folders, doubts and rotations
+
+A model that had written none of these read them.
+
+| change | verdict |
+| --- | --- |
+| Three lists of reports in `overdue.rs` and `holdups.rs` | As strict: each is still compared whole, and now ends with the repeated `in_doubt`. |
+| `what_two_bad_pages_take_is_reported`, `every_retry_after_damage_arrives` | Stricter: they were expected to fail. The first now has files of the real length, so the damage is not cut short. |
+| `assert_no_doubt_after_bad_pages`, and `assert_after_bad_pages` in `copies.rs` | Stricter: the old cases of one page are unchanged. The store's cases of two pages use only the cap of 4 MB. |
+| `nor_if_the_application_keeps_no_record` | Narrower under that name, since the simulator tells the node of the copy. Its old case stays, as an expected failure, and a script tries the detection itself. |
+| The fixture `control-150` became `control-7` | As strict: store 5 has not been released. |
