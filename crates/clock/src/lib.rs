@@ -435,6 +435,16 @@ impl Clock {
         [self.former_runs(), vec![(self.run, self.now.mono.as_millis())]].concat()
     }
 
+    /// Those of this node's latest runs that began no earlier than `stamp`.
+    pub fn runs_since(&self, stamp: Stamp) -> Vec<RunName> {
+        self.calendar.runs.iter().filter(|(_, at)| *at >= stamp.at).map(|&((run, _), _)| run).collect()
+    }
+
+    /// The earliest steady time at which this node remembers hearing one of a neighbour's `runs`.
+    pub fn heard_at(&self, neighbour: NodeId, runs: &[RunName]) -> Option<u64> {
+        [&self.read_before, &self.calendar.stopwatches].iter().filter_map(|all| all.read_at(neighbour, runs)).min()
+    }
+
     /// The nodes whose clocks were read before this start and not since. It returns them only once in `pause`.
     pub fn poll_witnesses(&mut self, pause: Duration) -> Vec<NodeId> {
         if self.now() < self.witnesses_due_at {

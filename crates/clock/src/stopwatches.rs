@@ -52,6 +52,11 @@ impl Stopwatches {
         self.0.iter().filter_map(|reading| reading.owner)
     }
 
+    pub(super) fn read_at(&self, node: NodeId, runs: &[RunName]) -> Option<u64> {
+        let is_of_it = |one: &&Reading| one.owner.is_some_and(|(owner, _)| owner == node) && runs.contains(&one.run);
+        self.0.iter().find(is_of_it).map(|reading| reading.at)
+    }
+
     /// The reading that is kept of the same clock.
     pub(super) fn of_run(&self, reading: &Reading) -> Option<Reading> {
         self.0.iter().copied().find(|one| (one.owner, one.run) == (reading.owner, reading.run))

@@ -47,6 +47,8 @@ pub enum Control {
         query: Query,
         /// It skips no task merely because the answer leaves it out.
         can_wait: Trailing<bool>,
+        /// Its runs since its lost disk. What a source accepted after hearing one is newer than that loss.
+        runs: Trailing<Vec<RunName>>,
     },
     /// Their issuer's answer.
     Vouched { query: Query, voucher: Voucher, hindsight: Trailing<Hindsight> },
@@ -76,7 +78,7 @@ wire_enum!(Control {
     3 => Plan(visits),
     7 => CallOff(call),
     8 => Close { flow, spans },
-    9 => Vouch { query, can_wait },
+    9 => Vouch { query, can_wait, runs },
     10 => Vouched { query, voucher, hindsight },
     11 => Floor { flow, floor, known },
     20 => Lodge(lodged),

@@ -88,8 +88,9 @@ impl Core {
             Ok(Control::Floor { flow, floor, known }) if between(&flow, sender, self.common.me) => {
                 self.destination().hear_floor(flow, floor, &known.0.unwrap_or_default()).is_ok()
             }
-            Ok(Control::Vouch { query, can_wait }) if between(&query.flow, self.common.me, sender) => {
-                self.source().vouch(sender, query, can_wait.0 == Some(true), sent)
+            Ok(Control::Vouch { query, can_wait, runs }) if between(&query.flow, self.common.me, sender) => {
+                let met_at = self.common.clock.heard_at(sender, &runs.0.unwrap_or_default());
+                self.source().vouch(sender, query, can_wait.0 == Some(true), sent, met_at)
             }
             Ok(Control::HeldUp(holdup)) => {
                 self.source().hear_holdup(message, holdup);

@@ -107,11 +107,11 @@ impl Source<'_> {
     }
 
     /// Answers a device's question about its tasks. Returns false if it has to wait.
-    pub fn vouch(&mut self, device: NodeId, query: Query, can_wait: bool, asked: Stamp) -> bool {
+    pub fn vouch(&mut self, device: NodeId, query: Query, can_wait: bool, asked: Stamp, met_at: Option<u64>) -> bool {
         if !self.outbox.can_vouch_yet(&query, &self.io) {
             return false;
         }
-        let answer = self.outbox.vouch(query, can_wait, asked, &mut self.io);
+        let answer = self.outbox.vouch(query, can_wait, asked, met_at, &mut self.io);
         answer.is_none_or(|answer| self.send_control(device, &answer).is_ok())
     }
 

@@ -71,9 +71,7 @@ fn a_post_whose_clock_is_ahead_delivers_a_carried_alert_long_after_its_loss() {
     assert!(a_carried_alert_is_delivered(&mut a_day_after_a_loss(1, YEARS_S)), "in doubt");
 }
 
-/// A known failure: journal/clocks-with-no-battery.md.
 #[test]
-#[should_panic(expected = "in doubt")]
 fn a_backlog_outlasts_a_blackout_with_no_battery_though_its_post_once_lost_a_disk() {
     let mut mesh = fleet(&[1, 2, 3]);
     mesh.act(1, WIPE);
@@ -84,6 +82,27 @@ fn a_backlog_outlasts_a_blackout_with_no_battery_though_its_post_once_lost_a_dis
     mesh.meet(1, 2, 900.0);
     assert!(mesh.in_doubt(1).is_empty(), "in doubt");
     assert_eq!(mesh.delivered(1), [reading]);
+}
+
+#[test]
+fn but_none_comes_twice_from_before_its_source_met_the_latest_disk() {
+    for (is_restored, meets_again) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut mesh = fleet(&[1, 2, 3]);
+        mesh.act(1, WIPE);
+        mesh.meet(1, 2, 20.0);
+        mesh.act(1, [Action::Snapshot(0)]);
+        let reading = mesh.reading(2, 1, DAY_S);
+        mesh.meet(2, 3, 60.0);
+        mesh.meet(1, 3, 60.0);
+        assert_eq!(mesh.delivered(1), [reading]);
+        mesh.act(1, [Kill, if is_restored { Action::Restore(0) } else { Erase }, Start]);
+        if meets_again {
+            mesh.meet(1, 2, 20.0);
+        }
+        (1..=3).for_each(|node| mesh.act(node, POWER_CUT));
+        mesh.meet(1, 2, 900.0);
+        assert_eq!((mesh.delivered(1), mesh.in_doubt(1)), (vec![reading], vec![reading]));
+    }
 }
 
 #[test]

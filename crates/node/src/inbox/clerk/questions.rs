@@ -39,7 +39,11 @@ impl Clerk<'_> {
         let age_of = |lost_at| self.io.clock.ages_together(lost_at, self.io.clock.stamp(Age::default())).0;
         let loss = self.books.lost_at().map(|lost_at| (lost_at.at, age_of(lost_at).least));
         let query = Query { flow: id, tasks: open.split_lowest(MOST_RANGES), start: self.io.epoch, last_run, loss };
-        let control = Control::Vouch { query, can_wait: Trailing(Some(true)) };
+        // The runs take airtime, and are needed only where no age can decide.
+        let (clock, flow) = (self.io.clock, &self.io.flows[&id]);
+        let has_a_guess = |_: &_| flow.among(&query.tasks).any(|held| clock.age(held.stamp).guessed);
+        let runs = Trailing(self.books.lost_at().filter(has_a_guess).map(|lost_at| clock.runs_since(lost_at)));
+        let control = Control::Vouch { query, can_wait: Trailing(Some(true)), runs };
         if let Ok(question) = self.send_control(id.source, &control) {
             self.ledger_mut(id).vouching.handle_asked(question, times + 1, now);
         }
