@@ -5,6 +5,8 @@ to take after its lifetime. CONTROL=1 burns the source before it sends any new s
 Cause: make_way_for_new_seals removes each quarantined piece as its new copy comes, and those expire with the message.
 """
 
+from pathlib import Path
+
 from kit import *
 
 LIFETIME_S = 70
@@ -25,10 +27,10 @@ need(until(post.quarantine, 20), "the file was not quarantined")
 if not CONTROL:
     links((1, 2))
     # The link dies after a third of the file.
-    subprocess.run("nft insert rule ip air input ip saddr 127.0.0.2 quota over 150 kbytes drop".split(), check=True)
+    subprocess.run(["nft", "insert rule ip air input ip saddr 127.0.0.2 quota over 150 kbytes drop"], check=True)
 time.sleep(max(0, began + LIFETIME_S - 10 - now()))
 sensor.burn()
 time.sleep(45)
 say(post.ask("quarantine", "list"), post.ask("quarantine", "take", "saved"))
-saved = [open(f"{folder}/{name}", "rb").read() for folder, _, names in os.walk("saved") for name in names]
+saved = [path.read_bytes() for path in Path("saved").glob("*")]
 finish(int(photo not in saved), f"the file is {'whole' if photo in saved else 'lost from the quarantine'}")
