@@ -1,5 +1,6 @@
 """The MQTT bridge, against brokers whose habits are not mosquitto's."""
 
+import json
 import signal
 import socket
 import subprocess
@@ -149,6 +150,22 @@ def test_a_backlog_is_sent_though_the_broker_answers_nothing_until_a_request_is_
     rig.nodes[1].send_signal(signal.SIGCONT)
     eventually(lambda: broker.replies(keys[-1]))
     assert texts_of_tasks(post) == keys
+
+
+def test_a_backlog_that_is_larger_than_the_posts_room_for_it_is_sent_in_order(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    subscribe_only_to(broker, "embermesh/1/reply")
+    broker.publish(task("first"))
+    eventually(lambda: broker.replies("first"))
+    rig.kill(1)
+    keys = [f"task {number}" for number in range(700)]
+    for key in keys:
+        broker.publish(json.dumps(task(key)).ljust(260_000))
+    post = rig.restart(1)
+    for key in keys[99::100]:
+        eventually(lambda key=key: broker.replies(key))
+    assert texts_of_tasks(post) == ["first", *keys]
 
 
 def test_an_alert_waits_though_the_broker_never_says_that_nobody_subscribes(rig, broker):

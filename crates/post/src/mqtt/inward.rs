@@ -38,6 +38,7 @@ pub const KEY_MEMORY: Duration = Duration::from_secs(3600);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
 const CATCH_UP_EVERY: Duration = Duration::from_secs(60);
+const CUT_SHORT: &str = "its backlog did not fit in memory, so this post connects again for the rest";
 
 /// What outlasts a connection.
 pub struct Lasting {
@@ -317,7 +318,7 @@ impl Inward {
                         sent?;
                         continue;
                     }
-                    next = timeout(QUIET, publications.recv()) => next.ok().map(|it| it.context("it hung up")).transpose()?,
+                    next = timeout(QUIET, publications.recv()) => next.ok().map(|it| it.context(CUT_SHORT)).transpose()?,
                 };
                 // A broker sends its repeats first.
                 let is_new = |it: &Publish| !it.dup && it.qos != QoS::AtMostOnce;
@@ -385,6 +386,7 @@ impl Inward {
                 Some(sent) = replies.next() => sent?,
                 next = timeout(QUIET, publications.recv()) => match next {
                     Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.reply(&broker, &own, &self.answer(&own, None, &[]).await?)),
+                    Ok(None) => bail!(CUT_SHORT),
                     // The last acknowledgement arrives before this does.
                     Err(_) if is_answered => return broker.unsubscribe(&self.send_topic).await.map(drop),
                     _ => {}

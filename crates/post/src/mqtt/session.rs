@@ -36,6 +36,8 @@ const MOST_WAITING: u16 = 256;
 /// Mosquitto 2.0.11 sends its whole backlog all the same. Its answers are behind that, so reading must go on.
 const MOST_WAITING_BYTES: usize = 128 << 20;
 const WAITING_OVERHEAD_BYTES: usize = 512;
+/// For room among those. Whoever would make it may be waiting for one of the answers.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that a publication adds to its topic and payload.
 const FRAMING_BYTES: usize = 15;
 /// For a request that the broker has surely read, since it has answered a later ping.
@@ -202,6 +204,7 @@ impl Session {
         let awaited = || awaited.lock().expect("nothing panics while it is held");
         let (began, pings_answered) = (Instant::now(), AtomicU64::new(0));
         let read = async {
+            let mut publications = Some(publications);
             loop {
                 if incoming.read_buffer().is_empty() {
                     // Otherwise Nagle's algorithm at the broker holds each page's last replies for 40 ms.
@@ -243,7 +246,12 @@ impl Session {
                             continue;
                         }
                         let bytes = publication.topic.len() + publication.payload.len() + WAITING_OVERHEAD_BYTES;
-                        let _ = publications.send((publication, room.clone().acquire_many_owned(bytes as u32).await?));
+                        let Some(queue) = &publications else { continue };
+                        match timeout(ROOM_PATIENCE, room.clone().acquire_many_owned(bytes as u32)).await {
+                            Ok(place) => _ = queue.send((publication, place?)),
+                            // The queue ends here, and the broker gives the next connection the rest, in order.
+                            Err(_) => publications = None,
+                        }
                         continue;
                     }
                     Incoming::Farewell(reason) => bail!("it hung up, with reason code {reason:#x}"),
