@@ -445,3 +445,16 @@ A model that had written none of these read them.
 | `assert_no_doubt_after_bad_pages`, and `assert_after_bad_pages` in `copies.rs` | Stricter: the old cases of one page are unchanged. The store's cases of two pages use only the cap of 4 MB. |
 | `nor_if_the_application_keeps_no_record` | Narrower under that name, since the simulator tells the node of the copy. Its old case stays, as an expected failure, and a script tries the detection itself. |
 | The fixture `control-150` became `control-7` | As strict: store 5 has not been released. |
+
+## The MQTT fence, a gateway's placeholders, and tasks that pass a file
+
+A model that had written none of these read them.
+
+| change | verdict |
+| --- | --- |
+| `test_tasks_and_orders_that_have_come_wait_for_no_answer_from_the_broker`, replaced | **Looser.** Its successor allows any wait for the broker, and that wait [stalled a large backlog](bugs/large-mqtt-backlog-stalls-the-bridge.md), which now has a test. |
+| `test_an_acceptance_comes_though_the_broker_is_killed…` cuts later | It asserts the same, and the reply still never passes. On some runs the cut can follow the acceptance, so it hits the narrowest case less surely. |
+| `a_refused_task_that_is_not_offered_again…` | It bounds the wait on both sides and adds a restart. But the wait is now the task's lifetime, not two minutes, so later tasks can expire behind it. |
+| `test_a_file_that_does_not_fit_leaves_the_disk_free…` | Fair. The draft returns at each try, so the test must wait for an empty folder. |
+| `test_a_task_passes_a_file_that_does_not_fit`, replaced | Stricter. It drops repeated results, so it would miss a second run of the last task. Real processes showed none. |
+| `drain()` in `test_outbox_disks.py`, the test of cut downloads, and two expected failures that now must pass | As strict, or stricter. |
