@@ -458,3 +458,16 @@ A model that had written none of these read them.
 | `test_a_file_that_does_not_fit_leaves_the_disk_free…` | Fair. The draft returns at each try, so the test must wait for an empty folder. |
 | `test_a_task_passes_a_file_that_does_not_fit`, replaced | Stricter. It drops repeated results, so it would miss a second run of the last task. Real processes showed none. |
 | `drain()` in `test_outbox_disks.py`, the test of cut downloads, and two expected failures that now must pass | As strict, or stricter. |
+
+## The console's presses, groups, spells and the audit's verdicts
+
+A model that had written none of these read them.
+
+| change | verdict |
+| --- | --- |
+| `press_when_live` in the console's tests | As strict. It tries again only until one press lands, so a press that the page ignores still fails. It taps where several tests used the mouse. |
+| `test_groups.py` names its group `crew 3-4` | **Looser by one case.** It no longer shows that an existing group named `3-4` comes before the range, since that name is now refused. On real processes, such a group from 0.5.0 still came first after the upgrade. |
+| `test_an_old_folder_beside_a_new_disk_asks_the_members_who_has_had_the_task` | Stricter, since it demands each member's final state. But it forgot an `install` that it had seen at an earlier try. It now keeps all that was handed over. |
+| `the_later_edit_and_reading_stand_…` in `picture.rs` | As strict. It still demands the exact groups, now with the kept copy. |
+| `picture/rules/tests.rs` | As strict. The model of fires follows the new gap of 90 minutes, and one more unreadable reading must be counted. |
+| `UNFINISHED` in `audit/verdict.py`, with `test_open_bugs.py` | As strict. It splits what was `LATE`, and takes nothing from `BROKEN`. The expected failure excuses the same findings as before. |

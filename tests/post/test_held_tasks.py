@@ -113,9 +113,10 @@ def test_an_old_folder_beside_a_new_disk_asks_the_members_who_has_had_the_task(r
     assert handed_since(post, device) == []
     order = json.loads(group(rig, "cancel", "go", "--json"))
     assert set(order["counts"]) <= {"overdue", "in_doubt"}
-    absent = rig.start(3)
+    absent, handed = rig.start(3), []
     settled = {2: "in_doubt", 3: "expired"}
-    eventually(lambda: "install" not in inbox(absent) + inbox(device) and post.order("go").members == settled)
+    eventually(lambda: handed.extend(inbox(absent) + inbox(device)) or post.order("go").members == settled)
+    assert "install" not in handed
 
 
 def test_repeating_a_files_order_sends_what_went_with_the_disk_unless_it_is_cancelled(rig):
@@ -163,6 +164,24 @@ def test_repeating_both_orders_gives_them_to_a_revoked_members_successor(rig):
     publish("announce-2-1")
     send_file(rig)
     assert send_task(post).members == {2: "held", 3: "held"}
+
+
+@pytest.mark.xfail(reason="an open bug: its predecessor's receipt counts", raises=pytest.fail.Exception)
+def test_a_successor_runs_no_task_without_its_file(rig):
+    post, predecessor = rig.enrol().start(1, "[post]"), rig.start(2)
+    send_file(rig)
+    eventually(lambda: not inbox(predecessor) and post.order("image").members[2] == "delivered")
+    rig.kill(2)
+    shutil.rmtree(rig.home(2) / "data")
+    rig.run("enrol", "fleet", "--replace", "2")
+    successor, handed = rig.start(2), []
+    # A task that is about as old as the successor would be in doubt.
+    eventually(lambda: successor.status()["uptime_s"] > 12)
+    send_file(rig)
+    send_task(post)
+    eventually(lambda: handed.extend(inbox(successor)) or handed)
+    if handed[0] == "install":
+        pytest.fail("the task came without its file")
 
 
 @pytest.fixture(scope="module")

@@ -95,7 +95,8 @@ fn written_in(body: &[u8]) -> Written {
             read(&with_bare_words_as_null(&text), &mut fields);
         }
     } else if let Some(0xa0..=0xbf) = body.first() {
-        if let Ok(Value::Object(object)) = ciborium::from_reader(body).map(numbers_in) {
+        let mut rest = body;
+        while let Ok(Value::Object(object)) = ciborium::from_reader(&mut rest).map(numbers_in) {
             object.into_iter().for_each(|(name, value)| add(name, value, &mut fields));
         }
     } else {
@@ -114,8 +115,19 @@ fn written_in(body: &[u8]) -> Written {
 /// A comma after a whole number may begin its fraction, part its thousands, or end it.
 fn number_in(text: &str) -> Option<Meanings> {
     let parse = |text: &str| text.parse().ok().filter(|number: &f64| number.is_finite());
-    let mut parts = text.trim().split(',');
-    let first = parts.next()?;
+    let Some((first, rest)) = text.trim().split_once(',') else { return parse(text.trim()).map(|number| [number; 2]) };
+    let unsigned = first.trim_start_matches(['+', '-']);
+    if let Some(scientific) = parse(&format!("{first}.{rest}")).filter(|_| rest.find(['e', 'E']) > Some(0)) {
+        return Some([scientific, if unsigned.len() == 1 { scientific } else { parse(first)? }]);
+    }
+    // Where the comma is the decimal mark, a point parts thousands.
+    if matches!((unsigned.as_bytes(), rest.len()), ([b'1'..=b'9', .., b'.', _, _, _], 1 | 2))
+        && rest.parse::<u8>().is_ok()
+    {
+        return Some([parse(&format!("{}.{rest}", first.replace('.', "")))?, parse(first)?]);
+    }
+    let unit_at = rest.find(|c: char| !c.is_ascii_digit() && !",.:/-".contains(c));
+    let parts = rest[..unit_at.unwrap_or(rest.len())].split(',');
     let digits = Vec::from_iter(parts.take_while(|part| part.replacen('.', "", 1).parse::<u128>().is_ok()));
     let is_unix_time = |part: &str| matches!(part.len(), 10 | 13) && part.starts_with(['1', '2']);
     let (Ok(whole), Some(second)) = (first.parse::<i64>(), digits.first().filter(|part| !is_unix_time(part))) else {
@@ -126,7 +138,7 @@ fn number_in(text: &str) -> Option<Meanings> {
     if (1..1000).contains(&whole.unsigned_abs()) && digits.iter().all(has_three_digits) {
         return Some([decimal, parse(&format!("{first}{}", digits.concat())).unwrap_or(decimal)]);
     }
-    Some([decimal, if digits.len() == 1 { decimal } else { parse(first)? }])
+    Some([decimal, if digits.len() == 1 && unit_at.is_none() { decimal } else { parse(first)? }])
 }
 
 /// Leaves out what JSON cannot hold, such as bytes, tagged values and keys that are not text.
@@ -208,6 +220,7 @@ mod tests {
             (br#"{"t": 60,8, "row": [1,2], "rh": -2,25}"#, "rh:-2.25 t:60.8"),
             (b"co=0,9,rh=20,5v=4 t=\"61\" p=1,013 row=1,2,3", "5v:4 co:0.9 rh:20 t:61"),
             (b"a=95.5,1700000000 b=95,2027-01-09 c=95,1799494800 d=95,20.5 p=1,013.25", "a:95.5 b:95 c:95 d:95"),
+            (b"a=0,9ppm b=1,013hPa c=9,52e+01 d=1.250,5 e=95,ok f=0.125,5", "c:95.2 e:95 f:0.125"),
             (b"41 C", ""),
             (b"\xff\x00=5", ""),
         ] {
@@ -215,6 +228,12 @@ mod tests {
             fields.sort_by(|one, other| one.0.cmp(&other.0));
             assert_eq!(shown(fields), expected);
         }
+    }
+
+    #[test]
+    fn every_sample_in_a_cbor_sequence_is_read() {
+        let body = b"\xa1\x61t\x14\xa1\x61t\x18\x5f\0\0";
+        assert_eq!(Contents::of(body, body.len() as u64).meanings_of("t"), Ok(vec![[20.0; 2], [95.0; 2]]));
     }
 
     #[test]

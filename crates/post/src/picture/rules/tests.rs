@@ -175,6 +175,24 @@ fn whatever_follows_a_comma_hides_no_fire() {
 }
 
 #[test]
+fn a_unit_or_an_exponent_does_not_cut_a_number_off_at_its_comma() {
+    for (body, alerts, is_counted) in [
+        ("t=9,520000e+01", 1, false),
+        ("t=2,5E1", 0, false),
+        ("t=95,5°C", 1, false),
+        ("t=20,5°C", 0, false),
+        ("t=60,8°C", 0, true),
+        (r#"{"t": "1,013 K"}"#, 0, true),
+        (r#"{"t": "1.013,5"}"#, 0, true),
+    ] {
+        let mut picture = post(1, &[]);
+        hear(&mut picture, 0, 1, body);
+        let shown = (minutes_of_alerts(&picture).len(), picture.rules.unread.contains_key("t > 60"));
+        assert_eq!(shown, (alerts, is_counted), "{body}");
+    }
+}
+
+#[test]
 fn a_fire_hours_after_the_last_has_its_own_alert_though_no_clear_reading_came() {
     assert_eq!(alerts(&[(1, 70.0), (300, 200.0), (301, 300.0)]), [1, 300]);
 }
@@ -196,6 +214,14 @@ fn every_value_in_a_batch_of_samples_is_judged() {
         hear(&mut picture, 0, 1, body);
         assert_eq!(minutes_of_alerts(&picture), [1], "{body}");
     }
+}
+
+#[test]
+#[should_panic(expected = "an open bug")]
+fn a_sample_that_cannot_be_read_is_counted_beside_one_that_can() {
+    let mut picture = post(1, &[]);
+    hear(&mut picture, 0, 1, "t=20\nt=95C");
+    assert!(picture.rules.unread.contains_key("t > 60"), "an open bug");
 }
 
 #[test]
