@@ -1,12 +1,13 @@
-//! The cost of a route. Its four highest bits are its [`Terms`], so the cheapest route is the one that takes most classes,
+//! The cost of a route. Its highest digits are its [`Terms`], so the cheapest route is the one that takes most classes,
 //! then an honest one, then a free one. The rest is its *price*, which is the sum of its links'. Earlier releases take the
 //! terms that they do not know for a high price, and so pass them on.
 
 use embermesh_bundle::Bar;
 
 const BAR_SHIFT: u32 = 30;
-const SUSPECT: u32 = 1 << 29;
-const METERED: u32 = 1 << 28;
+const SUSPECT: u32 = 2 * METERED;
+/// A whole number of penalties, since release 0.5.0 takes whatever those leave over for airtime.
+const METERED: u32 = 536 * (METERED_PENALTY / 100);
 const MOST_PRICE: u32 = METERED - 1;
 
 /// What a metered link adds to its airtime for 1,000 bytes, in microseconds, so that a route pays as few times as it can.
@@ -27,11 +28,16 @@ pub fn is_paid(cost: u32) -> bool {
 
 pub fn new(terms: Terms, price: u32) -> u32 {
     let flags = u32::from(terms.is_suspect) * SUSPECT + u32::from(terms.is_metered) * METERED;
-    (terms.bar as u32) << BAR_SHIFT | flags | price.min(MOST_PRICE)
+    (terms.bar as u32) << BAR_SHIFT | (flags + price.min(MOST_PRICE))
 }
 
 pub fn terms(cost: u32) -> Terms {
-    Terms { bar: bar(cost), is_suspect: cost & SUSPECT != 0, is_metered: cost & METERED != 0 }
+    let rest = below_bar(cost);
+    Terms { bar: bar(cost), is_suspect: rest >= SUSPECT, is_metered: rest % SUSPECT >= METERED }
+}
+
+fn below_bar(cost: u32) -> u32 {
+    (cost % (1 << BAR_SHIFT)).min(SUSPECT + METERED + MOST_PRICE)
 }
 
 pub fn bar(cost: u32) -> Bar {
@@ -39,7 +45,7 @@ pub fn bar(cost: u32) -> Bar {
 }
 
 pub fn price(cost: u32) -> u32 {
-    cost & MOST_PRICE
+    below_bar(cost) % METERED
 }
 
 /// The same terms at half the price.
@@ -48,5 +54,26 @@ pub fn half(cost: u32) -> u32 {
 }
 
 pub fn sum(one: u32, other: u32) -> u32 {
-    new(Terms { bar: bar(one).max(bar(other)), ..terms(one | other) }, price(one) + price(other))
+    let (first, second) = (terms(one), terms(other));
+    let worst = Terms {
+        bar: first.bar.max(second.bar),
+        is_suspect: first.is_suspect || second.is_suspect,
+        is_metered: first.is_metered || second.is_metered,
+    };
+    new(worst, price(one) + price(other))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_0_5_takes_no_term_for_airtime() {
+        for (is_suspect, is_metered) in [(false, false), (false, true), (true, false), (true, true)] {
+            let link = Terms { bar: Bar::Readings, is_suspect, is_metered };
+            let cost = sum(new(link, 500_088), sum(new(link, 500_088), 88));
+            assert_eq!((terms(cost), price(cost)), (link, 1_000_264));
+            assert_eq!(cost % (1 << 30) % 500_000, 264);
+        }
+    }
 }

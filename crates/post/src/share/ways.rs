@@ -20,6 +20,8 @@ const SLOWEST_TRUNK_BPS: u64 = 256_000;
 const DETOUR: u32 = 1 << 20;
 /// Where bytes are paid for, all but alerts get this many a second, which is 2.6 MB a month.
 const METERED_BYTES_A_SECOND: f64 = 1.0;
+/// Nodes of release 0.5.0 show a last resort only by adding multiples of this to a route's airtime.
+const PENALTY_MS: f64 = 50_000.0;
 /// How long a post can save up its share.
 const SAVED_FOR: Duration = Duration::from_secs(20);
 /// An answer is as large as this much time pays for, so that the next alert need not wait long behind it.
@@ -85,13 +87,14 @@ impl Survey {
             let first = narrow.get(&status.neighbours.iter().find(|one| one.node == route.via)?.link.radio);
             // Only the first hop can be seen. A route that costs less than one hop among sensors has no such hop.
             let may_hide = |radio: &&RadioStatus| route.airtime_ms >= 8e6 / radio.configured_bps as f64;
-            let is_last_resort = route.is_last_resort;
+            let is_last_resort = route.is_last_resort || route.airtime_ms >= PENALTY_MS;
+            let airtime_s_a_byte = route.airtime_ms % PENALTY_MS / 1e6;
             let is_narrow =
                 is_last_resort || first.is_some() || (route.via != route.post && narrow.values().any(may_hide));
             let duty = if first.is_some_and(|radio| radio.airtime_left_s.is_some()) { LEAST_DUTY_CYCLE } else { 1.0 };
             let share =
                 if is_narrow { duty * SENSORS_SHARE / (status.post_routes.len() + 1) as f64 } else { TRUNK_SHARE };
-            Some((route.post, Way { is_narrow, is_last_resort, airtime_s_a_byte: route.airtime_ms / 1e6, share }))
+            Some((route.post, Way { is_narrow, is_last_resort, airtime_s_a_byte, share }))
         };
         status.post_routes.iter().filter_map(way).collect()
     }
