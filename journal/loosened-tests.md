@@ -471,3 +471,14 @@ A model that had written none of these read them.
 | `the_later_edit_and_reading_stand_…` in `picture.rs` | As strict. It still demands the exact groups, now with the kept copy. |
 | `picture/rules/tests.rs` | As strict. The model of fires follows the new gap of 90 minutes, and one more unreadable reading must be counted. |
 | `UNFINISHED` in `audit/verdict.py`, with `test_open_bugs.py` | As strict. It splits what was `LATE`, and takes nothing from `BROKEN`. The expected failure excuses the same findings as before. |
+
+## Faint links, overloads and the fallback to a metered radio
+
+A model that had written none of these read them.
+
+| change | verdict |
+| --- | --- |
+| `test_metered.py` is no longer expected to fail | Stricter, with the same limit. |
+| Seeds 135, 30168 and 30195 of `test_meshes.py` count as mended | Stricter: each must now be sound, within a limit on bytes. Seed 41497 is a new expected failure, which the reader did not play under 0.5.0. |
+| Seeds 2000007014 and 2000007015 leave `seeds.txt` | They are no longer excused. |
+| The fleets of `radios.rs` take a duty cycle, and the node tests' mesh a longest datagram | As strict: the defaults leave the earlier tests as they were. |
