@@ -177,10 +177,15 @@ impl Keyring {
         Some(found)
     }
 
+    /// A tag needs the keys that are in force. Under a signature, any of the destination's will do, and it has the
+    /// oldest even if newer ones were announced before it was given them.
     fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
         self.derive_keys(Pairing::with(flow.destination));
         let all = self.pair_keys.get(&Pairing::with(flow.destination))?;
-        let index = self.choose_key(flow.destination, seal);
+        let oldest_in_force = all.iter().rposition(|shared| {
+            shared.own_generation == self.me().generation && !self.is_revoked(flow.destination, shared.peers_generation)
+        });
+        let index = oldest_in_force.filter(|_| *seal != SealKind::Tag).unwrap_or(0);
         if flow.source == self.me().node {
             self.flow_keys(flow).get(index).copied()
         } else {

@@ -433,20 +433,8 @@ impl Keyring {
 
     /// Only a post is sent tags, and a post's certificate is what makes it one. Nothing is sealed for any post while this
     /// node [awaits that key](Self::awaits_key).
-    fn key_for_tags(&self, post: NodeId) -> &SharedKey {
-        &self.pair_keys[&Pairing::with(post)][self.choose_key(post, &SealKind::Tag)]
-    }
-
-    /// The index of the derived key to seal with. A destination has its oldest keys in force even if it has yet to be given
-    /// later ones that this node's credentials list. A tag dies with its key, so it moves on at the announcement.
-    fn choose_key(&self, destination: NodeId, seal: &SealKind) -> usize {
-        let announced = self.announced.get(destination).filter(|_| *seal == SealKind::Tag);
-        let is_usable = |shared: &SharedKey| {
-            shared.own_generation == self.me().generation
-                && announced.is_none_or(|one| one.generation <= shared.peers_generation)
-                && !self.is_revoked(destination, shared.peers_generation)
-        };
-        self.pair_keys[&Pairing::with(destination)].iter().rposition(is_usable).unwrap_or(0)
+    fn newest_key(&self, post: NodeId) -> &SharedKey {
+        &self.pair_keys[&Pairing::with(post)][0]
     }
 
     fn derive_keys(&mut self, pairing: Pairing) {
@@ -482,7 +470,7 @@ impl Keyring {
     fn seal_described(&mut self, flow: &FlowId, head: &Head, out: &mut Vec<u8>) {
         if head.seal == SealKind::Tag {
             self.derive_keys(Pairing::with(flow.destination));
-            self.key_for_tags(flow.destination).key.tag(&self.scratch).encode(out);
+            self.newest_key(flow.destination).key.tag(&self.scratch).encode(out);
         } else {
             self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);
         }

@@ -88,8 +88,8 @@ impl Keyring {
         head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
         if head.seal == SealKind::Tag {
             self.derive_keys(Pairing::with(flow.destination));
-            let key = self.key_for_tags(flow.destination);
-            let value = (key.own_generation, key.peers_generation).to_bytes();
+            let newest = self.newest_key(flow.destination);
+            let value = (newest.own_generation, newest.peers_generation).to_bytes();
             head.extensions.push(Extension { kind: GENERATIONS_KIND, value });
         }
     }

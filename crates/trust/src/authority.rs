@@ -78,11 +78,7 @@ impl Authority {
         let generations = (0..=generation).rev().filter(|_| credentials.certificate().role == Role::Post);
         let secrets = generations.map(|one| self.node_secret(NodeId::ANY_POST, one)).collect();
         let joint = Some(Joint { certificate: self.certify_joint_key(generation), secrets });
-        let mut issued = credentials.issued().clone();
-        // The posts may still have only an earlier key.
-        let earlier = (0..generation).filter(|_| issued.certificate.role != Role::Post);
-        earlier.for_each(|one| issued.roster.insert(self.certify_joint_key(one)));
-        Credentials::new(issued, joint, credentials.decrees().to_vec(), self.admits_old_releases)
+        Credentials::new(credentials.issued().clone(), joint, credentials.decrees().to_vec(), self.admits_old_releases)
     }
 
     pub fn decree(&self, ruling: Ruling) -> Decree {

@@ -39,9 +39,9 @@ impl Roster {
         self.all.range((node, 0)..=(node, u16::MAX)).rev().map(|(_, certificate)| certificate)
     }
 
-    /// In order of node number, then of generation. The posts' earlier joint keys are no nodes, and are left out.
+    /// In order of node number, then of generation.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Certificate> {
-        self.all.values().skip(self.generations(NodeId::ANY_POST).count())
+        self.all.values()
     }
 
     pub(crate) fn is_post(&self, node: NodeId) -> bool {
@@ -68,7 +68,7 @@ impl FromIterator<Certificate> for Roster {
 impl Wire for Roster {
     fn encode(&self, out: &mut Vec<u8>) {
         self.all.len().encode(out);
-        self.all.values().for_each(|certificate| certificate.encode(out));
+        self.iter().for_each(|certificate| certificate.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
