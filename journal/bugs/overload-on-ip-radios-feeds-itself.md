@@ -27,3 +27,11 @@ Stretching the waits only below a fifth of free air lost most of the gain. Dropp
 On one of `heal-storm`, the p99 over the floor went from 10 to 13 s for tasks, and from 54 to 51 s for readings.
 
 **Still open.** Seed 2000007019, with 300 nodes at 50 kbit/s, never recovers. `copy-pressure` still misses the 30 s, and [the arithmetic](../copy-pressure-together.md) does not excuse it: its backlog needs about 53 s of the post's air, and the promise allows 90.
+
+## Two side effects
+
+The longer waits at first held on every IP radio. Uneven delay also lowers the pace, so in case 15892 a source with three neighbours refused readings for over 30 s at 2 timings of 400,
+against none before. They now hold only in a crowd.
+
+The rule that sends pieces again past a poor link brought back the overloads of 2000007014 and 2000007015, since every link of a full channel looks poor. It no longer acts on a crowded channel.
+That mended the first. The second is marginal, and is listed again.

@@ -30,6 +30,8 @@ const NARROW_AMONG: u32 = 32;
 /// The free air is averaged over so many seconds as it falls, and so many as it rises.
 const EASE_SPANS_S: [f32; 2] = [20.0, 120.0];
 const MOST_CROWDING: f32 = 8.0;
+/// Among no more than this many, an IP radio that seems short of air is more likely on a path with uneven delay.
+const FEW: usize = 8;
 
 pub fn haste_of(record: &Record, lane: Lane) -> Haste {
     match (record, lane) {
@@ -134,7 +136,8 @@ impl Talk {
     /// How many times longer to wait for an answer, for the lack of free air. To ask again, or to suspect
     /// a neighbour, would only take more.
     pub fn crowding(&self, radio: usize) -> u32 {
-        self.allowances.get(radio).map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
+        let shared = self.allowances.get(radio).filter(|it| it.air.is_modem || it.met.max(it.heard as usize) > FEW);
+        shared.map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
     }
 
     pub fn radio_to(&self, peer: NodeId) -> Option<usize> {

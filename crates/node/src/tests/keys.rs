@@ -3,8 +3,8 @@
 use embermesh_api::Outcome::Delivered;
 use embermesh_api::Refusal;
 use embermesh_bundle::Class::{Reading, Task};
-use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::NodeId;
+use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_keyring::Keyring;
 use embermesh_trust::{Certificate, Ruling};
 use embermesh_wire::Purpose;
