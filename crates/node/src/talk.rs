@@ -136,7 +136,7 @@ impl Talk {
     /// How many times longer to wait for an answer, for the lack of free air. To ask again, or to suspect
     /// a neighbour, would only take more.
     pub fn crowding(&self, radio: usize) -> u32 {
-        let shared = self.allowances.get(radio).filter(|it| it.air.is_modem || it.met.max(it.heard as usize) > FEW);
+        let shared = self.allowances.get(radio).filter(|it| it.air.is_modem || it.met > FEW);
         shared.map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
     }
 
