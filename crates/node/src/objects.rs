@@ -292,6 +292,8 @@ impl<'a> Curator<'a> {
         rights.extend(kept.map(|stub| (stub.content, Tenure::Guarded)));
         let claimed = index.stubs().filter(|stub| [stub.flow.source, stub.flow.destination].contains(&me));
         rights.extend(claimed.map(|stub| (stub.content, Tenure::Claimed)));
+        let cargo: BTreeSet<_> =
+            index.stubs().filter(|_| premises.common.role.is_carrier()).map(|stub| stub.content).collect();
         issuers.retain(|content, _| rights[content] == Tenure::Guarded);
         let relieved =
             issuers.iter().filter(|&(&content, &issuer)| objects.spreader.relieved_by(content) == Some(issuer));
@@ -358,13 +360,18 @@ impl<'a> Curator<'a> {
                 Tenure::Claimed => Interest::Needed,
                 _ if listed.contains(&content) && !objects.served.contains(&content) => Interest::Needed,
                 _ if objects.demands.contains(content) => Interest::Needed,
+                // A relieved guard may be the only one on the way to a member.
+                Tenure::Spare if issuers.contains_key(&content) => Interest::Offered,
                 Tenure::Spare if premises.common.role == Role::Sensor => Interest::None,
                 Tenure::Guarded | Tenure::Spare => Interest::Offered,
             };
             premises.common.vault.objects.set_spare(content, tenure == Tenure::Spare);
             objects.tenures.insert(content, tenure);
             let is_lasting = tenure != Tenure::Spare && premises.common.vault.objects.is_all_on_disk(content);
-            let guards_for = issuers.get(&content).map(|&issuer| (issuer, burden));
+            // A carrier that was relieved would evict it for later cargo, and bring its stubs alone.
+            let is_cargo = burden != Burden::Blocking && cargo.contains(&content);
+            let guards_for =
+                issuers.get(&content).map(|&issuer| (issuer, if is_cargo { Burden::Light } else { burden }));
             let load_from = objects.demands.load_from(content);
             let stance = Stance { interest, has_room, load_parts, load_from, guards_for, is_lasting };
             stances.extend(chartered.contains(&content).then_some((content, stance)));

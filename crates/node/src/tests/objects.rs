@@ -545,3 +545,39 @@ fn a_file_whose_issuer_is_away_keeps_no_later_one_from_both_its_second_disks() {
     mesh.run_for(120);
     assert!(ids.iter().any(|&id| mesh.outcomes(id) == [Delivered]), "both guard the first");
 }
+
+#[test]
+fn a_relieved_sensor_with_room_still_fetches_it_and_passes_it_on_after_the_issuer_has_burnt() {
+    let mut mesh = five(&[(1, 2), (4, 5)], &[(3, 4_000_000)]);
+    send(&mut mesh, LONG);
+    mesh.run_for(60);
+    mesh.connect(1, 3);
+    mesh.run_for(60);
+    [2, 3].into_iter().for_each(|node| mesh.cut(1, node));
+    mesh.burn(1);
+    mesh.connect(3, 4);
+    mesh.run_for(120);
+    assert_eq!(MEMBERS.map(|member| mesh.hosts[&member].inbox.len()), [1; 2]);
+}
+
+#[test]
+fn a_drone_that_carries_its_stubs_does_not_drop_it_for_later_plain_files() {
+    let mut mesh = Mesh::with_caps(
+        &[Post, Sensor, Drone, Sensor, Sensor],
+        &[(1, 3), (4, 5)],
+        &[(1, 20_000_000), (2, 20_000_000), (3, 1_000_000)],
+    );
+    send(&mut mesh, 300_000);
+    mesh.run_for(60);
+    mesh.connect(1, 2);
+    mesh.run_for(60);
+    for _ in 0..10 {
+        mesh.send(1, 4, Class::Bulk, &noise(300_000));
+    }
+    mesh.run_for(60);
+    [2, 3].into_iter().for_each(|node| mesh.cut(1, node));
+    mesh.burn(1);
+    mesh.connect(3, 4);
+    mesh.run_for(120);
+    assert_eq!(mesh.hosts[&5].inbox.len(), 1);
+}
