@@ -482,3 +482,13 @@ A model that had written none of these read them.
 | Seeds 135, 30168 and 30195 of `test_meshes.py` count as mended | Stricter: each must now be sound, within a limit on bytes. Seed 41497 is a new expected failure, which the reader did not play under 0.5.0. |
 | Seeds 2000007014 and 2000007015 leave `seeds.txt` | They are no longer excused. |
 | The fleets of `radios.rs` take a duty cycle, and the node tests' mesh a longest datagram | As strict: the defaults leave the earlier tests as they were. |
+
+## Guards, loads and recalls
+
+A model that had written none of these read them.
+
+| change | verdict |
+| --- | --- |
+| The spreader's tests pass over talk of keeping | They are as strict, since no assertion changed. Only the node's tests cover that talk. |
+| The fixture of note 212 is written anew | It is as strict. The fixture is of store 5, which is not released. |
+| Seed 11000700902 | Only its comment moved. |
