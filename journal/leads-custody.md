@@ -68,3 +68,10 @@ Of 6,000 unused seeds from 866,000,000, with their drills, seven fail and none l
 | 866000681 * | Four pieces in doubt are sent again in the last minute, after 35 quiet ones. It is one timing of 40. |
 | 866004075 * | A radio is 90.4% busy. |
 | 1866004741 | An order has to be cancelled though its device has a record. |
+
+## Groups' files through small stores
+
+The tester of these fixes, a model, saw each once.
+
+- A small relay that was killed after every stop of 12 s carried nothing in seven trips. Its load is probably unsynced for up to 45 s.
+- Under a stream of large files, two small guards stopped taking turns, and one got nothing for two minutes.
