@@ -492,3 +492,13 @@ A model that had written none of these read them.
 | The spreader's tests pass over talk of keeping | They are as strict, since no assertion changed. Only the node's tests cover that talk. |
 | The fixture of note 212 is written anew | It is as strict. The fixture is of store 5, which is not released. |
 | Seed 11000700902 | Only its comment moved. |
+
+## Two undone fixes, and the list of seeds
+
+The second reader was the tester of the last fixes, a model.
+
+| change | verdict |
+| --- | --- |
+| da0e8f09 and da5a7e78 each make one test an expected failure. | Both bugs are listed. The tests that they remove covered only what was undone. |
+| 7525f0cd reverses the test of a large body. | That is deliberate: the body stays until it is acknowledged. |
+| Seed 7500000275 joins `seeds.txt`. | **Looser.** It excuses a regression: a relay keeps a delivered file at 12 timings of 100, against 1 in 0.5.0. The known issues describe it. |

@@ -79,7 +79,7 @@ impl Outbox {
 
 /// Below a piece that came back, or a retry, there may be others that a lost disk had and a mirror keeps.
 /// One that came back has the origin of a first try once it has been retried, but keeps its stamp.
-fn is_first_try(held: &Held) -> bool {
+pub(super) fn is_first_try(held: &Held) -> bool {
     matches!(held.origin, Origin::Accepted | Origin::AcceptedWithReceipt)
         && !held.retried.is_one()
         && held.stamp.is_first_hand()

@@ -120,14 +120,15 @@ fn number_in(text: &str) -> Option<Meanings> {
     if let Some(scientific) = parse(&format!("{first}.{rest}")).filter(|_| rest.find(['e', 'E']) > Some(0)) {
         return Some([scientific, if unsigned.len() == 1 { scientific } else { parse(first)? }]);
     }
+    let unit_at = rest.find(|c: char| !c.is_ascii_digit() && !",.:/-".contains(c));
+    let rest = &rest[..unit_at.unwrap_or(rest.len())];
     // Where the comma is the decimal mark, a point parts thousands.
     if matches!((unsigned.as_bytes(), rest.len()), ([b'1'..=b'9', .., b'.', _, _, _], 1 | 2))
         && rest.parse::<u8>().is_ok()
     {
         return Some([parse(&format!("{}.{rest}", first.replace('.', "")))?, parse(first)?]);
     }
-    let unit_at = rest.find(|c: char| !c.is_ascii_digit() && !",.:/-".contains(c));
-    let parts = rest[..unit_at.unwrap_or(rest.len())].split(',');
+    let parts = rest.split(',');
     let digits = Vec::from_iter(parts.take_while(|part| part.replacen('.', "", 1).parse::<u128>().is_ok()));
     let is_unix_time = |part: &str| matches!(part.len(), 10 | 13) && part.starts_with(['1', '2']);
     let (Ok(whole), Some(second)) = (first.parse::<i64>(), digits.first().filter(|part| !is_unix_time(part))) else {
@@ -220,7 +221,7 @@ mod tests {
             (br#"{"t": 60,8, "row": [1,2], "rh": -2,25}"#, "rh:-2.25 t:60.8"),
             (b"co=0,9,rh=20,5v=4 t=\"61\" p=1,013 row=1,2,3", "5v:4 co:0.9 rh:20 t:61"),
             (b"a=95.5,1700000000 b=95,2027-01-09 c=95,1799494800 d=95,20.5 p=1,013.25", "a:95.5 b:95 c:95 d:95"),
-            (b"a=0,9ppm b=1,013hPa c=9,52e+01 d=1.250,5 e=95,ok f=0.125,5", "c:95.2 e:95 f:0.125"),
+            (b"a=0,9ppm b=1,013hPa c=9,52e+01 d=1.250,5 e=95,ok f=0.125,5 g=1.013,25hPa", "c:95.2 e:95 f:0.125"),
             (b"41 C", ""),
             (b"\xff\x00=5", ""),
         ] {
