@@ -10,4 +10,4 @@
 
 **Test.** `every_sample_in_a_cbor_sequence_is_read`.
 
-**Still open.** A sample that cannot be read is not counted if another in the same reading can.
+**Mended later.** A sample that cannot be read [was not counted](unreadable-sample-is-not-counted.md) beside one that can.

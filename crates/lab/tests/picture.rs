@@ -218,6 +218,47 @@ fn nothing_that_was_set_at_a_post_is_dropped_by_an_edit_that_did_not_know_of_it(
 }
 
 #[test]
+fn an_edit_that_loses_is_kept_although_its_author_has_burnt() {
+    let mut posts = fleet(3, 0, 1_000_000);
+    trunk(&mut posts, 2, 3, 30.0);
+    for post in [2, 1] {
+        at(&mut posts, post, |picture, now| {
+            set_north(picture, post);
+            picture.set_layer("edge".into(), Some(Drawing::of(&[post as u8])), now);
+        });
+        posts.run_for(90.0);
+    }
+    trunk(&mut posts, 1, 3, 999.0);
+    posts.run_for(30.0);
+    for post in [1, 3] {
+        assert_eq!(groups(&mut posts, post), r#"{"north": {(1)}, "north (post 2)": {(2)}}"#);
+        assert_eq!(at(&mut posts, post, |it, _| Vec::from_iter(it.layers.keys().cloned())), ["edge", "edge (post 2)"]);
+    }
+}
+
+#[test]
+fn a_second_fire_raises_an_alert_although_the_cool_readings_went_to_a_post_that_was_apart() {
+    // Posts that stay in touch know that there were no cool readings.
+    for (joined_s, alerts) in [(100.0, 2), (9999.0, 1)] {
+        let mut posts = fleet(3, 0, 1_000_000);
+        trunk(&mut posts, 1, 2, joined_s);
+        trunk(&mut posts, 1, 3, 9999.0);
+        at(&mut posts, 1, |picture, _| picture.rules.add("t > 60".parse().unwrap()));
+        posts.run_for(60.0);
+        hear(&mut posts, 1, 100, Class::Reading, 0, "t=70".into());
+        posts.run_for(450.0);
+        (alerts == 2).then(|| hear(&mut posts, 2, 100, Class::Reading, 0, "t=20".into()));
+        posts.run_for(450.0);
+        hear(&mut posts, 1, 100, Class::Reading, 1, "t=200".into());
+        posts.run_for(30.0);
+        assert_eq!(acknowledged(&mut posts, 1).len(), alerts);
+        trunk(&mut posts, 2, 3, 99.0);
+        posts.run_for(60.0);
+        assert_eq!([1, 2, 3].map(|post| acknowledged(&mut posts, post).len()), [alerts; 3]);
+    }
+}
+
+#[test]
 fn groups_of_one_name_from_before_posts_shared_are_both_kept() {
     let mut posts = fleet(2, 0, 1_000_000);
     for post in [1, 2] {

@@ -18,7 +18,8 @@ pub type Fields = Vec<(String, f64)>;
 
 /// A number with its comma taken as a decimal mark, and taken otherwise. They are equal where there is no doubt.
 pub type Meanings = [f64; 2];
-type Written = Vec<(String, Meanings)>;
+/// Each name, with its value if that is a number.
+type Written = Vec<(String, Option<Meanings>)>;
 
 /// What could be read of a reading.
 #[derive(Default)]
@@ -42,31 +43,52 @@ impl Contents {
         beyond_doubt(self.fields)
     }
 
-    /// Each value that the reading gives for the field. An error says why none is known, though it may give one.
-    pub fn meanings_of(&self, field: &str) -> Result<Vec<Meanings>, &'static str> {
-        let all = Vec::from_iter(self.fields.iter().filter(|(name, _)| name == field).map(|&(_, meanings)| meanings));
-        match all[..] {
-            [] if self.is_cut => Err("the post could read only its beginning, which lacks the field"),
-            [] if self.mentions(field) => {
-                Err("it names the field, but not with a number in a form that the post reads")
-            }
-            _ => Ok(all),
-        }
+    /// Each value that could be read for the field.
+    pub fn meanings_of(&self, field: &str) -> Vec<Meanings> {
+        self.fields.iter().filter(|(name, _)| name == field).filter_map(|&(_, meanings)| meanings).collect()
     }
 
-    fn mentions(&self, field: &str) -> bool {
+    /// An error says why the reading may give a value for the field that could not be read.
+    pub fn check_all_read(&self, field: &str) -> Result<(), &'static str> {
         let leaf = field.rsplit('.').next().unwrap_or(field);
-        let is_in_a_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
-        let stands_alone = |(at, _)| {
-            let (before, after) = (self.text.as_bytes()[..at].last(), self.text.as_bytes().get(at + leaf.len()));
-            // CBOR begins with a byte that is not text, and has each name's length before it.
-            let is_cbor =
-                self.text.starts_with('\u{fffd}') && before.is_some_and(|&it| usize::from(it) == 0x60 + leaf.len());
-            is_cbor || !(before.is_some_and(is_in_a_word) || after.is_some_and(is_in_a_word))
+        let word = leaf.to_ascii_lowercase();
+        let has_more = if self.meanings_of(field).is_empty() {
+            let numbers = self.fields.iter().filter(|(_, number)| number.is_some());
+            mentions(&self.text, &word).count()
+                > numbers.filter(|(name, _)| name.rsplit('.').next() == Some(leaf)).count()
+        } else {
+            // The reading is in a form that the post reads, so the word counts only where it stands as a name.
+            let ends_in_it = |name: &str| {
+                let parts = name.len().checked_sub(word.len()).and_then(|at| name.split_at_checked(at));
+                parts.is_some_and(|(rest, end)| end.eq_ignore_ascii_case(&word) && !rest.ends_with(is_in_a_word))
+            };
+            let explained = self.fields.iter().filter(|(name, number)| number.is_some() || name != field);
+            mentions(&self.text, &word).filter(|&is_a_name| is_a_name).count()
+                > explained.filter(|(name, _)| ends_in_it(name)).count()
         };
-        self.text.match_indices(&leaf.to_ascii_lowercase()).filter(|&found| stands_alone(found)).count()
-            > self.fields.iter().filter(|(name, _)| name.rsplit('.').next() == Some(leaf)).count()
+        match (self.is_cut, has_more) {
+            (true, _) => Err("the post could read only its beginning"),
+            (_, true) => Err("it names the field, but not with a number in a form that the post reads"),
+            _ => Ok(()),
+        }
     }
+}
+
+fn is_in_a_word(c: char) -> bool {
+    c.is_ascii_alphanumeric() || c == '_'
+}
+
+/// For each place at which `word` stands alone, whether it is written as the name of a value.
+fn mentions(text: &str, word: &str) -> impl Iterator<Item = bool> {
+    text.match_indices(word).filter_map(move |(at, _)| {
+        let (before, after) = (&text[..at], &text[at + word.len()..]);
+        // CBOR begins with a byte that is not text, and has each name's length before it.
+        if text.starts_with('\u{fffd}') && before.ends_with(|c| c as usize == 0x60 + word.len()) {
+            return Some(!after.is_empty());
+        }
+        let stands_alone = !(before.ends_with(is_in_a_word) || after.starts_with(is_in_a_word));
+        stands_alone.then(|| after.trim_start_matches(['"', '\'']).trim_start().starts_with(['=', ':']))
+    })
 }
 
 pub fn fields_in(body: &[u8]) -> Fields {
@@ -76,8 +98,11 @@ pub fn fields_in(body: &[u8]) -> Fields {
 /// A reading has one moment, and so only one value for each name.
 fn beyond_doubt(mut fields: Written) -> Fields {
     let mut names = HashSet::new();
-    fields.retain(|(name, _)| names.insert(name.clone()));
-    fields.into_iter().filter_map(|(name, [one, other])| (one == other).then_some((name, one))).collect()
+    fields.retain(|(name, number)| number.is_some() && names.insert(name.clone()));
+    fields
+        .into_iter()
+        .filter_map(|(name, number)| Some((name, number.filter(|[one, other]| one == other)?[0])))
+        .collect()
 }
 
 /// Reads an object in JSON or CBOR, or text such as `smoke=4 temp_c=41.5`. A field within another is named `outer.inner`.
@@ -172,12 +197,12 @@ pub fn is_name(name: &str) -> bool {
 fn add(name: String, value: Value, fields: &mut Written) {
     match value {
         _ if !is_name(&name) => {}
-        Value::String(text) => fields.extend(number_in(&text).map(|number| (name, number))),
-        Value::Number(number) => fields.extend(number.as_f64().map(|number| (name, [number; 2]))),
+        Value::String(text) => fields.push((name, number_in(&text))),
+        Value::Number(number) => fields.push((name, number.as_f64().map(|number| [number; 2]))),
         Value::Object(inner) => {
             inner.into_iter().for_each(|(part, value)| add(format!("{name}.{part}"), value, fields))
         }
-        _ => {}
+        _ => fields.push((name, None)),
     }
 }
 
@@ -234,7 +259,7 @@ mod tests {
     #[test]
     fn every_sample_in_a_cbor_sequence_is_read() {
         let body = b"\xa1\x61t\x14\xa1\x61t\x18\x5f\0\0";
-        assert_eq!(Contents::of(body, body.len() as u64).meanings_of("t"), Ok(vec![[20.0; 2], [95.0; 2]]));
+        assert_eq!(Contents::of(body, body.len() as u64).meanings_of("t"), [[20.0; 2], [95.0; 2]]);
     }
 
     #[test]

@@ -10,6 +10,7 @@ pub mod history;
 pub mod intake;
 pub mod marks;
 pub mod nodes;
+pub mod reach;
 pub mod rules;
 pub mod tasks;
 
@@ -42,6 +43,7 @@ pub struct Picture {
     /// What posts share, as facts.
     pub ledger: Ledger,
     pub hearsay: hearsay::Hearsay,
+    pub reach: reach::Reach,
     /// Each layer's name, with the digest that names its file.
     pub layers: Table<String, String>,
     /// How far the post has watched.
@@ -95,6 +97,7 @@ impl Picture {
             rules: rules::Rules::load(saved)?,
             ledger: Ledger::load(saved),
             hearsay: hearsay::Hearsay::default(),
+            reach: reach::Reach::default(),
             layers: Table::load("layers", saved)?,
             vantages: Table::load("vantages", saved)?,
             missed: 0,

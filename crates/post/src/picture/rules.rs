@@ -56,11 +56,14 @@ impl fmt::Display for Rule {
 impl Rule {
     /// The first value that meets the rule, or else any. A doubt about a comma matters only if it changes the verdict.
     fn value_in(&self, contents: &Contents) -> Result<Option<f64>, &'static str> {
-        let all = contents.meanings_of(&self.field)?;
+        let all = contents.meanings_of(&self.field);
         let is_met = |&value: &f64| self.is_met_by(value);
         let met = all.iter().find(|meanings| meanings.iter().all(is_met));
-        if met.is_none() && all.iter().flatten().any(is_met) {
-            return Err("its comma can be read in two ways, of which only one meets the rule");
+        if met.is_none() {
+            contents.check_all_read(&self.field)?;
+            if all.iter().flatten().any(is_met) {
+                return Err("its comma can be read in two ways, of which only one meets the rule");
+            }
         }
         Ok(met.or(all.first()).map(|&[decimal, _]| decimal))
     }

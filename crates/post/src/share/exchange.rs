@@ -134,9 +134,10 @@ struct Pending {
 
 impl Exchange {
     /// Call it about every second.
-    pub fn survey(&mut self, status: &Status, picture: &Picture) {
+    pub fn survey(&mut self, status: &Status, picture: &mut Picture, now: Moment) {
         let mut ways = self.survey.ways(status);
         ways.retain(|&post, _| is_trusted(post, picture));
+        picture.reach.survey(&picture.nodes, |post| post == status.node || ways.contains_key(&post), now);
         ways.keys().for_each(|&post| _ = self.peers.entry(post).or_default());
         for (post, peer) in &mut self.peers {
             let way = ways.get(post).copied();

@@ -46,18 +46,21 @@ impl Picture {
                 Evidence::Own { contents, .. } | Evidence::Hearsay(contents) => {
                     let is_own = matches!(evidence, Evidence::Own { .. });
                     match rule.value_in(contents) {
-                        Ok(Some(value)) if !rule.is_met_by(value) => matters = spells.note_clear(at),
-                        Ok(value) => {
-                            spells.note_not_clear(id, reading.body.bytes);
-                            value.inspect(|_| spells.note_met(id, at, value.filter(|_| is_own), None));
+                        Ok(Some(value)) if rule.is_met_by(value) => {
+                            // Each post's readings have their own numbers, which show no gap for those sent to another.
+                            if id.flow.is_for_any_post() || (is_own && self.reach.were_all_joined_since(at)) {
+                                spells.note_in_run(id, reading.body.bytes);
+                            }
+                            spells.note_met(id, at, is_own.then_some(value), None);
                         }
                         Err(cause) if is_own => {
                             let before = self.rules.unread.get(text);
                             let count = before.map_or(1, |before| before.count + u64::from(before.last != id));
                             self.rules.unread.insert(text.clone(), Unread { count, last: id, cause: cause.into() });
                         }
-                        // Another post tells only the beginning of a text, and a doubt must not hide the next fire.
-                        Err(_) => matters = spells.note_clear(at),
+                        // A sensor may say that all is well by leaving the field out, and another post tells only the
+                        // beginning of a text. A doubt must not hide the next fire.
+                        _ => matters = spells.note_clear(at),
                     }
                 }
             }

@@ -1,7 +1,7 @@
 //! When one node was beyond one rule. Readings may be noted in any order, and give the same spells.
 //!
-//! A burst is readings that meet the rule, each within ten minutes of the next. A spell is one burst, or several with no
-//! clear or missing reading between them, as a sensor gives that reports every hour.
+//! A burst is readings that meet the rule, each within ten minutes of the next. A spell is one burst, or several with surely no
+//! other reading between them, as a sensor gives that reports every hour.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::clock::Moment;
 
 /// A value that hovers at its threshold raises no new alert until it has stayed clear of it for this long.
 const CLEAR_FOR: Duration = Duration::from_secs(600);
-/// The readings of a gap may have gone to another post, or may say that all is well by leaving the field out.
+/// A sensor may say that all is well by sending nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(90 * 60);
 /// Of each list. To forget a burst or a run can repeat an alert, but hides none.
 const MOST_KEPT: usize = 32;
@@ -23,7 +23,7 @@ pub struct Spells {
     bursts: Vec<Burst>,
     /// The first and last moments of clear readings, the oldest first. No gap between bursts fits unseen within one.
     lulls: Vec<(Moment, Moment)>,
-    /// Consecutive readings of which none is clear, by the first and the number after the last.
+    /// Consecutive readings that meet the rule, by the first and the number after the last.
     runs: Vec<(MessageId, u64)>,
 }
 
@@ -60,8 +60,8 @@ impl Spells {
         self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert });
     }
 
-    /// Notes a reading that meets the rule or lacks its field.
-    pub fn note_not_clear(&mut self, id: MessageId, bytes: u64) {
+    /// Notes a reading that meets the rule, and whose number shows which readings came before and after it.
+    pub fn note_in_run(&mut self, id: MessageId, bytes: u64) {
         let (mut first, mut end) = (id, id.seq.saturating_add(pieces_in(bytes as _)));
         self.runs.retain(|&(its_first, its_end)| {
             let touches = its_first.flow == id.flow && its_first.seq <= end && first.seq <= its_end;

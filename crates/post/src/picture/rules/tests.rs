@@ -75,7 +75,7 @@ fn every_fire_has_one_alert_at_every_post_whatever_the_order_of_arrival() {
                 (_, Some(fire)) if minute - fire.1 <= if was_clear { 10 } else { 90 } => fire.1 = minute,
                 _ => fires.push((minute, minute)),
             }
-            was_clear = body == "t=20" || (was_clear && body == "battery=5");
+            was_clear = matches!(body, "t=20" | "battery=5");
             (0..=below(2)).for_each(|_| readings.insert(below(readings.len() + 1), (seq, minute, body)));
         }
         // One post has all the readings, or both have, or each has some.
@@ -198,18 +198,17 @@ fn a_fire_hours_after_the_last_has_its_own_alert_though_no_clear_reading_came() 
 }
 
 #[test]
-#[should_panic(expected = "an open bug")]
 fn so_has_one_within_the_hour() {
     let mut picture = post(1, &[]);
     for (seq, minute, body) in [(0, 1, "t=70"), (1, 30, "battery=90"), (2, 60, "t=200")] {
         hear(&mut picture, seq, minute, body);
     }
-    assert_eq!(minutes_of_alerts(&picture), [1, 60], "an open bug");
+    assert_eq!(minutes_of_alerts(&picture), [1, 60]);
 }
 
 #[test]
 fn every_value_in_a_batch_of_samples_is_judged() {
-    for body in ["t=20\nt=95", "{\"t\": 20}\n{\"t\": 95}\n", "{\"t\": 20, \"rh\": NaN}\r\n{\"t\": 95}"] {
+    for body in ["t=20\nt=95", "t=2O\nt=95", "{\"t\": 20}\n{\"t\": 95}\n", "{\"t\": 20, \"rh\": NaN}\r\n{\"t\": 95}"] {
         let mut picture = post(1, &[]);
         hear(&mut picture, 0, 1, body);
         assert_eq!(minutes_of_alerts(&picture), [1], "{body}");
@@ -217,11 +216,31 @@ fn every_value_in_a_batch_of_samples_is_judged() {
 }
 
 #[test]
-#[should_panic(expected = "an open bug")]
 fn a_sample_that_cannot_be_read_is_counted_beside_one_that_can() {
-    let mut picture = post(1, &[]);
-    hear(&mut picture, 0, 1, "t=20\nt=95C");
-    assert!(picture.rules.unread.contains_key("t > 60"), "an open bug");
+    for (body, is_counted) in [
+        ("t=20\nt=95C", true),
+        ("t=20\nt: 95", true),
+        ("t=20\n{\"t\": 95}", true),
+        (r#"{"t": 20}, {"t" : 95}"#, true),
+        (r#"{"t": 20} {"t": "95C"}"#, true),
+        (r#"{"t": 20, "earlier": [{"t": 95}]}"#, true),
+        ("t=20 t=21 cpu-t=70 T=1799494800 at=noon", false),
+        (r#"{"t": 20, "kind": "t", "units": {"t": "C"}}"#, false),
+    ] {
+        let mut picture = post(1, &[]);
+        hear(&mut picture, 0, 1, body);
+        assert_eq!(picture.rules.unread.contains_key("t > 60"), is_counted, "{body}");
+    }
+}
+
+#[test]
+fn so_is_one_in_cbor_or_beyond_what_the_post_reads() {
+    let rule: Rule = "t > 60".parse().unwrap();
+    let cbor = b"\xa1\x61t\x14\xa1\x61t\x6395C";
+    assert!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)).is_err());
+    assert!(rule.value_in(&Contents::of(b"t=20\nt=21\nt=", 100)).is_err());
+    let cbor = b"\xa2\x61t\x14\x61n\x19\x61\x74";
+    assert_eq!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)), Ok(Some(20.0)));
 }
 
 #[test]
