@@ -12,4 +12,4 @@ Found by the tester of the store, a model, with real processes.
 
 **Cost.** A truck that is cut off cannot task a new device until it has the announcement, and a mistyped number is refused where it used to expire. Keeping the message at home was the other way, but it would have stayed on one disk.
 
-**Left as it is.** A sensor has only the posts' keys, so it cannot tell an unannounced post from a device. What it sends to such a post by number is plain, as docs/security.md says.
+**A twin** at sensors was [mended later](sensor-sends-plain-text-to-an-unannounced-post.md).

@@ -10,4 +10,4 @@ heard no decrees.
 
 **Test.** The script of this name.
 
-**Cost.** The older bug is open again.
+**Cost.** The older bug was open again, until it was mended in another way.

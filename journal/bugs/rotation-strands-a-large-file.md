@@ -12,4 +12,4 @@ Dropping the whole old version at the first new piece was simpler, but would los
 
 **Test.** `a_file_that_fits_only_once_takes_the_room_of_its_quarantined_copy`, and the script of this name.
 
-**Cost.** If the new copy is never finished, its pieces end with their lifetime. A store that was so full then has only the rest of the file in its quarantine.
+**Cost.** It bred [another bug](half-a-new-copy-spoils-a-quarantined-file.md), since mended.

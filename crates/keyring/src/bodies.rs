@@ -19,7 +19,7 @@ use crate::{BODY_DOMAIN, Keyring, PATTERN_DOMAIN};
 #[derive(Clone, Copy)]
 pub enum Body<'a> {
     Plain(&'a [u8]),
-    /// It is encrypted even in an alert, and if need be under a key that was [sought](Keyring::seek_key).
+    /// It is encrypted even in an alert.
     Private(&'a [u8]),
     Packed {
         pattern: Option<&'a [u8]>,
@@ -70,12 +70,8 @@ impl Keyring {
         body: Body,
         buffer: &'a mut Vec<u8>,
     ) -> Piece<'a> {
-        let key = match body {
-            Body::Private(_) if self.destination_decodes(flow) => {
-                self.key_for(flow, &head.seal).or_else(|| self.found_key(flow))
-            }
-            _ => self.may_code(flow).then(|| self.key_for(flow, &head.seal)).flatten(),
-        };
+        let encrypts = if let Body::Private(_) = body { self.destination_decodes(flow) } else { self.may_code(flow) };
+        let key = encrypts.then(|| self.key_for(flow, &head.seal)).flatten();
         let (is_packed, pattern, bytes) = match body {
             Body::Plain(bytes) | Body::Private(bytes) => (false, None, bytes),
             Body::Packed { pattern, bytes } => (true, pattern, bytes),
@@ -177,15 +173,10 @@ impl Keyring {
         Some(found)
     }
 
-    /// A tag needs the keys that are in force. Under a signature, any of the destination's will do, and it has the
-    /// oldest even if newer ones were announced before it was given them.
     fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
         self.derive_keys(Pairing::with(flow.destination));
         let all = self.pair_keys.get(&Pairing::with(flow.destination))?;
-        let oldest_in_force = all.iter().rposition(|shared| {
-            shared.own_generation == self.me().generation && !self.is_revoked(flow.destination, shared.peers_generation)
-        });
-        let index = oldest_in_force.filter(|_| *seal != SealKind::Tag).unwrap_or(0);
+        let index = self.choose_key(flow.destination, seal);
         if flow.source == self.me().node {
             self.flow_keys(flow).get(index).copied()
         } else {

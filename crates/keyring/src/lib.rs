@@ -4,16 +4,18 @@ mod alerts;
 mod announced;
 mod bodies;
 mod ends;
+mod introduced;
 mod missing;
 mod objects;
-mod sought;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embermesh_api::{Location, Refusal, Revocation};
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
-use embermesh_trust::{Certificate, Credentials, Decree, FlowKey, PairKey, RevocationPage, Signature, Tag};
+use embermesh_trust::{
+    Certificate, Credentials, Decree, FlowKey, Generations, PairKey, RevocationPage, Signature, Tag,
+};
 use embermesh_wire::parcel::{Bulletin, Watermarks};
 use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
@@ -75,7 +77,10 @@ pub struct Keyring {
     /// The key that last decrypted a piece, and all else that the cipher was given.
     last_decrypted: (Option<FlowKey>, Vec<u8>),
     announced: announced::Announced,
-    sought: BTreeMap<NodeId, Option<Box<Certificate>>>,
+    introduced: BTreeMap<(NodeId, u16), Box<Certificate>>,
+    sought: BTreeSet<NodeId>,
+    /// The posts' keys that this node began with, unless they are their first.
+    first_keys: Generations,
     revoked: BTreeMap<NodeId, u16>,
     /// In a fleet that admits old releases, the nodes that are known to run none of them.
     upgraded: BTreeSet<NodeId>,
@@ -85,13 +90,17 @@ pub struct Keyring {
 
 impl Keyring {
     pub fn new(credentials: Credentials) -> Self {
+        let posts =
+            credentials.posts().filter_map(|post| credentials.known(post)).chain(credentials.joint_certificate());
         Self {
+            first_keys: posts.filter(|one| one.generation > 0).map(|one| (one.node, one.generation)).collect(),
             credentials,
             pair_keys: BTreeMap::new(),
             flow_keys: None,
             last_decrypted: Default::default(),
             announced: Default::default(),
-            sought: BTreeMap::new(),
+            introduced: BTreeMap::new(),
+            sought: BTreeSet::new(),
             revoked: BTreeMap::new(),
             upgraded: BTreeSet::new(),
             location: None,
@@ -309,11 +318,25 @@ impl Keyring {
     }
 
     pub fn announce(&mut self, announcement: Arc<Decree>) {
+        self.forget_derived_keys(announcement.ruling.node());
+        self.announced.insert(announcement);
+    }
+
+    fn forget_derived_keys(&mut self, peer: NodeId) {
         for is_joint in [false, true] {
-            self.pair_keys.remove(&Pairing { peer: announcement.ruling.node(), is_joint });
+            self.pair_keys.remove(&Pairing { peer, is_joint });
         }
         self.flow_keys = None;
-        self.announced.insert(announcement);
+    }
+
+    /// They are the newest in the credentials, unless [`Self::keep_to`] says otherwise.
+    pub fn first_keys(&self) -> &Generations {
+        &self.first_keys
+    }
+
+    /// Goes on sealing for these keys of the posts until a decree says otherwise.
+    pub fn keep_to(&mut self, first_keys: Generations) {
+        self.first_keys = first_keys;
     }
 
     pub fn announced_in_force(&self, node: NodeId) -> Option<&Certificate> {
@@ -323,6 +346,7 @@ impl Keyring {
     pub fn announced_nodes(&self) -> Vec<(NodeId, Role, u16)> {
         self.announced
             .iter()
+            .chain(self.introduced.values().map(Box::as_ref))
             .filter(|one| one.node != NodeId::ANY_POST)
             .map(|one| (one.node, one.role, one.generation))
             .collect()
@@ -361,7 +385,11 @@ impl Keyring {
 
     fn certificates(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {
         let joint = self.credentials.joint_certificate().filter(|one| one.node == node);
-        self.announced.generations(node).chain(self.credentials.roster().generations(node)).chain(joint)
+        self.announced
+            .generations(node)
+            .chain(self.credentials.roster().generations(node))
+            .chain(joint)
+            .chain(self.introduced(node))
     }
 
     pub fn has_valid_keys(&self, node: NodeId) -> bool {
@@ -433,8 +461,21 @@ impl Keyring {
 
     /// Only a post is sent tags, and a post's certificate is what makes it one. Nothing is sealed for any post while this
     /// node [awaits that key](Self::awaits_key).
-    fn newest_key(&self, post: NodeId) -> &SharedKey {
-        &self.pair_keys[&Pairing::with(post)][0]
+    fn key_for_tags(&self, post: NodeId) -> &SharedKey {
+        &self.pair_keys[&Pairing::with(post)][self.choose_key(post, &SealKind::Tag)]
+    }
+
+    /// The index of the derived key to seal with. A destination has its oldest keys in force even if it has yet to be given
+    /// later ones that this node's credentials list. A tag dies with its key, so it moves on at the announcement.
+    fn choose_key(&self, destination: NodeId, seal: &SealKind) -> usize {
+        let announced = self.announced.get(destination).map(|one| one.generation);
+        let least = announced.max(self.first_keys.0.get(&destination).copied()).filter(|_| *seal == SealKind::Tag);
+        let is_usable = |shared: &SharedKey| {
+            shared.own_generation == self.me().generation
+                && least <= Some(shared.peers_generation)
+                && !self.is_revoked(destination, shared.peers_generation)
+        };
+        self.pair_keys[&Pairing::with(destination)].iter().rposition(is_usable).unwrap_or(0)
     }
 
     fn derive_keys(&mut self, pairing: Pairing) {
@@ -470,7 +511,7 @@ impl Keyring {
     fn seal_described(&mut self, flow: &FlowId, head: &Head, out: &mut Vec<u8>) {
         if head.seal == SealKind::Tag {
             self.derive_keys(Pairing::with(flow.destination));
-            self.newest_key(flow.destination).key.tag(&self.scratch).encode(out);
+            self.key_for_tags(flow.destination).key.tag(&self.scratch).encode(out);
         } else {
             self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);
         }

@@ -70,11 +70,10 @@ impl Keyring {
         }
     }
 
-    /// Whether this source must wait for its destination's key. A node that was never given the roster cannot tell a new
-    /// device from any other.
+    /// Whether this source must wait for its destination's key. A stranger may be a post that has yet to be announced.
     pub fn awaits_key(&self, flow: &FlowId) -> bool {
-        let has_roster = self.credentials.roster().get(self.me().node).is_some();
-        !self.knows(flow.destination) && (flow.is_for_any_post() || (has_roster && self.may_code(flow)))
+        !self.knows(flow.destination)
+            && (flow.is_for_any_post() || (self.credentials.is_stranger(flow.destination) && self.may_code(flow)))
     }
 
     /// Has a new piece name the keys of its tag, unless they are the first of both ends. Its destination can then tell which it lacks.
@@ -88,8 +87,8 @@ impl Keyring {
         head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
         if head.seal == SealKind::Tag {
             self.derive_keys(Pairing::with(flow.destination));
-            let newest = self.newest_key(flow.destination);
-            let value = (newest.own_generation, newest.peers_generation).to_bytes();
+            let key = self.key_for_tags(flow.destination);
+            let value = (key.own_generation, key.peers_generation).to_bytes();
             head.extensions.push(Extension { kind: GENERATIONS_KIND, value });
         }
     }

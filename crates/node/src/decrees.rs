@@ -31,7 +31,7 @@ use storage::Storage;
 pub use list::RevocationPageNote;
 pub use quarantine::TurnedAwayNote;
 pub use quarantine::{Dropped, Quarantine};
-pub use rotation::GenerationNote;
+pub use rotation::{FirstKeysNote, GenerationNote};
 pub use storage::DecreeNote;
 pub use storage::PublishedNote;
 pub use storage::RevokedKeys;

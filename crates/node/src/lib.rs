@@ -25,6 +25,7 @@ pub mod fuzzing;
 mod handles;
 mod heard_alerts;
 mod inbox;
+mod introductions;
 mod invariants;
 mod io;
 mod keys;

@@ -48,8 +48,8 @@ impl Authority {
         Certificate { signature: self.keys.sign(&unsigned.digest()), ..unsigned }
     }
 
-    /// Makes a node's credentials from a roster of this authority's certificates. A post gets all of the roster,
-    /// and so does an issuer, which encrypts tasks for any node. Any other node gets only the posts.
+    /// Makes a node's credentials from a roster of this authority's certificates. A node that is not
+    /// [given the whole roster](Roster::is_given_to) gets only the posts.
     ///
     /// If the roster already lists the node in this form, no curve arithmetic is needed.
     pub fn enrol(&self, node: NodeId, role: Role, issuer: bool, generation: u16, roster: &Roster) -> Credentials {
@@ -60,7 +60,7 @@ impl Authority {
             earlier_secrets: (0..generation).rev().map(|earlier| self.node_secret(node, earlier)).collect(),
             authority: self.keys.public(),
             fleet_key: Secret(derive("embermesh 1 fleet key", &self.seed.0)),
-            roster: if role == Role::Post || issuer { roster.clone() } else { roster.only_posts() },
+            roster: if Roster::is_given_to(role, issuer) { roster.clone() } else { roster.only_posts() },
         };
         let credentials = Credentials::new(issued, None, Vec::new(), self.admits_old_releases);
         // Older releases could not read the file of credentials that have it.
@@ -78,7 +78,11 @@ impl Authority {
         let generations = (0..=generation).rev().filter(|_| credentials.certificate().role == Role::Post);
         let secrets = generations.map(|one| self.node_secret(NodeId::ANY_POST, one)).collect();
         let joint = Some(Joint { certificate: self.certify_joint_key(generation), secrets });
-        Credentials::new(credentials.issued().clone(), joint, credentials.decrees().to_vec(), self.admits_old_releases)
+        let mut issued = credentials.issued().clone();
+        // The posts may still have only an earlier key.
+        let earlier = (0..generation).filter(|_| issued.certificate.role != Role::Post);
+        earlier.for_each(|one| issued.roster.insert(self.certify_joint_key(one)));
+        Credentials::new(issued, joint, credentials.decrees().to_vec(), self.admits_old_releases)
     }
 
     pub fn decree(&self, ruling: Ruling) -> Decree {

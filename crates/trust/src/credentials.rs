@@ -8,7 +8,7 @@ use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 
 use crate::joint::Joint;
 use crate::keys::{KeyPair, PairKey, PublicKey, Secret, Signature};
-use crate::{Certificate, Decree, RevocationPage, Roster};
+use crate::{Certificate, Decree, Devices, RevocationPage, Roster};
 
 /// What the authority hands over. It is private, so that no caller can put secrets on the air by encoding them.
 #[derive(Clone)]
@@ -55,7 +55,7 @@ impl Wire for FiledWithJoint {
 
 /// A node's secrets and what it knows of the fleet. Clones share their memory.
 #[derive(Clone)]
-pub struct Credentials(Arc<Shared>);
+pub struct Credentials(Arc<Shared>, Option<Arc<Devices>>);
 
 struct Shared {
     issued: Issued,
@@ -75,7 +75,18 @@ impl Credentials {
             let issued = Issued { certificate, secret, earlier_secrets, roster, ..issued.clone() };
             Some(Self::new(issued, None, Vec::new(), admit_old_releases))
         });
-        Self(Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceLock::new() }))
+        Self(Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceLock::new() }), None)
+    }
+
+    #[must_use]
+    pub fn with_devices(self, devices: Option<Devices>) -> Self {
+        Self(self.0, devices.map(Arc::new))
+    }
+
+    /// Whether this node was told that the fleet has no `node`. It may have been enrolled later.
+    pub fn is_stranger(&self, node: NodeId) -> bool {
+        let has_roster = self.roster().get(self.certificate().node).is_some();
+        self.known(node).is_none() && (has_roster || self.1.as_ref().is_some_and(|devices| !devices.contains(node)))
     }
 
     /// The same, for a node that is to obey `decrees` from its first start.
@@ -106,12 +117,12 @@ impl Credentials {
         &self.issued().certificate
     }
 
-    /// A post or an issuer knows the whole fleet. Any other node knows itself and the posts.
+    /// A post, a truck or an issuer knows the whole fleet. Any other node knows itself and the posts.
     pub fn known(&self, node: NodeId) -> Option<&Certificate> {
         Some(self.certificate()).filter(|own| own.node == node).or_else(|| self.roster().get(node))
     }
 
-    /// The whole fleet on a post or an issuer, and only the posts elsewhere.
+    /// The whole fleet on a post, a truck or an issuer, and only the posts elsewhere.
     pub fn roster(&self) -> &Roster {
         &self.issued().roster
     }

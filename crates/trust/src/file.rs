@@ -1,6 +1,6 @@
-//! The files that hold an authority, credentials, a decree or some other secret.
+//! The files that hold an authority, credentials, a decree, the list of devices or some other secret.
 //!
-//! The first three are text, so that they survive pasting: a line such as `embermesh decree 1`, which gives the kind
+//! The first four are text, so that they survive pasting: a line such as `embermesh decree 1`, which gives the kind
 //! and the version of its format, and then the content and a checksum in base64.
 
 use std::fs;
@@ -13,7 +13,7 @@ use embermesh_bundle::{Malformed, Wire};
 
 use crate::credentials::{Filed, FiledWithJoint};
 use crate::keys::{Secret, derive};
-use crate::{Authority, Credentials, DecreeFile, Draft};
+use crate::{Authority, Credentials, DecreeFile, Devices, Draft};
 
 const CHECKSUM_BYTES: usize = 8;
 /// Encodes to lines of 76 characters.
@@ -76,6 +76,7 @@ const AUTHORITY: Kind = Kind { name: "authority", version: 1, newest_version: 2,
 const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 4, mode: 0o600, replaceable: true };
 /// Format 3 has the list of revoked keys. There is no format 2, which release 0.4.0 would have called damaged.
 const DECREE: Kind = Kind { name: "decree", version: 1, newest_version: 3, mode: 0o644, replaceable: true };
+const DEVICES: Kind = Kind { name: "devices", version: 1, newest_version: 1, mode: 0o644, replaceable: true };
 
 impl Authority {
     /// Refuses to replace a file, because a lost authority means enrolling the whole fleet again.
@@ -121,6 +122,22 @@ impl DecreeFile {
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         DECREE.load(path).map(|(_, decree)| decree)
+    }
+}
+
+impl Devices {
+    /// Leaves alone a file that says the same.
+    pub fn save_in(&self, folder: &Path) -> Result<(), FileError> {
+        match Self::load_from(folder) {
+            Ok(Some(saved)) if saved == *self => Ok(()),
+            _ => DEVICES.save(&folder.join(DEVICES.name), self),
+        }
+    }
+
+    /// Releases up to 0.5.0 wrote none.
+    pub fn load_from(folder: &Path) -> Result<Option<Self>, FileError> {
+        let path = folder.join(DEVICES.name);
+        path.exists().then(|| DEVICES.load(&path).map(|(_, devices)| devices)).transpose()
     }
 }
 

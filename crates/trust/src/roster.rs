@@ -21,6 +21,11 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// An issuer encrypts tasks for any node, and so does a truck that has a gateway.
+    pub fn is_given_to(role: Role, issuer: bool) -> bool {
+        issuer || matches!(role, Role::Post | Role::Truck)
+    }
+
     pub fn insert(&mut self, certificate: Certificate) {
         let key = (certificate.node, certificate.generation);
         if certificate.role == Role::Post {
@@ -39,9 +44,9 @@ impl Roster {
         self.all.range((node, 0)..=(node, u16::MAX)).rev().map(|(_, certificate)| certificate)
     }
 
-    /// In order of node number, then of generation.
+    /// In order of node number, then of generation. The posts' earlier joint keys are no nodes, and are left out.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Certificate> {
-        self.all.values()
+        self.all.values().skip(self.generations(NodeId::ANY_POST).count())
     }
 
     pub(crate) fn is_post(&self, node: NodeId) -> bool {
@@ -68,7 +73,7 @@ impl FromIterator<Certificate> for Roster {
 impl Wire for Roster {
     fn encode(&self, out: &mut Vec<u8>) {
         self.all.len().encode(out);
-        self.iter().for_each(|certificate| certificate.encode(out));
+        self.all.values().for_each(|certificate| certificate.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {

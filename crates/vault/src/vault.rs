@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, PIECE_BYTES, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, PIECE_BYTES, Ranges, Seq, Wire};
 use embermesh_clock::Dater;
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
 use embermesh_wire::object::Content;
@@ -65,6 +65,8 @@ pub struct Vault {
     pub escape_buffer: EscapeBuffer,
     /// The pieces of large messages that are in the quarantine. Each makes way for a copy with a seal in force.
     pub quarantined: BTreeMap<MessageId, Ranges>,
+    /// The records that both a flow and the quarantine have, each with its message and piece.
+    shared: BTreeMap<RecordId, (MessageId, Seq)>,
     pub dater: Dater,
     pub objects: ObjectIndex,
     shelf: Shelf,
@@ -88,6 +90,7 @@ impl Vault {
             store,
             escape_buffer: EscapeBuffer::default(),
             quarantined: BTreeMap::new(),
+            shared: BTreeMap::new(),
             dater: Dater::default(),
             objects: ObjectIndex::default(),
             shelf: Shelf::default(),
@@ -287,7 +290,18 @@ impl Vault {
         slot.read(&mut *self.store, &mut self.buffer).then_some(&self.buffer)
     }
 
+    /// Lets the quarantine have a piece that is also in its flow. The record stays until both have removed it, and
+    /// makes way for no other until one has.
+    pub fn share(&mut self, id: MessageId, held: &Held) {
+        self.shared.insert(held.record, (id, held.seq));
+        self.quarantined.entry(id).and_modify(|pieces| pieces.remove(held.seq..held.seq + 1));
+    }
+
     pub fn remove(&mut self, record: RecordId) {
+        if let Some((id, seq)) = self.shared.remove(&record) {
+            self.quarantined.entry(id).or_default().insert_one(seq);
+            return;
+        }
         self.escape_buffer.remove(record);
         self.objects.remove_piece(record);
         self.shelf.remove(record, &mut *self.store);

@@ -130,6 +130,7 @@ async fn a_loss_that_cannot_be_proved_waits_for_a_late_mount_and_then_needs_nobo
     let rig = Rig::empty();
     sh(Path::new("/"), &format!("mount -t tmpfs -o noatime flash {}", rig.root().display()));
     run(rig.root(), "init .");
+    run(rig.root(), "enrol . --node 1 --role post");
     run(rig.root(), "enrol . --node 2 --role sensor");
     drop(rig.start(2, "").await);
     sh(&rig.path(2, ""), "rm data/*");

@@ -7,11 +7,12 @@ use std::os::unix::net::UnixListener;
 use std::sync::mpsc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use embermesh_api::Refusal;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{NodeId, Wire};
 use embermesh_trust::{Credentials, DecreeFile};
 
-use crate::rig::{Rig, Running, eventually};
+use crate::rig::{Rig, Running, eventually, reading};
 use crate::shell::{fails, json, run};
 
 const RATE_BPS: u64 = 20_000_000;
@@ -124,16 +125,26 @@ async fn the_newest_revocation_carries_the_earlier_ones_but_ends_no_unfinished_r
 
 #[tokio::test]
 async fn a_sensor_enrolled_later_is_heard_by_a_running_post_once_it_is_announced() {
-    let rig = Rig::new(&[Post]);
+    let rig = Rig::new(&[Post, Sensor]);
     let post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
-    assert!(run(rig.root(), "enrol . --node 2 --role sensor").contains("publish ./decrees/announce-2-0"));
-    let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
-    let reading = run(&rig.path(2, ""), "send --to 1 smoke=41");
-    eventually(async || post.client.status().await.unwrap().unannounced == [NodeId(2)]).await;
+    let _relay = rig.start(2, &rig.radio(2, RATE_BPS, &[1, 3])).await;
+    assert!(run(rig.root(), "enrol . --node 3 --role sensor").contains("publish ./decrees/announce-3-0"));
+    let _sensor = rig.start(3, &rig.radio(3, RATE_BPS, &[2])).await;
+    let reading = run(&rig.path(3, ""), "send --to 1 smoke=41");
+    eventually(async || post.client.status().await.unwrap().unannounced == [NodeId(3)]).await;
     assert_eq!(post.client.status().await.unwrap().inbox_unread, 0);
 
-    run(&rig.path(2, ""), "publish ../../decrees/announce-2-0");
+    run(&rig.path(3, ""), "publish ../../decrees/announce-3-0");
     assert_eq!(run(&rig.path(1, ""), "recv --wait 2m"), format!("{reading} \"smoke=41\""));
+}
+
+#[tokio::test]
+async fn a_sensor_takes_readings_for_devices_and_none_for_a_number_that_may_be_a_new_posts() {
+    let rig = Rig::new(&[Post, Sensor]);
+    run(rig.root(), "enrol . --node 3 --role drone");
+    let sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    let results = sensor.client.submit_batch(vec![reading(3, b"41"), reading(4, b"41")]).await.unwrap();
+    assert!(matches!(results[..], [Ok(_), Err(Refusal::AwaitingKey)]), "{results:?}");
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ impl Core {
             Event::Up { peer, certificate, cost, min_round_trip } => {
                 let neighbour = Neighbour::new(certificate, cost, min_round_trip, self.common.now());
                 self.relaying().meet(peer, neighbour);
+                self.common.learn_key_of_neighbour(peer);
                 self.follow_meter(peer, false);
             }
             Event::Cost { peer, cost } => {
@@ -138,6 +139,8 @@ impl Core {
 
     fn hear_hello(&mut self, from: NodeId, hello: Hello, traits: Traits) {
         let digest = hello.decrees;
+        // The store may have had no room for it when they met.
+        self.common.learn_key_of_neighbour(from);
         self.common.hear_release(from, traits.is_after_0_4());
         if self.relaying().hear_hello(from, hello, traits) {
             self.registrar().compare_decrees(from, digest);

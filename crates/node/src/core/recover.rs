@@ -19,7 +19,9 @@ use super::Core;
 use super::parts::Parts;
 use crate::common::{CalendarNote, Common};
 use crate::config::Config;
-use crate::decrees::{DecreeNote, Decrees, GenerationNote, PublishedNote, RevocationPageNote, TurnedAwayNote};
+use crate::decrees::{
+    DecreeNote, Decrees, FirstKeysNote, GenerationNote, PublishedNote, RevocationPageNote, TurnedAwayNote,
+};
 use crate::flight_plan::Itinerary;
 use crate::flow::{Flow, Held, Proof};
 use crate::heard_alerts;
@@ -251,8 +253,12 @@ impl Core {
         quarantined
             .into_iter()
             .for_each(|(id, held)| core.parts.decrees.quarantine.recover(id, held, &mut core.common.vault));
+        core.parts.decrees.quarantine.recover_shared(&core.common.flows, &mut core.common.vault);
         damaged.into_iter().for_each(|(id, seq)| core.common.io().lose_to_damage(id, &(seq..seq + 1).into()));
         let is_owned = notes.iter().any(|(note, _)| matches!(note, AnyNote::Owner(_)));
+        if !notes.iter().any(|(note, _)| matches!(note, AnyNote::FirstKeys(_))) {
+            core.registrar().settle_first_keys(is_owned && notes_are_whole && version == FORMAT_VERSION);
+        }
         let (notices, notes): (Vec<_>, Vec<_>) =
             notes.into_iter().partition(|(note, _)| matches!(note, AnyNote::Carried(CarriedNote { .. })));
         notes.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
@@ -381,6 +387,8 @@ impl Core {
             AnyNote::Decree(DecreeNote(decree)) => self.registrar().recover_decree(*decree, slot, false),
             AnyNote::Published(PublishedNote(decree)) => self.registrar().recover_decree(*decree, slot, true),
             AnyNote::Generation(GenerationNote(generation)) => self.registrar().recover_generation(generation, slot),
+            AnyNote::FirstKeys(FirstKeysNote(keys)) => self.common.keyring.keep_to(keys),
+            AnyNote::Introduced(note) => self.common.recover_introduced(note, slot),
             AnyNote::RevokedKeys(page) => self.registrar().recover_revoked_keys(page, slot),
             AnyNote::RevocationPage(RevocationPageNote(page)) => self.registrar().recover_page(*page, slot),
             AnyNote::Dropped(dropped) => {

@@ -23,7 +23,7 @@ use embermesh_wire::piece::{Piece, messages_of};
 use self::dropped::DroppedPieces;
 use self::versions::{Alleged, PieceDigest, Rival, Versions};
 use super::Warden;
-use crate::flow::Held;
+use crate::flow::{Flows, Held};
 use crate::inbox::largest_of;
 use crate::objects::is_whole;
 use crate::relay::seals::may_be_quarantined;
@@ -51,6 +51,11 @@ impl Note for TurnedAwayNote {
 /// dropped version counts. Otherwise two forgeries could between them cover every piece of the real one.
 fn place_of(message: Alleged, seq: Seq, digest: PieceDigest) -> PieceDigest {
     if message.is_one_piece() { digest } else { message.digest(seq, &[]) }
+}
+
+fn identify(flow: FlowId, held: Held, vault: &mut Vault) -> Option<(Alleged, PieceDigest)> {
+    let stored = vault.get_piece(held.record)?;
+    Alleged::by(flow, &stored.piece).map(|(message, body)| (message, message.digest(held.seq, &body)))
 }
 
 #[derive(Default)]
@@ -94,12 +99,30 @@ impl Quarantine {
 
     /// Takes a piece that is on the disk at a start.
     pub fn recover(&mut self, flow: FlowId, held: Held, vault: &mut Vault) {
-        let found = vault.get_piece(held.record).and_then(|stored| {
-            Alleged::by(flow, &stored.piece).map(|(message, body)| (message, message.digest(held.seq, &body)))
-        });
+        let found = identify(flow, held, vault);
         match found.filter(|&(message, digest)| !self.holds(message, held.seq, digest)) {
             Some((message, digest)) => self.versions.insert(message, Rival { digest, held }, vault),
             None => vault.remove(held.record),
+        }
+    }
+
+    /// A start gives the flows the records that they shared with the quarantine. Call it before they can drop any.
+    pub fn recover_shared(&mut self, flows: &Flows, vault: &mut Vault) {
+        let large = vault.quarantined.keys().flat_map(|&id| self.versions.messages_of(id));
+        for message in large.collect::<Vec<_>>() {
+            let Some(flow) = flows.get(&message.id.flow) else { continue };
+            flow.among(&message.pieces().into()).for_each(|&held| self.fill_gap(message, held, vault));
+        }
+    }
+
+    /// Shares a flow's piece, so that the message stays whole if the rest of its new copy never comes.
+    fn fill_gap(&mut self, message: Alleged, held: Held, vault: &mut Vault) {
+        if self.versions.rivals(message, held.seq).is_empty()
+            && let Some((alleged, digest)) = identify(message.id.flow, held, vault)
+            && alleged == message
+        {
+            self.versions.insert(message, Rival { digest, held }, vault);
+            vault.share(message.id, &held);
         }
     }
 
@@ -187,28 +210,24 @@ impl Warden<'_> {
             return false;
         };
         quarantine.versions.insert(message, Rival { digest, held }, &mut self.common.vault);
+        if copy.is_none() {
+            self.common.vault.share(message.id, &held);
+        }
         quarantine.written = self.common.vault.sync();
         true
     }
 
-    /// Keeps pieces that a revocation is about to take out of the inbox. Returns those whose very records it has taken over.
-    pub(super) fn quarantine_stored(&mut self, flow: FlowId, pieces: &Ranges) -> Ranges {
-        let mut taken_over = Ranges::default();
+    /// Keeps pieces that a revocation is about to take out of the inbox.
+    pub(super) fn quarantine_stored(&mut self, flow: FlowId, pieces: &Ranges) {
         for held in self.common.flows[&flow].among(pieces).copied().collect::<Vec<_>>() {
             if let Some(StoredPiece { piece: Piece { seq, head, travel, coding, sealed }, .. }) =
                 self.common.vault.get_piece(held.record)
             {
                 let copy = sealed.to_vec();
                 let piece = Piece { seq, head, travel, coding, sealed: &copy };
-                let Some((message, _)) = Alleged::by(flow, &piece) else { continue };
                 self.quarantine(flow, piece, held.stamp, Some(held));
-                let rivals = self.quarantine.versions.rivals(message, seq);
-                if rivals.iter().any(|kept| kept.held.record == held.record) {
-                    taken_over.insert_one(seq);
-                }
             }
         }
-        taken_over
     }
 
     /// Lets go of the messages that have come again with seals in force, or that the application has had.
@@ -231,17 +250,17 @@ impl Warden<'_> {
         }
     }
 
-    /// A large message may not fit twice, so it is replaced piece by piece. It can be read whole meanwhile.
-    fn make_way_for_new_seals(&mut self, flow: FlowId) {
-        let (versions, vault) = (&mut self.quarantine.versions, &mut self.common.vault);
-        let Some(held) = self.common.flows.get(&flow).map(|one| one.held()) else { return };
-        let stored = held.without(&vault.escape_buffer.pieces_of(flow));
-        let large = vault.quarantined.range(messages_of(flow)).flat_map(|(&id, _)| versions.of(id));
-        let before = versions.footprint();
-        for (message, _) in large.collect::<Vec<_>>() {
-            versions.remove_among(message, &stored, vault);
-        }
-        if versions.footprint() != before {
+    /// A large message may not fit twice, so it is replaced piece by piece.
+    fn make_way_for_new_seals(&mut self, id: FlowId) {
+        let (quarantine, vault) = (&mut *self.quarantine, &mut self.common.vault);
+        let Some(flow) = self.common.flows.get(&id) else { return };
+        let stored = flow.held().without(flow.damaged()).without(&vault.escape_buffer.pieces_of(id));
+        let twice = vault.quarantined.range(messages_of(id)).map(|(&id, old)| (id, old.intersection(&stored)));
+        for (id, pieces) in twice.filter(|(_, pieces)| !pieces.is_empty()).collect::<Vec<_>>() {
+            for message in quarantine.versions.messages_of(id) {
+                quarantine.versions.remove_among(message, &pieces, vault);
+                flow.among(&pieces).for_each(|&held| quarantine.fill_gap(message, held, vault));
+            }
             // Only a commit gives the room back.
             vault.sync();
         }

@@ -3,8 +3,9 @@
 //!
 //! A successor never ran on its disk with the old keys. What it is given under them may be a captor's, and stays as it is.
 
-use embermesh_bundle::{FlowId, wire_struct};
+use embermesh_bundle::{FlowId, Wire, wire_struct};
 use embermesh_store::Full;
+use embermesh_trust::Generations;
 use embermesh_vault::{Note, NoteSlot, Origin, StoredPiece};
 use embermesh_wire::piece::Piece;
 
@@ -21,7 +22,30 @@ impl Note for GenerationNote {
     const TAG: u8 = 111;
 }
 
+/// The keys of posts that the node first ran with on this disk. There is none if no post had been rotated by then.
+///
+/// Later credentials can list keys that a post has yet to be given, so only a decree moves the node on from these.
+#[derive(Clone, Debug)]
+pub struct FirstKeysNote(pub Generations);
+wire_struct!(FirstKeysNote { 0 });
+
+impl Note for FirstKeysNote {
+    const TAG: u8 = 117;
+}
+
 impl Registrar<'_> {
+    /// For a disk that has no [`FirstKeysNote`]. A new one has missed the decrees of past rotations, so it takes the newest keys.
+    pub fn settle_first_keys(&mut self, would_have_note: bool) {
+        let note = FirstKeysNote(self.common.keyring.first_keys().clone());
+        if would_have_note {
+            self.common.keyring.keep_to(Generations::default());
+        } else if note.0 != Generations::default()
+            && let Ok(permit) = self.common.vault.permit_to_free(note.to_bytes().len())
+        {
+            self.common.vault.write_note(&permit, &note);
+        }
+    }
+
     pub fn recover_generation(&mut self, generation: u16, slot: NoteSlot) {
         let (known, kept) = &mut self.decrees.generation;
         *known = generation.max(*known);

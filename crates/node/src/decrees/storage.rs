@@ -184,12 +184,14 @@ impl Registrar<'_> {
     }
 
     /// Whether this node itself checks seals by the decree, and its credentials do not say the same. It also keeps those
-    /// about its own keys, so that a post that has lost its disk learns them from it.
+    /// about its own keys, so that a post that has lost its disk learns them from it, and those that say that a post has
+    /// been given its next keys.
     fn is_needed(&self, key: u64) -> bool {
         let ruling = &self.decrees.by_key[&key].ruling;
         [self.common.me, NodeId::ANY_POST].contains(&ruling.node())
             || matches!(ruling, Ruling::Announce(certificate)
-                if [self.common.role, certificate.role].contains(&Role::Post) && !self.common.keyring.was_enrolled_with(certificate))
+                if (certificate.role == Role::Post && certificate.generation > 0)
+                    || ([self.common.role, certificate.role].contains(&Role::Post) && !self.common.keyring.was_enrolled_with(certificate)))
     }
 
     fn share_of_decrees(&self) -> u64 {

@@ -54,9 +54,9 @@ impl<'a> Warden<'a> {
             return Ranges::default();
         }
         tracing::warn!(?id, count = pieces.count(), "dropping pieces that were sealed with a revoked key");
-        let is_for_quarantine =
-            self.common.keyring.is_for_me(id) && may_be_quarantined(id.class, port_of(&self.common.flows, id));
-        let taken_over = if is_for_quarantine { self.quarantine_stored(id, &pieces) } else { Ranges::default() };
+        if self.common.keyring.is_for_me(id) && may_be_quarantined(id.class, port_of(&self.common.flows, id)) {
+            self.quarantine_stored(id, &pieces);
+        }
         if id.source == self.common.me && id.class == Class::Task {
             // This node's own tasks may already name these as their predecessors.
             for first in revoked.iter().filter(|held| held.is_first) {
@@ -64,11 +64,7 @@ impl<'a> Warden<'a> {
             }
         }
         let flow = self.common.flows.open(id);
-        flow.discard_with(&pieces, Proof::Revoked, &mut self.common.vault, |held, vault| {
-            if !taken_over.contains(held.seq) {
-                vault.remove(held.record);
-            }
-        });
+        flow.discard(&pieces, Proof::Revoked, &mut self.common.vault);
         flow.relay.void_go_ahead(&pieces);
         self.common.dirty.insert(id);
         self.common.io().give_back(id, &pieces);

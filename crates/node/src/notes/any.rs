@@ -8,10 +8,11 @@ use embermesh_vault::{
 use super::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::common::CalendarNote;
 use crate::decrees::{
-    DecreeNote, Dropped, GenerationNote, PublishedNote, RevocationPageNote, RevokedKeys, TurnedAwayNote,
+    DecreeNote, Dropped, FirstKeysNote, GenerationNote, PublishedNote, RevocationPageNote, RevokedKeys, TurnedAwayNote,
 };
 use crate::flight_plan::FlightPlan;
 use crate::inbox::InboxNote;
+use crate::introductions::IntroducedNote;
 use crate::log::LogNote;
 use crate::meters::MeterNote;
 use crate::objects::{CharterNote, DemandNote};
@@ -34,6 +35,8 @@ note_kinds! {
         Decree(DecreeNote),
         Published(PublishedNote),
         Generation(GenerationNote),
+        FirstKeys(FirstKeysNote),
+        Introduced(IntroducedNote),
         RevokedKeys(RevokedKeys),
         RevocationPage(RevocationPageNote),
         Dropped(Dropped),

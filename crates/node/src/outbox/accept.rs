@@ -7,7 +7,7 @@ use embermesh_api::{
     Accepted, Address, Booking, Delivery, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission,
     Warning,
 };
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Role, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::Head;
@@ -212,6 +212,15 @@ impl Source<'_> {
         if self.io.keyring.awaits_key(&flow) { Err(Refusal::AwaitingKey) } else { Ok(()) }
     }
 
+    /// A device stores only a few announcements, so it also asks a stranger for its key.
+    pub(super) fn check_address_and_seek_key(&mut self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
+        let verdict = self.check_address(to, class, len);
+        if verdict == Err(Refusal::AwaitingKey) && self.io.role != Role::Post {
+            self.require_key_of(to)?;
+        }
+        verdict
+    }
+
     /// Checks an application's envelope, and gives the message its numbers.
     pub(super) fn check_envelope(&mut self, envelope: &Envelope, len: u64, place: IdSource) -> Result<Draft, Refusal> {
         let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.io.now());
@@ -219,7 +228,7 @@ impl Source<'_> {
             IdSource::Next => posts::resolve(to, class, &self.io)?,
             IdSource::Booked(id) | IdSource::Retried(Booking { id, .. }, _) => id.flow.destination,
         };
-        self.check_address(to, class, len)?;
+        self.check_address_and_seek_key(to, class, len)?;
         check_lifetime(lifetime)?;
         self.outbox.alert_limit.check(to, class, &self.io)?;
         if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.io.vault) {

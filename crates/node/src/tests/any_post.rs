@@ -283,13 +283,8 @@ fn a_post_with_a_doubt_takes_what_waits_at_a_post_whose_application_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "relays can read it")]
-fn a_reading_for_an_unannounced_posts_number_is_encrypted() {
-    let mut mesh = with_added_posts();
-    let id = mesh.send(2, 4, Reading, b"41");
-    let common = mesh.core(2).common_mut();
-    let stored = common.vault.get_piece(common.flows[&id.flow].get(id.seq).unwrap().record).unwrap();
-    assert!(stored.piece.coding.is_encrypted, "relays can read it");
+fn a_reading_for_an_unannounced_posts_number_awaits_its_key() {
+    assert_eq!(with_added_posts().try_send(2, 4, Reading, b"41"), Err(embermesh_api::Refusal::AwaitingKey));
 }
 
 #[test]

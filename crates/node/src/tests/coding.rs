@@ -503,9 +503,10 @@ fn a_gateways_task_waits_for_a_key_that_its_node_was_never_given_and_no_relay_re
         assert!(!records(&mesh, 2).iter().any(|record| record.windows(9).any(|bytes| bytes == b"gate code")));
         assert_eq!(mesh.status(1).counters.pieces_not_encrypted, 1);
         mesh.start(1);
+        let next = mesh.send(1, 3, class, &body);
         mesh.connect(2, 3);
         mesh.run_for(120);
-        assert_eq!(mesh.outcomes(task), [Delivered]);
+        assert_eq!([task, next].map(|id| mesh.outcomes(id)), [[Delivered], [Delivered]]);
     }
 }
 

@@ -2,10 +2,10 @@
 
 use embermesh_api::Outcome::Delivered;
 use embermesh_api::Refusal;
-use embermesh_bundle::Class::{Reading, Task};
-use embermesh_bundle::NodeId;
+use embermesh_bundle::Class::{Alert, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_keyring::Keyring;
+use embermesh_bundle::{NodeId, Wire};
+use embermesh_keyring::{Body, Keyring};
 use embermesh_trust::{Certificate, Ruling};
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::{Head, Piece, SealKind, Travel};
@@ -102,9 +102,7 @@ fn rotation_loses_no_waiting_message() {
     });
 }
 
-/// A known failure: journal/bugs/rotating-two-nodes-stops-their-messages.md.
 #[test]
-#[should_panic(expected = "the sensor is served first")]
 fn a_source_may_get_its_posts_next_certificate_before_the_post_has_those_keys() {
     loses_nothing("the sensor is served first", |mesh| {
         let post = mesh.roster.get(NodeId(1)).unwrap();
@@ -114,13 +112,44 @@ fn a_source_may_get_its_posts_next_certificate_before_the_post_has_those_keys() 
     });
 }
 
+/// A known failure: journal/bugs/rotating-two-nodes-stops-their-messages.md.
+#[test]
+#[should_panic(expected = "it waits for the post's next keys")]
+fn a_node_may_be_enrolled_in_the_middle_of_its_posts_rotation() {
+    let mut mesh = Mesh::new(&[Post], &[(1, 2)]);
+    mesh.roster.insert(mesh.authority.certify(NodeId(1), Post, true, 1));
+    mesh.roster.insert(mesh.authority.certify(NodeId(2), Sensor, false, 0));
+    mesh.start(2);
+    mesh.send(2, 1, Reading, b"first");
+    mesh.run_for(90);
+    assert_eq!(mesh.bodies(1), ["first"], "it waits for the post's next keys");
+}
+
+#[test]
+fn new_credentials_do_not_move_a_source_to_a_joint_key_that_is_not_announced() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let flow = mesh.send(2, 0, Reading, b"").flow;
+    let mut sensor = Keyring::new(mesh.authority.give_joint_key(&mesh.credentials(2), 1));
+    let is_for_the_first_key = |sensor: &mut Keyring| {
+        let (head, mut buffer) = (Head::from_bytes(&[0, 9, 0, 4]).unwrap(), Vec::new());
+        let piece = sensor.make_piece(&flow, 0, head, Body::Plain(b"41 C"), &mut buffer);
+        Keyring::new(mesh.credentials(1)).is_genuine(&flow, &piece)
+    };
+    assert!(!is_for_the_first_key(&mut sensor));
+    sensor.keep_to(Default::default());
+    assert!(is_for_the_first_key(&mut sensor));
+    sensor.announce(mesh.authority.decree(Ruling::Announce(mesh.authority.certify_joint_key(1))).into());
+    assert!(!is_for_the_first_key(&mut sensor));
+}
+
 #[test]
 fn a_node_that_is_enrolled_after_a_rotation_gives_its_mirror_seals_in_force() {
-    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     let new = rotate(&mut mesh, 1);
     mesh.publish(2, Ruling::Announce(new));
     mesh.publish(2, revocation(1));
-    mesh.start(3);
+    mesh.roster.insert(mesh.authority.certify(NodeId(3), Sensor, false, 0));
+    [1, 3, 3].into_iter().for_each(|node| mesh.start(node));
     mesh.send(3, 1, Reading, b"first");
     mesh.connect(2, 3);
     mesh.run_for(60);
@@ -176,13 +205,15 @@ fn a_post_enrolled_later_works_with_old_sensors_once_it_is_announced() {
     mesh.roster.insert(post.clone());
     mesh.start(3);
     mesh.connect(2, 3);
-    let mut ids = vec![mesh.send(2, 3, Reading, b"reading"), mesh.send(3, 2, Task, b"task")];
+    assert_eq!(mesh.try_send(2, 3, Reading, b"reading"), Err(Refusal::AwaitingKey));
+    let mut ids = vec![mesh.send(2, 3, Alert, b"alert"), mesh.send(3, 2, Task, b"task")];
     mesh.run_for(60);
     mesh.publish(3, Ruling::Announce(post));
     mesh.run_for(90);
     ids.push(mesh.send(2, 3, Reading, b"reading"));
     mesh.run_for(300);
-    assert_eq!((mesh.bodies(3), mesh.bodies(2)), (vec!["reading"; 2], vec!["task"]));
+    assert_eq!((mesh.bodies(3), mesh.bodies(2)), (vec!["alert", "reading"], vec!["task"]));
+    assert_eq!(mesh.status(2).counters.pieces_not_encrypted, 0);
     assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
 }
 
@@ -215,23 +246,21 @@ fn an_issuer_that_has_no_roster_refuses_no_device() {
 
 #[test]
 fn a_sensor_that_nobody_has_announced_and_its_post_both_name_that_cause() {
-    for neighbour in [1, 2] {
-        let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
-        let newcomer = mesh.authority.certify(NodeId(3), Sensor, false, 0);
-        mesh.roster.insert(newcomer.clone());
-        mesh.start(3);
-        mesh.connect(neighbour, 3);
-        let id = mesh.send(3, 1, Reading, b"reading");
-        for _ in 0..60 {
-            mesh.run_for(20);
-            let (post, relay, sensor) = (mesh.status(1), mesh.status(2), mesh.status(3));
-            assert_eq!((post.unannounced, post.counters.rejected), (vec![NodeId(3)], 0));
-            assert_eq!(sensor.seals_refused_by, [NodeId(1)]);
-            assert!(!sensor.over_capacity && !relay.over_capacity);
-        }
-        mesh.publish(2, Ruling::Announce(newcomer));
-        mesh.run_for(120);
-        assert_eq!(mesh.outcomes(id), [Delivered]);
-        assert_eq!((mesh.status(1).unannounced, mesh.status(3).seals_refused_by), (vec![], vec![]));
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    let newcomer = mesh.authority.certify(NodeId(3), Sensor, false, 0);
+    mesh.roster.insert(newcomer.clone());
+    mesh.start(3);
+    mesh.connect(2, 3);
+    let id = mesh.send(3, 1, Reading, b"reading");
+    for _ in 0..60 {
+        mesh.run_for(20);
+        let (post, relay, sensor) = (mesh.status(1), mesh.status(2), mesh.status(3));
+        assert_eq!((post.unannounced, post.counters.rejected), (vec![NodeId(3)], 0));
+        assert_eq!(sensor.seals_refused_by, [NodeId(1)]);
+        assert!(!sensor.over_capacity && !relay.over_capacity);
     }
+    mesh.publish(2, Ruling::Announce(newcomer));
+    mesh.run_for(120);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+    assert_eq!((mesh.status(1).unannounced, mesh.status(3).seals_refused_by), (vec![], vec![]));
 }

@@ -6,9 +6,9 @@ use embermesh_api::Outcome::Delivered;
 use embermesh_api::{Address, Envelope, Fingerprint, Group, Intent, Refusal, Reply, Request, Visit};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
-use embermesh_bundle::{NodeId, Role};
+use embermesh_bundle::{FlowId, NodeId, Role};
 use embermesh_keyring::Keyring;
-use embermesh_trust::{Authority, Ruling};
+use embermesh_trust::{Authority, Certificate, Ruling};
 use embermesh_wire::object::{Charter, Content};
 
 use super::keys::{revocation, rotate};
@@ -207,4 +207,43 @@ fn unread_messages_go_to_the_quarantine_when_their_destinations_key_is_revoked()
         mesh.run_for(30);
         assert_eq!((mesh.status(1).quarantined, mesh.bodies(1)), (1, vec!["served"]), "for node {to}");
     }
+}
+
+#[test]
+fn a_post_is_the_second_disk_of_an_unannounced_neighbour_and_keeps_its_key() {
+    for keys in Keys::ALL {
+        let (mut mesh, announcement) = keys.unknown_to(&[Post], &[], &[]);
+        [0, 1].into_iter().for_each(|to| _ = mesh.send(2, to, Reading, b"a"));
+        mesh.connect(1, 2);
+        mesh.run_for(30);
+        assert_eq!(mesh.bodies(1), ["a"; 2], "{keys:?}");
+        mesh.cut(1, 2);
+        let is_old = |one: &&Certificate| Ruling::Announce(Certificate::clone(one)) != announcement;
+        mesh.roster = mesh.roster.iter().filter(is_old).cloned().collect();
+        mesh.start(1);
+        assert_eq!(mesh.core(1).common().keyring.announced_nodes().len(), 1, "{keys:?}");
+    }
+}
+
+#[test]
+fn a_sensor_asks_a_stranger_for_its_key_once_and_sends_it_no_plain_text() {
+    let mut mesh = Mesh::new(&[Sensor, Sensor], &[(1, 2), (2, 3)]);
+    let founders = mesh.roster.clone();
+    enrol(&mut mesh, 3, Truck);
+    assert_eq!(mesh.try_send(1, 3, Reading, b"secret"), Err(Refusal::AwaitingKey));
+    mesh.run_for(60);
+    mesh.roster = founders;
+    mesh.start(1);
+    mesh.send(1, 3, Reading, b"secret");
+    mesh.run_for(60);
+    assert_eq!((mesh.status(1).counters.pieces_not_encrypted, mesh.bodies(3)), (0, vec!["secret"]));
+}
+
+/// A known failure: journal/bugs/sensor-sends-plain-text-to-an-unannounced-post.md.
+#[test]
+#[should_panic(expected = "relays can read it")]
+fn a_sensor_that_an_earlier_release_enrolled_awaits_an_unannounced_posts_key() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let flow = FlowId { destination: NodeId(3), ..mesh.send(2, 1, Reading, b"41").flow };
+    assert!(Keyring::new(mesh.credentials(2).with_devices(None)).awaits_key(&flow), "relays can read it");
 }

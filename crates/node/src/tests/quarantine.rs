@@ -406,6 +406,43 @@ fn a_file_that_fits_only_once_takes_the_room_of_its_quarantined_copy() {
     }
 }
 
+#[test]
+fn a_quarantined_file_stays_whole_when_half_a_new_copy_expires() {
+    let mut file = vec![0; 450_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut file);
+    for restarts_before_the_end in [false, true] {
+        let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(1, 1_000_000)]);
+        mesh.set_application_stuck(1, true);
+        mesh.send(2, 1, Alert, b"served");
+        mesh.run_for(30);
+        let id = mesh.send(2, 1, Bulk, &file);
+        mesh.run_for(300);
+        mesh.cut(1, 2);
+        mesh.publish(1, revocation(2));
+        rekey(&mut mesh, 2, 1);
+        mesh.connect(1, 2);
+        let renewed = |mesh: &mut Mesh| mesh.core(1).common().flows.get(&id.flow).map_or(0, |it| it.held().count());
+        while renewed(&mut mesh) < 50 {
+            mesh.run_for(1);
+        }
+        mesh.cut(1, 2);
+        if restarts_before_the_end {
+            mesh.run_for(30);
+            mesh.start(1);
+        }
+        mesh.run_for(90_000);
+        for _ in 0..2 {
+            assert_eq!(renewed(&mut mesh), 0);
+            assert!(body(&mut mesh, 1, id) == file);
+            mesh.start(1);
+            mesh.run_for(600);
+        }
+        drop_all(&mut mesh, 1);
+        mesh.run_for(60);
+        assert!(mesh.core(1).common().vault.store().used_bytes() < 50_000);
+    }
+}
+
 /// The rogue seals with the key that `source` has now, which the post then revokes.
 fn capture_and_revoke(mesh: &mut Mesh, source: u32, conduct: impl Conduct) {
     mesh.capture(&[1], conduct);

@@ -4,7 +4,7 @@
 //! version has the second rival wherever there is one, and shares the first's pieces elsewhere.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Seq, Wire, pieces_in};
@@ -90,6 +90,10 @@ impl Versions {
 
     pub fn of(&self, id: MessageId) -> impl Iterator<Item = (Alleged, usize)> {
         self.from(id).take_while(move |(message, _)| message.id == id)
+    }
+
+    pub fn messages_of(&self, id: MessageId) -> BTreeSet<Alleged> {
+        self.of(id).map(|(message, _)| message).collect()
     }
 
     pub fn id_after(&self, after: Option<MessageId>) -> Option<MessageId> {
