@@ -41,6 +41,11 @@ def released():
     return subprocess.check_output(build, text=True).strip()
 
 
+@pytest.fixture(scope="session")
+def release_0_5():
+    return subprocess.check_output([Path(__file__).parents[1] / ".ci/released", "8c097293"], text=True).strip()
+
+
 @pytest.fixture
 def rig():
     # Not pytest's own folder, whose path can be too long for a socket.

@@ -8,4 +8,20 @@ Found by the tester of the groups, a model.
 
 **Still open.** Having an added post wait until it is known [hid alerts](added-post-hides-a-carried-alert.md), which is worse, so that was undone. [The account](../posts-that-cannot-deliver.md) has the options and the costs.
 
+**No design keeps all three promises.** Enrolment needs no running node. In each of these runs a drone takes a copy and never returns, and the source then asks the old post.
+
+1. There is no new post, and the drone crashes. Every post has answered, so the report must become `expired`.
+2. The drone reaches a new post that nobody has announced. The source and the old post hear exactly what they hear in run 1, so the report is `expired`.
+3. The drone reaches the same post, and the source and the old post have burnt. The new post must deliver. It hears exactly what it hears in run 2, so it delivers there too.
+
+So one of these must go: `expired` in run 1, delivery in run 3, or the truth of the report in run 2.
+
+| option | verdict |
+| --- | --- |
+| Report `in_doubt` for every message of which a copy has left. | It gives up run 1. Nearly every message has a second copy, so no fleet would get a final report for any post, to guard against one step taken out of order. |
+| Wait for the carriers that the source gave copies to. | It would pass the script, but not the same run with one relay before the drone. |
+| Let the new post doubt only what is older than itself. | The script's reading is newer than the post. And a post that replaces a burnt one would hold back the alerts of that very fire. |
+
+None was built. Publishing the announcement first, as the manual says, rules out run 2.
+
 **Test.** `added_posts_do_not_deliver_what_would_be_reported_expired_without_their_word`, which is expected to fail.

@@ -19,6 +19,24 @@ def test_a_long_number_is_shown_whole_and_colours_the_map_after_a_restart(rig, p
     expect(page.locator("#field-legend")).to_contain_text("123456789 1")
 
 
+def test_a_charts_axis_has_room_for_long_numbers(rig, page):
+    page.add_init_script("""{
+      const pens = CanvasRenderingContext2D.prototype, write = pens.fillText;
+      window.leftEdges = [];
+      pens.fillText = function (text, x, y) {
+        if (/^10132/.test(text)) leftEdges.push(x - this.measureText(text).width);
+        write.call(this, text, x, y);
+      };
+    }""")
+    post = rig.enrol().start(1, "[post]")
+    rig.start(2).send_batch([Outgoing(1, "pa=101325.2"), Outgoing(1, "pa=101325.8")])
+    eventually(lambda: len(post.history(2, "pa")) == 2)
+    log_in(page, rig)
+    page.fill("#find", "2")
+    page.keyboard.press("Enter")
+    assert min(eventually(lambda: page.evaluate("leftEdges"))) >= 0
+
+
 def test_a_member_whose_task_failed_is_listed_and_not_shown_as_done(rig, page):
     post = rig.enrol().start(1, "[post]")
     post.set_group("all", [2])

@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import subprocess
 
 import pytest
 from playwright.sync_api import expect
@@ -53,6 +54,26 @@ def test_each_reading_is_remembered_once_through_crashes_and_comes_as_csv(rig):
         with pytest.raises(Refused) as refusal:
             post.call("GET", "/v1/post/history", **query)
         assert refusal.value.cause == cause
+
+
+def test_the_history_that_0_5_0_wrote_opens_whole_and_goes_on(rig, release_0_5):
+    def figures():
+        answers = (post.call("GET", "/v1/post/history", node=2, span_s=86_400, step_s=step_s) for step_s in (1, 3600))
+        singly, hourly = (answer["fields"].get("temp_c", []) for answer in answers)
+        return sorted(it["mean"] for it in singly), sum(it["count"] for it in hourly)
+
+    (rig.folder / "list.csv").write_text("node,role\n1,post\n2,sensor\n")
+    for command in ["init", "fleet"], ["enrol", "fleet", "--list", "list.csv"]:
+        subprocess.run([release_0_5, *command], cwd=rig.folder, env=rig.environment, check=True)
+    post, sensor = start_beside(rig, 1, [], "[post]", release_0_5), start_beside(rig, 2, [1], "", release_0_5)
+    sensor.send_batch([Outgoing(1, f"temp_c={it}", age_s=300 * it, lifetime_s=86_400) for it in range(99, 0, -1)])
+    eventually(lambda: figures() == (list(range(1, 100)), 99))
+    take_everything(post.read_inbox)
+    rig.kill(1)
+    rig.restart(1)
+    assert figures() == (list(range(1, 100)), 99)
+    sensor.send(Outgoing(1, "temp_c=0"))
+    eventually(lambda: figures() == (list(range(100)), 100))
 
 
 def test_a_damaged_history_is_set_aside_and_the_post_goes_on_remembering(rig):

@@ -2,6 +2,8 @@
 
 import math
 import shutil
+import subprocess
+import time
 
 import pytest
 from rig import eventually
@@ -40,6 +42,32 @@ def test_every_post_says_that_an_alert_may_be_older_if_its_own_was_off_for_an_un
 def test_an_alert_ages_at_every_post_when_its_own_learns_how_long_it_was_off(rig):
     first, second = share_an_alert_after_half_an_hour_off(rig)
     assert [max(it["raised_s_ago"] for it in post.alerts()) > 1700 for post in (first, second)] == [True, True]
+
+
+@pytest.mark.xfail(reason="an open bug: release 0.5.0 keeps only the later of two edits", raises=KeyError)
+def test_the_losing_edit_of_a_post_that_runs_0_5_0_is_kept(rig, release_0_5):
+    def groups(post):
+        return post.call("GET", "/v1/post/groups")["groups"]
+
+    (rig.folder / "list.csv").write_text("node,role\n1,post\n2,post\n3,post\n")
+    for command in ["init", "fleet"], ["enrol", "fleet", "--list", "list.csv"]:
+        subprocess.run([release_0_5, *command], cwd=rig.folder, env=rig.environment, check=True)
+    earlier = start_beside(rig, 1, [], "[post]", release_0_5)
+    go_between, later = start_beside(rig, 2, [1], "[post]", release_0_5), start_beside(rig, 3, [2], "[post]")
+    rig.kill(2)
+    earlier.set_group("north", [2])
+    before = groups(earlier)
+    rig.nodes[1].terminate()
+    rig.nodes[1].wait()
+    rig.restart(2, release_0_5)
+    later.set_group("north", [1, 2])
+    eventually(lambda: groups(go_between))
+    rig.kill(3)
+    rig.restart(1, release_0_5)
+    eventually(lambda: groups(earlier) != before)
+    rig.restart(3)
+    time.sleep(10)
+    assert groups(later)["north (post 1)"]
 
 
 def test_what_reaches_two_posts_is_shown_and_remembered_once(rig):

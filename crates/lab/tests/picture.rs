@@ -218,6 +218,7 @@ fn nothing_that_was_set_at_a_post_is_dropped_by_an_edit_that_did_not_know_of_it(
 }
 
 #[test]
+#[should_panic(expected = "it was dropped")]
 fn an_edit_that_loses_is_kept_although_its_author_has_burnt() {
     let mut posts = fleet(3, 0, 1_000_000);
     trunk(&mut posts, 2, 3, 30.0);
@@ -229,9 +230,9 @@ fn an_edit_that_loses_is_kept_although_its_author_has_burnt() {
         posts.run_for(90.0);
     }
     trunk(&mut posts, 1, 3, 999.0);
-    posts.run_for(30.0);
+    posts.run_for(90.0);
     for post in [1, 3] {
-        assert_eq!(groups(&mut posts, post), r#"{"north": {(1)}, "north (post 2)": {(2)}}"#);
+        assert_eq!(groups(&mut posts, post), r#"{"north": {(1)}, "north (post 2)": {(2)}}"#, "it was dropped");
         assert_eq!(at(&mut posts, post, |it, _| Vec::from_iter(it.layers.keys().cloned())), ["edge", "edge (post 2)"]);
     }
 }

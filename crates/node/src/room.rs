@@ -142,11 +142,13 @@ impl<'a> Room<'a> {
     /// got stuck there count, or a blocked backlog would fill it.
     pub fn window(&self, id: FlowId, purpose: Purpose, first: u64) -> u64 {
         let pieces = WINDOW_PIECES.saturating_sub(self.vault.escape_buffer.pieces_of(id).count());
+        let moves_on = || match self.ends_here(id) {
+            true => self.passage(id) > 0,
+            false => matches!(id.class, Class::Reading | Class::Task) && self.can_move_on(id, first),
+        };
         let is_open = purpose == Purpose::Forward
-            && matches!(id.class, Class::Reading | Class::Task)
             && id.source != self.me
-            && !self.ends_here(id)
-            && self.can_move_on(id, first)
+            && moves_on()
             && !self.flows.get(&id).is_some_and(|flow| flow.held().contains(first))
             && self.vault.permit_to_note(ENTRY_NOTE_BYTES).is_ok()
             && self.vault.escape_buffer.has_room_for_followers(pieces * PIECE_BYTES as u64);

@@ -22,7 +22,10 @@ impl Core {
 
     /// Moves a flow that ends here as far on as it can go, and returns when to try again.
     fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
-        self.warden().review_quarantine(id);
+        // The quarantine takes whatever is held here for genuine.
+        if self.common.flows.get(&id).is_none_or(|flow| flow.destination.unchecked().is_empty()) {
+            self.warden().review_quarantine(id);
+        }
         let retry_at =
             [self.destination().admit_messages(id), self.obey_controls(id), super::objects::receive(self, id)];
         let pause = self.relaying().taker().notice_pause(id);

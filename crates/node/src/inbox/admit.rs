@@ -38,7 +38,10 @@ impl Destination<'_> {
 
     /// Checks a piece that has reached its destination, before it is stored.
     pub fn check_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Unwelcome> {
-        self.check_seal(id, piece)?;
+        match self.check_seal(id, piece) {
+            Err(Unwelcome::NotYet) if id.is_for_any_post() => return self.let_pass_unchecked(id, piece),
+            checked => checked?,
+        }
         let is_whole_file = id.class == Class::Bulk && piece.head.first.is_none() && piece.head.port().is_none();
         if piece.head.is_understood() && !is_readable(piece) || piece.head.object().is_some() && !is_whole_file {
             // Its source has sealed something that cannot be read, which would hold up the inbox.
@@ -113,14 +116,6 @@ impl Destination<'_> {
             .filter(|_| id.class == Class::Task)
             .for_each(|order| self.turns.listings.note_listed(&mut self.clerk, id, order, age));
         Ok(())
-    }
-
-    /// The way to another post may lead through this one, which then relays what it has no room to deliver.
-    fn let_pass(&mut self, id: FlowId, seq: Seq) -> Option<()> {
-        (self.clerk.room().passage(id) > 0).then(|| {
-            self.clerk.io.flows.open(id).destination.passing.insert_one(seq);
-            self.standstill.stay_full(self.clerk.io.now());
-        })
     }
 
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {

@@ -22,6 +22,7 @@ use super::stranded::Strays;
 use super::turns::Turns;
 use super::unannounced::Unannounced;
 use crate::flow::Held;
+use crate::flow::Proof;
 use crate::handles::OutboxHandle;
 use crate::io::Io;
 
@@ -62,6 +63,8 @@ impl<'a> Destination<'a> {
         let flow = io.flows.get(&id).filter(|_| id.is_for_any_post() && io.mesh.router().is_stalled());
         let over = flow.map(|flow| flow.held().intersection(&tally.closed())).unwrap_or_default();
         if !over.is_empty() && io.keyring.verify_notice(notice).is_some() {
+            let flow = self.clerk.io.flows.open(id);
+            flow.discard(&over.intersection(&flow.destination.unchecked), Proof::Unusable, self.clerk.io.vault);
             let doubted = self.clerk.open_doubts(id).intersection(&tally.delivered);
             _ = self.clerk.settle_flow(id, &doubted, true);
             self.desk.mark_delivered_elsewhere(&mut self.clerk, id, &tally.delivered);

@@ -24,6 +24,7 @@ mod desk;
 mod evidence;
 mod leftovers;
 pub mod part;
+mod passage;
 mod ports;
 mod recollection;
 mod recover;

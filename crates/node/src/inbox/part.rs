@@ -11,8 +11,10 @@ pub(super) const RECORDED: Recorded = Recorded(());
 pub struct DestinationPart {
     /// The pieces that are held here, and that this node's ledger has in doubt.
     pub(super) in_doubt: Ranges,
-    /// Those of messages for any post that do not fit here, and are on their way to another.
+    /// Those of messages for any post that this one cannot deliver, and are on their way to another.
     pub(super) passing: Ranges,
+    /// Those of them that this post could not check, for want of the joint key.
+    pub(super) unchecked: Ranges,
     /// The last sweep had to leave expired entries, because the inbox had not been read.
     pub(super) has_lapsed_entries: bool,
 }
@@ -26,8 +28,13 @@ impl DestinationPart {
         &self.passing
     }
 
+    pub fn unchecked(&self) -> &Ranges {
+        &self.unchecked
+    }
+
     pub fn handle_removed(&mut self, pieces: &Ranges) {
         self.in_doubt.subtract(pieces);
         self.passing.subtract(pieces);
+        self.unchecked.subtract(pieces);
     }
 }

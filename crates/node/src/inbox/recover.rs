@@ -130,6 +130,7 @@ impl Destination<'_> {
         }
         self.clerk.recover_lacked();
         self.recover_questions();
+        self.recover_unchecked();
     }
 
     /// The disk is empty, or some notes are gone. Entries may be among them, and the order of issuers' starts is forgotten.

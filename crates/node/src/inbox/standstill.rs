@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, NodeId};
+use embermesh_bundle::{Backoff, Class, Instant, NodeId};
+use embermesh_routing::Router;
 
 use super::clerk::Clerk;
 use crate::flow::{Flow, flows_to};
@@ -13,6 +14,9 @@ const STALLED_AFTER: Duration = Duration::from_secs(50);
 const REFUSALS_APART: Duration = Duration::from_secs(100);
 /// Nothing is offered to a post that is passed over, so only time can end that.
 const FULL_FOR: Duration = Duration::from_secs(300);
+/// Long enough for another post's chores to end its stall, and for this one's to see that.
+const INSISTS_FOR: Duration = Duration::from_secs(50);
+const INSISTS_AGAIN_AFTER: Backoff = Backoff::from_secs(1800, 86_400);
 
 /// An application may take one class and leave another, as a bridge does whose consumer is down.
 #[derive(Default)]
@@ -23,11 +27,45 @@ struct Unread {
     since: Option<Instant>,
 }
 
+/// A doubt does not stall a post while all others are stalled, since it would shut out what only this one can deliver. But
+/// they may be stalled by doubts too. So now and then it insists, which has them give way and take its own.
+#[derive(Default)]
+struct Doubts {
+    pieces: u64,
+    /// Since when there have been any.
+    since: Option<Instant>,
+    insists_at: Option<Instant>,
+    insists_until: Instant,
+    /// Since the doubts last changed.
+    times_insisted: u32,
+}
+
+impl Doubts {
+    /// Returns since when the post has had doubts, if they may stall it.
+    fn review(&mut self, pieces: u64, router: &Router, now: Instant) -> Option<Instant> {
+        if pieces == 0 {
+            *self = Self::default();
+            return None;
+        }
+        if std::mem::replace(&mut self.pieces, pieces) != pieces {
+            self.insists_at = self.insists_at.into_iter().chain([now + STALLED_AFTER]).min();
+            self.times_insisted = 0;
+        }
+        if self.insists_at.is_some_and(|at| at <= now) {
+            self.insists_at = Some(now + INSISTS_AGAIN_AFTER.wait(self.times_insisted));
+            self.times_insisted += 1;
+            if !router.is_stalled() {
+                self.insists_until = now + INSISTS_FOR;
+            }
+        }
+        Some(*self.since.get_or_insert(now)).filter(|_| now < self.insists_until || !router.are_others_stalled())
+    }
+}
+
 #[derive(Default)]
 pub struct Standstill {
     unread: [Unread; Class::ALL.len()],
-    /// Since when it has held one in doubt.
-    in_doubt_since: Option<Instant>,
+    doubts: Doubts,
     /// The first and the last of a series of refusals.
     refused: Option<(Instant, Instant)>,
     full_until: Instant,
@@ -52,8 +90,8 @@ impl Standstill {
         let (now, log) = (clerk.io.now(), &clerk.books.log);
         let flows = || clerk.io.flows.range(flows_to(NodeId::ANY_POST));
         let has_waiting = |flow: &Flow| flow.whole_messages(&flow.sendable()).next().is_some();
-        let has_doubts = flows().any(|(_, flow)| !flow.destination.in_doubt.is_empty());
-        self.in_doubt_since = has_doubts.then(|| self.in_doubt_since.unwrap_or(now));
+        let in_doubt = flows().map(|(_, flow)| flow.destination.in_doubt.count()).sum();
+        let in_doubt_since = self.doubts.review(in_doubt, clerk.io.mesh.router(), now);
         let is_read_out = log.is_open() && log.unread() == 0;
         for (&class, unread) in Class::ALL.iter().zip(&mut self.unread) {
             let progress = (log.acknowledged(), delivered[class as usize]);
@@ -63,8 +101,6 @@ impl Standstill {
                 unread.since.get_or_insert(now);
             }
         }
-        // Stalling would only shut out what the others cannot deliver, and this post can.
-        let in_doubt_since = self.in_doubt_since.filter(|_| !clerk.io.mesh.router().are_others_stalled());
         let mut waits = self.unread.iter().filter_map(|unread| unread.since).chain(in_doubt_since);
         waits.any(|since| now - since >= STALLED_AFTER) || now < self.full_until || clerk.io.keyring.lacks_joint_key()
     }

@@ -73,7 +73,11 @@ impl Holder<'_> {
                 self.gain_spares(id, from, &taken);
             }
         }
-        // A destination has checked the seals itself.
+        if let (Some((Reason::Invalid, pieces)), Some(flow)) = (&refused, self.common.flows.get(&id)) {
+            let forged = pieces.intersection(flow.destination.unchecked());
+            (!forged.is_empty()).then(|| self.dispute(id, from, &forged, false));
+        }
+        // A destination has checked all other seals itself.
         match refused.filter(|_| !self.common.keyring.is_for_me(id)) {
             Some((Reason::Invalid, pieces)) => self.dispute(id, from, &pieces, false),
             Some((Reason::StoreFull, pieces)) => self.dispute_unreadable(id, from, &pieces),

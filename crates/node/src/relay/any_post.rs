@@ -2,7 +2,7 @@
 //!
 //! Posts join their parts of a message only slowly. So its pieces take one way together, and each second disk has all of them.
 //! A post that is stalled passes what it holds toward another, and keeps it until either has delivered it. What it has no
-//! room for, it relays. While only stalled posts are in reach, carriers are given copies as if none were.
+//! room or no key for, it relays. While only stalled posts are in reach, carriers are given copies as if none were.
 
 use std::time::Duration;
 
@@ -63,7 +63,11 @@ pub(super) fn waits_unread(flow: &Flow) -> bool {
 /// The pieces that a stalled post holds only to relay them.
 fn relayed(id: FlowId, flow: &Flow) -> Ranges {
     let passing = flow.destination.passing();
-    if passing.is_empty() { Ranges::default() } else { passing.without(&of_use_alone(id, flow, flow.held())) }
+    if passing.is_empty() {
+        Ranges::default()
+    } else {
+        passing.without(&of_use_alone(id, flow, flow.held())).union(flow.destination.unchecked())
+    }
 }
 
 /// `peer` has taken custody of `pieces` from this stalled post, which keeps those that it could yet deliver.

@@ -75,13 +75,14 @@ impl Taker<'_> {
     /// What this destination has to sign in answer to `query`, of which `missing` are not here.
     pub(super) fn pending(&self, query: &Query, missing: &Ranges) -> Option<Pending> {
         let (id, flow) = (query.flow, self.common.flows.get(&query.flow)?);
-        let mut stored = flow.held().without(flow.damaged());
+        let mut stored = flow.held().without(flow.damaged()).without(flow.destination.unchecked());
         if id.class == Class::Bulk {
             // The signature ends the relays' custody of a file, so it covers only what is on disk.
             stored.subtract(&self.common.vault.escape_buffer.pieces_of(id));
         }
         let is_refused = |&first: &u64| {
-            self.common.keyring.lacks_keys_for_tags(&id)
+            let is_relayed = self.common.keyring.lacks_joint_key() && self.ends.room(self.common).passage(id) > 0;
+            (self.common.keyring.lacks_keys_for_tags(&id) && !is_relayed)
                 || self.ends.room(self.common).admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_err()
         };
         let mut no_room =

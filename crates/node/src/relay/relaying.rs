@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use embermesh_bundle::{FlowId, Instant, Ranges};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::DateForm;
 
@@ -23,6 +23,7 @@ use super::tidings::Tidings;
 use super::view::View;
 use super::ways::Ways;
 use crate::common::Common;
+use crate::flow::{Proof, flows_to};
 use crate::heard_alerts;
 
 /// The relay at work, for one call.
@@ -121,5 +122,26 @@ impl Relaying<'_> {
         self.ways.review_tracks(self.common);
         self.courier().copying(Copies::handle_chores);
         self.taker().tell_of_unread();
+        self.check_what_was_relayed();
+    }
+
+    /// A post that now has the joint key takes the pieces that it could not check as if they had just arrived.
+    fn check_what_was_relayed(&mut self) {
+        let flows = self.common.flows.range(flows_to(NodeId::ANY_POST)).take_while(|_| self.common.role == Role::Post);
+        let unchecked = flows.map(|(&id, flow)| (id, flow.destination.unchecked().clone()));
+        let due = unchecked.filter(|(id, pieces)| !(pieces.is_empty() || self.common.keyring.lacks_keys_for_tags(id)));
+        for (id, pieces) in Vec::from_iter(due) {
+            for held in Vec::from_iter(self.common.flows[&id].among(&pieces).copied()) {
+                let stored = self.common.vault.get_piece(held.record);
+                if stored.is_some_and(|it| self.common.keyring.names_unannounced_keys(&id, &it.piece.head)) {
+                    continue;
+                }
+                let one = Ranges::from(held.seq..held.seq + 1);
+                let (run, me) = (self.write_copies(id, &one), self.common.me);
+                self.common.flows.open(id).discard(&one, Proof::Unusable, &mut self.common.vault);
+                _ = self.taker().unpack(me, id, 0, &run);
+            }
+            self.common.dirty.insert(id);
+        }
     }
 }

@@ -9,9 +9,14 @@ use crate::flow::flows_to;
 const STORE_PARTS: u64 = 8;
 
 impl Room<'_> {
-    /// How many more pieces of messages that do not fit here may pass through to another post.
+    /// Whether the flow goes on from this post to another.
+    pub fn has_passage(&self, id: FlowId) -> bool {
+        id.is_for_any_post() && self.ends_here(id) && self.router.nearest_post_for(id.class).is_some()
+    }
+
+    /// How many more pieces of messages that this post cannot deliver may pass through to another.
     pub fn passage(&self, id: FlowId) -> u64 {
-        if !id.is_for_any_post() || !self.ends_here(id) || self.router.nearest_post_for(id.class).is_none() {
+        if !self.has_passage(id) {
             return 0;
         }
         let flows = self.flows.range(flows_to(NodeId::ANY_POST));

@@ -288,7 +288,6 @@ fn a_reading_for_an_unannounced_posts_number_awaits_its_key() {
 }
 
 #[test]
-#[should_panic(expected = "it stays in doubt")]
 fn what_is_in_doubt_at_one_post_goes_to_another_although_both_have_a_lasting_doubt() {
     let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Post, Sensor], &[(1, 3), (3, 4)]);
     for (source, post) in [(2, 1), (5, 4)] {
@@ -302,5 +301,5 @@ fn what_is_in_doubt_at_one_post_goes_to_another_although_both_have_a_lasting_dou
         mesh.connect(source, post);
         mesh.run_for(400);
     }
-    assert_eq!(mesh.bodies(1), ["5"], "it stays in doubt");
+    assert_eq!(mesh.bodies(1), ["5"]);
 }

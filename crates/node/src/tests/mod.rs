@@ -25,5 +25,6 @@ mod quarantine;
 mod revocation_list;
 mod revocations;
 mod rogue;
+mod stalled_posts;
 mod upgrade;
 mod work;

@@ -12,7 +12,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use embermesh_api::Vantage;
 use embermesh_bundle::{MessageId, Wire};
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Row};
 
 pub use self::series::{Part, Point, Question};
 use super::figures::{Figure, Summary};
@@ -143,17 +143,29 @@ impl Database {
         }
         let (at, node) = (reading.at.0.cast_signed(), reading.id.flow.source.0);
         let [a, b, c, d, e, ..] = *blake3::hash(&reading.id.to_bytes()).as_bytes();
-        let (id, minute, hour) = (i64::from_le_bytes([a, b, c, d, e, 0, 0, 0]), at / MINUTE_MS, at / HOUR_MS);
-        // A reading can come both in the inbox and from another post, with ages that differ a little.
-        let seen = "SELECT 1 FROM readings WHERE minute IN (?1 - 1, ?1, ?1 + 1) AND node = ?2 AND id = ?3";
-        if figures.is_empty() || self.one::<u8>(seen, (minute, node, id))?.is_some() {
+        let id = i64::from_le_bytes([a, b, c, d, e, 0, 0, 0]);
+        // A reading can come both in the inbox and from another post, with ages that differ a little. That post tells only
+        // its beginning, so the second copy may add fields.
+        let seen = "SELECT minute * ?4 + ms, figures FROM readings
+            WHERE minute IN (?1 - 1, ?1, ?1 + 1) AND node = ?2 AND id = ?3";
+        let read = |row: &Row| Ok(<(i64, Vec<u8>)>::try_from(row).unwrap_or_default());
+        let seen =
+            self.connection.prepare_cached(seen)?.query_row((at / MINUTE_MS, node, id, MINUTE_MS), read).optional()?;
+        let (at, kept, former_sum) = match seen {
+            Some((at, bytes)) => (at, Vec::<(u32, Figure)>::from_bytes(&bytes).ok(), checksum(at, node, &bytes)),
+            None => (at, Some(Vec::new()), 0),
+        };
+        let Some(mut all) = kept else { return Ok(()) };
+        figures.retain(|(field, _)| all.iter().all(|(kept, _)| kept != field));
+        if figures.is_empty() {
             return Ok(());
         }
-        let (ms, bytes) = (at % MINUTE_MS, figures.to_bytes());
-        self.run("INSERT INTO readings VALUES (?, ?, ?, ?, ?)", (minute, node, id, ms, &bytes))?;
+        all.extend(&figures);
+        let (hour, bytes) = (at / HOUR_MS, all.to_bytes());
+        self.run("REPLACE INTO readings VALUES (?, ?, ?, ?, ?)", (at / MINUTE_MS, node, id, at % MINUTE_MS, &bytes))?;
         let count =
             "INSERT INTO hours (hour, node, tally) VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET tally = tally + ?3";
-        self.run(count, (hour, node, checksum(at, node, &bytes)))?;
+        self.run(count, (hour, node, checksum(at, node, &bytes) - former_sum))?;
         if let Some(Some(Hour { summaries: Some(mut summaries), .. })) = unless_damaged(self.hour(hour, node))? {
             join(&mut summaries, summaries_of(figures));
             self.set_hour(hour, node, summaries)?;
@@ -353,6 +365,21 @@ mod tests {
         assert_eq!(points(&database, HOUR_MS), [(0, 60, 0.0, 29.5, 59.0), (60, 2, 0.0, 0.5, 1.0)]);
         assert_eq!(points(&database, HOUR_MS / 2)[1], (30, 30, 30.0, 44.5, 59.0));
         assert!(points(&database, 0).iter().map(|point| point.0).eq(0..62));
+    }
+
+    #[test]
+    fn a_whole_reading_adds_the_fields_that_its_excerpt_lacked() {
+        for written_in_minute in [6, 200] {
+            let mut database = in_memory();
+            let excerpt = || Reading { fields: vec![("rh".into(), 0.5)], ..reading(2, 5) };
+            for copy in [excerpt(), Reading { at: Moment(5 * 60_000 - 900), ..reading(2, 5) }, excerpt()] {
+                database.write(&[copy], None, u64::MAX, Moment(written_in_minute * 60_000)).unwrap();
+            }
+            for step_ms in [0, HOUR_MS] {
+                let fields = database.series(&Question { field: None, ..question(2, step_ms) }, None).unwrap().fields;
+                assert_eq!(Vec::from_iter(fields.values().flatten().map(|point| point.summary.count)), [1, 1]);
+            }
+        }
     }
 
     #[test]

@@ -125,8 +125,7 @@ fn written_in(body: &[u8]) -> Written {
             object.into_iter().for_each(|(name, value)| add(name, value, &mut fields));
         }
     } else {
-        for word in text.split(|c: char| c.is_whitespace() || ";&\0".contains(c)) {
-            let is_fraction = |part: &str| part.starts_with(|c: char| c.is_ascii_digit()) && !part.contains('=');
+        for word in with_thousands_joined(&text).split(|c: char| c.is_whitespace() || ";&|\0".contains(c)) {
             for parts in Vec::from_iter(word.split(',')).chunk_by(|_, next| is_fraction(next)) {
                 if let Some((name, value)) = parts.join(",").split_once('=') {
                     add(name.into(), value.trim_matches(['"', '\'']).into(), &mut fields);
@@ -135,6 +134,24 @@ fn written_in(body: &[u8]) -> Written {
         }
     }
     fields
+}
+
+/// French parts thousands with spaces that do not break.
+fn with_thousands_joined(text: &str) -> String {
+    let mut joined = String::with_capacity(text.len());
+    for part in text.split(['\u{a0}', '\u{2009}', '\u{202f}']) {
+        let continues =
+            joined.ends_with(|c: char| c.is_ascii_digit()) && part.bytes().take_while(u8::is_ascii_digit).count() == 3;
+        joined.extend([if continues { "" } else { " " }, part]);
+    }
+    joined
+}
+
+/// Whether what follows a comma belongs to the value before it. It may instead be a field such as `5v=4`.
+fn is_fraction(part: &str) -> bool {
+    let rest = part.trim_start_matches(|c: char| c.is_ascii_digit());
+    let is_a_field = rest.contains('=') && rest.starts_with(|c: char| c.is_alphabetic() || "_.-=".contains(c));
+    rest.len() < part.len() && !is_a_field
 }
 
 /// A comma after a whole number may begin its fraction, part its thousands, or end it.
@@ -146,10 +163,10 @@ fn number_in(text: &str) -> Option<Meanings> {
         return Some([scientific, if unsigned.len() == 1 { scientific } else { parse(first)? }]);
     }
     let unit_at = rest.find(|c: char| !c.is_ascii_digit() && !",.:/-".contains(c));
-    let rest = &rest[..unit_at.unwrap_or(rest.len())];
+    let rest = rest[..unit_at.unwrap_or(rest.len())].trim_end_matches([':', '/', '-', '.']);
     // Where the comma is the decimal mark, a point parts thousands.
-    if matches!((unsigned.as_bytes(), rest.len()), ([b'1'..=b'9', .., b'.', _, _, _], 1 | 2))
-        && rest.parse::<u8>().is_ok()
+    if matches!((unsigned.as_bytes(), rest.len()), ([b'1'..=b'9', .., b'.', _, _, _], 1..=6))
+        && rest.parse::<u32>().is_ok()
     {
         return Some([parse(&format!("{}.{rest}", first.replace('.', "")))?, parse(first)?]);
     }

@@ -203,13 +203,8 @@ impl Picture {
         let has_changed = self.ledger.merge(fact, now);
         if let Some([one, other]) = rivals {
             let (winner, loser) = if self.ledger.value(&key) == Some(&one.value) { (one, other) } else { (other, one) };
-            // One copy is enough, so its author makes it. But that post may have burnt, and a correction of the ranks hides
-            // the clash from it.
-            let author = loser.writer.post;
-            if self.ledger.me.is_some_and(|(me, _)| me == author)
-                || self.reach.is_apart(author)
-                || loser.outranks(&winner)
-            {
+            // One copy is enough, so its author makes it. But a correction of the ranks hides the clash from the author.
+            if self.ledger.me.is_some_and(|(me, _)| me == loser.writer.post) || loser.outranks(&winner) {
                 self.keep(loser, now);
             }
         }

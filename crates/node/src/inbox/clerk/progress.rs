@@ -14,7 +14,7 @@ impl Clerk<'_> {
     pub fn waiting(&self, id: FlowId, most: usize) -> Vec<Held> {
         let Some(flow) = self.io.flows.get(&id) else { return Vec::new() };
         let placed = self.books.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
-        let waiting = flow.held().without(&placed);
+        let waiting = flow.held().without(&placed).without(&flow.destination.unchecked);
         flow.whole_messages(&waiting)
             .filter(|held| held.is_in_time(id.class, self.io.clock))
             .filter(|held| !self.awaits_its_object(held))
