@@ -30,6 +30,11 @@ impl Holder<'_> {
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         self.common.dirty.insert(id);
         flow.relay.seals_refused_at = Some(self.common.clock.now());
+        if let Some(exchange) = flow.relay.exchanges.iter_mut().find(|one| one.peer == accuser && !id.class.is_urgent())
+        {
+            let unproven = exchange.refusals.unproven.get_or_insert_default();
+            unproven.add(pieces, flow.holdings.held(), self.common.clock.now());
+        }
         let is_revoked = are_turned_away || self.common.keyring.may_have_outdated_seals(&id);
         // These pieces will rest or have new seals, so the others need not wait.
         if is_revoked && (id.source != self.common.me || flow.relay.outdated.extract(pieces) == *pieces) {

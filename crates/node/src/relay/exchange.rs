@@ -146,6 +146,9 @@ impl Exchange {
         }
         if !taken.is_empty() {
             self.refusals.handle_taken();
+            if self.is_with_destination(id) {
+                self.refusals.unproven = None;
+            }
         }
         self.has.add(&taken);
         match purpose {

@@ -215,6 +215,9 @@ impl<'a> Outlook<'a> {
                 return attempt(purpose, &pieces, Duration::ZERO);
             };
             let (refusals, offer) = (&exchange.refusals, |pieces: &Ranges| attempt(purpose, pieces, Duration::ZERO));
+            if let Some(unproven) = &refusals.unproven {
+                unproven.hold_back(&mut pieces, self.flow, |at| self.has_come(at));
+            }
             let (aside, probes) =
                 refusals.aside.with_probes(&pieces, || exchange.open(Purpose::moves_custody), |at| self.has_come(at));
             let blocked = refusals.blocked(self.view.now());

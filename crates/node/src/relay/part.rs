@@ -278,6 +278,7 @@ impl Flow {
     /// One end has new keys, so the pieces whose seals were refused may now be taken.
     pub fn end_rests(&mut self) {
         (self.relay.disowned.pieces, self.relay.rests) = Default::default();
+        self.relay.exchanges.iter_mut().for_each(|exchange| exchange.refusals.unproven = None);
     }
 
     /// These pieces are to be sent again, whatever their destination has said of them.
@@ -294,6 +295,7 @@ impl Flow {
         let RelayPart { spent, no_share, outdated, repairable, exchanges, .. } = &mut self.relay;
         [&mut spent.pieces, no_share].into_iter().for_each(|set| set.subtract(&pieces));
         [outdated, repairable].into_iter().for_each(|set| set.add(&pieces));
+        exchanges.iter_mut().for_each(|exchange| exchange.refusals.unproven = None);
         for exchange in exchanges.iter_mut().filter(|one| !one.is_with_destination(id)) {
             let kept = exchange.mirroring().union(&exchange.keeps_old).intersection(&pieces);
             exchange.forget(&pieces);

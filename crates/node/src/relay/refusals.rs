@@ -6,6 +6,7 @@ use embermesh_bundle::{Backoff, Instant, Ranges, Seq};
 use embermesh_wire::{Purpose, Reason};
 
 use super::aside::Aside;
+use super::unproven::Unproven;
 
 /// The count must outlast each wait and the offer after it, or the waits would never grow.
 const COUNT_OUTLASTS: Duration = Duration::from_secs(10);
@@ -17,6 +18,7 @@ pub struct Refusals {
     /// It had no room to take custody of these, and has neither asked for them nor been sent them since.
     no_room: Ranges,
     pub aside: Aside,
+    pub(super) unproven: Option<Box<Unproven>>,
     /// See [`Reason::Blocked`].
     blocked_below: Seq,
     blocked_until: Instant,
@@ -111,5 +113,6 @@ impl Refusals {
 
     pub(super) fn are_over(&self, now: Instant) -> bool {
         self.retry_at.iter().all(|&at| at + COUNT_OUTLASTS * self.any().into() <= now)
+            && self.unproven.as_ref().is_none_or(|unproven| unproven.held_until <= now)
     }
 }

@@ -523,3 +523,18 @@ fn a_files_key_is_not_sent_plain_to_a_member_that_has_gone_back() {
     let piece = post.vault.get_piece(post.flows[&stub.flow].get(stub.seq).unwrap().record).unwrap().piece;
     assert!(post.keyring.reseal(&stub.flow, piece, &mut Vec::new()).coding.is_encrypted);
 }
+
+/// A known failure: journal/bugs/relay-can-tell-that-a-file-was-sent-before.md.
+#[test]
+#[should_panic(expected = "both name one object")]
+fn a_relay_cannot_tell_that_two_orders_have_the_same_file() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    for key in ["monday", "tuesday"] {
+        let mut group = embermesh_api::Group::new([NodeId(2), NodeId(3)], Bulk, std::time::Duration::from_secs(600));
+        group.key = Some(key.into());
+        mesh.call(1, Request::SubmitGroup { group, body: vec![7; 20_000] });
+    }
+    let named = Vec::from_iter(mesh.core(1).common().vault.objects.stubs().map(|stub| stub.content));
+    assert_eq!(named.len(), 4);
+    assert!(named.iter().any(|&content| content != named[0]), "both name one object");
+}

@@ -247,3 +247,56 @@ fn a_sensor_that_an_earlier_release_enrolled_awaits_an_unannounced_posts_key() {
     let flow = FlowId { destination: NodeId(3), ..mesh.send(2, 1, Reading, b"41").flow };
     assert!(Keyring::new(mesh.credentials(2).with_devices(None)).awaits_key(&flow), "relays can read it");
 }
+
+/// The last node of a line has had 60 readings refused for five minutes.
+fn with_a_refused_backlog(keys: Keys, source: u32) -> (Mesh, Ruling) {
+    let roles = Vec::from_iter((1..source).map(|node| if node == 1 { Post } else { Sensor }));
+    let links = Vec::from_iter((1..source).map(|node| (node, node + 1)));
+    let (mut mesh, announcement) = keys.unknown_to(&roles, &links, &[]);
+    (0..60).for_each(|_| _ = mesh.send(source, 1, Reading, b"41"));
+    mesh.run_for(300);
+    (mesh, announcement)
+}
+
+/// The most pieces that one node is sent in that time.
+fn pieces_resent_in(mesh: &mut Mesh, seconds: u64) -> u64 {
+    let nodes = 1..=mesh.hosts.len() as u32;
+    let received = |mesh: &mut Mesh| Vec::from_iter(nodes.clone().map(|it| mesh.status(it).counters.pieces_received));
+    let before = received(mesh);
+    mesh.run_for(seconds);
+    received(mesh).iter().zip(before).map(|(after, before)| after - before).max().unwrap()
+}
+
+#[test]
+fn one_piece_is_sent_for_a_backlog_that_awaits_a_key_and_the_rest_follow_it() {
+    for (keys, source) in Keys::ALL.into_iter().flat_map(|keys| [(keys, 3), (keys, 5)]) {
+        for (is_source_away, is_announced) in [(false, false), (false, true), (true, false), (true, true)] {
+            let case = format!("{keys:?} at {source}, away: {is_source_away}, announced: {is_announced}");
+            let (mut mesh, announcement) = with_a_refused_backlog(keys, source);
+            if is_source_away {
+                mesh.cut(source - 1, source);
+                mesh.run_for(300);
+            }
+            let resent = pieces_resent_in(&mut mesh, 600);
+            assert!(resent < 60, "{resent} pieces: {case}");
+            // Only an announcement ends the long rest of what a revoked node seems to have sent.
+            if is_announced || matches!(keys, Keys::OfSuccessor) {
+                mesh.publish(1, announcement);
+                mesh.run_for(30);
+            } else {
+                mesh.start(1);
+                mesh.run_for(90);
+            }
+            assert_eq!(mesh.bodies(1).len(), 60, "{case}");
+        }
+    }
+}
+
+/// A known failure: journal/bugs/late-announcement-spends-the-allowance.md.
+#[test]
+#[should_panic(expected = "it keeps sending")]
+fn a_source_that_awaits_its_announcement_falls_quiet() {
+    let (mut mesh, _) = with_a_refused_backlog(Keys::OfNewcomer, 3);
+    mesh.run_for(7200);
+    assert!(pieces_resent_in(&mut mesh, 3600) < 10, "it keeps sending");
+}
