@@ -1,6 +1,7 @@
 """Sensors that spare their batteries, and radios whose bytes are paid for."""
 
 import random
+import socket
 
 import pytest
 from rig import eventually
@@ -22,6 +23,26 @@ def test_the_setting_and_the_application_say_whether_a_sensor_saves_power(rig):
     await_saving(True)
     with pytest.raises(Refused, match="only a sensor"):
         post.save_power()
+
+
+@pytest.mark.parametrize("later", [["sat"], ["bgan", "cell", "sat"]])
+def test_a_count_stays_with_its_radio_when_another_is_removed_or_added(rig, later):
+    def start_with(names):
+        radio = "rate_bps = 2000000\nmtu = 1400\nbind = '127.0.0.1:0'\nmetered = true\nbytes_a_day = 1_000_000\n"
+        peers = {name: rig.radios[1] if name == "cell" else f"127.0.0.1:{nobody.getsockname()[1]}" for name in names}
+        settings = "".join(f"[radios.{name}]\n{radio}peers = ['{peer}']\n" for name, peer in peers.items())
+        (rig.home(3) / "node.toml").write_text(settings)
+        return rig.restart(3)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        post, drone = rig.enrol().start(1), start_with(["cell", "sat"])
+        drone.send(Outgoing(1, random.Random(1).randbytes(300_000), "bulk"))
+        eventually(lambda: post.read_inbox(None).items)
+        rig.kill(3)
+        radios = start_with(later).status()["radios"]
+    is_used = {radio["name"]: radio["allowance"]["left_bytes"] < 700_000 for radio in radios}
+    assert is_used == {name: name == "cell" for name in later}
 
 
 def test_an_allowance_holds_through_a_kill(rig):

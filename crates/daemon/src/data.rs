@@ -39,7 +39,7 @@ impl DataFolder {
         if !matches!(site.look(), Err(Away::Unmounted { .. })) {
             ensure_exists(&settings.data)?;
         }
-        let radios = settings.radios.values().map(|radio| radio.spec()).collect();
+        let radios = settings.radios.iter().map(|(name, radio)| radio.spec_named(name)).collect();
         let written = std::fs::metadata(&settings.credentials).and_then(|file| file.modified());
         let written = written.with_context(|| format!("cannot read {}", settings.credentials.display()))?;
         let config = Config {

@@ -18,16 +18,18 @@ const URGENT_PARTS: u64 = 5;
 const SAVED_PARTS: u64 = 256;
 /// A carrier also charges for the IPv4 and UDP headers.
 const HEADER_BYTES: u64 = 28;
+/// Accounts from this one on are made from names.
+const FIRST_NAMED: u64 = 1 << 32;
 
 /// The most that a radio has carried in one day.
 #[derive(Clone, Debug)]
 pub struct MeterNote {
-    /// Its place among the radios that have an allowance, which other radios do not change.
-    place: u64,
+    /// Whose count it is. Store 4 has the radio's place among those with an allowance, as has a radio with no name.
+    account: u64,
     pub began: Stamp,
     bytes: u64,
 }
-wire_struct!(MeterNote { place, began, bytes });
+wire_struct!(MeterNote { account, began, bytes });
 
 impl Note for MeterNote {
     const TAG: u8 = 231;
@@ -50,6 +52,7 @@ impl Day {
 
 struct Meter {
     radio: usize,
+    account: u64,
     tariff: Tariff,
     day: Option<Day>,
     slot: NoteSlot,
@@ -67,6 +70,21 @@ impl Meter {
             _ => Some(self.tariff.bar),
         }
     }
+
+    /// Keeps the count on disk ahead of the true one, and under the radio's own account.
+    fn save(&mut self, vault: &mut Vault) {
+        let Some((day, whole)) = self.day.as_mut().zip(self.tariff.bytes_a_day) else { return };
+        let part = whole / SAVED_PARTS;
+        if day.saved.bytes < (day.used_bytes + part).min(whole) || day.saved.account != self.account {
+            let note = MeterNote { account: self.account, bytes: (day.used_bytes + 2 * part).min(whole), ..day.saved };
+            // A full store must not silence the link by which it may empty, so the write is only tried again.
+            if let Ok(permit) = vault.permit_to_note(0) {
+                vault.rewrite_note(&permit, &mut self.slot, &note);
+                vault.sync();
+                day.saved = note;
+            }
+        }
+    }
 }
 
 pub struct Meters {
@@ -77,15 +95,21 @@ pub struct Meters {
 
 impl Meters {
     pub fn new(radios: &[RadioSpec]) -> Self {
-        let limited = radios.iter().map(|spec| spec.tariff).enumerate().filter(|(_, it)| *it != Tariff::UNLIMITED);
-        let mut meters: Vec<_> =
-            limited.map(|(radio, tariff)| Meter { radio, tariff, day: None, slot: NoteSlot::default() }).collect();
-        meters.sort_by_key(|meter| meter.tariff.bytes_a_day.is_none());
-        Self { meters, has_news: false }
+        let mut limited: Vec<_> = radios.iter().enumerate().filter(|(_, it)| it.tariff != Tariff::UNLIMITED).collect();
+        limited.sort_by_key(|(_, spec)| spec.tariff.bytes_a_day.is_none());
+        let meters = (0..).zip(limited).map(|(place, (radio, spec))| Meter {
+            radio,
+            account: spec.name_hash.map_or(place, |hash| FIRST_NAMED + u64::from(hash)),
+            tariff: spec.tariff,
+            day: None,
+            slot: NoteSlot::default(),
+        });
+        Self { meters: meters.collect(), has_news: false }
     }
 
     pub fn recover(&mut self, saved: MeterNote, slot: NoteSlot, vault: &mut Vault) {
-        match self.meters.get_mut(saved.place as usize).filter(|meter| meter.tariff.bytes_a_day.is_some()) {
+        let owner = (0..).zip(&mut self.meters).find(|(place, it)| [*place, it.account].contains(&saved.account));
+        match owner.map(|(_, meter)| meter).filter(|meter| meter.tariff.bytes_a_day.is_some()) {
             Some(meter) if meter.day.as_ref().is_none_or(|day| day.saved.began.at <= saved.began.at) => {
                 meter.day = Some(Day { used_bytes: saved.bytes, saved });
                 vault.erase(std::mem::replace(&mut meter.slot, slot));
@@ -113,30 +137,23 @@ impl Meters {
 
     /// Counts a datagram that is to be sent, or has come. Returns whether the allowance covers it.
     pub fn charge(&mut self, radio: usize, bytes: usize, clock: &Clock, vault: &mut Vault) -> bool {
-        let Some((place, meter)) = (0..).zip(&mut self.meters).find(|(_, it)| it.radio == radio) else { return true };
+        let Some(meter) = self.meters.iter_mut().find(|meter| meter.radio == radio) else { return true };
         let Some(whole) = meter.tariff.bytes_a_day else { return true };
         let Some(old_bar) = meter.bar() else { return false };
-        let new_day = Day { saved: MeterNote { place, began: clock.stamp(Age::default()), bytes: 0 }, used_bytes: 0 };
-        let day = meter.day.get_or_insert(new_day);
+        let saved = MeterNote { account: meter.account, began: clock.stamp(Age::default()), bytes: 0 };
+        let day = meter.day.get_or_insert(Day { saved, used_bytes: 0 });
         day.used_bytes += bytes as u64 + HEADER_BYTES;
-        let (part, is_covered) = (whole / SAVED_PARTS, day.used_bytes <= whole);
-        if day.saved.bytes < (day.used_bytes + part).min(whole) {
-            let note = MeterNote { bytes: (day.used_bytes + 2 * part).min(whole), ..day.saved };
-            // A full store must not silence the link by which it may empty, so the write is only tried again.
-            if let Ok(permit) = vault.permit_to_note(0) {
-                vault.rewrite_note(&permit, &mut meter.slot, &note);
-                vault.sync();
-                day.saved = note;
-            }
-        }
+        let is_covered = day.used_bytes <= whole;
+        meter.save(vault);
         self.has_news |= meter.bar() != Some(old_bar);
         is_covered
     }
 
-    /// Ends the days that are over.
-    pub fn renew(&mut self, clock: &Clock) {
+    /// Ends the days that are over, and saves the others.
+    pub fn renew(&mut self, clock: &Clock, vault: &mut Vault) {
         for meter in &mut self.meters {
             self.has_news |= meter.day.take_if(|day| day.age(clock) >= DAY).is_some();
+            meter.save(vault);
         }
     }
 

@@ -102,6 +102,11 @@ impl Radio {
         }
     }
 
+    pub fn spec_named(&self, name: &str) -> RadioSpec {
+        let [a, b, c, d, ..] = *blake3::hash(name.as_bytes()).as_bytes();
+        RadioSpec { name_hash: Some(u32::from_le_bytes([a, b, c, d])), ..self.spec() }
+    }
+
     /// `None` if no bar lets just the listed classes pass.
     fn bar(&self) -> Option<Bar> {
         let Some(listed) = &self.classes else { return Some(Bar::Nothing) };

@@ -87,7 +87,7 @@ impl Timer {
             Self::Chores => {
                 core.chores_at = now + CHORES_EVERY;
                 core.common.save_calendar();
-                core.common.meters.renew(&core.common.clock);
+                core.common.meters.renew(&core.common.clock, &mut core.common.vault);
                 core.source().do_chores();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
