@@ -101,7 +101,7 @@ impl Ends for Parts {
         let (id, tally) = (notice.0.flow, &notice.0.tally);
         // It may be from a disk that the device has lost, and the device asks about its doubts ever more rarely.
         let frees_the_device = from != id.destination && self.outbox.awaits_a_blocker_among(id, &tally.delivered);
-        self.source(common).conclude_from_notice(id, tally)?;
+        self.source(common).conclude_from_tally(id, tally)?;
         if frees_the_device {
             _ = self.source(common).send_control(id.destination, &Control::Outcomes(notice.clone()));
         }

@@ -153,7 +153,7 @@ impl Source<'_> {
         if !id.is_for_any_post() {
             return self.reporter().conclude(id, tally);
         }
-        self.conclude_from_notice(id, tally)?;
+        self.conclude_from_tally(id, tally)?;
         if self.outbox.fates.lowest_awaited(id).is_none() {
             return Ok(());
         }
@@ -161,6 +161,16 @@ impl Source<'_> {
         canvass.hear(from, tally);
         canvass.forget(&tally.delivered.union(&tally.known_to_source()));
         self.report_verdict(id)
+    }
+
+    /// Reports what a signed tally settles. A post remembers some messages as expired below its floor, although its source
+    /// may have raised that floor on another post's receipt.
+    pub fn conclude_from_tally(&mut self, id: FlowId, tally: &Tally) -> Result<(), NoRoom> {
+        if !id.is_for_any_post() {
+            return self.conclude_from_notice(id, tally);
+        }
+        let expired = tally.expired.without(&tally.known_to_source());
+        self.conclude_from_notice(id, &Tally { expired, ..tally.clone() })
     }
 
     fn report_verdict(&mut self, id: FlowId) -> Result<(), NoRoom> {

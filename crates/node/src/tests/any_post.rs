@@ -70,6 +70,35 @@ fn a_post_that_never_had_it_does_not_trace_it_as_expired() {
 }
 
 #[test]
+fn a_copy_that_returns_to_its_restarted_source_does_not_expire_on_one_posts_word() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Post, Sensor], &[(2, 4)]);
+    let id = mesh.send(2, ANY, Alert, b"flames");
+    mesh.run_for(40);
+    mesh.cut(2, 4);
+    mesh.set_application_stuck(3, true);
+    mesh.connect(2, 3);
+    mesh.run_for(20);
+    mesh.cut(2, 3);
+    mesh.set_application_stuck(3, false);
+    mesh.call(2, Request::Cancel(id));
+    for post in [1, 3] {
+        mesh.connect(2, post);
+        mesh.run_for(60);
+    }
+    mesh.cut(2, 3);
+    mesh.send(2, ANY, Alert, b"smoke");
+    mesh.run_for(60);
+    mesh.cut(1, 2);
+    mesh.start(2);
+    for neighbour in [4, 1] {
+        mesh.connect(2, neighbour);
+        mesh.run_for(60);
+    }
+    assert_eq!((mesh.bodies(3), mesh.outcomes(id)), (vec!["flames"], vec![Outcome::Delivered]));
+    assert!(!mesh.owes(2, id) && !mesh.owes(4, id));
+}
+
+#[test]
 fn three_posts_join_their_parts_of_a_file() {
     let mut mesh = Mesh::new(&[Post, Post, Post, Sensor, Sensor], &[(1, 5), (2, 5), (3, 5)]);
     mesh.capture(&[1, 2, 3], silent);
