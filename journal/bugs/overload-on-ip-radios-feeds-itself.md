@@ -35,3 +35,20 @@ against none before. They now hold only in a crowd.
 
 The rule that sends pieces again past a poor link brought back the overloads of 2000007014 and 2000007015, since every link of a full channel looks poor. It no longer acts on a crowded channel.
 That mended the first. The second is marginal, and is listed again.
+
+## Fewer meetings, tried and not landed
+
+The meshes that never recover have never finished starting. Minutes after the overload they still begin 100 to 300 meetings a minute that nobody has asked for, and each brings a handshake and a table of sensors.
+On a full channel beacons go missing, so many say that they hear only a few, and are met unasked. The cells are as above.
+
+| change | 2000007015 | 2000007019 | 2000007067 | 2271000013 | 2271000030 | 2271000039 | 2271000053 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| none | 30, 0 | 80, 77 | 63, 37 | 93, 58 | 70, 0 | 121, 100 | 32, 0 |
+| `is_hub_of` only for a node that hears over 24 | 37, 0 | 79, 78 | 58, 0 | 87, 18 | none | 123, 112 | 34, 0 |
+| and `WITNESSES` = 2, `WITNESS_HEARS` = 4 | 61, 0 | 79, 69 | 57, 0 | 89, 0 | none | 117, 96 | 13, 0 |
+| and lookups paced by the free air, with longer waits among over four | 32, 0 | 77, 0 | 50, 0 | 77, 0 | none | 118, 95 | 27, 0 |
+| instead, fewer meetings only once the radio is held back | 32, 0 | 79, 75 | 63, 41 | 91, 69 | none | 124, 104 | 33, 0 |
+| instead, no tables of sensors on full air | 28, 0 | 80, 76 | 62, 8 | 94, 85 | 273, 0 | | 35, 0 |
+
+The fourth row is the one to take further. It changes whom every IP mesh meets, and was not checked on the search or the reference workloads. Six of the seven seeds still miss the minute with it.
+[A patch](../../experiments/saturation-and-overload-knobs.patch) has the other switches. That row is the third with `K_PRESS=0.05 K_HEARD=4`.

@@ -25,13 +25,16 @@ MENDED = {
     "the post of a hidden crowd on LoRa restarts": ("light", 30101, 1000),
     "a task waits behind a sensor's talk": ("light", 20121, 1200),
     "an order crosses links that pass only short frames": ("light", 135, 4000),
+    "a crowd that sleeps starts together": ("light", 391, 240),
+    "a camp that sleeps meets its post": ("light", 72302, 150),
+    "a road speaks together as an order goes out": ("light", 72224, 130),
+    "a camp probes its post together": ("light", 72348, 250),
     "a drone is drowned before it can count": ("carried", 61, 6000),
     "sensors are first heard late": ("carried", 87, 620),
 }
-# The generator, its seed, its verdict, and what may break besides the 30 s. Every message still arrives.
+# The generator, its seed, its verdict, what may break besides the 30 s, and how many messages may still be on their way.
 OPEN = {
-    "a crowd that sleeps starts together": ("light", 391, "BROKEN", "radio saturated (nodes)"),
-    "a hidden crowd on LoRa restarts and speaks together": ("light", 41497, "COLLAPSE", None),
+    "further copies take up a drone's visit": ("carried", 72239, "COLLAPSE", None, 15),
 }
 
 
@@ -41,20 +44,37 @@ def simulate(generator, seed, out):
     return done.returncode == 0, done.stdout.splitlines()[0]
 
 
+def sent_bytes(seed, out):
+    with (out / f"{seed}/record/air.csv").open() as file:
+        return sum(int(row["sent_bytes"]) for row in csv.DictReader(file) if row["radio"] == "field")
+
+
 @pytest.mark.parametrize("generator, seed, most_kb", MENDED.values(), ids=MENDED)
 def test_a_mesh_delivers_everything(generator, seed, most_kb, tmp_path):
     is_sound, line = simulate(generator, seed, tmp_path)
     assert is_sound, line
-    with (tmp_path / f"{seed}/record/air.csv").open() as file:
-        sent_bytes = sum(int(row["sent_bytes"]) for row in csv.DictReader(file) if row["radio"] == "field")
-    assert 0 < sent_bytes <= 1000 * most_kb, line
+    assert 0 < sent_bytes(seed, tmp_path) <= 1000 * most_kb, line
+
+
+def test_an_island_does_not_chase_the_news_that_a_drone_brought(tmp_path):
+    _, line = simulate("carried", 72239, tmp_path)
+    assert 0 < sent_bytes(72239, tmp_path) <= 1_150_000, line
 
 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)
-@pytest.mark.parametrize("generator, seed, verdict, may_break", OPEN.values(), ids=OPEN)
-def test_so_does_a_harder_one(generator, seed, verdict, may_break, tmp_path):
+def test_a_hidden_crowd_on_lora_is_served_within_five_minutes_of_the_time_that_it_needs_to_join(tmp_path):
+    _, line = simulate("light", 41497, tmp_path)
+    assert re.search(r" (\d+) of \1 arrived", line) and ";" not in line, line
+    if "100% in 300" not in line:
+        raise BugShows(line)
+
+
+@pytest.mark.xfail(reason="an open bug", raises=BugShows)
+@pytest.mark.parametrize("generator, seed, verdict, may_break, most_missing", OPEN.values(), ids=OPEN)
+def test_so_does_a_harder_one(generator, seed, verdict, may_break, most_missing, tmp_path):
     is_sound, line = simulate(generator, seed, tmp_path)
     if not is_sound:
         assert line.startswith(verdict) and set(line.split("; ")[1:]) <= {may_break}, line
-        assert re.search(r" (\d+) of \1 arrived", line), line
+        [(arrived, sent)] = re.findall(r" (\d+) of (\d+) arrived", line)
+        assert int(sent) - int(arrived) <= most_missing, line
         raise BugShows(line)

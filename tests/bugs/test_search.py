@@ -45,7 +45,15 @@ def test_no_other_seed_fails(first, count):
 )
 def test_a_mended_case_passes_at_two_more_timings(case, tmp_path):
     """`cargo test` plays a long or heavy one only at its own."""
-    for varied in at_timings(case, range(1, 3), tmp_path):
+    assert_passes(case, range(1, 3), tmp_path)
+
+
+def test_checks_on_a_silent_neighbour_do_not_use_up_an_ip_radios_duty_cycle(tmp_path):
+    assert_passes(ROOT / "crates/lab/tests/promises/cases/7500000275.jsonl", range(40), tmp_path)
+
+
+def assert_passes(case, timings, folder):
+    for varied in at_timings(case, timings, folder):
         replay = [BINARY, "sim", "--replay", varied]
         done = subprocess.run(replay, capture_output=True, text=True, check=False)
         assert done.returncode == 0, done.stdout + done.stderr

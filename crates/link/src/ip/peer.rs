@@ -211,6 +211,7 @@ impl Peer {
         };
         let silent_since = path.silent_since(now, earshot);
         let (overdue, watched) = (silent_since + path.overdue_after(missed), silent_since + WATCHED_SILENCE);
+        let [overdue, watched] = [overdue, watched].map(|at| at.max(silent_since + radio.checks_apart()));
         Some(if self.hours.is_some() || radio.beacons.keeps_hours() {
             // The silence may be only sleep, so it shortens no patience.
             (overdue, PATIENCE)

@@ -115,7 +115,7 @@ impl Link {
         *out = self.rota.write(radio, now);
         match self.places[radio] {
             Place::Ip(place) => self.ip.sent_cast(place, out.len()),
-            Place::Modem(place) => self.modems[place].sent_cast(out.len()),
+            Place::Modem(place) => self.modems[place].sent_reveille(out.len(), self.rota.crowd(radio)),
         }
         Some(Transmit { radio, to: None })
     }
@@ -129,7 +129,7 @@ impl Link {
         let due = self.rota.reveille_due(radio)?.max(self.allowed(radio)[Lane::Urgent as usize]);
         Some(due.max(match self.places[radio] {
             Place::Ip(place) => self.ip.reveille_gate(place),
-            Place::Modem(place) => self.modems[place].reveille_gate(),
+            Place::Modem(place) => self.modems[place].reveille_gate(self.rota.crowd(radio)),
         }))
     }
 

@@ -10,6 +10,7 @@ use embermesh_bundle::{Instant, NodeId};
 use rand::Rng;
 
 use super::load::Load;
+use super::saturation::Saturation;
 use super::wire::{BARE_BYTES, Body, Cue, Handle, Header};
 use crate::channel::Channel;
 use crate::ip::{FEW, LONGEST_ROUND_TRIP};
@@ -86,6 +87,7 @@ pub struct Access {
     /// The share of the time for which its duty cycle lets it send.
     pub share: f32,
     pub load: Load,
+    pub saturation: Saturation,
     /// How many it hears.
     pub crowd: u32,
     /// How many more than a few this radio or a neighbour's hears.
@@ -132,6 +134,7 @@ impl Access {
             channel,
             share: sustained_share(spec.duty_cycle) as f32,
             load: Load::new(Duration::from_nanos(channel.frame), now),
+            saturation: Saturation::new(now),
             crowd: 0,
             rivals: 0,
             has_hidden_rivals: false,
@@ -316,12 +319,14 @@ impl Access {
     pub fn sent(&mut self, now: Instant, bytes: usize) {
         self.free_at = now + self.airtime(bytes);
         self.load.count(now, now, self.airtime(bytes));
+        self.saturation.count(now, self.airtime(bytes));
     }
 
     pub fn heard(&mut self, now: Instant, bytes: usize) {
         let airtime = self.airtime(bytes);
         self.heard_from = Instant::ZERO + (now - Instant::ZERO).saturating_sub(airtime);
         self.load.count(now, self.heard_from, airtime);
+        self.saturation.count(now, airtime);
         // This radio's last frame, or what is to follow it, may have had to wait for that one.
         let latest = self.free_at + self.round_trip() * 3;
         let guest_until = self.guest.as_mut().map(|(_, until)| until);
@@ -402,6 +407,7 @@ impl Access {
     pub fn answered(&mut self, now: Instant, peer: NodeId, bytes: usize, is_timed: bool) {
         self.rests.retain(|(other, _)| *other != peer);
         let Some((_, asked_at)) = self.asked.take_if(|(asked, _)| *asked == peer) else { return };
+        self.saturation.answered();
         if is_timed {
             self.time(now - asked_at, bytes);
         }

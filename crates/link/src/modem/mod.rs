@@ -5,6 +5,7 @@
 //! | `wire` | the layout of frames and calls |
 //! | `access`, `load` | when the radio may send, and how busy it is |
 //! | `budget` | its share of a crowded channel |
+//! | `saturation` | keeping a slow channel under 90% of any 10 s |
 //! | `beacons` | when it beacons |
 //! | `peer`, `earshot` | who is heard, met or not |
 //! | `calling`, `greet` | whom to call, and the steps from a call to a meeting |
@@ -38,6 +39,7 @@ mod peer;
 mod price;
 mod receive;
 mod reception;
+mod saturation;
 mod sleep;
 mod transmit;
 mod turns;

@@ -6,6 +6,7 @@ use embermesh_bundle::{Instant, NodeId};
 
 use super::Modem;
 use super::meeting::Meeting;
+use super::saturation::Venture;
 use super::wire::Cue;
 use crate::Lane;
 use crate::rota::{Errand, Hearing, Hours, reach};
@@ -42,10 +43,17 @@ impl Modem {
     }
 
     /// A reveille is talk. It also waits for the replies that this radio owes, unless they would invite a burst and so shut it out.
-    pub fn reveille_gate(&self) -> Instant {
+    /// The rota hears so many `fellows` on this radio, and may know of them before they have called.
+    pub fn reveille_gate(&self, fellows: u32) -> Instant {
         let owed = self.meetings.values().filter_map(|meeting| meeting.owed).filter(|owed| owed.cue == Cue::Ask);
         owed.map(|owed| owed.at + Duration::from_micros(1))
             .fold(self.access.reveille_gate().max(self.talk_gate()), Instant::max)
+            .max(self.venture_gate(Venture::Reveille, fellows))
+    }
+
+    pub fn sent_reveille(&mut self, bytes: usize, fellows: u32) {
+        self.sent_cast(bytes);
+        self.venture(Venture::Reveille, bytes, fellows);
     }
 
     /// How long the modems take to hand over a datagram.

@@ -13,6 +13,7 @@ use super::compose::Means;
 use super::greet::{HANDSHAKE_BYTES, Response};
 use super::meeting::{Meeting, Owed};
 use super::peer::Peer;
+use super::saturation::Venture;
 use super::wire::{BARE_BYTES, CALL_BYTES, Call, Cue, Header, MOST_FOLLOWERS, Purpose};
 use crate::duty::Duty;
 use crate::ip::FEW;
@@ -102,6 +103,9 @@ impl Modem {
                 }
             };
             if written.is_some() {
+                if matches!(next, Some(Move::Ask { .. } | Move::Beacon)) && self.role == Role::Sensor {
+                    self.venture(Venture::FrameOrCall, out.len(), self.crowd);
+                }
                 self.lot = self.dice.random();
                 self.afforded_at = if is_afforded { self.now } else { self.afforded_at };
                 self.budget.talked_at = if is_talk { self.now } else { self.budget.talked_at };
@@ -184,7 +188,8 @@ impl Modem {
         if let Some((&peer, _)) = meetings().find(|(_, meeting)| meeting.turns.sequels > 0) {
             return list(free_at.max(self.access.sequel_gate()), Move::Invited(peer));
         }
-        let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(free_at));
+        let venture_at = free_at.max(self.venture_gate(Venture::FrameOrCall, self.crowd));
+        let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(venture_at));
         if let Some((_, response)) = self.responses.front() {
             let paid_at = match response {
                 // A hub that is short of airtime serves those that it has met before it takes in more.

@@ -32,7 +32,7 @@ use crate::handshake::HANDSHAKE_BYTES;
 use crate::ip::earshot::{FEW, THRONG};
 use crate::ip::meeting::{EAGER_INTERVAL, LONGEST_ROUND_TRIP};
 use crate::lane::{order, streak_after};
-use crate::wire::{CALL_BYTES, Call, FIRST_FRAME, Mark, Pair, call_version, mark_for};
+use crate::wire::{CALL_BYTES, Call, FIRST_FRAME, FRAME_OVERHEAD, Mark, Pair, call_version, mark_for};
 use crate::{Lane, MIN_MTU, RadioReport, RadioSpec};
 
 /// A radio with more meetings than this is the hub of a crowd.
@@ -58,6 +58,8 @@ const MOST_OTHER_HUBS: u32 = 2;
 
 /// A fast radio is fed several frames at each wake-up.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
+/// One probe for each silent peer takes one part in this many of a duty cycle, at most.
+const CHECKS_PART: f64 = 16.0;
 
 /// What a peer can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -501,6 +503,15 @@ impl Radio {
             let airtime = Duration::from_nanos(self.channel.airtime(CALL_BYTES));
             self.next_beacon_allowed = now + airtime.div_f64(self.duty_cycle / 8.0);
         }
+    }
+
+    /// The least silence for which its duty cycle can afford to check on each peer.
+    pub fn checks_apart(&self) -> Duration {
+        if self.duty_cycle >= 1.0 {
+            return Duration::ZERO;
+        }
+        let probes = Duration::from_nanos(self.channel.airtime(FRAME_OVERHEAD)) * self.meetings;
+        probes.mul_f64(CHECKS_PART / self.duty_cycle)
     }
 
     /// Nothing goes before this.
