@@ -31,6 +31,7 @@ AT_EXIT_S = 5.0
 ALL_POSTS: Final = "all_posts"
 AWAITS_A_DECREE = {"no_post", "no_joint_key"}  # These refusals end when the mesh brings the node an announcement.
 ADD = "INSERT INTO waiting (destination, class, body, lifetime_s, saved_at, crc)"
+ADD_ONE = f"{ADD} VALUES (?, ?, ?, ?, ?, ?)"
 # Only the numbers are grouped, since SQLite would sort the bodies in a temporary file.
 FRONT_OF_EACH_LINE = """
     SELECT number, destination, body, class, lifetime_s, booking, saved_at, crc FROM waiting
@@ -96,9 +97,7 @@ class Outbox:
         if waiting >= MOST_WAITING:
             log.error("this %s was not saved, because %d already wait for the node", class_, waiting)
             return False
-        self._waiting.add(
-            f"{ADD} VALUES (?, ?, ?, ?, ?, ?)", to, class_, body, lifetime_s, moments.now(), zlib.crc32(body)
-        )
+        self._waiting.add(ADD_ONE, *_with_crc(to, class_, body, float(lifetime_s), moments.now()))
         self._has_more.set()
         return True
 
@@ -142,11 +141,12 @@ class Outbox:
         steps: list[Callable[[], bool]] = []
         alerts: dict[tuple[str, bytes], dict[int, Outgoing]] = {}
         for number, to, body, class_, lifetime_s, booking, saved_at, crc in fronts:
-            if crc not in (None, zlib.crc32(body)) or not moments.is_sound(saved_at):
+            saved = class_, body, lifetime_s, saved_at
+            if crc not in (None, _with_crc(to, *saved)[-1]) or not moments.is_sound(saved_at):
                 log.error("a saved %s is damaged, and so is lost", class_)
                 steps.append(partial(self._forget, number))
             elif to == ALL_POSTS:
-                steps.append(partial(self._address, number))
+                steps.append(partial(self._address, number, saved))
             else:
                 copies = alerts.setdefault((saved_at, body), {}) if class_ == "alert" else {}
                 if not copies:
@@ -154,14 +154,13 @@ class Outbox:
                 copies[number] = _message(to, class_, body, lifetime_s, booking)
         return steps
 
-    def _address(self, number: int) -> bool:
+    def _address(self, number: int, saved: tuple[Class, bytes, float, str]) -> bool:
         """Replaces an alert with one for each post, if the node knows of any."""
         if not (posts := self._node.posts()):
             return False
 
         def replace_it(state: sqlite3.Connection) -> None:
-            copy = f"{ADD} SELECT ?, class, body, lifetime_s, saved_at, crc FROM waiting WHERE number = ?"
-            state.executemany(copy, [(post, number) for post in posts])
+            state.executemany(ADD_ONE, [_with_crc(post, *saved) for post in posts])
             state.execute("DELETE FROM waiting WHERE number = ?", (number,))
 
         self._waiting.transact(replace_it)
@@ -223,6 +222,12 @@ class Outbox:
         if age_s and all(isinstance(answer, Refused) and answer.cause == "bad_request" for answer in answers):
             return self._send_aged(booked, 0)  # A node before 0.5.0 takes no age.
         return answers
+
+
+def _with_crc(to: Destination, class_: Class, body: bytes, lifetime_s: float, saved_at: str) -> tuple[object, ...]:
+    """The values for `ADD_ONE`. A booking has a checksum of its own."""
+    crc = zlib.crc32(f"{to} {class_} {lifetime_s} {saved_at} ".encode() + body)
+    return to, class_, body, lifetime_s, saved_at, crc
 
 
 def _message(to: To, class_: Class, body: bytes, lifetime_s: float, booking: str | None = None) -> Outgoing:

@@ -141,6 +141,18 @@ def test_a_bad_page_at_the_end_of_a_long_reading_holds_up_nothing(rig, byte, has
     eventually(lambda: bodies(post) == [b"fire", b"sound"])
 
 
+@pytest.mark.parametrize("damage", ["destination = 1", "class = 'alert'", "lifetime_s = 900", "saved_at = '[0, 0, 0]'"])
+def test_a_message_that_is_damaged_outside_its_body_is_not_sent(rig, damage):
+    post, to = rig.enrol().start(1), 3 if "destination" in damage else 1
+    start(rig, [OUTBOX + f"outbox.send('damaged', to={to}), outbox.send('sound', to=1)" + CRASH]).wait()
+    with closing(sqlite3.connect(rig.folder / "outbox.db")) as state, state:
+        state.execute(f"UPDATE waiting SET {damage} WHERE number = 1")
+    rig.start(2)
+    start(rig, [OUTBOX + "time.sleep(600)"])
+    eventually(lambda: b"sound" in bodies(post))
+    assert bodies(post) == [b"sound"]
+
+
 @pytest.mark.parametrize("were_sent", [False, True])
 def test_a_bad_page_of_the_log_after_a_crash_loses_and_doubles_nothing(rig, were_sent):
     post, readings = rig.enrol().start(1), [b"0", b"1", b"2", b"3", b"4"]
