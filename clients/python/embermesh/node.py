@@ -53,6 +53,10 @@ def _log_outdated(report: Report) -> None:
     logging.getLogger("embermesh").warning("%s is %s, unless you have its final report", report.id, report.outcome)
 
 
+def default_socket() -> str:
+    return os.environ.get("EMBERMESH_SOCKET") or USUAL_SOCKET
+
+
 class Node:
     """A node, at its Unix socket or, given a `token`, at a "host:port". By default, where the commands look.
 
@@ -75,7 +79,7 @@ class Node:
     ) -> None:
         self._reader = reader
         self._served_tasks: deque[str] = deque(maxlen=TASKS_REMEMBERED)
-        address = address or os.environ.get("EMBERMESH_SOCKET") or USUAL_SOCKET
+        address = address or default_socket()
         pem_file = None if authorities is None else os.fspath(authorities)
         self._transport = Transport(os.fspath(address), token and token.strip(), patience_s, pem_file)
         self._sender = Sender(self._transport)

@@ -50,6 +50,14 @@ def test_a_copy_of_a_running_programs_folder_is_refused(rig):
     eventually(lambda: Result(True, "moved") in results(post))
 
 
+def test_a_second_device_program_with_another_file_at_the_same_path_is_refused(rig):
+    post, _ = rig.enrol().start(1), rig.start(2)
+    device(rig, "data")
+    run_a_task(post)
+    (rig.folder / "data").rename(rig.folder / "hidden")  # As from another container.
+    assert b"another copy" in device(rig, "data", stderr=subprocess.PIPE).communicate(timeout=60)[1]
+
+
 def test_an_upgraded_outbox_leaves_the_inbox_to_its_nameless_owner(rig):
     node = rig.enrol().start(2)
     node.read_inbox(None, wait_s=0.1)
