@@ -1,5 +1,6 @@
 //! Cursor-on-Target for TAK: each node's latest state, and alerts, stamped with when they were observed.
 
+mod retractions;
 mod udp;
 
 use std::cmp::Reverse;
@@ -8,13 +9,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use embermesh_bundle::{NodeId, Role};
+use embermesh_bundle::{MessageId, NodeId, Role};
 use embermesh_client::net::dial;
 use quick_xml::escape::escape;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, copy, sink};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
 
+use self::retractions::Retractions;
 use self::udp::Outlet;
 use crate::Post;
 use crate::clock::{Moment, date, rfc3339};
@@ -32,6 +34,7 @@ const REPEAT_EVERY: Duration = Duration::from_secs(300);
 const SEARCH_EVERY: Duration = Duration::from_millis(250);
 /// CoT's way to say that a height or an error is not known.
 const NOT_KNOWN: &str = "9999999.0";
+const PROLOGUE: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
 
 pub async fn feed(post: Post, settings: Cot, fleet: String) -> Result<()> {
     let mut schedule = Schedule::new(&settings, fleet);
@@ -99,6 +102,8 @@ struct Sent {
     corrections: u32,
     /// It went over a connection that has ended since.
     may_be_lost: bool,
+    /// An alert's id, and when its marker goes stale.
+    alert: Option<(MessageId, Moment)>,
 }
 
 /// Holds subjects and not events, so what goes out is the latest state however long it waited for its turn.
@@ -111,6 +116,8 @@ struct Schedule {
     /// Every node that is due has its turn before any has another.
     nodes_due: VecDeque<NodeId>,
     alerts_due: Vec<u64>,
+    /// They take the turns that alerts leave unused.
+    retractions: Retractions,
     searched: Moment,
     /// Alerts go first, but a stream of them takes only every other turn.
     last_was_alert: bool,
@@ -129,6 +136,7 @@ impl Schedule {
             sent,
             nodes_due,
             alerts_due,
+            retractions: Retractions::default(),
             searched: Moment(0),
             last_was_alert,
             alerts_taken,
@@ -137,6 +145,7 @@ impl Schedule {
 
     fn handle_new_connection(&mut self) {
         self.sent.values_mut().for_each(|sent| sent.may_be_lost = true);
+        self.retractions.handle_new_connection();
     }
 
     /// Takes the most urgent and the longest unsent by turns. Short connections would otherwise all carry the same few.
@@ -154,7 +163,15 @@ impl Schedule {
         if now.since(self.searched) >= SEARCH_EVERY {
             self.search(picture, now);
         }
-        self.last_was_alert = !self.alerts_due.is_empty() && (!self.last_was_alert || self.nodes_due.is_empty());
+        let is_alerts_turn = !self.last_was_alert || self.nodes_due.is_empty();
+        if is_alerts_turn
+            && self.alerts_due.is_empty()
+            && let Some(retraction) = self.retractions.next(&self.fleet, now)
+        {
+            self.last_was_alert = true;
+            return Some(retraction);
+        }
+        self.last_was_alert = is_alerts_turn && !self.alerts_due.is_empty();
         let subject = if self.last_was_alert {
             Subject::Alert(self.next_alert()?)
         } else {
@@ -165,9 +182,10 @@ impl Schedule {
         let fresh_for = self.fresh_for(picture, subject, &event, now)?;
         let last = self.sent.get(&subject).filter(|last| last.observed == event.observed);
         let corrections = last.map_or(0, |last| last.corrections + u32::from(last.point != event.point()));
+        let alert = event.alert.map(|alert| (alert.id, event.observed.plus(fresh_for)));
         self.sent.insert(
             subject,
-            Sent { at: now, observed: event.observed, point: event.point(), corrections, may_be_lost: false },
+            Sent { at: now, observed: event.observed, point: event.point(), corrections, may_be_lost: false, alert },
         );
         Some(event.to_xml(&self.fleet, now, corrections, fresh_for))
     }
@@ -182,8 +200,13 @@ impl Schedule {
 
     fn search(&mut self, picture: &Picture, now: Moment) {
         self.searched = now;
-        self.sent
-            .retain(|subject, _| !matches!(subject, Subject::Alert(number) if picture.alerts.get(*number).is_none()));
+        let gone =
+            self.sent.extract_if(|it, _| matches!(it, Subject::Alert(number) if picture.alerts.get(*number).is_none()));
+        gone.filter_map(|(_, sent)| sent.alert).for_each(|(id, stale)| self.retractions.add(id, stale));
+        // One that was raised anew keeps its marker, and so does a node's last that a full table has forgotten.
+        self.retractions.retain(now, |id| {
+            picture.alerts.number_of(id).is_none() && picture.alerts.ids_from(id.flow.source).next().is_some()
+        });
         let is_due = |subject| {
             Event::about(subject, picture).is_some_and(|event| {
                 let is_wanted = self.sent.get(&subject).is_none_or(|last| {
@@ -261,8 +284,7 @@ impl<'a> Event<'a> {
             remarks += &format!(" (marked where its source was {fix_age} s before)");
         }
         format!(
-            "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
-             <event version=\"2.0\" uid=\"embermesh-{fleet}-{uid}\" type=\"{kind}\" how=\"m-r\" \
+            "{PROLOGUE}<event version=\"2.0\" uid=\"embermesh-{fleet}-{uid}\" type=\"{kind}\" how=\"m-r\" \
              time=\"{time}\" start=\"{start}\" stale=\"{stale}\">\
              <point lat=\"{latitude}\" lon=\"{longitude}\" hae=\"{NOT_KNOWN}\" ce=\"{NOT_KNOWN}\" le=\"{NOT_KNOWN}\"/>\
              <detail><contact callsign=\"{callsign}\"/><remarks>{remarks}</remarks></detail></event>"
@@ -350,6 +372,21 @@ mod tests {
         hear(&mut picture, 9, "alert", 1, 0, "fire");
         assert!(schedule.next(&picture, at(1)).unwrap().contains("ALERT sensor 9"));
         assert_eq!((2..20).filter_map(|t| schedule.next(&picture, at(t))).count(), 8);
+    }
+
+    #[test]
+    fn a_withdrawn_alert_has_its_marker_deleted_until_that_is_stale() {
+        let (mut picture, mut schedule) = fleet();
+        (0..2).for_each(|t| hear(&mut picture, 1, "alert", t, 0, &format!("n={t}")));
+        (2..9).for_each(|t| _ = schedule.next(&picture, at(t)));
+        let (id, print) = picture.alerts.newest_first().next().map(|(_, it)| (it.heard.id, it.print)).unwrap();
+        picture.alerts.withdraw(print);
+        let link = format!("<link uid=\"embermesh-f-{id}\"");
+        let deletions = [10, 20, 400, 4000].map(|from| {
+            let events = (from..from + 9).filter_map(|t| schedule.next(&picture, at(t)));
+            events.filter(|xml| xml.contains("t-x-d-d")).inspect(|xml| assert!(xml.contains(&link))).count()
+        });
+        assert_eq!(deletions, [1, 0, 1, 0]);
     }
 
     #[test]
