@@ -64,10 +64,7 @@ def test_a_task_that_is_cancelled_while_it_waits_for_a_subscriber_is_reported_ex
     assert end_of(post, task) == ["expired"]
 
 
-BEHIND_A_PAGE = pytest.mark.xfail(reason="an open bug: it waits for those before it", raises=AssertionError)
-
-
-@pytest.mark.parametrize("backlog", [1, pytest.param(600, marks=BEHIND_A_PAGE)])
+@pytest.mark.parametrize("backlog", [1, 600])
 def test_an_alert_that_ends_unanswered_behind_unanswered_readings_is_reported_in_doubt(rig, broker, backlog):
     broker.answers = lambda _: False
     post, drone = start_device(rig, broker)

@@ -41,6 +41,8 @@ pub struct Reader {
     publisher: Publisher,
     /// The messages that pages have brought and no consumer has taken, with the end of each.
     untaken: HashMap<MessageId, Moment>,
+    /// The untaken messages that were offered before their turn. Each has surely ended by its time, whatever its age.
+    untaken_ahead: HashMap<MessageId, Instant>,
     /// What is on offer: a page and the position after it, or messages from further on.
     in_hand: (Vec<Item>, Option<Position>),
     ahead: Ahead,
@@ -99,6 +101,7 @@ impl Reader {
             log,
             publisher,
             untaken: HashMap::new(),
+            untaken_ahead: HashMap::new(),
             in_hand,
             ahead,
             urgent_due,
@@ -126,6 +129,7 @@ impl Reader {
             let is_sweeping = self.publish_leftovers(broker).await?;
             self.settle_late_acks().await;
             if self.urgent_due.is_some_and(|due| due <= Instant::now()) {
+                self.skip_what_has_ended_ahead().await;
                 self.publish_ahead(broker, Passing::Urgent).await?;
                 self.publish_tasks_ahead(broker).await?;
                 self.urgent_due = Some(Instant::now() + ROUND);
@@ -153,6 +157,7 @@ impl Reader {
             self.untaken.extend(items.iter().filter_map(|item| Some((item.id, now.plus(item.time_left(now)?)))));
             if items.is_empty() && from == Some(next) {
                 (self.ahead, self.urgent_due, self.lookouts, self.passing_reports) = Default::default();
+                self.untaken_ahead.clear();
                 (!has_leftovers).then(|| self.publisher.handle_drained());
             } else if items.is_empty() && was_empty {
                 // While the node withholds a task that it has served, each read that does not wait gives another position.
@@ -182,6 +187,16 @@ impl Reader {
         self.disclaim(self.untaken.iter().filter(|(_, end)| end.since(now) < END_SLACK).map(|(&id, _)| id).collect())
             .await;
         self.untaken.retain(|_, end| now.since(*end) < END_SLACK);
+    }
+
+    /// No page reaches these while nobody answers the head of the inbox, and their sources must not wait for that.
+    async fn skip_what_has_ended_ahead(&mut self) {
+        let (now, moment) = (Instant::now(), self.post.now());
+        let ended: Vec<_> = self.untaken_ahead.extract_if(|_, end| *end < now).map(|(id, _)| id).collect();
+        self.in_hand = (ended.iter().map(|&id| Item::of_entry(Entry::Skipped(id), None, moment)).collect(), None);
+        self.disclaim(ended).await;
+        self.in_hand.0.iter_mut().for_each(|notice| self.publisher.put_by(notice));
+        self.settle().await;
     }
 
     async fn pass_what_is_stuck(&mut self, broker: &Broker) -> Result<()> {
@@ -259,6 +274,14 @@ impl Reader {
 
     async fn offer(&mut self, broker: &Broker, mut items: Vec<Item>, next: Option<Position>) -> Result<Progress> {
         items.iter_mut().for_each(|item| item.is_taken = self.ahead.has(item));
+        for item in &items {
+            match &item.content {
+                Content::Message(message, _) if next.is_none() => {
+                    self.untaken_ahead.entry(item.id).or_insert(Instant::now() + message.lifetime + END_SLACK);
+                }
+                _ => _ = self.untaken_ahead.remove(&item.id),
+            }
+        }
         self.in_hand = (items, next);
         let has_due = self.publisher.has_due(&mut self.in_hand.0);
         let noted = if has_due { self.note_offer().await } else { None };
@@ -314,7 +337,10 @@ impl Reader {
     /// Notes what has been taken of the items in hand, and lets go of the rest. If it is cut short, call it again.
     async fn settle(&mut self) {
         let (items, next) = &self.in_hand;
-        items.iter().filter(|item| item.is_taken).for_each(|item| _ = self.untaken.remove(&item.id));
+        for item in items.iter().filter(|item| item.is_taken) {
+            self.untaken.remove(&item.id);
+            self.untaken_ahead.remove(&item.id);
+        }
         let in_turn = items.iter().take_while(|item| item.is_taken && item.next.is_some()).count();
         let position = if in_turn == items.len() { *next } else { items[..in_turn].last().and_then(|item| item.next) };
         let early: Vec<_> = items[in_turn..].iter().filter(|item| item.is_taken && !self.ahead.has(item)).collect();

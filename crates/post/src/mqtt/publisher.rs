@@ -255,7 +255,7 @@ impl Publisher {
     }
 
     /// A consumer of tasks need not want notices, so one waits in the post's folder, where it holds up no task.
-    fn put_by(&mut self, notice: &mut Item) {
+    pub fn put_by(&mut self, notice: &mut Item) {
         notice.is_taken = true;
         self.leftovers.pass(notice);
         self.post
