@@ -28,11 +28,11 @@ I first kept the old limit of two bookings for that last step. Another sender's 
 ## Costs
 
 - Each batch waits for one round trip to the broker, or two if it is overtaken, and each order for one. A request that has come is not sent while the broker is silent.
-- A crash turns up to 64 unused bookings into retries. If another task for the same device is accepted first after the restart, those can be reported `expired`.
+- A crash turns up to 64 unused bookings into retries. If another task for the same device is accepted first after the restart, those can be reported `expired`. That was [mended later](bugs/mqtt-tasks-are-accepted-and-skipped-after-a-crash.md).
 
 ## Left open
 
-A crash during the wait of an order, or of overtaken tasks, leaves just those `in_doubt`. Orders could be booked beforehand too, except those that wait for a file.
+A crash during the wait of an order, or of overtaken tasks, leaves just those `in_doubt`. Orders were [mended later](bugs/mqtt-order-is-refused-after-a-stop.md).
 
 By reading, a copy that is made during the wait itself knows only a task's first booking. If that lapses, and the original sends the task and is lost before the broker has its acknowledgement, the copy sends it again.
 Release 0.5.0 had the same gap, for the length of a sync.

@@ -12,4 +12,4 @@
 
 **Cost.** A second for each batch on such a broker. If the folder is lost just then, that request gets no reply.
 
-**Left open.** A post that is killed in such a backlog gets no answer from rumqttd after its restart, with or without the wait. Acknowledging its own claim early too did not help. The cause is not known.
+**Left open.** A post that is killed in such a backlog gets no answer from rumqttd after its restart, with or without the wait. Acknowledging its own claim early too did not help. It was [mended later](bridge-stalls-on-rumqttd-after-a-kill.md).

@@ -20,7 +20,7 @@ from embermesh import Outgoing
 
 broker = test_mqtt.broker
 
-CONNECT, PUBLISH, PUBACK, SUBSCRIBE, SUBACK, UNSUBACK = 1, 3, 4, 8, 9, 11
+CONNECT, PUBLISH, PUBACK, SUBSCRIBE, SUBACK, UNSUBSCRIBE, UNSUBACK = 1, 3, 4, 8, 9, 10, 11
 DUP = 0x08
 
 
@@ -150,6 +150,41 @@ def test_a_backlog_is_sent_though_the_broker_answers_nothing_until_a_request_is_
     rig.nodes[1].send_signal(signal.SIGCONT)
     eventually(lambda: broker.replies(keys[-1]))
     assert texts_of_tasks(post) == keys
+
+
+@pytest.mark.parametrize("topic", ["claim", "reply"])
+def test_a_restart_goes_on_though_the_broker_answers_nothing_until_it_has_an_acknowledgement_on(rig, broker, topic):
+    """So does rumqttd with a full window. It also goes on giving a post the replies from which it has unsubscribed."""
+
+    def hold_answers(kind, body):
+        if kind == UNSUBSCRIBE:
+            return body.replace(b"/reply", b"/other")
+        if not is_restarted.is_set() or is_freed.is_set():
+            return body
+        if kind == CONNECT:
+            awaited[:] = [None] * (b"the-post" in body)
+        elif kind == PUBLISH and awaited == [None] and body[2:19] == f"embermesh/1/{topic}".encode():
+            awaited[0] = body[19:21]
+        elif kind == PUBACK and body[:2] in awaited:
+            is_freed.set()
+        elif kind == SUBACK and any(awaited):
+            is_freed.wait()
+        return body
+
+    awaited, is_restarted, is_freed = [], threading.Event(), threading.Event()
+    broker.start_post(more="client_id = 'the-post'", port=Disguise(broker, hold_answers).port)
+    broker.await_subscription()
+    rig.kill(1)
+    payload = '{"client_id":"the-post"}' if topic == "claim" else '{"key":"earlier"}'
+    broker.client.publish(f"embermesh/1/{topic}", payload, qos=1)
+    keys = [f"task {number}" for number in range(100)]
+    for key in keys:
+        broker.publish(task(key))
+    eventually(lambda: broker.on("send")[-1]["key"] == keys[-1])
+    is_restarted.set()
+    post = rig.restart(1)
+    eventually(lambda: broker.replies(keys[-1]))
+    assert is_freed.is_set() and texts_of_tasks(post) == keys
 
 
 def test_a_backlog_that_is_larger_than_the_posts_room_for_it_is_sent_in_order(rig, broker):

@@ -506,29 +506,81 @@ def test_a_backlog_of_tasks_keeps_its_order_through_restarts_of_the_post(rig, br
     assert run_until(drone, keys[-1]) == keys
 
 
-def crash_while_it_waits_for_the_broker(rig, broker, request):
-    link = Link(broker)
+CLIMB_ORDER = {"members": [3], "key": "climb", "lifetime_s": 600, "text": "climb"}
+
+
+def crash_while_it_waits_for_the_broker(rig, broker, request, how=signal.SIGKILL, first=None):
+    """Returns the link to the broker, which is down."""
+    link, has_asked = Link(broker), threading.Event()
     broker.start_post(port=link.port)
     broker.await_subscription()
-    broker.publish(task("first"))
+    broker.publish(first or task("first"))
     eventually(lambda: broker.replies("first"))
-    link.passes = lambda *_: False
-    broker.publish(request)
     files = (rig.home(1) / "post").rglob
-    eventually(lambda: any(b"climb" in it.read_bytes() for it in files("*") if it.is_file()))
-    rig.kill(1)
-    link.passes = lambda *_: True
+
+    def lose(sent, _):
+        if b"/mark/" in sent and any(b"climb" in it.read_bytes() for it in files("*") if it.is_file()):
+            has_asked.set()
+
+    link.passes = lose
+    broker.publish(request)
+    eventually(has_asked.is_set)
+    rig.nodes[1].send_signal(how)
+    rig.nodes[1].wait()
+    link.passes, link.is_up = lambda *_: True, False
+    return link
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("climb", [task("climb"), CLIMB_ORDER], ids=["task", "order"])
+def test_a_request_that_waited_for_the_broker_as_the_post_stopped_is_sent_in_its_turn(rig, broker, climb, how):
+    crash_while_it_waits_for_the_broker(rig, broker, climb, how).is_up = True
     rig.restart(1)
     broker.publish(task("land"))
     assert run_until(rig.start(3), "land") == ["first", "climb", "land"]
 
 
-def test_a_task_that_waited_for_the_broker_as_the_post_crashed_is_sent_in_its_turn(rig, broker):
-    crash_while_it_waits_for_the_broker(rig, broker, task("climb"))
+@pytest.mark.parametrize("loses_its_disk", [False, True])
+@pytest.mark.parametrize("climb", [task("climb"), CLIMB_ORDER], ids=["task", "order"])
+def test_a_request_that_was_booked_before_a_crash_is_not_passed_by_an_operators_task(
+    rig, broker, climb, loses_its_disk
+):
+    link = crash_while_it_waits_for_the_broker(rig, broker, climb, first=task("first", to=2))
+    if loses_its_disk:
+        lose_the_nodes_disk(rig)
+    rig.restart(1).send(Outgoing(3, "turn", "task"))
+    drone = rig.start(3)
+    eventually(lambda: b"turn" in [entry.body for entry in drone.read_inbox(None).items])
+    link.is_up = True
+    broker.publish(task("land"))
+    assert drone.read_inbox(None).items[0].id in str(eventually(lambda: broker.replies("climb")))
+    assert run_until(drone, "land") == ["climb", "turn", "land"]
 
 
-@pytest.mark.xfail(reason="an open bug: an order is not booked before that wait", raises=AssertionError)
-def test_an_order_that_waited_for_the_broker_as_the_post_crashed_is_sent_in_its_turn(rig, broker):
-    crash_while_it_waits_for_the_broker(
-        rig, broker, {"members": [3], "key": "climb", "lifetime_s": 600, "text": "climb"}
-    )
+def test_a_start_does_not_send_a_booked_task_whose_lifetime_may_be_over(rig, broker):
+    crash_while_it_waits_for_the_broker(rig, broker, task("climb", lifetime_s=600), first=task("first", to=2))
+    post = restart_later(rig, 1, 900)
+    post.send(Outgoing(3, "turn", "task"))
+    assert run_until(rig.start(3), "turn") == ["turn"]
+
+
+@pytest.mark.xfail(reason="an open bug: an overtaken task has no booking during its second wait", raises=AssertionError)
+def test_an_overtaken_task_that_waited_for_the_broker_as_the_post_crashed_is_sent_in_its_turn(rig, broker):
+    def overtake_it_and_then_fall_silent(sent, _):
+        saved = b"".join(it.read_bytes() for it in (rig.home(1) / "post").rglob("*") if it.is_file())
+        if b"/mark/" in sent and b"unbooked" in saved:
+            is_silent.set()
+        elif b"/mark/" in sent:
+            post.send(Outgoing(3, "local", "task"))
+        return not is_silent.is_set()
+
+    link, is_silent = Link(broker), threading.Event()
+    post = broker.start_post(port=link.port)
+    broker.await_subscription()
+    link.passes = overtake_it_and_then_fall_silent
+    broker.publish(task("climb"))
+    eventually(is_silent.is_set)
+    rig.kill(1)
+    link.passes = lambda *_: True
+    rig.restart(1)
+    assert "refused" not in eventually(lambda: broker.replies("climb"))[0]

@@ -170,15 +170,33 @@ impl Post {
     /// The order's own bookings, and one more for each member that has none and still needs its message.
     pub(crate) async fn book_order(&self, mut order: NewOrder) -> Result<Vec<Booking>, Failure> {
         let (to, contents) = self.read_order(&mut order).await?;
+        let mut bookings = by_member(&order.bookings.unwrap_or_default());
+        let booked = self.book_members(contents.attempt(self, &order.key), to, |it| bookings.contains_key(it)).await?;
+        bookings.extend(booked.into_iter().map(|(member, it)| (member, it.for_first_try(false))));
+        let _ = self.save().await;
+        Ok(bookings.into_values().collect())
+    }
+
+    /// Books an order that is about to be sent. Returns the keys under which the new bookings are kept.
+    pub(crate) async fn book_ahead(&self, mut order: NewOrder) -> Result<(Vec<String>, Contents), Failure> {
+        let (to, contents) = self.read_order(&mut order).await?;
+        let booked = self.book_members(contents.attempt(self, &order.key), to, |_| false).await?;
+        let (digest, new) = (contents.digest(), booked.into_iter().filter(|(_, booking)| booking.is_first_try()));
+        Ok((new.map(|(member, _)| member_key(&order.key, &digest, member)).collect(), contents))
+    }
+
+    async fn book_members(
+        &self,
+        attempt: Attempt<'_, Self>,
+        to: Recipients,
+        is_booked: impl Fn(&NodeId) -> bool,
+    ) -> Result<Vec<(NodeId, Booking)>, Failure> {
         let _turn = self.sending.lock().await;
-        let (attempt, mut bookings) =
-            (contents.attempt(self, &order.key), by_member(&order.bookings.unwrap_or_default()));
         let (_, mut unbooked) = self.with(|picture, now| plan(picture, now, to, &attempt))?;
         // Any later task for its member would lapse the booking of one that waits for a file.
-        unbooked.retain(|member| !bookings.contains_key(member) && contents.after.is_none());
+        unbooked.retain(|member| !is_booked(member) && attempt.contents.after.is_none());
         let booked = attempt.book(&unbooked, &[]).await?;
-        bookings.extend(booked.into_iter().filter_map(|(member, it)| Some((member, it.ok()?.for_first_try(false)))));
-        Ok(bookings.into_values().collect())
+        Ok(booked.into_iter().filter_map(|(member, it)| Some((member, it.ok()?))).collect())
     }
 
     async fn read_order(&self, order: &mut NewOrder) -> Result<(Recipients, Contents), Failure> {

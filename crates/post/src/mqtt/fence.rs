@@ -1,18 +1,22 @@
 //! Lets a start tell a folder that has merely crashed from a copy whose original has sent more.
 //!
 //! Between saving a request's booking and sending it, the post replaces its [marks](super::marks). So a folder whose marks
-//! the broker still has knows every request that was sent. What cannot be booked beforehand is saved as *unbooked*: an
-//! order, or a task whose booking another task has overtaken. Only a crash while that waits leaves it in doubt.
+//! the broker still has knows every request that was sent. A task whose booking another task has overtaken is saved as
+//! *unbooked*. Only a crash while that waits leaves it in doubt.
 
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_api::{Booking, Refusal, Submission};
+use embermesh_bundle::Class;
 
+use super::ahead;
 use super::inward::KEY_MEMORY;
 use super::marks::Marks;
 use super::session::Broker;
+use crate::orders::NewOrder;
 use crate::{Post, once};
 
 /// How many requests may share one round trip to the broker.
@@ -23,6 +27,8 @@ pub const MOST_AT_ONCE: usize = 64;
 pub enum Pass {
     /// Under no other booking.
     Booked(Booking),
+    /// An order, with the keys of its members' bookings that are surely unused.
+    Order(Vec<String>),
     Free,
     Refused(Refusal),
 }
@@ -52,13 +58,34 @@ impl Fence {
             return Ok(pass);
         }
         match once::book(&self.post, message, KEY_MEMORY).await {
-            Ok(Ok(booking)) => self.passes().insert(key.clone(), Pass::Booked(booking)),
+            Ok(Ok(booking)) => self.hold(message, booking),
             Ok(Err(refusal)) => return Ok(Pass::Refused(refusal)),
             Err(_) => return self.pass_unbooked(broker, key).await,
         };
         for next in behind.take_while(|next| self.booking_of(once::key_of(next)).is_none()) {
             let Ok(Ok(booking)) = once::book(&self.post, &next, KEY_MEMORY).await else { break };
-            self.passes().insert(once::key_of(&next).clone(), Pass::Booked(booking));
+            self.hold(&next, booking);
+        }
+        self.cross(broker, key).await
+    }
+
+    fn hold(&self, message: &Submission, booking: Booking) {
+        let (key, envelope) = (once::key_of(message), &message.envelope);
+        self.passes().insert(key.clone(), Pass::Booked(booking));
+        if envelope.class == Class::Task {
+            ahead::keep(&self.post, key, vec![key.clone()], (envelope.age, envelope.lifetime), &message.body);
+        }
+    }
+
+    /// A task that waits for a file gets no bookings. Its members themselves skip a second one under the same key.
+    pub async fn pass_order(&self, broker: &Broker, order: NewOrder) -> Result<Pass> {
+        let key = &order.key.clone();
+        let Ok((booked, contents)) = self.post.book_ahead(order).await else {
+            return self.pass_unbooked(broker, key).await;
+        };
+        self.passes().insert(key.clone(), Pass::Order(booked.clone()));
+        if contents.file.is_none() {
+            ahead::keep(&self.post, key, booked, (Duration::ZERO, contents.lifetime), &contents.body);
         }
         self.cross(broker, key).await
     }
@@ -83,8 +110,10 @@ impl Fence {
     }
 
     fn withdraw(&self, key: &String, pass: &Pass) {
+        self.post.with(|picture, _| picture.intake.forget_ahead(|it| it == key));
         self.post.with(|picture, _| match pass {
             Pass::Booked(_) => picture.bookings.forget(key),
+            Pass::Order(unused) => unused.iter().for_each(|key| picture.bookings.forget(key)),
             _ => picture.intake.forget_unbooked(key),
         });
     }

@@ -25,7 +25,7 @@ use super::fence::{Fence, MOST_AT_ONCE, Pass};
 use super::marks::{Marks, Standing};
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
-use super::submitting::{Heading, RETRY_AFTER, message_in, submit};
+use super::submitting::{Heading, RETRY_AFTER, message_in, order_in, submit};
 use super::{prodding, to_json, unclaimed};
 use crate::Post;
 use crate::clock::Moment;
@@ -234,6 +234,12 @@ impl Inward {
         async move { answered.await.map(|_| self.post.with(|picture, _| picture.intake.catch_up(now))) }
     }
 
+    /// Whether it is a reply, or a claim that changes nothing. Rumqttd does not let a resumed session unsubscribe from replies.
+    fn may_be_lost(&self, Publish { topic, payload, .. }: &Publish) -> bool {
+        topic.ends_with(b"/reply")
+            || (*topic == self.claim_topic && *payload == self.own_claim && !self.is_ceded(&self.send_topic))
+    }
+
     fn is_rivals(&self, claim: &Publish) -> bool {
         claim.topic == self.claim_topic && !claim.payload.is_empty() && claim.payload != self.own_claim
     }
@@ -280,7 +286,7 @@ impl Inward {
 
     pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
         let (acceptances, marks, leaves_marks) = (&self.acceptances, &self.lasting.marks, self.objection.is_none());
-        let ends = (&self.post, broker, self.send_topic.as_str());
+        let ends = (&self.post, broker, self.send_topic.as_str(), |it: &Publish| self.may_be_lost(it));
         let (standing, owed) = tokio::select! {
             compared = self.compare_with(broker) => compared?,
             never = prodding::prod(ends, None, &mut publications, || !self.is_ceded(&self.send_topic)) => match never {},
@@ -355,7 +361,11 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let behind: Vec<_> = publications.peek(MOST_AT_ONCE - 1).map(|it| it.clone()).collect();
+                    let behind: Vec<_> = publications
+                        .peek(MOST_AT_ONCE - 1)
+                        .filter(|it| !self.may_be_lost(it))
+                        .map(|it| it.clone())
+                        .collect();
                     let mut head = publication.clone();
                     let mut taking = pin!(self.answer(&publication, leaves_marks.then_some(broker), &behind));
                     let is_waiting = || Heading::of(&publication.payload).key.is_some_and(|key| self.fence.holds(&key));
@@ -446,7 +456,10 @@ impl Inward {
         };
         let pass = if heading.is_order() {
             let is_known = self.post.with(|picture, _| picture.groups.orders.contains_key(key));
-            if is_known { Pass::Free } else { self.fence.pass_unbooked(broker, key).await? }
+            match order_in(&publication.payload) {
+                Ok(order) if !is_known => self.fence.pass_order(broker, order).await?,
+                _ => Pass::Free,
+            }
         } else if let Ok(message) = message_in(&publication.payload) {
             let behind = (0..behind.len()).map_while(|index| self.plain_message_in(&behind[index]));
             self.fence.pass_message(broker, &message, behind).await?
@@ -505,6 +518,10 @@ impl Inward {
         let answered = tokio::spawn(async move {
             let (key, outcome) = (Heading::of(&payload).key, submit(&post, &payload, pass).await);
             key.iter().for_each(|key| post.with(|picture, _| picture.intake.forget_unbooked(key)));
+            if post.with(|picture, _| picture.intake.forget_ahead(|it| Some(it) == key.as_ref())) && outcome.is_err() {
+                // The next start must not send what its publisher knows to be refused.
+                let _ = post.save().await;
+            }
             let reply = outcome.unwrap_or_else(|problem| json!({ "key": key, "refused": problem }));
             acceptances::note_reply(&post, &reply);
             drop(submitting);

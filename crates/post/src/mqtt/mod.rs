@@ -3,6 +3,7 @@
 
 mod acceptances;
 mod acks;
+mod ahead;
 mod allowance;
 mod fence;
 mod inward;
@@ -30,6 +31,7 @@ use anyhow::Result;
 use embermesh_api::{Reply, Request};
 use embermesh_client::Recorder;
 use embermesh_trust::Credentials;
+use futures_util::FutureExt;
 use rumqttc::v5::mqttbytes::QoS;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -101,7 +103,13 @@ impl Bridge {
         })
     }
 
-    pub async fn run(mut self) -> Result<()> {
+    /// Call it before the node serves anybody.
+    pub fn run(self) -> impl Future<Output = Result<()>> {
+        self.post.with(|picture, _| picture.intake.forget_ahead(|_| !self.may_send));
+        ahead::resume(&self.post).then(|()| self.keep_serving())
+    }
+
+    async fn keep_serving(mut self) -> Result<()> {
         let mut readers = Log::ALL.map(|log| {
             let recorder = self.recorder.take_if(|_| log == Log::Inbox);
             let (may_drop, acks) = (self.may_drop.clone(), self.acks[log as usize].clone());

@@ -16,8 +16,9 @@ use crate::Post;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// `head` has been taken from `rest`. What is acknowledged here is left with QoS 0, so that it is not acknowledged again.
+/// What `may_be_lost` is no request, and is not saved.
 pub async fn prod(
-    (post, broker, topic): (&Post, &Broker, &str),
+    (post, broker, topic, may_be_lost): (&Post, &Broker, &str, impl Fn(&Publish) -> bool),
     mut head: Option<&mut Publish>,
     rest: &mut Publications,
     is_waiting: impl Fn() -> bool,
@@ -27,10 +28,13 @@ pub async fn prod(
         if !is_waiting() || rest.peek(MOST_AT_ONCE).count() < MOST_AT_ONCE {
             continue;
         }
-        let oldest = head.as_deref_mut().into_iter().chain(rest.peek(0)).find(|it| it.qos != QoS::AtMostOnce);
-        let Some(oldest) = oldest.filter(|it| it.topic == topic && !it.retain) else { continue };
-        post.with(|picture, _| picture.intake.keep_early(&oldest.payload));
-        if post.save().await.is_ok() {
+        let acknowledged = rest.peek(0).filter(|it| it.qos == QoS::AtMostOnce).count();
+        let oldest =
+            head.as_deref_mut().into_iter().chain(rest.peek(acknowledged + 1)).find(|it| it.qos != QoS::AtMostOnce);
+        let Some(oldest) = oldest else { continue };
+        let is_request = oldest.topic == topic && !oldest.retain;
+        is_request.then(|| post.with(|picture, _| picture.intake.keep_early(&oldest.payload)));
+        if may_be_lost(oldest) || (is_request && post.save().await.is_ok()) {
             broker.acknowledge(oldest);
             oldest.qos = QoS::AtMostOnce;
         }

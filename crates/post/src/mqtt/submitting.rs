@@ -45,6 +45,10 @@ pub fn message_in(payload: &[u8]) -> Result<Submission, Failure> {
     Submission::try_from(Message { first_try: false, ..message }).map_err(Failure::bad_request)
 }
 
+pub fn order_in(payload: &[u8]) -> Result<NewOrder, Failure> {
+    serde_json::from_slice(without_byte_order_mark(payload)).map_err(Failure::bad_request)
+}
+
 pub async fn submit(post: &Post, payload: &[u8], mut pass: Pass) -> Result<Value, Problem> {
     let is_order = Heading::of(payload).is_order();
     loop {
@@ -53,12 +57,20 @@ pub async fn submit(post: &Post, payload: &[u8], mut pass: Pass) -> Result<Value
             // It may have taken effect, so it can be called neither accepted nor refused.
             // But an order needs the post's folder, and tasks that need only the node must not wait behind it.
             Err(problem) if problem.cause == "unavailable" && !(is_order && post.troubles.has(Part::Folder)) => {
-                if let Pass::Booked(booking) = &mut pass {
-                    *booking = booking.for_first_try(false);
+                match &mut pass {
+                    Pass::Booked(booking) => *booking = booking.for_first_try(false),
+                    Pass::Order(unused) => unused.clear(),
+                    _ => {}
                 }
                 sleep(RETRY_AFTER).await;
             }
-            outcome => return outcome,
+            outcome => {
+                if let Pass::Order(unused) = pass {
+                    // A member that was refused must not have its next try taken for a retry.
+                    post.with(|picture, _| unused.iter().for_each(|key| picture.bookings.forget(key)));
+                }
+                return outcome;
+            }
         }
     }
 }
@@ -67,14 +79,14 @@ async fn send_message(post: &Post, payload: &[u8], pass: &Pass) -> Result<Value,
     let message = message_in(payload)?;
     let id = match pass {
         Pass::Booked(booking) => once::submit_as(post, &message, *booking).await?,
-        Pass::Free => once::submit(post, &message, KEY_MEMORY).await?,
+        Pass::Free | Pass::Order(_) => once::submit(post, &message, KEY_MEMORY).await?,
         Pass::Refused(refusal) => Err(refusal.clone()),
     };
     Ok(json!({ "key": once::key_of(&message), "id": id? }))
 }
 
 async fn send_order(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
-    let order: NewOrder = serde_json::from_slice(without_byte_order_mark(payload)).map_err(Failure::bad_request)?;
+    let order = order_in(payload)?;
     let key = order.key.clone();
     post.send_order(order).await?;
     Ok(json!(OrderView::current(post, &key).await?))

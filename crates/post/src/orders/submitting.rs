@@ -25,7 +25,7 @@ pub struct Attempt<'a, D> {
 }
 
 impl<D: Desk> Attempt<'_, D> {
-    /// Finds each member's booking among those `given` or kept, or makes one and saves it.
+    /// Finds each member's booking among those `given` or kept, or makes one and keeps it, for the caller to save.
     pub async fn book(&self, members: &[NodeId], given: &[Booking]) -> Result<ByMember<Booking>, Failure> {
         let given = by_member(given);
         let mut bookings: ByMember<_> = self.desk.with(|picture, now| {
@@ -45,8 +45,6 @@ impl<D: Desk> Attempt<'_, D> {
                 picture.bookings.keep(self.key_of(booking.id().flow.destination), booking, now.plus(MAX_LIFETIME));
             }
         });
-        // Tasks must not wait for a failing folder, and the node's keys cover a retry unless its disk fails too.
-        let _ = self.desk.save().await;
         Ok(bookings)
     }
 
@@ -81,6 +79,8 @@ impl<D: Desk> Attempt<'_, D> {
 
     async fn submit_once(&self, members: &[NodeId], given: Option<&[Booking]>) -> Result<ByMember<MessageId>, Failure> {
         let mut bookings = self.book(members, given.unwrap_or_default()).await?;
+        // Tasks must not wait for a failing folder, and the node's keys cover a retry unless its disk fails too.
+        let _ = self.desk.save().await;
         if let Some(given) = given.map(by_member) {
             let unkept = bookings.iter_mut().filter(|(member, booking)| booking.is_ok() && !given.contains_key(member));
             unkept.for_each(|(_, booking)| *booking = Err(Refusal::BookingLapsed));

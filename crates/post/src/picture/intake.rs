@@ -1,8 +1,10 @@
 //! What the MQTT bridge must remember of the publications that it has taken, since a broker repeats them.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_client::json::Base64;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Moment;
@@ -25,6 +27,8 @@ pub struct Intake {
     inherited: HashSet<String>,
     /// The requests that the broker has been told to let go of before their answers, in order.
     pub early: Table<u64, Vec<u8>>,
+    /// The tasks that are booked and have not had their turn, in order.
+    pub ahead: Table<u64, Ahead>,
     /// For each topic, whether the last claim to come through the broker's queue was another post's.
     pub is_ceded: Table<String, bool>,
     /// The topics that are ceded only because no claim has come through the queue yet.
@@ -50,6 +54,19 @@ pub struct Acceptance {
     pub is_marked: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Ahead {
+    /// The request's.
+    pub key: String,
+    /// The keys of its bookings. An order has one for each member.
+    pub booked: Vec<String>,
+    pub body: Base64,
+    pub age: Duration,
+    pub until: Moment,
+    /// As [`crate::clock::Clock::wall_lead_ms`] was when it was booked.
+    pub wall_lead_ms: i64,
+}
+
 impl Intake {
     pub fn load(saved: &[Row]) -> Result<Self> {
         let unbooked: Table<String, ()> = Table::load("unbooked", saved)?;
@@ -61,6 +78,7 @@ impl Intake {
             inherited: unbooked.keys().cloned().collect(),
             unbooked,
             early: Table::load("early", saved)?,
+            ahead: Table::load("ahead", saved)?,
             is_ceded: Table::load("is_ceded", saved)?,
             unclaimed: Table::load("unclaimed", saved)?,
             left: Table::load("left", saved)?,
@@ -72,6 +90,7 @@ impl Intake {
         self.caught_up.take_rows(which, out);
         self.is_latest.take_rows(which, out);
         self.early.take_rows(which, out);
+        self.ahead.take_rows(which, out);
         self.unbooked.take_rows(which, out);
         self.is_ceded.take_rows(which, out);
         self.unclaimed.take_rows(which, out);
@@ -131,6 +150,18 @@ impl Intake {
     pub fn forget_early(&mut self, payload: &[u8]) {
         let number = self.early.iter().find(|(_, kept)| *kept == payload).map(|(&number, _)| number);
         number.and_then(|number| self.early.remove(&number));
+    }
+
+    pub fn keep_ahead(&mut self, task: Ahead) {
+        self.ahead.insert(self.ahead.last_key_value().map_or(0, |(last, _)| last + 1), task);
+    }
+
+    /// Returns whether there was any under such a key.
+    pub fn forget_ahead(&mut self, is_meant: impl Fn(&String) -> bool) -> bool {
+        let numbers: Vec<_> =
+            self.ahead.iter().filter(|(_, it)| is_meant(&it.key)).map(|(&number, _)| number).collect();
+        numbers.iter().for_each(|number| _ = self.ahead.remove(number));
+        !numbers.is_empty()
     }
 
     pub fn note_unbooked(&mut self, key: &str) {
