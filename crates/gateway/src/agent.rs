@@ -42,7 +42,7 @@ use self::labels::{describe, identity, is_export, is_marked, kind_of, slot};
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
 use self::placeholders::{Placeholder, UNKNOWN_AGE};
-pub use self::to_mesh::Batch;
+pub use self::to_mesh::{BATCH_BYTES, Batch};
 pub use self::to_peers::{Outgoing, Transferred, Waiting};
 use crate::Settings;
 use crate::bp::custody::{Claim, Counter, Signal};

@@ -14,11 +14,11 @@ use tokio::time::sleep;
 
 use self::inbox::Inbox;
 use crate::Gateway;
-use crate::agent::{Agent, Batch, Log};
+use crate::agent::{Agent, BATCH_BYTES, Batch, Log};
 
 const RETRY: Duration = Duration::from_secs(1);
 const LONG_POLL: Duration = Duration::from_secs(30);
-/// A task can live this much longer for a node that is slow to read it.
+/// A message can live this much longer for a node that is slow to read it.
 const ACCEPTED_WITHIN: Duration = Duration::from_secs(2);
 const PAGE_ENTRIES: usize = 256;
 
@@ -76,12 +76,13 @@ impl Application<'_> {
         let mut batch = self.book(self.gateway.when(next).await).await?;
         let _submitting = self.submitting.lock().await;
         let deadline = SystemTime::now() + ACCEPTED_WITHIN;
-        let has_tasks = self.gateway.with(|agent| agent.age_tasks(&mut batch));
+        self.gateway.with(|agent| agent.age_batch(&mut batch));
         let (tickets, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         if tickets.is_empty() {
             return Ok(());
         }
-        let reply = if has_tasks {
+        // A large file is streamed, which may take longer than any deadline.
+        let reply = if batch.iter().all(|message| message.body.len() < BATCH_BYTES) {
             self.client.submit_batch_before(Some(deadline), batch).await.map(Reply::Submitted)
         } else {
             self.client.call(Request::Submit(batch)).await

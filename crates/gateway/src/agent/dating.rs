@@ -9,6 +9,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use embermesh_api::MAX_LIFETIME;
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::bp::{Bundle, DTN_EPOCH_UNIX_MS, Type, millis};
@@ -40,9 +41,7 @@ impl Witnesses {
     }
 
     pub fn hear_peer(&mut self, bundle: &Bundle, now: Moment) {
-        // Another gateway's exports may be from January 2000, which is no clock's reading.
-        let is_set = |created: &&DtnTime| created.millisecs() >= (EARLIEST_UNIX_MS - DTN_EPOCH_UNIX_MS) as u64;
-        if let Some(created) = bundle.primary.id.timestamp.creation_time().filter(is_set) {
+        if let Some(created) = bundle.primary.id.timestamp.creation_time().filter(|created| is_set(created)) {
             self.peer = Some((DTN_EPOCH_UNIX_MS - now.clock_ms as i64).saturating_add_unsigned(created.millisecs()));
         }
     }
@@ -88,6 +87,18 @@ pub fn leave_undated(bundle: &mut Bundle, age: Duration) -> Duration {
     bundle.primary.set_creation_time(None);
     bundle.set_age(age + CENTURY);
     age + CENTURY
+}
+
+/// A bundle's `age`, without what a gateway may have added to it. If that was to match January 2000, nothing is left.
+pub fn unraised(bundle: &Bundle, age: Duration) -> Duration {
+    let age = age.checked_sub(CENTURY).unwrap_or(age);
+    let has_false_date = bundle.primary.id.timestamp.creation_time().is_some_and(|created| !is_set(created));
+    if has_false_date && age > MAX_LIFETIME { Duration::ZERO } else { age }
+}
+
+/// Another gateway's exports may be from January 2000, which is no clock's reading.
+fn is_set(created: &DtnTime) -> bool {
+    created.millisecs() >= (EARLIEST_UNIX_MS - DTN_EPOCH_UNIX_MS) as u64
 }
 
 /// Whether the gateway made this bundle, and has still to date it. One from another gateway has an age block.

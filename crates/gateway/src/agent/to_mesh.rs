@@ -8,13 +8,14 @@ use embermesh_bundle::{Class, MessageId, NodeId, PIECE_BYTES};
 
 use super::handover::{Mark, mark_as_task, mark_in_transit};
 use super::labels::is_export;
-use super::{Agent, expired};
+use super::{Agent, dating, expired};
 use crate::bp::status::{Event, Subject};
 use crate::bp::{Bundle, ReasonCode, Unacceptable, millis};
 use crate::spool::{Booked, Lane, Moment, Parcel, Ticket};
 
 const MOST_IN_A_BATCH: usize = 256;
-const BATCH_BYTES: usize = 256 << 10;
+/// A message of this size goes alone.
+pub const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
 const RESUBMIT_AFTER_MS: u64 = 60_000;
 const SLOWEST_RESUBMIT_MS: u64 = 3_600_000;
@@ -67,18 +68,18 @@ impl Agent {
         batch
     }
 
-    /// Takes the time since the batch was made up off the lifetimes of its tasks. Returns whether any is left.
-    pub fn age_tasks(&mut self, batch: &mut Batch) -> bool {
+    /// Takes the time since the batch was made up off the lifetimes of its messages.
+    pub fn age_batch(&mut self, batch: &mut Batch) {
         let waited = Duration::from_millis(self.clock_ms - self.batch_made_ms);
         batch.retain_mut(|(ticket, Submission { envelope, .. })| {
-            if self.is_task(*ticket) {
-                envelope.lifetime = envelope.lifetime.saturating_sub(waited);
+            envelope.lifetime = envelope.lifetime.saturating_sub(waited);
+            if envelope.to.destination().is_some_and(|to| !self.is_gateway(to)) {
+                envelope.age = (envelope.age + waited).min(MAX_LIFETIME);
             }
             let is_over = envelope.lifetime < SHORTEST_LIFETIME || self.queues.slot(*ticket).is_none();
             is_over.then(|| self.queues.release(*ticket));
             !is_over
         });
-        batch.iter().any(|&(ticket, _)| self.is_task(ticket))
     }
 
     /// The node's answer to each message of a batch, in order.
@@ -274,7 +275,9 @@ impl Agent {
             age: Duration::ZERO,
         };
         if !self.is_gateway(to) {
-            return Ok(Submission { envelope, body: bundle.payload.data });
+            let on_arrival = Duration::from_millis(parcel.age_on_arrival_ms);
+            let age = (dating::unraised(&bundle, on_arrival) + (age - on_arrival)).min(MAX_LIFETIME);
+            return Ok(Submission { envelope: Envelope { age, ..envelope }, body: bundle.payload.data });
         }
         // A task's time off is added to the clock, so that no later start need work it out the same.
         let clock_ms = parcel.arrived_ms + (millis(age) - parcel.age_on_arrival_ms);

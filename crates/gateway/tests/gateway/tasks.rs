@@ -202,7 +202,7 @@ fn a_task_ages_while_the_node_is_slow_to_book_it() {
         let batch = rig.agent.next_for_mesh();
         rig.wait(waited);
         let mut batch = rig.agent.booked(batch, [Ok(BOOKING.parse().unwrap())]);
-        rig.agent.age_tasks(&mut batch);
+        rig.agent.age_batch(&mut batch);
         assert_eq!(batch.first().map(|(_, task)| task.envelope.lifetime), left);
     }
 }
