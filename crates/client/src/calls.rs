@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use embermesh_api::status::{Status, Trace};
 use embermesh_api::{
-    Delivery, Entry, Gauges, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View,
-    Visit, Watch,
+    Delivery, Elapsed, Entry, Gauges, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult,
+    Timer, View, Visit, Watch,
 };
 use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_trust::DecreeFile;
@@ -130,6 +130,15 @@ impl Client {
 
     pub async fn trace(&self, id: MessageId) -> Result<Trace, Error> {
         self.0.get(&format!("/v1/messages/{id}"), &()).await
+    }
+
+    /// A timer that starts now, and goes on while the node is off.
+    pub async fn set_timer(&self) -> Result<Timer, Error> {
+        Ok(self.0.get::<json::Timer>("/v1/timer", &()).await?.timer)
+    }
+
+    pub async fn read_timer(&self, timer: Timer) -> Result<Elapsed, Error> {
+        Ok(self.0.post::<json::Elapsed>("/v1/timer/elapsed", &json::Timer { timer }).await?.into())
     }
 
     /// Replaces what the application adds to this node's health, until the node stops.

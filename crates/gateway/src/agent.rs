@@ -20,6 +20,7 @@ mod pace;
 mod parts;
 mod placeholders;
 mod reassembly;
+mod reboots;
 mod records;
 mod to_mesh;
 mod to_peers;
@@ -118,6 +119,7 @@ pub struct Agent {
     commits_begun: u64,
     commits_ended: u64,
     boot: Option<Digest>,
+    earlier_boots: HashMap<Digest, reboots::Began>,
     /// When the gateway will have read what gathered while it last stood still.
     caught_up_ms: u64,
     paused_ms: u64,
@@ -161,6 +163,7 @@ impl Agent {
             commits_begun: 0,
             commits_ended: 0,
             boot: None,
+            earlier_boots: HashMap::new(),
             caught_up_ms: 0,
             paused_ms: 0,
             opened: (now.mono, spool.state.clock_ms),
@@ -369,17 +372,10 @@ impl Agent {
             if self.age(&parcel, self.now()) < bundle.primary.lifetime {
                 return Some((parcel, bundle));
             }
-            // A date that nobody confirms only holds a task back, until a later task must pass it.
-            let is_overtaken = self.queues.behind(self.whole_of(ticket)).next_back() >= Some(self.first_ticket);
-            if is_overtaken
-                || !self.is_task(ticket)
-                || self.spool.is_cached(self.whole_of(ticket))
-                || self.timed_ms(&parcel, self.now()).is_some()
-                || self.witnesses.settle_the_date(self.now())
-            {
-                self.delete(ticket, &expired());
-            } else {
+            if self.is_task(ticket) && self.may_yet_be_alive(&parcel) {
                 self.queues.release_at(ticket, self.clock_ms + DATE_AWAITED_MS);
+            } else {
+                self.delete(ticket, &expired());
             }
         }
     }

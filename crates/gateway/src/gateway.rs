@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use embermesh_api::status::Status;
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_client::{Client, Recorder};
 use embermesh_daemon::{Clock, Fault};
@@ -92,7 +91,10 @@ async fn serve(
     };
     let node = status.node;
     let gateway = Gateway::open(settings.clone(), node, Box::new(store))?;
-    gateway.hear_clocks(&status);
+    tokio::select! {
+        () = node::learn_the_time(&gateway, &client, &status) => {}
+        () = &mut stop => return Ok(()),
+    }
     // A disk that lets the spool open may still take no write.
     let proof = gateway.with(Agent::force_commit);
     let application = async {
@@ -177,11 +179,6 @@ impl Gateway {
             failed = self.keep_committing(before_commit) => Err(failed.into()),
             never = self.keep_time() => match never {},
         }
-    }
-
-    pub(crate) fn hear_clocks(&self, status: &Status) {
-        let clocks = status.neighbours.iter().filter_map(|neighbour| Some((neighbour.clock_s? * 1000.0) as i64));
-        self.with(|agent| agent.hear_clocks(clocks));
     }
 
     /// It goes on while the machine is suspended.

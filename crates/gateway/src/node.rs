@@ -2,6 +2,7 @@
 
 mod finding;
 mod inbox;
+mod time;
 
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
@@ -13,6 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use self::inbox::Inbox;
+pub use self::time::learn_the_time;
 use crate::Gateway;
 use crate::agent::{Agent, BATCH_BYTES, Batch, Log};
 

@@ -11,7 +11,7 @@ use embermesh_bundle::{Class, MessageId, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 pub use self::queues::{Lane, Queues, Slot};
-pub use self::records::{Booked, Digest, Moment, Origin, Parcel, Part, Seen, SinceBoot, State, Ticket};
+pub use self::records::{Booked, BootTimer, Digest, Moment, Origin, Parcel, Part, Seen, SinceBoot, State, Ticket};
 use self::records::{Memory, Record};
 use self::seen::SeenIndex;
 
@@ -64,6 +64,8 @@ pub struct Spool {
     state_record: Option<RecordId>,
     /// The creation time of each message that goes in fragments.
     dates: HashMap<MessageId, (Option<u64>, Option<RecordId>)>,
+    /// One for each boot.
+    timers: HashMap<Digest, (BootTimer, Option<RecordId>)>,
     expired_exports: u64,
     expired_exports_record: Option<RecordId>,
     dirty: bool,
@@ -94,6 +96,7 @@ impl Spool {
             state: State::default(),
             state_record: None,
             dates: HashMap::new(),
+            timers: HashMap::new(),
             expired_exports: 0,
             expired_exports_record: None,
             dirty: false,
@@ -123,6 +126,7 @@ impl Spool {
                 | Record::SinceBoot { ticket, .. }
                 | Record::Offered(ticket)
                 | Record::Task { ticket, .. } => spool.index_attached(id, ticket, record),
+                Record::Timer(timer) => _ = spool.timers.insert(timer.set_by.boot, (timer, Some(id))),
                 Record::Left(digest) => _ = spool.left.insert(digest, Some(id)),
                 Record::Abandoned(task) => _ = spool.abandoned.insert(task, Some(id)),
                 Record::Exporting { id: message, created_ms } => {
@@ -141,8 +145,12 @@ impl Spool {
         self.held.keys().copied().collect()
     }
 
+    pub fn parcel(&self, ticket: Ticket) -> Option<Parcel> {
+        Some(self.held.get(&ticket)?.parcel)
+    }
+
     pub fn name_of(&self, ticket: Ticket) -> Option<Digest> {
-        Some(self.held.get(&ticket)?.parcel.digest)
+        Some(self.parcel(ticket)?.digest)
     }
 
     pub fn ticket_of(&self, name: &Digest) -> Option<Ticket> {
@@ -254,6 +262,25 @@ impl Spool {
 
     pub fn since_boot(&self, ticket: Ticket) -> Option<SinceBoot> {
         self.held.get(&ticket)?.since_boot
+    }
+
+    pub fn timers(&self) -> impl Iterator<Item = BootTimer> {
+        self.timers.values().map(|&(timer, _)| timer)
+    }
+
+    /// Keeps the first timer of the node's latest start, and forgets those of earlier boots whose tasks have all gone.
+    pub fn put_timer(&mut self, new: BootTimer) {
+        let boot = new.set_by.boot;
+        if self.timers.get(&boot).is_some_and(|(old, record)| old.timer.epoch == new.timer.epoch && record.is_some()) {
+            return;
+        }
+        let (timer, record) = self.timers.entry(boot).or_insert((new, None));
+        *timer = new;
+        replace(&mut *self.store, record, &Record::Timer(new));
+        let in_use: HashSet<_> = self.held.values().filter_map(|it| Some(it.since_boot?.boot)).chain([boot]).collect();
+        let unused = self.timers.extract_if(|boot, _| !in_use.contains(boot));
+        unused.filter_map(|(_, (_, record))| record).for_each(|record| self.store.remove(record));
+        self.dirty = true;
     }
 
     /// The mesh task that 0.4.0 made the bundle of.

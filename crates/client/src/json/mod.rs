@@ -11,6 +11,7 @@ mod quarantine;
 mod receiving;
 mod record;
 mod sending;
+mod timer;
 mod watching;
 
 pub use alerts::{Alert, AlertResults};
@@ -23,6 +24,7 @@ pub use quarantine::*;
 pub use receiving::*;
 pub use record::Record;
 pub use sending::*;
+pub use timer::{Elapsed, Timer};
 pub use watching::*;
 
 /// The reply of a call that has nothing to return.

@@ -4,7 +4,7 @@ use axum::extract::State;
 use embermesh_api::status::{Status, Trace};
 use embermesh_api::{Gauges, Posts, Reply, Request};
 use embermesh_bundle::MessageId;
-use embermesh_client::json::{Awake, Done, Power};
+use embermesh_client::json::{Awake, Done, Elapsed, Power, Timer};
 
 use super::{Failure, Json, Path};
 use crate::Handle;
@@ -64,4 +64,25 @@ pub async fn save_power(State(node): State<Handle>, Json(Power { save }): Json<P
 #[utoipa::path(put, path = "/v1/power/awake", request_body = Awake, responses((status = 200, body = Done), Failure))]
 pub async fn stay_awake(State(node): State<Handle>, Json(Awake { for_s }): Json<Awake>) -> Result<Json<Done>, Failure> {
     super::sending::done(node.call(Request::StayAwake(for_s.0)).await?)
+}
+
+/// A timer that starts now, and goes on while the node is off
+#[utoipa::path(get, path = "/v1/timer", responses((status = 200, body = Timer), Failure))]
+pub async fn set_timer(State(node): State<Handle>) -> Result<Json<Timer>, Failure> {
+    match node.call(Request::SetTimer).await? {
+        Reply::Timer(timer) => Ok(Json(Timer { timer })),
+        other => Err(other.into()),
+    }
+}
+
+/// How much time has passed since a timer started
+#[utoipa::path(post, path = "/v1/timer/elapsed", request_body = Timer, responses((status = 200, body = Elapsed), Failure))]
+pub async fn read_timer(
+    State(node): State<Handle>,
+    Json(Timer { timer }): Json<Timer>,
+) -> Result<Json<Elapsed>, Failure> {
+    match node.call(Request::ReadTimer(timer)).await? {
+        Reply::Elapsed(elapsed) => Ok(Json(elapsed.into())),
+        other => Err(other.into()),
+    }
 }

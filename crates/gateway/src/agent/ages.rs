@@ -6,6 +6,7 @@ use embermesh_bundle::Now;
 use embermesh_store::Full;
 
 use super::{Agent, dating};
+use crate::bp::millis;
 use crate::spool::{Digest, Moment, Parcel, SinceBoot};
 
 const SHORTEST_PAUSE_MS: u64 = 2_000;
@@ -51,6 +52,8 @@ impl Agent {
             held_ms += if parcel.ticket < self.first_ticket { self.cache.time_off_ms(whole) } else { 0 };
         } else if let Some(timed_ms) = self.timed_ms(parcel, at) {
             held_ms = timed_ms;
+        } else if let Some(timed_ms) = self.timed_by_the_node_ms(parcel.ticket, at) {
+            held_ms = held_ms.max(timed_ms);
         } else if parcel.ticket < self.first_ticket && self.is_task(parcel.ticket) {
             // A date of arrival that is later than today's allows was wrong. With no other, the time off is unknown.
             let today_ms = *self.witnesses.date_ms(at).end();
@@ -63,13 +66,31 @@ impl Agent {
         Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
     }
 
+    /// Whether a task that seems too old is only held back, because it may yet prove to be alive. No later task waits
+    /// for that, unless its own age is in as much doubt.
+    pub(super) fn may_yet_be_alive(&self, task: &Parcel) -> bool {
+        let (whole, now) = (self.whole_of(task.ticket), self.now());
+        let is_overtaken = self.queues.behind(whole).next_back() >= Some(self.first_ticket);
+        if is_overtaken || self.spool.is_cached(whole) || self.timed_ms(task, now).is_some() {
+            return false;
+        }
+        let seems_alive = |later| {
+            let later = self.spool.parcel(later).zip(self.queues.slot(later));
+            later.is_some_and(|(it, slot)| {
+                millis(self.age(&it, now)) - it.age_on_arrival_ms < slot.expires_ms.saturating_sub(it.arrived_ms)
+            })
+        };
+        !self.witnesses.settle_the_date(now)
+            || (self.may_yet_be_timed(task.ticket) && !self.queues.behind(whole).any(seems_alive))
+    }
+
     /// How long a task has been held, if it came since the machine's boot.
     pub(super) fn timed_ms(&self, parcel: &Parcel, at: Moment) -> Option<u64> {
         let (then, now) = (self.spool.since_boot(parcel.ticket)?, self.since_boot(at)?);
         now.ms.checked_sub(then.ms).filter(|_| now.boot == then.boot)
     }
 
-    fn since_boot(&self, at: Moment) -> Option<SinceBoot> {
+    pub(super) fn since_boot(&self, at: Moment) -> Option<SinceBoot> {
         let (mono, clock_ms) = self.opened;
         Some(SinceBoot { boot: self.boot?, ms: mono.as_millis() + at.clock_ms.checked_sub(clock_ms)? })
     }

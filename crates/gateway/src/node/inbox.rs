@@ -11,7 +11,7 @@ use embermesh_daemon::Fault;
 use tokio::sync::Mutex;
 
 use super::finding::Search;
-use super::{RETRY, next_read, owner};
+use super::{RETRY, learn_the_time, next_read, owner};
 use crate::Gateway;
 use crate::agent::Log;
 
@@ -203,7 +203,7 @@ impl<'a> Inbox<'a> {
     pub(super) async fn exchange_news(&mut self) -> Result<(), Error> {
         if self.clocks_heard.is_none_or(|at| self.gateway.now() - at > RETRY) {
             let status = self.client.status().await?;
-            self.gateway.hear_clocks(&status);
+            learn_the_time(self.gateway, self.client, &status).await;
             if let expired @ 1.. = self.gateway.with(|agent| agent.expired_exports()) {
                 self.client.set_health(&[("exports_expired".into(), expired as f32)].into()).await?;
             }

@@ -1,6 +1,7 @@
 //! The spool's records. A change of layout takes a new tag, so that an older spool can still be read.
 
-use embermesh_bundle::{Malformed, MessageId, Reader, wire_enum, wire_struct};
+use embermesh_api::Timer;
+use embermesh_bundle::{Malformed, MessageId, Reader, Wire, wire_enum, wire_struct};
 
 use crate::bp::status::Subject;
 
@@ -116,6 +117,26 @@ pub struct SinceBoot {
 }
 wire_struct!(SinceBoot { boot, ms });
 
+/// A timer of the node's, by which the tasks that came in one boot can be timed in a later one.
+#[derive(Clone, Copy, Debug)]
+pub struct BootTimer {
+    pub timer: Timer,
+    /// It started no later than this.
+    pub set_by: SinceBoot,
+}
+
+impl Wire for BootTimer {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Timer { epoch, start, uptime_ms, lost_at } = self.timer;
+        (((epoch, start), (uptime_ms, lost_at)), self.set_by).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let (((epoch, start), (uptime_ms, lost_at)), set_by) = input.get()?;
+        Ok(Self { timer: Timer { epoch, start, uptime_ms, lost_at }, set_by })
+    }
+}
+
 pub enum Record {
     State(State),
     Parcel(Parcel),
@@ -159,12 +180,13 @@ pub enum Record {
         id: MessageId,
         created_ms: Option<u64>,
     },
+    Timer(BootTimer),
 }
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
     5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
     9 => Left(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket),
-    13 => SinceBoot { ticket, reading }, 14 => Exporting { id, created_ms }, 15 => Cached(parcel)
+    13 => SinceBoot { ticket, reading }, 14 => Exporting { id, created_ms }, 15 => Cached(parcel), 16 => Timer(timer)
 });
 
 impl Record {

@@ -90,3 +90,15 @@ fn every_class_ages_while_the_node_is_slow_to_book_it() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "its age is wrong")]
+fn an_undated_export_keeps_its_age_in_another_mesh() {
+    assert_eq!(age_of_export(2 * HOUR, None, true), 2 * HOUR, "its age is wrong");
+}
+
+#[test]
+#[should_panic(expected = "its age is wrong")]
+fn an_export_whose_sources_clock_is_behind_keeps_its_age_in_another_mesh() {
+    assert!(age_of_export(Duration::ZERO, Some(72 * HOUR), true) < 60 * SECOND, "its age is wrong");
+}

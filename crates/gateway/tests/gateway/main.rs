@@ -6,6 +6,7 @@ mod exports;
 mod forwarding;
 mod keeping;
 mod parsers;
+mod reboots;
 mod rig;
 mod second_gateway;
 mod sessions;

@@ -259,3 +259,26 @@ fn an_alert_that_must_cross_as_a_reading_holds_up_no_other() {
     let batch = near.agent.next_for_mesh();
     assert_eq!(near.agent.booked(batch, [Err(Refusal::StoreFull), Ok(booking())]).len(), 1);
 }
+
+/// Whether the last of 40 urgent bundles from a peer crosses as an alert within 30 s. Only that passes a backlog.
+fn last_of_a_burst_passes_a_backlog(to: &str) -> bool {
+    let mut near = behind_a_backlog();
+    (1..=40).for_each(|it| near.receive(0, &bundle(&format!("ipn:100.{it}"), to, 1, &[it])).unwrap());
+    (0..30).any(|_| {
+        near.wait(SECOND);
+        let mut alerts = near.sent_to_mesh().into_iter().filter(|(id, _)| id.flow.class == Class::Alert);
+        alerts.any(|(_, alert)| Bundle::decode(&alert.body).unwrap().payload.data == [40])
+    })
+}
+
+#[test]
+#[should_panic(expected = "it waits among the readings")]
+fn a_peers_alert_beyond_a_burst_passes_a_backlog_once_the_limit_allows() {
+    assert!(last_of_a_burst_passes_a_backlog("ipn:300.2"), "it waits among the readings");
+}
+
+#[test]
+#[should_panic(expected = "it waits among the readings")]
+fn a_task_beyond_a_burst_passes_a_backlog_once_the_limit_allows() {
+    assert!(last_of_a_burst_passes_a_backlog("ipn:300.1"), "it waits among the readings");
+}
