@@ -102,7 +102,7 @@ def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_ou
 
 
 def _take_one_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut) -> bool:
-    """Runs the first task that waits further on, and returns whether there was one."""
+    """Passes what has ended further on, or else runs the first task there. Returns whether there was either."""
     taken = _taken_ahead(state)
     # The node cannot know that a task which it has served never started, so few are asked for at first.
     for most in 2, 4, 16, 1000:
@@ -119,6 +119,13 @@ def _take_one_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder, c
                 recorder.save_ahead(task.id)
                 _run(state, carry_out, task, read_at)
                 return True
+        if skipped:
+            # Their sources get no report until they are acknowledged.
+            for message_id in skipped:
+                recorder.save_ahead(message_id)
+            with suppress(Refused):
+                node.acknowledge_ahead(skipped, skipped=True)
+                _store_revised_position(node, state, recorder)
     return False
 
 
@@ -127,11 +134,17 @@ def _acknowledge_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder
     if tasks := _taken_ahead(state):
         with suppress(Refused):
             node.acknowledge_ahead(tasks)
-            position = node.read_inbox(_position_in(state), most=0, recorder=recorder).next
-            recorder.save(position)
+            _store_revised_position(node, state, recorder)
             with state:
-                state.execute("UPDATE bookmark SET position = ?", (position,))
                 state.execute("DELETE FROM ahead")
+
+
+def _store_revised_position(node: Node, state: sqlite3.Connection, recorder: Recorder) -> None:
+    """The next read from it acknowledges the messages that were named ahead of their turn."""
+    position = node.read_inbox(_position_in(state), most=0, recorder=recorder).next
+    recorder.save(position)
+    with state:
+        state.execute("UPDATE bookmark SET position = ?", (position,))
 
 
 def _taken_ahead(state: sqlite3.Connection) -> set[str]:

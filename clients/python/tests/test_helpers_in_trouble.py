@@ -116,6 +116,23 @@ def test_tasks_pass_a_file_that_does_not_fit_and_run_once(rig, loses_its_disk):
     eventually(lambda: file in ended(post, "in_doubt" if loses_its_disk else "delivered"))
 
 
+def test_a_task_that_is_cancelled_behind_files_that_do_not_fit_is_reported(rig):
+    post, device = rig.enrol().start(1), rig.start(2)
+    post.send_batch([Outgoing(2, bytes(1 << 20), "bulk") for _ in range(2)])
+    eventually(lambda: len(device.read_inbox(None).items) == 2)
+    waits = "import os, time\nfrom embermesh import run_tasks\ndef run(task):\n print(task, flush=True)\n"
+    waits += " while not os.path.exists('go'): time.sleep(0.05)\nrun_tasks('tasks.db', run)"
+    first, cancelled, last = post.send_batch([Outgoing(2, text, "task") for text in ("first", "cancelled", "last")])
+    eventually(lambda: len(device.watch_inbox(None).items) == 5)
+    program = start(rig, [FILL_THE_DISK.format(1 << 19) + waits], stdout=subprocess.PIPE)
+    program.stdout.readline()
+    post.cancel(cancelled)
+    eventually(lambda: cancelled not in [task["id"] for task in device.call("GET", "/v1/inbox/tasks")["tasks"]])
+    (rig.folder / "go").touch()
+    eventually(lambda: ended(post, "delivered") == {first, last})
+    eventually(lambda: ended(post, "expired") == {cancelled})
+
+
 def test_an_alerts_copies_have_one_date_however_slow_the_outboxs_disk_is(rig):
     rig.enrol("1,post,,\n2,sensor,,\n3,post,,\n")
     posts, _ = [rig.start(1), rig.start(3)], rig.start(2)
