@@ -502,3 +502,14 @@ The second reader was the tester of the last fixes, a model.
 | da0e8f09 and da5a7e78 each make one test an expected failure. | Both bugs are listed. The tests that they remove covered only what was undone. |
 | 7525f0cd reverses the test of a large body. | That is deliberate: the body stays until it is acknowledged. |
 | Seed 7500000275 joins `seeds.txt`. | **Looser.** It excuses a regression: a relay keeps a delivered file at 12 timings of 100, against 1 in 0.5.0. The known issues describe it. |
+
+## The search's second disks, tariffs and long periods
+
+The second reader was a model that had written none of these.
+
+| change | verdict |
+| --- | --- |
+| `check/custody.rs` demands the second disk of every message, in one range. | It is stricter. No excuse was added to the check of losses. |
+| A message that reached no post, or has no outcome or receipt, is wrong and not late. | It is stricter: `--allow-delays` no longer passes it. |
+| `Case::prolong` | For groups' files it is the same code, moved. |
+| Seeds from 10,400,000,000 have periods of 40 to 60 s, and 20 more periods to settle in. Those from 10,900,000,000 have a tariff. | They are new ranges, and change no earlier seed. The long periods are still never drawn with a lost disk, and are not judged for the 30 s. |
