@@ -241,9 +241,10 @@ class Node:
     def watch_reports(self, after: str | None, *, most: int = 1000, wait_s: float = 0) -> View[Report]:
         return View.from_json(self._read("/v1/reports/watch", after, most, wait_s, None), Report.from_json)
 
-    def acknowledge_ahead(self, message_ids: Iterable[str]) -> None:
+    def acknowledge_ahead(self, message_ids: Iterable[str], *, skipped: bool = False) -> None:
         """Names messages that were handled before their turn. The `next` of a later page acknowledges them."""
-        self.call("POST", "/v1/inbox/acknowledge", {"reader": self._reader, "ids": list(message_ids)}, skipped="false")
+        named = {"reader": self._reader, "ids": list(message_ids)}
+        self.call("POST", "/v1/inbox/acknowledge", named, skipped=str(skipped).lower())
 
     def disclaim(self, message_ids: Iterable[str]) -> None:
         """Says that this reader never acted on these skipped messages."""
