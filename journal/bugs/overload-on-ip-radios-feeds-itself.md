@@ -52,3 +52,5 @@ On a full channel beacons go missing, so many say that they hear only a few, and
 
 The fourth row is the one to take further. It changes whom every IP mesh meets, and was not checked on the search or the reference workloads. Six of the seven seeds still miss the minute with it.
 [A patch](../../experiments/saturation-and-overload-knobs.patch) has the other switches. That row is the third with `K_PRESS=0.05 K_HEARD=4`.
+
+Of the 100 unused seeds from 2291000000, 11 fail without those changes, and three of them never deliver everything.

@@ -46,8 +46,8 @@ The seeds from 91,001 were played in order until the time ran out. The runs that
 
 | generator | kept | late | broken | collapse | cut off |
 | --- | --- | --- | --- | --- | --- |
-| `light.py` | 88 | 30 | 0 | 0 | 6 |
-| `carried.py` | 101 | 16 | 0 | 0 | 5 |
+| `light.py` | 184 | 60 | 0 | 0 | 9 |
+| `carried.py` | 217 | 30 | 0 | 0 | 6 |
 
 ## A test that had passed by chance
 
