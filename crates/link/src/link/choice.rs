@@ -63,7 +63,10 @@ impl Link {
         while let Some(event) = self.ip.events.pop_front() {
             match event {
                 Event::Up { peer, .. } => {
-                    self.set_elsewhere(0, peer, Some(Elsewhere::Better));
+                    // A modem's call must go on, since a faint radio can meet many times before that is answered.
+                    if self.is_met_on_a_modem(peer) {
+                        self.set_elsewhere(0, peer, Some(Elsewhere::Better));
+                    }
                     self.rank_ip_meeting(peer);
                 }
                 Event::Cost { peer, .. } => self.rank_ip_meeting(peer),
@@ -90,7 +93,7 @@ impl Link {
                     self.modems[place].set_elsewhere(peer, None);
                     self.set_elsewhere(place + 1, peer, Some(Elsewhere::Better));
                 }
-                Event::Down { peer } if self.modems.iter().all(|modem| modem.opened_at(peer).is_none()) => {
+                Event::Down { peer } if !self.is_met_on_a_modem(peer) => {
                     self.ip.resume(peer);
                     if self.ip.is_behind_modems(peer).is_none() {
                         self.modems.iter_mut().for_each(|modem| modem.set_elsewhere(peer, None));
@@ -100,6 +103,10 @@ impl Link {
             }
             self.pass_on(event);
         }
+    }
+
+    fn is_met_on_a_modem(&self, peer: NodeId) -> bool {
+        self.modems.iter().any(|modem| modem.opened_at(peer).is_some())
     }
 
     fn rank_ip_meeting(&mut self, peer: NodeId) {

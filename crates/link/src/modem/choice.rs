@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{Instant, NodeId};
 
 use super::Modem;
 
@@ -18,6 +18,9 @@ const AVOIDED_FOR: Duration = Duration::from_secs(60);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(180);
 /// Beside a slower modem each failure doubles the rest, since each trial ends a meeting that may take minutes to renew.
 const MOST_DOUBLINGS: u32 = 6;
+/// A radio that hears the peer and did not take over is deaf at the other end. The modem does not make way for it again
+/// until it has had the airtime for so many frames, or its meetings would end before they carry anything.
+const FRAMES_AFTER_VAIN: f32 = 100.0;
 
 /// How the radio on which a peer is met compares with this modem.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +40,9 @@ impl Modem {
         if former == elsewhere {
             return;
         }
+        if elsewhere.is_some() {
+            self.peers.entry(peer).and_modify(|peer| peer.unchallenged_until = Instant::ZERO);
+        }
         if elsewhere == Some(Elsewhere::Better) {
             self.end_meeting(peer);
             self.drop_attempt(peer);
@@ -54,7 +60,8 @@ impl Modem {
     /// The peer has called on a worse radio, so the meeting here ends unless it answers one of a few probes.
     pub fn challenge(&mut self, peer: NodeId) {
         let rest = CHALLENGES_APART.max(self.checks_apart());
-        if let Some(meeting) = self.meetings.get_mut(&peer) {
+        let is_of_use = self.peers.get(&peer).is_some_and(|peer| peer.unchallenged_until <= self.now);
+        if let Some(meeting) = self.meetings.get_mut(&peer).filter(|_| is_of_use) {
             meeting.is_challenged = true;
             if meeting.next_challenge_at <= self.now {
                 (meeting.is_doubted, meeting.next_challenge_at) = (true, self.now + rest);
@@ -75,6 +82,7 @@ impl Modem {
         if let Some(peer) = self.peers.get_mut(&id).filter(|_| self.meetings[&id].is_challenged) {
             let recent = peer.failure.filter(|&(at, repeats)| self.now < at + FORGIVEN_AFTER * (1 << repeats));
             peer.failure = Some((self.now, recent.map_or(0, |(_, repeats)| MOST_DOUBLINGS.min(repeats + 1))));
+            peer.unchallenged_until = self.now + self.access.frames(FRAMES_AFTER_VAIN / self.access.share);
         }
     }
 

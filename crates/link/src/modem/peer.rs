@@ -59,6 +59,8 @@ pub struct Peer {
     pub closes_left: u8,
     /// When their last meeting failed beside another radio, and how many in a row had done so before it.
     pub failure: Option<(Instant, u32)>,
+    /// Lies ahead after such a failure, unless another radio has met it since.
+    pub unchallenged_until: Instant,
     /// When it listens, if it sleeps.
     pub hours: Option<Hours>,
 }
@@ -95,6 +97,7 @@ impl Peer {
             is_wanted: false,
             closes_left: 0,
             failure: None,
+            unchallenged_until: Instant::ZERO,
             hours: None,
         }
     }
