@@ -251,7 +251,7 @@ impl Common {
 
     pub fn traits(&self) -> Traits {
         let (timekeeping, saves_power) = (self.clock.timekeeping(), self.saves_power);
-        Traits { date_form: DateForm::Short, timekeeping, saves_power, ..Traits::default() }
+        Traits { date_form: DateForm::Short, timekeeping, marks_paid_routes: true, saves_power, ..Traits::default() }
     }
 }
 

@@ -21,7 +21,13 @@ pub struct Terms {
     pub is_metered: bool,
 }
 
-/// Whether a route crosses a metered link. Release 0.5.0 shows that only by a bar.
+/// Release 0.5.0 shows a metered link only by its penalty, and itself takes any route that is as dear for a paid one.
+pub fn mark_by_price(cost: &mut u32) {
+    let is_metered = price(*cost) >= METERED_PENALTY / 100;
+    *cost = sum(*cost, new(Terms { is_metered, ..Terms::default() }, 0));
+}
+
+/// Whether a route crosses a metered link.
 pub fn is_paid(cost: u32) -> bool {
     bar(cost) != Bar::Nothing || terms(cost).is_metered
 }
@@ -66,6 +72,15 @@ pub fn sum(one: u32, other: u32) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_route_with_a_penalty_is_marked_as_paid_and_keeps_its_price() {
+        let paid = Terms { is_metered: true, ..Terms::default() };
+        for (mut cost, marked) in [(499_999, 499_999), (500_088, new(paid, 500_088)), (new(paid, 88), new(paid, 88))] {
+            mark_by_price(&mut cost);
+            assert_eq!(cost, marked);
+        }
+    }
 
     #[test]
     fn release_0_5_takes_no_term_for_airtime() {

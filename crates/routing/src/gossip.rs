@@ -2,6 +2,8 @@
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_enum, wire_struct};
 
+use crate::cost::mark_by_price;
+
 /// The most entries in one list, which keeps a record short enough not to delay a task.
 pub(crate) const MAX_ENTRIES: usize = 128;
 
@@ -33,6 +35,18 @@ wire_enum!(Gossip {
     5 => TrailsLost(destinations),
     225 => Stalled(posts),
 });
+
+impl Gossip {
+    /// Marks the routes that an earlier release has priced as paid.
+    pub fn marked_by_price(mut self) -> Self {
+        match &mut self {
+            Self::Adverts(adverts) => adverts.iter_mut().for_each(|advert| mark_by_price(&mut advert.distance.cost)),
+            Self::Trails(ways) => ways.iter_mut().for_each(|way| mark_by_price(&mut way.cost)),
+            _ => {}
+        }
+        self
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Way {

@@ -25,6 +25,8 @@ pub struct Traits {
     /// The shortest that the sender reads.
     pub date_form: DateForm,
     pub timekeeping: Timekeeping,
+    /// The sender marks the routes that cross a metered link. Release 0.5.0 only raises their price.
+    pub marks_paid_routes: bool,
     /// The sender would rather not relay or mirror.
     pub saves_power: bool,
     /// What the sender's radio may not carry in this meeting, in either direction.
@@ -40,6 +42,7 @@ impl Traits {
     pub fn to_byte(self) -> u8 {
         u8::from(self.date_form == DateForm::Short)
             | (self.timekeeping as u8) << 1
+            | u8::from(self.marks_paid_routes) << 4
             | u8::from(self.saves_power) << 5
             | (self.bar as u8) << 6
     }
@@ -53,7 +56,8 @@ impl Traits {
             2 => Timekeeping::Lost,
             _ => Timekeeping::WhileOn,
         };
-        Self { date_form, timekeeping, saves_power: bits >> 5 & 1 != 0, bar: Bar::from_bits(bits >> 6) }
+        let [marks_paid_routes, saves_power] = [4, 5].map(|bit| bits >> bit & 1 != 0);
+        Self { date_form, timekeeping, marks_paid_routes, saves_power, bar: Bar::from_bits(bits >> 6) }
     }
 }
 
