@@ -11,6 +11,7 @@ use embermesh_workload::{self as workload, Workload};
 use rustc_hash::FxHashMap;
 
 use crate::bottleneck::Bottleneck;
+use crate::foreign::Network;
 use crate::{AirRow, Naps, after};
 
 /// A `channel` is an index into [`Workload::radios`]. Times count from the start of the run's clock.
@@ -20,6 +21,7 @@ pub struct Airspace {
     owners: Arc<[(NodeId, usize)]>,
     least_delay: Duration,
     bottleneck: Bottleneck,
+    foreign: Option<Network>,
     channels: usize,
     naps: Naps,
 }
@@ -51,6 +53,7 @@ impl Airspace {
             owners: owners.into(),
             least_delay,
             bottleneck: Bottleneck::default(),
+            foreign: None,
             channels: workload.radios.len(),
             naps: Naps::default(),
         };
@@ -87,9 +90,13 @@ impl Airspace {
         self.bottleneck.set_limit(datagrams_per_s);
     }
 
+    pub(crate) fn share_with(&mut self, network: Network) {
+        self.foreign = Some(network);
+    }
+
     /// Whether radios out of each other's earshot are independent, so that the air can be split.
     pub(crate) fn is_divisible(&self) -> bool {
-        !self.bottleneck.is_in_use()
+        !self.bottleneck.is_in_use() && self.foreign.is_none()
     }
 
     pub fn has_radio(&self, node: NodeId, channel: usize) -> bool {
@@ -121,7 +128,8 @@ impl Airspace {
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        self.air.poll_deadline().into_iter().chain(self.bottleneck.deadline()).min()
+        let foreign = self.foreign.as_ref().map(|network| network.due_at);
+        self.air.poll_deadline().into_iter().chain(self.bottleneck.deadline()).chain(foreign).min()
     }
 
     /// The next datagram that has arrived by `now`. Its bytes replace `datagram`.
@@ -132,7 +140,7 @@ impl Airspace {
             }
             self.bottleneck.push(landing, datagram);
         }
-        self.bottleneck.poll(now, datagram)
+        self.bottleneck.poll(now, datagram).or_else(|| self.foreign.as_mut()?.poll(now, &self.owners, datagram))
     }
 
     /// Nothing lands sooner than this after it was sent.
@@ -172,6 +180,7 @@ impl Airspace {
                 radios: Arc::clone(&self.radios),
                 owners: Arc::clone(&self.owners),
                 bottleneck: Bottleneck::default(),
+                foreign: None,
                 naps: Naps::default(),
                 ..*self
             })

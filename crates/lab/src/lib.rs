@@ -10,6 +10,7 @@ mod bottleneck;
 pub mod check;
 pub mod explore;
 pub mod faults;
+mod foreign;
 mod islands;
 mod log;
 mod naps;

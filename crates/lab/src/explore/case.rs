@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embermesh_api::status::Holding;
 use embermesh_api::{Reply, Request};
-use embermesh_bundle::{Class, NodeId, PIECE_BYTES};
+use embermesh_bundle::{Class, Instant, NodeId, PIECE_BYTES};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,9 @@ use super::drill::{self, Order};
 use super::keys::{self, KeyChange, Locksmith};
 use super::operator::Operator;
 use crate::check::{Findings, Inside, Promise, Troubles};
+use crate::foreign::{ForeignPackets, Network};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
-use crate::{EventKind, Manners, Msg, Record, Script, Summary};
+use crate::{EventKind, Manners, Msg, Record, Script, Summary, after};
 
 /// The end of each case, in which nothing but beacons and keep-alives may be on air.
 pub(super) const QUIET_S: f64 = 60.0;
@@ -98,6 +99,8 @@ pub(super) enum Twist {
         least_ms: u64,
         most_ms: u64,
     },
+    /// From now on, also after the heal, another network shares the air.
+    Foreign(ForeignPackets),
     /// The whole mesh can receive only so much.
     Bottleneck {
         datagrams_per_s: f64,
@@ -299,6 +302,9 @@ impl Case {
                 Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
                 Twist::Delay { least_ms, most_ms } => {
                     mesh.airspace().set_extra_delay(Duration::from_millis(least_ms), Duration::from_millis(most_ms))
+                }
+                Twist::Foreign(packets) => {
+                    mesh.airspace().share_with(Network::new(packets, self.workload.seed, after(Instant::ZERO, at_s)))
                 }
                 Twist::Bottleneck { datagrams_per_s, .. } => {
                     mesh.airspace().set_limit(begins.then_some(datagrams_per_s))

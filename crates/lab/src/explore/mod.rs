@@ -3,6 +3,7 @@
 mod case;
 mod damage;
 mod drill;
+mod foreign;
 mod generate;
 mod groups;
 mod jitter;
@@ -67,6 +68,8 @@ pub const FIRST_SLEEP: u64 = 10_000_000_000;
 pub const FIRST_KEYS: u64 = 11_000_000_000;
 /// The seeds from here on give cases with a second radio, which may be metered, or stay faint or deaf.
 pub const FIRST_RADIOS: u64 = 10_500_000_000;
+/// The seeds from here on give ordinary cases and those on modems, whose radios hear another network's packets.
+pub const FIRST_FOREIGN: u64 = 10_950_000_000;
 /// The seeds from here on give cases of several of those kinds, in which every message must reach a second disk in time.
 pub const FIRST_SECOND_DISK: u64 = 12_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].

@@ -16,6 +16,9 @@ const FIRST_TARIFF: u64 = super::FIRST_RADIOS + 400_000_000;
 
 /// A case on IP radios or on modems. Beside each of its links runs one that is sound, faint, deaf at one end, or missing.
 pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
+    if seed >= super::FIRST_FOREIGN {
+        return super::foreign::draw(seed, tuning);
+    }
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let first = [0, FIRST_MODEM, FIRST_MODEM][(seed % 3) as usize] + seed % 20_000_000 * TRIES;
     let mut cases = (first..first + TRIES).map(|seed| Case::from_seed(seed, tuning));
