@@ -18,6 +18,4 @@ as 0.5.0 does.
 
 **Cost.** The picture treats a free route of over 50 s for 1,000 bytes as a paid one.
 
-**Still open.** The router cannot tell an old node's penalty from airtime. So it prefers an old node's way over two metered
-links to its own single one (`links/upgraded-node-pays-twice.py`), and `status` shows that route as slow and free. Neither
-release does that alone. We tried no fix.
+**Its twin** in the router made [an upgraded node pay twice](upgraded-node-pays-twice.md).

@@ -16,3 +16,6 @@ upward. Heeding only known senders would not do: among 24 neighbours, one foreig
 
 **What failed.** Ignoring the first frame of every unknown sender changed how new meshes start, and two tests of the
 simulator failed.
+
+**The search.** The seeds from 10,950,000,000 add fixed, counting or random packets, as many as would fill 1% of the air. They
+collide with nothing. Of the first 300, only 10950000077 fails. It does so at 2 timings of 20, and at 1 without the packets.

@@ -116,7 +116,7 @@ fn a_backlog_on_ip_radios_keeps_its_relays_awake_and_they_then_sleep_again() {
 
 /// An open bug: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "len() == ids.len()")]
+#[should_panic(expected = "part of it waits")]
 fn a_backlog_on_modems_keeps_its_relays_awake_and_they_then_sleep_again() {
     backlog_crosses_in_one_waking(&radios()[1..]);
 }
@@ -126,7 +126,10 @@ fn backlog_crosses_in_one_waking(radios: &[Radio]) {
     play_on(radios, &roles, &links, 30.0, |mesh| {
         let ids: Vec<_> = (0..30).map(|_| mesh.send(5, 1, Class::Reading, &[7; 300], DAY_S).unwrap()).collect();
         assert!(mesh.run_until(40.0, |mesh| !mesh.delivered(1).is_empty()));
-        assert!(mesh.run_until(25.0, |mesh| mesh.delivered(1).len() == ids.len()));
+        let has_arrived = |mesh: &mut Harness| mesh.delivered(1).len() == ids.len();
+        let is_prompt = mesh.run_until(25.0, has_arrived);
+        assert!(mesh.run_until(300.0, has_arrived));
+        assert!(is_prompt, "part of it waits");
         mesh.run_for(3000.0);
         assert!(awake_share(mesh, 3) < 0.12, "{}", awake_share(mesh, 3));
     });
@@ -161,6 +164,25 @@ fn two_meshes_that_each_have_a_post_find_each_other_when_a_message_needs_it() {
         mesh.run_for(60.0);
         let id = send(mesh, 1, 3, Class::Task);
         assert!(arrives_within(mesh, id, 30.0));
+    });
+}
+
+/// An open bug: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a reading is late")]
+fn the_readings_of_a_long_branch_on_modems_are_prompt() {
+    let (roles, mut links) = (chain(51).0, chain(21).1);
+    links.extend((22..=51).map(|leaf| (2 + leaf % 20, leaf)));
+    play_on(&radios()[1..], &roles, &links, 10.0, |mesh| {
+        let (mut ids, mut is_prompt) = (Vec::new(), true);
+        for second in 0..900_usize {
+            let body: [u8; 60] = std::array::from_fn(|place| (place * place * (2 * second + 1) / 7) as u8);
+            ids.push(mesh.send(2 + second as u32 * 7 % 50, 1, Class::Reading, &body, DAY_S).unwrap());
+            mesh.run_for(1.0);
+            is_prompt &= second < 30 || mesh.delivered(1).contains(&ids[second - 30]);
+        }
+        assert!(mesh.run_until(600.0, |mesh| mesh.delivered(1).len() == ids.len()));
+        assert!(is_prompt, "a reading is late");
     });
 }
 
