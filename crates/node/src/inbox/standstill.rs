@@ -30,7 +30,7 @@ struct Unread {
 /// A doubt does not stall a post while all others are stalled, since it would shut out what only this one can deliver. But
 /// they may be stalled by doubts too. So now and then it insists, which has them give way and take its own.
 #[derive(Default)]
-struct Doubts {
+struct LastingDoubts {
     pieces: u64,
     /// Since when there have been any.
     since: Option<Instant>,
@@ -40,7 +40,7 @@ struct Doubts {
     times_insisted: u32,
 }
 
-impl Doubts {
+impl LastingDoubts {
     /// Returns since when the post has had doubts, if they may stall it.
     fn review(&mut self, pieces: u64, router: &Router, now: Instant) -> Option<Instant> {
         if pieces == 0 {
@@ -65,7 +65,7 @@ impl Doubts {
 #[derive(Default)]
 pub struct Standstill {
     unread: [Unread; Class::ALL.len()],
-    doubts: Doubts,
+    doubts: LastingDoubts,
     /// The first and the last of a series of refusals.
     refused: Option<(Instant, Instant)>,
     full_until: Instant,
