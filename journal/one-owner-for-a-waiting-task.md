@@ -53,3 +53,5 @@ Of 5,000 unused drills with files, from seed 1999500000, four fail:
   Showing `overdue` until every member has answered would make the state true, but the task would still run, and every plain cancellation would wait for the members.
 - In 1999500987, the post refuses the task after dozens of starts that each last a second. It has probably lost track of its disk's starts.
 - In 1999504657, a restored post's retry of a plain task runs after a newer one, which the guarantees name as a limit.
+
+The first two entries have since been taken up: see [expired too soon](bugs/cancelled-held-task-is-shown-expired-too-soon.md) and [many starts](bugs/task-refused-after-a-file-that-took-many-starts.md).

@@ -9,3 +9,8 @@
 **Fix.** The post also keeps its disk's last 256 starts. My first guess was that the drills' post did not ask about its start as a real one does. That was true, and mending it changed none of the four.
 
 **Test.** The drills in `a_file_that_took_many_starts_can_be_waited_for`, in `crates/lab/tests/held_tasks.rs`.
+
+## It came back
+
+Seed 1999500987 showed the same after more than eight starts in which the folder never got to save. The node had by then forgotten the last start that the folder knew.
+It now stores its last answer (`outbox/starts.rs`), so the chain cannot break. That costs a post one small note at each start. The seed is in the same test.

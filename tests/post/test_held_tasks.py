@@ -166,7 +166,6 @@ def test_repeating_both_orders_gives_them_to_a_revoked_members_successor(rig):
     assert send_task(post).members == {2: "held", 3: "held"}
 
 
-@pytest.mark.xfail(reason="an open bug: its predecessor's receipt counts", raises=pytest.fail.Exception)
 def test_a_successor_runs_no_task_without_its_file(rig):
     post, predecessor = rig.enrol().start(1, "[post]"), rig.start(2)
     send_file(rig)
@@ -179,9 +178,23 @@ def test_a_successor_runs_no_task_without_its_file(rig):
     eventually(lambda: successor.status()["uptime_s"] > 12)
     send_file(rig)
     send_task(post)
-    eventually(lambda: handed.extend(inbox(successor)) or handed)
-    if handed[0] == "install":
-        pytest.fail("the task came without its file")
+    eventually(lambda: handed.extend(inbox(successor)) or post.order("go").members[2] in ("expired", "delivered"))
+    assert (handed, post.order("go").members[2]) == (["skipped"], "expired")
+
+
+def test_a_task_that_was_shown_as_expired_does_not_run_from_an_old_folder_beside_a_new_disk(rig):
+    post, handed = rig.enrol().start(1, "[post]"), []
+    send_file(rig)
+    send_task(post)
+    shutil.copytree(rig.home(1) / "post", rig.folder / "old-post")
+    assert post.cancel_order("go").members == {2: "overdue", 3: "overdue"}
+    device = rig.start(2)
+    eventually(lambda: handed.extend(inbox(device)) or (handed and post.order("go").members[2] == "expired"))
+    rig.replace_post()
+    restore(rig, "post")
+    send_file(rig)
+    eventually(lambda: handed.extend(inbox(device)) or post.order("go").members[2] == "in_doubt")
+    assert "install" not in handed + handed_since(post, device)
 
 
 @pytest.fixture(scope="module")

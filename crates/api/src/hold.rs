@@ -30,13 +30,14 @@ pub enum Stage {
     Waits,
     /// The member has the file.
     Due,
-    /// The task is not to be sent. A node that has restarted asks the member whether it has had it, since a restored disk
-    /// looks like a restart.
+    /// The task is not to be sent. The member has yet to say that it never had it and will not take it, which a restored
+    /// disk could not know.
     Stopped,
     /// This disk never sent it, but the member may have had it.
     InDoubt,
     /// It was never sent.
     Expired,
+    /// The member was refused the file. Only the post knows this stage.
     Revoked,
     /// It was sent after a restart, and so perhaps for the second time.
     Resumed(MessageId),

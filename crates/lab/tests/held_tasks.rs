@@ -55,9 +55,106 @@ impl Rollout {
         self.run_for(90)
     }
 
+    /// Node 2 has had the file and `more` after it, and no task has been ordered yet.
+    fn with_file_delivered(more: usize) -> Self {
+        let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+        mesh.connect(1, 2);
+        mesh.run_for(30.0);
+        mesh.act(2, [Snapshot(0)]);
+        let file = send_files(&mut mesh, 1 + more);
+        Self { mesh, file, lifetime: Duration::from_secs(DAY_S) }
+    }
+
+    /// Node 2 loses its disk, and its application presents a record before it reads.
+    fn lose_disk_but_not_record(&mut self) {
+        self.mesh.act(2, [Kill, Erase, Start, StopApplication]);
+        let mut record = Record::default();
+        self.mesh.inbox(2).iter().for_each(|entry| record.note(entry));
+        self.run_for(20);
+        self.mesh.call(2, Request::PresentRecord(Box::new(record)));
+        self.mesh.act(2, [StartApplication]);
+    }
+
     fn runs(&self) -> usize {
         self.mesh.delivered(2).iter().filter(|id| id.flow.class == Class::Task).count()
     }
+}
+
+/// Returns the first. Their ids are not consecutive.
+fn send_files(mesh: &mut Harness, count: usize) -> MessageId {
+    let before = mesh.delivered(2).len();
+    for number in 0..count {
+        let group = Group::new([NodeId(2)], Class::Bulk, Duration::from_secs(DAY_S));
+        mesh.call(1, Request::SubmitGroup { group, body: vec![number as u8; 9000] });
+        mesh.run_for(30.0);
+    }
+    assert_eq!(mesh.delivered(2).len(), before + count);
+    mesh.delivered(2)[before]
+}
+
+#[test]
+fn it_expires_on_a_member_whose_file_went_with_its_disk() {
+    for (loss, later_files) in [(Erase, 0), (Restore(0), 0), (Erase, 1), (Erase, 40)] {
+        let mut rollout = Rollout::with_file_delivered(0);
+        rollout.mesh.act(2, [Kill, loss, Start]);
+        rollout.mesh.run_for(60.0);
+        (later_files > 0).then(|| send_files(&mut rollout.mesh, later_files));
+        rollout.tell(Stage::Due);
+        let task = rollout.run_for(1).task().unwrap();
+        let next = rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
+        rollout.run_for(30);
+        assert_eq!(rollout.mesh.outcomes(task).last(), Some(&Outcome::Expired), "{loss:?} {later_files}");
+        assert_eq!((rollout.mesh.outcomes(next), rollout.runs()), (vec![Outcome::Delivered], 1));
+    }
+}
+
+#[test]
+fn it_runs_there_if_the_record_has_the_file() {
+    let mut rollout = Rollout::with_file_delivered(0);
+    rollout.lose_disk_but_not_record();
+    rollout.tell(Stage::Due);
+    rollout.run_for(60);
+    assert_eq!(rollout.runs(), 1);
+}
+
+#[test]
+fn it_runs_however_many_files_have_followed_its_own() {
+    for (is_successor, more) in [(false, 40), (true, 8), (true, 40)] {
+        let mut rollout = Rollout::with_file_delivered(more);
+        if is_successor {
+            rollout.mesh.act(2, [Kill, Erase, Start]);
+            rollout.mesh.run_for(60.0);
+            rollout.file = send_files(&mut rollout.mesh, 1 + more);
+        }
+        rollout.mesh.act(2, [Kill, Start]);
+        rollout.tell(Stage::Due);
+        rollout.run_for(60);
+        assert_eq!(rollout.runs(), 1, "{is_successor} {more}");
+    }
+}
+
+#[test]
+fn a_cancelled_one_is_expired_only_once_no_restore_can_make_it_run() {
+    for loss in [Restore(0), Erase] {
+        let mut rollout = Rollout::new(DAY_S);
+        rollout.mesh.act(1, [Snapshot(0)]);
+        rollout.tell(Stage::Stopped);
+        assert_eq!(rollout.run_for(60), Stage::Stopped);
+        assert_eq!(rollout.meet(), Stage::Expired);
+        rollout.mesh.act(1, [Kill, loss, Start]);
+        rollout.mesh.run_for(30.0);
+        rollout.tell(Stage::Due);
+        assert!(rollout.run_for(90).task().is_some());
+        assert_eq!(rollout.runs(), 0);
+    }
+}
+
+#[test]
+fn the_end_of_its_lifetime_does_as_well_as_the_members_answer() {
+    let mut rollout = Rollout::new(100);
+    assert_eq!(rollout.tell(Stage::Stopped), Stage::Stopped);
+    rollout.mesh.act(1, [Kill, Start]);
+    assert_eq!(rollout.run_for(120), Stage::Expired);
 }
 
 #[test]
@@ -91,7 +188,7 @@ fn cancelling_a_file_stops_its_task_although_the_member_has_that_file() {
 #[test]
 fn a_cancellation_outlasts_the_folder_that_made_it() {
     let mut rollout = Rollout::new(DAY_S);
-    assert_eq!(rollout.tell(Stage::Stopped), Stage::Expired);
+    assert_eq!(rollout.tell(Stage::Stopped), Stage::Stopped);
     rollout.mesh.act(1, [Kill, Start]);
     assert_eq!((rollout.meet(), rollout.runs()), (Stage::Expired, 0));
 }
@@ -202,25 +299,45 @@ fn a_file_of_any_length_can_be_cancelled_after_a_lost_disk() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a record knows no errands")]
-fn a_record_clears_a_member_that_lost_its_disk_between_the_file_and_the_task() {
-    let mut rollout = Rollout::new(DAY_S);
+/// Returns how often the task runs, if the post restarts and the member loses its disk before the task is sent.
+fn runs_after_a_restart_and_a_lost_disk(mut rollout: Rollout) -> usize {
     rollout.mesh.act(1, [Kill, Start]);
     rollout.mesh.connect(2, 3);
     rollout.mesh.run_for(90.0);
-    rollout.mesh.act(2, [Kill, Erase, Start]);
-    let mut record = Record::default();
-    rollout.mesh.inbox(2).iter().for_each(|entry| record.note(entry));
-    rollout.mesh.run_for(1.0);
-    rollout.mesh.call(2, Request::PresentRecord(Box::new(record)));
+    let before = rollout.runs();
+    rollout.lose_disk_but_not_record();
     assert!(rollout.run_for(90).task().is_some());
-    assert_eq!(rollout.runs(), 1, "a record knows no errands");
+    rollout.runs() - before
+}
+
+#[test]
+fn a_record_clears_a_member_that_lost_its_disk_between_the_file_and_the_task() {
+    assert_eq!(runs_after_a_restart_and_a_lost_disk(Rollout::new(DAY_S)), 1);
+}
+
+#[test]
+#[should_panic(expected = "a record knows no errands")]
+fn so_does_one_that_has_another_task_from_before_the_restart() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
+    assert_eq!(runs_after_a_restart_and_a_lost_disk(rollout), 1, "a record knows no errands");
+}
+
+#[test]
+fn a_record_that_has_the_task_clears_no_repeat_of_it() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Snapshot(0)]);
+    rollout.meet();
+    rollout.lose_disk_but_not_record();
+    rollout.mesh.act(1, [Kill, Restore(0), Start]);
+    rollout.tell(Stage::Due);
+    let again = rollout.run_for(120).task().unwrap();
+    assert_eq!((rollout.mesh.outcomes(again), rollout.runs()), (vec![Outcome::InDoubt], 1));
 }
 
 #[test]
 fn a_file_that_took_many_starts_can_be_waited_for() {
-    for seed in [138, 1193, 2018, 2240].map(|number| FIRST_ROLLOUT + number) {
+    for seed in [138, 1193, 2018, 2240, 500_987].map(|number| FIRST_ROLLOUT + number) {
         let trial = Case::from_seed(seed, Default::default()).play().unwrap();
         assert!(trial.summary.kept(), "{seed}");
     }

@@ -291,7 +291,10 @@ impl<'a> Curator<'a> {
         let kept = index.stubs().filter(|stub| chartered.contains(&stub.content)).filter(is_kept);
         rights.extend(kept.map(|stub| (stub.content, Tenure::Guarded)));
         let claimed = index.stubs().filter(|stub| [stub.flow.source, stub.flow.destination].contains(&me));
-        rights.extend(claimed.map(|stub| (stub.content, Tenure::Claimed)));
+        // A member that is too small for its file can still ferry it to the others.
+        let (oversize, claimed): (BTreeSet<_>, _) =
+            claimed.map(|stub| stub.content).partition(|&content| premises.can_never_hold(content));
+        rights.extend(claimed.into_iter().map(|content| (content, Tenure::Claimed)));
         let cargo: BTreeSet<_> =
             index.stubs().filter(|_| premises.common.role.is_carrier()).map(|stub| stub.content).collect();
         issuers.retain(|content, _| rights[content] == Tenure::Guarded);
@@ -307,13 +310,14 @@ impl<'a> Curator<'a> {
         // A load would no longer be evicted once a stub has claimed it, though the rest may never fit.
         let is_stuck = |it: Content| {
             objects.ferried.contains(&it)
-                && index.is_claimed(me, it)
+                && rights.get(&it) == Some(&Tenure::Claimed)
                 && !is_whole(index, it)
                 && !premises.fits(Tenure::Claimed, room_for_parts(Layout::of(it).parts()))
         };
         for content in index.contents().filter(|&content| !stays(content) || is_stuck(content)).collect::<Vec<_>>() {
             premises.common.vault.remove_object(content);
         }
+        premises.common.vault.objects.oversize = oversize;
         objects.demands.retain(|content| rights.contains_key(content), &mut premises.common.vault);
         let in_hand = premises.common.vault.objects.contents().chain(objects.demands.contents()).collect();
         objects.charters.keep_those_of(&in_hand, premises.common);
@@ -394,6 +398,13 @@ impl Premises<'_> {
 
     fn room(&self) -> Room<'_> {
         self.common.room(self.inbox, self.outbox)
+    }
+
+    fn can_never_hold(&self, content: Content) -> bool {
+        let bytes = room_for_parts(Layout::of(content).parts());
+        bytes > MOST_IN_MEMORY_BYTES
+            && self.room().is_too_small_for(bytes)
+            && !is_whole(&self.common.vault.objects, content)
     }
 
     fn parts_to_ferry(&self, content: Content) -> u64 {

@@ -66,6 +66,8 @@ pub struct ObjectIndex {
     pub has_news: bool,
     /// Those that have had to make way since the node last looked.
     pub evicted: BTreeSet<Content>,
+    /// Those that can never be whole here, so that a stub is no reason to keep their parts.
+    pub oversize: BTreeSet<Content>,
 }
 
 impl ObjectIndex {
@@ -92,7 +94,8 @@ impl ObjectIndex {
 
     /// The smallest object that may be evicted at node `me`.
     pub fn next_to_evict(&self, me: NodeId) -> Option<Content> {
-        let spares = self.objects.iter().filter(|&(&content, object)| object.is_spare && !self.is_claimed(me, content));
+        let is_needed = |content| self.is_claimed(me, content) && !self.oversize.contains(&content);
+        let spares = self.objects.iter().filter(|&(&content, object)| object.is_spare && !is_needed(content));
         spares.min_by_key(|(_, object)| object.bytes).map(|(&content, _)| content)
     }
 

@@ -12,7 +12,7 @@ use embermesh_bundle::{
 use embermesh_clock::RunName;
 
 use crate::piece::{Marked, Span};
-use crate::{Resumed, SharedNotice};
+use crate::{AfterFile, SharedNotice};
 
 pub use lodged::{Alike, Lodged, as_ranges, in_log_order};
 pub use vouching::{Hindsight, Query, Voucher};
@@ -121,8 +121,8 @@ pub struct CallOff {
     /// The most that is left of its lifetime, and the most for which that has been over.
     pub left_s: u32,
     pub over_s: u32,
-    /// With this, it asks for an answer.
-    pub resumed: Option<Resumed>,
+    /// The mark that its task may have had, unless that was surely never sent.
+    pub resumed: Option<AfterFile>,
 }
 
 /// It begins with a zero, where 0.2.0 wrote a node's number under the same tag.

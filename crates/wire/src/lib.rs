@@ -3,6 +3,7 @@
 //! Neighbours exchange [`Record`]s. Messages travel in them as [pieces](piece), and copies in [parcels](parcel).
 
 mod abridge;
+mod after_file;
 mod coding;
 pub mod control;
 mod custody;
@@ -19,7 +20,6 @@ mod patterns;
 pub mod piece;
 mod prior_age;
 mod record;
-mod resumed;
 mod run;
 mod shorthand;
 mod tally;
@@ -27,6 +27,7 @@ mod tally;
 mod tests;
 
 pub use abridge::RecentRecords;
+pub use after_file::AfterFile;
 pub use coding::{Coding, Pattern};
 pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, RunHeader, Terms};
 pub use decrees::{DecreeSums, PageName, PageOffer};
@@ -39,7 +40,6 @@ pub use patience::Patience;
 pub use patterns::{PatternsHeard, PatternsSent};
 pub use prior_age::{prior_age_extension, prior_age_in};
 pub use record::{FIRST_OPTIONAL_TAG, MOST_RANGES, Record};
-pub use resumed::Resumed;
 pub use run::{RunReader, RunWriter};
 pub use shorthand::{ShorthandHeard, ShorthandSent};
 pub use tally::Tally;

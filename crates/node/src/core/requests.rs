@@ -6,7 +6,7 @@ use embermesh_wire::control::Control;
 
 use super::Core;
 use crate::flight_plan;
-use crate::outbox::{groups, holding};
+use crate::outbox::{groups, holding, starts};
 
 impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
@@ -20,13 +20,7 @@ impl Core {
             Request::ListHolds => at_once(holding::list(&self.source())),
             Request::ReleaseHeld => Ok(holding::release(&mut self.source(), id)),
             Request::RecallKeys(keys) => at_once(Reply::Keyed(self.source().accepted_under(&keys))),
-            Request::RecallStarts(mut known) => {
-                let mut io = self.common.io();
-                let with_files = holding::starts_with_files(&io);
-                known.retain(|&start| io.clock.place(start, 0).is_some() || with_files.contains(&start));
-                let reply = Reply::Starts { known, present: io.epoch };
-                Ok(if io.vault.has_committed() { Some(reply) } else { io.reply_when_synced(id, reply) })
-            }
+            Request::RecallStarts(asked) => Ok(starts::recall(&mut self.source(), id, asked)),
             Request::BeginUpload { envelope, len } => Ok(self.source().begin_upload(id, envelope, len)),
             Request::ContinueUpload { upload, bytes } => Ok(self.source().continue_upload(id, upload, &bytes)),
             Request::AbortUpload(upload) => {

@@ -6,15 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::{Accepted, Group, HeldFor, Hold, Refusal, Reply, RequestId, Stage};
-use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 use embermesh_clock::Age;
-use embermesh_vault::Origin;
 use embermesh_wire::control::{CallOff, Control};
 
 use super::Source;
 use super::groups::accept_all;
 use super::holds::{HoldNote, MemberNote, seconds};
-use crate::flow::Held;
 use crate::io::Io;
 use crate::keys::{Digest, digest};
 
@@ -31,24 +29,11 @@ pub fn list(source: &Source) -> Reply {
     Reply::Holds(holds.tasks().map(|(hold, task)| (task.key.clone(), is_open(hold))).collect())
 }
 
-/// The starts in which this very disk accepted a file that it still has, however long ago they were.
-pub fn starts_with_files(io: &Io) -> BTreeSet<Epoch> {
-    let own = io.flows.iter().filter(|(id, _)| id.class == Class::Bulk && id.source == io.me);
-    let is_first_try = |held: &Held| {
-        held.origin == Origin::AcceptedWithReceipt && !held.retried.is_one() && held.stamp.is_first_hand()
-    };
-    own.filter(|(_, flow)| flow.all().any(is_first_try)).map(|(id, _)| id.epoch).collect()
-}
-
 pub fn take(source: &mut Source, request: RequestId, told: Hold) -> Result<Option<Reply>, Refusal> {
     let hold = digest(&told.key);
     let saved = save_task(source, hold, &told);
     let (holds, io) = (&mut source.outbox.holds, &mut source.io);
     for (member, news) in told.members {
-        // The post names a member that was refused only when the order is repeated.
-        if news.stage.is_open() && io.keyring.check_device(member) != Err(Refusal::RevokedNode) {
-            holds.forget_refusal(hold, member, io.vault);
-        }
         // A lack of room for new members must not keep a cancellation from the others.
         if saved.is_ok() || holds.member(hold, member).is_some() {
             holds.advance(hold, member, news, io.clock, io.vault);
@@ -128,8 +113,10 @@ fn call_off(source: &mut Source, hold: Digest) {
     let (age, lifetime_ms) = (clock.age(task.stamp), u64::from(task.lifetime_ms));
     let (left_s, over_s) =
         (seconds(lifetime_ms.saturating_sub(age.least)), seconds(age.most.saturating_sub(lifetime_ms)));
-    let call_to =
-        |note: MemberNote| (note, CallOff { errand: hold, left_s, over_s, resumed: task.mark(note.file, clock) });
+    let call_to = |note: MemberNote| {
+        let resumed = note.file.filter(|_| !note.was_never_sent).map(|file| task.mark(file, clock));
+        (note, CallOff { errand: hold, left_s, over_s, resumed })
+    };
     for (note, call) in Vec::from_iter(holds.members(hold).filter(|note| note.is_untold).map(call_to)) {
         let is_revoked = source.io.keyring.check_device(note.member) == Err(Refusal::RevokedNode);
         let call = Control::CallOff(call);
@@ -144,14 +131,16 @@ fn call_off(source: &mut Source, hold: Digest) {
 fn send(
     source: &mut Source,
     hold: Digest,
-    members: BTreeSet<NodeId>,
+    mut members: BTreeSet<NodeId>,
     written: &mut Vec<(FlowId, Ranges)>,
 ) -> Vec<Accepted> {
+    // A member's new keys may be announced long after its old ones are revoked.
+    members.retain(|&member| source.io.keyring.check_device(member) != Err(Refusal::RevokedNode));
     let (holds, clock) = (&source.outbox.holds, source.io.clock);
     let task = holds.task(hold).filter(|task| !members.is_empty() && task.left_ms(clock) >= LEAST_LIFETIME_MS);
     let Some(task) = task.cloned() else { return Vec::new() };
     let is_first_hand = task.is_first_hand(clock);
-    let mark = |&member: &NodeId| Some((member, task.mark(holds.member(hold, member)?.file, clock)?.extension()));
+    let mark = |&member: &NodeId| Some((member, task.mark(holds.member(hold, member)?.file?, clock).extension()));
     let marks: BTreeMap<_, _> = members.iter().filter_map(mark).collect();
     let advance = |source: &mut Source, member, stage| {
         source.outbox.holds.advance(hold, member, HeldFor { file: None, stage }, clock, source.io.vault)
@@ -166,10 +155,8 @@ fn send(
                 sent.iter().for_each(|one| advance(source, one.id.flow.destination, stage(one.id)));
                 return sent;
             }
-            Err(Refusal::MembersRefused { nodes, refusal }) => {
-                nodes.iter().for_each(|member| _ = group.members.remove(member));
-                let revoked = nodes.iter().filter(|_| *refusal == Refusal::RevokedNode);
-                revoked.for_each(|&member| advance(source, member, Stage::Revoked));
+            Err(Refusal::MembersRefused { nodes, .. }) => {
+                nodes.iter().for_each(|member| _ = group.members.remove(member))
             }
             // There may be room for some, and never for all at once.
             Err(_) => group.members = group.members.iter().copied().take(group.members.len() / 2).collect(),

@@ -10,7 +10,7 @@ use embermesh_api::{HeldFor, Outcome, Report, Stage};
 use embermesh_bundle::{Class, MessageId, NodeId, wire_struct};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_vault::{Note, NoteSlot, Permit, Ticket, Vault};
-use embermesh_wire::Resumed;
+use embermesh_wire::AfterFile;
 use embermesh_wire::control::QUESTION_LIFETIME;
 
 use crate::keys::{Digest, digest};
@@ -53,11 +53,10 @@ impl HoldNote {
         u64::from(self.lifetime_ms).saturating_sub(most)
     }
 
-    /// What a member needs to judge whether a disk that it has lost can have had the task.
-    pub fn mark(&self, file: Option<MessageId>, clock: &Clock) -> Option<Resumed> {
-        let file = file.filter(|_| !self.is_first_hand(clock))?;
+    /// What a member needs to judge whether it has the file, and whether a disk that it has lost can have had the task.
+    pub fn mark(&self, file: MessageId, clock: &Clock) -> AfterFile {
         let held_s = seconds(clock.age(self.stamp).most).saturating_add(self.earlier_s.unwrap_or(0));
-        Some(Resumed { held_s, file: (file.flow.epoch, file.seq) })
+        AfterFile { file: (file.flow.epoch, file.seq), held_s: (!self.is_first_hand(clock)).then_some(held_s) }
     }
 
     pub fn is_overdue(&self, clock: &Clock) -> bool {
@@ -84,8 +83,10 @@ pub struct MemberNote {
     pub stage: Stage,
     /// The member has yet to be sent word that the errand is called off.
     pub is_untold: bool,
+    /// It was stopped before it had a file, or by the start that took the order. Only a later restore can have it sent.
+    pub was_never_sent: bool,
 }
-wire_struct!(MemberNote { hold, member, file, stage, is_untold });
+wire_struct!(MemberNote { hold, member, file, stage, is_untold, was_never_sent });
 
 impl Note for MemberNote {
     const TAG: u8 = 142;
@@ -151,25 +152,18 @@ impl HeldTasks {
 
     pub fn advance(&mut self, hold: Digest, member: NodeId, news: HeldFor, clock: &Clock, vault: &mut Vault) {
         let Some(task) = self.task(hold) else { return };
-        let new = MemberNote { hold, member, file: None, stage: Stage::Waits, is_untold: false };
+        let new = MemberNote { hold, member, file: None, stage: Stage::Waits, is_untold: false, was_never_sent: false };
         let mut note = self.member(hold, member).unwrap_or(new);
         note.file = note.file.or(news.file);
         if news.stage == Stage::Stopped && note.stage.is_open() {
-            let must_ask = note.file.is_some() && !task.is_first_hand(clock);
-            note.stage = if must_ask { Stage::Stopped } else { Stage::Expired };
-            // A restored disk would not know of a cancellation, so the member must.
-            note.is_untold = must_ask || (note.file.is_some() && task.over_for_ms(clock).is_none());
+            note.was_never_sent = note.file.is_none() || task.is_first_hand(clock);
+            // A restored disk would not know of a cancellation, so that is final only once the member knows.
+            note.is_untold = !note.was_never_sent || task.over_for_ms(clock).is_none();
+            note.stage = if note.is_untold { Stage::Stopped } else { Stage::Expired };
         } else if note.stage.task().is_none() {
             note.stage = note.stage.max(news.stage);
         }
         self.save_member(note, vault);
-    }
-
-    /// A member that was revoked has keys again.
-    pub fn forget_refusal(&mut self, hold: Digest, member: NodeId, vault: &mut Vault) {
-        if self.member(hold, member).is_some_and(|note| note.stage == Stage::Revoked) {
-            self.members.remove(&(hold, member)).into_iter().for_each(|(_, slot)| vault.erase(slot));
-        }
     }
 
     /// Moves on every task that waits for `file`.
@@ -214,8 +208,9 @@ impl HeldTasks {
     /// Stops a task for all that still wait, if its lifetime is surely over.
     pub fn stop_if_over(&mut self, hold: Digest, clock: &Clock, vault: &mut Vault) {
         if self.task(hold).is_some_and(|task| task.over_for_ms(clock).is_some()) {
-            for note in Vec::from_iter(self.members(hold).filter(|note| note.stage.is_open())) {
-                self.advance(hold, note.member, HeldFor { file: None, stage: Stage::Stopped }, clock, vault);
+            for note in Vec::from_iter(self.members(hold).filter(|note| note.stage <= Stage::Stopped)) {
+                let stage = if note.was_never_sent { Stage::Expired } else { Stage::Stopped };
+                self.advance(hold, note.member, HeldFor { file: None, stage }, clock, vault);
             }
         }
     }

@@ -37,6 +37,7 @@ mod retries;
 mod safekeeping;
 mod source;
 mod spans;
+pub mod starts;
 #[cfg(test)]
 mod tests;
 mod underway;
@@ -102,6 +103,7 @@ pub struct Outbox {
     lineage: Lineage,
     devices: Devices,
     holds: HeldTasks,
+    told_starts: starts::ToldStarts,
     holdups: Holdups,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     refused_until: BTreeMap<NodeId, Instant>,
@@ -134,6 +136,7 @@ impl Outbox {
             lineage: Lineage::new(epoch),
             devices: Devices::default(),
             holds: HeldTasks::default(),
+            told_starts: starts::ToldStarts::default(),
             holdups: Holdups::default(),
             refused_until: BTreeMap::new(),
             listed_in_batch: None,

@@ -14,6 +14,7 @@ use super::identity::refill::DamagedNote;
 use super::lineage::{LineageNote, UnbrokenNote};
 use super::reports::{OutdatedNote, PackedReportsNote, ReportMarksNote, ReportsNote, UnreadSinceNote};
 use super::retries::Guessed;
+use super::starts::ToldStartsNote;
 use super::unused::Unused;
 use crate::io::Io;
 use crate::keys::KeyBatch;
@@ -31,6 +32,7 @@ note_kinds! {
         Tasked(Tasked),
         Hold(HoldNote),
         HeldMember(MemberNote),
+        ToldStarts(ToldStartsNote),
         HeldUp(HeldUpNote),
         Keys(KeyBatch),
         Awaited(Awaited),
@@ -62,6 +64,7 @@ impl Outbox {
             OutboxNote::Tasked(tasked) => self.devices.recover(tasked, slot, io.vault),
             OutboxNote::Hold(note) => self.holds.recover_task(note, slot, io.vault),
             OutboxNote::HeldMember(note) => self.holds.recover_member(note, slot, io.vault),
+            OutboxNote::ToldStarts(note) => self.told_starts.recover(note, slot, io.vault),
             OutboxNote::HeldUp(HeldUpNote { device, holdup }) => self.holdups.recover_holdup(device, holdup, slot, io),
             OutboxNote::Keys(batch) => self.keys.recover(&batch, slot),
             OutboxNote::Awaited(awaited) => {

@@ -28,6 +28,11 @@ impl Room<'_> {
         }
     }
 
+    /// Whether an object of this size would not fit at its member even if the store were empty.
+    pub fn is_too_small_for(&self, bytes: u64) -> bool {
+        bytes > self.share(PASSING)
+    }
+
     /// It is light while the largest file that this node may be sent still fits.
     pub fn burden_of_guarding(&self, bytes: u64) -> Burden {
         let percent = bytes / self.share(1).max(1);

@@ -121,25 +121,53 @@ fn so_does_one_that_is_cancelled_before_it_arrives() {
     assert_eq!(cancel_the_second(false).last(), Some(&Outcome::InDoubt), "a cancellation names no errand");
 }
 
-#[test]
-fn a_held_task_that_was_refused_between_the_decrees_of_a_rotation_can_be_repeated() {
+/// Tells node 1 of a task for node 2, and lets it send what is due.
+fn hold(mesh: &mut Mesh, file: MessageId, stage: Stage) {
+    let (members, lifetime) = ([(NodeId(2), HeldFor { file: Some(file), stage })].into(), Duration::from_secs(3600));
+    let hold = Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, members };
+    mesh.call(1, Request::Hold(Box::new(hold)));
+    mesh.call(1, Request::ReleaseHeld);
+    mesh.run_for(60);
+}
+
+fn pair_with_a_file() -> (Mesh, MessageId) {
     let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
-    let order = |mesh: &mut Mesh| {
-        let (members, lifetime) =
-            ([(NodeId(2), HeldFor { file: None, stage: Stage::Due })].into(), Duration::from_secs(3600));
-        mesh.call(
-            1,
-            Request::Hold(Box::new(Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, members })),
-        );
-        mesh.call(1, Request::ReleaseHeld);
-        mesh.run_for(60);
-    };
+    let file = mesh.send(1, 2, Class::Bulk, b"image");
+    mesh.run_for(60);
+    (mesh, file)
+}
+
+#[test]
+fn a_held_task_that_falls_due_between_the_decrees_of_a_rotation_is_sent_after_them() {
+    let (mut mesh, file) = pair_with_a_file();
     let new = rotate(&mut mesh, 2);
     mesh.publish(1, revocation(2));
-    order(&mut mesh);
+    hold(&mut mesh, file, Stage::Due);
     mesh.publish(1, Ruling::Announce(new));
     mesh.run_for(60);
-    assert!(mesh.bodies(2).is_empty());
-    order(&mut mesh);
-    assert_eq!(mesh.bodies(2), ["install"]);
+    mesh.call(1, Request::ReleaseHeld);
+    mesh.run_for(60);
+    assert_eq!(mesh.bodies(2), ["image", "install"]);
+}
+
+#[test]
+fn after_its_issuers_rotation_a_call_off_bars_only_an_order_that_was_given_before() {
+    for (is_in_the_backup, handed) in [(true, "(skipped)"), (false, "install")] {
+        let (mut mesh, file) = pair_with_a_file();
+        let before = mesh.hosts[&1].disk.snapshot();
+        hold(&mut mesh, file, Stage::Waits);
+        let backup = if is_in_the_backup { mesh.hosts[&1].disk.snapshot() } else { before };
+        hold(&mut mesh, file, Stage::Stopped);
+        let new = rotate(&mut mesh, 1);
+        mesh.publish(2, Ruling::Announce(new));
+        mesh.publish(2, revocation(1));
+        mesh.run_for(90);
+        mesh.start_on(1, backup);
+        mesh.run_for(90);
+        hold(&mut mesh, file, Stage::Waits);
+        mesh.start(1);
+        mesh.run_for(60);
+        hold(&mut mesh, file, Stage::Due);
+        assert_eq!(mesh.bodies(2), ["image", handed]);
+    }
 }

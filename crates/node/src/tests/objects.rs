@@ -524,12 +524,13 @@ fn a_small_drone_remembers_through_a_restart_which_load_is_next() {
 }
 
 #[test]
-#[should_panic(expected = "it carries no loads")]
 fn a_drone_that_is_a_member_and_too_small_for_it_brings_it_to_the_others() {
-    let mut mesh = Mesh::with_caps(&[Post, Sensor, Drone, Sensor], &[], &[(3, 500_000)]);
-    send_to(&mut mesh, 1, &[3, 4], LONG);
-    [1, 4].repeat(7).into_iter().for_each(|node| call_at(&mut mesh, node));
-    assert_eq!(mesh.hosts[&4].inbox.len(), 1, "it carries no loads");
+    for (cap, len) in [(500_000, LONG), (340_000, 300_000)] {
+        let mut mesh = Mesh::with_caps(&[Post, Sensor, Drone, Sensor], &[], &[(3, cap)]);
+        send_to(&mut mesh, 1, &[3, 4], len);
+        [1, 4].repeat(7).into_iter().for_each(|node| call_at(&mut mesh, node));
+        assert_eq!(mesh.hosts[&4].inbox.len(), 1, "it carries no loads of {len}");
+    }
 }
 
 #[test]

@@ -218,7 +218,6 @@ fn take_in(
         };
         match stage.task() {
             Some(id) => recall::note_sent(picture, key, id, now),
-            None if stage == Stage::Revoked => _ = order.members.insert(member, Some(Err(Refusal::RevokedNode))),
             None => _ = order.given_up.insert(member),
         }
         sent.extend(stage.task());

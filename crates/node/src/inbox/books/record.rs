@@ -10,6 +10,7 @@ use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges};
 
+use crate::flow::every_epoch_of;
 use crate::log::MARKS_BYTES;
 
 /// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
@@ -120,6 +121,12 @@ impl Recall {
 
     pub fn unsure(&self, id: FlowId) -> Ranges {
         self.presented.as_ref().and_then(|(record, _)| record.unsure.get(&id)).cloned().unwrap_or_default()
+    }
+
+    /// Whether the application may have acted on a message whose flow differs from `id` only in its epoch.
+    pub fn has_another_start_of(&self, id: FlowId) -> bool {
+        let lists = self.presented.iter().flat_map(|(record, _)| [&record.had, &record.unsure, &record.skipped]);
+        lists.flat_map(|list| list.range(every_epoch_of(id))).any(|(&other, _)| other != id)
     }
 
     pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {

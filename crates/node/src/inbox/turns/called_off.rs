@@ -40,7 +40,17 @@ impl CalledOff {
         self.0.insert((note.issuer, note.errand), (note, slot)).into_iter().for_each(|(_, slot)| vault.erase(slot));
     }
 
-    pub fn contains(&self, issuer: NodeId, errand: Digest, io: &Io) -> bool {
+    /// Word from before a revocation may be a captor's, so it bars no order that was given later. A `task` that a restored
+    /// issuer has sent says for how long it was held.
+    pub fn bars(&self, issuer: NodeId, errand: Digest, task: Stamp, held_s: Option<u32>, io: &Io) -> bool {
+        let may_be_older = |((note, _), held_s): (&(CalledOffNote, _), u32)| {
+            let (word, task) = io.clock.ages_together(note.stamp, task);
+            !word.is_surely_older_than(task.plus(u64::from(held_s) * 1000))
+        };
+        self.contains(issuer, errand, io) || self.0.get(&(issuer, errand)).zip(held_s).is_some_and(may_be_older)
+    }
+
+    fn contains(&self, issuer: NodeId, errand: Digest, io: &Io) -> bool {
         self.0.get(&(issuer, errand)).is_some_and(|(note, _)| note.revoked == revoked(issuer, io))
     }
 

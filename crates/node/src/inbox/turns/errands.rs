@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, wire_struct};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_vault::{Note, NoteSlot, Permit, Vault};
-use embermesh_wire::Resumed;
 use embermesh_wire::control::{CallOff, Control, QUESTION_LIFETIME};
 
+use super::awaited::{awaits_the_application, may_have_run_before_loss};
 use crate::flow::Held;
 use crate::inbox::clerk::Clerk;
 use crate::keys::Digest;
@@ -64,17 +64,17 @@ impl Errands {
         })
     }
 
-    /// Tells the issuer of a `message` that calls off an errand whether a task has had its turn, if it asks. Returns false
-    /// if that has to wait.
+    /// Tells the issuer of a `message` that calls off an errand whether a task has had its turn. Returns false if
+    /// that has to wait.
     pub fn answer(&self, clerk: &mut Clerk, message: MessageId, call: &CallOff, sent: Stamp) -> bool {
         let (issuer, errand) = (message.flow.source, call.errand);
         let task = self.0.get(&(issuer, errand)).map(|(note, _)| note.task);
-        let Some(mark) = call.resumed else { return true };
         let (clock, tasks) = (clerk.io.clock, FlowId { class: Class::Task, ..message.flow });
         let over_ms = clock.age(sent).most.saturating_add(u64::from(call.over_s) * 1000);
-        let is_sure = over_ms < self.remembered_for_ms(clock) && !may_have_run_before_loss(clerk, tasks, sent, mark);
-        // Only the application's position shows whether this disk is old.
-        clerk.books.log.is_open() && clerk.send_control(issuer, &Control::CalledOff { errand, task, is_sure }).is_ok()
+        let is_sure = over_ms < self.remembered_for_ms(clock)
+            && !call.resumed.is_some_and(|mark| may_have_run_before_loss(clerk, tasks, sent, mark));
+        !awaits_the_application(clerk)
+            && clerk.send_control(issuer, &Control::CalledOff { errand, task, is_sure }).is_ok()
     }
 
     /// Frees the errands of the tasks among `pieces`, which are about to be dropped.
@@ -111,11 +111,4 @@ impl Errands {
 fn may_have_been_served(clerk: &Clerk, MessageId { flow, seq }: MessageId) -> bool {
     clerk.books.ledgers.get(&flow).is_none_or(|ledger| ledger.has_had_its_turn(seq))
         || clerk.served_in(flow).contains(seq)
-}
-
-/// Whether a lost disk may have had the task's errand. The application's record cannot tell, since it knows only ids.
-pub fn may_have_run_before_loss(clerk: &Clerk, id: FlowId, sent: Stamp, mark: Resumed) -> bool {
-    let (epoch, seq) = mark.file;
-    let file = MessageId { flow: FlowId { class: Class::Bulk, epoch, ..id }, seq };
-    clerk.may_predate_loss(sent, mark.held_s) && !clerk.books.fresh_files.contains(file)
 }

@@ -1,6 +1,7 @@
 //! Task order. Each task lists the earlier ones whose outcome its issuer did not know, and runs when each of those
 //! has its place in the inbox, as a message or as skipped. No timer ends the wait for one that is alive.
 
+mod awaited;
 mod blockers;
 pub mod called_off;
 pub mod errands;
@@ -16,9 +17,10 @@ use super::clerk::Clerk;
 use super::deferred::Deferred;
 use crate::flow::Held;
 use crate::io::STALL;
+use awaited::{awaits_the_application, has_had, may_have_run_before_loss};
 use blockers::Blockers;
 use called_off::CalledOff;
-use errands::{Errands, may_have_run_before_loss};
+use errands::Errands;
 use listed::Listings;
 use precedence::{Candidate, Leave};
 
@@ -119,12 +121,21 @@ impl Turns {
             return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| clerk.ask_issuer(id))));
         }
         let message = MessageId { flow: id, seq: task.seq };
-        if claim.errand.is_some_and(|errand| self.errands.is_repeat(clerk, errand, message))
-            || claim.errand.is_some_and(|errand| self.called_off.contains(id.source, errand, &clerk.io))
-            || claim.resumed.is_some_and(|mark| may_have_run_before_loss(clerk, id, clerk.dated(task), mark))
+        let (sent, held_s) = (clerk.dated(task), claim.after_file.and_then(|mark| mark.held_s));
+        let may_have_run = claim.after_file.is_some_and(|mark| may_have_run_before_loss(clerk, id, sent, mark));
+        let lacks_its_file = claim.after_file.is_some_and(|mark| !has_had(clerk, mark.file_id(id)));
+        if (may_have_run || lacks_its_file) && awaits_the_application(clerk) {
+            return Err(Deferred::ForOwner);
+        } else if claim.errand.is_some_and(|errand| self.errands.is_repeat(clerk, errand, message))
+            || claim.errand.is_some_and(|errand| self.called_off.bars(id.source, errand, sent, held_s, &clerk.io))
+            || may_have_run
         {
             // `expired` would tell the operator that the order has not run here.
             clerk.skip_in_doubt(id, vec![task.onward()])?;
+            clerk.tell_when_read(id, &task.onward().into());
+            return Ok(Turn::Taken);
+        } else if lacks_its_file {
+            clerk.skip(id, [task.onward()])?;
             clerk.tell_when_read(id, &task.onward().into());
             return Ok(Turn::Taken);
         }

@@ -5,7 +5,7 @@
 
 use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
 use embermesh_vault::Vault;
-use embermesh_wire::Resumed;
+use embermesh_wire::AfterFile;
 use embermesh_wire::piece::{Order, Retry};
 
 use crate::flow::{Held, every_epoch_of};
@@ -20,7 +20,7 @@ pub struct Candidate {
     pub order: Box<Order>,
     pub descent: Descent,
     pub errand: Option<Digest>,
-    pub resumed: Option<Resumed>,
+    pub after_file: Option<AfterFile>,
     retry: Option<Retry>,
 }
 
@@ -61,14 +61,14 @@ impl Candidate {
     pub fn read(vault: &mut Vault, id: FlowId, task: &Held) -> Option<Self> {
         let head = vault.get_piece(task.record)?.piece.head;
         let errand = head.errand().and_then(|errand| errand.try_into().ok());
-        let (resumed, order, retry) = (Resumed::of(&head), head.order?, head.retry);
+        let (after_file, order, retry) = (AfterFile::of(&head), head.order?, head.retry);
         Some(Self {
             flow: id,
             task: *task,
             descent: Descent::of(id, &order, retry.is_some()),
             order,
             errand,
-            resumed,
+            after_file,
             retry,
         })
     }
