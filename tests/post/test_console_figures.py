@@ -82,6 +82,8 @@ def test_held_tasks_are_counted_and_a_cancelled_one_does_not_blame_its_file(rig,
     post.send_order("2,3", "image", lifetime_s=3600, key="v2", file="v2.bin")
     post.send_order("2,3", "install", lifetime_s=3600, key="install", after="v2")
     post.call("POST", "/v1/post/orders/install/cancel", node=3)
+    rig.start(3).read_inbox(None)
+    eventually(lambda: post.order("install").members[3] == "expired")
     log_in(page, rig)
     expect(page.locator("#tasks-note")).to_contain_text("1 task that the post holds")
     page.locator("#orders tr", has_text="install").get_by_text("Map").click()

@@ -110,6 +110,7 @@ def test_an_old_folder_beside_a_new_disk_asks_the_members_who_has_had_the_task(r
     device = install(rig, post)
     rig.replace_post()
     restore(rig, "post")
+    assert eventually(lambda: inbox(device)) == ["skipped"]
     assert handed_since(post, device) == []
     order = json.loads(group(rig, "cancel", "go", "--json"))
     assert set(order["counts"]) <= {"overdue", "in_doubt"}

@@ -65,14 +65,13 @@ impl Rollout {
         Self { mesh, file, lifetime: Duration::from_secs(DAY_S) }
     }
 
-    /// Node 2 loses its disk, and its application presents a record before it reads.
+    /// Node 2 loses its disk, and its application presents a record.
     fn lose_disk_but_not_record(&mut self) {
-        self.mesh.act(2, [Kill, Erase, Start, StopApplication]);
+        self.mesh.act(2, [Kill, Erase, Start]);
         let mut record = Record::default();
         self.mesh.inbox(2).iter().for_each(|entry| record.note(entry));
-        self.run_for(20);
+        self.mesh.run_for(20.0);
         self.mesh.call(2, Request::PresentRecord(Box::new(record)));
-        self.mesh.act(2, [StartApplication]);
     }
 
     fn runs(&self) -> usize {
@@ -105,6 +104,28 @@ fn it_expires_on_a_member_whose_file_went_with_its_disk() {
         rollout.run_for(30);
         assert_eq!(rollout.mesh.outcomes(task).last(), Some(&Outcome::Expired), "{loss:?} {later_files}");
         assert_eq!((rollout.mesh.outcomes(next), rollout.runs()), (vec![Outcome::Delivered], 1));
+    }
+}
+
+#[test]
+fn it_is_sent_although_its_issuer_has_lost_all_trace_of_the_file() {
+    for (loss, is_read_first) in [(Erase, false), (Erase, true), (Restore(0), false), (Restore(0), true)] {
+        let mut mesh = Harness::new(&[Post, Sensor]);
+        mesh.connect(1, 2);
+        mesh.run_for(30.0);
+        mesh.act(1, [Snapshot(0), Kill, Start]);
+        mesh.act(2, [StopApplication]);
+        let file = mesh.send(1, 2, Class::Bulk, b"image", DAY_S as f64).unwrap();
+        is_read_first.then(|| mesh.act(2, [StartApplication]));
+        mesh.run_for(60.0);
+        mesh.act(1, [Kill, loss, Start]);
+        let mut rollout = Rollout { mesh, file, lifetime: Duration::from_secs(DAY_S) };
+        if !is_read_first {
+            assert_eq!(rollout.run_for(600), Stage::Waits);
+            rollout.mesh.act(2, [StartApplication]);
+        }
+        rollout.run_for(if is_read_first { 30 } else { 630 });
+        assert_eq!(rollout.runs(), 1, "{loss:?} {is_read_first}");
     }
 }
 

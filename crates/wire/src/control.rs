@@ -70,6 +70,8 @@ pub enum Control {
     CallOff(CallOff),
     /// From a device: no task but this one has had its turn on the errand, if it `is_sure`.
     CalledOff { errand: [u8; 10], task: Option<MessageId>, is_sure: bool },
+    /// From a device that was [asked](CallOff::about_file): it has the file for which this errand waits.
+    HasFile { errand: [u8; 10] },
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -87,6 +89,7 @@ wire_enum!(Control {
     81 => AskTime,
     82 => Time(runs),
     151 => CalledOff { errand, task, is_sure },
+    152 => HasFile { errand },
     225 => Leftovers { flow, pieces },
     226 => OutcomesAtPost { notice, posts },
     227 => Parts { flow, run },
@@ -123,6 +126,18 @@ pub struct CallOff {
     pub over_s: u32,
     /// The mark that its task may have had, unless that was surely never sent.
     pub resumed: Option<AfterFile>,
+}
+
+impl CallOff {
+    /// One that bars nothing, and only asks whether the device has a file. Earlier releases sign for it too.
+    pub fn about_file(errand: [u8; 10], file: MessageId) -> Self {
+        let mark = AfterFile { file: (file.flow.epoch, file.seq), held_s: None };
+        Self { errand, left_s: 0, over_s: 0, resumed: Some(mark) }
+    }
+
+    pub fn file_in_question(&self) -> Option<AfterFile> {
+        self.resumed.filter(|mark| mark.held_s.is_none())
+    }
 }
 
 /// It begins with a zero, where 0.2.0 wrote a node's number under the same tag.

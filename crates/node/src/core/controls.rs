@@ -111,6 +111,10 @@ impl Core {
                 self.source().hear_called_off(sender, errand, task, is_sure);
                 true
             }
+            Ok(Control::HasFile { errand }) => {
+                self.source().hear_has_file(sender, errand);
+                true
+            }
             Ok(Control::AskTime) => {
                 let runs = self.common.clock.all_runs();
                 self.source().send_control(sender, &Control::Time(runs)).is_ok()

@@ -69,6 +69,9 @@ impl Source<'_> {
     /// A notice does not show that the destination's application knows of an early end, so only an answer settles that.
     /// Nor does it settle a doubt, which the exact age in a question may clear.
     pub fn conclude_from_notice(&mut self, id: FlowId, tally: &Tally) -> Result<(), NoRoom> {
+        if id.class == Class::Bulk {
+            self.outbox.holds.follow_receipts(id, &tally.delivered, self.io.clock, self.io.vault);
+        }
         let ended = tally.expired.without(&tally.known_to_source());
         if !self.io.is_reported(id) || (ended.is_empty() && tally.in_doubt.is_empty()) {
             return self.reporter().conclude(id, tally);

@@ -6,14 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::{Accepted, Group, HeldFor, Hold, Refusal, Reply, RequestId, Stage};
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
 use embermesh_clock::Age;
 use embermesh_wire::control::{CallOff, Control};
 
 use super::Source;
 use super::groups::accept_all;
 use super::holds::{HoldNote, MemberNote, seconds};
-use crate::io::Io;
 use crate::keys::{Digest, digest};
 
 /// The most that the two copies of a member's note take.
@@ -92,10 +91,14 @@ pub fn release(source: &mut Source, request: RequestId) -> Option<Reply> {
     let mut oldest_first: Vec<_> = source.outbox.holds.tasks().map(|(hold, task)| (task.stamp.at, hold)).collect();
     oldest_first.sort_unstable();
     let (mut put_off, mut results, mut written) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let mut questions = Vec::new();
     for (_, hold) in oldest_first {
         source.outbox.holds.stop_if_over(hold, source.io.clock, source.io.vault);
         source.outbox.holds.stop_if_in_the_way(hold, source.io.clock, source.io.vault);
         call_off(source, hold);
+        if source.outbox.holds.poll_questions(hold, source.io.now()) {
+            questions.extend(lost_files(source, hold).map(|file| (hold, file)));
+        }
         let due = |source: &Source| -> BTreeSet<_> {
             let members = source.outbox.holds.members(hold);
             members.filter(|note| note.stage == Stage::Due).map(|note| note.member).collect()
@@ -103,7 +106,23 @@ pub fn release(source: &mut Source, request: RequestId) -> Option<Reply> {
         results.extend(send(source, hold, &due(source) - &put_off, &mut written).into_iter().map(Ok));
         put_off.extend(due(source));
     }
+    for (hold, file) in questions {
+        let (to, question) = (file.flow.destination, Control::CallOff(CallOff::about_file(hold, file)));
+        // One that finds no room is asked in the next round.
+        _ = source.admit_lasting_control(to, 0).and_then(|()| source.send_control(to, &question));
+    }
     source.confirm(request, results, written)
+}
+
+/// The awaited files that this disk has lost, and so would never report. A member that has yet to sign for an earlier
+/// question is left out.
+fn lost_files(source: &Source, hold: Digest) -> impl Iterator<Item = MessageId> {
+    let (io, waiting) = (&source.io, source.outbox.holds.members(hold).filter(|note| note.stage == Stage::Waits));
+    waiting.filter_map(|note| note.file).filter(move |file| {
+        let controls = FlowId { class: Class::Control, epoch: io.epoch, ..file.flow };
+        io.flows.get(&file.flow).is_none_or(|flow| flow.get(file.seq).is_none())
+            && io.flows.get(&controls).is_none_or(|flow| flow.held().is_empty())
+    })
 }
 
 /// Those for which there is no room are told later.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::{HeldFor, Outcome, Report, Stage};
-use embermesh_bundle::{Class, MessageId, NodeId, wire_struct};
+use embermesh_bundle::{Backoff, Class, FlowId, Instant, MessageId, NodeId, Ranges, wire_struct};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_vault::{Note, NoteSlot, Permit, Ticket, Vault};
 use embermesh_wire::AfterFile;
@@ -17,6 +17,8 @@ use crate::keys::{Digest, digest};
 
 /// For this long after its lifetime, a task's fate can still be told to a post whose folder is an old copy.
 const KEPT_FOR: Duration = Duration::from_secs(3600);
+/// How often members are asked about a file that this disk has lost.
+const QUESTIONS: Backoff = Backoff { first: Duration::from_secs(20), longest: Duration::from_secs(600) };
 
 #[derive(Clone, Debug)]
 pub struct HoldNote {
@@ -99,6 +101,8 @@ pub struct HeldTasks {
     /// Those of which the post may not know the latest.
     pub with_news: BTreeSet<Digest>,
     written: Option<Ticket>,
+    /// How often the members have been asked about their file, and when they next may be.
+    asked: BTreeMap<Digest, (u8, Instant)>,
 }
 
 impl HeldTasks {
@@ -168,7 +172,7 @@ impl HeldTasks {
 
     /// Moves on every task that waits for `file`.
     pub fn follow_file(&mut self, file: MessageId, stage: Stage, clock: &Clock, vault: &mut Vault) {
-        for note in self.notes_of(file, |note| note.file == Some(file)) {
+        for note in self.notes_of(file.flow.destination, |note| note.file == Some(file)) {
             self.advance(note.hold, note.member, HeldFor { file: note.file, stage }, clock, vault);
         }
     }
@@ -178,12 +182,37 @@ impl HeldTasks {
             (Class::Bulk, Outcome::Delivered) => self.follow_file(id, Stage::Due, clock, vault),
             (Class::Bulk, Outcome::Expired) => self.follow_file(id, Stage::Expired, clock, vault),
             (Class::Task, Outcome::Expired) => {
-                for note in self.notes_of(id, |note| note.stage == Stage::Resumed(id)) {
+                for note in self.notes_of(id.flow.destination, |note| note.stage == Stage::Resumed(id)) {
                     self.save_member(MemberNote { is_untold: true, ..note }, vault);
                 }
             }
             _ => {}
         }
+    }
+
+    /// A file that this disk has lost gets no report, but its receipt may still come.
+    pub fn follow_receipts(&mut self, flow: FlowId, delivered: &Ranges, clock: &Clock, vault: &mut Vault) {
+        let is_delivered =
+            |note: &MemberNote| note.file.is_some_and(|file| file.flow == flow && delivered.contains(file.seq));
+        for note in self.notes_of(flow.destination, is_delivered) {
+            self.hear_has_file(note.hold, note.member, clock, vault);
+        }
+    }
+
+    pub fn hear_has_file(&mut self, hold: Digest, member: NodeId, clock: &Clock, vault: &mut Vault) {
+        if self.member(hold, member).is_some_and(|note| note.file.is_some()) {
+            self.advance(hold, member, HeldFor { file: None, stage: Stage::Due }, clock, vault);
+        }
+    }
+
+    /// Whether it is time for another round of questions about lost files.
+    pub fn poll_questions(&mut self, hold: Digest, now: Instant) -> bool {
+        let (rounds, due_at) = self.asked.entry(hold).or_insert((0, now));
+        let is_due = *due_at <= now;
+        if is_due {
+            (*rounds, *due_at) = (rounds.saturating_add(1), now + QUESTIONS.wait(*rounds));
+        }
+        is_due
     }
 
     /// The member has had no task on the errand but this one, if it `is_sure`.
@@ -239,13 +268,13 @@ impl HeldTasks {
         for hold in Vec::from_iter(self.tasks().filter(is_old).map(|(hold, _)| hold)) {
             self.tasks.remove(&hold).into_iter().for_each(|(_, slot)| vault.erase(slot));
             self.with_news.remove(&hold);
+            self.asked.remove(&hold);
         }
         let left_over = self.members.extract_if(.., |(hold, _), _| !self.tasks.contains_key(hold));
         left_over.for_each(|(_, (_, slot))| vault.erase(slot));
     }
 
-    /// Those of a message's destination that fit.
-    fn notes_of(&self, message: MessageId, fits: impl Fn(&MemberNote) -> bool) -> Vec<MemberNote> {
-        self.tasks.keys().filter_map(|&hold| self.member(hold, message.flow.destination)).filter(fits).collect()
+    fn notes_of(&self, member: NodeId, fits: impl Fn(&MemberNote) -> bool) -> Vec<MemberNote> {
+        self.tasks.keys().filter_map(|&hold| self.member(hold, member)).filter(fits).collect()
     }
 }

@@ -6,7 +6,7 @@ use embermesh_wire::AfterFile;
 
 use crate::inbox::clerk::Clerk;
 
-/// Whether the application is known to have been handed `file`, or is about to be.
+/// Whether the application is known to have been handed `file`.
 pub fn has_had(clerk: &Clerk, file: MessageId) -> bool {
     let (books, seq) = (&clerk.books, file.seq);
     let may_be_forgotten = books.ledgers.forgotten_up_to(file.flow).is_some();
@@ -14,11 +14,14 @@ pub fn has_had(clerk: &Clerk, file: MessageId) -> bool {
         let is_of_this_disk = books.lost_at().is_none()
             || books.fresh_files.contains(file)
             || ledger.milestone.as_ref().is_some_and(|milestone| milestone.note.seq <= seq);
-        ledger.tally.delivered.contains(seq)
-            || (ledger.queued.contains(seq) && !ledger.has_had_its_turn(seq))
-            || (ledger.tally.has_outgrown(seq) && is_of_this_disk)
+        ledger.tally.delivered.contains(seq) || (ledger.tally.has_outgrown(seq) && is_of_this_disk)
     });
     is_in_the_ledger || books.recall.had(file.flow).contains(seq)
+}
+
+/// Whether `file` has an entry, so that the application gets it before any task that is entered now.
+pub fn is_in_the_inbox(clerk: &Clerk, MessageId { flow, seq }: MessageId) -> bool {
+    clerk.books.ledgers.get(&flow).is_some_and(|ledger| ledger.queued.contains(seq) && !ledger.has_had_its_turn(seq))
 }
 
 /// Whether a lost disk may have had the errand of a task in the flow `id`. The application's record knows only ids, so any

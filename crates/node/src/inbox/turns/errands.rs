@@ -10,7 +10,7 @@ use embermesh_clock::{Clock, Stamp};
 use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 use embermesh_wire::control::{CallOff, Control, QUESTION_LIFETIME};
 
-use super::awaited::{awaits_the_application, may_have_run_before_loss};
+use super::awaited::{awaits_the_application, has_had, may_have_run_before_loss};
 use crate::flow::Held;
 use crate::inbox::clerk::Clerk;
 use crate::keys::Digest;
@@ -70,11 +70,16 @@ impl Errands {
         let (issuer, errand) = (message.flow.source, call.errand);
         let task = self.0.get(&(issuer, errand)).map(|(note, _)| note.task);
         let (clock, tasks) = (clerk.io.clock, FlowId { class: Class::Task, ..message.flow });
+        if awaits_the_application(clerk) {
+            return false;
+        } else if let Some(mark) = call.file_in_question() {
+            return !has_had(clerk, mark.file_id(tasks))
+                || clerk.send_control(issuer, &Control::HasFile { errand }).is_ok();
+        }
         let over_ms = clock.age(sent).most.saturating_add(u64::from(call.over_s) * 1000);
         let is_sure = over_ms < self.remembered_for_ms(clock)
             && !call.resumed.is_some_and(|mark| may_have_run_before_loss(clerk, tasks, sent, mark));
-        !awaits_the_application(clerk)
-            && clerk.send_control(issuer, &Control::CalledOff { errand, task, is_sure }).is_ok()
+        clerk.send_control(issuer, &Control::CalledOff { errand, task, is_sure }).is_ok()
     }
 
     /// Frees the errands of the tasks among `pieces`, which are about to be dropped.

@@ -17,7 +17,7 @@ use super::clerk::Clerk;
 use super::deferred::Deferred;
 use crate::flow::Held;
 use crate::io::STALL;
-use awaited::{awaits_the_application, has_had, may_have_run_before_loss};
+use awaited::{awaits_the_application, has_had, is_in_the_inbox, may_have_run_before_loss};
 use blockers::Blockers;
 use called_off::CalledOff;
 use errands::Errands;
@@ -123,7 +123,10 @@ impl Turns {
         let message = MessageId { flow: id, seq: task.seq };
         let (sent, held_s) = (clerk.dated(task), claim.after_file.and_then(|mark| mark.held_s));
         let may_have_run = claim.after_file.is_some_and(|mark| may_have_run_before_loss(clerk, id, sent, mark));
-        let lacks_its_file = claim.after_file.is_some_and(|mark| !has_had(clerk, mark.file_id(id)));
+        let lacks_its_file = claim
+            .after_file
+            .map(|mark| mark.file_id(id))
+            .is_some_and(|file| !has_had(clerk, file) && !is_in_the_inbox(clerk, file));
         if (may_have_run || lacks_its_file) && awaits_the_application(clerk) {
             return Err(Deferred::ForOwner);
         } else if claim.errand.is_some_and(|errand| self.errands.is_repeat(clerk, errand, message))
