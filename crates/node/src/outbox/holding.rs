@@ -158,7 +158,8 @@ fn send(
     let (holds, clock) = (&source.outbox.holds, source.io.clock);
     let task = holds.task(hold).filter(|task| !members.is_empty() && task.left_ms(clock) >= LEAST_LIFETIME_MS);
     let Some(task) = task.cloned() else { return Vec::new() };
-    let is_first_hand = task.is_first_hand(clock);
+    let resumed = holds.members(hold).filter(|note| note.file.is_some_and(|file| !task.is_first_hand(file, clock)));
+    let resumed = BTreeSet::from_iter(resumed.map(|note| note.member));
     let mark = |&member: &NodeId| Some((member, task.mark(holds.member(hold, member)?.file?, clock).extension()));
     let marks: BTreeMap<_, _> = members.iter().filter_map(mark).collect();
     let advance = |source: &mut Source, member, stage| {
@@ -170,7 +171,9 @@ fn send(
         match accept_all(source, &group, &task.body, &marks, written) {
             Ok(results) => {
                 let sent: Vec<Accepted> = results.into_iter().flatten().collect();
-                let stage = if is_first_hand { Stage::Sent } else { Stage::Resumed };
+                let stage = |id: MessageId| {
+                    if resumed.contains(&id.flow.destination) { Stage::Resumed(id) } else { Stage::Sent(id) }
+                };
                 sent.iter().for_each(|one| advance(source, one.id.flow.destination, stage(one.id)));
                 return sent;
             }

@@ -40,9 +40,10 @@ impl Note for HoldNote {
 }
 
 impl HoldNote {
-    /// Whether this start took the order, so that no start which the disk has lost can have sent the task.
-    pub fn is_first_hand(&self, clock: &Clock) -> bool {
-        self.earlier_s.is_none() && self.is_of_this_start(clock)
+    /// Whether this start took both the file and the order, so that no start which the disk has lost can have sent the task.
+    pub fn is_first_hand(&self, file: MessageId, clock: &Clock) -> bool {
+        let is_file_as_new = clock.place(file.flow.epoch, 0).is_some_and(|start| start.at >= clock.start_stamp().at);
+        self.earlier_s.is_none() && self.is_of_this_start(clock) && is_file_as_new
     }
 
     pub fn is_of_this_start(&self, clock: &Clock) -> bool {
@@ -58,7 +59,7 @@ impl HoldNote {
     /// What a member needs to judge whether it has the file, and whether a disk that it has lost can have had the task.
     pub fn mark(&self, file: MessageId, clock: &Clock) -> AfterFile {
         let held_s = seconds(clock.age(self.stamp).most).saturating_add(self.earlier_s.unwrap_or(0));
-        AfterFile { file: (file.flow.epoch, file.seq), held_s: (!self.is_first_hand(clock)).then_some(held_s) }
+        AfterFile { file: (file.flow.epoch, file.seq), held_s: (!self.is_first_hand(file, clock)).then_some(held_s) }
     }
 
     pub fn is_overdue(&self, clock: &Clock) -> bool {
@@ -160,7 +161,7 @@ impl HeldTasks {
         let mut note = self.member(hold, member).unwrap_or(new);
         note.file = note.file.or(news.file);
         if news.stage == Stage::Stopped && note.stage.is_open() {
-            note.was_never_sent = note.file.is_none() || task.is_first_hand(clock);
+            note.was_never_sent = note.file.is_none_or(|file| task.is_first_hand(file, clock));
             // A restored disk would not know of a cancellation, so that is final only once the member knows.
             note.is_untold = !note.was_never_sent || task.over_for_ms(clock).is_none();
             note.stage = if note.is_untold { Stage::Stopped } else { Stage::Expired };

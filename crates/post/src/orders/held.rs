@@ -49,9 +49,19 @@ pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
         };
         picture.groups.newest_orders().into_iter().rev().filter(is_open).map(|(key, _)| key.clone()).collect()
     });
+    // The node sends orders as it took them, so it gets none ahead of a member's earlier one that waits for room.
+    let mut put_off = BTreeSet::new();
     for key in &open {
-        // The node cannot send what it has refused to take, so that holds up no other order.
-        let _ = square(desk, key, &holds, |_| false).await?;
+        let untaken = desk.with(|picture, now| {
+            let order = &picture.groups.orders[key];
+            let is_untaken = order.ends > Some(now) && !holds.contains_key(&group_key(key, &order.digest));
+            BTreeSet::from_iter(order.held().filter(|_| is_untaken))
+        });
+        if !put_off.is_disjoint(&untaken)
+            || square(desk, key, &holds, |_| false).await?.is_err_and(|it| it.is_temporary())
+        {
+            put_off.extend(untaken);
+        }
     }
     if !holds.values().any(|&is_open| is_open) {
         return Ok(());
