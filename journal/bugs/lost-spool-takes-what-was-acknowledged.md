@@ -21,3 +21,10 @@
 It saves the file only for one kind of sender, and our own gateways are not of that kind: they rest for a second after a refusal, and go back to the first fragment after five.
 With *strict*, a spool that is lost just after the join also leaves the sender offering the other fragments without end. In transit, with the next peer away, none of 10 tasks was acknowledged, so no sender is relieved.
 TCPCL has no way to ask again for what has been acknowledged.
+
+## Begun, and the next to try: store them as messages
+
+`experiments/message-to-oneself.patch` only lifts the node's refusal of a message to itself. In one run on real processes, a reading and a file of 64 kB then reached its own inbox.
+Neither had a second copy after 8 s, and neither came back within 12 s of wiping the node. So that alone could outlast a lost spool, but not the loss of a disk that holds both.
+
+The gateway's half is not built. It would acknowledge once its node has the message, and read it back as it does one from a second gateway, with the peer's name added, since that decides the classes and the keys.
