@@ -104,6 +104,34 @@ def test_a_crash_loop_does_not_renew_the_duty_cycle(rig, channel, loses_disk):
     assert airtime_s() <= 0.05 * (time.monotonic() - began)
 
 
+def test_a_service_keeps_its_savings_through_crashes_and_restores_and_spends_them_only_once(rig, channel):
+    ours, theirs = TcpMock(channel, rig.enrol().folder), TcpMock(channel, rig.folder)
+    rig.environment["RUNTIME_DIRECTORY"] = str(rig.folder)
+    start(rig, 1, theirs, FAST)
+    born = time.monotonic()
+    sensor = start(rig, 2, ours, f"{FAST}\nduty_cycle = 0.002")
+    gift_s = 0.08 * 0.002 * 3600
+    eventually(lambda: sensor.status()["neighbours"])
+    rig.kill(2)
+    data, backup = rig.home(2) / "data", rig.folder / "backup"
+    shutil.copytree(data, backup)
+    sensor = rig.restart(2)
+    assert sensor.status()["radios"][0]["airtime_left_s"] > gift_s / 2
+
+    def airtime_s():
+        return sum(0.0005 + size * 8 / 250_000 for _, size in ours.sent)
+
+    for _ in range(3):
+        sensor.send(Outgoing(1, random.randbytes(60_000), "bulk"))
+        eventually(lambda: airtime_s() > gift_s / 2)
+        time.sleep(2)
+        rig.kill(2)
+        shutil.rmtree(data)
+        shutil.copytree(backup, data)
+        sensor = rig.restart(2)
+    assert airtime_s() <= gift_s + 0.002 * (time.monotonic() - born)
+
+
 def test_a_serial_port_is_locked_and_gets_its_speed_back_if_another_program_changes_it(rig, channel):
     modem = SerialMock(channel, rig.enrol().folder)
     start(rig, 1, modem, FAST)

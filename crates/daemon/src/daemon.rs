@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
+use crate::airtime::AirtimeAccount;
 use crate::alarm::Alarm;
 use crate::clock::Clock;
 use crate::data::{DataFolder, may_pass};
@@ -90,6 +91,7 @@ impl Daemon {
         let (disk_space, observers) = (Fault::new("disk space"), Vec::new());
         let world = Surroundings {
             radio_names: settings.radios.keys().cloned().collect(),
+            airtime: AirtimeAccount::new(&settings),
             clock,
             alarm,
             radios,

@@ -20,6 +20,7 @@ use tokio::task::{self, JoinHandle};
 use tokio::time::timeout;
 
 use crate::Fault;
+use crate::airtime::AirtimeAccount;
 use crate::alarm::Alarm;
 use crate::clock::Clock;
 use crate::handle::{Call, Observer};
@@ -37,6 +38,7 @@ pub struct Surroundings {
     pub alarm: Alarm,
     pub radios: Vec<Radio>,
     pub radio_names: Vec<String>,
+    pub airtime: AirtimeAccount,
     pub calls: mpsc::UnboundedReceiver<Call>,
     pub observers: Vec<Box<dyn Observer>>,
     pub requests_made: u64,
@@ -89,7 +91,8 @@ pub struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    pub fn new(node: Node, world: &'a mut Surroundings) -> Self {
+    pub fn new(mut node: Node, world: &'a mut Surroundings) -> Self {
+        world.airtime.hand_over(&mut node, world.clock.now().mono);
         let (incoming, outgoing) = (Box::new([0; BUFFER_BYTES]), Vec::new());
         let mut driver = Self {
             node,
@@ -299,6 +302,7 @@ impl<'a> Driver<'a> {
             self.outgoing.clear();
             let now = self.world.clock.now();
             let Some(transmit) = self.node.poll_transmit(now, &mut self.outgoing) else { return };
+            self.world.airtime.record(&self.node, now.mono);
             self.wake(now);
             if let Some(copies) = self.world.radios[transmit.radio].send(now.mono, transmit.to, &self.outgoing) {
                 self.node.handle_copies(transmit.radio, self.outgoing.len(), copies);

@@ -3,6 +3,7 @@
 //! One thread runs the node, its radios and its HTTP interface. A second exists only while commits are being made.
 //! Everything else in the process talks to the node through a [`Handle`].
 
+mod airtime;
 mod alarm;
 mod clock;
 mod daemon;

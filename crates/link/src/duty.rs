@@ -1,11 +1,12 @@
 //! The airtime that a duty cycle leaves a radio.
 //!
-//! A radio earns airtime as it runs, saves a little, and never spends what it has yet to earn. Each start begins with
-//! nothing. So the limit needs no disk and no wall clock, and holds however often a node restarts or forgets.
+//! A radio earns airtime as it runs, saves a little, and never spends what it has yet to earn. A start begins with
+//! nothing, unless it is handed the [`Savings`] of the one before. So the limit needs no disk and no wall clock, and holds
+//! however often a node restarts or forgets.
 
 use std::time::Duration;
 
-use embermesh_bundle::Instant;
+use embermesh_bundle::{Instant, wire_struct};
 
 use crate::channel::Channel;
 use crate::{Lane, RadioSpec};
@@ -52,6 +53,15 @@ impl Parts {
     }
 }
 
+/// The airtime that one radio has in hand, and how much of that is kept for the urgent lane.
+#[derive(Clone, Copy, Debug)]
+pub struct Savings {
+    credit_us: u64,
+    reserve_us: u64,
+}
+wire_struct!(Savings { credit_us, reserve_us });
+
+#[derive(Clone)]
 pub struct Duty {
     /// In seconds of airtime, as are the rest. It is `None` for a radio with no limit.
     hourly: Option<f64>,
@@ -77,6 +87,20 @@ impl Duty {
     pub fn take_gift(&mut self) {
         let hourly = self.hourly.unwrap_or(0.0);
         self.earn(hourly, hourly * self.parts.gift);
+    }
+
+    pub fn savings(&self, now: Instant) -> Savings {
+        let mut current = self.clone();
+        current.spend(now, Duration::ZERO);
+        Savings { credit_us: (current.credit * 1e6) as u64, reserve_us: (current.reserve * 1e6) as u64 }
+    }
+
+    /// Goes on from the savings of an earlier start. The radio has been `silent` since, and earns for that time too.
+    pub fn inherit(&mut self, savings: Savings, silent: Duration, now: Instant) {
+        let Some(hourly) = self.hourly else { return };
+        (self.credit, self.reserve) = (savings.credit_us as f64 / 1e6, savings.reserve_us as f64 / 1e6);
+        self.counted_at = now;
+        self.earn(hourly, silent.as_secs_f64() * self.rate(hourly));
     }
 
     /// By lane, when the radio will have earned a `burst`: the most that it sends before it asks again.

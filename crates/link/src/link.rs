@@ -11,7 +11,7 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_trust::Credentials;
 
 use crate::cast::Casts;
-use crate::duty::{Duty, ip_airtime, ip_burst, sustained_share};
+use crate::duty::{Duty, Savings, ip_airtime, ip_burst, sustained_share};
 use crate::ip::IpLink;
 use crate::modem::Modem;
 use crate::rota::Rota;
@@ -79,6 +79,17 @@ impl Link {
     /// Call it once in a node's life, when its disk would show any later start that it has been called.
     pub fn take_first_airtime(&mut self) {
         self.duties.iter_mut().for_each(Duty::take_gift);
+        (0..self.duties.len()).for_each(|radio| self.ration(radio));
+    }
+
+    /// What each radio's duty cycle has saved. Every datagram that is sent puts it out of date.
+    pub fn savings(&self, now: Instant) -> Vec<Savings> {
+        self.duties.iter().map(|duty| duty.savings(now)).collect()
+    }
+
+    /// Call it before anything is sent, with what the same radios had saved when they fell `silent`, so long ago.
+    pub fn inherit_savings(&mut self, savings: &[Savings], silent: Duration, now: Instant) {
+        self.duties.iter_mut().zip(savings).for_each(|(duty, &savings)| duty.inherit(savings, silent, now));
         (0..self.duties.len()).for_each(|radio| self.ration(radio));
     }
 

@@ -91,6 +91,23 @@ fn restarts_renew_nothing() {
     }
 }
 
+#[test]
+fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
+    for (profile, every_s) in [(LORA, 7.0), (LORA, 200.0), (IP, 7.0), (IP, 200.0)] {
+        let mut mesh = pair(profile, 0.01);
+        mesh.run_until(1000.0);
+        while mesh.seconds() < 6000.0 {
+            let now = mesh.now;
+            let savings = mesh.nodes[1].link.savings(now);
+            mesh.restart(1);
+            mesh.nodes[1].link.inherit_savings(&savings, Duration::ZERO, now);
+            mesh.flood(1, 0, Lane::Urgent);
+            mesh.run_until(mesh.seconds() + every_s);
+        }
+        within("the worst hour", worst_hour(&mut mesh), 0.008..=0.01);
+    }
+}
+
 /// The worst hour begins with full savings, and ends on a copy of the node that has never run.
 #[test]
 fn savings_and_a_repeated_first_start_stay_within_the_allowance() {

@@ -27,6 +27,8 @@ use crate::gauges;
 
 pub const SETTINGS_FILE: &str = "node.toml";
 const LOG_FILE: &str = "log";
+/// It stands for the service's folder in `/run`, which a reboot empties.
+const RUNTIME_FOLDER: &str = "run";
 
 pub struct Host {
     pub node: NodeId,
@@ -77,6 +79,9 @@ impl Host {
     /// A node that has crashed stays down until a fault restarts it, so a step may find no process.
     pub fn apply(&mut self, action: Action) -> Result<()> {
         self.look_for_crash();
+        if matches!(action, Action::LoseUnsynced | Action::Erase | Action::Restore(_)) {
+            _ = fs::remove_dir_all(self.home.join(RUNTIME_FOLDER));
+        }
         let done = match action {
             Action::Start => self.start(),
             Action::Kill => self.kill(),
@@ -124,6 +129,8 @@ impl Host {
         command.args(["node", "--settings"]).arg(self.home.join(SETTINGS_FILE)).stdout(log.try_clone()?).stderr(log);
         // A run's nodes need not outlive the machine's next reboot.
         command.env(embermesh_store::VOLATILE_VARIABLE, "1");
+        fs::create_dir_all(self.home.join(RUNTIME_FOLDER))?;
+        command.env("RUNTIME_DIRECTORY", self.home.join(RUNTIME_FOLDER));
         self.process = Some(Process { child: self.nest.spawn(&mut command)?, paused: false, clock_is_stale: false });
         Ok(())
     }
