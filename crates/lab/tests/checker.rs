@@ -536,6 +536,23 @@ fn a_reading_may_be_refused_only_while_others_wait_for_the_air() {
 }
 
 #[test]
+fn or_while_others_wait_for_a_duty_cycle() {
+    let is_blamed = |duty_cycle, delivered_s, sent_bytes| {
+        let run = faultless().moved(50.0, Accepted, READING).with(|run| {
+            run.workload.radios[0].duty_cycle = duty_cycle;
+            run.workload.traffic.push(Traffic { at_s: 1.0, bytes: 3000, ..run.workload.traffic[0] });
+            run.record.air.push(AirRow { start_s: 10, node: SENSOR, sent_bytes, ..run.record.air[0] });
+        });
+        let broken = run.add(1.0, Accepted, 4).add(delivered_s, Delivered, 4).broken();
+        broken.contains(&"kept waiting by a source with room")
+    };
+    assert!(!is_blamed(0.001, 102.0, 100));
+    assert!(is_blamed(0.1, 102.0, 100));
+    assert!(is_blamed(0.001, 30.0, 100));
+    assert!(is_blamed(0.001, 102.0, 0));
+}
+
+#[test]
 fn a_duty_cycle_holds_for_every_hour_and_a_record_that_does_not_say_breaks_it() {
     let sending = |windows: &[(u32, f64)]| {
         let mut run = faultless();

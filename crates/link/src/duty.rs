@@ -61,6 +61,21 @@ pub struct Savings {
 }
 wire_struct!(Savings { credit_us, reserve_us });
 
+/// What a duty cycle leaves for the only copies in the normal lane.
+#[derive(Clone, Copy, Debug)]
+pub struct Ration {
+    saved_s: f32,
+    share: f32,
+    /// The savings are so nearly full that nothing can be waiting for them.
+    pub is_unspent: bool,
+}
+
+impl Ration {
+    pub fn airtime_in(self, span: Duration) -> Duration {
+        Duration::from_secs_f32(self.saved_s) + span.mul_f32(self.share)
+    }
+}
+
 #[derive(Clone)]
 pub struct Duty {
     /// In seconds of airtime, as are the rest. It is `None` for a radio with no limit.
@@ -135,6 +150,16 @@ impl Duty {
         Some(Duration::from_secs_f64((self.credit + self.earned_by(hourly, now)).clamp(0.0, hourly * self.parts.saved)))
     }
 
+    pub fn ration(&self, now: Instant) -> Option<Ration> {
+        let (hourly, left) = (self.hourly?, self.left(now)?.as_secs_f64());
+        let saved_s = (left - self.never_lent()).max(0.0) as f32;
+        Some(Ration {
+            saved_s,
+            share: self.rate(hourly) as f32,
+            is_unspent: left >= hourly * (self.parts.saved - (SAVED - PLENTY)),
+        })
+    }
+
     /// By lane, how many frames of this airtime could go at once.
     pub fn frames_in_hand(&self, now: Instant, frame: Duration) -> [u8; 2] {
         let left = self.left(now).map_or(f64::INFINITY, |left| left.as_secs_f64());
@@ -150,7 +175,11 @@ impl Duty {
 
     /// What the normal lane must leave.
     fn kept(&self) -> f64 {
-        if self.lends_reserve { (self.reserve - LENT_S).max(0.0) } else { self.reserve }
+        if self.lends_reserve { self.never_lent() } else { self.reserve }
+    }
+
+    fn never_lent(&self) -> f64 {
+        (self.reserve - LENT_S).max(0.0)
     }
 
     fn rate(&self, hourly: f64) -> f64 {

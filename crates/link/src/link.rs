@@ -11,7 +11,7 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_trust::Credentials;
 
 use crate::cast::Casts;
-use crate::duty::{Duty, Savings, ip_airtime, ip_burst, sustained_share};
+use crate::duty::{Duty, Ration, Savings, ip_airtime, ip_burst, sustained_share};
 use crate::ip::IpLink;
 use crate::modem::Modem;
 use crate::rota::Rota;
@@ -398,6 +398,10 @@ impl Link {
     /// What a radio with a duty cycle could send at once.
     pub fn airtime_left(&self, radio: usize, now: Instant) -> Option<Duration> {
         self.duties[radio].left(now)
+    }
+
+    pub fn ration_of(&self, radio: usize, now: Instant) -> Option<Ration> {
+        self.duties[radio].ration(now)
     }
 
     /// By lane, the earliest that its duty cycle lets a radio send all that it may at once.

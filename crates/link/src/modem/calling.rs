@@ -140,7 +140,10 @@ impl Modem {
         if duty.plentiful_at().is_some_and(|at| at <= self.now) {
             self.beacons.answer_from_savings(self.now, &self.access, self.widest_crowd(), self.lot);
         }
-        let from = duty.plentiful_at().filter(|_| is_lacking && self.attempts.is_empty());
+        // With no duty cycle, only a node that is alone needs more than its usual beacons.
+        let is_met = |&id| self.is_met_on(Elsewhere::Better, id) || self.is_met_on(Elsewhere::Worse, id);
+        let if_alone = || (!self.peers.keys().any(is_met)).then_some(Instant::ZERO);
+        let from = (is_lacking && self.attempts.is_empty()).then(|| duty.plentiful_at().or_else(if_alone)).flatten();
         self.beacons.seek_from(from, &self.access, self.widest_crowd(), self.lot);
     }
 

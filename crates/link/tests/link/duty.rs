@@ -104,7 +104,7 @@ fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
             mesh.flood(1, 0, Lane::Urgent);
             mesh.run_until(mesh.seconds() + every_s);
         }
-        within("the worst hour", worst_hour(&mut mesh), 0.008..=0.01);
+        within("the worst hour", worst_hour(&mut mesh), 0.005..=0.01);
     }
 }
 

@@ -1,7 +1,8 @@
 //! A source takes readings no faster than the air carries them to a second disk.
 //!
 //! At first only a radio's rate says how fast that is, so what waits may need no more than 20 s of the best radio. A link can
-//! carry far less than that, so once some have had time to leave, the rate at which they did counts too.
+//! carry far less than that, so once some have had time to leave, the rate at which they did counts too. Under a duty cycle, what
+//! waits may need no more than the radio has saved and will earn in those 20 s.
 //!
 //! Only a shortage of air is a reason to refuse, since waiting would mend nothing else. So a source that is alone, or whose
 //! neighbours are full or deaf, goes on accepting, and what it accepted while alone is never held against it.
@@ -13,6 +14,7 @@ use std::time::Duration;
 use embermesh_api::Refusal;
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
+use crate::flow::Held;
 use crate::io::Io;
 use crate::neighbour::Neighbour;
 use crate::relay::MIRROR_AFTER_MS;
@@ -29,6 +31,8 @@ const NEAR_ROUND_TRIP: Duration = Duration::from_millis(400);
 const QUEUED_KB: u64 = 4;
 /// So much may wait however slow the air is, so that a sensor's usual readings ride out another's storm.
 const LEAST_WAITING_BYTES: u64 = 4 << 10;
+/// Under a duty cycle only so much may, which shares one frame.
+const LEAST_RATIONED_BYTES: u64 = 240;
 /// What waits is slight if it needs less than this of a node's share of its radio.
 const SLIGHT_AIRTIME: Duration = Duration::from_millis(500);
 /// Beyond that, what waits should leave in this time. The rest of the 30 s is for the rate to fall.
@@ -112,12 +116,17 @@ impl Exposures {
         self.review_exposure(id, io);
         let Some((flow, exposure)) = io.flows.get(&id).zip(self.0.get(&id)) else { return Ok(()) };
         let (now, Exposure { waiting, clear_at, .. }) = (io.now(), exposure);
-        let oldest = flow.among(waiting).next().filter(|_| flow.bytes_of(waiting) >= LEAST_WAITING_BYTES);
-        let Some(oldest) = oldest else { return Ok(()) };
+        let Some(oldest) = flow.among(waiting).next() else { return Ok(()) };
+        if flow.bytes_of(waiting) >= LEAST_RATIONED_BYTES && self.exceeds_every_ration(id, oldest, io) {
+            return Err(Refusal::RateLimited);
+        }
+        if flow.bytes_of(waiting) < LEAST_WAITING_BYTES {
+            return Ok(());
+        }
         let waited = io.clock.least_age(oldest.stamp).min(now - *clear_at);
         let window = LATE_AFTER + (*clear_at - now);
         // A neighbour that lets the oldest wait longer on idle air is deaf, so its radio's rate means nothing.
-        let is_full = waited < LATE_AFTER && self.fills_every_radio(id, window, io);
+        let is_full = waited < LATE_AFTER && self.fills_every_radio(id, 0, |_| Some(window), io);
         // A link that is slow to carry so little is lossy or far, and its air is idle.
         let is_slight = takers(id, io).any(|one| is_slight_for(one, flow.bytes_of(waiting)));
         if (!is_slight && self.is_falling_behind(id, waited, io)) || is_full {
@@ -127,14 +136,32 @@ impl Exposures {
         }
     }
 
-    /// Whether what waits would take `span` to reach any of the flow's takers. The flows to all destinations share the radios.
-    fn fills_every_radio(&self, id: FlowId, span: Duration, io: &Io) -> bool {
-        let (mut bytes, mut long_form_adds) = (0, 0);
+    /// Whether duty cycles would make one more reading late. How long that will be once it is packed is not yet known, so the
+    /// `oldest` that waits stands for it.
+    fn exceeds_every_ration(&self, id: FlowId, oldest: &Held, io: &Io) -> bool {
+        let is_late = || io.clock.least_age(oldest.stamp) >= LATE_AFTER;
+        // A neighbour that lets a reading be late beside full savings is deaf.
+        let airtime =
+            |one: &Neighbour| Some(one.ration.filter(|it| !(it.is_unspent && is_late()))?.airtime_in(LATE_AFTER));
+        takers(id, io).all(|one| one.ration.is_some()) && self.fills_every_radio(id, oldest.bytes.into(), airtime, io)
+    }
+
+    /// Whether what waits, with so many more `bytes`, would need all the `airtime` that there is for each of the flow's takers.
+    /// The flows to all destinations share the radios.
+    fn fills_every_radio(
+        &self,
+        id: FlowId,
+        mut bytes: u64,
+        airtime: impl Fn(&Neighbour) -> Option<Duration>,
+        io: &Io,
+    ) -> bool {
+        let mut long_form_adds = 0;
         for (id, exposure) in self.0.iter().filter(|(_, exposure)| !exposure.waiting.is_empty()) {
             bytes += io.flows.get(id).map_or(0, |flow| flow.bytes_of(&exposure.waiting));
             long_form_adds += exposure.long_form_adds;
         }
         let is_filled = |one: &Neighbour| {
+            let Some(span) = airtime(one) else { return false };
             let is_old = one.last_hello.as_ref().is_some_and(|hello| !hello.traits.is_after_0_4());
             // A link's price is no such bound, since an untried one's is raised.
             let most_bytes = one.spare_air.most_bytes_in(span).unwrap_or_else(|| one.bytes_in(span));

@@ -254,7 +254,10 @@ impl View<'_> {
         }
         let (mut own, mut others) = (0, 0);
         for (id, flow) in flows {
-            *(if id.source == self.me { &mut own } else { &mut others }) += flow.bytes_of(&movable(flow));
+            let inflow = self.neighbours.get(&id.source).and_then(|source| source.inflow.as_ref());
+            let awaited = inflow.map(|inflow| inflow.awaited(*id, self.now)).unwrap_or_default();
+            *(if id.source == self.me { &mut own } else { &mut others }) +=
+                flow.bytes_of(&movable(flow).without(&awaited));
         }
         let takes_turns = class == Class::Reading && own > next.bytes_in(OWN_GOES_FIRST_FOR);
         (others + if takes_turns { 0 } else { own }) * 100 / most.max(LEAST_QUEUE_BYTES)

@@ -168,6 +168,14 @@ impl Planner<'_> {
                 if can_wait && neighbour.is_poor && !outlook.has_come(neighbour.met_at + POOR_LINK_WAIT) {
                     continue;
                 }
+                let inflow = || {
+                    let inflow = self.common.neighbours.get(&id.source)?.inflow.as_ref()?;
+                    let shares_air = self.common.talk.radio_to(id.source) == self.common.talk.radio_to(neighbour.node);
+                    inflow.lapses_at(id, step.pieces.first()?).filter(|_| shares_air)
+                };
+                if can_wait && inflow().is_some_and(|until| !outlook.has_come(until)) {
+                    continue;
+                }
                 turns.extend(outlook.ranks(tier, &step).map(|tier| (neighbour.node, tier, step.action, step.purpose)));
             }
         }

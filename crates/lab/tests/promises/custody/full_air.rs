@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_workload::Radio;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
 use crate::*;
@@ -81,6 +83,90 @@ fn an_overloaded_channel_leaves_no_backlog_on_one_disk() {
         mesh.run_for(120.0);
         sources.iter().for_each(|&source| drop(mesh.readings(source, 1, 100)));
     }
+}
+
+/// A post and a sensor on LoRa, whose savings are full. Sensor 3 is out of earshot.
+fn rationed_pair(duty_cycle: f64, timing: u64) -> Harness {
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
+    workload.seed += timing;
+    let ideal = Radio::ideal("lora", 5470, 20.0, 240);
+    workload.radios[0] = Radio { shared: true, collisions: true, overhead_us: 20_000.0, duty_cycle, ..ideal };
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.connect_with_loss(1, 2, 0.02);
+    mesh.run_for(HOUR_S);
+    mesh
+}
+
+/// Offers a reading that cannot be packed.
+fn offer_noise(mesh: &mut Harness, bytes: usize, dice: &mut impl Rng) -> Option<(f64, MessageId)> {
+    let body = Vec::from_iter((0..bytes).map(|_| dice.random()));
+    Some((mesh.mesh().now_s(), mesh.send(2, 1, Class::Reading, &body, DAY_S).ok()?))
+}
+
+/// The longest that a reading is on one disk, if one is offered every second.
+fn worst_exposure_s(duty_cycle: f64, bytes: usize) -> f64 {
+    let mut worst_s = 0.0;
+    for timing in 0..5 {
+        let (mesh, dice) = (&mut rationed_pair(duty_cycle, timing), &mut SmallRng::seed_from_u64(timing));
+        let (mut accepted, mut longest_s) = (Vec::new(), 0.0);
+        for _ in 0..900 {
+            accepted.extend(offer_noise(mesh, bytes, dice));
+            mesh.run_for(1.0);
+            longest_s = longest_on_one_disk_s(mesh, 2, &accepted).max(longest_s);
+        }
+        let share = (mesh.delivered(1).len() * bytes * 8) as f64 / 5470.0 / 900.0 / duty_cycle;
+        assert!(share > 0.35, "{duty_cycle}: refusals leave airtime unspent: {share}");
+        worst_s = longest_s.max(worst_s);
+        assert!(mesh.send(2, 1, Class::Alert, b"fire", DAY_S).is_ok());
+    }
+    worst_s
+}
+
+#[test]
+fn a_source_builds_up_no_backlog_that_its_duty_cycle_cannot_copy() {
+    let waits_s = [worst_exposure_s(0.1, 300), worst_exposure_s(0.01, 40)];
+    assert!(waits_s[0] < 50.0 && waits_s[1] < 180.0, "{waits_s:?}");
+}
+
+/// An open bug, in docs/known-issues.md. Talk and repeats take airtime that an accepted reading was to have.
+#[test]
+#[should_panic(expected = "on one disk")]
+fn nor_does_it_accept_any_reading_that_is_copied_late() {
+    assert!(worst_exposure_s(0.01, 40) < 30.0, "a reading is on one disk for too long");
+}
+
+#[test]
+fn readings_that_fit_a_duty_cycle_are_never_refused() {
+    for (duty_cycle, bytes, batch, every_s) in
+        [(0.1, 300, 1, 12.0), (0.1, 300, 12, 180.0), (0.01, 40, 1, 30.0), (0.01, 40, 10, 300.0), (0.01, 300, 1, 120.0)]
+    {
+        let (mesh, dice) = (&mut rationed_pair(duty_cycle, 0), &mut SmallRng::seed_from_u64(0));
+        for round in 0..100 {
+            assert!(
+                (0..batch).all(|_| offer_noise(mesh, bytes, dice).is_some()),
+                "{duty_cycle}, {batch} of {bytes} B: round {round}"
+            );
+            mesh.run_for(every_s);
+        }
+    }
+}
+
+/// Some timings are still late, which is the open bug `file-shares-the-air-with-its-relay`.
+#[test]
+fn a_relay_on_a_modem_takes_a_file_whole_before_it_passes_any_on() {
+    let outlives_its_source = |&timing: &u64| {
+        let (mesh, dice) = (&mut rationed_pair(1.0, timing), &mut SmallRng::seed_from_u64(timing));
+        mesh.connect(2, 3);
+        mesh.run_for(300.0);
+        let file = Vec::from_iter((0..60_000).map(|_| dice.random()));
+        let id = mesh.send(3, 1, Class::Bulk, &file, DAY_S).unwrap();
+        mesh.run_for(30.0 + 2.0 * 8.0 * file.len() as f64 / 5470.0);
+        mesh.act(3, [Action::Kill]);
+        mesh.run_for(600.0);
+        mesh.delivered(1) == [id]
+    };
+    let in_time = (0..20).filter(outlives_its_source).count();
+    assert!(in_time >= 12, "the file was copied in time at only {in_time} timings of 20");
 }
 
 #[test]
