@@ -169,6 +169,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Copies on narrow radios, and under a mast](copies-on-narrow-radios.md)
 - [Keeping a duty cycle with no disk](duty-cycles.md)
 - [Judging the second copy of every message](every-second-copy.md)
+- [Spending what the law allows, and accepting only what can be copied](spending-and-admission.md)
 - [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Metered radios](metered-radios.md)

@@ -61,6 +61,19 @@ Refusing tasks as well took the 94 seeds to 90, and made 27 wait. It did end the
 In any 30 s a radio can send at most its savings and 30 s of earnings. Even if it could save a whole hour's allowance, that is 13 kB at 3 kbit/s and 1%. A larger file must be late or be refused for good.
 And the savings *B* and the rate *r* of a start that knows nothing must satisfy *B* + 3600 *r* ≤ 36 s, so each second more for files is a longer silence after a power cut.
 
+## Unused seeds
+
+The second figure also has other fixes of the same day.
+
+| first seed | kind | played | fail at 70caa6a3 | fail now |
+| --- | --- | --- | --- | --- |
+| 12100070000 | modems, every second copy | 300 | 64 | 50 |
+| 12300070000 | sleep, every second copy | 200 | 20 | 21 |
+| 5054000000 | modems | 400 | 0 | 0 |
+| 10054000000 | sleep | 300 | 0 | 0 |
+
+All that fail now have a late copy and nothing else. Seeds 12100070275, 12300070128 and 12300070138 passed before, and were played at only one timing.
+
 ## Not tried here
 
 The valley's start, two fires within two minutes, batches behind late frames and the start of an overload. Their earlier attempts are in [cold starts](cold-starts-on-modems.md),
