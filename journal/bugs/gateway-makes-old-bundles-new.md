@@ -10,3 +10,4 @@
 - **Cost.** A few bytes on each message that is over a second old.
 - **Left.** Another mesh's export has an age that its gateway raised by an amount that the bundle does not state. An undated one still looks new, and one from a source whose clock is behind now looks that much too old.
   `ages.rs` expects both to fail. A private block with the amount would mend them, but needs a trial against dtn7 and Hardy, which it has not had.
+- **Partly taken back.** An age that rests on a date [hid a new fire](gateway-makes-a-fresh-alert-old.md).

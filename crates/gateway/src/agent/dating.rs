@@ -9,9 +9,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embermesh_api::MAX_LIFETIME;
 use hardy_bpv7::dtn_time::DtnTime;
 
+use super::exports::looks_exported;
 use crate::bp::{Bundle, DTN_EPOCH_UNIX_MS, Type, millis};
 use crate::spool::{Moment, Origin, Parcel};
 
@@ -89,11 +89,11 @@ pub fn leave_undated(bundle: &mut Bundle, age: Duration) -> Duration {
     age + CENTURY
 }
 
-/// A bundle's `age`, without what a gateway may have added to it. If that was to match January 2000, nothing is left.
-pub fn unraised(bundle: &Bundle, age: Duration) -> Duration {
-    let age = age.checked_sub(CENTURY).unwrap_or(age);
-    let has_false_date = bundle.primary.id.timestamp.creation_time().is_some_and(|created| !is_set(created));
-    if has_false_date && age > MAX_LIFETIME { Duration::ZERO } else { age }
+/// As much of a bundle's `age` on arrival as does not rest on a date. A clock that is behind would make a new fire look
+/// like an old one, and a post would raise no alert for it.
+pub fn measured(bundle: &Bundle, age: Duration) -> Duration {
+    let rests_on_a_date = bundle.block(Type::BundleAge).is_none() || looks_exported(bundle);
+    age.checked_sub(CENTURY).unwrap_or(if rests_on_a_date { Duration::ZERO } else { age })
 }
 
 /// Another gateway's exports may be from January 2000, which is no clock's reading.

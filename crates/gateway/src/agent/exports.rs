@@ -112,6 +112,11 @@ impl Agent {
     }
 }
 
+/// Whether a peer's bundle may be another mesh's export, whose age has been raised to match its date.
+pub(super) fn looks_exported(bundle: &Bundle) -> bool {
+    bundle.primary.report_to == Eid::Null && bundle.hops().is_some_and(|hops| hops.limit == EXPORT_HOP_LIMIT)
+}
+
 /// What the spool calls the export of a message that is not split.
 pub(super) fn name_of_whole(message: MessageId) -> Digest {
     let timestamp = CreationTimestamp::from_parts(None, long_number(message));

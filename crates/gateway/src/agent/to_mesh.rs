@@ -276,7 +276,7 @@ impl Agent {
         };
         if !self.is_gateway(to) {
             let on_arrival = Duration::from_millis(parcel.age_on_arrival_ms);
-            let age = (dating::unraised(&bundle, on_arrival) + (age - on_arrival)).min(MAX_LIFETIME);
+            let age = (dating::measured(&bundle, on_arrival) + (age - on_arrival)).min(MAX_LIFETIME);
             return Ok(Submission { envelope: Envelope { age, ..envelope }, body: bundle.payload.data });
         }
         // A task's time off is added to the clock, so that no later start need work it out the same.

@@ -229,3 +229,19 @@ fn the_repeat_of_a_fragment_that_has_expired_or_is_damaged_is_kept() {
         assert!(rig.bodies_sent_to_mesh() == [payload(90_000)]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it ended early")]
+fn a_task_that_came_while_every_clock_was_ahead_lives_its_lifetime_once_they_are_mended_in_a_reboot() {
+    let mut rig = Rig::new("", "", "");
+    let right_ms = rig.now.wall_ms;
+    rig.now.wall_ms += 2 * HOUR.as_millis() as i64;
+    rig.wait(SECOND);
+    rig.agent.hear_clocks([rig.now.wall_ms].into_iter());
+    rig.receive(0, &bundle("ipn:100.1", "ipn:200.1", 1, b"land")).unwrap();
+    rig.wait(SECOND);
+    rig.now.wall_ms = right_ms;
+    rig.stay_off(HOUR / 2);
+    rig.agent.hear_clocks([rig.now.wall_ms].into_iter());
+    assert_eq!(rig.sent_to(1).len(), 1, "it ended early");
+}
