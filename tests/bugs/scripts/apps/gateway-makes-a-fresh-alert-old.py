@@ -9,7 +9,6 @@ Kit: apps.
 """
 
 import os
-import time
 from pathlib import Path
 
 from kit import CONTROL, Gateway, Peer, bundle, finish, fleet, need, stop, until
@@ -32,12 +31,18 @@ if os.environ.get("HOW", "mesh") == "mesh":
     other = Gateway(far, top=clock, name="other", port=4557)
     for gateway, mesh, peer in [
         (near, "ipn:1-2", more),
-        (other, "ipn:3-4", '[[peers]]\nid = "ipn:2.0"\nconnect = "127.0.0.1:4556"\nplaintext = true\nreaches = ["ipn:1-2"]'),
+        (
+            other,
+            "ipn:3-4",
+            '[[peers]]\nid = "ipn:2.0"\nconnect = "127.0.0.1:4556"\nplaintext = true\nreaches = ["ipn:1-2"]',
+        ),
     ]:
         stop(gateway.process)
         path = Path(gateway.name, "gateway.toml")
         text = path.read_text().replace("ipn:1-4999", mesh) + peer
-        path.write_text(text.replace('"ipn:7000.3"', '"ipn:1.3"\nexport.alert = "ipn:1.2"') if gateway is other else text)
+        path.write_text(
+            text.replace('"ipn:7000.3"', '"ipn:1.3"\nexport.alert = "ipn:1.2"') if gateway is other else text
+        )
         gateway.start()
     send = lambda kind, text: sensor.send(3, kind, text)
 else:
