@@ -513,3 +513,15 @@ The second reader was a model that had written none of these.
 | A message that reached no post, or has no outcome or receipt, is wrong and not late. | It is stricter: `--allow-delays` no longer passes it. |
 | `Case::prolong` | For groups' files it is the same code, moved. |
 | Seeds from 10,400,000,000 have periods of 40 to 60 s, and 20 more periods to settle in. Those from 10,900,000,000 have a tariff. | They are new ranges, and change no earlier seed. The long periods are still never drawn with a lost disk, and are not judged for the 30 s. |
+
+## Keys that are learnt from their owners
+
+The second reader was the tester of those fixes, a model.
+
+| change | verdict |
+| --- | --- |
+| Two tests of an unannounced sensor keep only the case behind a relay. | They are as strict there. Beside the post the promise has changed, and a new test asserts delivery. |
+| Two tests expect `awaiting_key` for an unannounced post's number. | They are stricter about plain text. An alert now covers what is accepted before the announcement. |
+| `a_loss_that_cannot_be_proved_…` enrols its post, and `procedures.rs` lists `devices`. | Both are as strict. |
+| The node tests' mesh gives every node a list of devices. | No assertion changed, but only one test now has a sensor without the list. |
+| `a_node_that_is_enrolled_after_a_rotation_…` takes a new disk. | **Looser.** Its old form showed [a regression](bugs/spare-seals-for-a-revoked-key.md). Both forms now run. |

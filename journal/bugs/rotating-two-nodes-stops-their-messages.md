@@ -20,8 +20,8 @@ That bred [a worse bug](new-nodes-seal-for-a-revoked-key.md).
 
 The node's own generation would not do as the sign of an old disk: a node that was enrolled after one rotation and is rotated during the next would go back to the first key.
 
-**Tests.** `a_source_may_get_its_posts_next_certificate_before_the_post_has_those_keys`, `new_credentials_do_not_move_a_source_to_a_joint_key_that_is_not_announced`, and the script of this name.
+**Tests.** `a_source_may_get_its_posts_next_certificate_before_the_post_has_those_keys`, `a_refused_source_falls_back_from_a_joint_key_that_is_not_announced`, and the script of this name.
 
-**Cost.** New credentials alone no longer move a source to a post's new key. By reading, a truck of 0.5.0 that is given new credentials after a joint key's rotation lists a node 0 on its console.
+**Cost.** New credentials alone no longer moved a source to a post's new key. That was [a bug](spare-seals-for-a-revoked-key.md), so the rule now applies only after a refusal. By reading, a truck of 0.5.0 that is given new credentials after a joint key's rotation lists a node 0 on its console.
 
 **Still open.** A node whose disk is new in the middle of a rotation. It has the same credentials and disk as one that starts after the rotation, and a wrong guess costs more there. `a_node_may_be_enrolled_in_the_middle_of_its_posts_rotation` is expected to fail.

@@ -81,6 +81,10 @@ pub struct Keyring {
     sought: BTreeSet<NodeId>,
     /// The posts' keys that this node began with, unless they are their first.
     first_keys: Generations,
+    /// The destinations that have refused this node's seals since its start.
+    refusers: BTreeSet<NodeId>,
+    /// The numbers of announced devices that this node's list of devices lacks.
+    later_devices: Ranges,
     revoked: BTreeMap<NodeId, u16>,
     /// In a fleet that admits old releases, the nodes that are known to run none of them.
     upgraded: BTreeSet<NodeId>,
@@ -90,10 +94,11 @@ pub struct Keyring {
 
 impl Keyring {
     pub fn new(credentials: Credentials) -> Self {
-        let posts =
-            credentials.posts().filter_map(|post| credentials.known(post)).chain(credentials.joint_certificate());
+        let posts = credentials.posts().chain([NodeId::ANY_POST]).filter_map(|post| newest_of(&credentials, post));
         Self {
             first_keys: posts.filter(|one| one.generation > 0).map(|one| (one.node, one.generation)).collect(),
+            refusers: BTreeSet::new(),
+            later_devices: Ranges::default(),
             credentials,
             pair_keys: BTreeMap::new(),
             flow_keys: None,
@@ -318,8 +323,12 @@ impl Keyring {
     }
 
     pub fn announce(&mut self, announcement: Arc<Decree>) {
-        self.forget_derived_keys(announcement.ruling.node());
+        let node = announcement.ruling.node();
+        self.forget_derived_keys(node);
         self.announced.insert(announcement);
+        if self.credentials.is_stranger(node) && !self.credentials.has_roster() && !self.is_post(node) {
+            self.later_devices.insert_one(node.0.into());
+        }
     }
 
     fn forget_derived_keys(&mut self, peer: NodeId) {
@@ -334,9 +343,14 @@ impl Keyring {
         &self.first_keys
     }
 
-    /// Goes on sealing for these keys of the posts until a decree says otherwise.
+    /// Sets the oldest keys of the posts that this node may [fall back](Self::fall_back) to.
     pub fn keep_to(&mut self, first_keys: Generations) {
         self.first_keys = first_keys;
+    }
+
+    /// `destination` has refused a seal, perhaps because it has yet to be given the keys that this node's credentials list.
+    pub fn fall_back(&mut self, destination: NodeId) {
+        self.refusers.insert(destination);
     }
 
     pub fn announced_in_force(&self, node: NodeId) -> Option<&Certificate> {
@@ -466,10 +480,15 @@ impl Keyring {
     }
 
     /// The index of the derived key to seal with. A destination has its oldest keys in force even if it has yet to be given
-    /// later ones that this node's credentials list. A tag dies with its key, so it moves on at the announcement.
+    /// later ones that this node's credentials list. But a tag dies with its key, and this node may have missed the revocation. So
+    /// a tag takes the newest key, and an older one only after a refusal and before the announcement.
     fn choose_key(&self, destination: NodeId, seal: &SealKind) -> usize {
         let announced = self.announced.get(destination).map(|one| one.generation);
-        let least = announced.max(self.first_keys.0.get(&destination).copied()).filter(|_| *seal == SealKind::Tag);
+        let listed = match self.refusers.contains(&destination) {
+            true => self.first_keys.0.get(&destination).copied(),
+            false => newest_of(&self.credentials, destination).map(|one| one.generation),
+        };
+        let least = announced.max(listed).filter(|_| *seal == SealKind::Tag);
         let is_usable = |shared: &SharedKey| {
             shared.own_generation == self.me().generation
                 && least <= Some(shared.peers_generation)
@@ -516,6 +535,10 @@ impl Keyring {
             self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);
         }
     }
+}
+
+fn newest_of(credentials: &Credentials, node: NodeId) -> Option<&Certificate> {
+    if node == NodeId::ANY_POST { credentials.joint_certificate() } else { credentials.known(node) }
 }
 
 fn digest(domain: u8, bytes: &[u8]) -> [u8; 32] {

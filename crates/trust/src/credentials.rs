@@ -85,8 +85,12 @@ impl Credentials {
 
     /// Whether this node was told that the fleet has no `node`. It may have been enrolled later.
     pub fn is_stranger(&self, node: NodeId) -> bool {
-        let has_roster = self.roster().get(self.certificate().node).is_some();
-        self.known(node).is_none() && (has_roster || self.1.as_ref().is_some_and(|devices| !devices.contains(node)))
+        self.known(node).is_none() && (self.has_roster() || self.1.as_ref().is_some_and(|list| !list.contains(node)))
+    }
+
+    /// Whether it knows the whole fleet.
+    pub fn has_roster(&self) -> bool {
+        self.roster().get(self.certificate().node).is_some()
     }
 
     /// The same, for a node that is to obey `decrees` from its first start.

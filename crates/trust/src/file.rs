@@ -128,16 +128,25 @@ impl DecreeFile {
 impl Devices {
     /// Leaves alone a file that says the same.
     pub fn save_in(&self, folder: &Path) -> Result<(), FileError> {
-        match Self::load_from(folder) {
-            Ok(Some(saved)) if saved == *self => Ok(()),
-            _ => DEVICES.save(&folder.join(DEVICES.name), self),
+        let path = folder.join(DEVICES.name);
+        match DEVICES.load::<Self>(&path) {
+            Ok((_, saved)) if saved == *self => Ok(()),
+            _ => DEVICES.save(&path, self),
         }
     }
 
-    /// Releases up to 0.5.0 wrote none.
+    /// Releases up to 0.5.0 wrote none. A damaged list must not silence a sensor, so it counts as naming nobody.
     pub fn load_from(folder: &Path) -> Result<Option<Self>, FileError> {
         let path = folder.join(DEVICES.name);
-        path.exists().then(|| DEVICES.load(&path).map(|(_, devices)| devices)).transpose()
+        match DEVICES.load(&path) {
+            Ok((_, devices)) => Ok(Some(devices)),
+            Err(_) if !path.exists() => Ok(None),
+            Err(error @ FileError { problem: FileProblem::UnknownVersion(_), .. }) => Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "readings and files for other devices will wait for their keys");
+                Ok(Some(Self::among([].into_iter())))
+            }
+        }
     }
 }
 

@@ -24,7 +24,7 @@ impl Note for GenerationNote {
 
 /// The keys of posts that the node first ran with on this disk. There is none if no post had been rotated by then.
 ///
-/// Later credentials can list keys that a post has yet to be given, so only a decree moves the node on from these.
+/// Later credentials can list keys that a post has yet to be given, so after a refusal the node falls back as far as these.
 #[derive(Clone, Debug)]
 pub struct FirstKeysNote(pub Generations);
 wire_struct!(FirstKeysNote { 0 });

@@ -125,8 +125,23 @@ fn a_node_may_be_enrolled_in_the_middle_of_its_posts_rotation() {
     assert_eq!(mesh.bodies(1), ["first"], "it waits for the post's next keys");
 }
 
+/// A known failure: journal/bugs/spare-seals-for-a-revoked-key.md.
 #[test]
-fn new_credentials_do_not_move_a_source_to_a_joint_key_that_is_not_announced() {
+#[should_panic(expected = "it waits for the post's next keys")]
+fn a_source_that_hears_no_refusal_may_get_new_credentials_before_its_post() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+    mesh.roster.insert(mesh.authority.certify(NodeId(1), Post, true, 1));
+    mesh.start(3);
+    mesh.send(3, 1, Reading, b"first");
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    mesh.connect(1, 2);
+    mesh.run_for(90);
+    assert_eq!(mesh.bodies(1), ["first"], "it waits for the post's next keys");
+}
+
+#[test]
+fn a_refused_source_falls_back_from_a_joint_key_that_is_not_announced() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     let flow = mesh.send(2, 0, Reading, b"").flow;
     let mut sensor = Keyring::new(mesh.authority.give_joint_key(&mesh.credentials(2), 1));
@@ -135,6 +150,7 @@ fn new_credentials_do_not_move_a_source_to_a_joint_key_that_is_not_announced() {
         let piece = sensor.make_piece(&flow, 0, head, Body::Plain(b"41 C"), &mut buffer);
         Keyring::new(mesh.credentials(1)).is_genuine(&flow, &piece)
     };
+    sensor.fall_back(NodeId::ANY_POST);
     assert!(!is_for_the_first_key(&mut sensor));
     sensor.keep_to(Default::default());
     assert!(is_for_the_first_key(&mut sensor));
@@ -144,7 +160,16 @@ fn new_credentials_do_not_move_a_source_to_a_joint_key_that_is_not_announced() {
 
 #[test]
 fn a_node_that_is_enrolled_after_a_rotation_gives_its_mirror_seals_in_force() {
-    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    sensor_3_misses_a_rotation(Mesh::new(&[Post, Sensor], &[]));
+}
+
+#[test]
+fn a_node_that_gets_credentials_after_a_rotation_gives_its_mirror_seals_in_force() {
+    sensor_3_misses_a_rotation(Mesh::new(&[Post, Sensor, Sensor], &[]));
+}
+
+#[track_caller]
+fn sensor_3_misses_a_rotation(mut mesh: Mesh) {
     let new = rotate(&mut mesh, 1);
     mesh.publish(2, Ruling::Announce(new));
     mesh.publish(2, revocation(1));

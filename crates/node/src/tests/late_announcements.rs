@@ -300,3 +300,16 @@ fn a_source_that_awaits_its_announcement_falls_quiet() {
     mesh.run_for(7200);
     assert!(pieces_resent_in(&mut mesh, 3600) < 10, "it keeps sending");
 }
+
+#[test]
+fn a_small_sensor_takes_readings_for_every_announced_device_after_a_restart() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, 262_144)]);
+    for truck in 3..43 {
+        mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(truck), Truck, false, 0)));
+    }
+    mesh.run_for(120);
+    mesh.cut(1, 2);
+    mesh.start(2);
+    (3..43).for_each(|truck| _ = mesh.send(2, truck, Reading, b"41"));
+    assert_eq!(mesh.try_send(2, 43, Reading, b"41"), Err(Refusal::AwaitingKey));
+}
