@@ -525,3 +525,13 @@ The second reader was the tester of those fixes, a model.
 | `a_loss_that_cannot_be_proved_…` enrols its post, and `procedures.rs` lists `devices`. | Both are as strict. |
 | The node tests' mesh gives every node a list of devices. | No assertion changed, but only one test now has a sensor without the list. |
 | `a_node_that_is_enrolled_after_a_rotation_…` takes a new disk. | **Looser.** Its old form showed [a regression](bugs/spare-seals-for-a-revoked-key.md). Both forms now run. |
+
+## The gateway's ages and reboots
+
+The second reader was the tester of the gateway's fixes, a model.
+
+| change | verdict |
+| --- | --- |
+| d2938d61 renames a call in `tasks.rs`. | It is as strict. |
+| f00037fb replaces the expected failure in `keeping.rs` with `reboots.rs`. | **Looser.** The new tests are told the time off. The old case, in which no node can tell, still fails and had no test. It is put back. |
+| 8dea714a sends the file before `full-inbox-holds-up-a-large-export.py` stops the gateway. | It is as strict. The sizes and limits are the same, the bug shows, and the control passes. |
