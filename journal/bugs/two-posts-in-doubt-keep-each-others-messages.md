@@ -15,3 +15,5 @@ in case both insisted at once or a turn was cut short.
 **Test.** `what_is_in_doubt_at_one_post_goes_to_another_although_both_have_a_lasting_doubt`.
 
 **Cost.** If the other post is stalled because its application is down, its messages wait through each such minute.
+
+Insisting was later [replaced by giving way](insisting-post-holds-up-alerts.md).

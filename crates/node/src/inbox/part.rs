@@ -32,6 +32,11 @@ impl DestinationPart {
         &self.unchecked
     }
 
+    pub fn handle_checked(&mut self, pieces: &Ranges) {
+        self.passing.subtract(pieces);
+        self.unchecked.subtract(pieces);
+    }
+
     pub fn handle_removed(&mut self, pieces: &Ranges) {
         self.in_doubt.subtract(pieces);
         self.passing.subtract(pieces);

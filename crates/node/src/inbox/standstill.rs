@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Backoff, Class, Instant, NodeId};
+use embermesh_bundle::{Class, Instant, NodeId};
 use embermesh_routing::Router;
 
 use super::clerk::Clerk;
@@ -14,9 +14,10 @@ const STALLED_AFTER: Duration = Duration::from_secs(50);
 const REFUSALS_APART: Duration = Duration::from_secs(100);
 /// Nothing is offered to a post that is passed over, so only time can end that.
 const FULL_FOR: Duration = Duration::from_secs(300);
-/// Long enough for another post's chores to end its stall, and for this one's to see that.
-const INSISTS_FOR: Duration = Duration::from_secs(50);
-const INSISTS_AGAIN_AFTER: Backoff = Backoff::from_secs(1800, 86_400);
+/// How long doubts may stall a post before it gives way.
+const TURN: Duration = Duration::from_secs(600);
+/// Long enough for another post's chores to begin its stall.
+const GIVES_WAY_FOR: Duration = Duration::from_secs(50);
 
 /// An application may take one class and leave another, as a bridge does whose consumer is down.
 #[derive(Default)]
@@ -28,37 +29,21 @@ struct Unread {
 }
 
 /// A doubt does not stall a post while all others are stalled, since it would shut out what only this one can deliver. But
-/// they may be stalled by doubts too. So now and then it insists, which has them give way and take its own.
+/// they may be stalled by doubts too. So such a stall pauses now and then, and another post can take a turn.
 #[derive(Default)]
 struct LastingDoubts {
-    pieces: u64,
     /// Since when there have been any.
     since: Option<Instant>,
-    insists_at: Option<Instant>,
-    insists_until: Instant,
-    /// Since the doubts last changed.
-    times_insisted: u32,
+    turn_ends_at: Option<Instant>,
 }
 
 impl LastingDoubts {
     /// Returns since when the post has had doubts, if they may stall it.
-    fn review(&mut self, pieces: u64, router: &Router, now: Instant) -> Option<Instant> {
-        if pieces == 0 {
-            *self = Self::default();
-            return None;
-        }
-        if std::mem::replace(&mut self.pieces, pieces) != pieces {
-            self.insists_at = self.insists_at.into_iter().chain([now + STALLED_AFTER]).min();
-            self.times_insisted = 0;
-        }
-        if self.insists_at.is_some_and(|at| at <= now) {
-            self.insists_at = Some(now + INSISTS_AGAIN_AFTER.wait(self.times_insisted));
-            self.times_insisted += 1;
-            if !router.is_stalled() {
-                self.insists_until = now + INSISTS_FOR;
-            }
-        }
-        Some(*self.since.get_or_insert(now)).filter(|_| now < self.insists_until || !router.are_others_stalled())
+    fn review(&mut self, has_any: bool, router: &Router, now: Instant) -> Option<Instant> {
+        self.since = has_any.then(|| self.since.unwrap_or(now));
+        let present_turn = self.turn_ends_at.filter(|&end| now < end + GIVES_WAY_FOR);
+        self.turn_ends_at = (has_any && !router.are_others_stalled()).then(|| present_turn.unwrap_or(now + TURN));
+        self.since.filter(|_| self.turn_ends_at.is_some_and(|end| now < end))
     }
 }
 
@@ -90,8 +75,8 @@ impl Standstill {
         let (now, log) = (clerk.io.now(), &clerk.books.log);
         let flows = || clerk.io.flows.range(flows_to(NodeId::ANY_POST));
         let has_waiting = |flow: &Flow| flow.whole_messages(&flow.sendable()).next().is_some();
-        let in_doubt = flows().map(|(_, flow)| flow.destination.in_doubt.count()).sum();
-        let in_doubt_since = self.doubts.review(in_doubt, clerk.io.mesh.router(), now);
+        let has_doubts = flows().any(|(_, flow)| !flow.destination.in_doubt.is_empty());
+        let in_doubt_since = self.doubts.review(has_doubts, clerk.io.mesh.router(), now);
         let is_read_out = log.is_open() && log.unread() == 0;
         for (&class, unread) in Class::ALL.iter().zip(&mut self.unread) {
             let progress = (log.acknowledged(), delivered[class as usize]);

@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_wire::Purpose;
-use embermesh_wire::piece::DateForm;
+use embermesh_wire::piece::{DateForm, Piece};
+use embermesh_wire::{Purpose, Reason, Terms};
 
 use super::backpressure::Holds;
 use super::board::NoticeBoard;
 use super::cancellations::Cancellations;
 use super::chain::{Holder, Rounds};
 use super::copies::Copies;
-use super::ends::Ends;
+use super::ends::{Ends, Unwelcome};
 use super::notices::Herald;
 use super::parcels::Courier;
 use super::partings::Partings;
@@ -23,7 +23,7 @@ use super::tidings::Tidings;
 use super::view::View;
 use super::ways::Ways;
 use crate::common::Common;
-use crate::flow::{Proof, flows_to};
+use crate::flow::{Held, Proof, flows_to};
 use crate::heard_alerts;
 
 /// The relay at work, for one call.
@@ -131,17 +131,40 @@ impl Relaying<'_> {
         let unchecked = flows.map(|(&id, flow)| (id, flow.destination.unchecked().clone()));
         let due = unchecked.filter(|(id, pieces)| !(pieces.is_empty() || self.common.keyring.lacks_keys_for_tags(id)));
         for (id, pieces) in Vec::from_iter(due) {
-            for held in Vec::from_iter(self.common.flows[&id].among(&pieces).copied()) {
-                let stored = self.common.vault.get_piece(held.record);
-                if stored.is_some_and(|it| self.common.keyring.names_unannounced_keys(&id, &it.piece.head)) {
-                    continue;
+            for seq in pieces.iter().flatten() {
+                // An earlier piece's floor may have ended it.
+                if let Some(&held) = self.common.flows[&id].get(seq) {
+                    self.check_relayed(id, held);
                 }
-                let one = Ranges::from(held.seq..held.seq + 1);
-                let (run, me) = (self.write_copies(id, &one), self.common.me);
-                self.common.flows.open(id).discard(&one, Proof::Unusable, &mut self.common.vault);
-                _ = self.taker().unpack(me, id, 0, &run);
             }
             self.common.dirty.insert(id);
+        }
+    }
+
+    /// This may be the last copy, so it stays unchecked for as long as the post has no room to deliver it.
+    fn check_relayed(&mut self, id: FlowId, held: Held) {
+        let (one, age) = (Ranges::from(held.seq..held.seq + 1), self.common.clock.age(held.stamp));
+        let mut verdict = Err(Reason::Invalid.into());
+        if let Some(stored) = self.common.vault.get_piece(held.record) {
+            let Piece { seq, head, travel, coding, sealed } = stored.piece;
+            let sealed = sealed.to_vec();
+            let mut piece = Piece { seq, head, travel, coding, sealed: &sealed };
+            if self.common.keyring.names_unannounced_keys(&id, &piece.head) {
+                return;
+            }
+            self.common.keyring.find_key(&id, &mut piece);
+            verdict = match self.ends.quarantine_arrival(self.common, id, &piece, age) {
+                Some(true) => verdict,
+                Some(false) => return,
+                None if self.board.known_outcomes(self.common, self.ends, id).contains(seq) => verdict,
+                None => self.taker().store_received(Terms { flow: id, purpose: Purpose::Copy, round: 0 }, piece, age),
+            };
+        }
+        let flow = self.common.flows.open(id);
+        match verdict {
+            Ok(()) => flow.destination.handle_checked(&one),
+            Err(Unwelcome::Refused(reason)) if reason.is_full() => {}
+            Err(_) => flow.discard(&one, Proof::Unusable, &mut self.common.vault),
         }
     }
 }

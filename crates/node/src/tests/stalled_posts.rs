@@ -107,3 +107,42 @@ fn what_a_post_could_not_check_outlasts_its_restart_and_is_delivered_only_if_gen
         assert_eq!(mesh.bodies(if gets_key { 1 } else { 2 }), ["41"], "key: {gets_key}, forged: {is_forged}");
     }
 }
+
+#[test]
+fn what_a_post_could_not_check_is_kept_if_it_is_full_when_it_gets_the_key() {
+    let mut mesh = with_keyless_post(&[(1, 2), (1, 3), (1, 4)]);
+    mesh.cut(1, 2);
+    (0..20).for_each(|_| _ = mesh.send(3, ANY, Reading, b"41"));
+    mesh.run_for(30);
+    mesh.cut(1, 3);
+    mesh.set_application_stuck(1, true);
+    for count in 0..700 {
+        mesh.send(4, 1, if count < 500 { Reading } else { Alert }, &[b'7'; 900]);
+        mesh.run_for(1);
+    }
+    mesh.start(1);
+    mesh.set_application_stuck(1, true);
+    mesh.run_for(60);
+    mesh.set_application_stuck(1, false);
+    mesh.run_for(120);
+    assert_eq!(mesh.bodies(1).iter().filter(|&&body| body == "41").count(), 20);
+}
+
+#[test]
+fn a_doubt_holds_up_no_alert_at_the_only_post_that_can_deliver() {
+    let mut mesh = fleet(&[(3, 2), (2, 1)]);
+    mesh.set_application_stuck(2, true);
+    mesh.send(4, ANY, Reading, b"41");
+    for count in 0..60 {
+        if count == 6 {
+            mesh.burn(1);
+            mesh.start(1);
+            mesh.connect(1, 4);
+        }
+        let body = format!("flames {count}");
+        mesh.send(3, ANY, Alert, body.as_bytes());
+        mesh.run_for(20);
+        assert!(count < 9 || mesh.bodies(1).contains(&body.as_str()), "{body}");
+    }
+    assert!(mesh.status(1).in_doubt > 0);
+}

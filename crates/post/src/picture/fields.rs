@@ -56,6 +56,9 @@ impl Contents {
             let numbers = self.fields.iter().filter(|(_, number)| number.is_some());
             mentions(&self.text, &word).count()
                 > numbers.filter(|(name, _)| name.rsplit('.').next() == Some(leaf)).count()
+        } else if self.text.starts_with('\u{fffd}') && !self.text.contains(&format!("{word}=")) {
+            // In CBOR, the byte before a name is a letter, so `t` cannot be told from the end of `lat`.
+            self.fields.iter().any(|(name, number)| name == field && number.is_none())
         } else {
             // The reading is in a form that the post reads, so the word counts only where it stands as a name.
             let ends_in_it = |name: &str| {
@@ -125,10 +128,14 @@ fn written_in(body: &[u8]) -> Written {
             object.into_iter().for_each(|(name, value)| add(name, value, &mut fields));
         }
     } else {
-        for word in with_thousands_joined(&text).split(|c: char| c.is_whitespace() || ";&|\0".contains(c)) {
-            for parts in Vec::from_iter(word.split(',')).chunk_by(|_, next| is_fraction(next)) {
-                if let Some((name, value)) = parts.join(",").split_once('=') {
-                    add(name.into(), value.trim_matches(['"', '\'']).into(), &mut fields);
+        for word in with_thousands_joined(&text).split(|c: char| c.is_whitespace() || ";&\0".contains(c)) {
+            // A bar before a number may part the samples of one field, of which the first is not the whole.
+            let words = Vec::from_iter(word.split('|'));
+            for word in words.chunk_by(|_, next| is_fraction(next)).map(|parts| parts.join("|")) {
+                for parts in Vec::from_iter(word.split(',')).chunk_by(|_, next| is_fraction(next)) {
+                    if let Some((name, value)) = parts.join(",").split_once('=') {
+                        add(name.into(), value.trim_matches(['"', '\'']).into(), &mut fields);
+                    }
                 }
             }
         }
@@ -165,7 +172,7 @@ fn number_in(text: &str) -> Option<Meanings> {
     let unit_at = rest.find(|c: char| !c.is_ascii_digit() && !",.:/-".contains(c));
     let rest = rest[..unit_at.unwrap_or(rest.len())].trim_end_matches([':', '/', '-', '.']);
     // Where the comma is the decimal mark, a point parts thousands.
-    if matches!((unsigned.as_bytes(), rest.len()), ([b'1'..=b'9', .., b'.', _, _, _], 1..=6))
+    if matches!((unsigned.as_bytes(), rest.len()), ([b'1'..=b'9', .., b'.', _, _, _], 1..=3))
         && rest.parse::<u32>().is_ok()
     {
         return Some([parse(&format!("{}.{rest}", first.replace('.', "")))?, parse(first)?]);

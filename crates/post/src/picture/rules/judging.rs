@@ -47,8 +47,7 @@ impl Picture {
                     let is_own = matches!(evidence, Evidence::Own { .. });
                     match rule.value_in(contents) {
                         Ok(Some(value)) if rule.is_met_by(value) => {
-                            // Each post's readings have their own numbers, which show no gap for those sent to another.
-                            if id.flow.is_for_any_post() || (is_own && self.reach.were_all_joined_since(at)) {
+                            if is_own || id.flow.is_for_any_post() {
                                 spells.note_in_run(id, reading.body.bytes);
                             }
                             spells.note_met(id, at, is_own.then_some(value), None);
@@ -64,7 +63,7 @@ impl Picture {
                     }
                 }
             }
-            for peak in spells.settle(at, &mut has_spare) {
+            for peak in spells.settle(at, &self.reach, &mut has_spare) {
                 let words = format!("{} is {} {BEFORE_A_RULE}{text})", rule.field, peak.value);
                 due.entry(peak.id).or_insert((peak.at, Vec::new())).1.push(words);
             }

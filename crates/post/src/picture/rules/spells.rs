@@ -9,6 +9,7 @@ use embermesh_bundle::{MessageId, pieces_in};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Moment;
+use crate::picture::reach::Reach;
 
 /// A value that hovers at its threshold raises no new alert until it has stayed clear of it for this long.
 const CLEAR_FOR: Duration = Duration::from_secs(600);
@@ -97,7 +98,7 @@ impl Spells {
     /// Leaves each spell with one alert. Returns the readings that must raise one, and sets `has_spare` if any had several.
     ///
     /// The least id stays, so posts that know different parts of a spell never withdraw all its alerts between them.
-    pub fn settle(&mut self, near: Moment, has_spare: &mut bool) -> Vec<Peak> {
+    pub fn settle(&mut self, near: Moment, reach: &Reach, has_spare: &mut bool) -> Vec<Peak> {
         self.bursts.dedup_by(|next, burst| {
             let is_near = next.first.0.since(burst.last.0) <= CLEAR_FOR;
             if is_near {
@@ -108,7 +109,14 @@ impl Spells {
             is_near
         });
         for next in 1..self.bursts.len() {
-            self.bursts[next].continues |= self.is_unbroken(self.bursts[next - 1].last, self.bursts[next].first);
+            // Each post's readings have their own numbers, which show no gap for those sent to another.
+            let (at, id) = self.bursts[next].first;
+            let is_none_elsewhere = id.flow.is_for_any_post()
+                || reach.were_all_joined_since(at)
+                || self.keeps_pace(next - 1)
+                || self.keeps_pace(next);
+            self.bursts[next].continues |=
+                is_none_elsewhere && self.is_unbroken(self.bursts[next - 1].last, self.bursts[next].first);
         }
         let mut due = Vec::new();
         for spell in self.bursts.chunk_by_mut(|_, next| next.continues) {
@@ -121,6 +129,16 @@ impl Spells {
         }
         self.forget_far_from(near);
         due
+    }
+
+    /// Whether a burst is one reading midway between its neighbours in a run, which shows how rarely its sensor reports.
+    fn keeps_pace(&self, index: usize) -> bool {
+        let Some([before, burst, after]) = self.bursts.get(index.saturating_sub(1)..index + 2) else { return false };
+        let (one, other) = (burst.first.0.since(before.last.0), after.first.0.since(burst.last.0));
+        burst.first.1 == burst.last.1
+            && one.abs_diff(other) <= one / 10
+            && self.is_unbroken(before.last, burst.first)
+            && self.is_unbroken(burst.last, after.first)
     }
 
     fn is_unbroken(&self, (from, one): (Moment, MessageId), (to, other): (Moment, MessageId)) -> bool {

@@ -186,6 +186,8 @@ fn a_unit_or_an_exponent_does_not_cut_a_number_off_at_its_comma() {
         ("t=60,8/s", 0, true),
         ("t=60,8/rh=20", 0, true),
         ("t=60,8|rh=20", 1, false),
+        ("t=20|21|95", 0, true),
+        ("t=20.125,1013", 0, false),
         ("t=60,8.", 1, false),
         ("t=1.250,500", 0, true),
         ("t=1\u{202f}250", 1, false),
@@ -212,6 +214,16 @@ fn so_has_one_within_the_hour() {
         hear(&mut picture, seq, minute, body);
     }
     assert_eq!(minutes_of_alerts(&picture), [1, 60]);
+}
+
+#[test]
+#[should_panic(expected = "an open bug")]
+fn a_slow_sensor_that_also_reports_its_battery_raises_one_alert_for_one_fire() {
+    let mut picture = post(1, &[]);
+    for seq in 0..12 {
+        hear(&mut picture, seq, seq as u64 * 8, ["t=95", "battery=80"][seq % 2]);
+    }
+    assert_eq!(minutes_of_alerts(&picture), [0], "an open bug");
 }
 
 #[test]
@@ -247,6 +259,8 @@ fn so_is_one_in_cbor_or_beyond_what_the_post_reads() {
     let cbor = b"\xa1\x61t\x14\xa1\x61t\x6395C";
     assert!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)).is_err());
     assert!(rule.value_in(&Contents::of(b"t=20\nt=21\nt=", 100)).is_err());
+    let cbor = b"\xa2\x61t\x14\x63bat\x18\x50";
+    assert_eq!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)), Ok(Some(20.0)));
     let cbor = b"\xa2\x61t\x14\x61n\x19\x61\x74";
     assert_eq!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)), Ok(Some(20.0)));
 }
