@@ -51,7 +51,9 @@ impl Link {
     pub(super) fn review_modems(&mut self) {
         for place in 0..self.modems.len() {
             let others = || self.modems.iter().enumerate().filter(|(other, _)| *other != place);
-            let elsewhere = || self.ip.earshot().chain(others().flat_map(|(_, modem)| modem.earshot()));
+            // A sound IP radio takes over by its rank or by a fallback. A slower modem has no other way.
+            let on_ip = || self.ip.earshot().filter(|heard| !self.modems[place].has_made_way_in_vain(heard.peer));
+            let elsewhere = || on_ip().chain(others().flat_map(|(_, modem)| modem.earshot()));
             let is_heard = |peer: &NodeId| elsewhere().any(|heard| heard.peer == *peer && heard.is_fresh);
             for peer in self.modems[place].unanswering().filter(is_heard).collect::<Vec<_>>() {
                 self.modems[place].challenge(peer);

@@ -18,7 +18,7 @@ const AVOIDED_FOR: Duration = Duration::from_secs(60);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(180);
 /// Beside a slower modem each failure doubles the rest, since each trial ends a meeting that may take minutes to renew.
 const MOST_DOUBLINGS: u32 = 6;
-/// A radio that hears the peer and did not take over is deaf at the other end. The modem does not make way for it again
+/// An IP radio that hears the peer and did not take over may be deaf at the other end. The modem does not make way for it again
 /// until it has had the airtime for so many frames, or its meetings would end before they carry anything.
 const FRAMES_AFTER_VAIN: f32 = 100.0;
 
@@ -60,8 +60,7 @@ impl Modem {
     /// The peer has called on a worse radio, so the meeting here ends unless it answers one of a few probes.
     pub fn challenge(&mut self, peer: NodeId) {
         let rest = CHALLENGES_APART.max(self.checks_apart());
-        let is_of_use = self.peers.get(&peer).is_some_and(|peer| peer.unchallenged_until <= self.now);
-        if let Some(meeting) = self.meetings.get_mut(&peer).filter(|_| is_of_use) {
+        if let Some(meeting) = self.meetings.get_mut(&peer) {
             meeting.is_challenged = true;
             if meeting.next_challenge_at <= self.now {
                 (meeting.is_doubted, meeting.next_challenge_at) = (true, self.now + rest);
@@ -75,6 +74,10 @@ impl Modem {
             .iter()
             .filter(|(_, meeting)| meeting.tries().max(meeting.toil) >= MOST_TRIES_BESIDE_ANOTHER)
             .map(|(peer, _)| *peer)
+    }
+
+    pub fn has_made_way_in_vain(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| self.now < peer.unchallenged_until)
     }
 
     /// A meeting is about to be given up.
