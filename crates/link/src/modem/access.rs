@@ -407,7 +407,7 @@ impl Access {
     pub fn answered(&mut self, now: Instant, peer: NodeId, bytes: usize, is_timed: bool) {
         self.rests.retain(|(other, _)| *other != peer);
         let Some((_, asked_at)) = self.asked.take_if(|(asked, _)| *asked == peer) else { return };
-        self.saturation.answered();
+        self.saturation.answered(now);
         if is_timed {
             self.time(now - asked_at, bytes);
         }

@@ -11,6 +11,7 @@ use embermesh_bundle::Instant;
 use rand::Rng;
 
 use super::Modem;
+use crate::Lane;
 
 const SPAN: Duration = Duration::from_secs(10);
 const LIMIT: Duration = Duration::from_secs(9);
@@ -23,6 +24,8 @@ const STRETCH: u32 = 4;
 /// A sensor may venture while it owes this much, or while the span holds so little airtime that a loss was no collision.
 const CREDIT: Duration = Duration::from_secs(1);
 const CALM: Duration = Duration::from_millis(500);
+/// A span with less airtime holds back nobody.
+const BUSY: Duration = Duration::from_secs(2);
 /// A crowd that starts together drowns itself before it can count. So until its first meeting, and for so long at most, a
 /// radio reckons with so many.
 const COUNTED_WITHIN: Duration = Duration::from_secs(60);
@@ -33,6 +36,8 @@ pub struct Saturation {
     started_at: Instant,
     /// When each step of the last span began, and the airtime that was sent or heard in it.
     steps: VecDeque<(Instant, Duration)>,
+    /// Since when the air has been busy, and no venture of this radio's has been answered.
+    passed_over_since: Instant,
     /// By [`Venture`], when the unanswered ones are paid for.
     paid_at: [Instant; 2],
 }
@@ -51,6 +56,9 @@ impl Saturation {
 
     pub fn count(&mut self, now: Instant, airtime: Duration) {
         self.steps.retain(|&(began, _)| now < began + SPAN);
+        if self.steps.iter().map(|&(_, sum)| sum).sum::<Duration>() < BUSY {
+            self.passed_over_since = now;
+        }
         match self.steps.back_mut() {
             Some((began, sum)) if now < *began + STEP => *sum += airtime,
             _ => self.steps.push_back((now, airtime)),
@@ -58,7 +66,8 @@ impl Saturation {
     }
 
     /// The last venture got through, so the others have counted it.
-    pub fn answered(&mut self) {
+    pub fn answered(&mut self, now: Instant) {
+        self.passed_over_since = now;
         self.paid_at[Venture::FrameOrCall as usize] = Instant::ZERO;
     }
 
@@ -88,13 +97,17 @@ impl Modem {
     }
 
     /// When the next venture may go. On a nimble radio, a crowd's back-offs take hold well within the span.
-    pub(super) fn venture_gate(&self, kind: Venture, heard: u32) -> Instant {
+    pub(super) fn venture_gate(&self, kind: Venture, lane: Lane, heard: u32) -> Instant {
         if self.access.is_nimble() {
             return Instant::ZERO;
         }
         let (saturation, others) = (&self.access.saturation, self.crowd.max(heard).saturating_sub(1));
-        let headroom = self.access.frames(others as f32).min(MOST_HEADROOM).mul_f32(0.5 + self.lot);
+        let part = if lane == Lane::Urgent { 0.5 } else { 0.5 + self.lot };
+        let headroom = self.access.frames(others as f32).min(MOST_HEADROOM).mul_f32(part);
+        // One that leaves less headroom can keep the air too full for this radio, for as long as it has a file to send.
+        let turn_at = saturation.passed_over_since + SPAN.mul_f32(self.lot + 1.0);
+        let room_at = saturation.below_at(LIMIT - headroom, self.lot).min(turn_at);
         let paid_at = Instant::ZERO + (saturation.paid_at[kind as usize] - Instant::ZERO).saturating_sub(CREDIT);
-        saturation.below_at(LIMIT - headroom, self.lot).max(paid_at.min(saturation.below_at(CALM, self.lot)))
+        room_at.max(paid_at.min(saturation.below_at(CALM, self.lot)))
     }
 }

@@ -48,7 +48,7 @@ impl Modem {
         let owed = self.meetings.values().filter_map(|meeting| meeting.owed).filter(|owed| owed.cue == Cue::Ask);
         owed.map(|owed| owed.at + Duration::from_micros(1))
             .fold(self.access.reveille_gate().max(self.talk_gate()), Instant::max)
-            .max(self.venture_gate(Venture::Reveille, fellows))
+            .max(self.venture_gate(Venture::Reveille, Lane::Normal, fellows))
     }
 
     pub fn sent_reveille(&mut self, bytes: usize, fellows: u32) {

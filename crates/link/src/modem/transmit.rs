@@ -188,8 +188,8 @@ impl Modem {
         if let Some((&peer, _)) = meetings().find(|(_, meeting)| meeting.turns.sequels > 0) {
             return list(free_at.max(self.access.sequel_gate()), Move::Invited(peer));
         }
-        let venture_at = free_at.max(self.venture_gate(Venture::FrameOrCall, self.crowd));
-        let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(venture_at));
+        let venture_at = |lane| free_at.max(self.venture_gate(Venture::FrameOrCall, lane, self.crowd));
+        let mut gates = Lane::ALL.map(|lane| self.access.gate(lane).max(venture_at(lane)));
         if let Some((_, response)) = self.responses.front() {
             let paid_at = match response {
                 // A hub that is short of airtime serves those that it has met before it takes in more.
