@@ -25,3 +25,7 @@ limit, so a radio that had drawn more headroom stayed silent for minutes. Urgent
 
 **Cost.** We measured none. The four meshes that the limit was made for saturate at 1 timing of 20, against 3 before this fix, 5 with no
 limit on airtime, and 17 with neither limit. A burst of over 10 s is now held back less.
+
+**On unused seeds,** 20 camps had no late task before the limits, 21 of 210 with them, and none now.
+
+**Still open.** On ten roads of four hops, 8 of 140 tasks were late before the limits, 28 with them, and 18 now. The case `file-holds-up-a-road` shows it.
