@@ -535,3 +535,17 @@ The second reader was the tester of the gateway's fixes, a model.
 | d2938d61 renames a call in `tasks.rs`. | It is as strict. |
 | f00037fb replaces the expected failure in `keeping.rs` with `reboots.rs`. | **Looser.** The new tests are told the time off. The old case, in which no node can tell, still fails and had no test. It is put back. |
 | 8dea714a sends the file before `full-inbox-holds-up-a-large-export.py` stops the gateway. | It is as strict. The sizes and limits are the same, the bug shows, and the control passes. |
+
+## Saturation and second radios
+
+The second reader was the tester of the links' fixes, a model.
+
+| change | verdict |
+| --- | --- |
+| `and_soon_after_the_post_is_back` in `lora.rs` becomes 16 timings, of which most must pass. | **Looser** on the wait: 7 may miss it by any amount, and 4 did. The old test passed by chance, and the bug is listed. It is stricter on delivery and quiet, which all 16 must keep. |
+| `OPEN` in `test_meshes.py` allows 15 missing messages. | No earlier seed gains by it. For the new seed 72239 it is generous, since 6 were missing. |
+| Seed 41497 is expected to miss "100% in 300". | It is as strict. All must still arrive, and nothing else may break. |
+| Seeds 391, 7500000275 and 10400001238 leave the open lists. | It is stricter for the first two, which are plain tests now. No test plays the third any longer. |
+| Seed 10900001066 may show two more symptoms. | **Looser.** Its author saw both at other timings of the earlier build. That was not checked again. |
+| Seed 10500100534 may show three more. | **Looser.** It excuses a rise that is not traced: tasks still wait at 7 timings of 52 against 1, and a doubt stays at 3 against 1. |
+| The test of a backlog on modems in `sleep.rs` expects another panic. | It is stricter: the backlog must now arrive in the end. |
