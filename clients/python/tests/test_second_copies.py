@@ -1,6 +1,8 @@
 """A node tells two copies of a program apart, and knows one that has moved or been upgraded."""
 
+import os
 import shutil
+import signal
 import subprocess
 
 from rig import eventually
@@ -52,8 +54,11 @@ def test_a_copy_of_a_running_programs_folder_is_refused(rig):
 
 def test_a_second_device_program_with_another_file_at_the_same_path_is_refused(rig):
     post, _ = rig.enrol().start(1), rig.start(2)
-    device(rig, "data")
+    first = device(rig, "data")
     run_a_task(post)
+    # A write to its file under the new name would end it.
+    first.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, first.pid, os.WSTOPPED)
     (rig.folder / "data").rename(rig.folder / "hidden")  # As from another container.
     assert b"another copy" in device(rig, "data", stderr=subprocess.PIPE).communicate(timeout=60)[1]
 
