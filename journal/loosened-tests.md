@@ -549,3 +549,18 @@ The second reader was the tester of the links' fixes, a model.
 | Seed 10900001066 may show two more symptoms. | **Looser.** Its author saw both at other timings of the earlier build. That was not checked again. |
 | Seed 10500100534 may show three more. | **Looser.** It excuses a rise that is not traced: tasks still wait at 7 timings of 52 against 1, and a doubt stays at 3 against 1. |
 | The test of a backlog on modems in `sleep.rs` expects another panic. | It is stricter: the backlog must now arrive in the end. |
+
+## Refusals under a duty cycle
+
+The second reader was a tester, a model that had not written fc1aaba9. Its `was_short_of_duty`, in `check/limits.rs`, is
+**wider than the product's rule needs.** Some excuse is needed, and this one covers only readings. It has not been narrowed.
+
+| the node refuses only if | the checker excuses it if |
+| --- | --- |
+| 240 bytes wait. | Anything waits, even one reading of 4 bytes. `but_not_behind_one_tiny_reading` is an expected failure. |
+| They need its savings and 20 s of earnings. | They need 10 s of the duty cycle, with 128 bytes added to each piece and no savings. At 10%, that is 1 s of airtime against as much as 17. |
+| They are on one disk. | They are undelivered, even if they have long had a second disk. |
+| A neighbour could take them, and every such link is rationed and has no standby. | Any rationed radio sent a byte in 120 s, even if the source is alone or has Wi-Fi. |
+
+It hides seed 8000090064. That fails on 70caa6a3, which has no such rule, and passes now although nothing mended it.
+It is narrower in one way: the node adds up the flows to all destinations, and the checker counts one.

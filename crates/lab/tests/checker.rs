@@ -552,6 +552,22 @@ fn or_while_others_wait_for_a_duty_cycle() {
     assert!(is_blamed(0.001, 102.0, 0));
 }
 
+/// A node lets 240 bytes wait under any duty cycle.
+#[test]
+#[should_panic = "the refusal is excused"]
+fn but_not_behind_one_tiny_reading() {
+    let is_blamed = |duty_cycle| {
+        let run = faultless().moved(50.0, Accepted, READING).with(|run| {
+            (run.workload.radios[0].rate_bps, run.workload.radios[0].duty_cycle) = (5470, duty_cycle);
+            run.workload.traffic.push(Traffic { at_s: 1.0, bytes: 4, ..run.workload.traffic[0] });
+            run.record.air.push(AirRow { start_s: 10, node: SENSOR, sent_bytes: 1, ..run.record.air[0] });
+        });
+        run.add(1.0, Accepted, 4).add(102.0, Delivered, 4).broken().contains(&"kept waiting by a source with room")
+    };
+    assert!(is_blamed(1.0));
+    assert!(is_blamed(0.01), "the refusal is excused");
+}
+
 #[test]
 fn a_duty_cycle_holds_for_every_hour_and_a_record_that_does_not_say_breaks_it() {
     let sending = |windows: &[(u32, f64)]| {
