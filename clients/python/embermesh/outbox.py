@@ -1,6 +1,7 @@
 """A sensor's queue on disk, from which each reading and alert is given to the node exactly once."""
 
 import atexit
+import json
 import logging
 import os
 import sqlite3
@@ -226,7 +227,8 @@ class Outbox:
 
 def _with_crc(to: Destination, class_: Class, body: bytes, lifetime_s: float, saved_at: str) -> tuple[object, ...]:
     """The values for `ADD_ONE`. A booking has a checksum of its own."""
-    crc = zlib.crc32(f"{to} {class_} {lifetime_s} {saved_at} ".encode() + body)
+    # JSON gives an enum's value, which is all that the file keeps of it.
+    crc = zlib.crc32(json.dumps([to, class_, lifetime_s, saved_at], default=repr).encode() + body)
     return to, class_, body, lifetime_s, saved_at, crc
 
 

@@ -141,6 +141,14 @@ def test_a_bad_page_at_the_end_of_a_long_reading_holds_up_nothing(rig, byte, has
     eventually(lambda: bodies(post) == [b"fire", b"sound"])
 
 
+def test_a_destination_that_is_an_enum_is_not_taken_for_damage(rig):
+    post, _ = rig.enrol().start(1), rig.start(2)
+    base = "import enum; base = enum.Enum('Post', {'BASE': 1}, type=int).BASE\n"
+    start(rig, [OUTBOX + base + "outbox.send('first', to=base), outbox.send('second', to=1), time.sleep(600)"])
+    eventually(lambda: b"second" in bodies(post))
+    assert bodies(post) == [b"first", b"second"]
+
+
 @pytest.mark.parametrize("damage", ["destination = 1", "class = 'alert'", "lifetime_s = 900", "saved_at = '[0, 0, 0]'"])
 def test_a_message_that_is_damaged_outside_its_body_is_not_sent(rig, damage):
     post, to = rig.enrol().start(1), 3 if "destination" in damage else 1
