@@ -202,11 +202,11 @@ impl Schedule {
         self.searched = now;
         let gone =
             self.sent.extract_if(|it, _| matches!(it, Subject::Alert(number) if picture.alerts.get(*number).is_none()));
-        gone.filter_map(|(_, sent)| sent.alert).for_each(|(id, stale)| self.retractions.add(id, stale));
-        // One that was raised anew keeps its marker, and so does a node's last that a full table has forgotten.
-        self.retractions.retain(now, |id| {
-            picture.alerts.number_of(id).is_none() && picture.alerts.ids_from(id.flow.source).next().is_some()
-        });
+        gone.filter(|(it, _)| matches!(it, Subject::Alert(number) if picture.alerts.was_withdrawn(*number)))
+            .filter_map(|(_, sent)| sent.alert)
+            .for_each(|(id, stale)| self.retractions.add(id, stale));
+        // One that was raised anew keeps its marker.
+        self.retractions.retain(now, |id| picture.alerts.number_of(id).is_none());
         let is_due = |subject| {
             Event::about(subject, picture).is_some_and(|event| {
                 let is_wanted = self.sent.get(&subject).is_none_or(|last| {
@@ -387,6 +387,21 @@ mod tests {
             events.filter(|xml| xml.contains("t-x-d-d")).inspect(|xml| assert!(xml.contains(&link))).count()
         });
         assert_eq!(deletions, [1, 0, 1, 0]);
+    }
+
+    #[test]
+    fn an_alert_that_a_full_table_has_forgotten_keeps_its_marker() {
+        let (mut picture, mut schedule) = fleet();
+        hear(&mut picture, 1, "alert", 0, 0, "fire");
+        (2..9).for_each(|t| _ = schedule.next(&picture, at(t)));
+        let first = picture.alerts.newest_first().next().unwrap().1.heard.clone();
+        for seq in 1..=crate::picture::alerts::MOST_ALERTS {
+            let id = MessageId { seq: seq as _, ..first.id };
+            picture.alerts.raise(Heard { id, ..first.clone() }, None, false, at(9));
+        }
+        assert_eq!(picture.alerts.number_of(&first.id), None);
+        schedule.search(&picture, at(10));
+        assert_eq!(schedule.retractions.next("f", at(10)), None);
     }
 
     #[test]

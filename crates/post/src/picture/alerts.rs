@@ -35,6 +35,8 @@ pub struct Alerts {
     by_node: BTreeMap<NodeId, BTreeSet<u64>>,
     /// Those that have made way for others, and whose facts must go too.
     pub forgotten: Vec<Print>,
+    /// The numbers of the latest that this start has withdrawn.
+    withdrawn: BTreeSet<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,7 +87,7 @@ impl Alerts {
         let mut by_node: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         numbers.iter().for_each(|(id, &number)| _ = by_node.entry(id.flow.source).or_default().insert(number));
         let last_number = table.last_key_value().map_or(0, |(&last, _)| last);
-        Ok(Self { table, last_number, numbers, prints, by_node, forgotten: Vec::new() })
+        Ok(Self { table, last_number, numbers, prints, by_node, forgotten: Vec::new(), withdrawn: BTreeSet::new() })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {

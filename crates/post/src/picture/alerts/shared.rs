@@ -88,7 +88,17 @@ impl Alerts {
     }
 
     pub fn withdraw(&mut self, print: Print) {
-        self.prints.get(&print).copied().and_then(|number| self.remove(number));
+        let Some(&number) = self.prints.get(&print) else { return };
+        self.remove(number);
+        if self.withdrawn.len() >= MOST_ALERTS {
+            self.withdrawn.pop_first();
+        }
+        self.withdrawn.insert(number);
+    }
+
+    /// One that a full table has forgotten is still true.
+    pub fn was_withdrawn(&self, number: u64) -> bool {
+        self.withdrawn.contains(&number)
     }
 
     /// Some post had it by then, so it is no news to one that is told of it later.
