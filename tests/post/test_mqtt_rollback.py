@@ -584,3 +584,61 @@ def test_an_overtaken_task_that_waited_for_the_broker_as_the_post_crashed_is_sen
     link.passes = lambda *_: True
     rig.restart(1)
     assert "refused" not in eventually(lambda: broker.replies("climb"))[0]
+
+
+RUNS_TWICE = pytest.mark.xfail(reason="an open bug: a copy knows only a task's first booking", raises=AssertionError)
+
+
+@pytest.mark.parametrize("is_overtaken", [False, pytest.param(True, marks=RUNS_TWICE)])
+def test_a_task_runs_once_though_its_post_is_restored_from_the_middle_of_its_batch(rig, broker, is_overtaken):
+    def copy_the_post_as_it_waits(sent, _):
+        saved = b"".join(it.read_bytes() for it in (rig.home(1) / "post").rglob("*") if it.is_file())
+        if b"/mark/" in sent and b"climb" in saved and not backup.exists():
+            rig.nodes[1].send_signal(signal.SIGSTOP)
+            os.waitpid(rig.nodes[1].pid, os.WUNTRACED)
+            shutil.copytree(rig.home(1), backup, ignore=shutil.ignore_patterns("*.sock"))
+            rig.nodes[1].send_signal(signal.SIGCONT)
+            if is_overtaken:
+                post.send(Outgoing(3, "local", "task"))
+        return True
+
+    link, backup = Link(broker), rig.folder / "backup"
+    rig.enrol_more("4,truck,,\n")
+    post, truck = broker.start_post(port=link.port), rig.start(4)
+    broker.await_subscription()
+    link.passes = copy_the_post_as_it_waits
+    broker.publish(task("climb"))
+    eventually(lambda: broker.replies("climb"))
+    link.passes = lambda *_: True
+    post.send(Outgoing(3, "land", "task"))
+    eventually(lambda: truck.status()["store_use"]["carried"] > 140 * (2 + is_overtaken))  # Each takes about 150.
+    rig.nodes[4].send_signal(signal.SIGSTOP)
+    rig.kill(1)
+    shutil.rmtree(rig.home(1))
+    shutil.copytree(backup, rig.home(1))
+    rig.restart(1).send(Outgoing(3, "met"))
+    drone = rig.start(3)
+    eventually(lambda: b"met" in [entry.body for entry in drone.read_inbox(None).items])
+    before = drone.read_inbox(None)
+    drone.read_inbox(before.next)
+    for node in 1, 3:
+        rig.kill(node)
+    settings = rig.home(3) / "node.toml"
+    settings.write_text(settings.read_text().replace(rig.radios[1], rig.radios[4]))
+    rig.restart(3)
+    rig.nodes[4].send_signal(signal.SIGCONT)
+    ran = [entry.body.decode() for entry in before.items] + run_until(drone, "land", before.next)
+    assert ran.count("climb") == 1
+
+
+def test_an_order_that_a_start_has_sent_is_not_refused_because_its_group_is_gone(rig, broker):
+    rig.start(1, "[post]").call("PUT", "/v1/post/groups/air", {"members": [3]})
+    rig.kill(1)
+    order = {"group": "air", "key": "climb", "lifetime_s": 600, "text": "climb"}
+    link = crash_while_it_waits_for_the_broker(rig, broker, order, first=task("first", to=2))
+    post = rig.restart(1)
+    post.call("DELETE", "/v1/post/groups/air")
+    link.is_up = True
+    cause = eventually(lambda: broker.replies("climb"))[0].get("refused", {}).get("cause")
+    post.send(Outgoing(3, "land", "task"))
+    assert cause in (None, "in_doubt") or run_until(rig.start(3), "land") == ["land"]

@@ -19,7 +19,8 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::submitting::{Attempt, by_member, group_key, member_key};
+pub(crate) use self::submitting::group_key;
+use self::submitting::{Attempt, by_member, member_key};
 use crate::Post;
 use crate::clock::Moment;
 use crate::picture::groups::{After, MOST_IN_ORDERS, MOST_MEMBERS, Order, TooManyOrders};

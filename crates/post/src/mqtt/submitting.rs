@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use embermesh_api::Submission;
 use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
@@ -13,6 +14,7 @@ use tokio::time::sleep;
 use super::fence::Pass;
 use super::inward::KEY_MEMORY;
 use crate::http::groups::{NewOrder, OrderView};
+use crate::orders::group_key;
 use crate::troubles::Part;
 use crate::{Post, once, without_byte_order_mark};
 
@@ -69,10 +71,20 @@ pub async fn submit(post: &Post, payload: &[u8], mut pass: Pass) -> Result<Value
                     // A member that was refused must not have its next try taken for a retry.
                     post.with(|picture, _| unused.iter().for_each(|key| picture.bookings.forget(key)));
                 }
-                return outcome;
+                return outcome.map_err(|refusal| doubt_about(post, payload).unwrap_or(refusal));
             }
         }
     }
+}
+
+/// A start sends [the booked tasks](super::ahead) of an order before it has the order, whose group may be gone by then.
+fn doubt_about(post: &Post, payload: &[u8]) -> Option<Problem> {
+    let key = Some(Heading::of(payload)).filter(|it| it.is_order() && it.booking.is_none())?.key?;
+    let may_have_been_sent = post.with(|picture, _| {
+        !picture.groups.orders.contains_key(&key) && picture.bookings.has_any_under(&group_key(&key, ""))
+    });
+    let why = "it can no longer be accepted, but its tasks may have been sent after a crash";
+    may_have_been_sent.then(|| Failure::new(StatusCode::CONFLICT, "in_doubt", why).into())
 }
 
 async fn send_message(post: &Post, payload: &[u8], pass: &Pass) -> Result<Value, Failure> {

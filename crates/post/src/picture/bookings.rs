@@ -29,6 +29,10 @@ impl Bookings {
         self.table.get(key).filter(|(_, until)| now < *until).map(|&(booking, _)| booking)
     }
 
+    pub fn has_any_under(&self, prefix: &str) -> bool {
+        self.table.range(prefix.to_owned()..).next().is_some_and(|(key, _)| key.starts_with(prefix))
+    }
+
     /// For a repeat that could not come sooner. Returns whether the key was in use at any time from `since`.
     pub fn renew(&mut self, key: &String, since: Moment, now: Moment) -> bool {
         let was_in_use = self.table.get(key).is_some_and(|&(_, until)| until > since);
