@@ -22,7 +22,7 @@ for name in "abcdefg":
     with open(name, "wb") as file:
         file.write(os.urandom(30_000))
     post.ask("group", "send", "2,3", "--file", name, "--key", name)
-    need(until(lambda: state(name) == "delivered", 60), "a file did not arrive")
+    need(until(lambda name=name: state(name) == "delivered", 60), "a file did not arrive")
     time.sleep(1)
 member.stop()
 shutil.copytree(member.data, "backup")
