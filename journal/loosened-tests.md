@@ -564,3 +564,14 @@ The second reader was a tester, a model that had not written fc1aaba9. Its `was_
 
 It hides seed 8000090064. That fails on 70caa6a3, which has no such rule, and passes now although nothing mended it.
 It is narrower in one way: the node adds up the flows to all destinations, and the checker counts one.
+
+## The bridge's booked tasks, TAK's deletions and the Python helpers
+
+The second reader was a model that had written none of these.
+
+| change | verdict |
+| --- | --- |
+| 9d979115 merges the tests of a task and an order that waited for the broker. | It is stricter: the same assertion, with a clean stop too, and the order must now pass. The kill comes a little later, once the post has asked the broker. |
+| 9d979115 adds an expected failure for an overtaken task. | The bug is older, and is listed. |
+| 55605fba makes the case of 600 readings a plain test. | It is stricter. |
+| b3fdbfe7, 2b766d40, ff6bb197 and bba98c35 | They only add tests. |
