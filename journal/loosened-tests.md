@@ -575,3 +575,17 @@ The second reader was a model that had written none of these.
 | 9d979115 adds an expected failure for an overtaken task. | The bug is older, and is listed. |
 | 55605fba makes the case of 600 readings a plain test. | It is stricter. |
 | b3fdbfe7, 2b766d40, ff6bb197 and bba98c35 | They only add tests. |
+
+## Waiting tasks that name their file
+
+The second reader was the tester of these fixes, a model.
+
+| change | verdict |
+| --- | --- |
+| `task-is-sent-after-its-file-was-cancelled.py` allows `overdue` beforehand. | It is as strict. Only that precondition differs, and it still fails if the task runs. |
+| `a_cancellation_outlasts_the_folder_that_made_it` first expects `Stopped`. | It is as strict. The task must still end `Expired` and never run. |
+| The console's test of held tasks starts the member. | Its assertions are the same. It no longer checks the words for a cancelled member that is absent. |
+| The test of an old folder beside a new disk demands one `skipped`. | It is as strict about a second run. It no longer shows that the post sends nothing, which the manual does not promise. |
+| `a_record_clears_a_member_...` presents its record after 20 s, and not 1 s. | The timing changed, but hides nothing: the test also passes with 1 s. |
+| The rotation test in `errands.rs` no longer repeats the order. | It is stricter there. It has dropped the check that nothing runs before the repeat, which is now wanted. |
+| Seed 1999500320 allows one symptom fewer, two seeds leave the list, and 1999701705 joins it. | The list is stricter for the old seeds. The known issues describe the new one, which I did not play on an older build. |
