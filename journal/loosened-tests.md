@@ -594,3 +594,12 @@ The second reader was the tester of these fixes, a model.
 
 **Looser, and not yet seen by a second reader.** `test_the_audit_is_prompt_on_modems`, an expected failure, now also allows "refused on a connected path". Seed 207 showed that once, for one reading, on fc1aaba9.
 That commit's admission under a duty cycle is the likely cause, but the refusal was not traced.
+
+## Rules and messages for any post
+
+The second reader was the tester of the posts' fixes, a model.
+
+| change | verdict |
+| --- | --- |
+| In eaad694f, the model of fires takes a reading without the field as cool. | It is as exact, with the same seeds and assertions, but it checks another promise. It is stricter about hidden fires, and **looser about repeated alerts**. An expected failure now covers the case that it gave up, [one fire with many alerts](bugs/one-fire-raises-an-alert-for-each-reading.md). |
+| The same commit makes two expected failures plain tests, and drops `Ok` from a test of CBOR. | The first two are stricter. The last only follows a signature. |
