@@ -13,5 +13,4 @@
 **Cost.** The second reading still raises an alert, which the third withdraws. Three evenly spaced fires would count as one, if the middle one had a single reading
 and every cool reading went to a post that was apart.
 
-**Still open.** A sensor that sends other readings in between, such as its battery's, also raised twelve. Going back would hide a second fire, which is worse. The pace could
-serve there too, but a spell would have to store which gaps had such readings. That was not tried. A sensor with no even pace also repeats its alert while a post is apart.
+**Still open.** A sensor with no even pace repeats its alert while a post is apart. One that sends other readings in between was [mended later](battery-reports-repeat-an-alert.md).

@@ -57,9 +57,14 @@ impl Picture {
                             let count = before.map_or(1, |before| before.count + u64::from(before.last != id));
                             self.rules.unread.insert(text.clone(), Unread { count, last: id, cause: cause.into() });
                         }
-                        // A sensor may say that all is well by leaving the field out, and another post tells only the
-                        // beginning of a text. A doubt must not hide the next fire.
-                        _ => matters = spells.note_clear(at),
+                        Ok(Some(_)) => matters = spells.note_clear(at),
+                        // Another post tells only the beginning of a text, so its word does not lengthen a run.
+                        _ => {
+                            if is_own {
+                                spells.note_in_run(id, reading.body.bytes);
+                            }
+                            matters = spells.note_silent(at);
+                        }
                     }
                 }
             }

@@ -1,7 +1,8 @@
 //! When one node was beyond one rule. Readings may be noted in any order, and give the same spells.
 //!
 //! A burst is readings that meet the rule, each within ten minutes of the next. A spell is one burst, or several with surely no
-//! other reading between them, as a sensor gives that reports every hour.
+//! other reading between them, as a sensor gives that reports every hour. Readings without the rule's field part two bursts, unless
+//! those keep an even pace.
 
 use std::time::Duration;
 
@@ -22,10 +23,37 @@ const MOST_KEPT: usize = 32;
 pub struct Spells {
     /// The oldest first.
     bursts: Vec<Burst>,
-    /// The first and last moments of clear readings, the oldest first. No gap between bursts fits unseen within one.
-    lulls: Vec<(Moment, Moment)>,
-    /// Consecutive readings that meet the rule, by the first and the number after the last.
+    /// Of readings that are clear of the rule.
+    lulls: Stretches,
+    /// Of readings without its field, which may mean that all is well, or be about something else.
+    #[serde(default)]
+    silences: Stretches,
+    /// Consecutive readings that meet the rule or lack its field, by the first and the number after the last.
     runs: Vec<(MessageId, u64)>,
+}
+
+/// The first and last moments of some readings, the oldest first. No gap between bursts fits unseen within one.
+#[derive(Default, Serialize, Deserialize)]
+struct Stretches(Vec<(Moment, Moment)>);
+
+impl Stretches {
+    fn note(&mut self, at: Moment) {
+        self.0.insert(self.0.partition_point(|stretch| stretch.0 <= at), (at, at));
+        self.0.dedup_by(|next, stretch| {
+            let is_near = next.0.since(stretch.1) <= CLEAR_FOR;
+            if is_near {
+                stretch.1 = stretch.1.max(next.1);
+            }
+            is_near
+        });
+        if self.0.len() > MOST_KEPT {
+            self.0[0].1 = self.0.remove(1).1;
+        }
+    }
+
+    fn any_between(&self, from: Moment, to: Moment) -> bool {
+        self.0.iter().any(|stretch| stretch.0 < to && from < stretch.1)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -61,7 +89,7 @@ impl Spells {
         self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert });
     }
 
-    /// Notes a reading that meets the rule, and whose number shows which readings came before and after it.
+    /// Notes a reading that is not clear, and whose number shows which readings came before and after it.
     pub fn note_in_run(&mut self, id: MessageId, bytes: u64) {
         let (mut first, mut end) = (id, id.seq.saturating_add(pieces_in(bytes as _)));
         self.runs.retain(|&(its_first, its_end)| {
@@ -77,17 +105,17 @@ impl Spells {
 
     /// Returns whether it lies before a burst's beginning.
     pub fn note_clear(&mut self, at: Moment) -> bool {
-        self.lulls.insert(self.lulls.partition_point(|lull| lull.0 <= at), (at, at));
-        self.lulls.dedup_by(|next, lull| {
-            let is_near = next.0.since(lull.1) <= CLEAR_FOR;
-            if is_near {
-                lull.1 = lull.1.max(next.1);
-            }
-            is_near
-        });
-        if self.lulls.len() > MOST_KEPT {
-            self.lulls[0].1 = self.lulls.remove(1).1;
-        }
+        self.lulls.note(at);
+        self.part_at(at)
+    }
+
+    /// Notes a reading without the field. Returns whether it lies before a burst's beginning.
+    pub fn note_silent(&mut self, at: Moment) -> bool {
+        self.silences.note(at);
+        self.part_at(at)
+    }
+
+    fn part_at(&mut self, at: Moment) -> bool {
         let next = self.bursts.partition_point(|burst| burst.first.0 <= at);
         if (1..self.bursts.len()).contains(&next) && self.bursts[next - 1].last.0 < at {
             self.bursts[next].continues = false;
@@ -110,13 +138,10 @@ impl Spells {
         });
         for next in 1..self.bursts.len() {
             // Each post's readings have their own numbers, which show no gap for those sent to another.
-            let (at, id) = self.bursts[next].first;
-            let is_none_elsewhere = id.flow.is_for_any_post()
-                || reach.were_all_joined_since(at)
-                || self.keeps_pace(next - 1)
-                || self.keeps_pace(next);
-            self.bursts[next].continues |=
-                is_none_elsewhere && self.is_unbroken(self.bursts[next - 1].last, self.bursts[next].first);
+            let (from, to) = (self.bursts[next - 1].last, self.bursts[next].first);
+            let is_none_elsewhere = to.1.flow.is_for_any_post() || reach.were_all_joined_since(to.0);
+            let is_none_between = is_none_elsewhere && self.is_unbroken(from, to) && !self.is_silent(from, to);
+            self.bursts[next].continues |= is_none_between || self.keeps_pace(next - 1) || self.keeps_pace(next);
         }
         let mut due = Vec::new();
         for spell in self.bursts.chunk_by_mut(|_, next| next.continues) {
@@ -145,9 +170,12 @@ impl Spells {
         let has_both = |&(first, end): &(MessageId, u64)| {
             [one, other].iter().all(|id| id.flow == first.flow && (first.seq..end).contains(&id.seq))
         };
-        to.since(from) <= LONGEST_GAP
-            && self.runs.iter().any(has_both)
-            && !self.lulls.iter().any(|lull| lull.0 < to && from < lull.1)
+        to.since(from) <= LONGEST_GAP && self.runs.iter().any(has_both) && !self.lulls.any_between(from, to)
+    }
+
+    /// A run does not show a reading without the field, so one of the very same moment counts too.
+    fn is_silent(&self, (from, _): (Moment, MessageId), (to, _): (Moment, MessageId)) -> bool {
+        self.silences.any_between(Moment(from.0.saturating_sub(1)), Moment(to.0.saturating_add(1)))
     }
 
     /// A backlog may come in either direction, and needs the bursts beside its present reading.

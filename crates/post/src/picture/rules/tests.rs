@@ -56,6 +56,23 @@ fn a_peak_in_a_backlog_raises_an_alert_though_the_node_is_cool_by_now() {
     );
 }
 
+/// The first and last minutes of each fire, by the manual's words, from the readings in their true order.
+fn fires_in(readings: &[(u64, &str)]) -> Vec<(u64, u64)> {
+    let hot = Vec::from_iter(readings.iter().filter(|it| !matches!(it.1, "t=20" | "battery=5")).map(|it| it.0));
+    let has = |body, from, to| readings.iter().any(|it| it.1 == body && (from..to).contains(&it.0));
+    let may_last = |from, to| to - from <= 90 && !has("t=20", from, to);
+    let is_paced = |three: &&[u64]| {
+        let (one, other) = (three[1] - three[0], three[2] - three[1]);
+        one.min(other) > 10 && 10 * one.abs_diff(other) <= one && three.windows(2).all(|it| may_last(it[0], it[1]))
+    };
+    let is_one_fire = |&from: &u64, &to: &u64| {
+        to - from <= 10
+            || (may_last(from, to) && !has("battery=5", from, to))
+            || hot.windows(3).filter(is_paced).any(|three| three.contains(&from) && three.contains(&to))
+    };
+    hot.chunk_by(is_one_fire).map(|fire| (fire[0], fire[fire.len() - 1])).collect()
+}
+
 #[test]
 fn every_fire_has_one_alert_at_every_post_whatever_the_order_of_arrival() {
     for seed in 0..1500 {
@@ -65,19 +82,14 @@ fn every_fire_has_one_alert_at_every_post_whatever_the_order_of_arrival() {
             dice.fill(&mut bytes);
             usize::from(u16::from_le_bytes(bytes)) % bound
         };
-        // The fires are found by the manual's words, from the readings in their true order.
-        let (mut readings, mut fires, mut minute, mut was_clear) = (Vec::new(), Vec::<(u64, u64)>::new(), 0, false);
+        let (mut readings, mut in_order, mut minute) = (Vec::new(), Vec::new(), 0);
         for seq in 0..30 {
             minute += [1, 4, 9, 11, 45][below(5)];
             let body = ["t=70", "t=80", "t=90", "t=20", "battery=5"][below(5)];
-            match (body, fires.last_mut()) {
-                ("t=20" | "battery=5", _) => {}
-                (_, Some(fire)) if minute - fire.1 <= if was_clear { 10 } else { 90 } => fire.1 = minute,
-                _ => fires.push((minute, minute)),
-            }
-            was_clear = matches!(body, "t=20" | "battery=5");
+            in_order.push((minute, body));
             (0..=below(2)).for_each(|_| readings.insert(below(readings.len() + 1), (seq, minute, body)));
         }
+        let fires = fires_in(&in_order);
         // One post has all the readings, or both have, or each has some.
         let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
         for &(seq, minute, body) in &readings {
@@ -217,13 +229,21 @@ fn so_has_one_within_the_hour() {
 }
 
 #[test]
-#[should_panic(expected = "an open bug")]
 fn a_slow_sensor_that_also_reports_its_battery_raises_one_alert_for_one_fire() {
     let mut picture = post(1, &[]);
     for seq in 0..12 {
         hear(&mut picture, seq, seq as u64 * 8, ["t=95", "battery=80"][seq % 2]);
     }
-    assert_eq!(minutes_of_alerts(&picture), [0], "an open bug");
+    assert_eq!(minutes_of_alerts(&picture), [0]);
+}
+
+#[test]
+fn but_fires_at_an_even_pace_have_an_alert_each_if_they_last_or_a_cool_reading_parts_them() {
+    for (cycle, alerts) in [(["t=95", "t=96", "ok", "ok"], [0, 32, 64]), (["t=95", "ok", "t=20", "ok"], [0, 32, 64])] {
+        let mut picture = post(1, &[]);
+        (0..12).for_each(|seq| hear(&mut picture, seq, seq as u64 * 8, cycle[seq % 4]));
+        assert_eq!(minutes_of_alerts(&picture), alerts);
+    }
 }
 
 #[test]
