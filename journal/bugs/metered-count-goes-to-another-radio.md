@@ -7,7 +7,7 @@ Adding a radio whose name sorts first gave the spent one a new allowance. 0.5.0 
 
 **Fix.** The note holds a hash of the radio's name, in the same field. A note of 0.5.0 is matched by place once, and is written again under the name with the next datagram or the next chores.
 
-**Test.** `test_a_count_stays_with_its_radio_when_another_is_removed_or_added`, on real processes, since simulated radios have no names. Both its cases failed before.
+**Test.** `test_a_count_stays_with_its_radio_when_it_is_renamed_or_another_is_removed_or_added`, on real processes, since simulated radios have no names. Both its cases failed before.
 
-**Cost.** A radio that is renamed begins a new allowance. Giving an orphaned count to a radio that has none would keep it, but a radio that replaces another looks the same, and would be silent for a day.
+**Cost.** A radio that was renamed began a new allowance, [until that was mended too](renamed-radio-starts-afresh.md).
 An operator who changes the radios in the very start that upgrades the node still meets the bug.

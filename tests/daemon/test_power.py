@@ -25,11 +25,14 @@ def test_the_setting_and_the_application_say_whether_a_sensor_saves_power(rig):
         post.save_power()
 
 
-@pytest.mark.parametrize("later", [["sat"], ["bgan", "cell", "sat"]])
-def test_a_count_stays_with_its_radio_when_another_is_removed_or_added(rig, later):
+@pytest.mark.parametrize("later", [["sat"], ["bgan", "cell", "sat"], ["lte", "sat"], ["sat", "wwan"]])
+def test_a_count_stays_with_its_radio_when_it_is_renamed_or_another_is_removed_or_added(rig, later):
+    names_of_the_used = ("cell", "lte", "wwan")
+
     def start_with(names):
         radio = "rate_bps = 2000000\nmtu = 1400\nbind = '127.0.0.1:0'\nmetered = true\nbytes_a_day = 1_000_000\n"
-        peers = {name: rig.radios[1] if name == "cell" else f"127.0.0.1:{nobody.getsockname()[1]}" for name in names}
+        nowhere = f"127.0.0.1:{nobody.getsockname()[1]}"
+        peers = {name: rig.radios[1] if name in names_of_the_used else nowhere for name in names}
         settings = "".join(f"[radios.{name}]\n{radio}peers = ['{peer}']\n" for name, peer in peers.items())
         (rig.home(3) / "node.toml").write_text(settings)
         return rig.restart(3)
@@ -42,7 +45,7 @@ def test_a_count_stays_with_its_radio_when_another_is_removed_or_added(rig, late
         rig.kill(3)
         radios = start_with(later).status()["radios"]
     is_used = {radio["name"]: radio["allowance"]["left_bytes"] < 700_000 for radio in radios}
-    assert is_used == {name: name == "cell" for name in later}
+    assert is_used == {name: name in names_of_the_used for name in later}
 
 
 def test_an_allowance_holds_through_a_kill(rig):

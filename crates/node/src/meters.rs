@@ -21,7 +21,7 @@ const HEADER_BYTES: u64 = 28;
 /// Accounts from this one on are made from names.
 const FIRST_NAMED: u64 = 1 << 32;
 
-/// The most that a radio has carried in one day.
+/// The most that a radio has carried in one day. One of no bytes says only that the radio is not new.
 #[derive(Clone, Debug)]
 pub struct MeterNote {
     /// Whose count it is. Store 4 has the radio's place among those with an allowance, as has a radio with no name.
@@ -45,6 +45,10 @@ struct Day {
 }
 
 impl Day {
+    fn resume(saved: MeterNote) -> Option<Self> {
+        (saved.bytes > 0).then_some(Self { used_bytes: saved.bytes, saved })
+    }
+
     fn age(&self, clock: &Clock) -> Duration {
         clock.least_age(self.saved.began)
     }
@@ -90,6 +94,8 @@ impl Meter {
 pub struct Meters {
     /// Those with an allowance come first.
     meters: Vec<Meter>,
+    /// During recovery, the counts of radios that are no longer in the settings.
+    orphans: Vec<MeterNote>,
     has_news: bool,
 }
 
@@ -104,17 +110,39 @@ impl Meters {
             day: None,
             slot: NoteSlot::default(),
         });
-        Self { meters: meters.collect(), has_news: false }
+        Self { meters: meters.collect(), orphans: Vec::new(), has_news: false }
     }
 
     pub fn recover(&mut self, saved: MeterNote, slot: NoteSlot, vault: &mut Vault) {
         let owner = (0..).zip(&mut self.meters).find(|(place, it)| [*place, it.account].contains(&saved.account));
-        match owner.map(|(_, meter)| meter).filter(|meter| meter.tariff.bytes_a_day.is_some()) {
-            Some(meter) if meter.day.as_ref().is_none_or(|day| day.saved.began.at <= saved.began.at) => {
-                meter.day = Some(Day { used_bytes: saved.bytes, saved });
+        match owner.map(|(_, meter)| meter) {
+            Some(meter)
+                if meter.tariff.bytes_a_day.is_some()
+                    && meter.day.as_ref().is_none_or(|day| day.saved.began.at <= saved.began.at) =>
+            {
+                meter.day = Day::resume(saved);
                 vault.erase(std::mem::replace(&mut meter.slot, slot));
             }
-            _ => vault.erase(slot),
+            owner => {
+                self.orphans.extend(owner.is_none().then_some(saved));
+                vault.erase(slot);
+            }
+        }
+    }
+
+    /// A radio that appears as another goes may be the same one renamed, so it takes over that count, or the highest of several.
+    pub fn finish_recovery(&mut self, clock: &Clock, vault: &mut Vault) {
+        let orphans = std::mem::take(&mut self.orphans).into_iter();
+        let inherited = orphans.filter(|it| clock.least_age(it.began) < DAY).max_by_key(|it| it.bytes);
+        let is_new =
+            |it: &&mut Meter| it.account >= FIRST_NAMED && it.tariff.bytes_a_day.is_some() && !it.slot.is_written();
+        for meter in self.meters.iter_mut().filter(is_new) {
+            let unused = || MeterNote { account: 0, began: clock.stamp(Age::default()), bytes: 0 };
+            let note = MeterNote { account: meter.account, ..inherited.clone().unwrap_or_else(unused) };
+            if let Ok(permit) = vault.permit_to_note(0) {
+                meter.slot = vault.write_note(&permit, &note);
+            }
+            meter.day = Day::resume(note);
         }
     }
 

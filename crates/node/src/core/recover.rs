@@ -300,6 +300,7 @@ impl Core {
         }
         core.parts.outbox.note_past(is_owned || has_lost);
         core.registrar().finish_recovering_decrees();
+        core.common.meters.finish_recovery(&core.common.clock, &mut core.common.vault);
         core.write_missing_outlines();
         notices.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
         core.common.vault.sync();
