@@ -550,6 +550,8 @@ The second reader was the tester of the links' fixes, a model.
 | Seed 10500100534 may show three more. | **Looser.** It excuses a rise that is not traced: tasks still wait at 7 timings of 52 against 1, and a doubt stays at 3 against 1. |
 | The test of a backlog on modems in `sleep.rs` expects another panic. | It is stricter: the backlog must now arrive in the end. |
 
+**Put back since.** `lora.rs` names the timings that miss the half hour, as an expected failure, and they must recover within 45 minutes. Every other timing must pass. Seed 10500100534 allows its first three symptoms again.
+
 ## Refusals under a duty cycle
 
 The second reader was a tester, a model that had not written fc1aaba9. Its `was_short_of_duty`, in `check/limits.rs`, is
@@ -564,6 +566,9 @@ The second reader was a tester, a model that had not written fc1aaba9. Its `was_
 
 It hides seed 8000090064. That fails on 70caa6a3, which has no such rule, and passes now although nothing mended it.
 It is narrower in one way: the node adds up the flows to all destinations, and the checker counts one.
+
+**Put back.** The excuse is deleted, so `limits.rs` is what it was before fc1aaba9. Four seeds that it hid are now listed as open bugs: 8000090064, 5000000456, 8000000008 and 8000000176.
+The last two pass on 70caa6a3, so they are the price of the rule.
 
 ## The bridge's booked tasks, TAK's deletions and the Python helpers
 
@@ -593,7 +598,7 @@ The second reader was the tester of these fixes, a model.
 ## A refusal in the audit on LoRa
 
 **Looser, and not yet seen by a second reader.** `test_the_audit_is_prompt_on_modems`, an expected failure, now also allows "refused on a connected path". Seed 207 showed that once, for one reading, on fc1aaba9.
-That commit's admission under a duty cycle is the likely cause, but the refusal was not traced.
+That commit's admission under a duty cycle was [the cause](bugs/rationed-sensor-refuses-what-fits.md). It is mended, and **the test is put back.**
 
 ## Rules and messages for any post
 

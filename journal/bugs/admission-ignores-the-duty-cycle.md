@@ -11,7 +11,7 @@ So a flow with nothing waiting is never refused, nor is a task, alert or file. A
 
 **Tests.** In `custody/full_air.rs`, the longest wait over five timings fell from 122 s to 35 s at 10%, and from 872 s to 140 s at 1%. Five loads that fit see no refusal.
 
-**Cost.** The overloaded pair delivers as much as before. The checker had to allow these refusals. That also excuses seed 8000090064, whose source sends for about 15% of the time at a duty cycle of 10%.
+**Cost.** The overloaded pair delivers as much as before. The rule also [refused readings that fit](rationed-sensor-refuses-what-fits.md), and the checker was given an excuse for it, which is gone again.
 
 **What failed.** The first version refused beside a metered radio that stood by. It also refused behind two readings of 4 bytes, in seed 10000000212.
 

@@ -536,36 +536,16 @@ fn a_reading_may_be_refused_only_while_others_wait_for_the_air() {
 }
 
 #[test]
-fn or_while_others_wait_for_a_duty_cycle() {
-    let is_blamed = |duty_cycle, delivered_s, sent_bytes| {
-        let run = faultless().moved(50.0, Accepted, READING).with(|run| {
-            run.workload.radios[0].duty_cycle = duty_cycle;
-            run.workload.traffic.push(Traffic { at_s: 1.0, bytes: 3000, ..run.workload.traffic[0] });
-            run.record.air.push(AirRow { start_s: 10, node: SENSOR, sent_bytes, ..run.record.air[0] });
-        });
-        let broken = run.add(1.0, Accepted, 4).add(delivered_s, Delivered, 4).broken();
-        broken.contains(&"kept waiting by a source with room")
-    };
-    assert!(!is_blamed(0.001, 102.0, 100));
-    assert!(is_blamed(0.1, 102.0, 100));
-    assert!(is_blamed(0.001, 30.0, 100));
-    assert!(is_blamed(0.001, 102.0, 0));
-}
-
-/// A node lets 240 bytes wait under any duty cycle.
-#[test]
-#[should_panic = "the refusal is excused"]
-fn but_not_behind_one_tiny_reading() {
-    let is_blamed = |duty_cycle| {
+fn but_a_duty_cycle_alone_excuses_no_refusal() {
+    for (duty_cycle, bytes) in [(0.1, 4), (0.01, 4), (0.01, 3000)] {
         let run = faultless().moved(50.0, Accepted, READING).with(|run| {
             (run.workload.radios[0].rate_bps, run.workload.radios[0].duty_cycle) = (5470, duty_cycle);
-            run.workload.traffic.push(Traffic { at_s: 1.0, bytes: 4, ..run.workload.traffic[0] });
-            run.record.air.push(AirRow { start_s: 10, node: SENSOR, sent_bytes: 1, ..run.record.air[0] });
+            run.workload.traffic.push(Traffic { at_s: 1.0, bytes, ..run.workload.traffic[0] });
+            run.record.air.push(AirRow { start_s: 10, node: SENSOR, sent_bytes: 100, ..run.record.air[0] });
         });
-        run.add(1.0, Accepted, 4).add(102.0, Delivered, 4).broken().contains(&"kept waiting by a source with room")
-    };
-    assert!(is_blamed(1.0));
-    assert!(is_blamed(0.01), "the refusal is excused");
+        let broken = run.add(1.0, Accepted, 4).add(102.0, Delivered, 4).broken();
+        assert!(broken.contains(&"kept waiting by a source with room"), "{bytes} B at {duty_cycle}");
+    }
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! A valley of 24 sensors on one LoRa channel recovers from each fault, and ends quiet with everything delivered.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_lab::check::Promise;
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Script, Summary};
 use embermesh_workload::{Contact, Fault, FaultKind, Radio, Traffic, Workload};
+use rayon::prelude::*;
 
 const POST: NodeId = NodeId(13);
 /// It is a corner's only way to the post in two hops.
@@ -159,23 +160,30 @@ fn readings_are_on_time_again_soon_after_a_start_a_power_cut_or_a_dead_relay() {
 }
 
 const TIMINGS: u64 = 16;
+/// An open bug: a relay that has taken too much of the backlog passes it on only as fast as its duty cycle allows.
+const SLOW_TIMINGS: [u64; 6] = [0, 7, 12, 13, 14, 15];
 
-/// The timings at which the valley is still late half an hour after its post is back.
-static SLOW_RETURNS: LazyLock<Vec<String>> = LazyLock::new(|| {
-    let workloads = (0..TIMINGS).map(|timing| Workload { seed: absent_post().seed + timing, ..absent_post() });
-    workloads.filter_map(|workload| recovery(workload, BACK_S + 1800.0).err()).collect()
-});
-
-#[test]
-fn and_at_most_timings_soon_after_the_post_is_back() {
-    assert!(2 * (SLOW_RETURNS.len() as u64) < TIMINGS, "{:?}", *SLOW_RETURNS);
+/// Those of the `timings` at which the valley is still late so long after its post is back.
+fn slow_returns(timings: impl Iterator<Item = u64>, within_s: f64) -> Vec<(u64, String)> {
+    let workload = |timing| Workload { seed: absent_post().seed + timing, ..absent_post() };
+    let failure = |timing| Some((timing, recovery(workload(timing), BACK_S + within_s).err()?));
+    Vec::from_iter(timings).into_par_iter().filter_map(failure).collect()
 }
 
-/// A relay that has taken too much of the backlog passes it on only as fast as its duty cycle allows.
+#[test]
+fn and_within_half_an_hour_after_the_post_is_back() {
+    assert_eq!(slow_returns((0..TIMINGS).filter(|timing| !SLOW_TIMINGS.contains(timing)), 1800.0), []);
+}
+
+#[test]
+fn or_at_the_slow_timings_within_45_minutes() {
+    assert_eq!(slow_returns(SLOW_TIMINGS.into_iter(), 2700.0), []);
+}
+
 #[test]
 #[should_panic(expected = "it recovers too slowly")]
-fn and_at_every_timing_soon_after_the_post_is_back() {
-    assert!(SLOW_RETURNS.is_empty(), "it recovers too slowly: {:?}", *SLOW_RETURNS);
+fn the_slow_timings_too_recover_within_half_an_hour() {
+    assert_eq!(slow_returns(SLOW_TIMINGS.into_iter(), 1800.0), [], "it recovers too slowly");
 }
 
 #[test]

@@ -72,7 +72,11 @@ pub struct Ration {
 
 impl Ration {
     pub fn airtime_in(self, span: Duration) -> Duration {
-        Duration::from_secs_f32(self.saved_s) + span.mul_f32(self.share)
+        Duration::from_secs_f32(self.saved_s) + self.earned_in(span)
+    }
+
+    pub fn earned_in(self, span: Duration) -> Duration {
+        span.mul_f32(self.share)
     }
 }
 

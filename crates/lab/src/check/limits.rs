@@ -10,7 +10,6 @@ use embermesh_workload::Message;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::topology::sending_s;
 use super::{Case, Findings, Promise, SLACK_S};
 use crate::Msg;
 
@@ -20,8 +19,6 @@ const PATIENCE_S: f64 = 30.0;
 const WAITING_BYTES: u64 = 4 << 10;
 /// A source refuses readings for long only while its channel is in use for this much of the time.
 const LEAST_BUSY: f64 = 0.25;
-/// The slowest radio earns a frame within this.
-const SAVED_UP_WITHIN_S: f64 = 120.0;
 /// The rest of a store's cap is for compacting its log.
 const RECORDS_PERCENT: u64 = 80;
 /// What a store keeps for the notes that let it recover: a part of its records, and a fixed amount.
@@ -109,22 +106,7 @@ fn waited_for_air(case: &Case, flows: &Flows, busy: &BusyWindows, story: &Story,
     let flow = flows.get(&flow_of(case, story)).filter(|_| story.sent.kind == Class::Reading);
     let is_waiting = |one: &&Story| one.life.accepted_s <= limit_s && one.life.delivered_s > limit_s - SLACK_S;
     let waiting = flow.into_iter().flatten().filter(is_waiting);
-    let waiting_bytes: u64 = waiting.map(|one| stored_bytes(one.sent.bytes)).sum();
-    was_busy && waiting_bytes >= WAITING_BYTES
-        || waiting_bytes > 0 && was_short_of_duty(case, story, waiting_bytes, limit_s)
-}
-
-/// Whether a radio of its source was sending, and needed over 10 s to earn the airtime for this reading and those that waited.
-fn was_short_of_duty(case: &Case, story: &Story, waiting_bytes: u64, limit_s: f64) -> bool {
-    let (source, bytes) = (story.sent.from, waiting_bytes + stored_bytes(story.sent.bytes));
-    let recent = limit_s - SAVED_UP_WITHIN_S..limit_s;
-    let mut rows = case.record.air.iter().filter(|row| row.node == source && recent.contains(&row.start_s.into()));
-    rows.any(|row| {
-        let radio = &case.script.workload.radios[row.radio as usize];
-        radio.duty_cycle < 1.0
-            && row.sent_bytes > 0
-            && sending_s(radio, bytes, 0.0) > radio.duty_cycle * PATIENCE_S / 3.0
-    })
+    was_busy && waiting.map(|one| stored_bytes(one.sent.bytes)).sum::<u64>() >= WAITING_BYTES
 }
 
 /// For each message that was never accepted: from when its source could take it only by dropping one that it had to keep.

@@ -2,7 +2,8 @@
 //!
 //! At first only a radio's rate says how fast that is, so what waits may need no more than 20 s of the best radio. A link can
 //! carry far less than that, so once some have had time to leave, the rate at which they did counts too. Under a duty cycle, what
-//! waits may need no more than the radio has saved and will earn in those 20 s.
+//! waits may need no more than the radio has saved and will earn in those 20 s, unless the readings come so slowly that they are
+//! not what uses it up.
 //!
 //! Only a shortage of air is a reason to refuse, since waiting would mend nothing else. So a source that is alone, or whose
 //! neighbours are full or deaf, goes on accepting, and what it accepted while alone is never held against it.
@@ -33,6 +34,14 @@ const QUEUED_KB: u64 = 4;
 const LEAST_WAITING_BYTES: u64 = 4 << 10;
 /// Under a duty cycle only so much may, which shares one frame.
 const LEAST_RATIONED_BYTES: u64 = 240;
+/// Readings fit a duty cycle if their bytes need no more than this part of what it earns. Heads and talk take the rest.
+const FITTING_PART: f32 = 0.4;
+/// They may run ahead of that by the first of these, as a batch does. What they run ahead beyond the second is forgiven.
+const FITTING_LEAD: Duration = MINUTE;
+const LONGEST_LEAD: Duration = Duration::from_secs(300);
+const MINUTE: Duration = Duration::from_secs(60);
+/// About so much of a reading's record is shared with others on air, or is never sent.
+const DISK_ONLY_BYTES: u16 = 44;
 /// What waits is slight if it needs less than this of a node's share of its radio.
 const SLIGHT_AIRTIME: Duration = Duration::from_millis(500);
 /// Beyond that, what waits should leave in this time. The rest of the 30 s is for the rate to fall.
@@ -50,7 +59,11 @@ const FRESH_BYTES: u64 = 6 << 10;
 const FRESH_WINDOW: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub struct Exposures(BTreeMap<FlowId, Exposure>);
+pub struct Exposures {
+    flows: BTreeMap<FlowId, Exposure>,
+    /// When [`FITTING_PART`] of a duty cycle will have earned the airtime for all the readings so far.
+    earned_at: Instant,
+}
 
 /// One flow's readings that were accepted beside a neighbour, and are still on one disk.
 #[derive(Debug, Default)]
@@ -99,12 +112,12 @@ impl Exposure {
 impl Exposures {
     /// A reading stops waiting for good once it has had a second disk, or has had nobody to go to.
     pub fn review_exposure(&mut self, id: FlowId, io: &Io) {
-        if self.0.get(&id).is_none_or(|exposure| exposure.waiting.is_empty()) {
+        if self.flows.get(&id).is_none_or(|exposure| exposure.waiting.is_empty()) {
             return;
         }
         let (now, is_alone) = (io.now(), takers(id, io).next().is_none());
         let on_one_disk = io.flows.get(&id).map(|flow| flow.on_one_disk().union(flow.embargoed()));
-        self.0.entry(id).and_modify(|exposure| {
+        self.flows.entry(id).and_modify(|exposure| {
             exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
             if is_alone {
                 (exposure.waiting, exposure.long_form_adds) = Default::default();
@@ -114,7 +127,7 @@ impl Exposures {
 
     pub(super) fn check_air(&mut self, id: FlowId, io: &Io) -> Result<(), Refusal> {
         self.review_exposure(id, io);
-        let Some((flow, exposure)) = io.flows.get(&id).zip(self.0.get(&id)) else { return Ok(()) };
+        let Some((flow, exposure)) = io.flows.get(&id).zip(self.flows.get(&id)) else { return Ok(()) };
         let (now, Exposure { waiting, clear_at, .. }) = (io.now(), exposure);
         let Some(oldest) = flow.among(waiting).next() else { return Ok(()) };
         if flow.bytes_of(waiting) >= LEAST_RATIONED_BYTES && self.exceeds_every_ration(id, oldest, io) {
@@ -143,7 +156,25 @@ impl Exposures {
         // A neighbour that lets a reading be late beside full savings is deaf.
         let airtime =
             |one: &Neighbour| Some(one.ration.filter(|it| !(it.is_unspent && is_late()))?.airtime_in(LATE_AFTER));
-        takers(id, io).all(|one| one.ration.is_some()) && self.fills_every_radio(id, oldest.bytes.into(), airtime, io)
+        self.outruns_the_ration(io.now())
+            && takers(id, io).all(|one| one.ration.is_some())
+            && self.fills_every_radio(id, oldest.bytes.into(), airtime, io)
+    }
+
+    /// Whether readings have lately come faster than a duty cycle carries them. If not, something else has taken the airtime,
+    /// such as a file or a restart. That can last for an hour, and to refuse so long would only stop the sensor.
+    fn outruns_the_ration(&self, now: Instant) -> bool {
+        self.earned_at > now + FITTING_LEAD
+    }
+
+    fn charge_ration(&mut self, id: FlowId, bytes: u64, io: &Io) {
+        let earning = |one: &Neighbour| {
+            let bytes_a_minute = most_bytes_in(one, one.ration?.earned_in(MINUTE).mul_f32(FITTING_PART));
+            Some(MINUTE.mul_f64(bytes as f64 / bytes_a_minute.max(1) as f64))
+        };
+        if let Some(span) = takers(id, io).map(earning).min().flatten() {
+            self.earned_at = (self.earned_at.max(io.now()) + span).min(io.now() + LONGEST_LEAD);
+        }
     }
 
     /// Whether what waits, with so many more `bytes`, would need all the `airtime` that there is for each of the flow's takers.
@@ -156,16 +187,14 @@ impl Exposures {
         io: &Io,
     ) -> bool {
         let mut long_form_adds = 0;
-        for (id, exposure) in self.0.iter().filter(|(_, exposure)| !exposure.waiting.is_empty()) {
+        for (id, exposure) in self.flows.iter().filter(|(_, exposure)| !exposure.waiting.is_empty()) {
             bytes += io.flows.get(id).map_or(0, |flow| flow.bytes_of(&exposure.waiting));
             long_form_adds += exposure.long_form_adds;
         }
         let is_filled = |one: &Neighbour| {
             let Some(span) = airtime(one) else { return false };
             let is_old = one.last_hello.as_ref().is_some_and(|hello| !hello.traits.is_after_0_4());
-            // A link's price is no such bound, since an untried one's is raised.
-            let most_bytes = one.spare_air.most_bytes_in(span).unwrap_or_else(|| one.bytes_in(span));
-            bytes + u64::from(is_old) * long_form_adds >= most_bytes
+            bytes + u64::from(is_old) * long_form_adds >= most_bytes_in(one, span)
         };
         takers(id, io).next().is_some() && takers(id, io).all(is_filled)
     }
@@ -174,7 +203,7 @@ impl Exposures {
     fn is_falling_behind(&mut self, id: FlowId, waited: Duration, io: &Io) -> bool {
         let now = io.now();
         // A source that is starved of the channel finds its radio idle, so it also goes by its own refusals.
-        let is_metered = self.0.get(&id).is_some_and(|exposure| exposure.is_metered(now));
+        let is_metered = self.flows.get(&id).is_some_and(|exposure| exposure.is_metered(now));
         let is_short_of_air = |one: &Neighbour| {
             let is_taking = one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
             one.contenders > 0 || (is_taking && (is_metered || one.spare_air.was_full_lately()))
@@ -187,7 +216,7 @@ impl Exposures {
         let is_near = takers(id, io).map(distance).min().unwrap_or_default() <= NEAR_ROUND_TRIP;
         // With no route, each reading waits for its mirror on purpose.
         let pause = if io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
-        let Some(exposure) = self.0.get_mut(&id) else { return false };
+        let Some(exposure) = self.flows.get_mut(&id) else { return false };
         // While none has left, it may be waiting for its turn among its neighbours, until they must be taken for deaf.
         let awaits_turn = waited < LATE_AFTER && io.mesh.neighbours().nth(1).is_some();
         // One of several on a full channel is itself seldom busy. So on a near link it is enough that they leave too slowly.
@@ -217,8 +246,10 @@ impl Exposures {
             exposure.clear_at = io.clock.now() + 2 * airtime;
         }
         let held = pieces.clone().filter_map(|seq| io.flows.get(&id)?.get(seq));
-        exposure.long_form_adds += held.map(|held| io.vault.long_form_adds(held)).sum::<u64>();
+        exposure.long_form_adds += held.clone().map(|held| io.vault.long_form_adds(held)).sum::<u64>();
+        let bytes = held.map(|held| u64::from(held.bytes.saturating_sub(DISK_ONLY_BYTES))).sum();
         exposure.waiting.insert(pieces);
+        self.charge_ration(id, bytes, io);
     }
 
     /// Counts a piece against its flow's allowance of fresh bytes. Returns whether it may go ahead of any backlog.
@@ -232,8 +263,13 @@ impl Exposures {
 
     /// A retry of an earlier start's reading is not new.
     fn of_new_readings(&mut self, id: FlowId, io: &Io) -> Option<&mut Exposure> {
-        ((id.class, id.epoch) == (Class::Reading, io.epoch)).then(|| self.0.entry(id).or_default())
+        ((id.class, id.epoch) == (Class::Reading, io.epoch)).then(|| self.flows.entry(id).or_default())
     }
+}
+
+/// A link's price is no such bound, since an untried one's is raised.
+fn most_bytes_in(neighbour: &Neighbour, airtime: Duration) -> u64 {
+    neighbour.spare_air.most_bytes_in(airtime).unwrap_or_else(|| neighbour.bytes_in(airtime))
 }
 
 fn is_slight_for(neighbour: &Neighbour, bytes: u64) -> bool {

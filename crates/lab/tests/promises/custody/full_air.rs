@@ -151,6 +151,19 @@ fn readings_that_fit_a_duty_cycle_are_never_refused() {
     }
 }
 
+#[test]
+fn nor_are_they_while_a_file_takes_the_airtime() {
+    for (duty_cycle, bytes, every_s) in [(0.1, 60, 7.0), (0.1, 300, 30.0), (0.01, 40, 40.0)] {
+        let (mesh, dice) = (&mut rationed_pair(duty_cycle, 0), &mut SmallRng::seed_from_u64(0));
+        let file = Vec::from_iter((0..100_000).map(|_| dice.random()));
+        mesh.send(2, 1, Class::Bulk, &file, DAY_S).unwrap();
+        for round in 0..100 {
+            assert!(offer_noise(mesh, bytes, dice).is_some(), "{duty_cycle}, {bytes} B: round {round}");
+            mesh.run_for(every_s);
+        }
+    }
+}
+
 /// Some timings are still late, which is the open bug `file-shares-the-air-with-its-relay`.
 #[test]
 fn a_relay_on_a_modem_takes_a_file_whole_before_it_passes_any_on() {

@@ -178,6 +178,13 @@ fn an_idle_source_on_lora_replaces_a_burnt_next_hop_in_about_two_minutes() {
     assert!(survives_two_fires(HOP, SOURCE, 150.0), "the reading is lost");
 }
 
+/// An open bug: the survivor probes only after 50 s of silence, and then waits for the other to come back.
+#[test]
+#[should_panic(expected = "the reading is lost")]
+fn a_reading_on_lora_outlives_two_fires_that_are_a_minute_apart() {
+    assert!(survives_two_fires(HOP, SOURCE, 60.0) && survives_two_fires(SOURCE, HOP, 60.0), "the reading is lost");
+}
+
 /// A reading that its next hop has taken, after so many `earlier` ones, and that the post has no room for. The bystander hears only the `survivor`.
 fn stuck_at_the_next_hop(survivor: u32, earlier: usize) -> (Harness, MessageId) {
     let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE), (survivor, BYSTANDER), (POST, 5)], POST);
