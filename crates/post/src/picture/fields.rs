@@ -13,6 +13,8 @@ use super::nodes::with_bare_words_as_null;
 /// Of one reading. To parse it can take some thirty times as much memory.
 pub const MOST_READ_BYTES: usize = 2 << 20;
 const MOST_NAME_BYTES: usize = 64;
+/// Stands before a name that lies within a list in CBOR, where the post reads no number.
+const IN_A_LIST: &str = "[].";
 
 pub type Fields = Vec<(String, f64)>;
 
@@ -58,7 +60,8 @@ impl Contents {
                 > numbers.filter(|(name, _)| name.rsplit('.').next() == Some(leaf)).count()
         } else if self.text.starts_with('\u{fffd}') && !self.text.contains(&format!("{word}=")) {
             // In CBOR, the byte before a name is a letter, so `t` cannot be told from the end of `lat`.
-            self.fields.iter().any(|(name, number)| name == field && number.is_none())
+            let is_in_a_list = |name: &str| name.starts_with(IN_A_LIST) && name.rsplit('.').next() == Some(leaf);
+            self.fields.iter().any(|(name, number)| number.is_none() && (name == field || is_in_a_list(name)))
         } else {
             // The reading is in a form that the post reads, so the word counts only where it stands as a name.
             let ends_in_it = |name: &str| {
@@ -124,8 +127,9 @@ fn written_in(body: &[u8]) -> Written {
         }
     } else if let Some(0xa0..=0xbf) = body.first() {
         let mut rest = body;
-        while let Ok(Value::Object(object)) = ciborium::from_reader(&mut rest).map(numbers_in) {
-            object.into_iter().for_each(|(name, value)| add(name, value, &mut fields));
+        // A line break between two samples is a number in CBOR.
+        while let Ok(item) = ciborium::from_reader(&mut rest) {
+            add_cbor("", item, &mut fields);
         }
     } else {
         for word in with_thousands_joined(&text).split(|c: char| c.is_whitespace() || ";&\0".contains(c)) {
@@ -164,7 +168,10 @@ fn is_fraction(part: &str) -> bool {
 /// A comma after a whole number may begin its fraction, part its thousands, or end it.
 fn number_in(text: &str) -> Option<Meanings> {
     let parse = |text: &str| text.parse().ok().filter(|number: &f64| number.is_finite());
-    let Some((first, rest)) = text.trim().split_once(',') else { return parse(text.trim()).map(|number| [number; 2]) };
+    // What follows a bar is another sample, and no unit.
+    let Some((first, rest)) = text.trim().split_once(',').filter(|_| !text.contains('|')) else {
+        return parse(text.trim()).map(|number| [number; 2]);
+    };
     let unsigned = first.trim_start_matches(['+', '-']);
     if let Some(scientific) = parse(&format!("{first}.{rest}")).filter(|_| rest.find(['e', 'E']) > Some(0)) {
         return Some([scientific, if unsigned.len() == 1 { scientific } else { parse(first)? }]);
@@ -191,17 +198,26 @@ fn number_in(text: &str) -> Option<Meanings> {
     Some([decimal, if digits.len() == 1 && unit_at.is_none() { decimal } else { parse(first)? }])
 }
 
-/// Leaves out what JSON cannot hold, such as bytes, tagged values and keys that are not text.
-fn numbers_in(cbor: Cbor) -> Value {
-    match cbor {
+/// Leaves out bytes, tagged values and keys that are not text. An item that is within no other has an empty `name`.
+fn add_cbor(name: &str, cbor: Cbor, fields: &mut Written) {
+    let value = match cbor {
+        _ if name.len() > MOST_NAME_BYTES => return,
+        Cbor::Map(all) => {
+            let dot = if name.is_empty() || name == IN_A_LIST { "" } else { "." };
+            let named = all.into_iter().filter_map(|(part, it)| Some((part.into_text().ok()?, it)));
+            return named.for_each(|(part, it)| add_cbor(&format!("{name}{dot}{part}"), it, fields));
+        }
+        Cbor::Array(all) => {
+            all.into_iter().filter(|it| it.is_map() || it.is_array()).for_each(|it| add_cbor(IN_A_LIST, it, fields));
+            Value::Null
+        }
+        _ if name.starts_with(IN_A_LIST) => Value::Null,
         Cbor::Integer(number) => (i128::from(number) as f64).into(),
         Cbor::Float(number) => number.into(),
         Cbor::Text(text) => text.into(),
-        Cbor::Map(all) => {
-            all.into_iter().filter_map(|(name, it)| Some((name.into_text().ok()?, numbers_in(it)))).collect()
-        }
         _ => Value::Null,
-    }
+    };
+    add(name.into(), value, fields);
 }
 
 impl Excerpt {

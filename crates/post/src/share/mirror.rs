@@ -253,7 +253,11 @@ impl Picture {
                 self.show(&Key::Acknowledgement(print), now);
                 self.judge(&alert, Evidence::Alert, None, now);
             }
-            (&Key::Alert(print), Value::Removed) => self.alerts.withdraw(print),
+            (&Key::Alert(print), Value::Removed) => match self.alerts.number_if_acknowledged(print) {
+                // The other post had not heard of that, and takes the alert back in.
+                Some(number) => self.publish_alert(number, now),
+                None => self.alerts.withdraw(print),
+            },
             (&Key::Acknowledgement(print), Value::Acknowledgement(by)) => {
                 self.alerts.adopt_acknowledgement(print, by.clone());
                 self.alerts.note_seen_by(print, at);

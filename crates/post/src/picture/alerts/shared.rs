@@ -87,6 +87,10 @@ impl Alerts {
         }
     }
 
+    pub fn number_if_acknowledged(&self, print: Print) -> Option<u64> {
+        self.prints.get(&print).copied().filter(|number| self.table[number].acknowledged)
+    }
+
     pub fn withdraw(&mut self, print: Print) {
         let Some(&number) = self.prints.get(&print) else { return };
         self.remove(number);

@@ -199,6 +199,7 @@ fn a_unit_or_an_exponent_does_not_cut_a_number_off_at_its_comma() {
         ("t=60,8/rh=20", 0, true),
         ("t=60,8|rh=20", 1, false),
         ("t=20|21|95", 0, true),
+        ("t=20,5|21,5|95,5", 0, true),
         ("t=20.125,1013", 0, false),
         ("t=60,8.", 1, false),
         ("t=1.250,500", 0, true),
@@ -283,6 +284,33 @@ fn so_is_one_in_cbor_or_beyond_what_the_post_reads() {
     assert_eq!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)), Ok(Some(20.0)));
     let cbor = b"\xa2\x61t\x14\x61n\x19\x61\x74";
     assert_eq!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)), Ok(Some(20.0)));
+}
+
+#[test]
+fn no_later_sample_in_cbor_is_passed_over() {
+    let rule: Rule = "t > 60".parse().unwrap();
+    let value_in = |cbor: &[u8]| rule.value_in(&Contents::of(cbor, cbor.len() as u64));
+    assert_eq!(value_in(b"\xa1\x61t\x14\n\xa1\x61t\x18\x5f\n"), Ok(Some(95.0)), "one on each line");
+    assert_eq!(value_in(b"\xa2\x61t\x18\x5f\x61t\x14"), Ok(Some(95.0)), "a repeated name");
+    assert!(value_in(b"\xa2\x61t\x14\x63all\x81\xa1\x61t\x18\x5f").is_err(), "in a list");
+    assert_eq!(value_in(b"\xa2\x61t\x14\x63all\x81\xa1\x63bat\x18\x5f"), Ok(Some(20.0)), "another name in a list");
+}
+
+#[test]
+fn a_second_alert_that_was_acknowledged_while_the_posts_were_apart_stays_on_record() {
+    for is_first_to_ask in [true, false] {
+        let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
+        hear(&mut one, 0, 1, "t=70");
+        hear(&mut other, 1, 2, "t=71");
+        other.alerts.acknowledge(u64::MAX, None, &Acknowledger { post: NodeId(3), name: None });
+        for _ in 0..3 {
+            if is_first_to_ask { one.exchange_with(&mut other, NOW) } else { other.exchange_with(&mut one, NOW) }
+        }
+        for picture in [&one, &other] {
+            let acknowledged = picture.alerts.newest_first().filter(|(_, alert)| alert.acknowledged);
+            assert_eq!(Vec::from_iter(acknowledged.map(|(_, alert)| alert.heard.id.seq)), [1]);
+        }
+    }
 }
 
 #[test]
