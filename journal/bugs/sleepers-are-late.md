@@ -17,6 +17,4 @@ how they stand. No fix was tried, and none of these cases loses a message.
 a search is summoned only when a flow is planned, and nothing plans a flow that merely waits. A first test passed because
 it sent a new task after the link had come.
 
-**A group's file** was in no list. In seed 10031000055, 50 kB have not crossed three hops of 50 kbit/s after 12 minutes. The
-last sensor got two parts of twelve, four minutes apart, and both by casts. From reading, casts heed nobody's hours and are no
-errand, so most go to a sleeper. The fix to try is to make `Contact::suits_casts` false for a sleeper, since lanes keep it awake.
+**A group's file** was in no list, and has [its own account](groups-file-crawls-among-sleepers.md).

@@ -191,6 +191,7 @@ impl Link {
             Place::Ip(place) => self.ip.sent_cast(place, out.len()),
             Place::Modem(place) => {
                 self.modems[place].sent_cast(out.len());
+                self.rota.attend_casts(now);
                 self.casts.handle_sent_on_modem(radio, self.modem_airtime(place, out.len()), now);
             }
         }
@@ -234,6 +235,7 @@ impl Link {
     pub fn expect_casts(&mut self, radio: usize, turns: CastingTurns) {
         if let Place::Modem(place) = self.places[radio] {
             self.modems[place].expect_casts(turns);
+            self.rota.attend_casts(self.now);
         }
     }
 

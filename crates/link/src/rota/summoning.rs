@@ -50,6 +50,12 @@ impl Rota {
         self.summon_near(now);
     }
 
+    /// Stays awake for the next cast. The last has told the caster and its customers alike, so no summons need take the air.
+    pub fn attend_casts(&mut self, now: Instant) {
+        let until = now + self.window() * SUMMONS_WINDOWS;
+        self.sleeper.iter_mut().for_each(|sleeper| sleeper.keep_company_until(until));
+    }
+
     /// Has the mesh look for another, which has a post of its own and so does not look by itself.
     pub fn summon_search(&mut self, now: Instant) {
         if self.is_kept() && self.may_search_at <= now {
