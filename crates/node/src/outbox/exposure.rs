@@ -32,8 +32,8 @@ const NEAR_ROUND_TRIP: Duration = Duration::from_millis(400);
 const QUEUED_KB: u64 = 4;
 /// So much may wait however slow the air is, so that a sensor's usual readings ride out another's storm.
 const LEAST_WAITING_BYTES: u64 = 4 << 10;
-/// Under a duty cycle only so much may, which shares one frame.
-const LEAST_RATIONED_BYTES: u64 = 240;
+/// Under a duty cycle only so much may, which shares one frame with its heads and a seal.
+const LEAST_RATIONED_BYTES: u64 = 120;
 /// Readings fit a duty cycle if their bytes need no more than this part of what it earns. Heads and talk take the rest.
 const FITTING_PART: f32 = 0.4;
 /// They may run ahead of that by the first of these, as a batch does. What they run ahead beyond the second is forgiven.
@@ -130,7 +130,8 @@ impl Exposures {
         let Some((flow, exposure)) = io.flows.get(&id).zip(self.flows.get(&id)) else { return Ok(()) };
         let (now, Exposure { waiting, clear_at, .. }) = (io.now(), exposure);
         let Some(oldest) = flow.among(waiting).next() else { return Ok(()) };
-        if flow.bytes_of(waiting) >= LEAST_RATIONED_BYTES && self.exceeds_every_ration(id, oldest, io) {
+        let air_bytes = flow.bytes_of(waiting).saturating_sub(waiting.count() * u64::from(DISK_ONLY_BYTES));
+        if air_bytes >= LEAST_RATIONED_BYTES && self.exceeds_every_ration(id, oldest, io) {
             return Err(Refusal::RateLimited);
         }
         if flow.bytes_of(waiting) < LEAST_WAITING_BYTES {
