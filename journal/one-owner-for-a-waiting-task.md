@@ -54,4 +54,7 @@ Of 5,000 unused drills with files, from seed 1999500000, four fail:
 - In 1999500987, the post refuses the task after dozens of starts that each last a second. It has probably lost track of its disk's starts.
 - In 1999504657, a restored post's retry of a plain task runs after a newer one, which the guarantees name as a limit.
 
+Seed 1999711113 has no file, and is older than these changes. A plain order of 5 s expires unsent, the whole post is lost, and the operator repeats the order under its bookings. It runs.
+No node and no booking has a trace of the report, so this is the same as a retry whose first try never reached the node, which must run. The manual says to stop retrying after a final report.
+
 The first two entries have since been taken up: see [expired too soon](bugs/cancelled-held-task-is-shown-expired-too-soon.md) and [many starts](bugs/task-refused-after-a-file-that-took-many-starts.md).

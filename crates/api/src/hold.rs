@@ -10,10 +10,12 @@ use embermesh_bundle::{MessageId, NodeId, wire_enum};
 pub struct Hold {
     pub key: String,
     pub body: Vec<u8>,
-    /// What is left of it. A node that knows the key goes by its own clock.
+    /// The most that is left of it. A node that knows the key goes by its own clock.
     pub lifetime: Duration,
     /// Unless the order is new, how long ago it was given.
     pub age: Option<Duration>,
+    /// The Unix time at which the lifetime ends, as the node last gave it. It times the task on a disk that has lost it.
+    pub ends_ms: Option<i64>,
     pub members: BTreeMap<NodeId, HeldFor>,
 }
 

@@ -186,6 +186,8 @@ pub enum Reply {
         members: BTreeMap<NodeId, Stage>,
         /// The task's lifetime is over by every clock, though perhaps not for sure.
         is_overdue: bool,
+        /// For the next [`Hold`], unless the node cannot tell.
+        ends_ms: Option<i64>,
     },
     /// The key of each held task, with whether it has news, or something still to send.
     Holds(BTreeMap<String, bool>),

@@ -244,6 +244,8 @@ pub struct Clock {
     needs_saving: bool,
     save_due_at: Instant,
     neighbour_time: Option<NeighbourTime>,
+    /// The last that was heard from a neighbour that vouches for it.
+    vouched_time: Option<TimeReport>,
     /// The wall clock less steady time: at the start, and since its last jump.
     first_wall_ms: i64,
     last_wall_ms: i64,
@@ -311,6 +313,7 @@ impl Clock {
             needs_saving: true,
             save_due_at: now.mono + SAVES_APART,
             neighbour_time: None,
+            vouched_time: None,
             first_wall_ms: wall_ms,
             last_wall_ms: wall_ms,
             jumped_at: None,
@@ -385,6 +388,7 @@ impl Clock {
             self.read_stopwatch(Reading { owner: Some(from), run: said.run, shown_ms: monotonic_ms, at, late_ms });
         let said = TimeReport { unix_ms: said.unix_ms.saturating_sub_unsigned(at), ..said };
         let heard = NeighbourTime { said, timekeeping, tolerance_ms: TOLERANCE_MS + late_ms };
+        self.vouched_time = Some(said).filter(|_| heard.vouches()).or(self.vouched_time);
         if timekeeping != Timekeeping::Lost || !self.is_guessing() || !self.has_heard_a_voucher() {
             self.neighbour_time = Some(heard);
         }
@@ -644,6 +648,17 @@ impl Clock {
     /// The likeliest Unix time. It does not follow a jump of the wall clock.
     pub fn likely_date_ms(&self) -> i64 {
         self.report_time().unix_ms
+    }
+
+    /// The Unix time, once a neighbour has vouched for it. Of two battery clocks that differ, the later one counts.
+    pub fn vouched_date_ms(&self) -> Option<i64> {
+        let own = self.report_time();
+        if own.is_confirmed {
+            return Some(own.unix_ms);
+        }
+        let heard = self.vouched_time?;
+        let date_ms = heard.unix_ms.saturating_add_unsigned(self.steady_ms());
+        Some(if self.has_battery && !heard.is_confirmed { date_ms.max(own.unix_ms) } else { date_ms })
     }
 
     /// How long until every clock that this node has heard says that a lifetime is over.

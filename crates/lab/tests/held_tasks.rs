@@ -18,6 +18,8 @@ struct Rollout {
     mesh: Harness,
     file: MessageId,
     lifetime: Duration,
+    /// All that the folder learns.
+    ends_ms: Option<i64>,
 }
 
 impl Rollout {
@@ -26,16 +28,20 @@ impl Rollout {
         mesh.connect(1, 3);
         mesh.run_for(30.0);
         let file = mesh.send(1, 2, Class::Bulk, b"image", DAY_S as f64).unwrap();
-        let mut rollout = Self { mesh, file, lifetime: Duration::from_secs(lifetime_s) };
+        let mut rollout = Self { mesh, file, lifetime: Duration::from_secs(lifetime_s), ends_ms: None };
         assert_eq!(rollout.run_for(5), Stage::Waits);
         rollout
     }
 
     fn tell(&mut self, stage: Stage) -> Stage {
         let members = [(NodeId(2), HeldFor { file: Some(self.file), stage })].into();
-        let hold = Hold { key: "go".into(), body: b"install".into(), lifetime: self.lifetime, age: None, members };
+        let Self { lifetime, ends_ms, .. } = *self;
+        let hold = Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, ends_ms, members };
         match self.mesh.call(1, Request::Hold(Box::new(hold))) {
-            Reply::Held { members, .. } => members[&NodeId(2)],
+            Reply::Held { members, ends_ms, .. } => {
+                self.ends_ms = ends_ms.or(self.ends_ms);
+                members[&NodeId(2)]
+            }
             other => panic!("{other:?}"),
         }
     }
@@ -58,11 +64,11 @@ impl Rollout {
     /// Node 2 has had the file and `more` after it, and no task has been ordered yet.
     fn with_file_delivered(more: usize) -> Self {
         let mut mesh = Harness::new(&[Post, Sensor, Truck]);
-        mesh.connect(1, 2);
+        [2, 3].into_iter().for_each(|node| mesh.connect(1, node));
         mesh.run_for(30.0);
         mesh.act(2, [Snapshot(0)]);
         let file = send_files(&mut mesh, 1 + more);
-        Self { mesh, file, lifetime: Duration::from_secs(DAY_S) }
+        Self { mesh, file, lifetime: Duration::from_secs(DAY_S), ends_ms: None }
     }
 
     /// Node 2 loses its disk, and its application presents a record.
@@ -83,7 +89,7 @@ impl Rollout {
 fn send_files(mesh: &mut Harness, count: usize) -> MessageId {
     let before = mesh.delivered(2).len();
     for number in 0..count {
-        let group = Group::new([NodeId(2)], Class::Bulk, Duration::from_secs(DAY_S));
+        let group = Group::new([NodeId(2), NodeId(3)], Class::Bulk, Duration::from_secs(DAY_S));
         mesh.call(1, Request::SubmitGroup { group, body: vec![number as u8; 9000] });
         mesh.run_for(30.0);
     }
@@ -119,7 +125,7 @@ fn it_is_sent_although_its_issuer_has_lost_all_trace_of_the_file() {
         is_read_first.then(|| mesh.act(2, [StartApplication]));
         mesh.run_for(60.0);
         mesh.act(1, [Kill, loss, Start]);
-        let mut rollout = Rollout { mesh, file, lifetime: Duration::from_secs(DAY_S) };
+        let mut rollout = Rollout { mesh, file, lifetime: Duration::from_secs(DAY_S), ends_ms: None };
         if !is_read_first {
             assert_eq!(rollout.run_for(600), Stage::Waits);
             rollout.mesh.act(2, [StartApplication]);
@@ -373,14 +379,21 @@ fn it_runs_on_a_member_whose_disk_is_newer_than_the_order_and_older_than_its_fil
         ([(NodeId(2), HeldFor { file: None, stage: Stage::Waits })].into(), Duration::from_secs(DAY_S));
     mesh.call(
         1,
-        Request::Hold(Box::new(Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, members })),
+        Request::Hold(Box::new(Hold {
+            key: "go".into(),
+            body: b"install".into(),
+            lifetime,
+            age: None,
+            ends_ms: None,
+            members,
+        })),
     );
     mesh.run_for(60.0);
     mesh.act(2, [Kill, Erase, Start]);
     mesh.act(1, [Kill, Start]);
     mesh.run_for(60.0);
     let file = mesh.send(1, 2, Class::Bulk, b"image", DAY_S as f64).unwrap();
-    let mut rollout = Rollout { mesh, file, lifetime };
+    let mut rollout = Rollout { mesh, file, lifetime, ends_ms: None };
     rollout.meet();
     assert_eq!(rollout.runs(), 1);
 }
@@ -414,7 +427,103 @@ fn one_that_a_power_cut_has_outlasted_holds_up_no_later_one() {
     [1, 3].into_iter().for_each(|node| rollout.mesh.act(node, [Start]));
     rollout.meet();
     let members = [(NodeId(2), HeldFor { file: Some(rollout.file), stage: Stage::Due })].into();
-    let hold = Hold { key: "next".into(), body: b"reboot".into(), lifetime: rollout.lifetime, age: None, members };
+    let hold = Hold {
+        key: "next".into(),
+        body: b"reboot".into(),
+        lifetime: rollout.lifetime,
+        age: None,
+        ends_ms: None,
+        members,
+    };
     rollout.mesh.call(1, Request::Hold(Box::new(hold)));
     assert_eq!((rollout.run_for(30), rollout.runs()), (Stage::Expired, 1));
+}
+
+#[test]
+fn it_does_not_run_again_if_a_restored_post_is_given_the_order_after_its_lifetime() {
+    let mut rollout = Rollout::with_file_delivered(0);
+    rollout.lifetime = Duration::from_secs(60);
+    rollout.mesh.act(1, [Snapshot(1)]);
+    rollout.tell(Stage::Due);
+    rollout.run_for(600);
+    rollout.mesh.act(1, [Kill, Restore(1), Start]);
+    rollout.mesh.run_for(30.0);
+    rollout.ends_ms = None;
+    rollout.tell(Stage::Due);
+    let again = rollout.run_for(30).task().unwrap();
+    assert_eq!((rollout.mesh.outcomes(again), rollout.runs()), (vec![Outcome::InDoubt], 1));
+}
+
+#[test]
+fn nor_does_it_in_the_drill_that_showed_that() {
+    assert!(Case::from_seed(FIRST_ROLLOUT + 701_705, Default::default()).play().unwrap().summary.kept());
+}
+
+#[test]
+fn but_it_runs_then_if_it_had_expired_unread() {
+    let mut rollout = Rollout::with_file_delivered(0);
+    rollout.lifetime = Duration::from_secs(60);
+    rollout.mesh.act(1, [Snapshot(1)]);
+    rollout.mesh.act(2, [StopApplication]);
+    rollout.tell(Stage::Due);
+    rollout.run_for(600);
+    rollout.mesh.act(2, [StartApplication]);
+    rollout.mesh.act(1, [Kill, Restore(1), Start]);
+    rollout.mesh.run_for(30.0);
+    rollout.ends_ms = None;
+    rollout.tell(Stage::Due);
+    let again = rollout.run_for(30).task().unwrap();
+    assert_eq!((rollout.mesh.outcomes(again), rollout.runs()), (vec![Outcome::Delivered], 1));
+}
+
+#[test]
+fn it_runs_on_a_member_that_is_restored_from_a_copy_with_its_file_and_many_later_ones() {
+    for more in [4, 6, 80] {
+        let mut rollout = Rollout::with_file_delivered(more);
+        rollout.mesh.act(2, [Snapshot(1), Kill, Start]);
+        send_files(&mut rollout.mesh, 1);
+        rollout.mesh.act(2, [Kill, Restore(1), Start]);
+        rollout.mesh.run_for(60.0);
+        send_files(&mut rollout.mesh, 5);
+        rollout.tell(Stage::Due);
+        rollout.run_for(60);
+        assert_eq!(rollout.runs(), 1, "{more}");
+    }
+}
+
+#[test]
+fn it_expires_there_if_its_file_is_newer_than_the_copy() {
+    let mut rollout = Rollout::with_file_delivered(6);
+    rollout.mesh.act(2, [Snapshot(1), Kill, Start]);
+    rollout.file = send_files(&mut rollout.mesh, 1);
+    rollout.mesh.act(2, [Kill, Restore(1), Start]);
+    rollout.mesh.run_for(60.0);
+    send_files(&mut rollout.mesh, 6);
+    rollout.tell(Stage::Due);
+    let task = rollout.run_for(60).task().unwrap();
+    assert_eq!((rollout.mesh.outcomes(task), rollout.runs()), (vec![Outcome::Expired], 0));
+}
+
+#[test]
+fn a_new_disk_neither_lengthens_nor_shortens_its_life() {
+    let day_s = DAY_S as f64;
+    for (off_s, offset_s, runs) in
+        [(1200.0, -1200.0, 0), (1200.0, 0.0, 0), (60.0, -60.0, 1), (60.0, day_s, 1), (60.0, -day_s, 1)]
+    {
+        for restarts in [false, true] {
+            let mut rollout = Rollout::with_file_delivered(0);
+            rollout.lifetime = Duration::from_secs(900);
+            rollout.tell(Stage::Due);
+            rollout.mesh.act(1, [Kill]);
+            [2, 3].into_iter().for_each(|node| rollout.mesh.cut(1, node));
+            rollout.mesh.run_for(off_s);
+            rollout.mesh.act(1, [Erase, SetClock { offset_s }, Start]);
+            rollout.tell(Stage::Due);
+            assert_eq!(rollout.run_for(10), Stage::Due);
+            restarts.then(|| rollout.mesh.act(1, [Kill, Start]));
+            rollout.meet();
+            let ends_unsent = rollout.run_for(1000) == Stage::Expired;
+            assert_eq!((rollout.runs(), ends_unsent), (runs, runs == 0), "{off_s} {offset_s} {restarts}");
+        }
+    }
 }

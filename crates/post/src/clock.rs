@@ -1,5 +1,6 @@
 //! The post's time, which a jammed GPS cannot move.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -67,6 +68,8 @@ struct State {
     unsure_before: Option<Moment>,
     /// The time off before this start that became known too late to be counted.
     left_out: Duration,
+    /// From when to when the wall clock alone has timed its absence, because the node had lost the bookmark.
+    guessed: Range<Moment>,
     /// News has been dated before the time off was known, and [`Clock::take_gap`] has yet to say so.
     has_gap: bool,
     saved: Table<(), Anchor>,
@@ -99,6 +102,7 @@ impl Clock {
             phase: Phase::Unread,
             unsure_before,
             left_out: Duration::ZERO,
+            guessed: floor..floor,
             has_gap: false,
             saved,
             wall_lead_ms: 0,
@@ -168,6 +172,12 @@ impl Clock {
         }
     }
 
+    /// How much of the time that the clock shows since `then` may never have passed.
+    pub fn guessed_since(&self, then: Moment) -> Duration {
+        let Range { start, end } = self.state().guessed;
+        end.since(start.max(then))
+    }
+
     /// Another post has told of what happened before `moment`, and may have left out time for which it was off.
     pub fn doubt_before(&self, moment: Option<Moment>) {
         let State { unsure_before, former, saved, .. } = &mut *self.state();
@@ -203,6 +213,7 @@ impl State {
         }
         if phase == Phase::Unread {
             self.unsure_before = Some(self.at(mono));
+            self.guessed.end = if passed.is_none() { shown } else { self.floor };
         }
         let is_sure = passed.is_some_and(|passed| passed.is_sure);
         self.left_out = due.since(self.at(mono));

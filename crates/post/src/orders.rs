@@ -101,9 +101,17 @@ pub trait Desk {
     fn left_out_since(&self, _: Moment) -> Option<Duration> {
         Some(Duration::ZERO)
     }
+    /// As [`crate::clock::Clock::guessed_since`].
+    fn guessed_since(&self, _: Moment) -> Duration {
+        Duration::ZERO
+    }
 }
 
 impl Desk for Post {
+    fn guessed_since(&self, then: Moment) -> Duration {
+        self.clock.guessed_since(then)
+    }
+
     fn left_out_since(&self, then: Moment) -> Option<Duration> {
         self.clock.left_out_since(then)
     }
@@ -258,7 +266,10 @@ pub async fn send(
         return Ok(held::square(desk, &key, &held::list(desk).await?, |_| false).await??);
     } else if contents.after.is_some() {
         let taken = held::exchange(desk, &key, true, |_| false).await?;
-        return Ok(taken.inspect_err(|_| desk.with(|picture, _| drop(picture.groups.orders.remove(&key))))?);
+        taken.inspect_err(|_| desk.with(|picture, _| drop(picture.groups.orders.remove(&key))))?;
+        // Its end date must outlast the node's disk. The task is held whatever this says.
+        let _ = desk.save().await;
+        return Ok(());
     }
     recall::send_lost_files(contents.attempt(desk, &key), bookings.unwrap_or_default()).await?;
     if unsent.is_empty() {
@@ -363,6 +374,7 @@ fn plan<D>(
         after: contents.after.clone().map(|order| After {
             order,
             until,
+            ends_ms: None,
             task: Base64(contents.body.clone()),
             unsure: BTreeSet::new(),
             not_yet_expired: BTreeMap::new(),

@@ -58,6 +58,11 @@ impl Tally {
         self.known_to_source().contains(seq) && later.count() >= RANGES_KEPT_BELOW_THE_FLOOR
     }
 
+    /// Whether one more delivery can make it forget an earlier one.
+    pub fn may_outgrow(&self) -> bool {
+        self.delivered.iter().len() >= RANGES_KEPT_BELOW_THE_FLOOR
+    }
+
     pub fn tells_more_than(&self, other: &Self) -> bool {
         !self.closed().without(&other.closed()).is_empty() || !self.in_doubt.without(&other.arrived()).is_empty()
     }

@@ -8,6 +8,7 @@ use super::books::EnrolmentNote;
 use super::books::ahead::OutOfTurn;
 use super::books::entry::{InboxMarksNote, InboxRunNote, by_flow};
 use super::books::fresh::FreshFilesNote;
+use super::books::handed_files::HandedFilesNote;
 use super::books::issuers::{Issuer, MovedNote};
 use super::books::ledger::{Ledger, LedgerNote, MayHaveRunNote, ThinnedLedgerNote};
 use super::books::ledgers::Pack;
@@ -47,6 +48,7 @@ note_kinds! {
         Errand(ErrandNote),
         CalledOff(CalledOffNote),
         FreshFiles(FreshFilesNote),
+        HandedFiles(HandedFilesNote),
     }
 }
 
@@ -87,6 +89,7 @@ impl Destination<'_> {
             InboxNote::Errand(note) => self.turns.errands.insert(note, slot, vault),
             InboxNote::CalledOff(note) => self.turns.called_off.insert(note, slot, vault),
             InboxNote::FreshFiles(note) => books.fresh_files.recover(note, slot, vault),
+            InboxNote::HandedFiles(note) => books.handed_files.recover(note, slot, vault),
             InboxNote::Milestone(note) => {
                 let (ledger, vault) = self.clerk.ledger_and_vault(note.flow);
                 ledger.set_milestone(note, slot, vault)

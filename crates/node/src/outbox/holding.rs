@@ -13,6 +13,7 @@ use embermesh_wire::control::{CallOff, Control};
 use super::Source;
 use super::groups::accept_all;
 use super::holds::{HoldNote, MemberNote, seconds};
+use crate::flow::every_epoch_of;
 use crate::keys::{Digest, digest};
 
 /// The most that the two copies of a member's note take.
@@ -40,10 +41,13 @@ pub fn take(source: &mut Source, request: RequestId, told: Hold) -> Result<Optio
     }
     saved?;
     holds.stop_if_over(hold, io.clock, io.vault);
+    give_up_on_the_silent(source, hold);
+    let (holds, io) = (&mut source.outbox.holds, &mut source.io);
     holds.with_news.remove(&hold);
     let reply = Reply::Held {
         members: holds.members(hold).map(|note| (note.member, note.stage)).collect(),
         is_overdue: holds.task(hold).is_some_and(|task| task.is_overdue(io.clock)),
+        ends_ms: holds.task(hold).and_then(|task| task.end_date_ms(io.clock)),
     };
     Ok(if holds.is_synced(io.vault) { Some(reply) } else { io.reply_when_synced(request, reply) })
 }
@@ -59,7 +63,7 @@ fn save_task(source: &mut Source, hold: Digest, told: &Hold) -> Result<(), Refus
             stamp.at = holds.tasks().map(|(_, other)| other.stamp.at + 1).fold(stamp.at, u64::max);
             let earlier_s = told.age.map(|age| ms(age).div_ceil(1000));
             let (key, body) = (told.key.clone(), told.body.clone());
-            Some(HoldNote { key, body, stamp, lifetime_ms: ms(told.lifetime), earlier_s })
+            Some(HoldNote { key, body, stamp, lifetime_ms: ms(told.lifetime), earlier_s, ends_ms: told.ends_ms })
         }
         // A post that hands over an old order as it starts may learn only later for how long it was off.
         Some(task) if task.earlier_s.is_some() && task.is_of_this_start(clock) => {
@@ -129,21 +133,41 @@ fn lost_files(source: &Source, hold: Digest) -> impl Iterator<Item = MessageId> 
 fn call_off(source: &mut Source, hold: Digest) {
     let (holds, clock) = (&source.outbox.holds, source.io.clock);
     let Some(task) = holds.task(hold).filter(|task| !clock.is_unsure_of(task.stamp)) else { return };
-    let (age, lifetime_ms) = (clock.age(task.stamp), u64::from(task.lifetime_ms));
-    let (left_s, over_s) =
-        (seconds(lifetime_ms.saturating_sub(age.least)), seconds(age.most.saturating_sub(lifetime_ms)));
+    let lifetime_ms = u64::from(task.lifetime_ms);
+    let left_s = seconds(lifetime_ms.saturating_sub(clock.age(task.stamp).least));
+    let over_s = seconds(task.most_ms(clock).saturating_sub(lifetime_ms));
     let call_to = |note: MemberNote| {
         let resumed = note.file.filter(|_| !note.was_never_sent).map(|file| task.mark(file, clock));
         (note, CallOff { errand: hold, left_s, over_s, resumed })
     };
     for (note, call) in Vec::from_iter(holds.members(hold).filter(|note| note.is_untold).map(call_to)) {
-        let is_revoked = source.io.keyring.check_device(note.member) == Err(Refusal::RevokedNode);
-        let call = Control::CallOff(call);
+        let (is_revoked, call) = (is_revoked(source, note.member), Control::CallOff(call));
         let mut tell = |to| source.admit_lasting_control(to, 0).and_then(|()| source.send_control(to, &call));
-        if is_revoked || tell(note.member).is_ok() {
+        // A revoked member may yet get new keys, and a restore could then have the task run.
+        if if is_revoked { left_s == 0 } else { tell(note.member).is_ok() } {
             source.outbox.holds.save_member(MemberNote { is_untold: false, ..note }, source.io.vault);
         }
     }
+}
+
+/// Ends the wait for members that may never answer a call-off: those whose keys were revoked, since no successor need come,
+/// and those that have signed for it in silence, as an earlier release does. An answer that comes after all still counts.
+fn give_up_on_the_silent(source: &mut Source, hold: Digest) {
+    let (holds, io) = (&source.outbox.holds, &source.io);
+    let is_over = holds.task(hold).is_some_and(|task| task.over_for_ms(io.clock).is_some());
+    let told = holds.members(hold).filter(|note| is_over && note.stage == Stage::Stopped && !note.is_untold);
+    let has_signed = |destination| {
+        let controls = FlowId { destination, source: io.me, class: Class::Control, epoch: io.epoch };
+        io.flows.range(every_epoch_of(controls)).all(|(_, flow)| flow.held().is_empty())
+    };
+    let silent =
+        told.map(|note| note.member).filter(|&member| io.keyring.revoked_up_to(member).is_some() || has_signed(member));
+    let silent = silent.collect();
+    source.outbox.holds.note_silent(hold, silent, source.io.now(), source.io.vault);
+}
+
+fn is_revoked(source: &Source, member: NodeId) -> bool {
+    source.io.keyring.check_device(member) == Err(Refusal::RevokedNode)
 }
 
 /// Each task goes into one commit with the note that it was sent. Those that are refused for now stay due.
@@ -154,7 +178,7 @@ fn send(
     written: &mut Vec<(FlowId, Ranges)>,
 ) -> Vec<Accepted> {
     // A member's new keys may be announced long after its old ones are revoked.
-    members.retain(|&member| source.io.keyring.check_device(member) != Err(Refusal::RevokedNode));
+    members.retain(|&member| !is_revoked(source, member));
     let (holds, clock) = (&source.outbox.holds, source.io.clock);
     let task = holds.task(hold).filter(|task| !members.is_empty() && task.left_ms(clock) >= LEAST_LIFETIME_MS);
     let Some(task) = task.cloned() else { return Vec::new() };

@@ -19,6 +19,8 @@ use crate::keys::{Digest, digest};
 const KEPT_FOR: Duration = Duration::from_secs(3600);
 /// How often members are asked about a file that this disk has lost.
 const QUESTIONS: Backoff = Backoff { first: Duration::from_secs(20), longest: Duration::from_secs(600) };
+/// A member's answer to a call-off sets out before its receipt, but may take another way.
+const ANSWER_AWAITED: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug)]
 pub struct HoldNote {
@@ -28,8 +30,11 @@ pub struct HoldNote {
     pub lifetime_ms: u32,
     /// How long the post's folder alone had held it before `stamp`.
     pub earlier_s: Option<u32>,
+    /// The Unix time at which it ends, by a disk that had it before. Nothing else tells how long the post was off meanwhile.
+    /// As with any date, that can withhold the task but not end it.
+    pub ends_ms: Option<i64>,
 }
-wire_struct!(HoldNote { key, body, stamp, lifetime_ms, earlier_s });
+wire_struct!(HoldNote { key, body, stamp, lifetime_ms, earlier_s, ends_ms });
 
 impl Note for HoldNote {
     const TAG: u8 = 141;
@@ -52,25 +57,48 @@ impl HoldNote {
 
     /// How much of the lifetime is surely left.
     pub fn left_ms(&self, clock: &Clock) -> u64 {
-        let most = if clock.may_undercount(self.stamp) { u64::MAX } else { clock.age(self.stamp).most };
-        u64::from(self.lifetime_ms).saturating_sub(most)
+        if self.is_timed(clock) { u64::from(self.lifetime_ms).saturating_sub(self.most_ms(clock)) } else { 0 }
+    }
+
+    /// Whether the upper bound on its age can be relied on.
+    fn is_timed(&self, clock: &Clock) -> bool {
+        !clock.may_undercount(self.stamp) && (self.ends_ms.is_none() || clock.vouched_date_ms().is_some())
+    }
+
+    /// The most that has passed of `lifetime_ms`.
+    pub fn most_ms(&self, clock: &Clock) -> u64 {
+        let left_ms = self.ends_ms.map(|ends_ms| ends_ms.saturating_sub(date_ms(clock)));
+        let by_date_ms = left_ms.and_then(|ms| i64::from(self.lifetime_ms).saturating_sub(ms).try_into().ok());
+        clock.age(self.stamp).most.max(by_date_ms.unwrap_or(0))
+    }
+
+    /// The earliest Unix time at which it may end.
+    pub fn end_date_ms(&self, clock: &Clock) -> Option<i64> {
+        let ends_ms =
+            date_ms(clock).saturating_add(self.lifetime_ms.into()).saturating_sub_unsigned(self.most_ms(clock));
+        self.is_timed(clock).then_some(ends_ms)
     }
 
     /// What a member needs to judge whether it has the file, and whether a disk that it has lost can have had the task.
     pub fn mark(&self, file: MessageId, clock: &Clock) -> AfterFile {
-        let held_s = seconds(clock.age(self.stamp).most).saturating_add(self.earlier_s.unwrap_or(0));
+        let held_s = seconds(self.most_ms(clock)).saturating_add(self.earlier_s.unwrap_or(0));
         AfterFile { file: (file.flow.epoch, file.seq), held_s: (!self.is_first_hand(file, clock)).then_some(held_s) }
     }
 
     pub fn is_overdue(&self, clock: &Clock) -> bool {
+        let is_past_its_date = self.ends_ms.zip(clock.vouched_date_ms()).is_some_and(|(ends, now)| ends <= now);
         (clock.guess_stands() || !clock.is_unsure_of(self.stamp))
-            && clock.until_overdue_ms(self.stamp, self.lifetime_ms) == 0
+            && (is_past_its_date || clock.until_overdue_ms(self.stamp, self.lifetime_ms) == 0)
     }
 
     /// For how long the lifetime has surely been over, if it is.
     pub fn over_for_ms(&self, clock: &Clock) -> Option<u64> {
         clock.age(self.stamp).least.checked_sub(self.lifetime_ms.into())
     }
+}
+
+fn date_ms(clock: &Clock) -> i64 {
+    clock.vouched_date_ms().unwrap_or_else(|| clock.likely_date_ms())
 }
 
 pub fn seconds(ms: u64) -> u32 {
@@ -104,6 +132,8 @@ pub struct HeldTasks {
     written: Option<Ticket>,
     /// How often the members have been asked about their file, and when they next may be.
     asked: BTreeMap<Digest, (u8, Instant)>,
+    /// Since when no answer to a call-off has been expected of each member.
+    silent: BTreeMap<Digest, BTreeMap<NodeId, Instant>>,
 }
 
 impl HeldTasks {
@@ -227,12 +257,24 @@ impl HeldTasks {
     ) {
         let Some(note) = self.member(hold, member) else { return };
         let stage = match (note.stage, is_sure && (task.is_none() || task == note.stage.task())) {
-            (Stage::Stopped, true) => Stage::Expired,
+            (Stage::Stopped | Stage::InDoubt, true) => Stage::Expired,
             (Stage::Stopped, false) => Stage::InDoubt,
             (Stage::Resumed(id), true) => Stage::Sent(id),
             (stage, _) => stage,
         };
         self.save_member(MemberNote { stage, ..note }, vault);
+    }
+
+    /// Leaves the task in doubt for those of `members` that have been among the silent for long enough.
+    pub fn note_silent(&mut self, hold: Digest, members: Vec<NodeId>, now: Instant, vault: &mut Vault) {
+        let before = self.silent.remove(&hold).unwrap_or_default();
+        for member in members {
+            let since = before.get(&member).copied().unwrap_or(now);
+            match self.member(hold, member).filter(|_| now - since >= ANSWER_AWAITED) {
+                Some(note) => self.save_member(MemberNote { stage: Stage::InDoubt, ..note }, vault),
+                None => _ = self.silent.entry(hold).or_default().insert(member, since),
+            }
+        }
     }
 
     /// Stops a task for all that still wait, if its lifetime is surely over.
@@ -247,7 +289,7 @@ impl HeldTasks {
 
     /// A task that only wall clocks call over can be neither sent nor ended. It gives way where a later one is due.
     pub fn stop_if_in_the_way(&mut self, hold: Digest, clock: &Clock, vault: &mut Vault) {
-        let is_stuck = |task: &&HoldNote| !clock.may_undercount(task.stamp) && task.left_ms(clock) == 0;
+        let is_stuck = |task: &&HoldNote| task.is_timed(clock) && task.left_ms(clock) == 0;
         let Some(task) = self.task(hold).filter(is_stuck) else { return };
         let later = self.tasks().filter(|(_, other)| other.stamp.at > task.stamp.at && other.left_ms(clock) > 0);
         let later = Vec::from_iter(later.map(|(other, _)| other));
@@ -261,7 +303,7 @@ impl HeldTasks {
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
         let is_old = |&(hold, task): &(Digest, &HoldNote)| {
             let may_be_answered =
-                |note: MemberNote| note.stage <= Stage::Stopped || matches!(note.stage, Stage::Resumed(_));
+                |note: MemberNote| note.stage <= Stage::InDoubt || matches!(note.stage, Stage::Resumed(_));
             task.over_for_ms(clock).map(Duration::from_millis).is_some_and(|over_for| {
                 over_for > QUESTION_LIFETIME || (over_for > KEPT_FOR && !self.members(hold).any(may_be_answered))
             })
@@ -270,6 +312,7 @@ impl HeldTasks {
             self.tasks.remove(&hold).into_iter().for_each(|(_, slot)| vault.erase(slot));
             self.with_news.remove(&hold);
             self.asked.remove(&hold);
+            self.silent.remove(&hold);
         }
         let left_over = self.members.extract_if(.., |(hold, _), _| !self.tasks.contains_key(hold));
         left_over.for_each(|(_, (_, slot))| vault.erase(slot));

@@ -122,12 +122,13 @@ fn so_does_one_that_is_cancelled_before_it_arrives() {
 }
 
 /// Tells node 1 of a task for node 2, and lets it send what is due.
-fn hold(mesh: &mut Mesh, file: MessageId, stage: Stage) {
+fn hold(mesh: &mut Mesh, file: MessageId, stage: Stage) -> Stage {
     let (members, lifetime) = ([(NodeId(2), HeldFor { file: Some(file), stage })].into(), Duration::from_secs(3600));
-    let hold = Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, members };
-    mesh.call(1, Request::Hold(Box::new(hold)));
+    let hold = Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, ends_ms: None, members };
+    let Reply::Held { members, .. } = mesh.call(1, Request::Hold(Box::new(hold))) else { panic!() };
     mesh.call(1, Request::ReleaseHeld);
     mesh.run_for(60);
+    members[&NodeId(2)]
 }
 
 fn pair_with_a_file() -> (Mesh, MessageId) {
@@ -169,5 +170,19 @@ fn after_its_issuers_rotation_a_call_off_bars_only_an_order_that_was_given_befor
         mesh.run_for(60);
         hold(&mut mesh, file, Stage::Due);
         assert_eq!(mesh.bodies(2), ["image", handed]);
+    }
+}
+
+#[test]
+fn a_cancelled_task_of_a_revoked_member_ends_in_doubt_unless_new_keys_let_it_answer() {
+    for (gets_new_keys, end) in [(false, Stage::InDoubt), (true, Stage::Expired)] {
+        let (mut mesh, file) = pair_with_a_file();
+        mesh.start(1);
+        mesh.run_for(60);
+        let new = gets_new_keys.then(|| rotate(&mut mesh, 2));
+        mesh.publish(1, revocation(2));
+        assert_eq!(hold(&mut mesh, file, Stage::Stopped), Stage::Stopped);
+        new.into_iter().for_each(|new| mesh.publish(1, Ruling::Announce(new)));
+        assert_eq!((0..64).map(|_| hold(&mut mesh, file, Stage::Stopped)).last(), Some(end));
     }
 }

@@ -21,6 +21,8 @@ use crate::picture::tasks::TaskState;
 use crate::{Post, watch};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// An order is saved again when its end date has moved by more than this.
+const DATE_STEP_MS: u64 = 500;
 
 /// The keys of the tasks that the node holds, each with whether it has news or something still to send.
 type Holds = BTreeMap<String, bool>;
@@ -54,7 +56,8 @@ pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
     for key in &open {
         let untaken = desk.with(|picture, now| {
             let order = &picture.groups.orders[key];
-            let is_untaken = order.ends > Some(now) && !holds.contains_key(&group_key(key, &order.digest));
+            let is_untaken =
+                order.ends > Some(now_for(desk, order, now)) && !holds.contains_key(&group_key(key, &order.digest));
             BTreeSet::from_iter(order.held().filter(|_| is_untaken))
         });
         if !put_off.is_disjoint(&untaken)
@@ -132,7 +135,7 @@ pub(super) async fn exchange(
     let hold = desk.with(|picture, now| {
         refuse_the_revoked(picture, key);
         let order = &picture.groups.orders[key];
-        let (after, now) = (order.after.as_ref()?, now.plus(desk.left_out_since(order.sent).unwrap_or_default()));
+        let (after, now) = (order.after.as_ref()?, now_for(desk, order, now));
         let accepted = order.members.iter().filter(|(_, answer)| !matches!(answer, Some(Err(_))));
         let held_for = |&member: &NodeId| {
             let stage = stage_of(picture, order, member);
@@ -144,12 +147,14 @@ pub(super) async fn exchange(
             body: after.task.0.clone(),
             lifetime: after.until.since(now),
             age: (!is_new).then(|| now.since(order.sent)),
+            ends_ms: after.ends_ms,
             members: accepted.map(|(member, _)| held_for(member)).collect(),
         })
     });
     let Some(hold) = hold else { return Ok(Ok(())) };
     match desk.call(Request::Hold(Box::new(hold))).await? {
-        Reply::Held { members, is_overdue } => {
+        Reply::Held { members, is_overdue, ends_ms } => {
+            desk.with(|picture, _| note_end_date(picture, key, ends_ms?));
             let sent = desk.with(|picture, now| take_in(picture, key, &members, is_overdue, now));
             watch::trace(desk, &sent.unwrap_or_default()).await?;
             Ok(Ok(()))
@@ -157,6 +162,20 @@ pub(super) async fn exchange(
         Reply::Refused(refusal) => Ok(Err(refusal)),
         other => Err(other.into()),
     }
+}
+
+/// The moment up to which a held order has surely aged. If it has an end date, the node judges the rest by that.
+pub(super) fn now_for(desk: &impl Desk, order: &Order, now: Moment) -> Moment {
+    let has_date = order.after.as_ref().is_some_and(|after| after.ends_ms.is_some());
+    let guessed = if has_date { desk.guessed_since(order.sent) } else { Duration::ZERO };
+    now.plus(desk.left_out_since(order.sent).unwrap_or_default()).minus(guessed)
+}
+
+fn note_end_date(picture: &mut Picture, key: &String, ends_ms: i64) -> Option<()> {
+    if picture.groups.orders.get(key)?.after.as_ref()?.ends_ms.is_none_or(|ms| ms.abs_diff(ends_ms) > DATE_STEP_MS) {
+        picture.groups.orders.edit(key)?.after.as_mut()?.ends_ms = Some(ends_ms);
+    }
+    Some(())
 }
 
 /// A member that is refused the file because it is revoked is refused the task too, until the order is repeated.

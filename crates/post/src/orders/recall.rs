@@ -12,6 +12,7 @@ use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::http::Failure;
 
 use super::Desk;
+use super::held::now_for;
 use super::submitting::{Attempt, member_key};
 use crate::clock::Moment;
 use crate::picture::Picture;
@@ -107,7 +108,7 @@ pub(super) async fn check(desk: &impl Desk, key: &String) -> Result<(), Failure>
         to_trace.extend(sent);
     }
     watch::trace(desk, &to_trace).await?;
-    desk.with(|picture, now| set_aside_the_unsure(picture, key, now));
+    desk.with(|picture, now| set_aside_the_unsure(picture, key, now_for(desk, &picture.groups.orders[key], now)));
     Ok(())
 }
 

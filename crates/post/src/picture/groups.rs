@@ -59,6 +59,8 @@ pub struct After {
     pub order: String,
     /// The end of the task's lifetime.
     pub until: Moment,
+    /// The same as a Unix time, by the node's calendar.
+    pub ends_ms: Option<i64>,
     pub task: Base64,
     /// The members that are given up because the node has lost the task, and may have sent it to them.
     #[serde(default)]

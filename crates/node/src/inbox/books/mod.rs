@@ -4,6 +4,7 @@ pub mod ahead;
 pub mod arrivals;
 pub mod entry;
 pub mod fresh;
+pub mod handed_files;
 pub mod issuers;
 pub mod ledger;
 pub mod ledgers;
@@ -31,6 +32,7 @@ use crate::notes::FORMAT_VERSION;
 use ahead::Ahead;
 use entry::EntryRange;
 use fresh::FreshFiles;
+use handed_files::HandedFiles;
 use issuers::Issuers;
 use ledgers::Ledgers;
 use record::{Keeper, Recall};
@@ -79,6 +81,7 @@ pub struct Books {
     pub doubts: Doubts,
     pub arrivals: Arrivals,
     pub fresh_files: FreshFiles,
+    pub handed_files: HandedFiles,
 }
 
 impl InboxRoom for Books {
@@ -148,6 +151,7 @@ impl Books {
             doubts,
             arrivals,
             fresh_files: FreshFiles::default(),
+            handed_files: HandedFiles::default(),
         }
     }
 

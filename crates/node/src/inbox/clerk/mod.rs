@@ -12,7 +12,7 @@ mod questions;
 pub mod quota;
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_clock::Age;
 use embermesh_vault::{NoRoom, Permit, Vault};
 use embermesh_wire::Tally;
@@ -88,6 +88,10 @@ impl<'a> Clerk<'a> {
         ledger.save(id, touched, permit, vault);
         let tally = ledger.tally.clone();
         let flow = self.io.flows.open(id);
+        if id.class == Class::Bulk && tally.may_outgrow() && flow.port().is_none() && self.io.keyring.is_post(id.source)
+        {
+            self.books.handed_files.add(id, &tally.delivered, self.io.vault);
+        }
         flow.discard(&closed, Proof::Ledger(&tally), self.io.vault);
         // Kept, they would pass for doubts that can still be settled, and their `skipped` entries would not be served.
         flow.discard(&unsure, Proof::Recorded(RECORDED), self.io.vault);

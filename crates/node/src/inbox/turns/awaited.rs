@@ -16,7 +16,7 @@ pub fn has_had(clerk: &Clerk, file: MessageId) -> bool {
             || ledger.milestone.as_ref().is_some_and(|milestone| milestone.note.seq <= seq);
         ledger.tally.delivered.contains(seq) || (ledger.tally.has_outgrown(seq) && is_of_this_disk)
     });
-    is_in_the_ledger || books.recall.had(file.flow).contains(seq)
+    is_in_the_ledger || books.handed_files.contains(file) || books.recall.had(file.flow).contains(seq)
 }
 
 /// Whether `file` has an entry, so that the application gets it before any task that is entered now.

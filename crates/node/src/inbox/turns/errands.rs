@@ -20,7 +20,7 @@ const ANSWERS_FOR_MS: u64 = QUESTION_LIFETIME.as_millis() as u64;
 /// Of the errands that are over, only the latest are kept, so that they cannot fill a small store.
 const MOST_ENDED: usize = 32;
 
-/// The task that had its turn on an errand. It bars others for its lifetime.
+/// The task that had its turn on an errand. It bars others for its lifetime, and a post's for as long as it is kept.
 #[derive(Clone, Debug)]
 pub struct ErrandNote {
     errand: Digest,
@@ -54,13 +54,17 @@ impl Errands {
         displaced.into_iter().for_each(|(_, slot)| vault.erase(slot));
     }
 
-    /// Whether another task on the same errand may have run, or still can.
-    pub fn is_repeat(&self, clerk: &Clerk, errand: Digest, task: MessageId) -> bool {
+    /// Whether another task on the same errand may have run, or still can. An application may use a key again once its task
+    /// is over, but that of an order names it for good.
+    pub fn is_repeat(&self, clerk: &Clerk, errand: Digest, task: MessageId, is_order: bool) -> bool {
         let is_here = |MessageId { flow, seq }| clerk.io.flows.get(&flow).is_some_and(|flow| flow.held().contains(seq));
-        self.0.get(&(task.flow.source, errand)).is_some_and(|(note, _)| {
-            note.task != task
-                && note.over_for_ms(clerk.io.clock).is_none()
-                && (is_here(note.task) || may_have_been_served(clerk, note.task))
+        let has_expired = |MessageId { flow, seq }| {
+            clerk.books.ledgers.get(&flow).is_some_and(|ledger| ledger.tally.expired.contains(seq))
+        };
+        let other = self.0.get(&(task.flow.source, errand)).filter(|(note, _)| note.task != task);
+        other.is_some_and(|(note, _)| match note.over_for_ms(clerk.io.clock) {
+            None => is_here(note.task) || may_have_been_served(clerk, note.task),
+            Some(_) => is_order && may_have_been_served(clerk, note.task) && !has_expired(note.task),
         })
     }
 
@@ -86,7 +90,7 @@ impl Errands {
     pub fn forget_unserved(&mut self, clerk: &mut Clerk, id: FlowId, pieces: &Ranges) {
         let is_free =
             |task: MessageId| task.flow == id && pieces.contains(task.seq) && !may_have_been_served(clerk, task);
-        // Those that are over bar nothing, and their count says how far back the memory goes.
+        // The count of those that are over says how far back the memory goes.
         let is_alive = |note: &ErrandNote| note.over_for_ms(clerk.io.clock).is_none();
         let freed: Vec<_> = self.0.extract_if(.., |_, (note, _)| is_alive(note) && is_free(note.task)).collect();
         freed.into_iter().for_each(|(_, (_, slot))| clerk.io.vault.erase(slot));

@@ -129,7 +129,9 @@ impl Turns {
             .is_some_and(|file| !has_had(clerk, file) && !is_in_the_inbox(clerk, file));
         if (may_have_run || lacks_its_file) && awaits_the_application(clerk) {
             return Err(Deferred::ForOwner);
-        } else if claim.errand.is_some_and(|errand| self.errands.is_repeat(clerk, errand, message))
+        } else if claim
+            .errand
+            .is_some_and(|errand| self.errands.is_repeat(clerk, errand, message, claim.after_file.is_some()))
             || claim.errand.is_some_and(|errand| self.called_off.bars(id.source, errand, sent, held_s, &clerk.io))
             || may_have_run
         {

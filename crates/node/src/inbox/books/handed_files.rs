@@ -1,0 +1,49 @@
+//! Posts' files that this disk has handed over, where a ledger is about to forget that.
+//!
+//! A ledger lists only its last few deliveries, and every group's file is a stretch of its own. After a restore, an older
+//! one may have gone to a disk that is lost, and a task that waits for it must not run on that.
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, Wire, wire_struct};
+use embermesh_vault::{Note, NoteSlot, Vault};
+
+/// That is over 100 files.
+const MOST_BYTES: usize = 512;
+
+/// The flow with the latest delivery comes last.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HandedFilesNote(Vec<(FlowId, Ranges)>);
+wire_struct!(HandedFilesNote { 0 });
+
+impl Note for HandedFilesNote {
+    const TAG: u8 = 146;
+}
+
+#[derive(Default)]
+pub struct HandedFiles(HandedFilesNote, NoteSlot);
+
+impl HandedFiles {
+    pub fn recover(&mut self, note: HandedFilesNote, slot: NoteSlot, vault: &mut Vault) {
+        vault.erase(std::mem::replace(self, Self(note, slot)).1);
+    }
+
+    pub fn contains(&self, file: MessageId) -> bool {
+        self.0.0.iter().any(|(flow, pieces)| *flow == file.flow && pieces.contains(file.seq))
+    }
+
+    pub fn add(&mut self, id: FlowId, delivered: &Ranges, vault: &mut Vault) {
+        let Self(note, slot) = self;
+        let known = note.0.iter().find(|(flow, _)| *flow == id).map(|(_, pieces)| pieces.clone()).unwrap_or_default();
+        if delivered.without(&known).is_empty() {
+            return;
+        }
+        note.0.retain(|(flow, _)| *flow != id);
+        note.0.push((id, known.union(delivered)));
+        while note.to_bytes().len() > MOST_BYTES {
+            note.0[0].1.split_lowest(1);
+            note.0.retain(|(_, pieces)| !pieces.is_empty());
+        }
+        if let Ok(permit) = vault.permit_to_note(note.to_bytes().len()) {
+            vault.rewrite_note(&permit, slot, &*note);
+        }
+    }
+}
