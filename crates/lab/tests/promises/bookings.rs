@@ -261,9 +261,7 @@ fn a_new_task_between_two_retries_in_reverse_runs_after_both() {
     assert_eq!(mesh.delivered(2), [earlier, later, new]);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the earlier is skipped")]
 fn retries_in_reverse_both_run_if_a_restart_lay_between_their_bookings() {
     let mut mesh = pair();
     let tasks = [POWER_CUT, WIPE].map(|fault| {
@@ -275,6 +273,29 @@ fn retries_in_reverse_both_run_if_a_restart_lay_between_their_bookings() {
     let [later, earlier] = [1, 0].map(|place| try_once(&mut mesh, &tasks[place]));
     mesh.meet(1, 2, 60.0);
     assert_eq!(mesh.delivered(2), [earlier, later], "the earlier is skipped");
+}
+
+#[test]
+fn so_do_those_of_three_starts_in_any_order() {
+    let orders = [[0, 1, 2, 3], [3, 2, 1, 0], [3, 0, 2, 1], [2, 3, 0, 1], [1, 3, 0, 2], [3, 1, 2, 0], [2, 0, 3, 1]];
+    for (order, is_carried) in orders.into_iter().flat_map(|order| [(order, false), (order, true)]) {
+        let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Drone]);
+        let tasks = [&POWER_CUT[..], &[], &POWER_CUT, &WIPE].map(|fault| {
+            let task = booked(&mut mesh, Class::Task, 300, DAY_S);
+            try_once(&mut mesh, &task);
+            mesh.act(1, fault.iter().copied());
+            task
+        });
+        let mut ids = order.map(|place| (place, try_once(&mut mesh, &tasks[place])));
+        ids.sort_unstable();
+        let new = mesh.task(1, 2, DAY_S);
+        if is_carried {
+            mesh.meet(1, 3, 40.0);
+            mesh.meet(2, 3, 40.0);
+        }
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(mesh.delivered(2), [&ids.map(|(_, id)| id)[..], &[new]].concat(), "{order:?} {is_carried}");
+    }
 }
 
 /// Without the record, nobody can tell these histories apart.

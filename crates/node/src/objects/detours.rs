@@ -1,9 +1,9 @@
 //! Objects in a fleet that may still have relays of release 0.4.0, which pass a stub on but know nothing of its object.
 //!
 //! A member that gets no parts *pleads* with the issuer, which then sends them end to end on a port. If the issuer is
-//! gone, it pleads with a post, which fetches them from whoever has them.
+//! gone, it pleads with a post, which fetches them from whoever has them, and with a second disk that has offered itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortSubmission};
@@ -24,6 +24,12 @@ const PLEAS: Backoff = Backoff { first: Duration::from_secs(15), longest: Durati
 const LIFETIMES_A_WAIT: u32 = 16;
 /// A member that has gone must not keep the port's room for weeks.
 const LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// How long a second disk that has lost its way to the issuer waits before each round of offers.
+const OFFERS: Backoff = Backoff { first: Duration::from_secs(30), longest: Duration::from_secs(3600) };
+/// Most members that have no outcome are only away, and there may be thousands.
+const OFFERS_A_ROUND: usize = 4;
+/// Too short for a carrier, since an offer is of use only on a live route.
+const OFFER_LIFETIME: Duration = Duration::from_secs(600);
 /// A message also has room for the parts with which these are checked.
 const PARTS_A_MESSAGE: usize = MAX_PORT_MESSAGE_BYTES as usize / PART_BYTES - 3;
 
@@ -33,7 +39,7 @@ enum DetourTalk {
         content: Content,
         parts: Ranges,
     },
-    /// In order, so that each can be checked.
+    /// In order, so that each can be checked. With none, it is an offer.
     Parts {
         content: Content,
         parts: Vec<(u64, Vec<u8>)>,
@@ -47,13 +53,25 @@ struct Vigil {
     parts: u64,
     since: Instant,
     pleas: u8,
+    /// The second disk that has last offered the object.
+    helper: Option<NodeId>,
+}
+
+#[derive(Debug)]
+struct Offering {
+    since: Instant,
+    rounds: u8,
+    /// The members take turns by their numbers.
+    last: NodeId,
 }
 
 #[derive(Debug, Default)]
 pub struct Detours {
     /// At a member.
     waits: BTreeMap<Content, Vigil>,
-    /// At an issuer or a post: the parts that each member has yet to be sent.
+    /// At a second disk.
+    offerings: BTreeMap<Content, Offering>,
+    /// The parts that each member that has pleaded has yet to be sent.
     owed: BTreeMap<(NodeId, Content), Ranges>,
     pub due_at: Option<Instant>,
 }
@@ -80,6 +98,8 @@ impl Curator<'_> {
                     self.objects.demands.note(content, None, &mut common.vault);
                     self.objects.review_soon();
                 }
+                // Others may lie behind the same relay.
+                self.objects.detours.offerings.entry(content).and_modify(|offering| offering.rounds = 0);
                 // What is on its way may be just what the plea lacked.
                 if !is_sending_to(from, common) {
                     self.objects.detours.owed.insert((from, content), parts.intersection(&Layout::of(content).all()));
@@ -87,6 +107,11 @@ impl Curator<'_> {
                 }
             }
             Ok(DetourTalk::Parts { content, parts }) if common.vault.objects.is_claimed(common.me, content) => {
+                if let Some(wait) = self.objects.detours.waits.get_mut(&content).filter(|_| parts.is_empty())
+                    && wait.helper.replace(from).is_none()
+                {
+                    (wait.since, wait.pleas) = (common.now(), 0);
+                }
                 let (layout, (_, mut store)) = (Layout::of(content), self.split());
                 for (part, bytes) in parts {
                     if !store.held(content).contains(part)
@@ -109,6 +134,7 @@ impl Curator<'_> {
             return Vec::new();
         }
         let mut dispatches = self.poll_pleas();
+        dispatches.extend(self.poll_offers());
         let (detours, common) = (&mut self.objects.detours, &mut *self.premises.common);
         let charters = &self.objects.charters;
         detours.owed.retain(|&(to, content), owed| !owed.is_empty() && serves(to, content, charters, common));
@@ -147,10 +173,10 @@ impl Curator<'_> {
         waits.retain(|content, _| awaited.contains_key(content));
         for (content, stub) in awaited {
             let held = common.vault.objects.held(content);
-            let fresh = || Vigil { parts: held.count(), since: now, pleas: 0 };
-            let wait = waits.entry(content).or_insert_with(fresh);
+            let fresh = |helper| Vigil { parts: held.count(), since: now, pleas: 0, helper };
+            let wait = waits.entry(content).or_insert_with(|| fresh(None));
             if wait.parts != held.count() {
-                *wait = fresh();
+                *wait = fresh(wait.helper);
             }
             let is_chartered = objects.charters.in_force().any(|note| note.charter().content == content);
             let least =
@@ -160,8 +186,11 @@ impl Curator<'_> {
                 (wait.since, wait.pleas) = (now, wait.pleas.saturating_add(1));
                 let parts = Layout::of(content).all().without(&held).split_lowest(MOST_RANGES);
                 let plea = DetourTalk::Plea { content, parts };
-                let asked = stand_in_for(stub.flow.source, wait.pleas, common).into_iter().chain([stub.flow.source]);
-                for to in asked.filter(|&to| !is_sending_to(to, common)) {
+                let asked = [stand_in_for(stub.flow.source, wait.pleas, common), wait.helper, Some(stub.flow.source)];
+                for to in BTreeSet::from_iter(asked.into_iter().flatten())
+                    .into_iter()
+                    .filter(|&to| !is_sending_to(to, common))
+                {
                     pleas.push(Dispatch { submission: submission(to, &plea), content, parts: Ranges::default() });
                 }
             }
@@ -169,9 +198,42 @@ impl Curator<'_> {
         }
         pleas
     }
+
+    /// A member cannot know who else has its file, so a former neighbour of the issuer tells those whose stubs it keeps.
+    fn poll_offers(&mut self) -> Vec<Dispatch> {
+        let (objects, common, mut offers) = (&mut *self.objects, &*self.premises.common, Vec::new());
+        let (now, Detours { offerings, due_at, .. }) = (common.now(), &mut objects.detours);
+        let is_its_turn = common.keyring.may_meet_old_releases() && !common.role.is_carrier();
+        let guarded = objects.charters.in_force().filter(|note| is_its_turn && note.bond == Bond::Guarded);
+        let mut issuers = BTreeMap::from_iter(guarded.map(|note| (note.charter().content, note.charter().issuer)));
+        issuers.retain(|&content, _| is_whole(&common.vault.objects, content));
+        offerings.retain(|content, _| issuers.contains_key(content));
+        for (content, issuer) in issuers {
+            let offering = offerings.entry(content).or_insert(Offering { since: now, rounds: 0, last: NodeId(0) });
+            let patience = |rounds| OFFERS.wait(rounds) * common.stretch(issuer);
+            if common.router.route(issuer).is_some() {
+                (offering.since, offering.rounds) = (now, 0);
+            } else if offering.since + patience(offering.rounds) <= now {
+                (offering.since, offering.rounds) = (now, offering.rounds.saturating_add(1));
+                let stubs = common.vault.objects.stubs().filter(|stub| stub.content == content);
+                let is_beyond = |&to: &NodeId| to != common.me && !objects.spreader.is_met(to);
+                let mut members = Vec::from_iter(stubs.map(|stub| stub.flow.destination).filter(is_beyond));
+                members.sort_unstable_by_key(|&to| (to <= offering.last, to));
+                members.dedup();
+                for to in members.into_iter().filter(|&to| !is_sending_to(to, common)).take(OFFERS_A_ROUND) {
+                    let offer = submission(to, &DetourTalk::Parts { content, parts: Vec::new() });
+                    let submission = PortSubmission { lifetime: OFFER_LIFETIME, ..offer };
+                    offers.push(Dispatch { submission, content, parts: Ranges::default() });
+                    offering.last = to;
+                }
+            }
+            (offering.since + patience(offering.rounds)).bring_forward(due_at);
+        }
+        offers
+    }
 }
 
-/// An issuer knows who still waits for its object. Any other post goes by the charter.
+/// Whoever keeps the stubs knows who still waits for the object. Any other post goes by the charter.
 fn serves(member: NodeId, content: Content, charters: &Charters, common: &Common) -> bool {
     let mut others = charters.in_force().filter(|note| !matches!(note.bond, Bond::Own(_)));
     common.vault.objects.is_claimed(member, content)

@@ -15,7 +15,7 @@ use embermesh_wire::prior_age_extension;
 
 use super::Source;
 use super::identity::refill::Repeat;
-use super::identity::relist::list_in;
+use super::identity::relist::list_in_later;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
 use crate::flow::{Held, Proof};
@@ -157,10 +157,12 @@ impl Source<'_> {
         // A later retry has passed nothing, since it was sealed in ignorance of this one.
         let is_passed = is_spent || later().any(|one| !one.retried.is_one());
         let next = later().next().copied();
-        match (flow.get(seq).copied(), next) {
-            (Some(first), _) if is_passed => Ok(self.give_up(id, &first)?),
-            (Some(first), Some(next)) => list_in(self, id, &next, &first),
-            _ => Ok(()),
+        match flow.get(seq).copied() {
+            Some(first) if is_passed => Ok(self.give_up(id, &first)?),
+            Some(first) => {
+                list_in_later(self, (id, first), next, draft.head.order.as_ref().map_or(&[], |it| &it.follows))
+            }
+            None => Ok(()),
         }
     }
 

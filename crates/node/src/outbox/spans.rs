@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use embermesh_api::Refusal;
+use embermesh_bundle::{Epoch, Seq};
 use embermesh_wire::piece::Span;
 
 /// The latest predecessors are listed one by one. Older ones are merged, since their own successors know better.
@@ -38,6 +39,11 @@ impl OpenTasks {
         let older = [&self.exact, &self.coarse].into_iter().find(fits).ok_or(Refusal::TooManyUnsettled)?;
         Ok(older.iter().chain(&self.latest).copied().collect())
     }
+}
+
+/// A list is sorted by this.
+pub fn place_of(span: &Span) -> (bool, Option<Epoch>, Seq) {
+    (span.epoch.is_none(), span.epoch, span.first)
 }
 
 fn merge(spans: &mut Vec<Span>, next: Span, may_share: impl Fn(&Span, &Span) -> bool) {

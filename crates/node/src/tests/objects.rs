@@ -487,7 +487,6 @@ fn a_member_behind_an_old_relay_gets_it_from_a_second_disk_after_its_issuer_has_
 }
 
 #[test]
-#[should_panic(expected = "the file has not come")]
 fn a_member_behind_an_old_relay_needs_no_other_post_for_that() {
     burn_the_issuer_behind_an_old_relay(Sensor);
 }

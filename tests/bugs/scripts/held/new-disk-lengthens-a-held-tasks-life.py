@@ -13,7 +13,9 @@ wires, post, member = fleet(
 )
 post.follow(), wires.join(1, 2), time.sleep(6)
 post.send_file("2", "v2", os.urandom(3000), "--lifetime", "1d")
-post.command("group", "send", "2", "install", "--after", "v2", "--key", "install", "--lifetime", "1h" if AHEAD else "40s")
+post.command(
+    "group", "send", "2", "install", "--after", "v2", "--key", "install", "--lifetime", "1h" if AHEAD else "40s"
+)
 ordered = now()
 need(post.states("install") == {2: "held"}, "the task is not held")
 time.sleep(3), post.kill(signal.SIGTERM)
