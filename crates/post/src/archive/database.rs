@@ -52,6 +52,15 @@ const ADD_CHECKSUMS: &str = "
     COMMIT;
 ";
 
+/// The vantage is written twice, and 0.5.0 writes only the first. So the two differ if it has had the file since, and has
+/// changed rows without their checksums.
+const FORGET_STALE_CHECKSUMS: &str = "
+    BEGIN;
+    UPDATE hours SET tally = NULL, seal = NULL WHERE (tally NOT NULL OR seal NOT NULL) AND seal IS NOT -1;
+    REPLACE INTO vantage SELECT 1, text FROM vantage WHERE only = 0;
+    COMMIT;
+";
+
 #[derive(Debug, thiserror::Error)]
 #[error("a part of it is damaged; ask for another node or a shorter time")]
 struct Damaged;
@@ -90,7 +99,12 @@ impl Database {
         if !connection.column_exists(None, "hours", "tally")? {
             connection.execute_batch(ADD_CHECKSUMS)?;
         }
-        Ok(Self { connection, numbers: HashMap::new() })
+        let database = Self { connection, numbers: HashMap::new() };
+        let text_of = |row: u8| database.one::<String>("SELECT text FROM vantage WHERE only = ?", [row]);
+        if text_of(0)? != text_of(1)? {
+            database.connection.execute_batch(FORGET_STALE_CHECKSUMS)?;
+        }
+        Ok(database)
     }
 
     /// SQLite also calls a file corrupt when one read of it fails, so this reads it all and then has it checked.
@@ -114,7 +128,9 @@ impl Database {
 
     /// How far the inbox has been written here.
     pub fn vantage(&self) -> Result<Option<Vantage>> {
-        Ok(self.one::<String>("SELECT text FROM vantage", [])?.and_then(|text| Vantage::try_from(text).ok()))
+        Ok(self
+            .one::<String>("SELECT text FROM vantage WHERE only = 0", [])?
+            .and_then(|text| Vantage::try_from(text).ok()))
     }
 
     /// Writes all or nothing. After a failure, open the file again.
@@ -123,7 +139,7 @@ impl Database {
         let cap_bytes = cap_bytes.max(self.bytes()?.saturating_sub(SHRINKS_BY_BYTES));
         readings.iter().try_for_each(|reading| self.add(reading))?;
         if let Some(vantage) = vantage {
-            self.run("REPLACE INTO vantage VALUES (0, ?)", [String::from(vantage)])?;
+            self.run("REPLACE INTO vantage VALUES (0, ?1), (1, ?1)", [String::from(vantage)])?;
         }
         self.sum_up_before(now.0.cast_signed() / HOUR_MS, SUMMED_AT_ONCE + readings.len() as i64 / 8)?;
         while self.bytes()? > cap_bytes && self.forget_oldest()? {}
