@@ -18,6 +18,8 @@ impl Registrar<'_> {
         self.source().review_lodgings(node);
         self.itinerary.drop_plan_if_post(self.common, node);
         for id in self.flows_of(node) {
+            // The destination sets aside what it has signed for.
+            self.common.flows.get_mut(&id).into_iter().for_each(|flow| flow.forget_at_destination());
             self.review_seals(id);
             if id.source == self.common.me {
                 self.relay.send_afresh(self.common, id);

@@ -65,9 +65,13 @@ impl Flow {
     pub(super) fn review_at_destination(&mut self, now: Instant) -> Option<Instant> {
         let due = self.relay.attested.at + STORED_BELIEVED_FOR;
         if due <= now {
-            self.relay.still_wanted.subtract(&std::mem::take(&mut self.relay.at_destination));
+            self.forget_at_destination();
         }
         (!self.relay.at_destination.is_empty()).then_some(due)
+    }
+
+    pub fn forget_at_destination(&mut self) {
+        self.relay.still_wanted.subtract(&std::mem::take(&mut self.relay.at_destination));
     }
 }
 
