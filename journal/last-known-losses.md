@@ -76,7 +76,7 @@ Two forgeries of one file can still leave no version in the quarantine that is t
 | A check of a data folder missed the last commit after a power cut. | It ignored what the note wrote beyond the end of the segment. | It counts that too. |
 | An alert that had waited in an `Outbox` looked new. | A node could not be told an age. | See below. |
 | A second task on an errand ends `expired` if it is cancelled before it arrives. | A cancellation names no errand. | Open. It widens the limit for a restored post, and has a test. |
-| A restart between two reads of a lost disk's position takes the record's coverage. | Only memory knows that nothing has been acknowledged since. | Open, with a test. It needs a new note, and ends in an honest doubt. |
+| A restart between two reads of a lost disk's position takes the record's coverage. | Only memory knows that nothing has been acknowledged since. | [Mended later](bugs/restart-between-two-reads-leaves-a-doubt.md). |
 
 The age could have gone into the message's stamp. But a wiped post would then doubt an alert that no lost disk can have had, and a wrong clock in the application could expire one.
 So it travels in an even extension, only if it is a second or more, and is added to the age and the lifetime that a reader is shown. A carrier's view of an alert trusts it as it trusts the rest of the age, since the alert's signature covers neither.

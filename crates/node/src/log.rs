@@ -16,6 +16,7 @@ use embermesh_api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId
 use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
 use embermesh_vault::{Encoded, NoRoom, Note, NoteSlot, Permit, Ticket, Vault, note_kinds};
+use embermesh_wire::control::Trailing;
 
 pub use history::History;
 use owner::{LogOwnerNote, Ownership};
@@ -49,8 +50,10 @@ pub struct Marks {
     is_sealed: bool,
     /// A position from a lost disk, which has been dealt with and now only means "from the beginning".
     forgiven: Option<Place>,
+    /// No read has presented anything else since that was dealt with, so nothing more has been acknowledged.
+    is_forgiven_last: Trailing<bool>,
 }
-wire_struct!(Marks { acknowledged, end, revision, starts, is_sealed, forgiven });
+wire_struct!(Marks { acknowledged, end, revision, starts, is_sealed, forgiven, is_forgiven_last });
 
 /// How many starts a log has forgotten.
 #[derive(Clone, Debug)]
@@ -278,6 +281,12 @@ impl<B: Batch> Log<B> {
             && !self.is_from_long_ago(position)
     }
 
+    /// Whether the reader of `position` has had all that is acknowledged. The index of a lost disk means nothing here.
+    pub fn follows_on(&self, position: Position) -> bool {
+        let is_repeat = self.marks.forgiven == Some(position.reach()) && self.marks.is_forgiven_last.0.is_some();
+        is_repeat || self.is_foreign(position) || position.place.index >= self.marks.acknowledged
+    }
+
     /// The last start that served a reader.
     pub fn last_served_in(&self) -> Option<Epoch> {
         self.served_in().last()
@@ -292,6 +301,9 @@ impl<B: Batch> Log<B> {
         let (place, reach) = (read.from.map(|position| position.place), read.from.map(Position::reach));
         let foreign = reach.filter(|_| read.from.is_some_and(|position| self.is_foreign(position)));
         let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != reach);
+        let was_last = self.marks.is_forgiven_last.0.is_some();
+        let is_last = B::KIND == Kind::Inbox && (foreign.is_some() || (was_last && self.marks.forgiven == reach));
+        self.marks.is_forgiven_last = Trailing(is_last.then_some(true));
         if foreign.is_some() || !self.is_open() {
             self.marks.forgiven = foreign.or(self.marks.forgiven);
             let has_forgotten = !self.is_open() && self.begin_start(own);
@@ -300,6 +312,8 @@ impl<B: Batch> Log<B> {
                 self.count_forgotten(vault);
             }
             self.ready = vault.sync();
+        } else if is_last != was_last {
+            self.save_marks(permit, vault);
         }
         own.map_or(0, |position| position.index).max(self.marks.acknowledged)
     }

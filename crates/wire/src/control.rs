@@ -155,7 +155,7 @@ impl Wire for CallOff {
 }
 
 /// A last field that earlier releases neither write nor read.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Trailing<T>(pub Option<T>);
 
 impl<T: Wire> Wire for Trailing<T> {

@@ -73,7 +73,7 @@ impl Clerk<'_> {
     pub fn note_read(&mut self, reader: &Reader, read: &Read) -> Read {
         let (log, has_lost) = (&self.books.log, self.books.lost_at().is_some());
         let follows_on = match read.from {
-            Some(position) => log.is_foreign(position) || position.place.index >= log.acknowledged(),
+            Some(position) => log.follows_on(position),
             None => log.acknowledged() == 0 && !has_lost,
         };
         let (was_awaited, is_first) = (self.awaits_a_record() || self.books.keeper.is_awaited, !log.is_open());

@@ -65,7 +65,6 @@ fn a_lost_disks_position_follows_on_until_another_is_presented() {
 }
 
 #[test]
-#[should_panic(expected = "only memory knew")]
 fn a_lost_disks_position_still_follows_on_after_a_restart() {
     let mut device = Device::new();
     device.receive_reading(START, 0, 0);
@@ -74,5 +73,5 @@ fn a_lost_disks_position_still_follows_on_after_a_restart() {
     (lost.place.epoch, lost.place.index, lost.page_end, lost.origin) = (Epoch::new(7), 0, 0, None);
     assert!(device.read_from(Some(lost)).continuity.follows_on);
     device.call(|inbox| inbox.clerk.books.recall = Default::default());
-    assert!(device.read_from(Some(lost)).continuity.follows_on, "only memory knew that it was the last position");
+    assert!(device.read_from(Some(lost)).continuity.follows_on);
 }
