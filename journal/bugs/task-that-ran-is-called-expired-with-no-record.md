@@ -45,3 +45,24 @@ With every simulated restore shown as a copy, 1,500 fresh seeds passed.
 
 **What is left.** An image or a snapshot leaves every file as it was, and so does a restore in place that skips the unchanged tag. `nor_if_the_copy_is_then_an_image_of_the_whole_disk` is expected to fail.
 A kill between the new tag and the start's first commit loses the evidence. Only tasks are treated so, and a reading that was served and never acknowledged can still be called expired.
+
+## A stop notes its last commit
+
+The tag's time of change could not tell `chown -R` from a restore, which was a regression since 0.5.0: a task that was never served ended `in_doubt`. And it missed a restore that skips the tag.
+
+| option | verdict |
+| --- | --- |
+| Record the tag's owner and mode, and excuse a change of those. | Not built. A restore is often followed by `chown`, and would then give a false `expired`. |
+| Give the tag blocks beyond its end, which a rewrite would free. | Not built. A program that writes without truncating would pass. |
+| **At a stop, note outside the folder how far the log had got** (`store/src/disk/stop.rs`). | Chosen. It asks whether the last commit is there, and not what was done to the files. |
+
+The note could be restored with the folder, so it names its own time of birth, which no copy keeps and `chown` leaves. It costs one small unsynced write at a stop.
+
+**Tests.** The scripts `chown-leaves-a-task-in-doubt` and `task-that-ran-is-called-expired-with-no-record` with `HOW=rsync`, both of which fail on 60e85672, and `after_a_stop_a_copy_is_told_by_its_last_commit_whatever_its_tag_shows`.
+
+**A new machine.** The tester of the operator's tools, a model, restored a backup where there was no record of the store, and got `expired`. No record had meant no copy. A folder with a tag and no record now counts as one
+(`restore-on-a-new-machine-calls-a-run-task-expired`). A node that cannot write its record therefore takes every start for a restore.
+
+**Why the rest stays.** After a crash there is no note. Take one run in which nothing is served and the folder gets `chown -R`, and another in which a task is served, `rsync --inplace` puts the earlier state back, and the folder gets `chown -R`.
+The bytes, the inodes and the position are the same, so the answer that is true of both is `in_doubt` (the script with `HOW=kill`). Only a write outside the folder for each page of tasks could part them.
+An image of the whole machine takes that back too. It leaves only the application and the neighbours as witnesses, and the first table has what each of those costs.

@@ -166,7 +166,10 @@ impl Daemon {
             let Some(node) = node.take() else { break };
             let mut driver = Driver::new(node, &mut world);
             match until_stopped(&mut stop_signals, driver.run()).await {
-                None => break driver.finish().await?,
+                None => {
+                    driver.finish().await?;
+                    break data.note_stop();
+                }
                 Some(Halt::Store(failure)) => last = driver.abandon(failure),
                 Some(other) => return Err(other.into()),
             }

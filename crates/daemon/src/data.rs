@@ -10,7 +10,7 @@ use embermesh_bundle::{Instant, Now};
 use embermesh_node::{Config, Node, OpenError};
 use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site};
 use embermesh_trust::Credentials;
-use tracing::warn;
+use tracing::{debug, warn};
 
 use crate::Clock;
 use crate::fleet::read_members;
@@ -83,6 +83,12 @@ impl DataFolder {
             node.name_boot(&boot);
         }
         Ok(node)
+    }
+
+    pub fn note_stop(&self) {
+        if let Err(error) = self.site.note_stop() {
+            debug!("cannot record how the store was left: {error}");
+        }
     }
 
     /// Reads every record, takes no lock and changes nothing.

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use super::folder::{create_private, holds_a_store};
 use super::mounts::{is_missing, is_mount, missing_mount, mount_of};
+use super::stop;
 use super::volatile::unpermitted_memory;
 
 /// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
@@ -219,13 +220,27 @@ impl Site {
         }
     }
 
-    /// Whether the folder's files have been copied into place since the store was last opened, as by a restore.
+    /// Whether the folder's files have been copied into place since the store was last opened, as by a restore. Call
+    /// it once the store is open.
     pub fn holds_a_copy(&self) -> bool {
-        let Some(seen) = self.last_seen.as_ref().filter(|_| !self.is_tagged) else { return false };
+        if self.is_tagged {
+            return false;
+        }
+        // With no record, a tag shows that the store was last opened on another machine or under another path.
+        let Some(seen) = &self.last_seen else { return tags_in(&self.folder).next().is_some() };
+        if let Some(is_as_left) = stop::is_as_left(&self.stop_note(), &seen.tag, &self.folder) {
+            return !is_as_left;
+        }
         let Ok(tag) = self.folder.join(&seen.tag).metadata() else { return true };
         // No copy can keep a file's time of change, and the record was written last.
         let has_changed = self.record.metadata().is_ok_and(|record| tag.ctime() > record.mtime() + COARSEST_TIME_S);
         has_changed || (self.link().exists() && !self.is_linked_in(&self.folder))
+    }
+
+    /// Call it after the last commit. If it fails, the next opening goes by the tag, as it does after a crash.
+    pub fn note_stop(&self) -> io::Result<()> {
+        let seen = self.last_seen.as_ref().filter(|_| self.is_tagged);
+        seen.map_or(Ok(()), |seen| stop::note(&self.stop_note(), &seen.tag, &self.folder))
     }
 
     /// Call it once the store is open, and before anything is accepted onto it. Further calls cost nothing.
@@ -235,6 +250,7 @@ impl Site {
         }
         self.is_tagged = true;
         let _ = fs::remove_file(self.folder.join(ADOPTING_NAME));
+        let _ = fs::remove_file(self.stop_note());
         let tagged = self.tag();
         // Until the record is written, the next start needs this word too.
         let _ = fs::remove_file(self.folder.join(LOST_NAME));
@@ -250,10 +266,8 @@ impl Site {
         let written = self.write_record(&seen, &path);
         let in_use = [Some(&seen), Sighting::read(&self.record).as_ref()].map(|it| it.map(|it| it.tag.clone()));
         self.last_seen = Some(seen);
-        for name in fs::read_dir(&folder)?.flatten().filter_map(|entry| entry.file_name().into_string().ok()) {
-            if name.starts_with(TAG_PREFIX) && !in_use.contains(&Some(name.clone())) {
-                fs::remove_file(folder.join(name))?;
-            }
+        for name in tags_in(&folder).filter(|name| !in_use.contains(&Some(name.clone()))) {
+            fs::remove_file(folder.join(name))?;
         }
         written
     }
@@ -288,6 +302,10 @@ impl Site {
         self.record.with_extension("tag")
     }
 
+    fn stop_note(&self) -> PathBuf {
+        self.record.with_extension("stop")
+    }
+
     fn fate(&self) -> Fate {
         match self.link().metadata().ok().filter(|_| self.last_seen.is_some()) {
             None => Fate::Unknown,
@@ -296,6 +314,11 @@ impl Site {
             Some(_) => Fate::ReadAndDeleted,
         }
     }
+}
+
+fn tags_in(folder: &Path) -> impl Iterator<Item = String> + use<> {
+    let names = fs::read_dir(folder).into_iter().flatten().flatten().flat_map(|entry| entry.file_name().into_string());
+    names.filter(|name| name.starts_with(TAG_PREFIX))
 }
 
 fn name_for(path: &Path, extension: &str) -> String {
@@ -352,7 +375,7 @@ fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Disk, FolderDisk};
+    use crate::{Disk, FolderDisk, Synced};
 
     #[test]
     fn a_mount_point_that_fstab_lists_is_no_store_even_if_an_older_release_made_one_there() {
@@ -448,6 +471,38 @@ mod tests {
             site.remember().unwrap();
             assert!(!site.holds_a_copy() && !site_in(root).holds_a_copy());
         }
+    }
+
+    #[test]
+    fn a_folder_with_no_record_is_a_copy_if_it_has_been_used() {
+        let root = used_site();
+        let site = site_in(root.path());
+        fs::remove_file(&site.record).unwrap();
+        assert!(site_in(root.path()).holds_a_copy());
+        fs::remove_file(site.folder.join(site.last_seen.unwrap().tag)).unwrap();
+        assert!(!site_in(root.path()).holds_a_copy());
+    }
+
+    #[test]
+    fn after_a_stop_a_copy_is_told_by_its_last_commit_whatever_its_tag_shows() {
+        let root = used_site();
+        let (root, data) = (root.path(), root.path().join("data"));
+        let reach = |end| FolderDisk::open(&data).unwrap().note_synced(Synced { end, bytes: 1 }, &[]);
+        let mut site = site_in(root);
+        site.remember().unwrap();
+        reach(2);
+        site.note_stop().unwrap();
+        reach(1);
+        assert!(site_in(root).holds_a_copy(), "a restore has skipped the tag");
+
+        reach(2);
+        fs::remove_file(data.join(&site.last_seen.as_ref().unwrap().tag)).unwrap();
+        assert!(!site_in(root).holds_a_copy());
+
+        // Times of birth are as coarse as the kernel's tick.
+        std::thread::sleep(Duration::from_millis(30));
+        replace(&site.stop_note(), &fs::read(site.stop_note()).unwrap()).unwrap();
+        assert!(site_in(root).holds_a_copy(), "the note was restored with the folder");
     }
 
     #[test]

@@ -2,8 +2,7 @@
 """A stopped device's folder is given to its user with `chown -R`. A task that was never served must be `expired`.
 
 The application keeps a position and no record. The control leaves out the `chown`.
-
-Cause: Site::holds_a_copy takes any change to the tag's inode for a restore.
+With HOW=kill the device is killed, and so leaves no note of its last commit. That is an open bug.
 """
 
 from kit import *
@@ -15,7 +14,7 @@ assert until(lambda: device.meets() == [1], 60), "the two did not meet"
 device.positions["inbox"] = device.call("/v1/inbox")["next"]
 task = post.send(2, "task", b"drop the load", 20)["id"]
 assert until(lambda: device.status().get("inbox_unread"), 15), "the task did not come"
-device.stop()
+device.kill(signal.SIGKILL if os.environ.get("HOW") == "kill" else signal.SIGTERM)
 assert until(lambda: post.outcomes(task), 60), "the task was not overdue"
 if not CONTROL:
     subprocess.run(["chown", "-R", str(os.getuid()), device.data], check=True)

@@ -2,9 +2,14 @@
 """A device's folder is copied, a task is served, and the copy is restored. The task must not be reported `expired`.
 
 The application keeps a position and no record. The control restarts the device with no restore.
+With HOW=rsync the device is stopped in good order, and the restore leaves alone the files that have not changed.
 """
 
+import filecmp
+
 from kit import *
+
+IN_PLACE = os.environ.get("HOW") == "rsync"
 
 wires, post, device = fleet(["post", "sensor"], [(1, 2)])
 post.follow("reports")
@@ -18,8 +23,14 @@ device.process.send_signal(signal.SIGCONT)
 task = post.send(2, "task", b"drop the load", 20)["id"]
 page = device.call(f"/v1/inbox?wait_s=15&from={position}")
 assert [entry["kind"] for entry in page["entries"]] == ["message"], "the task was not served"
-device.kill()
-if not CONTROL:
+device.kill(signal.SIGTERM if IN_PLACE else signal.SIGKILL)
+if IN_PLACE and not CONTROL:
+    for name in set(os.listdir(device.data)) - set(os.listdir(f"{FOLDER}/copy")):
+        os.remove(f"{device.data}/{name}")
+    _, changed, gone = filecmp.cmpfiles(f"{FOLDER}/copy", device.data, os.listdir(f"{FOLDER}/copy"), shallow=False)
+    for name in changed + gone:
+        shutil.copy2(f"{FOLDER}/copy/{name}", device.data)
+elif not CONTROL:
     shutil.rmtree(device.data)
     shutil.copytree(f"{FOLDER}/copy", device.data)
 assert until(lambda: post.outcomes(task), 60), "the task was not overdue"
