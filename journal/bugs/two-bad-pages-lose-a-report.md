@@ -23,8 +23,8 @@ Copies in different files count as apart, however near their ends they lie.
 
 ## What is left
 
-Any distance loses to damage that is longer, so `so_is_what_three_take` and `nor_do_four` are expected to fail.
+Any distance loses to damage that is longer, so `nor_do_four` is expected to fail. A source's reports [no longer rest on the distance](long-damage-loses-a-report.md).
 
-A store of under 400 kB still keeps its copies only a sector apart (`so_is_what_one_takes_from_a_small_store`). `experiments/a-page-apart-in-a-small-store.patch` pads a whole page while 32 KiB are free,
+A store of under 400 kB still keeps its copies only a sector apart. `experiments/a-page-apart-in-a-small-store.patch` pads a whole page while 32 KiB are free,
 and both tests of small stores then pass. But such a store may keep only about 6 kB of garbage, and a commit that clears the padding pads again. With real pages, the store's model test and
 `a_full_store_refuses_then_recovers_unaided` then fail, because freed room does not come back. A first form of it, which padded down to 16 KiB, also had a sensor of 128 kB write 16 to 17 kB for a reading in place of 10 to 11.

@@ -12,6 +12,7 @@ use embermesh_clock::{Calendar, Clock};
 use embermesh_keyring::Keyring;
 use embermesh_link::{Lane, RadioSpec};
 use embermesh_routing::{Router, Scheme};
+use embermesh_store::Commit;
 use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
 use embermesh_wire::piece::DateForm;
 use embermesh_wire::{Query, Record, Traits};
@@ -218,6 +219,10 @@ impl Common {
 
     pub fn replan_flows_to(&mut self, destination: NodeId) {
         self.dirty.extend(self.flows.range(flows_to(destination)).map(|(&id, _)| id));
+    }
+
+    pub fn poll_commit(&mut self, now: Instant) -> Option<Commit> {
+        self.vault.poll_commit(now, |id| self.flows.get(&id).map(|flow| flow.held()))
     }
 
     pub fn save_calendar(&mut self) {

@@ -166,7 +166,7 @@ impl Mesh {
                     self.disks[node].1 = Some(page.next);
                 }
             }
-            if let Some(commit) = core.common_mut().vault.poll_commit(now.mono) {
+            if let Some(commit) = core.common_mut().poll_commit(now.mono) {
                 core.handle_committed(commit.run()).unwrap();
             } else if timers::poll_deadline(core).is_some_and(|at| at <= now.mono) {
                 timers::handle_timeout(core);

@@ -25,7 +25,8 @@ mod disk;
 mod log;
 
 pub use api::{
-    Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve, Store,
+    Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, MAX_SUMMARY_BYTES, OpenError, RECORD_OVERHEAD,
+    RecordId, Reserve, Store,
 };
 pub use disk::{
     Away, Disk, DiskStats, FolderDisk, LOST_NAME, Loss, Origin, PeekDisk, SimDisk, Site, Synced, VOLATILE_VARIABLE,

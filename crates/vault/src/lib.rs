@@ -13,6 +13,7 @@ mod outline;
 mod permit;
 mod shelf;
 mod stored;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod vault;
@@ -25,4 +26,5 @@ pub use outline::{DatedOutline, OUTLINE_BYTES, Outline};
 pub use permit::{NoRoom, Permit};
 pub use shelf::{Name as SharedName, SharedNote, Shelf};
 pub use stored::{Origin, StoredPiece};
+pub use summary::Summary;
 pub use vault::{NoteSlot, Ticket, Vault};

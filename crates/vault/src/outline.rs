@@ -3,11 +3,12 @@
 
 use embermesh_bundle::{Class, FlowId, Reader, Seq, wire_struct};
 use embermesh_clock::{Dater, Dates, Stamp};
-use embermesh_store::RecordId;
+use embermesh_store::{RecordId, Reserve, Store};
 use embermesh_wire::control::Trailing;
 use embermesh_wire::piece::{NO_SHARE, Retried};
 
-use crate::{Held, Note, Origin};
+use crate::permit::STEP_BYTES;
+use crate::{Held, Note, Origin, Permit};
 
 /// What one usually takes in the store.
 pub const OUTLINE_BYTES: u64 = 48;
@@ -15,14 +16,14 @@ pub const OUTLINE_BYTES: u64 = 48;
 #[derive(Clone, Copy, Debug)]
 pub struct Outline {
     pub flow: FlowId,
-    seq: Seq,
-    stamp: Stamp,
-    lifetime_ms: u32,
-    to_end: u32,
-    bytes: u16,
-    is_first: bool,
-    retried: Retried,
-    origin: Origin,
+    pub(super) seq: Seq,
+    pub(super) stamp: Stamp,
+    pub(super) lifetime_ms: u32,
+    pub(super) to_end: u32,
+    pub(super) bytes: u16,
+    pub(super) is_first: bool,
+    pub(super) retried: Retried,
+    pub(super) origin: Origin,
 }
 wire_struct!(Outline { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin });
 
@@ -54,12 +55,16 @@ const IS_FIRST: u8 = 1;
 const WANTS_RECEIPT: u8 = 2;
 
 impl Outline {
-    /// Reports hang on a message's first piece, and the last shows that it was accepted. Only a task needs the rest.
     pub fn of(flow: FlowId, held: Held) -> Option<Self> {
         let Held { seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin, .. } = held;
         let is_own = origin != Origin::Received && flow.class != Class::Control && held.port.is_none();
-        let is_needed = is_own && (is_first || to_end == 1 || flow.class == Class::Task);
-        is_needed.then_some(Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin })
+        let outline = Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin };
+        (is_own && outline.is_needed()).then_some(outline)
+    }
+
+    /// Reports hang on a message's first piece, and the last shows that it was accepted. Only a task needs the rest.
+    pub(super) fn is_needed(&self) -> bool {
+        self.is_first || self.to_end == 1 || self.flow.class == Class::Task
     }
 
     pub fn to_dated_record(self, dater: Dater) -> Vec<u8> {
@@ -84,6 +89,14 @@ impl Outline {
         let origin = if flags & WANTS_RECEIPT > 0 { Origin::AcceptedWithReceipt } else { Origin::Accepted };
         let (stamp, is_first, retried) = (Stamp::first_hand(at), flags & IS_FIRST > 0, retried.0.unwrap_or_default());
         Some(Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin })
+    }
+
+    /// Writes an outline that was lost with its piece, and returns its [stand-in](Self::stand_in). A full store gets the room
+    /// of what it lost only from its first commits, so this draws on the reserve, and leaves enough for the start.
+    pub fn put_again(self, store: &mut dyn Store) -> Option<Held> {
+        let record = self.to_record();
+        let has_room = Permit::ask(store, Reserve::Settling, STEP_BYTES / 2 + record.len()).is_ok();
+        has_room.then(|| self.stand_in(store.put_reserved(&record)))
     }
 
     /// The entry of a piece that is lost. Its `record` is the outline's, which reads as a damaged piece.

@@ -12,7 +12,8 @@ use crate::objects::{HeldStub, ObjectIndex, PartNote};
 use crate::permit::STEP_BYTES;
 use crate::shelf::{Name, Shelf, Use};
 use crate::{
-    Checksum, Encoded, EscapeBuffer, Held, NoRoom, Note, Origin, Outline, Permit, Placeholder, StoredPiece, fingerprint,
+    Checksum, Encoded, EscapeBuffer, Held, NoRoom, Note, Origin, Outline, Permit, Placeholder, StoredPiece, Summary,
+    fingerprint,
 };
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
@@ -69,6 +70,7 @@ pub struct Vault {
     shared: BTreeMap<RecordId, (MessageId, Seq)>,
     pub dater: Dater,
     pub objects: ObjectIndex,
+    pub summary: Summary,
     shelf: Shelf,
     begun: Ticket,
     begun_at: Instant,
@@ -93,6 +95,7 @@ impl Vault {
             shared: BTreeMap::new(),
             dater: Dater::default(),
             objects: ObjectIndex::default(),
+            summary: Summary::default(),
             shelf: Shelf::default(),
             begun: none,
             begun_at: Instant::ZERO,
@@ -142,7 +145,8 @@ impl Vault {
         self.tidy_at.filter(|_| self.begun == self.synced)
     }
 
-    pub fn poll_commit(&mut self, now: Instant) -> Option<Commit> {
+    /// `held` gives the pieces that are stored of a flow.
+    pub fn poll_commit<'a>(&mut self, now: Instant, held: impl Fn(FlowId) -> Option<&'a Ranges>) -> Option<Commit> {
         if self.untidy && self.tidy_at.is_none() {
             self.tidy_at = Some(now + TIDY_WITHIN);
         }
@@ -151,6 +155,8 @@ impl Vault {
             return None;
         }
         self.save_notes_checksum();
+        self.summary.keep_only(held);
+        self.store.set_summary(self.summary.encode());
         (self.begun, self.untidy, self.tidy_at) = (self.ticket(), false, None);
         self.begun_at = now;
         Some(self.store.begin_commit())
@@ -188,7 +194,11 @@ impl Vault {
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
             its_use.into_iter().for_each(|its_use| self.shelf.add(record, its_use));
-            self.outline(stored.flow, Held::new(stored, record, bytes));
+            let held = Held::new(stored, record, bytes);
+            self.outline(stored.flow, held);
+            if held.to_end == 1 {
+                self.summary.add(stored.flow, stored.piece.head.message(held.seq), &held, self.dater);
+            }
             self.objects.add_piece(record, HeldStub::of(stored));
             return Ok((record, bytes));
         }

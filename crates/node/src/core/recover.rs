@@ -6,11 +6,11 @@ use std::time::Duration;
 use embermesh_api::position::Kind;
 use embermesh_api::status::Holding;
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Seq, Wire};
-use embermesh_clock::{Clock, Dates, Past};
+use embermesh_clock::{Clock, Dater, Dates, Past};
 use embermesh_store::{Failed, Full, RecordId, Store};
 use embermesh_vault::{
     Checksum, HeldStub, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, ObjectIndex, Origin, Outline, PartNote, SharedNote,
-    Shelf, StoredPiece, Vault, fingerprint,
+    Shelf, StoredPiece, Summary, Vault, fingerprint,
 };
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
@@ -31,7 +31,7 @@ use crate::notes::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::notes::version::Survey;
 use crate::notes::{AnyNote, FORMAT_VERSION, v1};
 use crate::objects::{Objects, ObjectsOnDisk};
-use crate::outbox::{Outbox, OutboxNote};
+use crate::outbox::{DamagedNote, Outbox, OutboxNote};
 use crate::relay::{CarriedNote, KeepingNote, Relay, mirrors_for};
 
 const OUTLINED_AT_ONCE: usize = 256;
@@ -116,6 +116,7 @@ struct DiskContents {
     objects: ObjectIndex,
     dates: Dates,
     survey: Survey,
+    summary: Summary,
 }
 
 impl DiskContents {
@@ -170,6 +171,21 @@ impl DiskContents {
         }
         contents
     }
+
+    /// Damage that has taken a message and its outline leaves only the summary to tell of it.
+    fn outline_from_summary(mut self, store: &mut dyn Store) -> Self {
+        self.summary = Summary::recover(store.summary());
+        if store.damaged_records() == 0 && !self.notes.contains_key(&DamagedNote.to_record()) {
+            return self;
+        }
+        for outline in self.summary.missing_from(&self.pieces, &mut self.dates) {
+            let Some(stand_in) = outline.put_again(store) else { break };
+            self.pieces.entry(outline.flow).or_default().push(stand_in);
+            self.damaged.push((outline.flow, stand_in.seq));
+        }
+        self.pieces.values_mut().for_each(|pieces| pieces.sort_by_key(|held| held.seq));
+        self
+    }
 }
 
 fn past_of(
@@ -205,8 +221,19 @@ fn random_of(seed: &[u8; 32]) -> u64 {
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let DiskContents { pieces, quarantined, notes, surplus, outlined, damaged, shelf, objects, dates, mut survey } =
-            DiskContents::read(&mut *store);
+        let DiskContents {
+            pieces,
+            quarantined,
+            notes,
+            surplus,
+            outlined,
+            damaged,
+            shelf,
+            objects,
+            dates,
+            mut survey,
+            summary,
+        } = DiskContents::read(&mut *store).outline_from_summary(&mut *store);
         let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
             slot.fingerprint = if note.is_vital() { fingerprint(&bytes) } else { 0 };
@@ -244,6 +271,7 @@ impl Core {
         let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
         core.common.vault.recover_shelf(shelf);
         core.common.vault.objects = objects;
+        core.common.vault.summary = summary;
         spent.into_iter().for_each(|(_, slot)| core.common.vault.erase(slot));
         surplus.into_iter().for_each(|record| core.common.vault.remove(record));
         outlined.into_iter().for_each(|(piece, outline)| core.common.vault.attach_outline(piece, outline));
@@ -344,6 +372,11 @@ impl Core {
             flow.holdings.recover_embargo(&unfinished);
             flow.discard(&unfinished, Proof::NeverAccepted, &mut self.common.vault);
             flow.keep_all();
+            for first in flow.all().filter(|held| held.is_first) {
+                let last = flow.get(first.onward().end - 1);
+                last.into_iter()
+                    .for_each(|last| self.common.vault.summary.add(id, first.onward(), last, Dater::default()));
+            }
         }
         *self.common.flows.open(id) = flow;
         self.common.dirty.insert(id);

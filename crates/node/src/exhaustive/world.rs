@@ -231,7 +231,7 @@ impl<'a> World<'a> {
             }
             said.push(round);
         }
-        host.commit = host.commit.take().or_else(|| host.core.common_mut().vault.poll_commit(now.mono));
+        host.commit = host.commit.take().or_else(|| host.core.common_mut().poll_commit(now.mono));
         self.applications[node].in_doubt = host.core.inbox().in_doubt(&host.core.common().flows).collect();
         self.applications[node].hear(host.core.common_mut().replies.drain(..));
         said.iter().flatten().for_each(|record| self.check_record(node, record));

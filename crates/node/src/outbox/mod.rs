@@ -65,6 +65,7 @@ use health::Pulse;
 use holds::HeldTasks;
 use holdups::Holdups;
 pub use holdups::MOST_BLOCKERS;
+pub use identity::refill::DamagedNote;
 use inquiries::Inquiries;
 use lineage::Lineage;
 pub use lineage::first_names;

@@ -11,6 +11,8 @@
 //! The shares for copies and marks are idle between commits, so the reserve may hold those too. Its own share alone
 //! would not take the copies of one segment.
 
+use super::echo::SUMMARY_FRAMING_BYTES;
+use crate::MAX_SUMMARY_BYTES;
 use crate::disk::{MOST_ECHO_BYTES, SMALL_FILES_BYTES};
 
 /// Below this, the fixed costs of a commit outweigh what compaction can gain.
@@ -91,7 +93,8 @@ impl Budget {
 
     /// What the reserve may hold while the segments add up to `files_bytes`. The folder's small files come out of it.
     pub fn left_beside(self, files_bytes: u64) -> u64 {
-        self.cap_bytes - files_bytes.min(self.files_bytes()) - SMALL_FILES_BYTES - self.echo_bytes()
+        let noted_bytes = self.echo_bytes().max((SUMMARY_FRAMING_BYTES + MAX_SUMMARY_BYTES) as u64);
+        self.cap_bytes - files_bytes.min(self.files_bytes()) - SMALL_FILES_BYTES - noted_bytes
     }
 
     /// The room for an [echo](super::echo), which a small cap cannot spare.

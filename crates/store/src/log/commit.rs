@@ -5,6 +5,7 @@ use std::mem;
 
 use super::LogStore;
 use super::batch::Batch;
+use super::echo;
 use super::entry::{self, Address, Kind, MAX_TOMBSTONE_BYTES, Tombstone};
 use super::index::Place;
 use super::reader::Reader;
@@ -73,6 +74,7 @@ impl LogStore {
         let spare_bytes = room.min(available_bytes / 2).saturating_sub(batch.bytes());
         batch.retired.clone_from(&retired);
         batch.finish(self.budget.segment_bytes(self.used_bytes), spare_bytes);
+        echo::write_summary(batch.head().address, &self.summary, &mut batch.echo);
 
         batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));
         let grown_bytes = self.segments.total_bytes();

@@ -2,6 +2,9 @@
 //! and a later one moves them once the log has grown by a page.
 //!
 //! Until then they and the commit's tombstones are *echoed* in the `synced` note, which is written anyway.
+//!
+//! The [summary](crate::Store::set_summary) ends the echo. It is an entry at the address after its commit, and so is valid
+//! for no other.
 
 use std::ops::Range;
 
@@ -10,6 +13,8 @@ use crate::RecordId;
 
 /// An address and a length.
 pub const BLOCK_HEADER_BYTES: usize = 10;
+
+pub const SUMMARY_FRAMING_BYTES: usize = BLOCK_HEADER_BYTES + HEADER_BYTES;
 
 /// The end of one commit, from its first second copy on.
 #[derive(Debug)]
@@ -25,6 +30,21 @@ pub fn write_block(address: Address, entries: &[u8], echo: &mut Vec<u8>) {
     echo.extend(address.0.to_le_bytes());
     echo.extend((entries.len() as u16).to_le_bytes());
     echo.extend_from_slice(entries);
+}
+
+pub fn write_summary(end: Address, summary: &[u8], echo: &mut Vec<u8>) {
+    let mut entry = Vec::new();
+    entry::write(end, Kind::Record, summary, &mut entry);
+    write_block(end, &entry, echo);
+}
+
+/// Cuts the echo short at the summary of the commit before `end`, if it has that.
+pub fn take_summary(end: Address, echo: &mut Vec<u8>) -> Option<Vec<u8>> {
+    let summary = entries_in(echo).find(|(place, ..)| place.start == end)?.2.to_vec();
+    let mut block = Vec::new();
+    write_summary(end, &summary, &mut block);
+    echo.truncate(echo.windows(block.len()).position(|bytes| bytes == block)?);
+    Some(summary)
 }
 
 /// The entries of an echo, up to the first that is not sound. What an earlier, longer echo left behind may follow.

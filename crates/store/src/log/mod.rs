@@ -37,8 +37,8 @@ use reader::{Found, Reader};
 use segments::{Segments, push_tombstone};
 
 use crate::{
-    Commit, Committed, Damaged, Disk, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve,
-    Store,
+    Commit, Committed, Damaged, Disk, Failed, Full, MAX_RECORD_BYTES, MAX_SUMMARY_BYTES, OpenError, RECORD_OVERHEAD,
+    RecordId, Reserve, Store,
 };
 
 /// With this much waiting, the store asks for a commit.
@@ -81,6 +81,7 @@ pub struct LogStore {
     reader: Option<Reader>,
     /// Oldest first.
     tails: Vec<echo::Tail>,
+    summary: Vec<u8>,
     /// Where the tails may have been when the store was opened.
     unspaced: Option<Range<Address>>,
     /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
@@ -129,6 +130,7 @@ impl LogStore {
             in_flight: None,
             reader: None,
             tails: Vec::new(),
+            summary: recovered.summary,
             unspaced: None,
             promised_available_bytes: Cell::new(0),
             bad_sectors: recovered.bad_sectors,
@@ -214,6 +216,15 @@ impl Store for LogStore {
 
     fn outline_of(&self, record: RecordId) -> Option<RecordId> {
         self.index.partner(record).filter(|&partner| self.index.get(partner).is_outline())
+    }
+
+    fn set_summary(&mut self, summary: Vec<u8>) {
+        assert!(summary.len() <= MAX_SUMMARY_BYTES, "the cap has no room for a longer summary");
+        self.summary = summary;
+    }
+
+    fn summary(&self) -> &[u8] {
+        &self.summary
     }
 
     fn renew(&mut self) {

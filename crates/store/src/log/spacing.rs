@@ -41,7 +41,8 @@ impl LogStore {
         let echo_bytes = self.tails[far..].iter().map(|tail| tail.echo.len() as u64).sum::<u64>()
             + twins.held_back_bytes()
             + (tombstones.len() + moves) as u64 * MAX_TOMBSTONE_BYTES
-            + TAIL_FRAMING_BYTES;
+            + TAIL_FRAMING_BYTES
+            + (echo::SUMMARY_FRAMING_BYTES + self.summary.len()) as u64;
         let is_echoed = apart_bytes >= self.disk.page_bytes() && echo_bytes <= self.budget.echo_bytes();
         let due = match apart_bytes {
             0 => 0,

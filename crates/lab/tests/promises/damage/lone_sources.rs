@@ -139,18 +139,87 @@ fn what_two_bad_pages_take_is_reported() {
     assert_all_are_reported(unpacked_pair, 2);
 }
 
-/// An open bug: a message and its outline lie only two pages apart.
 #[test]
-#[should_panic(expected = "is unreported")]
 fn so_is_what_three_take() {
     assert_all_are_reported(unpacked_pair, 3);
 }
 
-/// An open bug: there they lie only a sector apart.
 #[test]
-#[should_panic(expected = "is unreported")]
 fn so_is_what_one_takes_from_a_small_store() {
     assert_all_are_reported(|| with_small_stores(&[Post, Sensor], &[2]), 1);
+}
+
+#[test]
+fn and_what_any_number_take_of_messages_of_any_class_and_length() {
+    let kinds =
+        [(Class::Reading, 300), (Class::Alert, 300), (Class::Task, 300), (Class::Task, 5000), (Class::Bulk, 7000)];
+    for ((class, len), (first, count)) in
+        kinds.into_iter().flat_map(|kind| [(0, 99), (2, 6), (5, 99)].map(|at| (kind, at)))
+    {
+        let mut mesh = unpacked_pair();
+        move_to_a_card(&mut mesh, 1);
+        let send = |_| {
+            mesh.run_for(7.0);
+            mesh.send(1, 2, class, &vec![7; len], 600.0).unwrap()
+        };
+        let ids: Vec<_> = (0..30).map(send).collect();
+        mesh.act(1, [Kill]);
+        mesh.disk(1).scramble_across_files((first * PAGE_BYTES) as u64, count * PAGE_BYTES);
+        mesh.act(1, [Start, Kill, Start]);
+        mesh.run_for(380.0);
+        assert!(ids.iter().all(|&id| mesh.outcomes(id).is_empty()), "{class} {len} {first} ended early");
+        mesh.meet(1, 2, 900.0);
+        let delivered = mesh.delivered(2);
+        for id in ids.into_iter().filter(|id| !delivered.contains(id)) {
+            assert_eq!(mesh.outcomes(id).last(), Some(&Expired), "{class} {len} {first} {id}");
+        }
+    }
+}
+
+#[test]
+fn and_what_they_take_from_a_full_store() {
+    for page in 0..20 {
+        let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+        move_to_a_card(&mut mesh, 2);
+        let ids: Vec<_> = std::iter::from_fn(|| mesh.send(2, 1, Class::Reading, &[7; 40], 60.0).ok()).collect();
+        mesh.act(2, [Kill]);
+        mesh.disk(2).scramble_across_files(page * PAGE_BYTES as u64, 3 * PAGE_BYTES);
+        mesh.act(2, [Start]);
+        mesh.run_for(100.0);
+        mesh.meet(1, 2, 200.0);
+        ids.into_iter().for_each(|id| assert_eq!(mesh.outcomes(id).last(), Some(&Expired), "{page} {id}"));
+    }
+}
+
+#[test]
+fn damage_brings_no_report_of_a_message_that_has_ended() {
+    let mut mesh = unpacked_pair();
+    move_to_a_card(&mut mesh, 2);
+    let ended: Vec<_> = (0..40).map(|_| mesh.reading(2, 1, 300.0)).collect();
+    mesh.meet(1, 2, 60.0);
+    mesh.run_for(30.0);
+    let open = mesh.reading(2, 1, 300.0);
+    let before: Vec<_> = ended.iter().map(|&id| mesh.outcomes(id)).collect();
+    mesh.act(2, [Kill]);
+    mesh.disk(2).scramble_across_files(0, mesh.disk(2).data_bytes() as usize);
+    mesh.act(2, [Start]);
+    mesh.meet(1, 2, 900.0);
+    assert_eq!(Vec::from_iter(ended.iter().map(|&id| mesh.outcomes(id))), before);
+    assert_eq!((mesh.received(1), mesh.outcomes(open).last()), (ended, Some(&Expired)));
+}
+
+/// An open bug: the summary has room for only about ten lifetimes, lengths or destinations.
+#[test]
+#[should_panic(expected = "is unreported")]
+fn what_bad_pages_take_of_many_different_messages_is_reported() {
+    let mut mesh = unpacked_pair();
+    move_to_a_card(&mut mesh, 2);
+    let ids: Vec<_> = (0..100).map(|more_s| mesh.reading(2, 1, 60.0 + f64::from(more_s))).collect();
+    mesh.act(2, [Kill]);
+    mesh.disk(2).scramble_across_files(4 * PAGE_BYTES as u64, 6 * PAGE_BYTES);
+    mesh.act(2, [Start]);
+    mesh.meet(1, 2, 300.0);
+    ids.into_iter().for_each(|id| assert!(!mesh.outcomes(id).is_empty(), "{id} is unreported"));
 }
 
 fn assert_all_are_reported(start: fn() -> Harness, bad_pages: usize) {

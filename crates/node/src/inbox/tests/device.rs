@@ -106,7 +106,7 @@ impl Device {
             for id in self.common.flows.keys().copied().collect::<Vec<_>>() {
                 self.destination().admit_messages(id);
             }
-            let Some(commit) = self.common.vault.poll_commit(self.common.now()) else { return result };
+            let Some(commit) = self.common.poll_commit(self.common.now()) else { return result };
             self.common.vault.handle_committed(commit.run()).unwrap();
             while let Some((_, effect)) = self.common.effects.pop_front() {
                 let Effect::Publish(id, tally) = effect else { panic!("only ledgers wait for a sync here") };

@@ -169,7 +169,7 @@ impl Alone {
     /// Commits all that has been written, and returns the reply that waited for that.
     pub fn sync(&mut self) -> Option<Reply> {
         self.common.vault.sync();
-        let commit = self.common.vault.poll_commit(self.common.now()).unwrap();
+        let commit = self.common.poll_commit(self.common.now()).unwrap();
         self.common.vault.handle_committed(commit.run()).unwrap();
         for (_, effect) in std::mem::take(&mut self.common.effects) {
             match effect {
