@@ -99,3 +99,8 @@ The tests' consumer acknowledges, and the access lists in `test_mqtt_faults.py` 
   since the stopped folder can be copied. Mosquitto 2.0.11 gives its whole backlog at once, so a restart 25 tasks into 600 refused the other 575.
 - **Open.** What ends unanswered behind a page of 500 others gets its `in_doubt` only when they go, because the node takes an id for `delivered` unless it has shown that entry as skipped.
 - **Open, from reading.** A late acknowledgement of a small part, from before a restart, counts for a larger part at the same offset.
+
+## The late repeat behind many unanswered messages
+
+`a_message_that_was_missed_is_repeated_in_time…` in `acks.rs` is expected to fail. The bridge cannot tell the one that was missed from the 1,200 that their consumer ignores. To repeat it in 30 s, it must repeat them all in that time, and an
+absent consumer's backlog would then flood the broker. A free first repeat would help only a consumer that missed a message once. Neither was built.

@@ -43,3 +43,8 @@ Release 0.5.0 had the same gap, for the length of a sync.
 | --- | --- |
 | `test_tasks_and_orders_that_have_come_wait_for_no_answer_from_the_broker` | It forbade any fence. Its successor demands what it stood for: with a local task during every wait, 200 tasks and an order are all accepted and run in order. |
 | `test_an_acceptance_comes_though_the_broker_is_killed_while_the_node_is_accepting` | It cut the link as the order came, which now stops the order. It cuts as the order begins. |
+
+## Later
+
+The second way across the fence is gone, and no request is unbooked. An overtaken task is [booked again on an errand](bugs/post-restored-from-mid-batch-sends-a-task-twice.md), which also closes the gap that was left open above.
+A request for a node that is stopping [stays with the broker](bugs/clean-restart-refuses-an-mqtt-task.md).

@@ -11,3 +11,6 @@
 - **Left.** Another mesh's export has an age that its gateway raised by an amount that the bundle does not state. An undated one still looks new, and one from a source whose clock is behind now looks that much too old.
   `ages.rs` expects both to fail. A private block with the amount would mend them, but needs a trial against dtn7 and Hardy, which it has not had.
 - **Partly taken back.** An age that rests on a date [hid a new fire](gateway-makes-a-fresh-alert-old.md).
+- **Exports, mended later.** An export now has that private block, of type 232, and the next mesh takes the amount off. No date enters the result. It costs about 14 bytes on each export.
+  `ages.rs` has both cases as plain tests, and dtn7 and tshark take the block in `.ci/interop.py`. Hardy was not tried.
+- **No fix is possible with no age block.** A fresh bundle from a clock that is two hours behind has the same bytes as one of two hours ago.

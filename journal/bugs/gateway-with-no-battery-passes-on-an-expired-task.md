@@ -1,7 +1,10 @@
-# A gateway with no battery clock passes on a task that ended while it was off
+# A gateway with no battery clock passed on a task that ended while it was off
 
 - **Found by** the tester of the gateway's fixes, a model. 70caa6a3 has it too, even with a neighbour in reach.
 - **How it showed.** A peer's task with 20 s to live left after a power cut of 25 s, with an age of 2 s.
-- **Cause.** While the node's timer is unconfirmed, the gateway goes by its own clock, which stood still.
-- **Not mended,** for lack of time, and nothing was tried. Holding every task while the timer is unconfirmed would also stall a lone gateway that has a battery, so the node would have to say which it is.
-- **Test.** `apps/gateway-with-no-battery-passes-on-an-expired-task.py` is expected to fail.
+- **Cause.** While the node's timer was unconfirmed, the gateway went by its own clock, which had stood still.
+- **Twin.** Once a node had given up on ever measuring a gap, its timer left that gap out, and called the rest a bound.
+- **Fix.** In both cases a node with no battery clock answers `Uncounted`, and the gateway holds the task back. A peer's date that agrees with the gateway's frees it, since such a machine often gets its time from the network.
+- **Wrong guess.** I first let any later task end the held one, as it does one that the date calls over. A peer that reconnects before the first neighbour would then have cost a live task. So later tasks wait until there is a neighbour.
+- **Test.** The script of this name, and `tasks_wait_in_order…` and `a_task_that_no_neighbour_can_time…` in `crates/gateway/tests/gateway/reboots.rs`.
+- **Cost.** With no neighbour and no dated bundle, a line of tasks between two peers waits for the rest of its first task's lifetime. If no neighbour can time the cut, a later task ends the held ones, which may have been alive.

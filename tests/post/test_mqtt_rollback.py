@@ -16,7 +16,7 @@ from rig import eventually
 from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks, troubles
 from test_mqtt_faults import Link, outcomes, start_device
 
-from embermesh import Outgoing
+from embermesh import Outgoing, Skipped
 
 broker = test_mqtt.broker
 
@@ -482,7 +482,8 @@ def run_until(device, last, position=None):
     bodies = []
     while last not in bodies:
         page = eventually(lambda at=position: (page := device.read_inbox(at)).items and page)
-        bodies, position = bodies + [entry.body.decode() for entry in page.items], page.next
+        bodies += [entry.body.decode() for entry in page.items if not isinstance(entry, Skipped)]
+        position = page.next
     return bodies
 
 
@@ -509,10 +510,10 @@ def test_a_backlog_of_tasks_keeps_its_order_through_restarts_of_the_post(rig, br
 CLIMB_ORDER = {"members": [3], "key": "climb", "lifetime_s": 600, "text": "climb"}
 
 
-def crash_while_it_waits_for_the_broker(rig, broker, request, how=signal.SIGKILL, first=None):
+def crash_while_it_waits_for_the_broker(rig, broker, request, how=signal.SIGKILL, first=None, meanwhile=None):
     """Returns the link to the broker, which is down."""
     link, has_asked = Link(broker), threading.Event()
-    broker.start_post(port=link.port)
+    post = broker.start_post(port=link.port)
     broker.await_subscription()
     broker.publish(first or task("first"))
     eventually(lambda: broker.replies("first"))
@@ -525,6 +526,8 @@ def crash_while_it_waits_for_the_broker(rig, broker, request, how=signal.SIGKILL
     link.passes = lose
     broker.publish(request)
     eventually(has_asked.is_set)
+    if meanwhile:
+        meanwhile(post)
     rig.nodes[1].send_signal(how)
     rig.nodes[1].wait()
     link.passes, link.is_up = lambda *_: True, False
@@ -564,11 +567,10 @@ def test_a_start_does_not_send_a_booked_task_whose_lifetime_may_be_over(rig, bro
     assert run_until(rig.start(3), "turn") == ["turn"]
 
 
-@pytest.mark.xfail(reason="an open bug: an overtaken task has no booking during its second wait", raises=AssertionError)
 def test_an_overtaken_task_that_waited_for_the_broker_as_the_post_crashed_is_sent_in_its_turn(rig, broker):
     def overtake_it_and_then_fall_silent(sent, _):
         saved = b"".join(it.read_bytes() for it in (rig.home(1) / "post").rglob("*") if it.is_file())
-        if b"/mark/" in sent and b"unbooked" in saved:
+        if (b"/mark/" in sent and b"unbooked" in saved) or b'"key":"climb"' in sent:
             is_silent.set()
         elif b"/mark/" in sent:
             post.send(Outgoing(3, "local", "task"))
@@ -586,11 +588,39 @@ def test_an_overtaken_task_that_waited_for_the_broker_as_the_post_crashed_is_sen
     assert "refused" not in eventually(lambda: broker.replies("climb"))[0]
 
 
-RUNS_TWICE = pytest.mark.xfail(reason="an open bug: a copy knows only a task's first booking", raises=AssertionError)
+@pytest.mark.parametrize("climb", [task("climb"), CLIMB_ORDER], ids=["task", "order"])
+def test_a_request_that_was_overtaken_before_a_crash_is_sent_while_the_broker_is_down(rig, broker, climb):
+    def overtake_it(post):
+        post.send(Outgoing(3, "local", "task"))
+
+    link = crash_while_it_waits_for_the_broker(rig, broker, climb, first=task("first", to=2), meanwhile=overtake_it)
+    rig.restart(1)
+    drone = rig.start(3)
+    assert run_until(drone, "climb") == ["local", "climb"]
+    link.is_up = True
+    broker.publish(task("land"))
+    assert drone.read_inbox(None).items[1].id in str(eventually(lambda: broker.replies("climb")))
+    assert run_until(drone, "land") == ["local", "climb", "land"]
 
 
-@pytest.mark.parametrize("is_overtaken", [False, pytest.param(True, marks=RUNS_TWICE)])
-def test_a_task_runs_once_though_its_post_is_restored_from_the_middle_of_its_batch(rig, broker, is_overtaken):
+@pytest.mark.xfail(reason="an open bug: only the lost disk knew that its booking had lapsed", raises=AssertionError)
+def test_a_task_that_was_overtaken_just_before_the_nodes_disk_was_lost_runs(rig, broker):
+    def overtake_it(post):
+        post.send(Outgoing(3, "local", "task"))
+        run_until(drone, "local")
+
+    drone = rig.start(3)
+    crash_while_it_waits_for_the_broker(rig, broker, task("climb"), first=task("first", to=2), meanwhile=overtake_it)
+    lose_the_nodes_disk(rig)
+    rig.restart(1).send(Outgoing(3, "land", "task"))
+    assert run_until(drone, "land") == ["local", "climb", "land"]
+
+
+@pytest.mark.parametrize("fate", ["sent", "overtaken", "cut off"])
+@pytest.mark.parametrize("climb", [task("climb"), CLIMB_ORDER], ids=["task", "order"])
+def test_a_task_runs_once_though_its_post_is_restored_from_the_middle_of_its_batch(rig, broker, climb, fate):
+    is_overtaken = fate == "overtaken"
+
     def copy_the_post_as_it_waits(sent, _):
         saved = b"".join(it.read_bytes() for it in (rig.home(1) / "post").rglob("*") if it.is_file())
         if b"/mark/" in sent and b"climb" in saved and not backup.exists():
@@ -600,6 +630,8 @@ def test_a_task_runs_once_though_its_post_is_restored_from_the_middle_of_its_bat
             rig.nodes[1].send_signal(signal.SIGCONT)
             if is_overtaken:
                 post.send(Outgoing(3, "local", "task"))
+            elif fate == "cut off":
+                raise OSError
         return True
 
     link, backup = Link(broker), rig.folder / "backup"
@@ -607,7 +639,7 @@ def test_a_task_runs_once_though_its_post_is_restored_from_the_middle_of_its_bat
     post, truck = broker.start_post(port=link.port), rig.start(4)
     broker.await_subscription()
     link.passes = copy_the_post_as_it_waits
-    broker.publish(task("climb"))
+    broker.publish(climb)
     eventually(lambda: broker.replies("climb"))
     link.passes = lambda *_: True
     post.send(Outgoing(3, "land", "task"))

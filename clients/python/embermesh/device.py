@@ -69,7 +69,7 @@ def run_tasks(
             if not take_one(node, state, recorder, carry_out, folder):
                 save_at = steady_s() + SAVE_AGAIN_S
         elif not _take_one_ahead(node, state, recorder, carry_out):
-            seen = node.watch_inbox(seen, wait_s=max(0.0, save_at - steady_s())).next
+            seen = _watch_for_tasks(node, state, recorder, seen, wait_s=max(0.0, save_at - steady_s()))
 
 
 def take_one(node: Node, state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut, save_in: Path) -> bool:
@@ -111,14 +111,9 @@ def _take_one_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder, c
         if skipped := [entry.id for entry in entries if isinstance(entry, Skipped)]:
             with suppress(Refused):
                 node.disclaim(skipped)
-        for task in entries:
-            if isinstance(task, Message) and task.class_ == "task":
-                with state:
-                    state.execute("INSERT INTO ahead VALUES (?)", (task.id,))
-                    _note_start(state, task)
-                recorder.save_ahead(task.id)
-                _run(state, carry_out, task, read_at)
-                return True
+        if tasks := _tasks_among(entries):
+            _run_ahead(state, recorder, carry_out, tasks[0], read_at)
+            return True
         if skipped:
             # Their sources get no report until they are acknowledged.
             for message_id in skipped:
@@ -126,7 +121,35 @@ def _take_one_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder, c
             with suppress(Refused):
                 node.acknowledge_ahead(skipped, skipped=True)
                 _store_revised_position(node, state, recorder)
-    return False
+    listed, read_at = [], steady_s()
+    with suppress(Refused):
+        listed = node.tasks_in_turn(most=len(taken) + 1, recorder=recorder)
+    if tasks := [task for task in listed if task.id not in taken]:
+        _run_ahead(state, recorder, carry_out, tasks[0], read_at)
+    return bool(tasks)
+
+
+def _watch_for_tasks(node: Node, state: sqlite3.Connection, recorder: Recorder, seen: str | None, wait_s: float) -> str:
+    """A read serves only one page. This has the node list the tasks beyond that, and returns how far it has looked."""
+    view = node.watch_inbox(seen, wait_s=wait_s)
+    if tasks := _tasks_among(view.items):
+        with suppress(Refused):
+            node.claim_watched(_store_revised_position(node, state, recorder), tasks[-1].next)
+    return view.next
+
+
+def _tasks_among(entries: list[Message | Skipped]) -> list[Message]:
+    return [entry for entry in entries if isinstance(entry, Message) and entry.class_ == "task"]
+
+
+def _run_ahead(
+    state: sqlite3.Connection, recorder: Recorder, carry_out: CarryOut, task: Message, read_at: float
+) -> None:
+    with state:
+        state.execute("INSERT INTO ahead VALUES (?)", (task.id,))
+        _note_start(state, task)
+    recorder.save_ahead(task.id)
+    _run(state, carry_out, task, read_at)
 
 
 def _acknowledge_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder) -> None:
@@ -139,12 +162,13 @@ def _acknowledge_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder
                 state.execute("DELETE FROM ahead")
 
 
-def _store_revised_position(node: Node, state: sqlite3.Connection, recorder: Recorder) -> None:
+def _store_revised_position(node: Node, state: sqlite3.Connection, recorder: Recorder) -> str:
     """The next read from it acknowledges the messages that were named ahead of their turn."""
     position = node.read_inbox(_position_in(state), most=0, recorder=recorder).next
     recorder.save(position)
     with state:
         state.execute("UPDATE bookmark SET position = ?", (position,))
+    return position
 
 
 def _taken_ahead(state: sqlite3.Connection) -> set[str]:

@@ -241,6 +241,18 @@ class Node:
     def watch_reports(self, after: str | None, *, most: int = 1000, wait_s: float = 0) -> View[Report]:
         return View.from_json(self._read("/v1/reports/watch", after, most, wait_s, None), Report.from_json)
 
+    def claim_watched(self, position: str, seen: str) -> None:
+        """Has the entries up to a watched one's `next` count as served. `position` is the `next` of the latest read."""
+        self.call("GET", "/v1/inbox", None, reader=self._reader, seen=seen, max=0, **{"from": position})
+
+    def tasks_in_turn(self, *, most: int = 1000, recorder: Recorder | None = None) -> list[Message]:
+        """The served tasks that may run while an earlier message waits, in order. `most` is for each issuer."""
+        listed = self.call("GET", "/v1/inbox/tasks", None, max=most)["tasks"]
+        if recorder:
+            recorder.handle_tasks_in_turn(listed)
+        self._served_tasks.extend(task["id"] for task in listed)
+        return [task for it in listed if isinstance(task := entry_from(it | {"next": ""}), Message)]
+
     def acknowledge_ahead(self, message_ids: Iterable[str], *, skipped: bool = False) -> None:
         """Names messages that were handled before their turn. The `next` of a later page acknowledges them."""
         named = {"reader": self._reader, "ids": list(message_ids)}

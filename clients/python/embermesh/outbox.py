@@ -29,6 +29,7 @@ MOST_BYTES = {"alert": 2 << 10, "reading": 64 << 10}
 RETRY_S = 1.0
 AFTER_A_FAULT_S = 10.0
 AT_EXIT_S = 5.0
+COPIES_AWAITED_S = 5.0  # The limit on alerts has room for one more each second.
 ALL_POSTS: Final = "all_posts"
 AWAITS_A_DECREE = {"no_post", "no_joint_key"}  # These refusals end when the mesh brings the node an announcement.
 ADD = "INSERT INTO waiting (destination, class, body, lifetime_s, saved_at, crc)"
@@ -37,7 +38,7 @@ ADD_ONE = f"{ADD} VALUES (?, ?, ?, ?, ?, ?)"
 FRONT_OF_EACH_LINE = """
     SELECT number, destination, body, class, lifetime_s, booking, saved_at, crc FROM waiting
     WHERE number IN (SELECT min(number) FROM waiting WHERE refusal IS NULL GROUP BY destination, class)
-    ORDER BY class = 'alert' DESC
+    ORDER BY class = 'alert' DESC, number
 """
 
 log = logging.getLogger("embermesh")
@@ -68,6 +69,7 @@ class Outbox:
         # It makes each call once, so that a refused reading holds up no alert.
         self._node = Node(socket, patience_s=0)
         self._tries: dict[int, Json] = {}
+        self._limited_at: dict[int, float] = {}
         self._has_more, self._has_sent = threading.Event(), False
         for work in self._hand_over, self._reporter.run:
             threading.Thread(target=_keep_up, args=(work,), daemon=True).start()
@@ -148,12 +150,25 @@ class Outbox:
                 steps.append(partial(self._forget, number))
             elif to == ALL_POSTS:
                 steps.append(partial(self._address, number, saved))
+            elif class_ == "alert":
+                if not alerts:
+                    steps.append(partial(self._offer_alerts, alerts))
+                alerts.setdefault((saved_at, body), {})[number] = _message(to, class_, body, lifetime_s, booking)
             else:
-                copies = alerts.setdefault((saved_at, body), {}) if class_ == "alert" else {}
-                if not copies:
-                    steps.append(partial(self._offer, copies, saved_at))
-                copies[number] = _message(to, class_, body, lifetime_s, booking)
+                steps.append(partial(self._offer, {number: _message(to, class_, body, lifetime_s, booking)}, saved_at))
         return steps
+
+    def _offer_alerts(self, alerts: dict[tuple[str, bytes], dict[int, Outgoing]]) -> bool:
+        """A line that is behind catches up before the others go on, unless more than the limit on alerts holds it up."""
+        for (saved_at, _), copies in alerts.items():
+            has_moved = self._offer(copies, saved_at)
+            if has_moved or self._awaits_the_limit(copies):
+                return has_moved
+        return False
+
+    def _awaits_the_limit(self, copies: dict[int, Outgoing]) -> bool:
+        since = (self._limited_at[number] for number in copies if number in self._limited_at)
+        return any(time.monotonic() < at + COPIES_AWAITED_S for at in since)
 
     def _address(self, number: int, saved: tuple[Class, bytes, float, str]) -> bool:
         """Replaces an alert with one for each post, if the node knows of any."""
@@ -175,6 +190,8 @@ class Outbox:
                 booked[number] = saved if saved.booking else self._book(number, saved)
             except Refused as refusal:
                 has_moved |= self._handle_refusal(number, saved, refusal)
+        if self._awaits_the_limit({number: it for number, it in copies.items() if number not in booked}):
+            return has_moved
         age_s = min(moments.seconds_since(saved_at), 30 * DAY_S)
         for number, answer in zip(booked, self._send_aged(booked, age_s if age_s >= 1 else 0), strict=True):
             if isinstance(answer, Refused):
@@ -195,6 +212,8 @@ class Outbox:
         if refusal.cause == "booking_lapsed":
             self._waiting.sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
             return False
+        if refusal.cause == "rate_limited" and saved.class_ == "alert":
+            self._limited_at.setdefault(number, time.monotonic())
         if refusal.cause == "reports_unread":
             self._reporter.is_owner_gone.set()
         if refusal.retry:
@@ -209,6 +228,7 @@ class Outbox:
     def _forget(self, number: int) -> Literal[True]:
         self._waiting.sql("DELETE FROM waiting WHERE number = ?", number)
         self._tries.pop(number, None)
+        self._limited_at.pop(number, None)
         return True
 
     def _send_aged(self, booked: dict[int, Outgoing], age_s: float) -> list[Accepted | Refused]:

@@ -107,6 +107,7 @@ class Recorder:
         # The application has `from` or `next`, since a crash can come between this save and its own.
         self._place: Json = {"from": None, "next": None, "start": "", "uptime_s": 0.0}
         self._served: deque[Json] = deque()
+        self._listed: list[Json] = []
         self._last_of_page: str | None = None
         self._file_bytes_left = self._load()
 
@@ -141,6 +142,9 @@ class Recorder:
         self._served, self._last_of_page = deque(page["entries"]), page["next"]
         return self._whole().to_json() if page["wants_record"] else None
 
+    def handle_tasks_in_turn(self, tasks: list[Json]) -> None:
+        self._listed = tasks
+
     def save(self, position: str) -> None:
         """Adds the entries of the last page up to `position`, and returns once that would survive a crash."""
         positions = [entry["next"] for entry in self._served]
@@ -162,8 +166,8 @@ class Recorder:
             self._append_for_good()
 
     def save_ahead(self, message_id: str) -> None:
-        """Adds a message of the last page that the application has taken before its turn."""
-        self._last_save.note(next(entry for entry in self._served if entry["id"] == message_id))
+        """Adds a message of the last page or list of tasks that the application has taken before its turn."""
+        self._last_save.note(next(entry for entry in chain(self._served, self._listed) if entry["id"] == message_id))
         self._append_for_good()
 
     def _append_for_good(self) -> None:

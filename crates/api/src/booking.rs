@@ -64,6 +64,8 @@ pub struct Booking {
     is_first_try: bool,
     /// It is left out of the text form too.
     has_brief_key: bool,
+    /// So is this.
+    errand: Option<MessageId>,
 }
 
 impl Booking {
@@ -78,6 +80,7 @@ impl Booking {
             named: starts.len().min(STARTS_NAMED) as u8,
             is_first_try: false,
             has_brief_key: false,
+            errand: None,
         }
     }
 
@@ -105,6 +108,17 @@ impl Booking {
 
     pub fn has_brief_key(&self) -> bool {
         self.has_brief_key
+    }
+
+    /// For a task that has had several bookings, of which this id was the `first`. A device runs only one of the tasks
+    /// that name it.
+    #[must_use]
+    pub fn on_errand(self, first: MessageId) -> Self {
+        Self { errand: Some(first), ..self }
+    }
+
+    pub fn errand(&self) -> Option<MessageId> {
+        self.errand
     }
 
     pub fn id(&self) -> MessageId {

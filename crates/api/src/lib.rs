@@ -76,6 +76,8 @@ pub enum Request {
     ContinueUpload { upload: MessageId, bytes: Vec<u8> },
     /// Replies `Done`.
     AbortUpload(MessageId),
+    /// Has an upload's lifetime count from its beginning, and not from its acceptance. Replies `Done`.
+    StartLifetime(MessageId),
     /// Acknowledges everything before `from`, and replies `Inbox` with what follows.
     ReadInbox(Read),
     /// The same, for a reader with a name.
@@ -94,6 +96,8 @@ pub enum Request {
     Disclaim(Reader, Vec<MessageId>),
     /// Replies `Tasks` with the first so many that the owner has in hand, and that wait only for others' entries.
     ListTasksInTurn { max_entries: usize },
+    /// Replies `Ended` with the first so many entries that a page would show as skipped, however far on they are.
+    ListEnded { max_entries: usize },
     /// Replies `Timer` with one that starts now.
     SetTimer,
     /// Replies `Elapsed`.
@@ -192,6 +196,7 @@ pub enum Reply {
     /// The key of each held task, with whether it has news, or something still to send.
     Holds(BTreeMap<String, bool>),
     Keyed(Vec<MessageId>),
+    Ended(Vec<MessageId>),
     /// Which of the starts that were asked about are among this disk's latest.
     Starts {
         known: Vec<Epoch>,

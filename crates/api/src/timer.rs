@@ -20,6 +20,10 @@ pub enum Elapsed {
     AtMost(Duration),
     /// No neighbour has confirmed yet how long the node was off.
     Unconfirmed,
+    /// The machine has no battery clock, so its date leaves out the time off, and nothing else has measured that.
+    Uncounted {
+        may_learn: bool,
+    },
     /// The timer was set on a disk that is lost, or too many starts ago.
     Unknown,
 }

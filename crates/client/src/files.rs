@@ -1,6 +1,7 @@
 //! Streams large messages, without holding them in memory.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use embermesh_api::{Accepted, Envelope};
 use embermesh_bundle::MessageId;
@@ -12,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio_util::io::ReaderStream;
 
+use crate::sending::unix_time;
 use crate::transport::{Body, read_json};
 use crate::{Client, Error, json};
 
@@ -25,12 +27,24 @@ impl Client {
         len: u64,
         source: impl AsyncRead + Send + 'static,
     ) -> Result<Accepted, Error> {
+        self.upload_before(None, envelope, len, source).await
+    }
+
+    /// With a `deadline` for its beginning, the lifetime counts from that beginning, so that no pause adds to it.
+    pub async fn upload_before(
+        &self,
+        deadline: Option<SystemTime>,
+        envelope: Envelope,
+        len: u64,
+        source: impl AsyncRead + Send + 'static,
+    ) -> Result<Accepted, Error> {
+        let query = json::FileQuery { before_s: deadline.map(unix_time), ..envelope.into() };
         // Wait for "100 Continue", so that a refusal costs no more than its headers.
         let wanted = Arc::new(Notify::new());
         let chunks = ReaderStream::with_capacity(source.take(len), CHUNK_BYTES).map_ok(Frame::data);
         let chunks = Arc::clone(&wanted).notified_owned().map(|()| chunks).flatten_stream();
 
-        let mut request = (self.0.request(Method::POST, "/v1/files", &json::FileQuery::from(envelope))?)
+        let mut request = (self.0.request(Method::POST, "/v1/files", &query)?)
             .header(header::CONTENT_LENGTH, len)
             .header(header::EXPECT, "100-continue")
             .header(header::CONNECTION, "close")

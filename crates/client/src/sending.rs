@@ -72,7 +72,7 @@ impl Client {
         deadline: Option<SystemTime>,
         batch: Vec<Submission>,
     ) -> Result<Vec<Result<Accepted, Refusal>>, Error> {
-        let before_s = deadline.map(|it| json::Seconds(it.duration_since(UNIX_EPOCH).unwrap_or_default()));
+        let before_s = deadline.map(unix_time);
         let batch = json::Batch { messages: batch.into_iter().map(Into::into).collect() };
         let reply: json::BatchResults =
             self.0.send_with(hyper::Method::POST, "/v1/batches", &json::BatchQuery { before_s }, &batch).await?;
@@ -202,4 +202,8 @@ fn verdict_in(result: json::BatchResult) -> Result<Result<Accepted, Refusal>, Er
 
 fn refusal_in<T>(problem: json::Problem) -> Result<Result<T, Refusal>, Error> {
     problem.refusal().map(Err).ok_or(Error::Rejected(problem))
+}
+
+pub(crate) fn unix_time(time: SystemTime) -> json::Seconds {
+    json::Seconds(time.duration_since(UNIX_EPOCH).unwrap_or_default())
 }

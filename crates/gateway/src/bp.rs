@@ -27,6 +27,8 @@ pub const DTN_EPOCH_UNIX_MS: i64 = 946_684_800_000;
 /// Every bundle is an array of indefinite length.
 pub const FIRST_BYTE: u8 = 0x9f;
 const PAYLOAD_NUMBER: u64 = 1;
+/// It is in the range that RFC 9171 leaves for private use. Other nodes pass it on.
+const ADDED_AGE_BLOCK: Type = Type::Unrecognised(232);
 
 /// Why a bundle can go no further, as it and the settings are.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -158,6 +160,15 @@ impl Bundle {
 
     pub fn set_age(&mut self, age: Duration) {
         self.set(Type::BundleAge, &millis(age));
+    }
+
+    /// What the gateway that exported it has added to its age.
+    pub fn added_age(&self) -> Option<Duration> {
+        self.read(ADDED_AGE_BLOCK).map(Duration::from_millis)
+    }
+
+    pub fn set_added_age(&mut self, added: Duration) {
+        self.set(ADDED_AGE_BLOCK, &millis(added));
     }
 
     pub fn hops(&self) -> Option<HopInfo> {

@@ -5,9 +5,10 @@ mod inbox;
 mod time;
 
 use std::convert::Infallible;
+use std::io::Cursor;
 use std::time::{Duration, SystemTime};
 
-use embermesh_api::{Claim, Read, Reader, Reply, Request, TaskResult};
+use embermesh_api::{Claim, Read, Reader, Submission, TaskResult};
 use embermesh_client::{Client, Error, Recorder};
 use embermesh_daemon::Fault;
 use tokio::sync::Mutex;
@@ -79,21 +80,22 @@ impl Application<'_> {
         let _submitting = self.submitting.lock().await;
         let deadline = SystemTime::now() + ACCEPTED_WITHIN;
         self.gateway.with(|agent| agent.age_batch(&mut batch));
-        let (tickets, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let (tickets, mut batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         if tickets.is_empty() {
             return Ok(());
         }
-        // A large file is streamed, which may take longer than any deadline.
-        let reply = if batch.iter().all(|message| message.body.len() < BATCH_BYTES) {
-            self.client.submit_batch_before(Some(deadline), batch).await.map(Reply::Submitted)
-        } else {
-            self.client.call(Request::Submit(batch)).await
+        let reply = match batch.pop_if(|message| message.body.len() >= BATCH_BYTES && tickets.len() == 1) {
+            Some(Submission { envelope, body }) => {
+                let (len, body) = (body.len() as u64, Cursor::new(body));
+                self.client.upload_before(Some(deadline), envelope, len, body).await.map(|accepted| vec![Ok(accepted)])
+            }
+            None => self.client.submit_batch_before(Some(deadline), batch).await,
         };
         let results = match reply {
-            Ok(Reply::Submitted(results)) if results.len() == tickets.len() => {
+            Ok(results) if results.len() == tickets.len() => {
                 results.into_iter().map(|result| result.map(|accepted| accepted.id)).collect()
             }
-            Ok(Reply::Refused(refusal)) | Err(Error::Refused(refusal)) => vec![Err(refusal); tickets.len()],
+            Err(Error::Refused(refusal)) => vec![Err(refusal); tickets.len()],
             other => {
                 self.gateway.with(|agent| agent.unanswered(tickets));
                 return Err(other.err().unwrap_or(Error::BadReply("it does not answer the batch".into())));

@@ -37,8 +37,8 @@ async fn try_once(desk: &impl Desk, message: &Submission, memory: Duration) -> A
 
 /// The `booking` is from [`book`], and has been saved.
 pub async fn submit_as(desk: &impl Desk, message: &Submission, booking: Booking) -> Answer<MessageId> {
-    let envelope =
-        Envelope { booking: message.envelope.booking.or(Some(booking.with_brief_key())), ..message.envelope.clone() };
+    let own = desk.with(|picture, _| picture.bookings.to_submit(key_of(message), booking.with_brief_key()));
+    let envelope = Envelope { booking: message.envelope.booking.or(Some(own)), ..message.envelope.clone() };
     let refusal = match desk.call(Request::Submit(vec![Submission { envelope, body: message.body.clone() }])).await? {
         Reply::Submitted(mut results) => match results.remove(0) {
             Ok(accepted) => return Ok(Ok(accepted.id)),
@@ -56,17 +56,31 @@ pub async fn submit_as(desk: &impl Desk, message: &Submission, booking: Booking)
 
 /// Finds the message's booking, or makes one and keeps it.
 pub async fn book(desk: &impl Desk, message: &Submission, memory: Duration) -> Answer<Booking> {
-    let keep = |&booking: &Booking| {
-        desk.with(|picture, now| picture.bookings.keep(key_of(message).clone(), booking, now.plus(memory)));
-    };
     let kept = || desk.with(|picture, now| picture.bookings.get(key_of(message), now));
-    if let Some(known) = message.envelope.booking.inspect(keep).or_else(kept) {
-        return Ok(Ok(known));
+    match message.envelope.booking.inspect(|&given| keep(desk, message, given, memory)).or_else(kept) {
+        Some(known) => Ok(Ok(known)),
+        None => Ok(book_all(desk, std::slice::from_ref(message), memory).await?.remove(0)),
     }
-    match desk.call(Request::Book(vec![message.intent()])).await? {
-        Reply::Booked(mut results) => Ok(results.remove(0).inspect(keep).map(|booking| booking.for_first_try(true))),
-        other => Err(other.into()),
-    }
+}
+
+/// Makes a new booking for each message, and keeps it.
+pub async fn book_all(
+    desk: &impl Desk,
+    messages: &[Submission],
+    memory: Duration,
+) -> Result<Vec<Result<Booking, Refusal>>, Failure> {
+    let results = match desk.call(Request::Book(messages.iter().map(Submission::intent).collect())).await? {
+        Reply::Booked(results) => results,
+        other => return Err(other.into()),
+    };
+    let each = |(message, result): (_, Result<Booking, _>)| {
+        result.inspect(|&booking| keep(desk, message, booking, memory)).map(|booking| booking.for_first_try(true))
+    };
+    Ok(messages.iter().zip(results).map(each).collect())
+}
+
+fn keep(desk: &impl Desk, message: &Submission, booking: Booking, memory: Duration) {
+    desk.with(|picture, now| picture.bookings.keep(key_of(message).clone(), booking, now.plus(memory)));
 }
 
 pub fn key_of(message: &Submission) -> &String {

@@ -24,6 +24,7 @@ use self::submitting::{Attempt, by_member, member_key};
 use crate::Post;
 use crate::clock::Moment;
 use crate::picture::groups::{After, MOST_IN_ORDERS, MOST_MEMBERS, Order, TooManyOrders};
+use crate::picture::intake::Planned;
 use crate::picture::{Excerpt, Picture};
 
 /// The radios are served between one batch and the next.
@@ -187,11 +188,21 @@ impl Post {
     }
 
     /// Books an order that is about to be sent. Returns the keys under which the new bookings are kept.
-    pub(crate) async fn book_ahead(&self, mut order: NewOrder) -> Result<(Vec<String>, Contents), Failure> {
+    pub(crate) async fn book_ahead(&self, mut order: NewOrder) -> Result<(Vec<String>, Planned, Contents), Failure> {
         let (to, contents) = self.read_order(&mut order).await?;
+        let members = to.members.as_ref().ok().cloned().unwrap_or_default();
+        let planned = Planned { group: to.group.clone(), members, lifetime: contents.lifetime };
         let booked = self.book_members(contents.attempt(self, &order.key), to, |_| false).await?;
         let (digest, new) = (contents.digest(), booked.into_iter().filter(|(_, booking)| booking.is_first_try()));
-        Ok((new.map(|(member, _)| member_key(&order.key, &digest, member)).collect(), contents))
+        Ok((new.map(|(member, _)| member_key(&order.key, &digest, member)).collect(), planned, contents))
+    }
+
+    /// Sends a task that [`Self::book_ahead`] has booked to the members that it had then.
+    pub(crate) async fn send_planned(&self, key: String, planned: Planned, body: Vec<u8>) -> Result<(), Failure> {
+        let Planned { group, members, lifetime } = planned;
+        let contents = Contents { lifetime, body, file: None, after: None };
+        let _turn = self.sending.lock().await;
+        send(self, key, Recipients { group, members: Ok(members) }, contents, None).await
     }
 
     async fn book_members(

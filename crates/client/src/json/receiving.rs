@@ -16,6 +16,11 @@ pub struct ReadQuery {
     /// The `next` of the last item that the application has. It acknowledges that item and all before it.
     #[param(value_type = Option<String>)]
     pub from: Option<Position>,
+    /// The `next` of an entry that a watch has shown. It and all before it then count as served, if `from` is from the
+    /// same start of the node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub seen: Option<api::Vantage>,
     /// At most this many items: 1,000 by default, and never more than 10,000. Zero only acknowledges.
     pub max: Option<usize>,
     /// How long to wait if there is nothing yet, up to an hour.
@@ -33,13 +38,21 @@ pub struct ReadQuery {
 
 impl From<(Reader, Read)> for ReadQuery {
     fn from((Reader { name, claim }, read): (Reader, Read)) -> Self {
-        Self { from: read.from, max: Some(read.max_entries), wait_s: Seconds(read.wait), reader: name, claim }
+        Self {
+            from: read.from,
+            seen: None,
+            max: Some(read.max_entries),
+            wait_s: Seconds(read.wait),
+            reader: name,
+            claim,
+        }
     }
 }
 
 impl From<ReadQuery> for (Reader, Read) {
     fn from(query: ReadQuery) -> Self {
-        let read = Read { from: query.from, max_entries: page_entries(query.max), wait: query.wait_s.0.min(MAX_WAIT) };
+        let from = query.from.map(|from| query.seen.and_then(|seen| from.having_seen(seen)).unwrap_or(from));
+        let read = Read { from, max_entries: page_entries(query.max), wait: query.wait_s.0.min(MAX_WAIT) };
         (Reader { name: query.reader, claim: query.claim }, read)
     }
 }

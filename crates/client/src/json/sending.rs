@@ -42,7 +42,7 @@ pub struct Message {
 
 impl From<Submission> for Message {
     fn from(Submission { envelope, body }: Submission) -> Self {
-        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s } = envelope.into();
+        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, .. } = envelope.into();
         Self { to, class, lifetime_s, key, booking, first_try, receipt, age_s, text: None, base64: Some(Base64(body)) }
     }
 }
@@ -55,7 +55,8 @@ impl TryFrom<Message> for Submission {
     ) -> Result<Self, String> {
         let body = body_of(text, base64)?;
         Ok(Self {
-            envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s }.try_into()?,
+            envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, before_s: None }
+                .try_into()?,
             body,
         })
     }
@@ -96,13 +97,28 @@ pub struct FileQuery {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<f64>)]
     pub age_s: Option<Seconds>,
+    /// A Unix time on the node's machine. If the upload begins after it, the node answers `too_slow`. Otherwise the
+    /// lifetime counts from that beginning.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<f64>)]
+    pub before_s: Option<Seconds>,
 }
 
 impl From<Envelope> for FileQuery {
     fn from(Envelope { to, class, lifetime, key, booking, receipt, age }: Envelope) -> Self {
         let first_try = booking.is_some_and(|booking| booking.is_first_try());
         let age_s = (!age.is_zero()).then_some(Seconds(age));
-        Self { to: To(to), class, lifetime_s: Seconds(lifetime), key, booking, first_try, receipt, age_s }
+        Self {
+            to: To(to),
+            class,
+            lifetime_s: Seconds(lifetime),
+            key,
+            booking,
+            first_try,
+            receipt,
+            age_s,
+            before_s: None,
+        }
     }
 }
 
@@ -110,7 +126,7 @@ impl TryFrom<FileQuery> for Envelope {
     type Error = String;
 
     fn try_from(
-        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s }: FileQuery,
+        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, before_s: _ }: FileQuery,
     ) -> Result<Self, String> {
         check_key(key.as_deref())?;
         let age = age_s.unwrap_or_default().0;

@@ -19,12 +19,16 @@ pub struct Elapsed {
     pub at_most_s: Option<Seconds>,
     /// It may tell later, once a neighbour has confirmed how long it was off.
     pub is_unconfirmed: bool,
+    /// The machine has no battery clock, so do not go by its date either.
+    #[serde(default)]
+    pub is_uncounted: bool,
 }
 
 impl From<api::Elapsed> for Elapsed {
     fn from(elapsed: api::Elapsed) -> Self {
         let at_most_s = if let api::Elapsed::AtMost(span) = elapsed { Some(Seconds(span)) } else { None };
-        Self { at_most_s, is_unconfirmed: elapsed == api::Elapsed::Unconfirmed }
+        let is_unconfirmed = matches!(elapsed, api::Elapsed::Unconfirmed | api::Elapsed::Uncounted { may_learn: true });
+        Self { at_most_s, is_unconfirmed, is_uncounted: matches!(elapsed, api::Elapsed::Uncounted { .. }) }
     }
 }
 
@@ -32,6 +36,7 @@ impl From<Elapsed> for api::Elapsed {
     fn from(json: Elapsed) -> Self {
         match json.at_most_s {
             Some(Seconds(span)) => Self::AtMost(span),
+            None if json.is_uncounted => Self::Uncounted { may_learn: json.is_unconfirmed },
             None if json.is_unconfirmed => Self::Unconfirmed,
             None => Self::Unknown,
         }

@@ -13,7 +13,7 @@ use http_body_util::BodyExt;
 use tokio::time::timeout;
 
 use super::extract::{discard, discard_unless_withheld};
-use super::sending::accepted;
+use super::sending::{accepted, check_deadline};
 use super::{Failure, Json, Path, Query};
 use crate::Handle;
 
@@ -53,9 +53,16 @@ pub async fn upload(
 }
 
 async fn begin(node: &Handle, query: Result<Query<FileQuery>, Failure>, len: Option<u64>) -> Result<Reply, Failure> {
-    let envelope = query?.0.try_into().map_err(Failure::bad_request)?;
+    let Query(query) = query?;
+    let (before_s, envelope) = (query.before_s, query.try_into().map_err(Failure::bad_request)?);
+    check_deadline(before_s)?;
     let no_length = || Failure::new(StatusCode::LENGTH_REQUIRED, "length_required", "a file needs a Content-Length");
-    Ok(node.call(Request::BeginUpload { envelope, len: len.ok_or_else(no_length)? }).await?)
+    let reply = node.call(Request::BeginUpload { envelope, len: len.ok_or_else(no_length)? }).await?;
+    if let (&Reply::Uploading(upload), Some(_)) = (&reply, before_s) {
+        // It is queued ahead of the first chunk.
+        drop(node.call(Request::StartLifetime(upload)));
+    }
+    Ok(reply)
 }
 
 /// Gives its space back if it is dropped early, as it is when the client goes away.

@@ -9,7 +9,7 @@ use embermesh_bundle::{MessageId, NodeId, PIECE_BYTES, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
 use embermesh_client::json::{
     Accepted, Alert, AlertResults, Batch, BatchQuery, BatchResults, BookingResults, Done, Intents, Message, Plan,
-    Publication, Published, TaskResult,
+    Publication, Published, Seconds, TaskResult,
 };
 use embermesh_trust::Decree;
 
@@ -52,11 +52,14 @@ pub async fn submit_batch(
     Json(batch): Json<Batch>,
 ) -> Result<Json<BatchResults>, Failure> {
     let batch = each_of(batch.messages)?;
-    if before_s.is_some_and(|deadline| UNIX_EPOCH.elapsed().is_ok_and(|now| now > deadline.0)) {
-        return Err(Failure::too_slow());
-    }
+    check_deadline(before_s)?;
     let results = super::batches::submit(node, batch).await?;
     Ok(Json(BatchResults { results: results.into_iter().map(Into::into).collect() }))
+}
+
+pub(super) fn check_deadline(before_s: Option<Seconds>) -> Result<(), Failure> {
+    let is_late = before_s.is_some_and(|deadline| UNIX_EPOCH.elapsed().is_ok_and(|now| now > deadline.0));
+    if is_late { Err(Failure::too_slow()) } else { Ok(()) }
 }
 
 /// Submit an alert for all posts

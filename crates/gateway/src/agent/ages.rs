@@ -54,6 +54,8 @@ impl Agent {
             held_ms = timed_ms;
         } else if let Some(timed_ms) = self.timed_by_the_node_ms(parcel.ticket, at) {
             held_ms = held_ms.max(timed_ms);
+        } else if self.is_held_through_a_stopped_clock(parcel.ticket, at) {
+            held_ms = u64::MAX;
         } else if parcel.ticket < self.first_ticket && self.is_task(parcel.ticket) {
             // A date of arrival that is later than today's allows was wrong. With no other, the time off is unknown.
             let today_ms = *self.witnesses.date_ms(at).end();
@@ -66,10 +68,14 @@ impl Agent {
         Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
     }
 
-    /// Whether a task that seems too old is only held back, because it may yet prove to be alive. No later task waits
-    /// for that, unless its own age is in as much doubt.
+    /// Whether a task that seems too old is only held back, because it may yet prove to be alive. Once the node has
+    /// a neighbour, no later task waits for that, unless its own age is in as much doubt.
     pub(super) fn may_yet_be_alive(&self, task: &Parcel) -> bool {
         let (whole, now) = (self.whole_of(task.ticket), self.now());
+        // The first neighbour will most likely tell, and nothing suggests that the task is over.
+        if self.is_held_through_a_stopped_clock(task.ticket, now) && !self.witnesses.has_heard_a_neighbour() {
+            return true;
+        }
         let is_overtaken = self.queues.behind(whole).next_back() >= Some(self.first_ticket);
         if is_overtaken || self.spool.is_cached(whole) || self.timed_ms(task, now).is_some() {
             return false;

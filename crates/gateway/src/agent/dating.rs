@@ -57,6 +57,10 @@ impl Witnesses {
         }
     }
 
+    pub fn has_a_peer_that_agrees(&self, now: Moment) -> bool {
+        self.peer.is_some_and(|peer| peer.abs_diff(now.wall_ms - now.clock_ms as i64) <= AGREE_WITHIN_MS)
+    }
+
     /// The date that most clocks read, the gateway's among them. In a tie, the earliest and the latest of those.
     pub fn date_ms(&self, now: Moment) -> RangeInclusive<i64> {
         if self.bear_out(now) {
@@ -75,8 +79,12 @@ impl Witnesses {
     /// Whether another clock has been heard, and no tie leaves the date open.
     pub fn settle_the_date(&self, now: Moment) -> bool {
         let date_ms = self.date_ms(now);
-        let has_neighbours = self.mesh.as_ref().is_some_and(|all| !all.is_empty());
-        has_neighbours && date_ms.end().abs_diff(*date_ms.start()) <= AGREE_WITHIN_MS
+        self.has_heard_a_neighbour() && date_ms.end().abs_diff(*date_ms.start()) <= AGREE_WITHIN_MS
+    }
+
+    /// Only one whose clock is set counts.
+    pub fn has_heard_a_neighbour(&self) -> bool {
+        self.mesh.as_ref().is_some_and(|all| !all.is_empty())
     }
 }
 
@@ -92,6 +100,11 @@ pub fn leave_undated(bundle: &mut Bundle, age: Duration) -> Duration {
 /// As much of a bundle's `age` on arrival as does not rest on a date. A clock that is behind would make a new fire look
 /// like an old one, and a post would raise no alert for it.
 pub fn measured(bundle: &Bundle, age: Duration) -> Duration {
+    // Releases before 0.6.0 do not say what they add to an export's age, and other software may use the block's number.
+    if let (Some(added), Some(by_block), true) = (bundle.added_age(), bundle.age(), looks_exported(bundle)) {
+        let age = age.min(by_block).saturating_sub(added);
+        return age.checked_sub(CENTURY).unwrap_or(age);
+    }
     let rests_on_a_date = bundle.block(Type::BundleAge).is_none() || looks_exported(bundle);
     age.checked_sub(CENTURY).unwrap_or(if rests_on_a_date { Duration::ZERO } else { age })
 }
@@ -128,6 +141,7 @@ pub fn catch_up(bundle: &mut Bundle, age: Duration, wall_ms: i64) -> Duration {
     let excess = primary.id.timestamp.creation_time().and_then(|&created| excess_by_date(created, age, wall_ms));
     let Some(excess) = excess.filter(|&excess| excess > primary.lifetime.saturating_sub(age) / 2) else { return age };
     primary.readdress(primary.destination.clone(), primary.lifetime + excess);
+    bundle.added_age().into_iter().for_each(|added| bundle.set_added_age(added + excess));
     age + excess
 }
 

@@ -72,6 +72,7 @@ impl Agent {
         let mut bundle = Bundle::new(id, export.destination(class).clone(), Eid::Null, lifetime, part);
         bundle.primary.flags.do_not_fragment = self.export_peer(class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
+        bundle.set_added_age(backdated);
         let name = self.export_name(message, offset, len);
         self.hold_as(name, Origin::Mesh, &bundle, age, None)?;
         self.cache(message, Some(name), offset + len);
@@ -112,7 +113,7 @@ impl Agent {
     }
 }
 
-/// Whether a peer's bundle may be another mesh's export, whose age has been raised to match its date.
+/// Whether a peer's bundle may be another mesh's export, whose age may have been raised to match its date.
 pub(super) fn looks_exported(bundle: &Bundle) -> bool {
     bundle.primary.report_to == Eid::Null && bundle.hops().is_some_and(|hops| hops.limit == EXPORT_HOP_LIMIT)
 }

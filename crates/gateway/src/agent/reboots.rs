@@ -16,6 +16,8 @@ pub(super) enum Began {
     },
     /// The node may yet find out.
     Unconfirmed,
+    /// The machine's date leaves out the time off, and the node has yet to find that out, if it ever does.
+    Uncounted,
     Unknown,
 }
 
@@ -41,6 +43,7 @@ impl Agent {
                 Began::NotBefore { clock_ms: asked_ms.saturating_sub_unsigned(millis(span).saturating_add(set_by.ms)) }
             }
             Elapsed::Unconfirmed => Began::Unconfirmed,
+            Elapsed::Uncounted { .. } => Began::Uncounted,
             Elapsed::Unknown => Began::Unknown,
         };
         self.earlier_boots.insert(set_by.boot, began);
@@ -53,6 +56,15 @@ impl Agent {
     }
 
     pub(super) fn may_yet_be_timed(&self, task: Ticket) -> bool {
-        self.spool.since_boot(task).and_then(|came| self.earlier_boots.get(&came.boot)) == Some(&Began::Unconfirmed)
+        matches!(self.boot_of(task), Some(Began::Unconfirmed | Began::Uncounted))
+    }
+
+    /// Whether the date cannot say how long the task has been held, because the machine's clock stood still.
+    pub(super) fn is_held_through_a_stopped_clock(&self, task: Ticket, at: Moment) -> bool {
+        self.boot_of(task) == Some(Began::Uncounted) && !self.witnesses.has_a_peer_that_agrees(at)
+    }
+
+    fn boot_of(&self, task: Ticket) -> Option<Began> {
+        self.earlier_boots.get(&self.spool.since_boot(task)?.boot).copied()
     }
 }

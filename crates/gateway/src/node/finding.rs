@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::status::State;
-use embermesh_api::{Delivery, Position, Refusal};
+use embermesh_api::{Delivery, Outcome, Position, Refusal, Report};
 use embermesh_bundle::{Class, Instant, MessageId};
 use embermesh_client::{Error, Lookout, json};
 use tokio::time::sleep;
@@ -204,6 +204,10 @@ impl Inbox<'_> {
             let has_ended_in_doubt = trace.state == State::InDoubt && trace.waiting_for.is_none();
             if has_ended_in_doubt || matches!(trace.state, State::Delivered | State::Expired | State::Unknown) {
                 self.gateway.with(|agent| agent.handle_not_under_way(carrier));
+            }
+            if trace.state == State::Expired {
+                // Its report may not have been read yet, and a task that goes before that counts as one that may have left.
+                self.gateway.with(|agent| agent.handle_report(&Report { id: carrier, outcome: Outcome::Expired }));
             }
         }
         Ok(())

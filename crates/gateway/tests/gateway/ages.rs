@@ -92,7 +92,6 @@ fn every_class_ages_while_the_node_is_slow_to_book_it() {
 }
 
 #[test]
-#[should_panic(expected = "its age is wrong")]
 fn an_undated_export_keeps_its_age_in_another_mesh() {
     assert_eq!(age_of_export(2 * HOUR, None, true), 2 * HOUR, "its age is wrong");
 }
@@ -103,9 +102,22 @@ fn an_export_whose_sources_clock_is_behind_keeps_its_age_in_another_mesh() {
 }
 
 #[test]
-#[should_panic(expected = "its age is wrong")]
 fn a_dated_export_keeps_its_age_in_another_mesh() {
     assert!(age_of_export(2 * HOUR, Some(Duration::ZERO), true) >= 2 * HOUR, "its age is wrong");
+}
+
+#[test]
+fn an_export_keeps_its_age_though_its_gateways_date_leaps_while_it_waits() {
+    let mut other = Rig::new("", "", "");
+    other.agent.hear_clocks([other.now.wall_ms].into_iter());
+    other.export(&Delivery { age: SECOND, ..delivery(Class::Alert, 0, 4) }, 0, b"fire".to_vec()).unwrap();
+    other.now.wall_ms += 40 * 86_400_000;
+    other.wait(Duration::ZERO);
+    other.agent.hear_clocks([other.now.wall_ms].into_iter());
+    let mut export = other.sent_to(0).remove(0);
+    export.primary.readdress(eid("ipn:1.2"), export.primary.lifetime);
+    let mut rig = Rig::new("", r#"classes = ["alert"]"#, "");
+    assert_eq!(imported_after(Duration::ZERO, &mut rig, &export).age, SECOND);
 }
 
 #[test]

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use embermesh_api::{Elapsed, Timer};
 use embermesh_bundle::Epoch;
-use embermesh_gateway::bp::Bundle;
+use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
+use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::rig::*;
 
@@ -70,4 +71,37 @@ fn no_live_task_waits_for_a_node_that_cannot_tell() {
         rig.receive(0, &task(2, HOUR)).unwrap();
         assert_eq!(ages_sent(&mut rig, elapsed), [SECOND]);
     }
+}
+
+#[test]
+fn tasks_wait_in_order_while_nothing_has_measured_a_power_cut() {
+    for (off, count) in [(HOUR / 2, 2), (HOUR, 1)] {
+        let mut rig = rebooted(&[HOUR], 0);
+        rig.lose_power();
+        rig.agent.name_boot(b"alone");
+        rig.agent.hear_clocks([].into_iter());
+        assert!(ages_sent(&mut rig, Elapsed::Uncounted { may_learn: true }).is_empty());
+        rig.receive(0, &undated(task(2, HOUR))).unwrap();
+        assert!(ages_sent(&mut rig, Elapsed::Uncounted { may_learn: true }).is_empty());
+        assert_eq!(ages_sent(&mut rig, Elapsed::AtMost(HOUR + off)).len(), count);
+    }
+}
+
+#[test]
+fn a_task_that_no_neighbour_can_time_stays_unless_a_peer_bears_out_the_date() {
+    for (is_dated, count) in [(false, 1), (true, 2)] {
+        let mut rig = rebooted(&[HOUR], 10);
+        assert!(ages_sent(&mut rig, Elapsed::Uncounted { may_learn: false }).is_empty());
+        let mut later = undated(task(2, HOUR));
+        let created_ms = (rig.now.wall_ms - DTN_EPOCH_UNIX_MS) as u64;
+        later.primary.set_creation_time(is_dated.then(|| DtnTime::new(created_ms)));
+        rig.receive(0, &later).unwrap();
+        assert_eq!(ages_sent(&mut rig, Elapsed::Uncounted { may_learn: false }).len(), count);
+    }
+}
+
+fn undated(mut task: Bundle) -> Bundle {
+    task.primary.set_creation_time(None);
+    task.set_age(Duration::ZERO);
+    task
 }

@@ -151,7 +151,7 @@ fn an_alert_passes_between_the_fragments_of_a_file() {
     rig.offer(0, 2000, Transferred::Acknowledged);
     rig.export(&delivery(Class::Alert, 0, 4), 0, b"fire".to_vec()).unwrap();
     let sent = rig.sent_within(0, 2000);
-    assert_eq!((&sent[0].payload.data[..], sent.len()), (&b"fire"[..], 5));
+    assert_eq!((&sent[0].payload.data[..], sent.len()), (&b"fire"[..], 6));
 }
 
 #[tokio::test]

@@ -27,6 +27,10 @@ impl Core {
                 self.source().abort_upload(upload);
                 at_once(Reply::Done)
             }
+            Request::StartLifetime(upload) => {
+                self.source().start_lifetime(upload);
+                at_once(Reply::Done)
+            }
             Request::ReadInbox(read) => self.destination().read_inbox(id, &Reader::default(), &read).map(|()| None),
             Request::ReadInboxAs(reader, read) => self.destination().read_inbox(id, &reader, &read).map(|()| None),
             Request::WatchInbox(watch) => self.destination().watch_inbox(id, &watch).map(|()| None),
@@ -80,6 +84,7 @@ impl Core {
             Request::ListTasksInTurn { max_entries } => {
                 at_once(Reply::Tasks(self.destination().tasks_in_turn(max_entries)))
             }
+            Request::ListEnded { max_entries } => at_once(Reply::Ended(self.destination().ended_entries(max_entries))),
             Request::SetTimer => at_once(Reply::Timer(self.destination().set_timer())),
             Request::ReadTimer(timer) => at_once(Reply::Elapsed(self.destination().read_timer(timer))),
             Request::SettleDoubt { had, lacks } => self

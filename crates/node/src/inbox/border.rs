@@ -105,6 +105,10 @@ impl<'a> Destination<'a> {
         self.desk.tasks_in_turn(&mut self.clerk, most)
     }
 
+    pub fn ended_entries(&mut self, most: usize) -> Vec<MessageId> {
+        self.desk.ended_entries(&mut self.clerk, most)
+    }
+
     pub fn read_body(&mut self, id: MessageId, offset: u64, max_bytes: usize) -> Result<Vec<u8>, Refusal> {
         self.desk.read_body(&mut self.clerk, id, offset, max_bytes)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::{Elapsed, Timer};
+use embermesh_clock::Timekeeping;
 
 use super::border::Destination;
 
@@ -13,15 +14,18 @@ impl Destination<'_> {
     }
 
     pub fn read_timer(&self, timer: Timer) -> Elapsed {
-        let mut start = self.clerk.io.clock.start_stamp();
+        let clock = &self.clerk.io.clock;
+        let mut start = clock.start_stamp();
         start.at = timer.start;
         let is_known = self.clerk.books.log.served_in().any(|epoch| epoch == timer.epoch);
         if !is_known || timer.lost_at != self.clerk.books.lost_at().map(|stamp| stamp.at) {
             Elapsed::Unknown
-        } else if self.clerk.io.clock.is_unsure_of(start) {
+        } else if clock.timekeeping() != Timekeeping::Battery && clock.may_undercount(start) {
+            Elapsed::Uncounted { may_learn: clock.is_unsure_of(start) }
+        } else if clock.is_unsure_of(start) {
             Elapsed::Unconfirmed
         } else {
-            let ms = self.clerk.io.clock.age(start).most.saturating_sub(timer.uptime_ms);
+            let ms = clock.age(start).most.saturating_sub(timer.uptime_ms);
             Elapsed::AtMost(Duration::from_millis(ms))
         }
     }

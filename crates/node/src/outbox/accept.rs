@@ -10,7 +10,7 @@ use embermesh_api::{
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Role, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
-use embermesh_wire::piece::Head;
+use embermesh_wire::piece::{Extension, Head};
 use embermesh_wire::prior_age_extension;
 
 use super::Source;
@@ -247,6 +247,8 @@ impl Source<'_> {
             draft.head.extensions.extend(self.outbox.pulse.health_for(to, class, len, &self.io));
         }
         draft.head.extensions.extend(prior_age_extension(envelope.age));
+        let errand = envelope.booking.and_then(|booking| booking.errand()).filter(|_| class == Class::Task);
+        draft.head.extensions.extend(errand.map(|first| Extension::naming_errand(&digest(&first.to_string()))));
         Ok(draft)
     }
 

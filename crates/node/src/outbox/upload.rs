@@ -33,6 +33,7 @@ pub struct Upload {
     hasher: Sha256,
     /// The start of a piece whose rest has not come yet, or the last piece until the whole has been checked.
     partial: Vec<u8>,
+    has_started_its_lifetime: bool,
 }
 
 impl Upload {
@@ -67,8 +68,18 @@ impl Source<'_> {
         };
         match draft {
             Ok(draft) => {
-                let (lost, hasher, partial) = Default::default();
-                let upload = Upload { envelope, draft, repeats, lost, len, received: 0, hasher, partial };
+                let (lost, hasher, partial, has_started_its_lifetime) = Default::default();
+                let upload = Upload {
+                    envelope,
+                    draft,
+                    repeats,
+                    lost,
+                    len,
+                    received: 0,
+                    hasher,
+                    partial,
+                    has_started_its_lifetime,
+                };
                 self.outbox.uploads.insert(name, upload);
                 self.continue_upload(request, name, &[])
             }
@@ -103,6 +114,10 @@ impl Source<'_> {
         upload.draft.take_if(|_| !is_new).inspect(|draft| self.abandon(draft));
         let written = upload.draft.map(|draft| (draft.id.flow, draft.pieces().into()));
         self.confirm(request, vec![accepted], Vec::from_iter(written))
+    }
+
+    pub fn start_lifetime(&mut self, name: MessageId) {
+        self.outbox.uploads.entry(name).and_modify(|upload| upload.has_started_its_lifetime = true);
     }
 
     pub fn abort_upload(&mut self, name: MessageId) {
@@ -142,7 +157,9 @@ impl Source<'_> {
             return self.repeat(first, envelope);
         }
         draft.key_permit = Some(self.io.vault.permit_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?);
-        draft.stamp = self.io.clock.stamp(Age::default());
+        if !upload.has_started_its_lifetime {
+            draft.stamp = self.io.clock.stamp(Age::default());
+        }
         self.write_piece(draft, &upload.partial)?;
         self.date_from_last_piece(draft.id.flow, draft.pieces());
         self.accept(draft, key, Some(body))

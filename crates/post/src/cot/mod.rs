@@ -6,10 +6,11 @@ mod udp;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use embermesh_bundle::{MessageId, NodeId, Role};
+use embermesh_bundle::{Class, MessageId, NodeId, Role, Wire};
 use embermesh_client::net::dial;
 use quick_xml::escape::escape;
 use socket2::{SockRef, TcpKeepalive};
@@ -20,6 +21,7 @@ use self::retractions::Retractions;
 use self::udp::Outlet;
 use crate::Post;
 use crate::clock::{Moment, date, rfc3339};
+use crate::picture::alerts::{Alert, Print};
 use crate::picture::nodes::{Heard, Known, Place};
 use crate::picture::{Excerpt, Picture};
 use crate::settings::{Cot, Transport};
@@ -93,6 +95,34 @@ enum Subject {
     Alert(u64),
 }
 
+/// What an alert's marker is called. It is the same at every post, and for as long as the alert is listed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    /// The reading that raised it. It may be raised anew with other words.
+    Reading(MessageId),
+    /// An alert for all posts has another id at each.
+    Alert(NodeId, Print),
+}
+
+impl Name {
+    fn of(alert: &Alert) -> Self {
+        let id = alert.heard.id;
+        if id.flow.class == Class::Alert { Self::Alert(id.flow.source, alert.print) } else { Self::Reading(id) }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Reading(id) => id.fmt(f),
+            Self::Alert(source, print) => {
+                write!(f, "{source}-alert-")?;
+                print.to_bytes().iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+            }
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Sent {
     at: Moment,
@@ -102,8 +132,8 @@ struct Sent {
     corrections: u32,
     /// It went over a connection that has ended since.
     may_be_lost: bool,
-    /// An alert's id, and when its marker goes stale.
-    alert: Option<(MessageId, Moment)>,
+    /// An alert's name, and when its marker goes stale.
+    alert: Option<(Name, Moment)>,
 }
 
 /// Holds subjects and not events, so what goes out is the latest state however long it waited for its turn.
@@ -182,7 +212,7 @@ impl Schedule {
         let fresh_for = self.fresh_for(picture, subject, &event, now)?;
         let last = self.sent.get(&subject).filter(|last| last.observed == event.observed);
         let corrections = last.map_or(0, |last| last.corrections + u32::from(last.point != event.point()));
-        let alert = event.alert.map(|alert| (alert.id, event.observed.plus(fresh_for)));
+        let alert = event.name.map(|name| (name, event.observed.plus(fresh_for)));
         self.sent.insert(
             subject,
             Sent { at: now, observed: event.observed, point: event.point(), corrections, may_be_lost: false, alert },
@@ -204,9 +234,9 @@ impl Schedule {
             self.sent.extract_if(|it, _| matches!(it, Subject::Alert(number) if picture.alerts.get(*number).is_none()));
         gone.filter(|(it, _)| matches!(it, Subject::Alert(number) if picture.alerts.was_withdrawn(*number)))
             .filter_map(|(_, sent)| sent.alert)
-            .for_each(|(id, stale)| self.retractions.add(id, stale));
+            .for_each(|(name, stale)| self.retractions.add(name, stale));
         // One that was raised anew keeps its marker.
-        self.retractions.retain(now, |id| picture.alerts.number_of(id).is_none());
+        self.retractions.retain(now, |name| !picture.alerts.newest_first().any(|(_, alert)| Name::of(alert) == *name));
         let is_due = |subject| {
             Event::about(subject, picture).is_some_and(|event| {
                 let is_wanted = self.sent.get(&subject).is_none_or(|last| {
@@ -239,6 +269,7 @@ impl Schedule {
 struct Event<'a> {
     source: Known<'a>,
     alert: Option<&'a Heard>,
+    name: Option<Name>,
     place: Place,
     observed: Moment,
 }
@@ -248,15 +279,14 @@ impl<'a> Event<'a> {
     fn about(subject: Subject, picture: &'a Picture) -> Option<Self> {
         let (node, alert) = match subject {
             Subject::Node(node) => (node, None),
-            Subject::Alert(number) => {
-                picture.alerts.get(number).map(|it| (it.heard.id.flow.source, Some(&it.heard)))?
-            }
+            Subject::Alert(number) => picture.alerts.get(number).map(|it| (it.heard.id.flow.source, Some(it)))?,
         };
+        let (name, alert) = (alert.map(Name::of), alert.map(|alert| &alert.heard));
         let source = picture.nodes.get(node)?;
         let place = alert.map_or(source.sure_place(), |alert| alert.place)?;
         // A carrier's event is only as fresh as its last fix.
         let observed = alert.map(|alert| alert.at).or(if source.moves() { place.reported } else { source.alive })?;
-        Some(Self { source, alert, place, observed })
+        Some(Self { source, alert, name, place, observed })
     }
 
     fn point(&self) -> (f64, f64) {
@@ -266,8 +296,8 @@ impl<'a> Event<'a> {
     fn to_xml(&self, fleet: &str, now: Moment, corrections: u32, fresh_for: Duration) -> String {
         let Known { node, name, role, reading, .. } = self.source;
         let name = name.map_or_else(|| format!("{} {node}", role.map_or("node", Role::name)), xml_text);
-        let (uid, callsign, kind) = match (self.alert, role) {
-            (Some(alert), _) => (alert.id.to_string(), format!("ALERT {name}"), "b-m-p-s-m"),
+        let (uid, callsign, kind) = match (self.name, role) {
+            (Some(alert), _) => (alert.to_string(), format!("ALERT {name}"), "b-m-p-s-m"),
             (None, Some(Role::Sensor) | None) => (node.to_string(), name, "a-f-G-E-S"),
             (None, Some(Role::Drone)) => (node.to_string(), name, "a-f-A-M-F-Q"),
             (None, Some(Role::Truck)) => (node.to_string(), name, "a-f-G-E-V"),
@@ -379,9 +409,9 @@ mod tests {
         let (mut picture, mut schedule) = fleet();
         (0..2).for_each(|t| hear(&mut picture, 1, "alert", t, 0, &format!("n={t}")));
         (2..9).for_each(|t| _ = schedule.next(&picture, at(t)));
-        let (id, print) = picture.alerts.newest_first().next().map(|(_, it)| (it.heard.id, it.print)).unwrap();
+        let (name, print) = picture.alerts.newest_first().next().map(|(_, it)| (Name::of(it), it.print)).unwrap();
         picture.alerts.withdraw(print);
-        let link = format!("<link uid=\"embermesh-f-{id}\"");
+        let link = format!("<link uid=\"embermesh-f-{name}\"");
         let deletions = [10, 20, 400, 4000].map(|from| {
             let events = (from..from + 9).filter_map(|t| schedule.next(&picture, at(t)));
             events.filter(|xml| xml.contains("t-x-d-d")).inspect(|xml| assert!(xml.contains(&link))).count()

@@ -2,22 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::MessageId;
-
-use super::{NOT_KNOWN, PROLOGUE, REPEAT_EVERY};
+use super::{NOT_KNOWN, Name, PROLOGUE, REPEAT_EVERY};
 use crate::clock::{Moment, date, rfc3339};
 
 /// For each marker, when it goes stale by itself, and when its retraction is next due.
 #[derive(Default)]
-pub struct Retractions(BTreeMap<MessageId, (Moment, Moment)>);
+pub struct Retractions(BTreeMap<Name, (Moment, Moment)>);
 
 impl Retractions {
-    pub fn add(&mut self, id: MessageId, stale: Moment) {
-        self.0.insert(id, (stale, Moment(0)));
+    pub fn add(&mut self, name: Name, stale: Moment) {
+        self.0.insert(name, (stale, Moment(0)));
     }
 
-    pub fn retain(&mut self, now: Moment, is_withdrawn: impl Fn(&MessageId) -> bool) {
-        self.0.retain(|id, &mut (stale, _)| now < stale && is_withdrawn(id));
+    pub fn retain(&mut self, now: Moment, is_withdrawn: impl Fn(&Name) -> bool) {
+        self.0.retain(|name, &mut (stale, _)| now < stale && is_withdrawn(name));
     }
 
     pub fn handle_new_connection(&mut self) {
@@ -25,9 +23,9 @@ impl Retractions {
     }
 
     pub fn next(&mut self, fleet: &str, now: Moment) -> Option<String> {
-        let (id, (stale, due)) = self.0.iter_mut().find(|(_, (_, due))| *due <= now)?;
+        let (name, (stale, due)) = self.0.iter_mut().find(|(_, (_, due))| *due <= now)?;
         *due = now.plus(REPEAT_EVERY);
-        let (uid, today) = (format!("embermesh-{fleet}-{id}"), date(Default::default()));
+        let (uid, today) = (format!("embermesh-{fleet}-{name}"), date(Default::default()));
         let (time, stale) = (rfc3339(today), rfc3339(today + stale.since(now)));
         Some(format!(
             "{PROLOGUE}<event version=\"2.0\" uid=\"{uid}-withdrawn\" type=\"t-x-d-d\" how=\"m-r\" \

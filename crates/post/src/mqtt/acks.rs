@@ -430,6 +430,19 @@ mod tests {
         assert!(repeats.iter().all(|count| (4..=6).contains(count)), "{repeats:?}");
     }
 
+    #[test]
+    #[should_panic(expected = "it waits for the others' turns")]
+    fn a_message_that_was_missed_is_repeated_in_time_behind_1200_that_nobody_answers() {
+        let (acks, began) = (Acks::default(), Instant::now());
+        let readings: Vec<_> = (0..=1200).map(|seq| message(seq, 5)).collect();
+        readings.iter().for_each(|item| _ = acks.expect(item, "reading", None, true, began));
+        let is_repeated = (0..30).map(|seconds| began + Duration::from_secs(seconds)).any(|now| {
+            let due = readings.iter().filter(|item| acks.standing(item, "reading", now) == Standing::Due);
+            due.inspect(|item| _ = acks.expect(item, "reading", None, true, now)).any(|item| item.id == id(1200))
+        });
+        assert!(is_repeated, "it waits for the others' turns");
+    }
+
     /// How many publications 500 readings take in ten minutes, if a consumer answers one in every `pace`.
     fn publications(pace: Option<Duration>) -> usize {
         let (acks, began, mut count) = (Acks::default(), Instant::now(), 0);

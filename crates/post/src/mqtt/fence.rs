@@ -1,21 +1,24 @@
 //! Lets a start tell a folder that has merely crashed from a copy whose original has sent more.
 //!
 //! Between saving a request's booking and sending it, the post replaces its [marks](super::marks). So a folder whose marks
-//! the broker still has knows every request that was sent. A task whose booking another task has overtaken is saved as
-//! *unbooked*. Only a crash while that waits leaves it in doubt.
+//! the broker still has knows every request that was sent.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_api::{Booking, Refusal, Submission};
+use embermesh_api::{Booking, Submission};
 use embermesh_bundle::Class;
+use embermesh_client::json::Problem;
+use embermesh_daemon::http::Failure;
+use tokio::time::sleep;
 
 use super::ahead;
 use super::inward::KEY_MEMORY;
 use super::marks::Marks;
 use super::session::Broker;
+use super::submitting::RETRY_AFTER;
 use crate::orders::NewOrder;
 use crate::{Post, once};
 
@@ -23,14 +26,13 @@ use crate::{Post, once};
 pub const MOST_AT_ONCE: usize = 64;
 
 /// How a request may be sent.
-#[derive(Clone)]
 pub enum Pass {
-    /// Under no other booking.
+    /// Under this booking, unless it has lapsed.
     Booked(Booking),
     /// An order, with the keys of its members' bookings that are surely unused.
     Order(Vec<String>),
     Free,
-    Refused(Refusal),
+    Refused(Problem),
 }
 
 /// It lasts for one connection.
@@ -57,14 +59,25 @@ impl Fence {
         if let Some(pass) = self.passes().remove(key).or_else(|| self.booking_of(key).map(Pass::Booked)) {
             return Ok(pass);
         }
-        match once::book(&self.post, message, KEY_MEMORY).await {
-            Ok(Ok(booking)) => self.hold(message, booking),
-            Ok(Err(refusal)) => return Ok(Pass::Refused(refusal)),
-            Err(_) => return self.pass_unbooked(broker, key).await,
+        let mut keys = HashSet::from([key.clone()]);
+        let behind = behind.take_while(|next| {
+            self.booking_of(once::key_of(next)).is_none() && keys.insert(once::key_of(next).clone())
+        });
+        let batch = Vec::from_iter(std::iter::once(message.clone()).chain(behind));
+        // In one call, so that a task which overtakes any of a device's bookings overtakes them all.
+        let booked = match until_answered(|| once::book_all(&self.post, &batch, KEY_MEMORY)).await {
+            Ok(booked) => booked,
+            Err(problem) => return Ok(Pass::Refused(problem)),
         };
-        for next in behind.take_while(|next| self.booking_of(once::key_of(next)).is_none()) {
-            let Ok(Ok(booking)) = once::book(&self.post, &next, KEY_MEMORY).await else { break };
-            self.hold(&next, booking);
+        for (message, booking) in batch.iter().zip(&booked) {
+            booking.iter().for_each(|&booking| self.hold(message, booking));
+        }
+        if let Err(refusal) = &booked[0] {
+            let refused = Pass::Refused(Failure::from(refusal.clone()).into());
+            if booked.iter().all(Result::is_err) {
+                return Ok(refused);
+            }
+            self.passes().insert(key.clone(), refused);
         }
         self.cross(broker, key).await
     }
@@ -73,29 +86,20 @@ impl Fence {
         let (key, envelope) = (once::key_of(message), &message.envelope);
         self.passes().insert(key.clone(), Pass::Booked(booking));
         if envelope.class == Class::Task {
-            ahead::keep(&self.post, key, vec![key.clone()], (envelope.age, envelope.lifetime), &message.body);
+            ahead::keep(&self.post, key, vec![key.clone()], (envelope.age, envelope.lifetime), &message.body, None);
         }
     }
 
     /// A task that waits for a file gets no bookings. Its members themselves skip a second one under the same key.
     pub async fn pass_order(&self, broker: &Broker, order: NewOrder) -> Result<Pass> {
         let key = &order.key.clone();
-        let Ok((booked, contents)) = self.post.book_ahead(order).await else {
-            return self.pass_unbooked(broker, key).await;
+        let (booked, planned, contents) = match until_answered(|| self.post.book_ahead(order.clone())).await {
+            Ok(booked) => booked,
+            Err(problem) => return Ok(Pass::Refused(problem)),
         };
         self.passes().insert(key.clone(), Pass::Order(booked.clone()));
         if contents.file.is_none() {
-            ahead::keep(&self.post, key, booked, (Duration::ZERO, contents.lifetime), &contents.body);
-        }
-        self.cross(broker, key).await
-    }
-
-    /// What has overtaken one booking has most likely overtaken those behind it, so they are given up too.
-    pub async fn pass_unbooked(&self, broker: &Broker, key: &String) -> Result<Pass> {
-        self.passes().insert(key.clone(), Pass::Free);
-        for (key, pass) in self.passes().iter_mut() {
-            self.withdraw(key, &std::mem::replace(pass, Pass::Free));
-            self.post.with(|picture, _| picture.intake.note_unbooked(key));
+            ahead::keep(&self.post, key, booked, (Duration::ZERO, contents.lifetime), &contents.body, Some(planned));
         }
         self.cross(broker, key).await
     }
@@ -114,7 +118,7 @@ impl Fence {
         self.post.with(|picture, _| match pass {
             Pass::Booked(_) => picture.bookings.forget(key),
             Pass::Order(unused) => unused.iter().for_each(|key| picture.bookings.forget(key)),
-            _ => picture.intake.forget_unbooked(key),
+            Pass::Free | Pass::Refused(_) => {}
         });
     }
 
@@ -130,5 +134,15 @@ impl Fence {
 impl Drop for Fence {
     fn drop(&mut self) {
         self.passes().iter().for_each(|(key, pass)| self.withdraw(key, pass));
+    }
+}
+
+/// A node that is stopping books nothing. The request then stays with the broker, for the next start.
+async fn until_answered<T, F: Future<Output = Result<T, Failure>>>(call: impl Fn() -> F) -> Result<T, Problem> {
+    loop {
+        match call().await.map_err(Problem::from) {
+            Err(problem) if problem.cause == "unavailable" => sleep(RETRY_AFTER).await,
+            answer => return answer,
+        }
     }
 }

@@ -466,11 +466,7 @@ impl Inward {
         } else {
             Pass::Free
         };
-        let reply = self.send(publication, pass.clone()).await;
-        if matches!(pass, Pass::Booked(_)) && reply["refused"]["cause"] == "booking_lapsed" {
-            return Ok(self.send(publication, self.fence.pass_unbooked(broker, key).await?).await);
-        }
-        Ok(reply)
+        Ok(self.send(publication, pass).await)
     }
 
     /// A message that can be booked ahead of its turn.
@@ -517,8 +513,10 @@ impl Inward {
         // The connection may end while the node accepts it, and a broker that was killed will not ask again.
         let answered = tokio::spawn(async move {
             let (key, outcome) = (Heading::of(&payload).key, submit(&post, &payload, pass).await);
-            key.iter().for_each(|key| post.with(|picture, _| picture.intake.forget_unbooked(key)));
-            if post.with(|picture, _| picture.intake.forget_ahead(|it| Some(it) == key.as_ref())) && outcome.is_err() {
+            let booked = post.with(|picture, _| picture.intake.forget_ahead(|it| Some(it) == key.as_ref()));
+            if outcome.is_ok() {
+                post.with(|picture, _| picture.bookings.forget_firsts(&booked));
+            } else if !booked.is_empty() {
                 // The next start must not send what its publisher knows to be refused.
                 let _ = post.save().await;
             }

@@ -156,7 +156,7 @@ impl Leftovers {
                 true
             }
             // Only the date is left to go by.
-            Ok(Reply::Elapsed(Elapsed::Unknown)) => true,
+            Ok(Reply::Elapsed(Elapsed::Unknown | Elapsed::Uncounted { may_learn: false })) => true,
             _ => false,
         }
     }

@@ -32,6 +32,8 @@ const MOST_OFFERS: u64 = 256;
 const LONG_POLL: Duration = Duration::from_secs(60);
 /// How far the node's reckoning of a message's end may be from the bridge's.
 const END_SLACK: Duration = Duration::from_secs(10);
+/// The node goes through its whole inbox for the answer.
+const ENDED_EVERY: Duration = Duration::from_secs(5);
 const ROUND: Duration = Duration::from_secs(1);
 
 /// Follows one log. It outlasts a connection.
@@ -41,8 +43,8 @@ pub struct Reader {
     publisher: Publisher,
     /// The messages that pages have brought and no consumer has taken, with the end of each.
     untaken: HashMap<MessageId, Moment>,
-    /// The untaken messages that were offered before their turn. Each has surely ended by its time, whatever its age.
-    untaken_ahead: HashMap<MessageId, Instant>,
+    /// When to ask the node next what has ended further on.
+    ended_due: Instant,
     /// What is on offer: a page and the position after it, or messages from further on.
     in_hand: (Vec<Item>, Option<Position>),
     ahead: Ahead,
@@ -101,7 +103,7 @@ impl Reader {
             log,
             publisher,
             untaken: HashMap::new(),
-            untaken_ahead: HashMap::new(),
+            ended_due: Instant::now(),
             in_hand,
             ahead,
             urgent_due,
@@ -157,7 +159,6 @@ impl Reader {
             self.untaken.extend(items.iter().filter_map(|item| Some((item.id, now.plus(item.time_left(now)?)))));
             if items.is_empty() && from == Some(next) {
                 (self.ahead, self.urgent_due, self.lookouts, self.passing_reports) = Default::default();
-                self.untaken_ahead.clear();
                 (!has_leftovers).then(|| self.publisher.handle_drained());
             } else if items.is_empty() && was_empty {
                 // While the node withholds a task that it has served, each read that does not wait gives another position.
@@ -191,8 +192,18 @@ impl Reader {
 
     /// No page reaches these while nobody answers the head of the inbox, and their sources must not wait for that.
     async fn skip_what_has_ended_ahead(&mut self) {
-        let (now, moment) = (Instant::now(), self.post.now());
-        let ended: Vec<_> = self.untaken_ahead.extract_if(|_, end| *end < now).map(|(id, _)| id).collect();
+        if self.log != Log::Inbox || Instant::now() < self.ended_due {
+            return;
+        }
+        // A bridge that is not the owner must skip nothing.
+        let Some(Reply::Inbox(_)) = self.read(0, Duration::ZERO).await else { return };
+        let request = Request::ListEnded { max_entries: PAGE_ITEMS };
+        let Ok(Reply::Ended(mut ended)) = self.post.node.call(request).await else { return };
+        if ended.len() < PAGE_ITEMS {
+            self.ended_due = Instant::now() + ENDED_EVERY;
+        }
+        ended.retain(|&id| !self.ahead.has_entry(id));
+        let moment = self.post.now();
         self.in_hand = (ended.iter().map(|&id| Item::of_entry(Entry::Skipped(id), None, moment)).collect(), None);
         self.disclaim(ended).await;
         self.in_hand.0.iter_mut().for_each(|notice| self.publisher.put_by(notice));
@@ -274,14 +285,6 @@ impl Reader {
 
     async fn offer(&mut self, broker: &Broker, mut items: Vec<Item>, next: Option<Position>) -> Result<Progress> {
         items.iter_mut().for_each(|item| item.is_taken = self.ahead.has(item));
-        for item in &items {
-            match &item.content {
-                Content::Message(message, _) if next.is_none() => {
-                    self.untaken_ahead.entry(item.id).or_insert(Instant::now() + message.lifetime + END_SLACK);
-                }
-                _ => _ = self.untaken_ahead.remove(&item.id),
-            }
-        }
         self.in_hand = (items, next);
         let has_due = self.publisher.has_due(&mut self.in_hand.0);
         let noted = if has_due { self.note_offer().await } else { None };
@@ -339,7 +342,6 @@ impl Reader {
         let (items, next) = &self.in_hand;
         for item in items.iter().filter(|item| item.is_taken) {
             self.untaken.remove(&item.id);
-            self.untaken_ahead.remove(&item.id);
         }
         let in_turn = items.iter().take_while(|item| item.is_taken && item.next.is_some()).count();
         let position = if in_turn == items.len() { *next } else { items[..in_turn].last().and_then(|item| item.next) };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use embermesh_api::Submission;
+use embermesh_api::{Refusal, Submission};
 use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
 use serde::Deserialize;
@@ -53,6 +53,9 @@ pub fn order_in(payload: &[u8]) -> Result<NewOrder, Failure> {
 
 pub async fn submit(post: &Post, payload: &[u8], mut pass: Pass) -> Result<Value, Problem> {
     let is_order = Heading::of(payload).is_order();
+    if let Pass::Refused(problem) = pass {
+        return Err(doubt_about(post, payload, &problem).unwrap_or(problem));
+    }
     loop {
         let outcome = if is_order { send_order(post, payload).await } else { send_message(post, payload, &pass).await };
         match outcome.map_err(Problem::from) {
@@ -60,7 +63,8 @@ pub async fn submit(post: &Post, payload: &[u8], mut pass: Pass) -> Result<Value
             // But an order needs the post's folder, and tasks that need only the node must not wait behind it.
             Err(problem) if problem.cause == "unavailable" && !(is_order && post.troubles.has(Part::Folder)) => {
                 match &mut pass {
-                    Pass::Booked(booking) => *booking = booking.for_first_try(false),
+                    // The folder has whichever booking was tried last.
+                    Pass::Booked(_) => pass = Pass::Free,
                     Pass::Order(unused) => unused.clear(),
                     _ => {}
                 }
@@ -71,14 +75,15 @@ pub async fn submit(post: &Post, payload: &[u8], mut pass: Pass) -> Result<Value
                     // A member that was refused must not have its next try taken for a retry.
                     post.with(|picture, _| unused.iter().for_each(|key| picture.bookings.forget(key)));
                 }
-                return outcome.map_err(|refusal| doubt_about(post, payload).unwrap_or(refusal));
+                return outcome.map_err(|refusal| doubt_about(post, payload, &refusal).unwrap_or(refusal));
             }
         }
     }
 }
 
-/// A start sends [the booked tasks](super::ahead) of an order before it has the order, whose group may be gone by then.
-fn doubt_about(post: &Post, payload: &[u8]) -> Option<Problem> {
+/// A start sends [the booked tasks](super::ahead) of an order before it has the order, which it may then have no room for.
+fn doubt_about(post: &Post, payload: &[u8], refusal: &Problem) -> Option<Problem> {
+    (refusal.cause == "too_many_orders").then_some(())?;
     let key = Some(Heading::of(payload)).filter(|it| it.is_order() && it.booking.is_none())?.key?;
     let may_have_been_sent = post.with(|picture, _| {
         !picture.groups.orders.contains_key(&key) && picture.bookings.has_any_under(&group_key(&key, ""))
@@ -90,9 +95,11 @@ fn doubt_about(post: &Post, payload: &[u8]) -> Option<Problem> {
 async fn send_message(post: &Post, payload: &[u8], pass: &Pass) -> Result<Value, Failure> {
     let message = message_in(payload)?;
     let id = match pass {
-        Pass::Booked(booking) => once::submit_as(post, &message, *booking).await?,
-        Pass::Free | Pass::Order(_) => once::submit(post, &message, KEY_MEMORY).await?,
-        Pass::Refused(refusal) => Err(refusal.clone()),
+        Pass::Booked(booking) => match once::submit_as(post, &message, *booking).await? {
+            Err(Refusal::BookingLapsed) => once::submit(post, &message, KEY_MEMORY).await?,
+            answer => answer,
+        },
+        _ => once::submit(post, &message, KEY_MEMORY).await?,
     };
     Ok(json!({ "key": once::key_of(&message), "id": id? }))
 }

@@ -87,7 +87,9 @@ impl<D: Desk> Attempt<'_, D> {
         }
         let booked = by_member(&Vec::from_iter(bookings.values().flatten().copied()));
         let request = |members: BTreeSet<_>| {
-            let bookings = members.iter().map(|member| booked[member]).collect();
+            let bookings = self.desk.with(|picture, _| {
+                members.iter().map(|&to| picture.bookings.to_submit(&self.key_of(to), booked[&to])).collect()
+            });
             Request::SubmitGroup {
                 group: Group { bookings, ..self.group_of(members) },
                 body: self.contents.body.clone(),

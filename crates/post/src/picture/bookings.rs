@@ -14,15 +14,18 @@ const RENEWED_FOR: Duration = Duration::from_secs(600);
 pub struct Bookings {
     /// Each with the moment at which its key is free again.
     table: Table<String, (Booking, Moment)>,
+    /// The first bookings of tasks that are not accepted yet, and that a copy of the folder would send by itself.
+    firsts: Table<String, (Booking, Moment)>,
 }
 
 impl Bookings {
     pub fn load(saved: &[Row]) -> Result<Self> {
-        Ok(Self { table: Table::load("bookings", saved)? })
+        Ok(Self { table: Table::load("bookings", saved)?, firsts: Table::load("first_bookings", saved)? })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.table.take_rows(which, out);
+        self.firsts.take_rows(which, out);
     }
 
     pub fn get(&self, key: &str, now: Moment) -> Option<Booking> {
@@ -59,6 +62,31 @@ impl Bookings {
 
     pub fn forget(&mut self, key: &String) {
         self.table.remove(key);
+    }
+
+    /// Remembers the present bookings of these keys for `memory`, unless they have had earlier ones.
+    pub fn note_firsts(&mut self, keys: &[String], now: Moment, memory: Duration) {
+        let ended = self.firsts.iter().filter(|(_, (_, until))| *until <= now).map(|(key, _)| key.clone());
+        self.forget_firsts(&Vec::from_iter(ended));
+        for key in keys {
+            if let Some(first) = self.first(key).or(self.get(key, now)) {
+                self.firsts.insert(key.clone(), (first, now.plus(memory)));
+            }
+        }
+    }
+
+    pub fn first(&self, key: &str) -> Option<Booking> {
+        self.firsts.get(key).map(|&(first, _)| first)
+    }
+
+    pub fn forget_firsts(&mut self, keys: &[String]) {
+        keys.iter().for_each(|key| _ = self.firsts.remove(key));
+    }
+
+    /// A task under any later booking names its first, so that its device can tell it from the one that a copy sends.
+    pub fn to_submit(&self, key: &str, booking: Booking) -> Booking {
+        let first = self.first(key).filter(|first| first.id() != booking.id());
+        first.map_or(booking, |first| booking.on_errand(first.id()))
     }
 
     /// Over the bound, those that would go soonest go now. The node's own keys still cover them on its present disk.

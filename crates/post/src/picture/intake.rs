@@ -1,9 +1,10 @@
 //! What the MQTT bridge must remember of the publications that it has taken, since a broker repeats them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_bundle::NodeId;
 use embermesh_client::json::Base64;
 use serde::{Deserialize, Serialize};
 
@@ -21,10 +22,8 @@ pub struct Intake {
     is_latest: Table<(), ()>,
     /// Whether this start has asked the broker about that.
     is_checked: bool,
-    /// The keys of requests that may be sent though this folder has no booking for them.
-    unbooked: Table<String, ()>,
-    /// Those of them that an earlier start has left.
-    inherited: HashSet<String>,
+    /// The keys of requests that an earlier start may have sent, and whose lifetimes were over before a later one could.
+    outlived: Table<String, ()>,
     /// The requests that the broker has been told to let go of before their answers, in order.
     pub early: Table<u64, Vec<u8>>,
     /// The tasks that are booked and have not had their turn, in order.
@@ -65,18 +64,25 @@ pub struct Ahead {
     pub until: Moment,
     /// As [`crate::clock::Clock::wall_lead_ms`] was when it was booked.
     pub wall_lead_ms: i64,
+    pub order: Option<Planned>,
+}
+
+/// An order as it was booked. Its group may change before it is sent.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Planned {
+    pub group: String,
+    pub members: BTreeSet<NodeId>,
+    pub lifetime: Duration,
 }
 
 impl Intake {
     pub fn load(saved: &[Row]) -> Result<Self> {
-        let unbooked: Table<String, ()> = Table::load("unbooked", saved)?;
         Ok(Self {
             caught_up: Table::load("caught_up", saved)?,
             first_given: Some(HashMap::new()),
             is_latest: Table::load("is_latest", saved)?,
             is_checked: false,
-            inherited: unbooked.keys().cloned().collect(),
-            unbooked,
+            outlived: Table::load("outlived", saved)?,
             early: Table::load("early", saved)?,
             ahead: Table::load("ahead", saved)?,
             is_ceded: Table::load("is_ceded", saved)?,
@@ -91,7 +97,7 @@ impl Intake {
         self.is_latest.take_rows(which, out);
         self.early.take_rows(which, out);
         self.ahead.take_rows(which, out);
-        self.unbooked.take_rows(which, out);
+        self.outlived.take_rows(which, out);
         self.is_ceded.take_rows(which, out);
         self.unclaimed.take_rows(which, out);
         self.left.take_rows(which, out);
@@ -128,13 +134,13 @@ impl Intake {
 
     /// Whether [`Self::may_have_been_sent`] can hold for any request.
     pub fn has_doubts(&self) -> bool {
-        self.first_given.is_some() && (self.may_be_a_copy() || !self.inherited.is_empty())
+        self.first_given.is_some() && (self.may_be_a_copy() || !self.outlived.is_empty())
     }
 
     /// Whether an earlier start may have sent a repeat whose key has no booking here.
     pub fn may_have_been_sent(&self, key: Option<&String>, payload: &[u8]) -> bool {
         self.first_given.as_ref().is_some_and(|all| all.get(&blake3::hash(payload)).is_none_or(|it| it.is_suspect))
-            && (self.may_be_a_copy() || key.is_some_and(|key| self.inherited.contains(key)))
+            && (self.may_be_a_copy() || key.is_some_and(|key| self.outlived.contains_key(key)))
     }
 
     fn may_be_a_copy(&self) -> bool {
@@ -156,27 +162,21 @@ impl Intake {
         self.ahead.insert(self.ahead.last_key_value().map_or(0, |(last, _)| last + 1), task);
     }
 
-    /// Returns whether there was any under such a key.
-    pub fn forget_ahead(&mut self, is_meant: impl Fn(&String) -> bool) -> bool {
+    /// Returns the keys of the bookings of those whose own key `is_meant`.
+    pub fn forget_ahead(&mut self, is_meant: impl Fn(&String) -> bool) -> Vec<String> {
         let numbers: Vec<_> =
             self.ahead.iter().filter(|(_, it)| is_meant(&it.key)).map(|(&number, _)| number).collect();
-        numbers.iter().for_each(|number| _ = self.ahead.remove(number));
-        !numbers.is_empty()
+        numbers.iter().filter_map(|number| self.ahead.remove(number)).flat_map(|it| it.booked).collect()
     }
 
-    pub fn note_unbooked(&mut self, key: &str) {
-        self.inherited.remove(key);
-        self.unbooked.insert(key.into(), ());
-    }
-
-    pub fn forget_unbooked(&mut self, key: &String) {
-        self.unbooked.remove(key);
+    pub fn note_outlived(&mut self, key: String) {
+        self.outlived.insert(key, ());
     }
 
     pub fn catch_up(&mut self, moment: Moment) {
         self.caught_up.insert((), Some(moment));
         self.first_given = None;
         self.is_latest.insert((), ());
-        self.inherited.drain().for_each(|key| _ = self.unbooked.remove(&key));
+        Vec::from_iter(self.outlived.keys().cloned()).iter().for_each(|key| _ = self.outlived.remove(key));
     }
 }

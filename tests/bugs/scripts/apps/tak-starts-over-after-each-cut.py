@@ -21,7 +21,9 @@ from kit import CONTROL, finish, fleet, need, now, until
 feed = '[post.cot]\naddress = "127.0.0.1:8087"\ntransport = "tcp"'
 post, *sensors = fleet("post", *["sensor"] * 4, settings={1: feed})
 post.start()
-alerts = {sensor.send(1, "alert", f"fire {n}") for sensor in sensors if sensor.start() for n in range(30)}
+alerts = {(sensor.number, f"fire {n}") for sensor in sensors if sensor.start() for n in range(30)}
+for number, text in sorted(alerts):
+    sensors[number - 2].send(1, "alert", text)
 need(until(lambda: len(post.call("/v1/post/alerts?max=200")["alerts"]) == len(alerts), 30), "not all alerts came")
 
 server, heard, end = socket.create_server(("127.0.0.1", 8087)), b"", now() + 60
@@ -32,7 +34,8 @@ while now() < end:
         while now() < cut_at:
             with contextlib.suppress(TimeoutError):
                 heard += link.recv(1 << 16)
-markers = re.findall(r'uid="embermesh-\w+-(\S+-alert-\S+)"', heard.decode())
-missing = alerts - set(markers)
+markers = re.findall(r'uid="embermesh-\w+-((\d+)-\S*alert-\S+)"[^\n]*?<remarks>([^<]*)<', heard.decode())
+# Markers that share a uid are one marker.
+missing = alerts - set({uid: (int(source), text) for uid, source, text in markers}.values())
 need(not missing or len(markers) > 2 * len(alerts), "the feed was too slow to tell")
 finish(int(bool(missing)), f"{len(markers)} alert markers came, and {len(missing)} of {len(alerts)} alerts had none")

@@ -120,6 +120,22 @@ impl Desk {
         tasks
     }
 
+    /// The entries that a page would show as skipped, and that the owner has not named.
+    pub fn ended_entries(&mut self, clerk: &mut Clerk, most: usize) -> Vec<MessageId> {
+        // Reading the bodies of a whole backlog would take long.
+        let is_in_time = |id: &FlowId, seq| {
+            let first = clerk.io.flows.get(id).and_then(|flow| flow.get(seq));
+            first.is_some_and(|first| first.is_in_time(id.class, clerk.io.clock))
+        };
+        let entries = clerk.books.waiting().filter(|(_, id, pieces)| !is_in_time(id, pieces.start));
+        let entries: Vec<_> = entries.take_while(|_| clerk.books.log.is_open()).collect();
+        let ended = entries.into_iter().filter(|(index, id, pieces)| {
+            !self.named.in_flow(*id).contains(pieces.start)
+                && matches!(self.standing(clerk, *index, *id, pieces.clone()), EntryState::Skipped | EntryState::Late)
+        });
+        ended.map(|(_, flow, pieces)| MessageId { flow, seq: pieces.start }).take(most).collect()
+    }
+
     pub fn serve_inbox(&mut self, clerk: &mut Clerk) -> Option<()> {
         let served = if clerk.books.keeper.holds_back_entries { None } else { self.serve_entries(clerk) };
         served.or_else(|| clerk.books.keeper.is_awaited.then(|| clerk.ask_for_the_record())?)
