@@ -552,6 +552,9 @@ The second reader was the tester of the links' fixes, a model.
 
 **Put back since.** `lora.rs` names the timings that miss the half hour, as an expected failure, and they must recover within 45 minutes. Every other timing must pass. Seed 10500100534 allows its first three symptoms again.
 
+**Not put back:** seed 10900001066 still shows its two further symptoms at its own timing. Of 40 timings, 70caa6a3 shows each at 7, and a later build at 11 and 9, so the old line held by chance.
+All four symptoms are one slow drain. A new test in `found.rs` gives the same case 100 minutes, and allows no symptom at 20 timings.
+
 ## Refusals under a duty cycle
 
 The second reader was a tester, a model that had not written fc1aaba9. Its `was_short_of_duty`, in `check/limits.rs`, is

@@ -1,6 +1,6 @@
 //! A valley of 24 sensors on one LoRa channel recovers from each fault, and ends quiet with everything delivered.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_lab::check::Promise;
@@ -123,6 +123,35 @@ fn after_all_its_nodes_start_for_the_first_time() {
     assert_ends_quiet_with_all_delivered(first_start());
 }
 
+/// Each sensor in turn burns 36 s after its first reading, at five timings.
+static LOST_FIRST_READINGS: LazyLock<usize> = LazyLock::new(|| {
+    let is_lost = |&(timing, node): &(u64, NodeId)| {
+        let mut workload = Workload { duration_s: 600.0, ..valley(timing, 60.0) };
+        workload.traffic.retain(|row| row.kind == Class::Reading);
+        let own = workload.traffic.iter_mut().find(|row| row.from == node).unwrap();
+        own.count = 1;
+        workload.faults = vec![Fault { at_s: own.at_s + 36.0, node, kind: FaultKind::Destroy, for_s: 0.0, value: 0.0 }];
+        let script = Arc::new(Script::new(workload));
+        let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
+        mesh.run_until(script.workload.duration_s).unwrap();
+        let (record, inside) = mesh.finish().unwrap();
+        Summary::new(&script, &record, Some(&inside)).lives.iter().any(|life| life.delivered_s.is_infinite())
+    };
+    let fires = (0..5).flat_map(|timing| (1..=25).map(move |node| (timing, NodeId(node))));
+    Vec::from_iter(fires.filter(|&(_, node)| node != POST)).into_par_iter().filter(is_lost).count()
+});
+
+#[test]
+fn nine_first_readings_in_ten_have_a_second_disk_while_it_starts() {
+    assert!(*LOST_FIRST_READINGS <= 12, "{} of 120 are lost", *LOST_FIRST_READINGS);
+}
+
+#[test]
+#[should_panic(expected = "are lost")]
+fn all_first_readings_have_a_second_disk_while_it_starts() {
+    assert!(*LOST_FIRST_READINGS == 0, "{} of 120 are lost", *LOST_FIRST_READINGS);
+}
+
 #[test]
 fn after_all_its_nodes_lose_power_together() {
     assert_ends_quiet_with_all_delivered(power_cut());
@@ -161,7 +190,7 @@ fn readings_are_on_time_again_soon_after_a_start_a_power_cut_or_a_dead_relay() {
 
 const TIMINGS: u64 = 16;
 /// An open bug: a relay that has taken too much of the backlog passes it on only as fast as its duty cycle allows.
-const SLOW_TIMINGS: [u64; 6] = [0, 7, 12, 13, 14, 15];
+const SLOW_TIMINGS: [u64; 3] = [0, 1, 13];
 
 /// Those of the `timings` at which the valley is still late so long after its post is back.
 fn slow_returns(timings: impl Iterator<Item = u64>, within_s: f64) -> Vec<(u64, String)> {

@@ -130,7 +130,13 @@ impl Modem {
     /// The waits that let sensors join in turn are for a route. They must not keep an only copy from a second disk.
     pub(super) fn seek_second_disk(&mut self, duty: &Duty, source: &mut impl Outbound) {
         let is_lacking = self.meetings.is_empty() && source.lacks_second_disk();
-        let is_exposed = is_lacking && self.peers.values().all(|peer| peer.depth == CUT_OFF && peer.joining.is_none());
+        // In a crowd that all has only copies, joining in turn is the quickest way to a second disk too.
+        let is_in_no_queue = || self.peers.values().all(|peer| peer.depth == CUT_OFF && peer.joining.is_none());
+        let is_among_few = self.widest_crowd() <= FEW;
+        let is_exposed = is_lacking && (is_among_few || is_in_no_queue());
+        if is_exposed && is_among_few && self.attempts.is_empty() {
+            self.call_the_least_crowded();
+        }
         if !std::mem::replace(&mut self.is_exposed, is_exposed) && is_exposed {
             for id in Vec::from_iter(self.attempts.keys().copied()) {
                 let at = self.now + self.call_pause(id);
@@ -145,6 +151,15 @@ impl Modem {
         let if_alone = || (!self.peers.keys().any(is_met)).then_some(Instant::ZERO);
         let from = (is_lacking && self.attempts.is_empty()).then(|| duty.plentiful_at().or_else(if_alone)).flatten();
         self.beacons.seek_from(from, &self.access, self.widest_crowd(), self.lot);
+    }
+
+    fn call_the_least_crowded(&mut self) {
+        let untried = self.peers.iter().filter(|(_, peer)| peer.is_fresh(self.now) && peer.calls == 0);
+        let unmet = untried.filter(|&(&id, _)| !self.is_met_on(Elsewhere::Better, id));
+        if let Some((&id, peer)) = unmet.min_by_key(|(_, peer)| (peer.crowd, peer.depth)) {
+            let (depth, at) = (peer.depth, self.now + self.call_pause(id));
+            self.attempts.insert(id, Attempt { at, unasked: UNASKED_CALLS, is_farewell: false, depth });
+        }
     }
 
     /// A newcomer that is receiving bursts hears nobody else, except just after its own beacon.

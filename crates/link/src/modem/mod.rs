@@ -108,7 +108,7 @@ pub struct Modem {
     crowd: u32,
     largest_crowd: u32,
     has_heard_news: bool,
-    /// It has an only copy, has met nobody, and hears nobody who has a route or is about to.
+    /// It has an only copy, has met nobody, and either is among few or hears nobody who has a route or is about to.
     is_exposed: bool,
     /// Each is with a peer that has a session.
     meetings: BTreeMap<NodeId, Box<Meeting>>,
