@@ -115,7 +115,7 @@ impl Rules {
         for key in Vec::from_iter(former.keys().cloned()) {
             if let Some(FormerSpell { to, clear_at, next: Some(next) }) = former.remove(&key) {
                 let spells = spells.edit_or_default(key);
-                spells.note_met(next, to, None, Some(next));
+                spells.note_met(next, to, None, Some(next), to);
                 spells.note_clear(clear_at);
             }
         }

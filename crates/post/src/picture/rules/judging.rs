@@ -41,16 +41,20 @@ impl Picture {
             let spells = self.rules.spells.edit_unsaved_or_default(key.clone());
             let mut matters = true;
             match evidence {
-                Evidence::Alert if names(reading, text) => spells.note_met(id, at, None, Some(id)),
+                Evidence::Alert if names(reading, text) => spells.note_met(id, at, None, Some(id), now),
                 Evidence::Alert => continue,
                 Evidence::Own { contents, .. } | Evidence::Hearsay(contents) => {
                     let is_own = matches!(evidence, Evidence::Own { .. });
+                    spells.note_addressee(id.flow.destination, now);
+                    if is_own {
+                        spells.note_arrival(at, now);
+                    }
                     match rule.value_in(contents) {
                         Ok(Some(value)) if rule.is_met_by(value) => {
                             if is_own || id.flow.is_for_any_post() {
                                 spells.note_in_run(id, reading.body.bytes);
                             }
-                            spells.note_met(id, at, is_own.then_some(value), None);
+                            spells.note_met(id, at, is_own.then_some(value), None, now);
                         }
                         Err(cause) if is_own => {
                             let before = self.rules.unread.get(text);
@@ -68,7 +72,7 @@ impl Picture {
                     }
                 }
             }
-            for peak in spells.settle(at, &self.reach, &mut has_spare) {
+            for peak in spells.settle(now, &self.reach, &mut has_spare) {
                 let words = format!("{} is {} {BEFORE_A_RULE}{text})", rule.field, peak.value);
                 due.entry(peak.id).or_insert((peak.at, Vec::new())).1.push(words);
             }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{MessageId, pieces_in};
+use embermesh_bundle::{MessageId, NodeId, pieces_in};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Moment;
@@ -16,8 +16,15 @@ use crate::picture::reach::Reach;
 const CLEAR_FOR: Duration = Duration::from_secs(600);
 /// A sensor may say that all is well by sending nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(90 * 60);
+/// An even pace proves nothing for this long after a node has turned to another post, since it may take turns.
+const SETTLES_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// A reading that takes longer than this is part of a backlog.
+const PROMPT: Duration = Duration::from_secs(30);
 /// Of each list. To forget a burst or a run can repeat an alert, but hides none.
 const MOST_KEPT: usize = 32;
+/// A backlog comes in any order and at several posts, so more bursts are kept while it may last.
+const MOST_OF_A_BACKLOG: usize = 512;
+const BACKLOG_LASTS: Duration = Duration::from_secs(3600);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Spells {
@@ -30,6 +37,12 @@ pub struct Spells {
     silences: Stretches,
     /// Consecutive readings that meet the rule or lack its field, by the first and the number after the last.
     runs: Vec<(MessageId, u64)>,
+    /// When a reading last came late.
+    #[serde(default)]
+    backlog_came: Moment,
+    /// Whom the last reading was for, and when that last changed.
+    #[serde(default)]
+    addressee: Option<(NodeId, Moment)>,
 }
 
 /// The first and last moments of some readings, the oldest first. No gap between bursts fits unseen within one.
@@ -66,6 +79,9 @@ struct Burst {
     peak: Option<Peak>,
     /// One burst of each spell has it.
     alert: Option<MessageId>,
+    /// When the post last learnt of one of its readings.
+    #[serde(default)]
+    noted: Moment,
 }
 
 /// A reading that meets the rule, with what an alert needs of it.
@@ -82,11 +98,22 @@ impl Spells {
     }
 
     /// Notes a reading that meets the rule. It is merged with its neighbours by [`Self::settle`].
-    pub fn note_met(&mut self, id: MessageId, at: Moment, value: Option<f64>, alert: Option<MessageId>) {
+    pub fn note_met(&mut self, id: MessageId, at: Moment, value: Option<f64>, alert: Option<MessageId>, noted: Moment) {
         let peak = value.map(|value| Peak { id, at, value });
         let index = self.bursts.partition_point(|burst| burst.first <= (at, id));
         let continues = self.bursts.get(index).is_some_and(|next| next.continues);
-        self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert });
+        self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert, noted });
+    }
+
+    pub fn note_addressee(&mut self, node: NodeId, now: Moment) {
+        let (last, changed) = self.addressee.unwrap_or((node, Moment(0)));
+        self.addressee = Some((node, if last == node { changed } else { now }));
+    }
+
+    pub fn note_arrival(&mut self, at: Moment, now: Moment) {
+        if now.since(at) > PROMPT {
+            self.backlog_came = now;
+        }
     }
 
     /// Notes a reading that is not clear, and whose number shows which readings came before and after it.
@@ -126,22 +153,25 @@ impl Spells {
     /// Leaves each spell with one alert. Returns the readings that must raise one, and sets `has_spare` if any had several.
     ///
     /// The least id stays, so posts that know different parts of a spell never withdraw all its alerts between them.
-    pub fn settle(&mut self, near: Moment, reach: &Reach, has_spare: &mut bool) -> Vec<Peak> {
+    pub fn settle(&mut self, now: Moment, reach: &Reach, has_spare: &mut bool) -> Vec<Peak> {
         self.bursts.dedup_by(|next, burst| {
             let is_near = next.first.0.since(burst.last.0) <= CLEAR_FOR;
             if is_near {
                 *has_spare |= burst.alert.is_some() && next.alert.is_some();
                 burst.alert = burst.alert.into_iter().chain(next.alert).min();
                 (burst.last, burst.peak) = (burst.last.max(next.last), burst.peak.or(next.peak));
+                burst.noted = burst.noted.max(next.noted);
             }
             is_near
         });
+        let is_settled = self.addressee.is_none_or(|(_, changed)| now.since(changed) > SETTLES_AFTER);
         for next in 1..self.bursts.len() {
             // Each post's readings have their own numbers, which show no gap for those sent to another.
             let (from, to) = (self.bursts[next - 1].last, self.bursts[next].first);
-            let is_none_elsewhere = to.1.flow.is_for_any_post() || reach.were_all_joined_since(to.0);
+            let is_none_elsewhere = to.1.flow.is_for_any_post() || reach.has_heard_all_before(to.0, self.backlog_came);
             let is_none_between = is_none_elsewhere && self.is_unbroken(from, to) && !self.is_silent(from, to);
-            self.bursts[next].continues |= is_none_between || self.keeps_pace(next - 1) || self.keeps_pace(next);
+            self.bursts[next].continues |=
+                is_none_between || (is_settled && (self.keeps_pace(next - 1) || self.keeps_pace(next)));
         }
         let mut due = Vec::new();
         for spell in self.bursts.chunk_by_mut(|_, next| next.continues) {
@@ -152,7 +182,9 @@ impl Spells {
                 due.extend(burst.peak);
             }
         }
-        self.forget_far_from(near);
+        while let Some(index) = self.stalest(now) {
+            self.forget(index);
+        }
         due
     }
 
@@ -178,16 +210,23 @@ impl Spells {
         self.silences.any_between(Moment(from.0.saturating_sub(1)), Moment(to.0.saturating_add(1)))
     }
 
-    /// A backlog may come in either direction, and needs the bursts beside its present reading.
-    fn forget_far_from(&mut self, near: Moment) {
-        if self.bursts.len() <= MOST_KEPT {
-            return;
+    /// The burst to forget, if there are too many.
+    fn stalest(&self, now: Moment) -> Option<usize> {
+        let (index, burst) = self.bursts.iter().enumerate().min_by_key(|(_, burst)| burst.noted)?;
+        let most = if now.since(burst.noted) < BACKLOG_LASTS { MOST_OF_A_BACKLOG } else { MOST_KEPT };
+        (self.bursts.len() > most).then_some(index)
+    }
+
+    fn forget(&mut self, index: usize) {
+        let gone = self.bursts.remove(index);
+        let is_continued = self.bursts.get_mut(index).is_some_and(|next| {
+            let had_continued = next.continues;
+            next.continues &= gone.continues;
+            had_continued
+        });
+        if let Some(heir) = if gone.continues { index.checked_sub(1) } else { is_continued.then_some(index) } {
+            self.bursts[heir].alert = self.bursts[heir].alert.or(gone.alert);
         }
-        let (gone, heir) = if near < self.bursts[MOST_KEPT / 2].first.0 { (MOST_KEPT, MOST_KEPT - 1) } else { (0, 1) };
-        if std::mem::take(&mut self.bursts[gone.max(heir)].continues) {
-            self.bursts[heir].alert = self.bursts[heir].alert.or(self.bursts[gone].alert);
-        }
-        self.bursts.remove(gone);
     }
 
     /// The alert of the spell that has this moment.

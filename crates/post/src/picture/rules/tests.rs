@@ -1,6 +1,8 @@
 use std::time::Duration;
 
 use embermesh_api::Delivery;
+use embermesh_bundle::Role;
+use embermesh_daemon::fleet::Member;
 
 use super::*;
 use crate::picture::Picture;
@@ -133,6 +135,45 @@ fn a_spell_whose_readings_move_to_another_post_has_one_alert() {
         (0..2).for_each(|_| one.exchange_with(&mut other, NOW));
         assert_eq!([&one, &other].map(minutes_of_alerts), [[0], [0]]);
     }
+}
+
+/// Post 1, which has long been joined to post 3.
+fn one_of_two_posts() -> Picture {
+    let posts = [1, 3].map(|number| Member::new(NodeId(number), Role::Post));
+    let mut picture = Picture::load(std::iter::empty(), &posts, &[]).unwrap();
+    picture.rules.add("t>60".parse().unwrap());
+    picture.reach.survey(&picture.nodes, |_| true, NOW);
+    picture
+}
+
+#[test]
+fn two_peaks_in_a_backlog_are_two_fires_since_another_post_may_have_the_clear_reading() {
+    let mut picture = one_of_two_posts();
+    hear(&mut picture, 0, LAST_MINUTE - 80, "t=90");
+    hear(&mut picture, 1, LAST_MINUTE, "t=99");
+    assert_eq!(minutes_of_alerts(&picture), [LAST_MINUTE - 80, LAST_MINUTE]);
+}
+
+#[test]
+fn an_even_pace_joins_no_fires_of_a_sensor_that_is_known_to_take_turns_between_posts() {
+    let mut picture = one_of_two_posts();
+    hear(&mut picture, 0, 1, "t=20");
+    let mut told = picture.nodes.get(NodeId(2)).unwrap().reading.unwrap().clone();
+    told.id.flow.destination = NodeId(3);
+    picture.judge(&told, Evidence::Hearsay(&told.body.contents()), None, NOW);
+    (1..=3).for_each(|seq| hear(&mut picture, seq, 40 * seq as u64, "t=90"));
+    assert_eq!(minutes_of_alerts(&picture), [40, 80, 120]);
+}
+
+#[test]
+fn news_of_other_times_does_not_make_a_long_backlog_repeat_an_alert() {
+    let mut picture = post(1, &[]);
+    for fire in 0..40 {
+        hear(&mut picture, 10 * fire, 100 * fire as u64, "t=90");
+    }
+    hear(&mut picture, 95, 950, "t=90");
+    hear(&mut picture, 391, 3901, "t=90");
+    assert_eq!(minutes_of_alerts(&picture).len(), 41);
 }
 
 #[test]
