@@ -611,3 +611,19 @@ The second reader was the tester of the posts' fixes, a model.
 | --- | --- |
 | In eaad694f, the model of fires takes a reading without the field as cool. | It is as exact, with the same seeds and assertions, but it checks another promise. It is stricter about hidden fires, and **looser about repeated alerts**. An expected failure now covers the case that it gave up, [one fire with many alerts](bugs/one-fire-raises-an-alert-for-each-reading.md). |
 | The same commit makes two expected failures plain tests, and drops `Ok` from a test of CBOR. | The first two are stricter. The last only follows a signature. |
+
+## The rule on pace, refusals that fit, and a valley's start
+
+The second reader was a tester, a model that had written none of these.
+
+| change | verdict |
+| --- | --- |
+| In 017c527a, the model of fires has the rule on pace. | It is as exact, with the same seeds and assertions. It is stricter about repeated alerts, and **looser about hidden fires**: three hot readings at an even pace, with readings that lack the field between them, were three fires and are now one. The manual says so. The model reloads every row, saved or not, so it misses what a restart forgets. |
+| a57148ac deletes the checker's excuse for a duty cycle, and the audit's. | Both are stricter. `limits.rs` is what it was before fc1aaba9. |
+| It lists three more seeds as open. | That is honest, but two are the price of the rule, and not one: 5000000456 passes on 70caa6a3 too. Seed 8000090064 passes on 8add3cff. |
+| It names the slow timings in `lora.rs`. | It is stricter. Any seven of 16 could be slow for any time, and now six named ones have 45 minutes. |
+| c6099196 changes those timings to 0, 1 and 13. | It is stricter in all, with three against six. Timing 1 alone is looser, and the list must be fitted again whenever the timing changes. |
+| 0a842b10 lists seeds 10042000398 and 10041000571. | They hide nothing new. Both fail in the same way on 60e85672. |
+| 943acb65, acf5e18a and 8add3cff | They only add tests and cases. |
+
+No test bounds how long readings of a few bytes wait under a duty cycle. After b4dac1f3, those of 2 bytes waited 23 minutes at 1% in `sim`, against 48 s on 60e85672.
