@@ -48,6 +48,29 @@ def test_a_count_stays_with_its_radio_when_it_is_renamed_or_another_is_removed_o
     assert is_used == {name: name in names_of_the_used for name in later}
 
 
+@pytest.mark.parametrize(
+    "spare_bytes, later", [(200_000, ["lte", "sky"]), (200_000, ["sky"]), (1_000_000, ["lte", "sky"])]
+)
+def test_a_renamed_radio_takes_no_count_of_another_that_goes_with_it(rig, spare_bytes, later):
+    def start_with(names):
+        radio = "rate_bps = 2000000\nmtu = 1400\nbind = '127.0.0.1:0'\nmetered = true\n"
+        used = f"bytes_a_day = 1_000_000\npeers = ['{rig.radios[1]}']\n"
+        spare = f"bytes_a_day = {spare_bytes}\npeers = ['127.0.0.1:{nobody.getsockname()[1]}']\n"
+        settings = (f"[radios.{name}]\n{radio}{used if name in ('cell', 'lte') else spare}" for name in names)
+        (rig.home(3) / "node.toml").write_text("".join(settings))
+        return rig.restart(3)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        post, drone = rig.enrol().start(1), start_with(["cell", "sat"])
+        drone.send(Outgoing(1, random.Random(1).randbytes(300_000), "bulk"))
+        eventually(lambda: post.read_inbox(None).items)
+        rig.kill(3)
+        allowances = {radio["name"]: radio["allowance"] for radio in start_with(later).status()["radios"]}
+    is_used = {name: it["bytes_a_day"] - it["left_bytes"] > 100_000 for name, it in allowances.items()}
+    assert is_used == {name: name == "lte" for name in later}
+
+
 def test_an_allowance_holds_through_a_kill(rig):
     post = rig.enrol().start(1)
     radio = f"[radios.sky]\nrate_bps = 2000000\nmtu = 1400\nbind = '127.0.0.1:0'\npeers = ['{rig.radios[1]}']\n"

@@ -20,6 +20,13 @@ const SAVED_PARTS: u64 = 256;
 const HEADER_BYTES: u64 = 28;
 /// Accounts from this one on are made from names.
 const FIRST_NAMED: u64 = 1 << 32;
+/// Above its name, an account has its radio's place and then the low bits of its allowance, which tell it after a renaming.
+const PLACE_SHIFT: u32 = 33;
+const ALLOWANCE_SHIFT: u32 = 40;
+
+fn name_of(account: u64) -> u64 {
+    account % (1 << PLACE_SHIFT)
+}
 
 /// The most that a radio has carried in one day. One of no bytes says only that the radio is not new.
 #[derive(Clone, Debug)]
@@ -105,7 +112,10 @@ impl Meters {
         limited.sort_by_key(|(_, spec)| spec.tariff.bytes_a_day.is_none());
         let meters = (0..).zip(limited).map(|(place, (radio, spec))| Meter {
             radio,
-            account: spec.name_hash.map_or(place, |hash| FIRST_NAMED + u64::from(hash)),
+            account: spec.name_hash.map_or(place, |hash| {
+                let allowance = spec.tariff.bytes_a_day.unwrap_or(0);
+                allowance << ALLOWANCE_SHIFT | place << PLACE_SHIFT | FIRST_NAMED | u64::from(hash)
+            }),
             tariff: spec.tariff,
             day: None,
             slot: NoteSlot::default(),
@@ -114,7 +124,9 @@ impl Meters {
     }
 
     pub fn recover(&mut self, saved: MeterNote, slot: NoteSlot, vault: &mut Vault) {
-        let owner = (0..).zip(&mut self.meters).find(|(place, it)| [*place, it.account].contains(&saved.account));
+        let owner = (0..)
+            .zip(&mut self.meters)
+            .find(|(place, it)| [*place, name_of(it.account)].contains(&name_of(saved.account)));
         match owner.map(|(_, meter)| meter) {
             Some(meter)
                 if meter.tariff.bytes_a_day.is_some()
@@ -130,19 +142,23 @@ impl Meters {
         }
     }
 
-    /// A radio that appears as another goes may be the same one renamed, so it takes over that count, or the highest of several.
+    /// A radio that appears as one with the same allowance goes is taken for that one renamed. Several keep their order.
     pub fn finish_recovery(&mut self, clock: &Clock, vault: &mut Vault) {
-        let orphans = std::mem::take(&mut self.orphans).into_iter();
-        let inherited = orphans.filter(|it| clock.least_age(it.began) < DAY).max_by_key(|it| it.bytes);
-        let is_new =
-            |it: &&mut Meter| it.account >= FIRST_NAMED && it.tariff.bytes_a_day.is_some() && !it.slot.is_written();
-        for meter in self.meters.iter_mut().filter(is_new) {
-            let unused = || MeterNote { account: 0, began: clock.stamp(Age::default()), bytes: 0 };
-            let note = MeterNote { account: meter.account, ..inherited.clone().unwrap_or_else(unused) };
-            if let Ok(permit) = vault.permit_to_note(0) {
-                meter.slot = vault.write_note(&permit, &note);
+        let mut orphans = std::mem::take(&mut self.orphans);
+        orphans.sort_by_key(|it| it.account);
+        for meter in self.meters.iter_mut().filter(|it| it.account >= FIRST_NAMED && it.tariff.bytes_a_day.is_some()) {
+            let is_alike = |it: &MeterNote| it.account >> ALLOWANCE_SHIFT == meter.account >> ALLOWANCE_SHIFT;
+            if let Some(index) = orphans.iter().position(is_alike).filter(|_| !meter.slot.is_written()) {
+                meter.day = Day::resume(orphans.remove(index));
             }
-            meter.day = Day::resume(note);
+            if meter.day.is_none()
+                && let Ok(permit) = vault.permit_to_note(0)
+            {
+                let unused = MeterNote { account: meter.account, began: clock.stamp(Age::default()), bytes: 0 };
+                vault.rewrite_note(&permit, &mut meter.slot, &unused);
+            } else if !meter.slot.is_written() {
+                meter.save(vault);
+            }
         }
     }
 
