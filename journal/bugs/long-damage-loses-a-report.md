@@ -22,7 +22,7 @@ Series are not merged across lifetimes, since a retry is written with the lifeti
 **Cost.** 22 bytes in `synced` for each commit, and about 43 for each series, within the same page. A cap under 1 MB gives 470 bytes of its reserve for that. The report is late by up to the time that the lost messages spanned.
 The time that it takes was not measured.
 
-**Tests.** `so_is_what_three_take` and `so_is_what_one_takes_from_a_small_store`, which were expected to fail, and three more beside them. 2,000 unused seeds of the search of lone sources pass, from 3951000000.
+**Tests.** `so_is_what_three_take` and `so_is_what_one_takes_from_a_small_store`, which were expected to fail, and three more beside them. On real processes, the script of this name leaves 24 of 100 readings unreported on 60e85672, and none now. 2,000 unused seeds of the search of lone sources pass, from 3951000000.
 
 **What is left.** A page cannot list any number of different messages (`what_bad_pages_take_of_many_different_messages_is_reported`, expected to fail). That concerns a post with tasks for many devices, and a program that gives each message another lifetime.
 The summary does not list unread reports, or messages that are already overdue. If the damage takes `synced` too, nothing is left that knows the ids.
