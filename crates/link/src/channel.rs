@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::duty::sustained_share;
 use crate::wire::FRAME_OVERHEAD;
 use crate::{MIN_MTU, RadioKind, RadioSpec};
 
@@ -28,6 +29,8 @@ pub struct Channel {
     pub frame: Nanos,
     /// The frames in one grant of credit, and so for each acknowledgement in a backlog.
     pub batch: u64,
+    /// The share of the time for which its duty cycle lets it send, if it has one.
+    earned_share: Option<f32>,
 }
 
 impl Channel {
@@ -39,18 +42,27 @@ impl Channel {
             RadioKind::Ip => 0,
             RadioKind::Modem { overhead } => overhead.as_nanos() as Nanos,
         };
-        Self::with(price, (8_000_000_000_000 / spec.rate_bps.max(100)).max(1), spec.mtu)
+        let earned_share = (spec.duty_cycle < 1.0).then(|| sustained_share(spec.duty_cycle) as f32);
+        Self { earned_share, ..Self::with(price, (8_000_000_000_000 / spec.rate_bps.max(100)).max(1), spec.mtu) }
+    }
+
+    /// How long a radio with nothing saved needs to earn so much airtime.
+    pub fn time_to_earn(&self, airtime: Duration) -> Duration {
+        self.earned_share.map_or(Duration::ZERO, |share| airtime.div_f32(share))
     }
 
     /// The same radio, with a price on each datagram and more time for each byte.
     pub fn slowed(&self, price: Nanos, picos_per_byte: u64) -> Self {
-        Self::with(price, self.picos_per_byte + picos_per_byte, self.frame_bytes)
+        Self {
+            earned_share: self.earned_share,
+            ..Self::with(price, self.picos_per_byte + picos_per_byte, self.frame_bytes)
+        }
     }
 
     fn with(price: Nanos, picos_per_byte: u64, mtu: usize) -> Self {
         let quick_bytes = (LONGEST_FRAME * 1000 / picos_per_byte).min(LARGEST_FRAME_BYTES);
         let frame_bytes = mtu.min(quick_bytes as usize).max(MIN_MTU);
-        let mut channel = Self { picos_per_byte, price, frame_bytes, frame: 0, batch: 0 };
+        let mut channel = Self { earned_share: None, picos_per_byte, price, frame_bytes, frame: 0, batch: 0 };
         channel.frame = channel.airtime(frame_bytes).max(1);
         // A whole batch and a few short frames must fit in the radio's queue, which holds 200 ms or four datagrams.
         channel.batch = (170 * MILLISECOND / channel.frame).clamp(3, 4).max((5 * MILLISECOND / channel.frame).min(16));

@@ -56,6 +56,7 @@ cases! {
     a_source_or_neighbour_that_is_killed_keeps_the_airtime_for_a_copy: [54, 55],
     an_only_copy_seeks_a_neighbour_on_a_modem_with_no_duty_cycle: [12_100_000_330, 12_100_000_046],
     a_mesh_at_one_percent_beside_a_metered_radio_drains_within_100_minutes: [10_900_001_066],
+    a_handshake_waits_for_a_peer_that_must_earn_its_next_frame: [56],
     a_mirror_that_burns_on_a_modem_is_replaced_within_two_minutes: [1],
     a_file_gets_its_second_disk_over_a_slow_modem_with_heavy_loss: [5_000_102_142],
     two_clocks_that_step_back_alike_revive_nothing_on_an_old_disk: [72_334_625],

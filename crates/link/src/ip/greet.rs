@@ -318,6 +318,9 @@ impl IpLink {
         let airtime = if is_reopening { radio.channel.airtime(REOPENING_BYTES) } else { radio.handshake_airtime() };
         let mut greeting = Box::new(Greeting::new(self.now, route, incarnation, step, Duration::from_nanos(airtime)));
         greeting.last_call = former.as_ref().and_then(|former| former.last_call);
+        if matches!(greeting.step, Step::Answering(_)) {
+            greeting.earning = radio.channel.time_to_earn(2 * greeting.airtime);
+        }
         greeting.peer_crowd = peer.path(route.radio).map_or(0, |path| path.crowd);
         peer.greeting = Some(greeting);
         // A place in the radio's queue is kept on the path.

@@ -67,6 +67,8 @@ pub struct Greeting {
     answer_time: Duration,
     /// About what one try takes of the radio, or its reply.
     pub airtime: Duration,
+    /// How long the peer may need to earn its next step, under a duty cycle.
+    pub earning: Duration,
 }
 
 impl Greeting {
@@ -87,6 +89,7 @@ impl Greeting {
             own_crowd: 0,
             answer_time: Duration::ZERO,
             airtime,
+            earning: Duration::ZERO,
         }
     }
 
@@ -185,6 +188,6 @@ impl Greeting {
     }
 
     fn expires(&self) -> Instant {
-        (self.prompted_at + LIFE).max(self.quiet_until() + LIFE / 2)
+        (self.prompted_at + LIFE).max(self.quiet_until() + LIFE / 2) + self.earning
     }
 }
