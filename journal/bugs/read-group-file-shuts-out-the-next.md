@@ -19,3 +19,6 @@ before the fix, and the script of this name. The test also checks each second th
 
 **Left as it is.** A relief lasts only while the issuer is in earshot, since nobody else knows whether another second disk is left. The one guard on duty
 does not make way for a plain file, any more than a mirror does.
+
+A guard that has lost its issuer cannot tell an absent issuer from a burnt one. In the second story the guard on duty has the last copy of an accepted file, so it may not evict it in either, and the later file must wait.
+A guard that had been relieved could make way. That was not built, and the wait loses nothing unless it outlasts the later file's lifetime.

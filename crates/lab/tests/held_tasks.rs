@@ -343,11 +343,37 @@ fn a_record_clears_a_member_that_lost_its_disk_between_the_file_and_the_task() {
 }
 
 #[test]
-#[should_panic(expected = "a record knows no errands")]
 fn so_does_one_that_has_another_task_from_before_the_restart() {
     let mut rollout = Rollout::new(DAY_S);
     rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
+    assert_eq!(runs_after_a_restart_and_a_lost_disk(rollout), 1);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a record knows no errands")]
+fn so_does_one_that_has_tasks_from_four_starts() {
+    let mut rollout = Rollout::new(DAY_S);
+    for _ in 0..4 {
+        rollout.mesh.act(1, [Kill, Start]);
+        rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
+        rollout.run_for(30);
+    }
     assert_eq!(runs_after_a_restart_and_a_lost_disk(rollout), 1, "a record knows no errands");
+}
+
+#[test]
+fn the_issuers_word_on_the_other_tasks_of_a_start_clears_no_repeat() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
+    rollout.run_for(5);
+    rollout.mesh.act(1, [Snapshot(0)]);
+    rollout.meet();
+    rollout.lose_disk_but_not_record();
+    rollout.mesh.act(1, [Kill, Restore(0), Start]);
+    rollout.tell(Stage::Due);
+    let again = rollout.run_for(120).task().unwrap();
+    assert_eq!((rollout.mesh.outcomes(again), rollout.runs()), (vec![Outcome::InDoubt], 2));
 }
 
 #[test]

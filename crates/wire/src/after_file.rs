@@ -7,16 +7,18 @@ use crate::piece::{Extension, Head};
 /// It is even, so a device that does not know it goes by the errand alone.
 const AFTER_FILE_KIND: u16 = 26;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AfterFile {
     pub file: (Epoch, Seq),
     /// The most seconds for which the task was held, if a start that the issuer has lost may have sent it already.
     pub held_s: Option<u32>,
+    /// For some of the issuer's starts, the number below which none of their tasks was this one.
+    pub others: Vec<(Epoch, Seq)>,
 }
-wire_struct!(AfterFile { file, held_s });
+wire_struct!(AfterFile { file, held_s, others });
 
 impl AfterFile {
-    pub fn extension(self) -> Extension {
+    pub fn extension(&self) -> Extension {
         Extension { kind: AFTER_FILE_KIND, value: self.to_bytes() }
     }
 
@@ -25,7 +27,7 @@ impl AfterFile {
     }
 
     /// The file has the same ends as the flow of `tasks`.
-    pub fn file_id(self, tasks: FlowId) -> MessageId {
+    pub fn file_id(&self, tasks: FlowId) -> MessageId {
         let (epoch, seq) = self.file;
         MessageId { flow: FlowId { class: Class::Bulk, epoch, ..tasks }, seq }
     }

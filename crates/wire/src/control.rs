@@ -131,19 +131,19 @@ pub struct CallOff {
 impl CallOff {
     /// One that bars nothing, and only asks whether the device has a file. Earlier releases sign for it too.
     pub fn about_file(errand: [u8; 10], file: MessageId) -> Self {
-        let mark = AfterFile { file: (file.flow.epoch, file.seq), held_s: None };
+        let mark = AfterFile { file: (file.flow.epoch, file.seq), held_s: None, others: Vec::new() };
         Self { errand, left_s: 0, over_s: 0, resumed: Some(mark) }
     }
 
-    pub fn file_in_question(&self) -> Option<AfterFile> {
-        self.resumed.filter(|mark| mark.held_s.is_none())
+    pub fn file_in_question(&self) -> Option<&AfterFile> {
+        self.resumed.as_ref().filter(|mark| mark.held_s.is_none())
     }
 }
 
 /// It begins with a zero, where 0.2.0 wrote a node's number under the same tag.
 impl Wire for CallOff {
     fn encode(&self, out: &mut Vec<u8>) {
-        ((0u8, self.errand), ((self.left_s, self.over_s), self.resumed)).encode(out);
+        ((0u8, self.errand), ((self.left_s, self.over_s), self.resumed.clone())).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {

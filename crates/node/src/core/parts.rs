@@ -122,6 +122,10 @@ impl Ends for Parts {
         _ = self.source(common).recall(id, pieces, lasts);
     }
 
+    fn unfold_stubs(&mut self, common: &mut Common, id: FlowId) {
+        self.source(common).unfold_stubs(id);
+    }
+
     fn ask_for_release(&mut self, common: &mut Common, id: FlowId) {
         self.source(common).ask_for_release(id);
     }

@@ -33,7 +33,12 @@ impl Devices {
     }
 
     pub fn starts_that_tasked(&self, device: NodeId) -> impl Iterator<Item = Epoch> {
-        self.0.get(&device).into_iter().flat_map(|(tasked, _)| &tasked.starts).map(|&(start, _)| start)
+        self.ends_of(device).map(|(start, _)| start)
+    }
+
+    /// The same, each with its [`Self::end_of`].
+    pub fn ends_of(&self, device: NodeId) -> impl Iterator<Item = (Epoch, Seq)> {
+        self.0.get(&device).into_iter().flat_map(|(tasked, _)| &tasked.starts).copied()
     }
 
     /// This disk has seen the flow accept tasks up to here.

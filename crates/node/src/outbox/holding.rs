@@ -184,7 +184,14 @@ fn send(
     let Some(task) = task.cloned() else { return Vec::new() };
     let resumed = holds.members(hold).filter(|note| note.file.is_some_and(|file| !task.is_first_hand(file, clock)));
     let resumed = BTreeSet::from_iter(resumed.map(|note| note.member));
-    let mark = |&member: &NodeId| Some((member, task.mark(holds.member(hold, member)?.file?, clock).extension()));
+    // Only a disk that has had the task from its order on, and lost nothing of it, knows which ids it did not have.
+    let knows_all = task.earlier_s.is_none() && !source.has_had_damage();
+    let mark = |&member: &NodeId| {
+        let mut mark = task.mark(holds.member(hold, member)?.file?, clock);
+        let others = source.outbox.devices.ends_of(member).filter(|&(start, _)| start != source.io.epoch);
+        mark.others.extend(others.filter(|_| knows_all && mark.held_s.is_some()));
+        Some((member, mark.extension()))
+    };
     let marks: BTreeMap<_, _> = members.iter().filter_map(mark).collect();
     let advance = |source: &mut Source, member, stage| {
         source.outbox.holds.advance(hold, member, HeldFor { file: None, stage }, clock, source.io.vault)

@@ -82,7 +82,11 @@ impl HoldNote {
     /// What a member needs to judge whether it has the file, and whether a disk that it has lost can have had the task.
     pub fn mark(&self, file: MessageId, clock: &Clock) -> AfterFile {
         let held_s = seconds(self.most_ms(clock)).saturating_add(self.earlier_s.unwrap_or(0));
-        AfterFile { file: (file.flow.epoch, file.seq), held_s: (!self.is_first_hand(file, clock)).then_some(held_s) }
+        AfterFile {
+            file: (file.flow.epoch, file.seq),
+            held_s: (!self.is_first_hand(file, clock)).then_some(held_s),
+            others: Vec::new(),
+        }
     }
 
     pub fn is_overdue(&self, clock: &Clock) -> bool {

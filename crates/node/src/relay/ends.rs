@@ -63,6 +63,8 @@ pub trait Ends {
     fn review_exposure(&mut self, common: &mut Common, id: FlowId);
     /// The seals of this node's own flow have been refused, which may be because its destination has gone back a release.
     fn ask_for_release(&mut self, common: &mut Common, id: FlowId);
+    /// Its destination has gone back to a release that reads no stubs.
+    fn unfold_stubs(&mut self, common: &mut Common, id: FlowId);
     /// Has the relays drop their copies of this node's `pieces`, if there is room to tell them.
     fn recall(&mut self, common: &mut Common, id: FlowId, pieces: &Ranges, until: Instant);
     /// Sends a flow's destination a run of its pieces in a control message. Returns false if there is no room for that.

@@ -46,7 +46,9 @@ impl Holder<'_> {
         let (flow, is_old) = (self.common.flows.get_mut(&id)?, !keyring.may_code(&id));
         if !std::mem::replace(&mut flow.relay.has_sought_coded, is_old) && is_old {
             flow.relay.reseals |= flow.holdings.all().any(|held| is_coded(held, &mut self.common.vault));
+            self.ends.unfold_stubs(self.common, id);
         }
+        let (flow, keyring) = (self.common.flows.get(&id)?, &self.common.keyring);
         let is_recalling = matches!(flow.relay.recall.as_deref(), Some(RecallStep::Over(_)));
         if is_old || is_recalling {
             return self.review_recall(id);

@@ -581,3 +581,75 @@ fn a_drone_that_carries_its_stubs_does_not_drop_it_for_later_plain_files() {
     mesh.run_for(120);
     assert_eq!(mesh.hosts[&5].inbox.len(), 1);
 }
+
+/// The member only seems to have gone back, so it stands for one that is upgraded again while its stub is still about.
+#[test]
+fn a_file_that_is_written_out_for_a_member_that_went_back_comes_once_whatever_became_of_its_stub() {
+    for (stub_comes_first, is_read_first) in [(false, false), (true, false), (true, true)] {
+        let (authority, roles) =
+            (Authority::from_seed([7; 32]).admitting_old_releases(), [Post, Sensor, Sensor, Sensor, Sensor]);
+        let mut mesh = Mesh::of(authority, &roles, &[(1, 2), (1, 5)], &[]);
+        mesh.run_for(60);
+        MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), true));
+        let id = send(&mut mesh, SHORT)[0];
+        mesh.send(1, 4, Class::Bulk, b"next");
+        mesh.run_for(60);
+        if stub_comes_first {
+            mesh.set_application_stuck(4, !is_read_first);
+            [2, 5].into_iter().for_each(|node| mesh.cut(1, node));
+            [2, 5].into_iter().for_each(|node| mesh.connect(node, 4));
+            mesh.run_for(300);
+            assert!(is_read_first || stored(&mut mesh, 4) > SHORT);
+            [2, 5].into_iter().for_each(|node| mesh.cut(node, 4));
+        }
+        mesh.core(1).common_mut().hear_release(NodeId(4), false);
+        mesh.run_for(3700);
+        assert!(mesh.status(1).store_use.own_messages as usize > SHORT / 8 && stored(&mut mesh, 1) == 0);
+        [(1, 2), (1, 5), (2, 4)].into_iter().for_each(|(one, other)| mesh.connect(one, other));
+        mesh.run_for(300);
+        mesh.set_application_stuck(4, false);
+        mesh.run_for(300);
+        let case = format!("{stub_comes_first} {is_read_first}");
+        assert_eq!(mesh.bodies(4).iter().filter(|&&body| body == file(SHORT)).count(), 1, "{case}");
+        assert_eq!(mesh.bodies(4).len(), 2, "{case}");
+        assert_eq!(mesh.outcomes(id), [Delivered], "{case}");
+        // A receipt for the stub leaves the other pieces to run out.
+        mesh.run_for(LIFETIME.as_secs());
+        let reports = &mesh.hosts[&1].reports;
+        assert!(reports.iter().all(|report| report.outcome == Delivered), "{case}: {reports:?}");
+        assert!(mesh.status(1).owed.iter().all(|owed| owed.bytes == 0), "{case}");
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it is still a stub")]
+fn so_it_is_after_its_issuer_has_restarted() {
+    let authority = Authority::from_seed([7; 32]).admitting_old_releases();
+    let mut mesh = Mesh::of(authority, &[Post, Sensor, Sensor, Sensor, Sensor], &[], &[]);
+    MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), true));
+    send(&mut mesh, SHORT);
+    mesh.start(1);
+    MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), false));
+    mesh.run_for(3700);
+    assert!(stored(&mut mesh, 1) == 0, "it is still a stub");
+}
+
+#[test]
+fn a_drone_that_stays_for_seconds_fetches_the_receipts_of_a_file_that_was_read_late() {
+    let mut mesh = Mesh::with_caps(&[Post, Drone, Sensor, Sensor], &[(3, 4)], &[]);
+    let trip = |mesh: &mut Mesh| {
+        for stop in [&[1][..], &[3, 4]] {
+            stop.iter().for_each(|&node| mesh.connect(2, node));
+            mesh.run_for(7);
+            stop.iter().for_each(|&node| mesh.cut(2, node));
+            mesh.run_for(45);
+        }
+    };
+    [3, 4].into_iter().for_each(|node| mesh.set_application_stuck(node, true));
+    let ids = send_to(&mut mesh, 1, &[3, 4], SHORT);
+    (0..4).for_each(|_| trip(&mut mesh));
+    [3, 4].into_iter().for_each(|node| mesh.set_application_stuck(node, false));
+    (0..3).for_each(|_| trip(&mut mesh));
+    assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
+}

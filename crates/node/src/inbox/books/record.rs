@@ -8,7 +8,7 @@ use embermesh_bundle::wire_struct;
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 
-use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Seq};
 
 use crate::flow::every_epoch_of;
 use crate::log::MARKS_BYTES;
@@ -123,10 +123,14 @@ impl Recall {
         self.presented.as_ref().and_then(|(record, _)| record.unsure.get(&id)).cloned().unwrap_or_default()
     }
 
-    /// Whether the application may have acted on a message whose flow differs from `id` only in its epoch.
-    pub fn has_another_start_of(&self, id: FlowId) -> bool {
+    /// Whether the application may have acted on a message whose flow differs from `id` only in its epoch, beyond the
+    /// `ends` that are given for some epochs.
+    pub fn has_more_of_another_start(&self, id: FlowId, ends: &[(Epoch, Seq)]) -> bool {
         let lists = self.presented.iter().flat_map(|(record, _)| [&record.had, &record.unsure, &record.skipped]);
-        lists.flat_map(|list| list.range(every_epoch_of(id))).any(|(&other, _)| other != id)
+        let is_within =
+            |start, pieces: &Ranges| ends.iter().any(|&(one, end)| one == start && pieces.last() < Some(end));
+        let mut flows = lists.flat_map(|list| list.range(every_epoch_of(id)));
+        flows.any(|(&other, pieces)| other != id && !is_within(other.epoch, pieces))
     }
 
     pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {

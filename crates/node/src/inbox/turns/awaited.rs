@@ -25,13 +25,13 @@ pub fn is_in_the_inbox(clerk: &Clerk, MessageId { flow, seq }: MessageId) -> boo
 }
 
 /// Whether a lost disk may have had the errand of a task in the flow `id`. The application's record knows only ids, so any
-/// task in it from another start of the issuer may have been on that errand.
-pub fn may_have_run_before_loss(clerk: &Clerk, id: FlowId, sent: Stamp, mark: AfterFile) -> bool {
+/// task in it from another start of the issuer may have been on that errand, unless the issuer says otherwise.
+pub fn may_have_run_before_loss(clerk: &Clerk, id: FlowId, sent: Stamp, mark: &AfterFile) -> bool {
     let recall = &clerk.books.recall;
     mark.held_s.is_some_and(|held_s| {
         clerk.may_predate_loss(sent, held_s)
             && !clerk.books.fresh_files.contains(mark.file_id(id))
-            && (!recall.covers(sent, held_s, clerk.io.clock) || recall.has_another_start_of(id))
+            && (!recall.covers(sent, held_s, clerk.io.clock) || recall.has_more_of_another_start(id, &mark.others))
     })
 }
 

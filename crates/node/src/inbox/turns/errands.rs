@@ -82,7 +82,7 @@ impl Errands {
         }
         let over_ms = clock.age(sent).most.saturating_add(u64::from(call.over_s) * 1000);
         let is_sure = over_ms < self.remembered_for_ms(clock)
-            && !call.resumed.is_some_and(|mark| may_have_run_before_loss(clerk, tasks, sent, mark));
+            && !call.resumed.as_ref().is_some_and(|mark| may_have_run_before_loss(clerk, tasks, sent, mark));
         clerk.send_control(issuer, &Control::CalledOff { errand, task, is_sure }).is_ok()
     }
 

@@ -121,10 +121,12 @@ impl Turns {
             return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| clerk.ask_issuer(id))));
         }
         let message = MessageId { flow: id, seq: task.seq };
-        let (sent, held_s) = (clerk.dated(task), claim.after_file.and_then(|mark| mark.held_s));
-        let may_have_run = claim.after_file.is_some_and(|mark| may_have_run_before_loss(clerk, id, sent, mark));
+        let (sent, held_s) = (clerk.dated(task), claim.after_file.as_ref().and_then(|mark| mark.held_s));
+        let may_have_run =
+            claim.after_file.as_ref().is_some_and(|mark| may_have_run_before_loss(clerk, id, sent, mark));
         let lacks_its_file = claim
             .after_file
+            .as_ref()
             .map(|mark| mark.file_id(id))
             .is_some_and(|file| !has_had(clerk, file) && !is_in_the_inbox(clerk, file));
         if (may_have_run || lacks_its_file) && awaits_the_application(clerk) {
