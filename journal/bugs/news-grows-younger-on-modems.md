@@ -1,4 +1,4 @@
-# Partly open: a post's news grows younger on a slow island
+# A post's news grows younger on a slow island
 
 **Found by** a run of unused seeds of `carried.py`, in seed 72239: 44 sensors on LoRa, and a drone for 300 s of every 1,200.
 
@@ -10,11 +10,11 @@ hops: 636 s after the drone had left the post, sensors said 532 s. News that is 
 
 **Fix.** The delay is always carried over, less a thousandth of the time between the two hellos for the drift of clocks.
 
-**Test.** `test_an_island_does_not_chase_the_news_that_a_drone_brought` in `tests/bugs/test_meshes.py`.
+**Test.** The limit on bytes for seed 72239 in `tests/bugs/test_meshes.py`.
 
 **Gain and cost.** Alone, the change takes the seed from 1,571 kB to 903, and from 230 arrivals to 269. With [the limits on saturation](slow-modems-saturate.md) too, it takes 837 kB and 264 arrive. We know of no cost.
 
 **Wrong guess.** I first took the copies for those of sensors that believe that they roam. Only one did.
 
-**Still open.** In the last two visits the drone and the sensors traded about 300 offers of further copies each, while two sensors never handed over their six readings.
-Each link puts first copies first, but nothing does so across the crowd. The next thing to try is to count further copies as talk. It was not tried.
+**What was left.** In the last two visits the drone and the sensors traded about 300 offers of further copies each, while two sensors never handed over their six readings.
+Each link puts first copies first, but nothing does so across the crowd. That had [another cause](lone-drone-floods-its-island.md).

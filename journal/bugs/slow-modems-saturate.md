@@ -53,3 +53,7 @@ The seeds from 91,001 were played in order until the time ran out. The runs that
 
 `and_soon_after_the_post_is_back` in `lora.rs` failed with these changes. Its valley, written as a workload, misses the limit at 8 timings of 20 before them and at 4 after.
 It now plays 16 timings from its own on, with the same limit. Most must pass, and that all do is expected to fail.
+
+## What is left
+
+Seed 540224 of `light.py` saturates a radio when 43 sensors at 3 kbit/s restart and speak in step. It is the expected failure in `tests/bugs/test_meshes.py`.

@@ -31,10 +31,11 @@ MENDED = {
     "a camp probes its post together": ("light", 72348, 250),
     "a drone is drowned before it can count": ("carried", 61, 6000),
     "sensors are first heard late": ("carried", 87, 620),
+    "an island has a lone drone, whose news and load it should leave alone": ("carried", 72239, 1150),
 }
 # The generator, its seed, its verdict, what may break besides the 30 s, and how many messages may still be on their way.
 OPEN = {
-    "further copies take up a drone's visit": ("carried", 72239, "COLLAPSE", None, 15),
+    "a slope that speaks in step restarts": ("light", 540224, "BROKEN", "radio saturated (nodes)", 0),
 }
 
 
@@ -54,11 +55,6 @@ def test_a_mesh_delivers_everything(generator, seed, most_kb, tmp_path):
     is_sound, line = simulate(generator, seed, tmp_path)
     assert is_sound, line
     assert 0 < sent_bytes(seed, tmp_path) <= 1000 * most_kb, line
-
-
-def test_an_island_does_not_chase_the_news_that_a_drone_brought(tmp_path):
-    _, line = simulate("carried", 72239, tmp_path)
-    assert 0 < sent_bytes(72239, tmp_path) <= 1_150_000, line
 
 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)

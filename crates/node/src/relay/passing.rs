@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 
 use super::view::View;
 use crate::expiring::DatedRanges;
@@ -36,6 +36,16 @@ impl View<'_> {
     /// Whether this is a passing carrier that may well take its load to `post` itself. One that may not takes any chance.
     pub(super) fn expects_to_reach(&self, post: NodeId) -> bool {
         self.is_passing() && self.ways.quickly_reached_at(post).is_some_and(|at| self.now - at < EXPECTED_AGAIN_FOR)
+    }
+
+    /// Whether this carrier leaves no copies for `post` with a taker that it reaches by `via`. On a modem they would take the air
+    /// in which the sensors hand over their readings. Those would then be late, and be copied in their turn.
+    pub(super) fn keeps_load_from(&self, taker: Role, via: NodeId, post: NodeId) -> bool {
+        let is_expected = || match post {
+            NodeId::ANY_POST => self.keyring.posts().into_iter().any(|post| self.expects_to_reach(post)),
+            _ => self.expects_to_reach(post),
+        };
+        taker == Role::Sensor && self.talk.is_on_a_modem(via) && is_expected()
     }
 
     /// Until when this carrier's load of readings for `post` waits for its route to last, if it still does.

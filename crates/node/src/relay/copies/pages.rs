@@ -36,9 +36,7 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
             && (view.router.route_for(Class::Reading, post).is_none()
                 || (is_free && view.route_on_trial_until(post).is_some()))
     };
-    let is_worth_the_air = |&post: &NodeId| {
-        !(partner.role == Role::Sensor && view.talk.is_on_a_modem(link.node) && view.expects_to_reach(post))
-    };
+    let is_worth_the_air = |&post: &NodeId| !view.keeps_load_from(partner.role, link.node, post);
     let mut page = Vec::new();
     let any_post = (![view.role, partner.role].contains(&Role::Post)).then_some(NodeId::ANY_POST);
     for post in view.keyring.posts().into_iter().chain(any_post).filter(is_out_of_reach).filter(is_worth_the_air) {

@@ -157,7 +157,7 @@ impl View<'_> {
 
     /// What `taker` gets of a flow that has no route, when the usual ways have failed.
     pub fn last_resort(&self, id: FlowId, taker: &Neighbour) -> Option<LastResort> {
-        if !self.scheme.swaps_readings() {
+        if !self.scheme.swaps_readings() || self.keeps_load_from(taker.role, taker.node, id.destination) {
             return None;
         }
         let by_island = || match self.role {
