@@ -28,4 +28,24 @@ limit on airtime, and 17 with neither limit. A burst of over 10 s is now held ba
 
 **On unused seeds,** 20 camps had no late task before the limits, 21 of 210 with them, and none now.
 
-**Still open.** On ten roads of four hops, 8 of 140 tasks were late before the limits, 28 with them, and 18 now. The case `file-holds-up-a-road` shows it.
+**On a road.** On ten roads of four hops, 8 of 140 tasks were late before the limits, 28 with them, and 18 now. The case `file-holds-up-a-road` shows it.
+
+The cause there was the other limit. Next to a file's hidden frames most tries fail, and a sensor paid for each with a pause of several seconds, at every hop.
+That limit is for crowds, so it no longer holds where the sensor has a meeting and no duty cycle, and nobody near hears more than eight.
+
+| the case at 30 timings | late tasks, of 450 | timings that fail |
+| --- | --- | --- |
+| both limits | 130 | 30 |
+| neither, as before them | 26 | 18 |
+| no limit on airtime | 119 | 28 |
+| among a few, no pause before urgent frames | 28 | 19 |
+| **among a few, no pause** | 15 | 13 |
+| among a few, neither limit | 21 | 16 |
+
+The four meshes that the limits were made for saturate at 1 timing of 16, before and after. On 40 unused roads and slopes of `light.py` from 540001, at 20 kbit/s or less, one saturates before and after.
+Of their messages, 94.2% arrive in 30 s before and 93.8% after, for 1% more bytes.
+
+Those figures are of a first form, which held under a duty cycle too. On seed 77001 of `lora-valley` it took the readings' p99 from 17.6 to 11.0 s, for 8% more bytes.
+But the valley of `lora.rs` then drained in a mean of 1,546 s after its post's return, against 1,429 s at 16 timings, and two of its tests failed. So radios with a duty cycle keep the pause.
+
+`test_a_file_on_a_lora_road_makes_few_tasks_late` is the test. **A task is still late in 13 timings of 30,** so the case stays listed.

@@ -1,7 +1,7 @@
 //! Keeps a slow channel from being busy for more than 90% of any 10 s.
 //!
 //! A modem sends whatever it has been given as soon as the air is quiet, so a crowd must stop its *ventures* well before the
-//! limit. Those are the datagrams that nobody has asked for. Nobody can count the ones that collide, so each sensor also keeps
+//! limit. Those are the datagrams that nobody has asked for. Nobody can count the ones that collide, so a sensor in a crowd also keeps
 //! its unanswered ventures to its own share of the time.
 
 use std::collections::VecDeque;
@@ -12,6 +12,7 @@ use rand::Rng;
 
 use super::Modem;
 use crate::Lane;
+use crate::ip::FEW;
 
 const SPAN: Duration = Duration::from_secs(10);
 const LIMIT: Duration = Duration::from_secs(9);
@@ -107,6 +108,11 @@ impl Modem {
         // One that leaves less headroom can keep the air too full for this radio, for as long as it has a file to send.
         let turn_at = saturation.passed_over_since + SPAN.mul_f32(self.lot + 1.0);
         let room_at = saturation.below_at(LIMIT - headroom, self.lot).min(turn_at);
+        // A few cannot fill the span with collisions, and a relay that paid for each would hold up all who are behind it.
+        // Under a duty cycle the pause still saves airtime.
+        if self.widest_crowd().max(heard) <= FEW && !self.meetings.is_empty() && self.access.share >= 1.0 {
+            return room_at;
+        }
         let paid_at = Instant::ZERO + (saturation.paid_at[kind as usize] - Instant::ZERO).saturating_sub(CREDIT);
         room_at.max(paid_at.min(saturation.below_at(CALM, self.lot)))
     }

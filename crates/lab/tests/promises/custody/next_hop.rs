@@ -217,17 +217,8 @@ fn a_burnt_sources_backlog_gets_its_second_disk_at_the_pace_of_the_link() {
     mesh.act(SOURCE, [Kill]);
     mesh.run_for(150.0);
     assert!(owes(&mesh, BYSTANDER, MessageId { seq: 50, ..last }));
-    mesh.run_for(2.0 * 160.0);
+    mesh.run_for(160.0);
     assert!(owes(&mesh, BYSTANDER, last));
-}
-
-#[test]
-#[should_panic(expected = "the backlog is still on one disk")]
-fn a_burnt_sources_backlog_needs_only_its_bare_airtime_more() {
-    let (mut mesh, last) = stuck_at_the_next_hop(HOP, 300);
-    mesh.act(SOURCE, [Kill]);
-    mesh.run_for(150.0 + 160.0);
-    assert!(owes(&mesh, BYSTANDER, last), "the backlog is still on one disk");
 }
 
 #[test]
