@@ -54,3 +54,56 @@ The fourth row is the one to take further. It changes whom every IP mesh meets, 
 [A patch](../../experiments/saturation-and-overload-knobs.patch) has the other switches. That row is the third with `K_PRESS=0.05 K_HEARD=4`.
 
 Of the 100 unused seeds from 2291000000, 11 fail without those changes, and three of them never deliver everything.
+
+## Two causes that the switches had hidden
+
+Counting the records and datagrams of each minute showed more than the switches had.
+
+**Fixed sensors took themselves to roam.** In seed 2291000015, 284 of 300 did, because the overload had kept them from hearing their neighbours in their first 15 s. Every node gives a roaming sensor a copy of whatever has no route, so nine tasks drew 4,040 offers in 200 s.
+A sensor in a crowd now never roams. Among a few it still does, since there it may be the end of a link that comes and goes.
+
+**Handshakes were sent long after their callers had given up.** In seed 2291000095 a node answered a hello after more than 100 s, and then repeated its offer to a peer that ignored it. The post spent every other turn on such offers for minutes.
+In a crowd, an offer now lapses once its peer would have asked again.
+
+Three of the earlier switches became rules for a crowd on a *slow* radio, whose frames take over 15 ms. A node beside such a crowd meets only three unasked, lookups are paced by the free air, and the waits stretch however few are met.
+
+| all five rules | 2000007067 | 2291000015 | 2291000095 | 2271000013 | 2000007019 |
+| --- | --- | --- | --- | --- | --- |
+| before | 63, 37 | 96, 90 | 92, 81 | 93, 58 | 80, 77 |
+| only no roaming, for any sensor | 61, 26 | 91, 0 | 91, 49 | 92, 0 | 77, 75 |
+| **as landed** | 18, 0 | 87, 0 | 91, 0 | 44, 0 | 77, 0 |
+| but sensors roam | 32, 0 | 96, 82 | 89, 0 | 84, 0 | 77, 0 |
+| but offers never lapse | 50, 0 | 86, 0 | 90, 4 | 52, 0 | 77, 55 |
+| but lookups are not paced | 32, 0 | 85, 0 | 91, 0 | 26, 0 | 78, 46 |
+| but eight are met unasked | 57, 0 | 84, 0 | 91, 0 | 93, 0 | 82, 0 |
+| but the waits stretch only with over eight meetings | 19, 0 | 82, 0 | 89, 34 | 62, 0 | 77, 61 |
+| and no tables of sensors on full air | 30, 0 | 60, 0 | 82, 0 | 30, 0 | 77, 23 |
+
+These five seeds were tuned on, and each cell is one run. [A patch](../../experiments/slow-crowd-switches.patch) has the switches.
+
+| unused seeds | miss the minute, before; after | never deliver everything, before; after |
+| --- | --- | --- |
+| 60 from 2455000000 | 1; 0 | 0; 0 |
+| the first 30 from 2456000000 that have 120 nodes or more at 50 kbit/s | 15; 13 | 7; 3 |
+
+**Tests.** `test_a_slow_crowd_delivers_everything_after_an_overload`, and unit tests in `roaming.rs`, `earshot.rs` and `talk.rs`. The lapse of offers has no test of its own.
+
+**Cost.** In a crowd, a message with no route no longer gets an early copy across a fixed link that has just come up. It takes the [other ways](../stranding.md), as across a link that was there at the start.
+On a full and slow channel, a task's lookup can wait longer.
+
+| one run each, before; after | tasks' p99 over the floor, s | readings' | MB |
+| --- | --- | --- | --- |
+| `camp` | 1.2; 1.2 | 3.7; 3.7 | 0.96; 0.96 |
+| `overrated` | 1.6; 1.4 | 1.6; 1.6 | 2.35; 2.36 |
+| `fringe` | 0.9; 1.2 | 52; 51 | 37.2; 37.4 |
+| `valley` | 3.1; 3.1 | 3.1; 3.5 | 4.83; 4.82 |
+| `staging` | 29; 28 | 87; 86 | 1.53; 1.45 |
+| `chaos` | 3.2; 3.3 | 386; 386 | 96; 98 |
+| `slow-day` | 1,570; 1,652 | 2,229; 2,238 | 212; 211 |
+| `scenarios/copy-pressure.toml`, at its own seed | 29; 25 | 97; 88 | 134; 138 |
+
+The reference workloads have seed 77001. `slow-day` has 1,639 late readings before and 1,709 after, and `copy-pressure` has 303 and 98, which is within chance.
+
+**What failed.** Holding back copies for sensors while the air was full gained less than ending the roaming. Giving up the tables of sensors helped four seeds and hurt one, and was not landed.
+
+**Still open.** Such meshes take minutes, not one, and three of the 30 had not delivered everything when their case ended.

@@ -23,6 +23,7 @@ RANGES = {
     "objects": (7_500_000_000, 500),
     "shared pictures": (9_000_000_000, 400),
     "sleep": (10_000_000_000, 500),
+    "sleep that once failed": (10_400_001_238, 1),
     "foreign packets": (10_950_000_000, 200),
     "keys": (11_000_000_000, 500),
 }
@@ -53,8 +54,26 @@ def test_checks_on_a_silent_neighbour_do_not_use_up_an_ip_radios_duty_cycle(tmp_
     assert_passes(ROOT / "crates/lab/tests/promises/cases/7500000275.jsonl", range(40), tmp_path)
 
 
+def test_a_file_on_a_lora_road_makes_few_tasks_late(tmp_path):
+    """That it makes none late is an open bug. The road has 15 tasks."""
+    timings = at_timings(ROOT / "tests/bugs/cases/file-holds-up-a-road.jsonl", range(20), tmp_path)
+    said = "".join(replay(varied).stdout for varied in timings)
+    assert said.count("kept    Tasks run in the order issued") == 20, said
+    assert sum(map(int, re.findall(r"task late on a connected path: (\d+)", said))) <= 40, said
+
+
+@pytest.mark.parametrize("seed", ["2271000013", "2291000015"])
+def test_a_slow_crowd_delivers_everything_after_an_overload(seed):
+    """That it does so within a minute is an open bug."""
+    said = replay(seed).stdout
+    assert "Every promise was kept" in said or "The case fails: no recovery from an overload\n" in said, said
+
+
+def replay(case):
+    return subprocess.run([BINARY, "sim", "--replay", case], capture_output=True, text=True, check=False)
+
+
 def assert_passes(case, timings, folder):
     for varied in at_timings(case, timings, folder):
-        replay = [BINARY, "sim", "--replay", varied]
-        done = subprocess.run(replay, capture_output=True, text=True, check=False)
+        done = replay(varied)
         assert done.returncode == 0, done.stdout + done.stderr

@@ -29,9 +29,13 @@ const NARROW_FROM_S: f64 = 0.1;
 const NARROW_AMONG: u32 = 32;
 /// The free air is averaged over so many seconds as it falls, and so many as it rises.
 const EASE_SPANS_S: [f32; 2] = [20.0, 120.0];
+/// Lookups in a slow crowd keep at least this part of their share.
+const LEAST_EASE: f32 = 0.05;
 const MOST_CROWDING: f32 = 8.0;
 /// Among no more than this many, an IP radio that seems short of air is more likely on a path with uneven delay.
 const FEW: usize = 8;
+/// An IP radio whose frames take longer than this is *slow*. A crowd's lookups and repeats are enough to keep it full.
+const SLOW_FRAME: Duration = Duration::from_millis(15);
 
 pub fn haste_of(record: &Record, lane: Lane) -> Haste {
     match (record, lane) {
@@ -52,6 +56,7 @@ pub struct Talk {
     allowances: Vec<Allowance>,
     /// The radio on which each meeting sends.
     radios: BTreeMap<NodeId, usize>,
+    pub is_in_a_crowd: bool,
 }
 
 #[derive(Debug)]
@@ -113,8 +118,10 @@ impl Talk {
         // Hubs are few, and most lookups end among them.
         let pressing_share = if role == Role::Sensor { idle_share } else { MOST_SHARE };
         // Lookups go in the urgent lane, and would keep the other from ever saving up for a frame.
+        let last = self.allowances.get(air.radio).filter(|_| self.is_in_a_slow_crowd(air));
+        let ease = last.map_or(1.0, |last| last.ease.max(LEAST_EASE));
         let pressing =
-            purse(pressing_share, air.rationed_to.map_or(1.0, |share| share / 8.0 / pressing_share as f32).min(1.0));
+            purse(pressing_share, air.rationed_to.map_or(ease, |share| share / 8.0 / pressing_share as f32).min(1.0));
         let mut sampled =
             Allowance { air, met, heard, ease: 1.0, sampled_at: now, usual: purse(idle_share, air.free), pressing };
         let Some(last) = self.allowances.get_mut(air.radio) else { return self.allowances.push(sampled) };
@@ -136,8 +143,13 @@ impl Talk {
     /// How many times longer to wait for an answer, for the lack of free air. To ask again, or to suspect
     /// a neighbour, would only take more.
     pub fn crowding(&self, radio: usize) -> u32 {
-        let shared = self.allowances.get(radio).filter(|it| it.air.is_modem || it.met > FEW);
+        let shared =
+            self.allowances.get(radio).filter(|it| it.air.is_modem || it.met > FEW || self.is_in_a_slow_crowd(it.air));
         shared.map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
+    }
+
+    fn is_in_a_slow_crowd(&self, air: Air) -> bool {
+        self.is_in_a_crowd && !air.is_modem && air.frame > SLOW_FRAME
     }
 
     pub fn radio_to(&self, peer: NodeId) -> Option<usize> {
@@ -243,6 +255,19 @@ mod tests {
         assert_eq!(talk.pace(peer, now).lookups_at, now);
         talk.spend_pressing(peer, 10_000, now);
         assert!(talk.pace(peer, now).lookups_at > now);
+    }
+
+    #[test]
+    fn a_slow_crowd_on_an_ip_radio_looks_up_less_and_waits_longer_once_its_channel_is_full() {
+        let [among_few, in_a_crowd] = [false, true].map(|is_in_a_crowd| {
+            let (mut talk, peer) = (Talk { is_in_a_crowd, ..Talk::default() }, NodeId(7));
+            let times = [0, 100, 101].map(|seconds| Instant::ZERO + Duration::from_secs(seconds));
+            times.into_iter().for_each(|now| talk.sample(Air { is_modem: false, ..air(0, 0.1) }, Role::Sensor, 9, now));
+            talk.place(peer, Some(0));
+            (talk.pace(peer, times[2]).pressing, talk.crowding(0))
+        });
+        assert!(in_a_crowd.0 > 5 * among_few.0);
+        assert_eq!((among_few.1, in_a_crowd.1), (1, 8));
     }
 
     #[test]

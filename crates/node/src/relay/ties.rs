@@ -98,6 +98,11 @@ impl Ties {
             self.company = Company::default();
         }
         let carriers: BTreeSet<_> = candidates.iter().filter(|one| one.role.is_carrier()).map(|one| one.node).collect();
+        // A modem leaves even a few unmet.
+        let is_in_a_crowd =
+            link.hears_a_crowd() && (common.modem_frame.is_none() || candidates.len() > company::FOLLOWING);
+        common.scheme.note_crowd(is_in_a_crowd);
+        common.talk.is_in_a_crowd = is_in_a_crowd;
         common.scheme.count_carriers(carriers.len());
         for one in candidates.iter().filter(|one| [common.role, one.role] == [Role::Sensor; 2]) {
             // A sensor that can be reached already is on this island, however late it is heard or met.

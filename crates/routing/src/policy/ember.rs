@@ -104,6 +104,10 @@ impl Scheme for Ember {
         }
     }
 
+    fn note_crowd(&mut self, is_in_a_crowd: bool) {
+        self.roaming.set_anchored(self.role == Role::Sensor && is_in_a_crowd);
+    }
+
     fn count_carriers(&mut self, count: usize) {
         self.roaming.carriers_in_earshot = count;
     }

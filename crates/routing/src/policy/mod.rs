@@ -142,6 +142,9 @@ pub trait Scheme: Send {
     /// A meeting has begun, and the neighbour has said who it is. It may have been in earshot for long.
     fn meet(&mut self, _other: Encounter, _heard_since: Instant, _now: Instant) {}
 
+    /// Whether this node hears too many to meet them all.
+    fn note_crowd(&mut self, _is_in_a_crowd: bool) {}
+
     /// So many carriers are in earshot, met or not.
     fn count_carriers(&mut self, _count: usize) {}
 
