@@ -1,9 +1,10 @@
 """Finds how many sensors one post carries on a modem, for the table in docs/radios.md.
 
-    python experiments/modem_capacity.py BINARY RATE_BPS OVERHEAD_US DUTY_CYCLE SECONDS SENSORS...
+    python experiments/modem_capacity.py BINARY GROUND RATE_BPS OVERHEAD_US DUTY_CYCLE SECONDS SENSORS...
 
-The sensors stand on a grid around their post, within about two hops of it, and each sends 16 random bytes every 30 s.
-That is as long as a packed weather reading. The figures leave out the first half of the run.
+On a `grid` the sensors stand within about two hops of their post. In a `camp` they all hear each other, and in a `bowl` they
+hear only the post. Each sends 16 random bytes every 30 s, which is as long as a packed weather reading. The figures leave out
+the first half of the run.
 """
 
 import csv
@@ -23,12 +24,15 @@ def write(path: Path, head: str, rows: Iterable[Iterable[object]]) -> None:
     path.write_text("\n".join([head, *(",".join(map(str, row)) for row in rows)]) + "\n")
 
 
-def write_workload(folder: Path, radio: str, seconds: int, sensors: int) -> None:
+def write_workload(folder: Path, ground: str, radio: str, seconds: int, sensors: int) -> None:
     dice, end_s = random.Random(sensors), seconds + 2 * EVERY_S
     places = sorted(itertools.product(range(-30, 31), repeat=2), key=lambda place: math.hypot(*place))[: sensors + 1]
-    reach = max(1.5, 0.6 * math.hypot(*places[-1]))
-    pairs = itertools.combinations(enumerate(places, 1), 2)
-    contacts = [(0, end_s, a, b, "field", 0.05) for (a, here), (b, there) in pairs if math.dist(here, there) <= reach]
+    reach = {"grid": max(1.5, 0.6 * math.hypot(*places[-1])), "camp": math.inf, "bowl": 0}[ground]
+    contacts = [
+        (0, end_s, a, b, "field", 0.05)
+        for (a, here), (b, there) in itertools.combinations(enumerate(places, 1), 2)
+        if math.dist(here, there) <= reach or (ground, a) == ("bowl", 1)
+    ]
     numbers = range(2, sensors + 2)
     nodes = [(1, "post", "field", 10**9), *((node, "sensor", "field", 4 * 10**6) for node in numbers)]
     count = seconds // EVERY_S
@@ -41,10 +45,10 @@ def write_workload(folder: Path, radio: str, seconds: int, sensors: int) -> None
     write(folder / "faults.csv", "at_s,node,fault,for_s,value", [])
 
 
-def p99_s(binary: str, radio: str, seconds: int, sensors: int) -> float:
+def p99_s(binary: str, ground: str, radio: str, seconds: int, sensors: int) -> float:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        write_workload(folder, radio, seconds, sensors)
+        write_workload(folder, ground, radio, seconds, sensors)
         command = [binary, "sim", name, "--out", f"{name}/run", "--jobs", "1"]
         subprocess.run(command, check=False, stdout=subprocess.DEVNULL)
         events = list(csv.DictReader((folder / "run" / "events.csv").read_text().splitlines()))
@@ -56,9 +60,10 @@ def p99_s(binary: str, radio: str, seconds: int, sensors: int) -> float:
 
 
 def main() -> None:
-    binary, rate_bps, overhead_us, duty_cycle, seconds, *sizes = sys.argv[1:]
+    binary, ground, rate_bps, overhead_us, duty_cycle, seconds, *sizes = sys.argv[1:]
     radio = f"rate_bps = {rate_bps}\noverhead_us = {overhead_us}\nduty_cycle = {duty_cycle}\n"
-    print(*(f"{size} sensors: {p99_s(binary, radio, int(seconds), int(size)):.1f} s" for size in sizes), sep="; ")
+    for size in sizes:
+        print(f"{size} sensors: {p99_s(binary, ground, radio, int(seconds), int(size)):.1f} s", flush=True)
 
 
 if __name__ == "__main__":

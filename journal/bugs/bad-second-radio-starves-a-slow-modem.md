@@ -46,3 +46,9 @@ These are failures in eight timings.
 Seed 10500100534 leaves a message undelivered in 49 timings of 52 before, and in 46 after. It ends with cancelled tasks still
 waiting in 1 before and 11 after, which is not traced. The later build had other changes too. Seed 10400001238 passes at 20
 timings before and after, and has left the list.
+
+That symptom is only the state at which the run stops. The case ends after 1,610 s, while tasks of 2 kB are still crossing four hops at 3 kbit/s and 29% loss.
+It shows at 8 timings of 52 on 60e85672, at 1 on 70caa6a3, and at 4 without [the pause after an unanswered datagram](file-silences-a-camp.md). In each, 48 or 49 timings end with a message on its way.
+Given 8,000 s, all three builds deliver everything and leave no task waiting at all 52 timings. A radio saturates at 2, 1 and 3 of them.
+
+Seed 10500200045 fails at 17 timings of 40, and is kept as the case `faint-fast-modem-beside-a-slow-one`. Seed 10400001238 is among the ranges of `tests/bugs/test_search.py`.
