@@ -627,3 +627,16 @@ The second reader was a tester, a model that had written none of these.
 | 943acb65, acf5e18a and 8add3cff | They only add tests and cases. |
 
 No test bounds how long readings of a few bytes wait under a duty cycle. After b4dac1f3, those of 2 bytes waited 23 minutes at 1% in `sim`, against 48 s on 60e85672.
+
+## Bridges, gateways and clients (3634026c)
+
+The second reader was a tester, a model.
+
+| change | verdict |
+| --- | --- |
+| `tak-starts-over-after-each-cut.py` matches markers by source and text, and not by message id. | It is as strict. Each alert still needs a marker, and two alerts that share a uid count as one. |
+| `test_an_overtaken_task_that_waited...` also falls silent at the reply, and is no longer an expected failure. | Its assertion is the same, but the post now crashes after it has accepted the task, which is an easier case. The new `test_a_request_that_was_overtaken_before_a_crash...` has the harder one. |
+| `run_until` passes over skipped entries. | **It is a little looser** for all its callers, since a skipped entry used to break it. A task that is missing, repeated or out of turn still fails them. A needless second copy that the device bars no longer does. Only the test of a restored post needs this. |
+| An export has four extension blocks, and not three. | It is as strict. The count is exact, and the fourth must be the added age. |
+| An alert between a file's fragments makes six transfers, and not five. | It is as strict. The count is exact, and the alert must still be first. |
+| a2debf70 and dc709345 change tests of waiting tasks and retries. | No assertion is weaker. Seed 1999701705 becomes a plain test. Seed 1999711113 joins the expected failures, and I did not play it on an older build. |
