@@ -550,7 +550,10 @@ The second reader was the tester of the links' fixes, a model.
 | Seed 10500100534 may show three more. | **Looser.** It excuses a rise that is not traced: tasks still wait at 7 timings of 52 against 1, and a doubt stays at 3 against 1. |
 | The test of a backlog on modems in `sleep.rs` expects another panic. | It is stricter: the backlog must now arrive in the end. |
 
-**Put back since.** `lora.rs` names the timings that miss the half hour, as an expected failure, and they must recover within 45 minutes. Every other timing must pass. Seed 10500100534 allows its first three symptoms again.
+**Put back since.** `lora.rs` names the timings that miss the half hour, as an expected failure, and they must recover within 45 minutes. Every other timing must pass.
+
+**Put back in part:** seed 10500100534 allows one further symptom in place of three. It passed with none, until a later change to the modems moved its timing. Tasks still wait at 3 timings of 40, against 1 on 70caa6a3,
+and a doubt stays at 7 against none, which is not traced. A new test in `found.rs` gives the same case four times as long, and allows no symptom.
 
 **Not put back:** seed 10900001066 still shows its two further symptoms at its own timing. Of 40 timings, 70caa6a3 shows each at 7, and a later build at 11 and 9, so the old line held by chance.
 All four symptoms are one slow drain. A new test in `found.rs` gives the same case 100 minutes, and allows no symptom at 20 timings.

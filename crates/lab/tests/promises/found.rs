@@ -115,6 +115,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    tasks_on_a_slow_modem_beside_a_deaf_radio_all_end_within_two_hours: [10_500_100_534],
     a_mesh_of_modems_settles_in_the_end: [5_000_020_205],
     lookups_leave_most_of_a_small_duty_cycle_to_messages: [5_000_500_249],
     a_retry_is_dated_by_its_last_refusal: [853_004_825, 860_010_198],
