@@ -61,7 +61,8 @@ The note could be restored with the folder, so it names its own time of birth, w
 **Tests.** The scripts `chown-leaves-a-task-in-doubt` and `task-that-ran-is-called-expired-with-no-record` with `HOW=rsync`, both of which fail on 60e85672, and `after_a_stop_a_copy_is_told_by_its_last_commit_whatever_its_tag_shows`.
 
 **A new machine.** The tester of the operator's tools, a model, restored a backup where there was no record of the store, and got `expired`. No record had meant no copy. A folder with a tag and no record now counts as one
-(`restore-on-a-new-machine-calls-a-run-task-expired`). A node that cannot write its record therefore takes every start for a restore.
+(`restore-on-a-new-machine-calls-a-run-task-expired`). A node that cannot write its record therefore takes every start for a restore, and so does one whose folder was moved to another path.
+A later tester, a model, showed both (`plain-restart-leaves-a-task-in-doubt`, expected to fail). We kept the fix, since a needless `in_doubt` is true and the `expired` was false. To excuse a node that has no record would bring the false report back there.
 
 **Why the rest stays.** After a crash there is no note. Take one run in which nothing is served and the folder gets `chown -R`, and another in which a task is served, `rsync --inplace` puts the earlier state back, and the folder gets `chown -R`.
 The bytes, the inodes and the position are the same, so the answer that is true of both is `in_doubt` (the script with `HOW=kill`). Only a write outside the folder for each page of tasks could part them.
