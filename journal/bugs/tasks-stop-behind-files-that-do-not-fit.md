@@ -8,6 +8,9 @@
 
 **Fix.** A read takes `seen`, and the node makes that position. `run_tasks` gives it for each task that its watch shows, and then runs what `/v1/inbox/tasks` lists.
 
+**Bred.** It first claimed all the tasks of a view at once. One that was cancelled while an earlier one ran then ended `in_doubt`, as the tester of this fix, a model, showed (`unstarted-task-beyond-a-page-is-not-expired.py`).
+It now claims one at a time, and acknowledges what the watch shows as skipped.
+
 | other option | why not |
 | --- | --- |
 | Read pages of 10,000 entries | It only moves the limit, and 2 MiB of bodies still end a page. |

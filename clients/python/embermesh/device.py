@@ -114,13 +114,7 @@ def _take_one_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder, c
         if tasks := _tasks_among(entries):
             _run_ahead(state, recorder, carry_out, tasks[0], read_at)
             return True
-        if skipped:
-            # Their sources get no report until they are acknowledged.
-            for message_id in skipped:
-                recorder.save_ahead(message_id)
-            with suppress(Refused):
-                node.acknowledge_ahead(skipped, skipped=True)
-                _store_revised_position(node, state, recorder)
+        _pass_skipped(node, state, recorder, skipped)
     listed, read_at = [], steady_s()
     with suppress(Refused):
         listed = node.tasks_in_turn(most=len(taken) + 1, recorder=recorder)
@@ -130,12 +124,25 @@ def _take_one_ahead(node: Node, state: sqlite3.Connection, recorder: Recorder, c
 
 
 def _watch_for_tasks(node: Node, state: sqlite3.Connection, recorder: Recorder, seen: str | None, wait_s: float) -> str:
-    """A read serves only one page. This has the node list the tasks beyond that, and returns how far it has looked."""
+    """A read serves only one page. This has the node list the next task beyond that, and returns how far it has looked."""
     view = node.watch_inbox(seen, wait_s=wait_s)
-    if tasks := _tasks_among(view.items):
+    skipped = [entry.id for entry in view.items if isinstance(entry, Skipped) and not recorder.was_handed(entry.id)]
+    _pass_skipped(node, state, recorder, skipped)
+    if not (tasks := _tasks_among(view.items)):
+        return view.next
+    # One at a time, so that a task which ends while an earlier one runs has never been served.
+    with suppress(Refused):
+        node.claim_watched(_store_revised_position(node, state, recorder), tasks[0].next)
+    return tasks[0].next
+
+
+def _pass_skipped(node: Node, state: sqlite3.Connection, recorder: Recorder, skipped: list[str]) -> None:
+    """Their sources get no report until they are acknowledged."""
+    if skipped:
+        recorder.save_skipped(skipped)
         with suppress(Refused):
-            node.claim_watched(_store_revised_position(node, state, recorder), tasks[-1].next)
-    return view.next
+            node.acknowledge_ahead(skipped, skipped=True)
+            _store_revised_position(node, state, recorder)
 
 
 def _tasks_among(entries: list[Message | Skipped]) -> list[Message]:

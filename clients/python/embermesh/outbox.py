@@ -29,7 +29,9 @@ MOST_BYTES = {"alert": 2 << 10, "reading": 64 << 10}
 RETRY_S = 1.0
 AFTER_A_FAULT_S = 10.0
 AT_EXIT_S = 5.0
-COPIES_AWAITED_S = 5.0  # The limit on alerts has room for one more each second.
+# While one post's limit on alerts is used up, the other posts' copies wait for this long in all. The limit has room for
+# one more alert each second, so each alert whose copies have left together adds a little more than that.
+COPIES_AWAITED_S, AWAITED_PER_ALERT_S = 5.0, 1.25
 ALL_POSTS: Final = "all_posts"
 AWAITS_A_DECREE = {"no_post", "no_joint_key"}  # These refusals end when the mesh brings the node an announcement.
 ADD = "INSERT INTO waiting (destination, class, body, lifetime_s, saved_at, crc)"
@@ -69,7 +71,8 @@ class Outbox:
         # It makes each call once, so that a refused reading holds up no alert.
         self._node = Node(socket, patience_s=0)
         self._tries: dict[int, Json] = {}
-        self._limited_at: dict[int, float] = {}
+        self._limited: set[int] = set()
+        self._awaits_copies_until: float | None = None
         self._has_more, self._has_sent = threading.Event(), False
         for work in self._hand_over, self._reporter.run:
             threading.Thread(target=_keep_up, args=(work,), daemon=True).start()
@@ -156,19 +159,23 @@ class Outbox:
                 alerts.setdefault((saved_at, body), {})[number] = _message(to, class_, body, lifetime_s, booking)
             else:
                 steps.append(partial(self._offer, {number: _message(to, class_, body, lifetime_s, booking)}, saved_at))
+        if not alerts:
+            self._awaits_copies_until = None
         return steps
 
     def _offer_alerts(self, alerts: dict[tuple[str, bytes], dict[int, Outgoing]]) -> bool:
         """A line that is behind catches up before the others go on, unless more than the limit on alerts holds it up."""
         for (saved_at, _), copies in alerts.items():
             has_moved = self._offer(copies, saved_at)
+            if self._awaits_copies_until and len(copies) > 1 and has_moved and self._limited.isdisjoint(copies):
+                until = self._awaits_copies_until + AWAITED_PER_ALERT_S
+                self._awaits_copies_until = min(until, time.monotonic() + COPIES_AWAITED_S)
             if has_moved or self._awaits_the_limit(copies):
                 return has_moved
         return False
 
     def _awaits_the_limit(self, copies: dict[int, Outgoing]) -> bool:
-        since = (self._limited_at[number] for number in copies if number in self._limited_at)
-        return any(time.monotonic() < at + COPIES_AWAITED_S for at in since)
+        return not self._limited.isdisjoint(copies) and time.monotonic() < (self._awaits_copies_until or 0)
 
     def _address(self, number: int, saved: tuple[Class, bytes, float, str]) -> bool:
         """Replaces an alert with one for each post, if the node knows of any."""
@@ -213,7 +220,8 @@ class Outbox:
             self._waiting.sql("UPDATE waiting SET booking = NULL WHERE number = ?", number)
             return False
         if refusal.cause == "rate_limited" and saved.class_ == "alert":
-            self._limited_at.setdefault(number, time.monotonic())
+            self._limited.add(number)
+            self._awaits_copies_until = self._awaits_copies_until or time.monotonic() + COPIES_AWAITED_S
         if refusal.cause == "reports_unread":
             self._reporter.is_owner_gone.set()
         if refusal.retry:
@@ -228,7 +236,7 @@ class Outbox:
     def _forget(self, number: int) -> Literal[True]:
         self._waiting.sql("DELETE FROM waiting WHERE number = ?", number)
         self._tries.pop(number, None)
-        self._limited_at.pop(number, None)
+        self._limited.discard(number)
         return True
 
     def _send_aged(self, booked: dict[int, Outgoing], age_s: float) -> list[Accepted | Refused]:

@@ -170,6 +170,11 @@ class Recorder:
         self._last_save.note(next(entry for entry in chain(self._served, self._listed) if entry["id"] == message_id))
         self._append_for_good()
 
+    def save_skipped(self, message_ids: list[str]) -> None:
+        """Like `save_ahead`, for entries that a page or a watch has shown as skipped."""
+        self._last_save.skipped.add(dict.fromkeys(message_ids, 1))
+        self._append_for_good()
+
     def _append_for_good(self) -> None:
         """Has the last save count whatever position is presented, as a line does once another follows it."""
         line = self._line_of_last_save()

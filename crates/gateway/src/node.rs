@@ -6,9 +6,10 @@ mod time;
 
 use std::convert::Infallible;
 use std::io::Cursor;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use embermesh_api::{Claim, Read, Reader, Submission, TaskResult};
+use embermesh_api::{Accepted, Claim, Read, Reader, Submission, TaskResult};
 use embermesh_client::{Client, Error, Recorder};
 use embermesh_daemon::Fault;
 use tokio::sync::Mutex;
@@ -85,10 +86,7 @@ impl Application<'_> {
             return Ok(());
         }
         let reply = match batch.pop_if(|message| message.body.len() >= BATCH_BYTES && tickets.len() == 1) {
-            Some(Submission { envelope, body }) => {
-                let (len, body) = (body.len() as u64, Cursor::new(body));
-                self.client.upload_before(Some(deadline), envelope, len, body).await.map(|accepted| vec![Ok(accepted)])
-            }
+            Some(file) => self.upload(file, deadline).await.map(|accepted| vec![Ok(accepted)]),
             None => self.client.submit_batch_before(Some(deadline), batch).await,
         };
         let results = match reply {
@@ -103,6 +101,18 @@ impl Application<'_> {
         };
         self.gateway.with(|agent| agent.submitted(tickets.into_iter().zip(results)));
         Ok(())
+    }
+
+    async fn upload(&self, Submission { envelope, body }: Submission, deadline: SystemTime) -> Result<Accepted, Error> {
+        let body: Arc<[u8]> = body.into();
+        let upload = |deadline| {
+            self.client.upload_before(deadline, envelope.clone(), body.len() as u64, Cursor::new(body.clone()))
+        };
+        match upload(Some(deadline)).await {
+            // A node of 0.5.0 takes no deadline.
+            Err(Error::Rejected(problem)) if problem.cause == "bad_request" => upload(None).await,
+            answer => answer,
+        }
     }
 
     /// A booking is on disk before it is used, so a retry is the same message whichever disk has failed since.

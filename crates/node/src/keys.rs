@@ -27,6 +27,7 @@ const STORED_KEY_BYTES: u64 = 48;
 /// The percent of the store that keys may take. They free nothing for an hour, and the node must go on relaying.
 const SHARE: u64 = 33;
 const URGENT_SHARE: u64 = 36;
+const BOOKING_MARK: [u8; 4] = *b"book";
 
 /// If two keys ever shared one, the second would be refused as in use.
 pub type Digest = [u8; 10];
@@ -34,6 +35,17 @@ pub type Digest = [u8; 10];
 pub fn digest(key: &str) -> Digest {
     let hash = blake3::hash(key.as_bytes());
     std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// The errand of a task that has had several bookings. Its device can tell it from the digest of a key.
+pub fn errand_of_booking(first: MessageId) -> Digest {
+    let mut errand = digest(&first.to_string());
+    errand[..BOOKING_MARK.len()].copy_from_slice(&BOOKING_MARK);
+    errand
+}
+
+pub fn is_of_a_booking(errand: &Digest) -> bool {
+    errand.starts_with(&BOOKING_MARK)
 }
 
 /// The message that was accepted under a key.

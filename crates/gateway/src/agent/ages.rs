@@ -68,12 +68,12 @@ impl Agent {
         Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
     }
 
-    /// Whether a task that seems too old is only held back, because it may yet prove to be alive. Once the node has
-    /// a neighbour, no later task waits for that, unless its own age is in as much doubt.
+    /// Whether a task that seems too old is only held back, because it may yet prove to be alive. No later task waits
+    /// for that, unless its own age is in as much doubt.
     pub(super) fn may_yet_be_alive(&self, task: &Parcel) -> bool {
         let (whole, now) = (self.whole_of(task.ticket), self.now());
-        // The first neighbour will most likely tell, and nothing suggests that the task is over.
-        if self.is_held_through_a_stopped_clock(task.ticket, now) && !self.witnesses.has_heard_a_neighbour() {
+        // Nothing suggests that it is over, so later tasks wait, as they do in a node.
+        if self.is_held_through_a_stopped_clock(task.ticket, now) {
             return true;
         }
         let is_overtaken = self.queues.behind(whole).next_back() >= Some(self.first_ticket);

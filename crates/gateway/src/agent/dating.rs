@@ -79,12 +79,8 @@ impl Witnesses {
     /// Whether another clock has been heard, and no tie leaves the date open.
     pub fn settle_the_date(&self, now: Moment) -> bool {
         let date_ms = self.date_ms(now);
-        self.has_heard_a_neighbour() && date_ms.end().abs_diff(*date_ms.start()) <= AGREE_WITHIN_MS
-    }
-
-    /// Only one whose clock is set counts.
-    pub fn has_heard_a_neighbour(&self) -> bool {
-        self.mesh.as_ref().is_some_and(|all| !all.is_empty())
+        let has_neighbours = self.mesh.as_ref().is_some_and(|all| !all.is_empty());
+        has_neighbours && date_ms.end().abs_diff(*date_ms.start()) <= AGREE_WITHIN_MS
     }
 }
 

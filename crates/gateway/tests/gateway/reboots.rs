@@ -89,7 +89,7 @@ fn tasks_wait_in_order_while_nothing_has_measured_a_power_cut() {
 
 #[test]
 fn a_task_that_no_neighbour_can_time_stays_unless_a_peer_bears_out_the_date() {
-    for (is_dated, count) in [(false, 1), (true, 2)] {
+    for (is_dated, count) in [(false, 0), (true, 2)] {
         let mut rig = rebooted(&[HOUR], 10);
         assert!(ages_sent(&mut rig, Elapsed::Uncounted { may_learn: false }).is_empty());
         let mut later = undated(task(2, HOUR));

@@ -21,7 +21,7 @@ use super::posts;
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::io::Effect;
-use crate::keys::{Digest, Keyed, digest};
+use crate::keys::{Digest, Keyed, digest, errand_of_booking};
 use crate::relay::part::OwnPiece;
 use crate::relay::{may_split, mirrors_for};
 use crate::room::PIECE_OVERHEAD;
@@ -248,7 +248,7 @@ impl Source<'_> {
         }
         draft.head.extensions.extend(prior_age_extension(envelope.age));
         let errand = envelope.booking.and_then(|booking| booking.errand()).filter(|_| class == Class::Task);
-        draft.head.extensions.extend(errand.map(|first| Extension::naming_errand(&digest(&first.to_string()))));
+        draft.head.extensions.extend(errand.map(|first| Extension::naming_errand(&errand_of_booking(first))));
         Ok(draft)
     }
 

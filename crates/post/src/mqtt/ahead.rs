@@ -87,7 +87,7 @@ pub fn resume(post: &Post) -> impl Future<Output = ()> + use<> {
     }
 }
 
-/// The broker's repeat must not give these bookings' tasks a new lifetime.
+/// The broker's repeat must not give these tasks a new lifetime. Their bookings stay, since a lost disk may have sent them.
 fn give_up(post: &Post, outlived: &HashSet<&String>) {
     post.with(|picture, _| {
         let requests = picture.intake.ahead.values().filter(|it| it.booked.iter().any(|key| outlived.contains(key)));
@@ -95,7 +95,6 @@ fn give_up(post: &Post, outlived: &HashSet<&String>) {
             picture.intake.forget_ahead(|it| *it == key);
             picture.intake.note_outlived(key);
         }
-        outlived.iter().for_each(|key| picture.bookings.forget(key));
     });
 }
 

@@ -482,7 +482,7 @@ impl Inward {
             let caught_up = picture.intake.caught_up();
             // The time in which the broker could not repeat it does not count against its key.
             let was_taken = key.as_ref().filter(|_| publication.dup).is_some_and(|key| {
-                picture.bookings.renew(key, caught_up.unwrap_or(Moment(0)), now)
+                (picture.bookings.renew(key, caught_up.unwrap_or(Moment(0)), now) && !picture.intake.is_outlived(key))
                     || picture.groups.orders.contains_key(key)
             });
             (picture.intake.may_have_been_sent(key.as_ref(), &publication.payload), was_taken)

@@ -140,7 +140,7 @@ impl Intake {
     /// Whether an earlier start may have sent a repeat whose key has no booking here.
     pub fn may_have_been_sent(&self, key: Option<&String>, payload: &[u8]) -> bool {
         self.first_given.as_ref().is_some_and(|all| all.get(&blake3::hash(payload)).is_none_or(|it| it.is_suspect))
-            && (self.may_be_a_copy() || key.is_some_and(|key| self.outlived.contains_key(key)))
+            && (self.may_be_a_copy() || key.is_some_and(|key| self.is_outlived(key)))
     }
 
     fn may_be_a_copy(&self) -> bool {
@@ -167,6 +167,10 @@ impl Intake {
         let numbers: Vec<_> =
             self.ahead.iter().filter(|(_, it)| is_meant(&it.key)).map(|(&number, _)| number).collect();
         numbers.iter().filter_map(|number| self.ahead.remove(number)).flat_map(|it| it.booked).collect()
+    }
+
+    pub fn is_outlived(&self, key: &String) -> bool {
+        self.outlived.contains_key(key)
     }
 
     pub fn note_outlived(&mut self, key: String) {

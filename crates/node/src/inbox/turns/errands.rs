@@ -13,12 +13,15 @@ use embermesh_wire::control::{CallOff, Control, QUESTION_LIFETIME};
 use super::awaited::{awaits_the_application, has_had, may_have_run_before_loss};
 use crate::flow::Held;
 use crate::inbox::clerk::Clerk;
-use crate::keys::Digest;
+use crate::keys::{Digest, is_of_a_booking};
 
 /// For this long after a task's lifetime, its issuer can still learn that it had its turn.
 const ANSWERS_FOR_MS: u64 = QUESTION_LIFETIME.as_millis() as u64;
 /// Of the errands that are over, only the latest are kept, so that they cannot fill a small store.
 const MOST_ENDED: usize = 32;
+/// A bridge can book any number of tasks again, so only the latest of their errands are kept. The smallest store keeps a batch.
+const STORE_BYTES_A_BOOKING: u64 = 2000;
+const MOST_OF_BOOKINGS: u64 = 4096;
 
 /// The task that had its turn on an errand. It bars others for its lifetime, and a post's for as long as it is kept.
 #[derive(Clone, Debug)]
@@ -100,17 +103,25 @@ impl Errands {
         let note = ErrandNote { errand, task, stamp: first.stamp, lifetime_ms: first.lifetime_ms };
         let slot = vault.write_note(permit, &note);
         self.insert(note, slot, vault);
+        let of_bookings = self.0.iter().filter(|((_, errand), _)| is_of_a_booking(errand));
+        let most = (vault.store().capacity_bytes() / STORE_BYTES_A_BOOKING).min(MOST_OF_BOOKINGS);
+        if of_bookings.clone().count() as u64 > most {
+            let oldest = of_bookings.min_by_key(|(_, (note, _))| (note.stamp.at, note.task)).map(|(&key, _)| key);
+            oldest.and_then(|key| self.0.remove(&key)).into_iter().for_each(|(_, slot)| vault.erase(slot));
+        }
     }
 
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
         let limit = Some(self.remembered_for_ms(clock));
-        let over = self.0.extract_if(.., |_, (note, _)| note.over_for_ms(clock) > limit);
+        let limit_of = |errand| if is_of_a_booking(&errand) { None } else { limit };
+        let over = self.0.extract_if(.., |(_, errand), (note, _)| note.over_for_ms(clock) > limit_of(*errand));
         over.for_each(|(_, (_, slot))| vault.erase(slot));
     }
 
     /// No errand that ended within this time has been forgotten.
     fn remembered_for_ms(&self, clock: &Clock) -> u64 {
-        let mut ended = Vec::from_iter(self.0.values().filter_map(|(note, _)| note.over_for_ms(clock)));
+        let of_keys = self.0.values().filter(|(note, _)| !is_of_a_booking(&note.errand));
+        let mut ended = Vec::from_iter(of_keys.filter_map(|(note, _)| note.over_for_ms(clock)));
         ended.sort_unstable();
         ended.get(MOST_ENDED - 1).map_or(ANSWERS_FOR_MS, |&over_ms| over_ms.min(ANSWERS_FOR_MS))
     }

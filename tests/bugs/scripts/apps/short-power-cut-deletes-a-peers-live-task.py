@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+"""A gateway with no battery holds a peer's task with an hour to live through a power cut of 10 s, which its only neighbour shares.
+A later task comes, and the first is deleted as over. Both must leave, in order, once the post is back. CONTROL=1: the post, which has a battery, stays on."""
+
+from post_kit import *
+
+SETTINGS = 'battery_clock = false\n[faults]\nclock_offset_file = "clock"\n'
+FAR = '[[peers]]\nid = "ipn:8000.0"\naccept_from = ["127.0.0.1"]\nplaintext = true'
+post, node, sensor = fleet("post", "truck", "sensor", settings={2: SETTINGS, 3: SETTINGS})
+post.start(), reboot(sensor, 0), reboot(node, 0).start(), sensor.start(), node.has_met(2)
+gateway = Gateway(node, top=f'clock_offset_file = "{node.folder}/clock"', more=FAR)
+time.sleep(3)
+need(Peer().send(bundle((8000, 1), b"old", 1, 3600, created=0, blocks=[(7, 0)])) == "ack", "it was refused")
+stop(gateway.process), node.kill(), CONTROL or post.kill(), sensor.kill()
+time.sleep(10)
+OFF = int(os.environ.get("OFF", 10))
+reboot(sensor, -OFF), reboot(node, -OFF).start(), sensor.start(), node.has_met()
+gateway.start()
+far = Peer(node=8000)
+time.sleep(3)
+need(Peer().send(bundle((8000, 1), b"fresh", 2, 3600, created=0, blocks=[(7, 0)])) == "ack", "it was refused")
+time.sleep(10)
+CONTROL or post.start()
+need(until(lambda: any(it["payload"] == b"fresh" for it in far.got), 60), "nothing left")
+came = [it["payload"] for it in far.got] == [b"old", b"fresh"]
+finish(int(not came), f"left: {[it['payload'] for it in far.got]}; {gateway.log()[-110:]}")
