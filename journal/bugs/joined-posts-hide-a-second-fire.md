@@ -15,7 +15,7 @@ the node turn to another post.
 and the script of this name.
 
 **Cost.** A slow sensor that sends to a post's number, in a fleet with several posts, gets a second alert for a fire in its backlog. A third reading at the same pace withdraws it.
-For a day after it has changed posts, each hot reading of a backlog can raise one.
+For a day after it had changed posts, each hot reading of a backlog could raise one, which [was narrowed](rules-fixes-hide-and-repeat-alerts.md).
 
 **Still open.** `steady-pace-hides-a-second-fire.py` still fails, since its other post is off, and nothing tells post 1 that the sensor takes turns. Post 1 then has the very
 same record as for one long fire, for which [twelve alerts](one-fire-raises-an-alert-for-each-reading.md) were a bug too. It could mend its guess later, if the other post told it of

@@ -15,4 +15,4 @@
 
 **Tests.** `no_later_sample_in_cbor_is_passed_over`, a row of `a_unit_or_an_exponent_does_not_cut_a_number_off_at_its_comma`, and the script of this name.
 
-**Cost.** `t=95,5|96` is counted and raises no alert, like `t=95.5|96`. The history keeps the first value of a repeated name in CBOR, as it does in JSON.
+**Cost.** `t=95,5|96` was only counted, until [that was mended](rules-fixes-hide-and-repeat-alerts.md). The history keeps the first value of a repeated name in CBOR, as it does in JSON.

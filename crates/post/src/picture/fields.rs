@@ -61,7 +61,7 @@ impl Contents {
         } else if self.text.starts_with('\u{fffd}') && !self.text.contains(&format!("{word}=")) {
             // In CBOR, the byte before a name is a letter, so `t` cannot be told from the end of `lat`.
             let is_in_a_list = |name: &str| name.starts_with(IN_A_LIST) && name.rsplit('.').next() == Some(leaf);
-            self.fields.iter().any(|(name, number)| number.is_none() && (name == field || is_in_a_list(name)))
+            self.fields.iter().any(|(name, number)| number.is_none() && is_in_a_list(name))
         } else {
             // The reading is in a form that the post reads, so the word counts only where it stands as a name.
             let ends_in_it = |name: &str| {
@@ -72,7 +72,8 @@ impl Contents {
             mentions(&self.text, &word).filter(|&is_a_name| is_a_name).count()
                 > explained.filter(|(name, _)| ends_in_it(name)).count()
         };
-        match (self.is_cut, has_more) {
+        let is_unread = self.fields.iter().any(|(name, number)| name == field && number.is_none());
+        match (self.is_cut, has_more || is_unread) {
             (true, _) => Err("the post could read only its beginning"),
             (_, true) => Err("it names the field, but not with a number in a form that the post reads"),
             _ => Ok(()),
@@ -168,8 +169,7 @@ fn is_fraction(part: &str) -> bool {
 /// A comma after a whole number may begin its fraction, part its thousands, or end it.
 fn number_in(text: &str) -> Option<Meanings> {
     let parse = |text: &str| text.parse().ok().filter(|number: &f64| number.is_finite());
-    // What follows a bar is another sample, and no unit.
-    let Some((first, rest)) = text.trim().split_once(',').filter(|_| !text.contains('|')) else {
+    let Some((first, rest)) = text.trim().split_once(',') else {
         return parse(text.trim()).map(|number| [number; 2]);
     };
     let unsigned = first.trim_start_matches(['+', '-']);
@@ -237,7 +237,11 @@ pub fn is_name(name: &str) -> bool {
 fn add(name: String, value: Value, fields: &mut Written) {
     match value {
         _ if !is_name(&name) => {}
-        Value::String(text) => fields.push((name, number_in(&text))),
+        Value::String(text) => match text.split_once('|') {
+            // What follows a bar may be more samples, or a time.
+            Some((first, _)) => fields.extend([(name.clone(), number_in(first)), (name, None)]),
+            None => fields.push((name, number_in(&text))),
+        },
         Value::Number(number) => fields.push((name, number.as_f64().map(|number| [number; 2]))),
         Value::Object(inner) => {
             inner.into_iter().for_each(|(part, value)| add(format!("{name}.{part}"), value, fields))

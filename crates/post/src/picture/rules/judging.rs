@@ -45,9 +45,10 @@ impl Picture {
                 Evidence::Alert => continue,
                 Evidence::Own { contents, .. } | Evidence::Hearsay(contents) => {
                     let is_own = matches!(evidence, Evidence::Own { .. });
-                    spells.note_addressee(id.flow.destination, now);
                     if is_own {
                         spells.note_arrival(at, now);
+                    } else if !id.flow.is_for_any_post() {
+                        spells.note_for_another_post(at);
                     }
                     match rule.value_in(contents) {
                         Ok(Some(value)) if rule.is_met_by(value) => {
@@ -61,9 +62,9 @@ impl Picture {
                             let count = before.map_or(1, |before| before.count + u64::from(before.last != id));
                             self.rules.unread.insert(text.clone(), Unread { count, last: id, cause: cause.into() });
                         }
-                        Ok(Some(_)) => matters = spells.note_clear(at),
-                        // Another post tells only the beginning of a text, so its word does not lengthen a run.
-                        _ => {
+                        // Another post tells only the beginning of a text. A doubt must not hide the next fire.
+                        Ok(Some(_)) | Err(_) => matters = spells.note_clear(at),
+                        Ok(None) => {
                             if is_own {
                                 spells.note_in_run(id, reading.body.bytes);
                             }
@@ -76,7 +77,7 @@ impl Picture {
                 let words = format!("{} is {} {BEFORE_A_RULE}{text})", rule.field, peak.value);
                 due.entry(peak.id).or_insert((peak.at, Vec::new())).1.push(words);
             }
-            // Most readings are clear and in order, and are not worth a write for each rule.
+            // Most readings are clear and long after any fire, and are not worth a write for each rule.
             if matters && !spells.is_empty() {
                 self.rules.spells.edit(&key);
             }

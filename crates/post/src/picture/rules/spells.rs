@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{MessageId, NodeId, pieces_in};
+use embermesh_bundle::{MessageId, pieces_in};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Moment;
@@ -16,8 +16,6 @@ use crate::picture::reach::Reach;
 const CLEAR_FOR: Duration = Duration::from_secs(600);
 /// A sensor may say that all is well by sending nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(90 * 60);
-/// An even pace proves nothing for this long after a node has turned to another post, since it may take turns.
-const SETTLES_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// A reading that takes longer than this is part of a backlog.
 const PROMPT: Duration = Duration::from_secs(30);
 /// Of each list. To forget a burst or a run can repeat an alert, but hides none.
@@ -40,9 +38,9 @@ pub struct Spells {
     /// When a reading last came late.
     #[serde(default)]
     backlog_came: Moment,
-    /// Whom the last reading was for, and when that last changed.
+    /// Of the readings that are known to be for another post.
     #[serde(default)]
-    addressee: Option<(NodeId, Moment)>,
+    latest_elsewhere: Moment,
 }
 
 /// The first and last moments of some readings, the oldest first. No gap between bursts fits unseen within one.
@@ -105,9 +103,8 @@ impl Spells {
         self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert, noted });
     }
 
-    pub fn note_addressee(&mut self, node: NodeId, now: Moment) {
-        let (last, changed) = self.addressee.unwrap_or((node, Moment(0)));
-        self.addressee = Some((node, if last == node { changed } else { now }));
+    pub fn note_for_another_post(&mut self, at: Moment) {
+        self.latest_elsewhere = self.latest_elsewhere.max(at);
     }
 
     pub fn note_arrival(&mut self, at: Moment, now: Moment) {
@@ -130,13 +127,13 @@ impl Spells {
         self.runs.drain(..self.runs.len().saturating_sub(MOST_KEPT));
     }
 
-    /// Returns whether it lies before a burst's beginning.
+    /// Returns whether it may lie between two bursts of one spell.
     pub fn note_clear(&mut self, at: Moment) -> bool {
         self.lulls.note(at);
         self.part_at(at)
     }
 
-    /// Notes a reading without the field. Returns whether it lies before a burst's beginning.
+    /// Notes a reading without the field. It returns the same.
     pub fn note_silent(&mut self, at: Moment) -> bool {
         self.silences.note(at);
         self.part_at(at)
@@ -147,7 +144,7 @@ impl Spells {
         if (1..self.bursts.len()).contains(&next) && self.bursts[next - 1].last.0 < at {
             self.bursts[next].continues = false;
         }
-        next < self.bursts.len()
+        self.bursts.last().is_some_and(|burst| at.since(burst.last.0) <= LONGEST_GAP)
     }
 
     /// Leaves each spell with one alert. Returns the readings that must raise one, and sets `has_spare` if any had several.
@@ -164,14 +161,15 @@ impl Spells {
             }
             is_near
         });
-        let is_settled = self.addressee.is_none_or(|(_, changed)| now.since(changed) > SETTLES_AFTER);
         for next in 1..self.bursts.len() {
             // Each post's readings have their own numbers, which show no gap for those sent to another.
             let (from, to) = (self.bursts[next - 1].last, self.bursts[next].first);
             let is_none_elsewhere = to.1.flow.is_for_any_post() || reach.has_heard_all_before(to.0, self.backlog_came);
             let is_none_between = is_none_elsewhere && self.is_unbroken(from, to) && !self.is_silent(from, to);
+            // Only the latest is told, so it stands for all before it. A node may take turns between posts at an even pace.
+            let may_take_turns = from.0.since(self.latest_elsewhere) <= LONGEST_GAP;
             self.bursts[next].continues |=
-                is_none_between || (is_settled && (self.keeps_pace(next - 1) || self.keeps_pace(next)));
+                is_none_between || (!may_take_turns && (self.keeps_pace(next - 1) || self.keeps_pace(next)));
         }
         let mut due = Vec::new();
         for spell in self.bursts.chunk_by_mut(|_, next| next.continues) {

@@ -154,15 +154,39 @@ fn two_peaks_in_a_backlog_are_two_fires_since_another_post_may_have_the_clear_re
     assert_eq!(minutes_of_alerts(&picture), [LAST_MINUTE - 80, LAST_MINUTE]);
 }
 
+fn tell_of_the_last_as_for_post_3(picture: &mut Picture) {
+    let mut told = picture.nodes.get(NodeId(2)).unwrap().reading.unwrap().clone();
+    told.id.flow.destination = NodeId(3);
+    picture.judge(&told, Evidence::Hearsay(&told.body.contents()), None, NOW);
+}
+
 #[test]
 fn an_even_pace_joins_no_fires_of_a_sensor_that_is_known_to_take_turns_between_posts() {
     let mut picture = one_of_two_posts();
     hear(&mut picture, 0, 1, "t=20");
-    let mut told = picture.nodes.get(NodeId(2)).unwrap().reading.unwrap().clone();
-    told.id.flow.destination = NodeId(3);
-    picture.judge(&told, Evidence::Hearsay(&told.body.contents()), None, NOW);
+    tell_of_the_last_as_for_post_3(&mut picture);
     (1..=3).for_each(|seq| hear(&mut picture, seq, 40 * seq as u64, "t=90"));
     assert_eq!(minutes_of_alerts(&picture), [40, 80, 120]);
+}
+
+#[test]
+fn but_a_reading_for_another_post_hours_before_a_fire_does_not_repeat_its_alert() {
+    let mut picture = one_of_two_posts();
+    hear(&mut picture, 0, 1, "t=20");
+    tell_of_the_last_as_for_post_3(&mut picture);
+    (1..=6).for_each(|seq| hear(&mut picture, seq, 200 + 40 * seq as u64, "t=90"));
+    assert_eq!(minutes_of_alerts(&picture), [240]);
+}
+
+#[test]
+fn a_restart_after_each_battery_report_repeats_no_alert() {
+    let (mut picture, mut saved) = (post(1, &[]), BTreeMap::new());
+    for seq in 0..12 {
+        hear(&mut picture, seq, seq as u64 * 8, ["t=95", "battery=80"][seq % 2]);
+        saved.extend(picture.take_rows(Which::Changed).into_iter().map(|row| (row.name.clone(), row)));
+        picture.rules = Rules::load(&Vec::from_iter(saved.values().cloned())).unwrap();
+    }
+    assert_eq!(minutes_of_alerts(&picture), [0]);
 }
 
 #[test]
@@ -241,6 +265,8 @@ fn a_unit_or_an_exponent_does_not_cut_a_number_off_at_its_comma() {
         ("t=60,8|rh=20", 1, false),
         ("t=20|21|95", 0, true),
         ("t=20,5|21,5|95,5", 0, true),
+        ("t=95,5|96,5", 1, false),
+        ("t=95.5|1799494800", 1, false),
         ("t=20.125,1013", 0, false),
         ("t=60,8.", 1, false),
         ("t=1.250,500", 0, true),
