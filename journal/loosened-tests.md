@@ -643,3 +643,19 @@ The second reader was a tester, a model.
 | An export has four extension blocks, and not three. | It is as strict. The count is exact, and the fourth must be the added age. |
 | An alert between a file's fragments makes six transfers, and not five. | It is as strict. The count is exact, and the alert must still be first. |
 | a2debf70 and dc709345 change tests of waiting tasks and retries. | No assertion is weaker. Seed 1999701705 becomes a plain test. Seed 1999711113 joins the expected failures, and I did not play it on an older build. |
+
+## What had had no second reader between 70caa6a3 and 60e85672
+
+The second reader was a model that wrote none of them. It played each newly listed seed and case once on both of those builds.
+
+| change | verdict |
+| --- | --- |
+| `a_refused_source_falls_back_…` in `keys.rs` needs a refusal first. | **Looser.** The expected failure that came with it is about a post's own key, so no test had the joint key with no refusal. The old test is back, as an expected failure. |
+| The gateway's `ages.rs` takes no age from a date. | It is as strict. The row that left the table still runs, with the same demand, as an expected failure. One case became a plain test. |
+| `test_second_copies.py` stops the first program before it renames the folder. | It is as strict. The assertion is the same, and a stopped program gives the node no more reason to refuse the second. |
+| `test_open_bugs.py` allowed "refused on a connected path". | **Looser,** and already put back: that test is as it was at 70caa6a3. |
+| `explore/case.rs`, `foreign.rs`, `mod.rs` and `radios.rs` add another network's packets. | They only add cases. No checker knows of that twist, so it excuses nothing. No listed seed was among the numbers that it takes from the tariffs. |
+| Seeds 1999701705, 10000001080, 10000001426, 10031000055, 10500200095, 5033000703, 5271000394 and the five from 2291000011 are listed. | They hide nothing new. Each fails on 70caa6a3 in just the ways that are listed. Seed 10000001080 passes on 60e85672. |
+| Seeds 10500100424 and 5031001564, and the cases `faint-wifi-…` and `file-holds-up-a-road`, are listed. | They fail on 70caa6a3 too, but in fewer ways than the lists allow. On 60e85672 the first and third show one more symptom. One timing cannot tell that from chance. |
+| Seed 10950000077, and the cases `sleeper-misses-…` and `two-sleeping-meshes-…`, are listed. | The seed is a new kind of case, allows fewer symptoms than its twin 5000000077, and passes on 60e85672. The cases allow only a late task. |
+| Six seeds left the list: 1999500987, 1999504264, 10400001238, 11000001719, 11000002096 and 11000700902. | **Looser,** since no test played them any more. Five pass at all of 20 timings, and are plain tests now. Seed 1999504264 still runs a cancelled task at 2 of 20, and is listed again. |

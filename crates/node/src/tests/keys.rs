@@ -142,6 +142,17 @@ fn a_source_that_hears_no_refusal_may_get_new_credentials_before_its_post() {
 
 #[test]
 fn a_refused_source_falls_back_from_a_joint_key_that_is_not_announced() {
+    keeps_to_the_announced_joint_key(|sensor| sensor.fall_back(NodeId::ANY_POST));
+}
+
+/// A known failure: journal/bugs/spare-seals-for-a-revoked-key.md.
+#[test]
+#[should_panic(expected = "it seals for a key that no post has")]
+fn new_credentials_do_not_move_a_source_to_a_joint_key_that_is_not_announced() {
+    keeps_to_the_announced_joint_key(|_| ());
+}
+
+fn keeps_to_the_announced_joint_key(prompt: impl Fn(&mut Keyring)) {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     let flow = mesh.send(2, 0, Reading, b"").flow;
     let mut sensor = Keyring::new(mesh.authority.give_joint_key(&mesh.credentials(2), 1));
@@ -150,10 +161,10 @@ fn a_refused_source_falls_back_from_a_joint_key_that_is_not_announced() {
         let piece = sensor.make_piece(&flow, 0, head, Body::Plain(b"41 C"), &mut buffer);
         Keyring::new(mesh.credentials(1)).is_genuine(&flow, &piece)
     };
-    sensor.fall_back(NodeId::ANY_POST);
+    prompt(&mut sensor);
     assert!(!is_for_the_first_key(&mut sensor));
     sensor.keep_to(Default::default());
-    assert!(is_for_the_first_key(&mut sensor));
+    assert!(is_for_the_first_key(&mut sensor), "it seals for a key that no post has");
     sensor.announce(mesh.authority.decree(Ruling::Announce(mesh.authority.certify_joint_key(1))).into());
     assert!(!is_for_the_first_key(&mut sensor));
 }
