@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embermesh_api::{Delivery, PortMessage};
-use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_bundle::{Bar, Class, NodeId, Role};
 use embermesh_lab::explore::{Case, FIRST_SHARED};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options, Posts};
+use embermesh_node::Tariff;
 use embermesh_post::clock::Moment;
 use embermesh_post::picture::Picture;
 use embermesh_post::picture::alerts::Acknowledger;
@@ -403,4 +404,36 @@ fn sharing_delays_no_reading_under_a_duty_cycle_of_a_tenth() {
 fn an_alert_crosses_within_a_minute_under_a_duty_cycle() {
     let (_, alert_s) = waits_under(0.1);
     assert!(alert_s < 60, "an alert waited {alert_s} s");
+}
+
+#[test]
+#[should_panic(expected = "the alert is not shown")]
+fn an_alert_crosses_a_metered_link_that_bars_files() {
+    let [with_files, without] = [Bar::Nothing, Bar::Files].map(|bar| {
+        let mut workload = Harness::workload(&[Role::Post; 2]);
+        workload.radios[0].metered = true;
+        let options = Options { tariff: Some((NodeId(1), Tariff { bar, bytes_a_day: None })), ..Options::default() };
+        let mut posts = Posts::new(Harness::packing(workload.clone(), options), &workload, |_| 0.0);
+        posts.harness.connect(1, 2);
+        hear(&mut posts, 1, 100, Class::Alert, 0, "fire".into());
+        posts.run_for(3600.0);
+        acknowledged(&mut posts, 2).len()
+    });
+    assert_eq!(with_files, 1);
+    assert_eq!(without, 1, "the alert is not shown");
+}
+
+/// They all hear it on one radio, so one cast could serve them.
+#[test]
+#[should_panic(expected = "the hub sent")]
+fn a_hub_sends_the_picture_to_seven_posts_for_little_more_than_to_one() {
+    let [to_one, to_seven] = [2, 8].map(|count| {
+        let mut posts = fleet(count as usize, 0, 1_000_000);
+        (2..=count).for_each(|post| trunk(&mut posts, 1, post, 999.0));
+        hear_a_round(&mut posts, 500, 0);
+        posts.run_for(60.0);
+        assert!((2..=count).all(|post| readings(&mut posts, post).len() == 500));
+        sent_bytes(&mut posts, 1)
+    });
+    assert!(to_seven < 3 * to_one, "the hub sent {to_seven} bytes to seven posts, and {to_one} to one");
 }

@@ -384,6 +384,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "an unrelated column refuses it")]
+    fn nor_does_one_that_looks_like_a_fix_or_a_hemisphere() {
+        let positions = [read("lat|lon|Fix", "38|12|no"), read("lat|lon|Facing (E/W)", "38|12|W")];
+        assert!(positions.iter().all(Result::is_ok), "an unrelated column refuses it: {positions:?}");
+    }
+
+    #[test]
     fn no_fix_is_no_position() {
         assert_eq!(read("lat|lon|station lat|station lon", "null|null|10|20"), Ok(None));
         for values in ["|", "0|0.000", "-0.0|0", "NaN|nan", "NULL|null", "#N/A|#N/A", "0|0|0"] {

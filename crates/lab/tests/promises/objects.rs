@@ -237,3 +237,35 @@ fn under_a_duty_cycle_it_leaves_a_relay_the_airtime_for_its_readings() {
         assert!(has_arrived(&mesh, &[reading]), "a reading is late at {} s", mesh.mesh().now_s());
     }
 }
+
+#[test]
+#[should_panic(expected = "the post cannot tell")]
+fn a_post_tells_a_member_that_lacks_room_from_one_that_has_yet_to_read() {
+    let mut mesh = with_store(&[Post, Sensor, Sensor], 2, 128_000);
+    join(&mut mesh, &[(1, 2), (1, 3)]);
+    mesh.act(3, [StopApplication]);
+    let ids = send(&mut mesh, 2..=3, FILE_BYTES);
+    mesh.run_for(300.0);
+    assert!(stored(&mut mesh, 3) >= FILE_BYTES);
+    let [small, large] = [ids[0], ids[1]].map(|id| match mesh.call(1, Request::Trace(id)) {
+        Reply::Trace(trace) => trace.waiting_for.unwrap(),
+        other => panic!("a trace was answered with {other:?}"),
+    });
+    assert!(small.contains("room") && !large.contains("room"), "the post cannot tell: {small}; {large}");
+}
+
+#[test]
+#[should_panic(expected = "it names a custodian")]
+fn a_trace_gives_custody_to_no_node_that_lacks_the_file() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor]);
+    join(&mut mesh, &[(1, 2), (2, 3), (2, 4)]);
+    mesh.run_for(30.0);
+    let ids = send(&mut mesh, 3..=4, FILE_BYTES);
+    while stored(&mut mesh, 2) < FILE_BYTES {
+        let Reply::Trace(trace) = mesh.call(1, Request::Trace(ids[0])) else { panic!("there is no trace") };
+        let reason = trace.waiting_for.unwrap_or_default();
+        assert!(!reason.contains("has custody"), "it names a custodian: {reason}");
+        mesh.run_for(0.01);
+        assert!(mesh.mesh().now_s() < 300.0);
+    }
+}

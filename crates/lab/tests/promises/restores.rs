@@ -440,6 +440,21 @@ fn an_application_that_presents_its_record_and_reads_once_in_each_start_is_serve
     assert!(is_served, "it is never served");
 }
 
+#[test]
+#[should_panic(expected = "it is never served")]
+fn so_is_one_for_which_a_cancellation_waits_at_each_start() {
+    let mut device = Device::new(Some(Record::default()));
+    let is_served = (0..5).any(|_| {
+        device.mesh.act(2, POWER_CUT);
+        let [cancelled, _] = device.send(Class::Task, [DAY_S; 2]);
+        device.mesh.run_for(30.0);
+        device.mesh.call(1, Request::Cancel(cancelled));
+        device.mesh.run_for(30.0);
+        !device.take(10).is_empty()
+    });
+    assert!(is_served, "it is never served");
+}
+
 /// A limit. The refusal says to retry, and only a read or the caller's word can end it.
 #[test]
 #[should_panic(expected = "it retries for ever")]

@@ -101,6 +101,19 @@ fn a_post_that_a_device_does_not_report_to_reaches_it_by_way_of_one_that_it_does
     }
 }
 
+/// A third post, which has no tracks either, is nearer to the sender than the first.
+#[test]
+#[should_panic(expected = "it tries only the nearest post")]
+fn it_does_so_although_another_post_is_nearer() {
+    const SENDER: u32 = 84;
+    let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; 82], vec![Role::Post; 2]].concat());
+    connect(&mut mesh, &line(3..=41));
+    connect(&mut mesh, &line([POST].into_iter().chain(45..=SENDER).chain([44, 85])));
+    let turns = [vec![(POST, 2), (41, 42)], vec![(2, 3), (42, BEYOND_THE_ISLAND)]];
+    let left = left_after(mesh, &turns, Some(BEYOND_THE_ISLAND), &[(SENDER, BEYOND_THE_ISLAND, Class::Task)]);
+    assert_eq!(left, NOTHING, "it tries only the nearest post");
+}
+
 #[test]
 fn what_is_for_a_burnt_device_takes_one_path_among_many_posts() {
     const SIDE: u32 = 10;

@@ -171,3 +171,18 @@ fn nor_do_those_for_five_burnt_devices_or_for_twenty() {
     assert!(unhindered[0] == 1 && unhindered[1] <= 3, "{unhindered:?}");
     assert_eq!([5, 20].map(flights_past_backlogs_for), [unhindered; 2]);
 }
+
+#[test]
+#[should_panic(expected = "the live task missed its flight")]
+fn nor_do_backlogs_that_each_fit_whole() {
+    let mut mesh = with_a_small_drone_and(&[Role::Sensor; 80]);
+    for burnt in 8..88 {
+        (0..8).for_each(|_| _ = mesh.send(POST, burnt, Class::Task, &[7; 2000], DAY_S).unwrap());
+    }
+    mesh.run_for(60.0);
+    contact(&mut mesh, &[(DRONE, POST)], 900.0, 20.0);
+    let task = mesh.send(POST, 3, Class::Task, &[7; 60_000], DAY_S).unwrap();
+    mesh.run_for(60.0);
+    fly([POST, 3])(&mut mesh);
+    assert!(has_arrived(&mesh, task), "the live task missed its flight");
+}

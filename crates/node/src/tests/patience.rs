@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::Envelope;
-use embermesh_api::Outcome::Delivered;
+use embermesh_api::Outcome::{Delivered, InDoubt};
 use embermesh_bundle::Class::Reading;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{MessageId, NodeId};
@@ -146,4 +146,23 @@ fn sensors_on_modems_learn_their_island_only_once_they_have_lost_the_post_and_me
     mesh.connect(4, 5);
     mesh.run_for(400);
     assert_eq!(knows_it(&mut mesh), (true, true));
+}
+
+/// A known failure: journal/receipts-held-back.md.
+#[test]
+#[should_panic(expected = "readings are in doubt")]
+fn a_post_that_loses_its_disk_doubts_no_reading_that_it_delivered_minutes_before() {
+    let mut mesh = line(5470, &[]);
+    let ids = [(); 10].map(|()| {
+        mesh.run_for(30);
+        send_unasked(&mut mesh, DAY_S, 30)
+    });
+    mesh.run_for(120);
+    assert_eq!(mesh.hosts[&1].inbox.len(), ids.len());
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.run_for(1800);
+    assert!(mesh.hosts[&1].inbox.is_empty());
+    let doubts = ids.iter().filter(|&&id| mesh.outcomes(id).contains(&InDoubt)).count();
+    assert!(doubts == 0, "{doubts} readings are in doubt");
 }

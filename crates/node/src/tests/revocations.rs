@@ -1,5 +1,7 @@
 //! Once a node has a revocation, nothing under that key counts there, and what an honest node accepted still arrives.
 
+use std::time::Duration;
+
 use embermesh_api::Outcome::Delivered;
 use embermesh_api::{Request, Visit};
 use embermesh_bundle::Class::{Reading, Task};
@@ -9,6 +11,7 @@ use embermesh_trust::Ruling;
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
+use crate::RadioSpec;
 
 /// Gives `node` new keys, and publishes both decrees `at` some nodes.
 fn rekey(mesh: &mut Mesh, node: u32, at: &[u32]) {
@@ -540,4 +543,40 @@ fn a_source_whose_mirror_is_revoked_counts_it_no_more_and_finds_another() {
     // As long as it waits for any mirror that has gone.
     mesh.run_for(75);
     assert!(mesh.owes(4, id));
+}
+
+/// A known failure: journal/cold-starts-on-modems.md.
+#[test]
+#[should_panic(expected = "it goes on calling")]
+fn a_revoked_carrier_in_earshot_costs_a_modem_little() {
+    let [alone, beside_it] = [&[(1, 3)][..], &[(1, 3), (1, 2)]].map(|links| {
+        let mut mesh = Mesh::new(&[Post, Truck, Sensor], links);
+        mesh.refit(RadioSpec::modem(5470, 240, Duration::from_millis(20)));
+        mesh.publish(1, revocation(2));
+        mesh.run_for(3600);
+        mesh.tape.clear();
+        mesh.run_for(3600);
+        mesh.tape.iter().filter(|one| (one.from, one.to) == (1, 3)).map(|one| one.bytes.len()).sum::<usize>()
+    });
+    assert!(beside_it < 2 * alone, "it goes on calling: {beside_it} bytes in an hour, against {alone}");
+}
+
+#[test]
+#[should_panic(expected = "honest items count as forged")]
+fn nothing_counts_as_forged_when_a_sensor_with_a_backlog_is_revoked_and_replaced() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+    mesh.run_for(30);
+    (0..4).for_each(|_| _ = mesh.send(3, 1, Reading, b"old"));
+    mesh.run_for(30);
+    mesh.publish(1, revocation(3));
+    mesh.run_for(30);
+    mesh.burn(3);
+    let successor = rotate(&mut mesh, 3);
+    mesh.connect(1, 2);
+    (0..4).for_each(|_| _ = mesh.send(3, 1, Reading, b"new"));
+    mesh.run_for(30);
+    mesh.publish(1, Ruling::Announce(successor));
+    mesh.run_for(300);
+    assert_eq!(mesh.bodies(1), ["new"; 4]);
+    assert_eq!(mesh.status(1).counters.rejected, 0, "honest items count as forged");
 }

@@ -151,3 +151,16 @@ fn a_battery_clock_still_times_a_blackout_after_further_restarts() {
         assert_eq!((mesh.delivered(3), mesh.outcomes(stale).pop()), (live, Some(Expired)), "{off_s} {restarts}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it was sent")]
+fn a_task_that_nobody_can_time_is_not_offered_again_and_again() {
+    let mut mesh = fleet(&[1, 2]);
+    mesh.task(1, 2, DAY_S);
+    black_out(&mut mesh, 300.0, &[1, 2]);
+    mesh.connect(1, 2);
+    mesh.run_for(HOUR_S);
+    assert_eq!(mesh.delivered(2), []);
+    let times = mesh.status(1).counters.pieces_sent;
+    assert!(times < 10, "it was sent {times} times in an hour");
+}
