@@ -56,6 +56,15 @@ def test_each_reading_is_remembered_once_through_crashes_and_comes_as_csv(rig):
         assert refusal.value.cause == cause
 
 
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError)
+def test_an_export_rounds_its_means(rig):
+    post, sensor = rig.enrol(MEMBERS).start(1, "[post]"), rig.start(2)
+    read(sensor, 0.1, 0.2, 0.4)
+    eventually(lambda: len(remembered(post)) == 3)
+    text = rig.run("post", "history", "--last=7d", "--step=1h", "--socket", rig.home(1) / "api.sock").decode()
+    assert all(len(row["mean"]) < 12 for row in csv.DictReader(text.splitlines())), text
+
+
 def test_the_history_that_0_5_0_wrote_opens_whole_and_goes_on(rig, release_0_5):
     def figures():
         answers = (post.call("GET", "/v1/post/history", node=2, span_s=86_400, step_s=step_s) for step_s in (1, 3600))
