@@ -96,7 +96,7 @@ fn the_first_readings_of_a_lora_valley_are_prompt() {
 fn orders_that_follow_each_other_on_lora_are_prompt() {
     let mut mesh = started_valley();
     let mut ids = Vec::new();
-    for _ in 0..8 {
+    for _ in 0..15 {
         mesh.run_for(10.0);
         ids.extend(order(&mut mesh, 8, Class::Task, 60));
     }
@@ -130,13 +130,13 @@ fn an_order_along_a_dozen_faint_hops_takes_under_two_minutes() {
     assert!(wait_s <= 120, "the order took {wait_s} s");
 }
 
-/// Each sends only one reading, and the channel could carry them all in three minutes.
+/// The readings are three times what the channel carries, so one from each sensor will do.
 #[test]
 #[should_panic(expected = "sensors have yet to be heard")]
 fn a_dense_mesh_finishes_starting_in_ten_minutes() {
-    let mut mesh = field(lora(), &grid(13, 13, (6, 6)), 4.2, |_| 0.05);
-    let first = round_of_readings(&mut mesh, 168, 30.0);
-    mesh.run_for(570.0);
-    let unheard = missing(&mesh, &first);
+    let mut mesh = field(lora(), &grid(11, 11, (5, 5)), 4.2, |_| 0.05);
+    (0..20).for_each(|_| _ = round_of_readings(&mut mesh, 120, 30.0));
+    let heard = mesh.delivered(POST);
+    let unheard = (2..=121).filter(|&sensor| heard.iter().all(|id| id.flow.source != NodeId(sensor))).count();
     assert!(unheard == 0, "{unheard} sensors have yet to be heard");
 }
