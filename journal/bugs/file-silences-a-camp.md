@@ -48,4 +48,6 @@ Of their messages, 94.2% arrive in 30 s before and 93.8% after, for 1% more byte
 Those figures are of a first form, which held under a duty cycle too. On seed 77001 of `lora-valley` it took the readings' p99 from 17.6 to 11.0 s, for 8% more bytes.
 But the valley of `lora.rs` then drained in a mean of 1,546 s after its post's return, against 1,429 s at 16 timings, and two of its tests failed. So radios with a duty cycle keep the pause.
 
+A burnt source's backlog on LoRa now gets its second disk in its bare airtime too, so that expected failure in `custody/next_hop.rs` is a plain test.
+
 `test_a_file_on_a_lora_road_makes_few_tasks_late` is the test. **A task is still late in 13 timings of 30,** so the case stays listed.

@@ -63,15 +63,17 @@ Counting the records and datagrams of each minute showed more than the switches 
 A sensor in a crowd now never roams. Among a few it still does, since there it may be the end of a link that comes and goes.
 
 **Handshakes were sent long after their callers had given up.** In seed 2291000095 a node answered a hello after more than 100 s, and then repeated its offer to a peer that ignored it. The post spent every other turn on such offers for minutes.
-In a crowd, an offer now lapses once its peer would have asked again.
+We let such an offer lapse once its peer would have asked again. **That did not land,** so this cause is still open.
 
-Three of the earlier switches became rules for a crowd on a *slow* radio, whose frames take over 15 ms. A node beside such a crowd meets only three unasked, lookups are paced by the free air, and the waits stretch however few are met.
+Two of the earlier switches became rules for a crowd on a *slow* radio, whose frames take over 15 ms. Lookups are paced by the free air, and the waits stretch however few are met.
+A third, by which a node beside such a crowd meets only three unasked, **did not land** either.
 
-| all five rules | 2000007067 | 2291000015 | 2291000095 | 2271000013 | 2000007019 |
+| rules | 2000007067 | 2291000015 | 2291000095 | 2271000013 | 2000007019 |
 | --- | --- | --- | --- | --- | --- |
 | before | 63, 37 | 96, 90 | 92, 81 | 93, 58 | 80, 77 |
 | only no roaming, for any sensor | 61, 26 | 91, 0 | 91, 49 | 92, 0 | 77, 75 |
-| **as landed** | 18, 0 | 87, 0 | 91, 0 | 44, 0 | 77, 0 |
+| **as landed: no roaming in a crowd, paced lookups and longer waits** | 62, 18 | 91, 0 | 90, 4 | 92, 0 | 80, 66 |
+| all five | 18, 0 | 87, 0 | 91, 0 | 44, 0 | 77, 0 |
 | but sensors roam | 32, 0 | 96, 82 | 89, 0 | 84, 0 | 77, 0 |
 | but offers never lapse | 50, 0 | 86, 0 | 90, 4 | 52, 0 | 77, 55 |
 | but lookups are not paced | 32, 0 | 85, 0 | 91, 0 | 26, 0 | 78, 46 |
@@ -81,17 +83,22 @@ Three of the earlier switches became rules for a crowd on a *slow* radio, whose 
 
 These five seeds were tuned on, and each cell is one run. [A patch](../../experiments/slow-crowd-switches.patch) has the switches.
 
-| unused seeds | miss the minute, before; after | never deliver everything, before; after |
-| --- | --- | --- |
-| 60 from 2455000000 | 1; 0 | 0; 0 |
-| the first 30 from 2456000000 that have 120 nodes or more at 50 kbit/s | 15; 13 | 7; 3 |
+These are the first 30 unused seeds from 2456000000 that have 120 nodes or more at 50 kbit/s.
 
-**Tests.** `test_a_slow_crowd_delivers_everything_after_an_overload`, and unit tests in `roaming.rs`, `earshot.rs` and `talk.rs`. The lapse of offers has no test of its own.
+| | miss the minute | never deliver everything |
+| --- | --- | --- |
+| before | 15 | 7 |
+| as landed | 13 | 5 |
+| all five | 13 | 3 |
+
+Of 60 unused seeds of all sizes from 2455000000, one missed the minute before, and none with all five rules.
+
+**Tests.** `test_a_slow_crowd_delivers_everything_after_an_overload`, and unit tests in `roaming.rs` and `talk.rs`.
 
 **Cost.** In a crowd, a message with no route no longer gets an early copy across a fixed link that has just come up. It takes the [other ways](../stranding.md), as across a link that was there at the start.
 On a full and slow channel, a task's lookup can wait longer.
 
-| one run each, before; after | tasks' p99 over the floor, s | readings' | MB |
+| one run each: before; with all five rules | tasks' p99 over the floor, s | readings' | MB |
 | --- | --- | --- | --- |
 | `camp` | 1.2; 1.2 | 3.7; 3.7 | 0.96; 0.96 |
 | `overrated` | 1.6; 1.4 | 1.6; 1.6 | 2.35; 2.36 |
@@ -104,6 +111,9 @@ On a full and slow channel, a task's lookup can wait longer.
 
 The reference workloads have seed 77001. `slow-day` has 1,639 late readings before and 1,709 after, and `copy-pressure` has 303 and 98, which is within chance.
 
-**What failed.** Holding back copies for sensors while the air was full gained less than ending the roaming. Giving up the tables of sensors helped four seeds and hurt one, and was not landed.
+**What failed.** The two rules of the link each broke tests in `crates/link/tests/link`, too late to mend. With the lapse of offers, a hub with a crowd spins, probably on a deadline that has passed, and strangers meet more slowly.
+With fewer meetings, three tests of a hub and its crowd fail, which was not traced. They are `K_R2` and `K_R4` in the patch, and are the ones to take further.
 
-**Still open.** Such meshes take minutes, not one, and three of the 30 had not delivered everything when their case ended.
+Holding back copies for sensors while the air was full gained less than ending the roaming. Giving up the tables of sensors helped four seeds and hurt one, and was not landed.
+
+**Still open.** Such meshes take minutes, not one, and five of the 30 had not delivered everything when their case ended.

@@ -56,4 +56,4 @@ It now plays 16 timings from its own on, with the same limit. Most must pass, an
 
 ## What is left
 
-Seed 540224 of `light.py` saturates a radio when 43 sensors at 3 kbit/s restart and speak in step. It is the expected failure in `tests/bugs/test_meshes.py`.
+Seed 72348 of `light.py` still saturates a radio at about one timing in eight, and so did one of 40 unused roads and slopes. The former is the expected failure in `tests/bugs/test_meshes.py`.

@@ -33,10 +33,6 @@ MENDED = {
     "sensors are first heard late": ("carried", 87, 620),
     "an island has a lone drone, whose news and load it should leave alone": ("carried", 72239, 1150),
 }
-# The generator, its seed, its verdict, what may break besides the 30 s, and how many messages may still be on their way.
-OPEN = {
-    "a slope that speaks in step restarts": ("light", 540224, "BROKEN", "radio saturated (nodes)", 0),
-}
 
 
 def simulate(generator, seed, out):
@@ -66,11 +62,15 @@ def test_a_hidden_crowd_on_lora_is_served_within_five_minutes_of_the_time_that_i
 
 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)
-@pytest.mark.parametrize("generator, seed, verdict, may_break, most_missing", OPEN.values(), ids=OPEN)
-def test_so_does_a_harder_one(generator, seed, verdict, may_break, most_missing, tmp_path):
-    is_sound, line = simulate(generator, seed, tmp_path)
-    if not is_sound:
-        assert line.startswith(verdict) and set(line.split("; ")[1:]) <= {may_break}, line
-        [(arrived, sent)] = re.findall(r" (\d+) of (\d+) arrived", line)
-        assert int(sent) - int(arrived) <= most_missing, line
-        raise BugShows(line)
+def test_a_camp_on_lora_saturates_no_radio_at_any_timing(tmp_path):
+    """About one timing in eight does."""
+    simulate("light", 72348, tmp_path)
+    settings = tmp_path / "72348/workload/workload.toml"
+    own = settings.read_text()
+    for timing in range(1, 41):
+        settings.write_text(own.replace("seed = 72348", f"seed = {72348 + timing}"))
+        said = play(BINARY, "sim", settings.parent, "--jobs=1", "--out", tmp_path / str(timing)).stdout
+        broken = set(re.findall(r"^BROKEN +(A path|No radio|.*)", said, re.MULTILINE))
+        assert "Routing copies" in said and broken <= {"A path", "No radio"}, said
+        if "No radio" in broken:
+            raise BugShows(f"a radio is saturated at timing {timing}")
