@@ -51,3 +51,6 @@ But the valley of `lora.rs` then drained in a mean of 1,546 s after its post's r
 A burnt source's backlog on LoRa now gets its second disk in its bare airtime too, so that expected failure in `custody/next_hop.rs` is a plain test.
 
 `test_a_file_on_a_lora_road_makes_few_tasks_late` is the test. **A task is still late in 13 timings of 30,** so the case stays listed.
+
+**Cost of that.** A few slow modems may saturate a little more often. The open seed 10500100424 does so at 3 timings of 24, its own among them, against 1 before, though it fails at 18 in all against 23. The later build had other changes too.
+That seed may now show this symptom, which is a looser check. We kept the fix, because the road was late at every timing without it.
