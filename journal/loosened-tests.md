@@ -573,8 +573,8 @@ The second reader was a tester, a model that had not written fc1aaba9. Its `was_
 It hides seed 8000090064. That fails on 70caa6a3, which has no such rule, and passes now although nothing mended it.
 It is narrower in one way: the node adds up the flows to all destinations, and the checker counts one.
 
-**Put back.** The excuse is deleted, so `limits.rs` is what it was before fc1aaba9. Three seeds that it hid are now listed as open bugs: 8000090064, 5000000456 and 8000000176.
-The last passes on 70caa6a3, so it is the price of the rule. It also hid 8000000008, which is mended.
+**Put back.** The excuse is deleted, so `limits.rs` is what it was before fc1aaba9. Four seeds that it hid are now listed as open bugs: 8000090064, 5000000456, 8000000008 and 8000000176.
+The last two pass on 70caa6a3, so they are the price of the rule. `the_first_seeds_find_nothing` leaves out 8000000008, which the list and the search still play. No second reader has seen that.
 
 ## The bridge's booked tasks, TAK's deletions and the Python helpers
 

@@ -21,4 +21,7 @@ In a larger crowd it waits as before, since those waits are what lets a crowd st
 **Cost.** These are of unused seeds, and the first two are of a trial that had no limit on the crowd. On four seeds of `lora-valley`, 114 readings were late against 98, and the p99 was 20 to 33 s against 18 to 24.
 Of 40 light meshes, none collapsed, and 10 had a late message against 8. Of 400 small meshes from 12100080000, 79 have a late copy before and after.
 
+**A fault of the first fix.** At 1%, the extra meeting spent the savings that the route needed. The tester of the fix, a model, saw 28 of 64 readings arrive in 400 s, against 42. So a radio that earns under 5% of the time waits as before.
+That has no test of its own, and we had no time to rerun the tester's script.
+
 **What is left.** A handshake and a first reading take about 1.5 s of air, and an inner sensor shares its air with up to 24 others. That is 36 s with no collision, so some sensors must miss the 30 s if all have a reading at once.

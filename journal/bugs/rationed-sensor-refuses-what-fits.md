@@ -17,7 +17,10 @@ The audit shows the bug only in some runs, so a pass there proves little.
 **Why the rule was not removed.** Without it, an overloaded sensor at 1% keeps readings on one disk for 14 minutes, and a loss is worse than a refusal.
 
 **What failed.** We first judged the rate by the readings that still waited, over the age of the oldest. That needs no state, but every stall then lets more in, and the overloaded pair's worst wait rose from 140 s to 235 s.
-We had also counted a reading's size on disk, which is 44 bytes or more above what it adds on air. So five readings of 4 bytes passed for a full frame, and seed 8000000008 refused the next for two minutes.
+We had also counted a reading's size on disk, which is 44 bytes or more above what it adds on air.
 
-**What is left.** A burst beyond the savings is refused for over 30 s, in 4 of 1,000 seeds on modems with an earlier form of this fix. The checker no longer excuses that, so the two such seeds in CI's ranges are listed, as is 8000090064.
+**A loss that the fix bred.** Taking those 44 bytes off left almost nothing of a tiny reading, which really takes about 35 on air. We had even counted on that, to let seed 8000000008 pass. The tester of the fix, a model, offered 4 bytes
+each second at 1% and burnt the sensor 90 s after the last, and 63 of 97 readings were lost. Each now counts for at least 35 bytes, which `nor_does_it_with_tiny_readings` tests. That seed refuses again, since a loss is worse.
+
+**What is left.** A burst beyond the savings is refused for over 30 s, in 4 of 1,000 seeds on modems with an earlier form of this fix. The checker no longer excuses that, so the three such seeds in CI's ranges are listed, as is 8000090064.
 No design can both accept such a burst within 30 s and copy it within 30 s.

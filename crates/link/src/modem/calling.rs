@@ -54,6 +54,8 @@ const REVIEW: f32 = 16.0;
 const STRAINED: f32 = 0.3;
 
 const LEAST_CROWD: u32 = 3;
+/// With a smaller share of the time, a meeting that brings no route would take the savings that the route needs.
+const AFFORDS_A_DETOUR: f32 = 0.05;
 
 /// The calls that are to go to one peer.
 pub struct Attempt {
@@ -132,7 +134,7 @@ impl Modem {
         let is_lacking = self.meetings.is_empty() && source.lacks_second_disk();
         // In a crowd that all has only copies, joining in turn is the quickest way to a second disk too.
         let is_in_no_queue = || self.peers.values().all(|peer| peer.depth == CUT_OFF && peer.joining.is_none());
-        let is_among_few = self.widest_crowd() <= FEW;
+        let is_among_few = self.widest_crowd() <= FEW && self.access.share >= AFFORDS_A_DETOUR;
         let is_exposed = is_lacking && (is_among_few || is_in_no_queue());
         if is_exposed && is_among_few && self.attempts.is_empty() {
             self.call_the_least_crowded();

@@ -41,7 +41,9 @@ const FITTING_LEAD: Duration = MINUTE;
 const LONGEST_LEAD: Duration = Duration::from_secs(300);
 const MINUTE: Duration = Duration::from_secs(60);
 /// About so much of a reading's record is shared with others on air, or is never sent.
-const DISK_ONLY_BYTES: u16 = 44;
+const DISK_ONLY_BYTES: u64 = 44;
+/// However short a reading is, it takes about so much on air.
+const LEAST_AIR_BYTES: u64 = 35;
 /// What waits is slight if it needs less than this of a node's share of its radio.
 const SLIGHT_AIRTIME: Duration = Duration::from_millis(500);
 /// Beyond that, what waits should leave in this time. The rest of the 30 s is for the rate to fall.
@@ -130,8 +132,9 @@ impl Exposures {
         let Some((flow, exposure)) = io.flows.get(&id).zip(self.flows.get(&id)) else { return Ok(()) };
         let (now, Exposure { waiting, clear_at, .. }) = (io.now(), exposure);
         let Some(oldest) = flow.among(waiting).next() else { return Ok(()) };
-        let air_bytes = flow.bytes_of(waiting).saturating_sub(waiting.count() * u64::from(DISK_ONLY_BYTES));
-        if air_bytes >= LEAST_RATIONED_BYTES && self.exceeds_every_ration(id, oldest, io) {
+        if air_bytes(flow.bytes_of(waiting), waiting.count()) >= LEAST_RATIONED_BYTES
+            && self.exceeds_every_ration(id, oldest, io)
+        {
             return Err(Refusal::RateLimited);
         }
         if flow.bytes_of(waiting) < LEAST_WAITING_BYTES {
@@ -248,7 +251,7 @@ impl Exposures {
         }
         let held = pieces.clone().filter_map(|seq| io.flows.get(&id)?.get(seq));
         exposure.long_form_adds += held.clone().map(|held| io.vault.long_form_adds(held)).sum::<u64>();
-        let bytes = held.map(|held| u64::from(held.bytes.saturating_sub(DISK_ONLY_BYTES))).sum();
+        let bytes = held.map(|held| air_bytes(held.bytes.into(), 1)).sum();
         exposure.waiting.insert(pieces);
         self.charge_ration(id, bytes, io);
     }
@@ -266,6 +269,10 @@ impl Exposures {
     fn of_new_readings(&mut self, id: FlowId, io: &Io) -> Option<&mut Exposure> {
         ((id.class, id.epoch) == (Class::Reading, io.epoch)).then(|| self.flows.entry(id).or_default())
     }
+}
+
+fn air_bytes(stored_bytes: u64, pieces: u64) -> u64 {
+    stored_bytes.saturating_sub(pieces * DISK_ONLY_BYTES).max(pieces * LEAST_AIR_BYTES)
 }
 
 /// A link's price is no such bound, since an untried one's is raised.

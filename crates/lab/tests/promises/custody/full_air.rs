@@ -105,6 +105,11 @@ fn offer_noise(mesh: &mut Harness, bytes: usize, dice: &mut impl Rng) -> Option<
 
 /// The longest that a reading is on one disk, if one is offered every second.
 fn worst_exposure_s(duty_cycle: f64, bytes: usize) -> f64 {
+    worst_exposure_s_of(duty_cycle, bytes, 0.35)
+}
+
+/// The bodies that arrive must take over `least_share` of the duty cycle.
+fn worst_exposure_s_of(duty_cycle: f64, bytes: usize, least_share: f64) -> f64 {
     let mut worst_s = 0.0;
     for timing in 0..5 {
         let (mesh, dice) = (&mut rationed_pair(duty_cycle, timing), &mut SmallRng::seed_from_u64(timing));
@@ -115,7 +120,7 @@ fn worst_exposure_s(duty_cycle: f64, bytes: usize) -> f64 {
             longest_s = longest_on_one_disk_s(mesh, 2, &accepted).max(longest_s);
         }
         let share = (mesh.delivered(1).len() * bytes * 8) as f64 / 5470.0 / 900.0 / duty_cycle;
-        assert!(share > 0.35, "{duty_cycle}: refusals leave airtime unspent: {share}");
+        assert!(share > least_share, "{duty_cycle}: refusals leave airtime unspent: {share}");
         worst_s = longest_s.max(worst_s);
         assert!(mesh.send(2, 1, Class::Alert, b"fire", DAY_S).is_ok());
     }
@@ -125,6 +130,12 @@ fn worst_exposure_s(duty_cycle: f64, bytes: usize) -> f64 {
 #[test]
 fn a_source_builds_up_no_backlog_that_its_duty_cycle_cannot_copy() {
     let waits_s = [worst_exposure_s(0.1, 300), worst_exposure_s(0.01, 40)];
+    assert!(waits_s[0] < 50.0 && waits_s[1] < 180.0, "{waits_s:?}");
+}
+
+#[test]
+fn nor_does_it_with_tiny_readings() {
+    let waits_s = [worst_exposure_s_of(0.1, 2, 0.0), worst_exposure_s_of(0.01, 4, 0.0)];
     assert!(waits_s[0] < 50.0 && waits_s[1] < 180.0, "{waits_s:?}");
 }
 
