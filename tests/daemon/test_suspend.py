@@ -46,7 +46,7 @@ def test_a_post_counts_the_time_for_which_it_slept(rig, asleep):
     cot = f"[post.cot]\naddress = '127.0.0.1:{port}'\ntransport = 'tcp'\n"
     post, sensor = rig.enrol().start(1, cot), rig.start(2)
     before = time.time()
-    alert = sensor.send(Outgoing(1, "fire", "alert"))
+    sensor.send(Outgoing(1, "fire", "alert"))
     eventually(post.alerts)
     after = time.time()
     post.send(Outgoing(3, "stale", "task", lifetime_s=ASLEEP_S))
@@ -61,9 +61,9 @@ def test_a_post_counts_the_time_for_which_it_slept(rig, asleep):
     assert b"stale" not in [entry.body for entry in drone.read_inbox(None).items]
     with tak, tak.accept()[0] as feed:
         events = b""
-        while b"</event>" not in events.partition(alert.encode())[2]:
+        while b"</event>" not in events.partition(b"-2-alert-")[2]:
             events += feed.recv(65536)
-    event = next(one for one in events.split(b"</event>") if alert.encode() in one)
+    event = next(one for one in events.split(b"</event>") if b"-2-alert-" in one)
     raised = datetime.fromisoformat(ElementTree.fromstring(event.strip() + b"</event>").attrib["time"])
     assert before - 2 <= raised.timestamp() <= after + 2
 
