@@ -11,3 +11,8 @@
 **Test.** The script of this name, which fails on 60e85672.
 
 **Cost.** After such a return, earlier hours have no checksums, like those that 0.5.0 wrote. It goes unnoticed if 0.5.0 wrote only other posts' readings and never its vantage.
+
+## What the fix bred
+
+The tester of this fix, a model, upgraded a post whose history had one old bad page, and the whole file was set aside. Every file from 0.5.0 lacks the second vantage, so the first start read every hour
+to forget checksums that did not exist. The step that adds the columns now copies the vantage too. `upgrade-sets-a-whole-history-aside` shows it, and it costs nothing. A post that goes back and forth with a bad page still meets that scan.

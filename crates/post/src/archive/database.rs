@@ -44,11 +44,13 @@ const SCHEMA: &str = "
 ";
 
 /// SQLite has no checksums. `tally` sums those of an hour's single readings, and `seal` is that of its summaries. They are
-/// null in what 0.5.0 wrote, and so is `tally` once the hour has lost readings to the cap.
+/// null in what 0.5.0 wrote, and so is `tally` once the hour has lost readings to the cap. New columns need no
+/// [forgetting](FORGET_STALE_CHECKSUMS), which would read every page and fail on any bad one.
 const ADD_CHECKSUMS: &str = "
     BEGIN;
     ALTER TABLE hours ADD COLUMN tally INTEGER;
     ALTER TABLE hours ADD COLUMN seal INTEGER;
+    REPLACE INTO vantage SELECT 1, text FROM vantage WHERE only = 0;
     COMMIT;
 ";
 
