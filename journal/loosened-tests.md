@@ -574,7 +574,7 @@ It hides seed 8000090064. That fails on 70caa6a3, which has no such rule, and pa
 It is narrower in one way: the node adds up the flows to all destinations, and the checker counts one.
 
 **Put back.** The excuse is deleted, so `limits.rs` is what it was before fc1aaba9. Four seeds that it hid are now listed as open bugs: 8000090064, 5000000456, 8000000008 and 8000000176.
-The last two pass on 70caa6a3, so they are the price of the rule. `the_first_seeds_find_nothing` leaves out 8000000008, which the list and the search still play. No second reader has seen that.
+The last two pass on 70caa6a3, so they are the price of the rule. `the_first_seeds_find_nothing` leaves out 8000000008, which the list and the search still play. Its verdict is below.
 
 ## The bridge's booked tasks, TAK's deletions and the Python helpers
 
@@ -659,3 +659,21 @@ The second reader was a model that wrote none of them. It played each newly list
 | Seeds 10500100424 and 5031001564, and the cases `faint-wifi-…` and `file-holds-up-a-road`, are listed. | They fail on 70caa6a3 too, but in fewer ways than the lists allow. On 60e85672 the first and third show one more symptom. One timing cannot tell that from chance. |
 | Seed 10950000077, and the cases `sleeper-misses-…` and `two-sleeping-meshes-…`, are listed. | The seed is a new kind of case, allows fewer symptoms than its twin 5000000077, and passes on 60e85672. The cases allow only a late task. |
 | Six seeds left the list: 1999500987, 1999504264, 10400001238, 11000001719, 11000002096 and 11000700902. | **Looser,** since no test played them any more. Five pass at all of 20 timings, and are plain tests now. Seed 1999504264 still runs a cancelled task at 2 of 20, and is listed again. |
+
+## The last mends (0b459832, ca092674, 6ad4c546, 70574b22)
+
+The second reader was a tester, a model. It read the diffs, and played none of the seeds.
+
+| change | verdict |
+| --- | --- |
+| `the_first_seeds_find_nothing` leaves out seed 8000000008, which joins the open list. | **Looser** for that seed, which may now keep a source with room waiting. It passes on 70caa6a3, so this lists a regression. The other 79 seeds and every other symptom are checked as before. |
+| `worst_exposure_s` takes the least share of airtime as an argument. | It is as strict, since the old callers keep 0.35. The new test of tiny readings passes 0, so it would not notice that nearly all of them are refused. |
+| Seeds 8000090064, 5000000456 and 8000000176 are listed. | It is stricter than the excuse that it replaces. Each allows one symptom, and no other seed may show it. |
+| Seed 10500100534 may also show "tasks still wait". | **Looser** than before 7d1c1b6a, at the seed's own length. The new test in `found.rs` shows that they end, but it allows 6,440 s and plays one timing. It does not guard against a slower drain, or the doubt that stays at 7 timings of 40. |
+| Seed 10900001066 keeps two further symptoms. | **Looser,** as recorded above. Its new test allows no symptom at 20 timings, so it bounds the drain at 100 minutes. |
+| Seed 10500100424 may also show "radio saturated". | **Looser.** Its author counted that at 3 timings of 24, against 1 on 60e85672, which is too few to tell from chance. Nothing bounds how long or how often this seed saturates its radio. |
+| `reboots.rs` expects no task to leave, and not one, if no peer bears out the date. | The count is as exact, but **it demands less**: a fresh task no longer has to leave. The one that left did so at the cost of a live task. The wait is a listed bug with its own script. |
+| `short-power-cut-deletes-a-peers-live-task.py` starts the post before it waits. | **Looser** than the tester's script, since a battery clock now comes back. It is stricter in demanding both tasks in order. If neither leaves, it gives no verdict, which still fails CI. |
+| `test_suspend.py` finds the TAK event by `-2-alert-`, and not by the message's id. | It is as strict. Node 2 sends one alert, and the bounds on its time are the same. The loop has no deadline, so a missing event hangs it. |
+
+Another tester, also a model, found these as strict or stricter: the changes to seed 72239 in `test_meshes.py`, to `next_hop.rs` and to seed 2291000015, and the tests changed in 9d11a82c, 38c186cf and e5e651aa.

@@ -1,0 +1,12 @@
+# A second upgrade sets a whole history aside for one old bad page
+
+**Found by** the tester of [the fix that bred it](going-back-and-forth-breaks-the-history.md), a model. That fix's author had foreseen it, but it was not listed.
+
+**How it shows.** A post is upgraded, goes back to 0.5.0, and is upgraded again with one bad page in hours that are over two weeks old. An export of the last seven days then has 99 rows in place of 170.
+All 170 are there on 60e85672, with no bad page, or if the post stays on 0.5.0.
+
+**Cause.** The two vantages differ, so `Database::open` runs `FORGET_STALE_CHECKSUMS`. That reads every page of the hours, and the post takes its failure for a write that met damage. 16b145ac spared only the first upgrade.
+
+**Open.** A stored mark that says up to which hour the checksums are stale would need no scan. That is untried.
+
+**Test.** The script of this name, which is expected to fail.
