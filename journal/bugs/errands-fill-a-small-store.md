@@ -8,6 +8,6 @@
 
 **Test.** The script of this name.
 
-**Cost.** A copy's task runs twice after all if its device has had that many rebooked tasks in between. That is 65 in the smallest store.
+**Cost.** A copy's task runs twice after all if its device has had that many rebooked tasks in between. That is [at least 64](small-store-runs-a-copys-batch-twice.md).
 
 **Left, by reading.** A device that still runs 0.5.0 keeps every such note until its task's lifetime ends.

@@ -20,3 +20,5 @@ For a day after it had changed posts, each hot reading of a backlog could raise 
 **Still open.** `steady-pace-hides-a-second-fire.py` still fails, since its other post is off, and nothing tells post 1 that the sensor takes turns. Post 1 then has the very
 same record as for one long fire, for which [twelve alerts](one-fire-raises-an-alert-for-each-reading.md) were a bug too. It could mend its guess later, if the other post told it of
 clear readings that are not the latest. That needs a new kind of fact, and was not built.
+
+The last tester, a model, showed the same with joined posts: a backlog that takes turns between them left three alerts for six fires, where 0.5.0 has one (`backlog-by-turns-hides-fires.py`).

@@ -19,8 +19,10 @@ use crate::keys::{Digest, is_of_a_booking};
 const ANSWERS_FOR_MS: u64 = QUESTION_LIFETIME.as_millis() as u64;
 /// Of the errands that are over, only the latest are kept, so that they cannot fill a small store.
 const MOST_ENDED: usize = 32;
-/// A bridge can book any number of tasks again, so only the latest of their errands are kept. The smallest store keeps a batch.
+/// A bridge can book any number of tasks again, so only the latest of their errands are kept.
 const STORE_BYTES_A_BOOKING: u64 = 2000;
+/// A batch of the MQTT bridge. With one too few, each twin that ran would push out the note that bars the next.
+const LEAST_OF_BOOKINGS: u64 = 64;
 const MOST_OF_BOOKINGS: u64 = 4096;
 
 /// The task that had its turn on an errand. It bars others for its lifetime, and a post's for as long as it is kept.
@@ -104,7 +106,7 @@ impl Errands {
         let slot = vault.write_note(permit, &note);
         self.insert(note, slot, vault);
         let of_bookings = self.0.iter().filter(|((_, errand), _)| is_of_a_booking(errand));
-        let most = (vault.store().capacity_bytes() / STORE_BYTES_A_BOOKING).min(MOST_OF_BOOKINGS);
+        let most = (vault.store().capacity_bytes() / STORE_BYTES_A_BOOKING).clamp(LEAST_OF_BOOKINGS, MOST_OF_BOOKINGS);
         if of_bookings.clone().count() as u64 > most {
             let oldest = of_bookings.min_by_key(|(_, (note, _))| (note.stamp.at, note.task)).map(|(&key, _)| key);
             oldest.and_then(|key| self.0.remove(&key)).into_iter().for_each(|(_, slot)| vault.erase(slot));

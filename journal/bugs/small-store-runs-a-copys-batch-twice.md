@@ -1,0 +1,13 @@
+# A small device ran a restored post's whole batch twice
+
+**Found by** the tester of the last check, a model, on real processes. [Bounding the notes of errands](errands-fill-a-small-store.md) bred it.
+
+**How it showed.** A post was copied with 64 overtaken MQTT tasks booked, sent them, and was restored. A device with a store of 128 kB ran all 64 twice.
+
+**Cause.** The bound went by the store's capacity, which is four fifths of its size, so the device kept 52 notes. Each twin that ran then pushed out the note that would have barred the next.
+
+**Fix.** A device keeps at least 64, which is a batch.
+
+**Test.** The script of this name.
+
+**Cost.** The smallest store can give 6 kB to these notes, in place of 3.6. A copy that is older than a device's last 64 such tasks can still repeat them, as the manual says.
