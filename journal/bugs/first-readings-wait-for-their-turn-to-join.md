@@ -22,6 +22,7 @@ In a larger crowd it waits as before, since those waits are what lets a crowd st
 Of 40 light meshes, none collapsed, and 10 had a late message against 8. Of 400 small meshes from 12100080000, 79 have a late copy before and after.
 
 **A fault of the first fix.** At 1%, the extra meeting spent the savings that the route needed. The tester of the fix, a model, saw 28 of 64 readings arrive in 400 s, against 42. So a radio that earns under 5% of the time waits as before.
-That has no test of its own, and we had no time to rerun the tester's script.
+That has no test of its own. Another tester, a model, reran the script on 16b145ac. In `sim`, 12 seeds gave the same counts and medians as 60e85672. On real processes, three seeds delivered 10, 7 and 10 of 16, against 11, 16 and 12.
+So the mend is not confirmed there. Three runs on a shared machine cannot tell that from chance, and it is not traced.
 
 **What is left.** A handshake and a first reading take about 1.5 s of air, and an inner sensor shares its air with up to 24 others. That is 36 s with no collision, so some sensors must miss the 30 s if all have a reading at once.
