@@ -7,8 +7,9 @@ All 170 are there on 60e85672, with no bad page, or if the post stays on 0.5.0.
 
 **Cause.** The two vantages differ, so `Database::open` runs `FORGET_STALE_CHECKSUMS`. That reads every page of the hours, and the post takes its failure for a write that met damage. 16b145ac spared only the first upgrade.
 
-**Fix.** Damage during that step undoes the step and nothing else.
+**Tried and undone.** I let damage undo that step and nothing else (`experiments/history-passes-over-damage-at-an-upgrade.patch`). The script passed. But its tester, a model, showed that one passing read error then
+made the stale checksums permanent, so that a sound history's export failed with no fault shown. The old bug at least shows a fault and keeps the file.
 
-**Cost.** In such a file the hours that 0.5.0 has changed keep their stale checksums, and pass for damaged. A stored mark that says up to which hour they are stale would avoid that too, and is untried.
+**Open.** A stored mark that says up to which hour the checksums are stale would need no scan. That is untried.
 
-**Test.** The script of this name.
+**Test.** The script of this name, which is expected to fail.

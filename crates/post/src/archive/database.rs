@@ -45,7 +45,7 @@ const SCHEMA: &str = "
 
 /// SQLite has no checksums. `tally` sums those of an hour's single readings, and `seal` is that of its summaries. They are
 /// null in what 0.5.0 wrote, and so is `tally` once the hour has lost readings to the cap. New columns need no
-/// [forgetting](FORGET_STALE_CHECKSUMS), which would read every page.
+/// [forgetting](FORGET_STALE_CHECKSUMS), which would read every page and fail on any bad one.
 const ADD_CHECKSUMS: &str = "
     BEGIN;
     ALTER TABLE hours ADD COLUMN tally INTEGER;
@@ -57,8 +57,10 @@ const ADD_CHECKSUMS: &str = "
 /// The vantage is written twice, and 0.5.0 writes only the first. So the two differ if it has had the file since, and has
 /// changed rows without their checksums.
 const FORGET_STALE_CHECKSUMS: &str = "
+    BEGIN;
     UPDATE hours SET tally = NULL, seal = NULL WHERE (tally NOT NULL OR seal NOT NULL) AND seal IS NOT -1;
     REPLACE INTO vantage SELECT 1, text FROM vantage WHERE only = 0;
+    COMMIT;
 ";
 
 #[derive(Debug, thiserror::Error)]
@@ -102,18 +104,9 @@ impl Database {
         let database = Self { connection, numbers: HashMap::new() };
         let text_of = |row: u8| database.one::<String>("SELECT text FROM vantage WHERE only = ?", [row]);
         if text_of(0)? != text_of(1)? {
-            // A bad page must cost only the answers that need it.
-            database
-                .forget_stale_checksums()
-                .or_else(|failure| if speaks_of_damage(&failure) { Ok(()) } else { Err(failure) })?;
+            database.connection.execute_batch(FORGET_STALE_CHECKSUMS)?;
         }
         Ok(database)
-    }
-
-    fn forget_stale_checksums(&self) -> Result<()> {
-        let transaction = self.connection.unchecked_transaction()?;
-        transaction.execute_batch(FORGET_STALE_CHECKSUMS)?;
-        Ok(transaction.commit()?)
     }
 
     /// SQLite also calls a file corrupt when one read of it fails, so this reads it all and then has it checked.
