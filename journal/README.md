@@ -181,6 +181,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [The baseline, and what was gained on it](baseline.md)
 - [What a lone reading costs on each hop](cost-of-a-hop.md)
 - [What closing the known losses cost](cost-of-closing-the-losses.md)
+- [What the round of bug fixes cost](cost-of-the-bug-round.md)
 - [Can the checks see?](fault-planted-bugs.md)
 - [What the fault search, and reading, found in the node](fault-search.md)
 - [How the leads on the clients and the post ended](leads-clients.md)
