@@ -9,4 +9,4 @@ pub use any::AnyNote;
 
 /// Raised in each release that adds a tag, so that the one before refuses the store by name. [`v1`] says how to change
 /// a note.
-pub const FORMAT_VERSION: u16 = 5;
+pub const FORMAT_VERSION: u16 = 6;

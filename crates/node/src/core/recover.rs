@@ -36,6 +36,7 @@ use crate::relay::{CarriedNote, KeepingNote, Relay, mirrors_for};
 
 const OUTLINED_AT_ONCE: usize = 256;
 const VERSION_OF_0_4_0: u16 = 3;
+const VERSION_OF_0_6_0: u16 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -285,7 +286,7 @@ impl Core {
         damaged.into_iter().for_each(|(id, seq)| core.common.io().lose_to_damage(id, &(seq..seq + 1).into()));
         let is_owned = notes.iter().any(|(note, _)| matches!(note, AnyNote::Owner(_)));
         if !notes.iter().any(|(note, _)| matches!(note, AnyNote::FirstKeys(_))) {
-            core.registrar().settle_first_keys(is_owned && notes_are_whole && version == FORMAT_VERSION);
+            core.registrar().settle_first_keys(is_owned && notes_are_whole && version >= VERSION_OF_0_6_0);
         }
         let (notices, notes): (Vec<_>, Vec<_>) =
             notes.into_iter().partition(|(note, _)| matches!(note, AnyNote::Carried(CarriedNote { .. })));
