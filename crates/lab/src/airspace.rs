@@ -200,15 +200,18 @@ impl Airspace {
 
 pub(crate) fn profile(radio: &workload::Radio) -> Profile {
     let &workload::Radio { rate_bps, mtu, shared, collisions, loss_by_length, .. } = radio;
-    let [delay, overhead, queue] =
-        [radio.delay_ms / 1e3, radio.overhead_us / 1e6, radio.queue_ms / 1e3].map(Duration::from_secs_f64);
-    Profile { rate_bps, delay, mtu, shared, collisions, overhead, loss_by_length, queue }
+    let [delay, overhead, queue, jitter] =
+        [radio.delay_ms / 1e3, radio.overhead_us / 1e6, radio.queue_ms / 1e3, radio.jitter_ms / 1e3]
+            .map(Duration::from_secs_f64);
+    Profile { rate_bps, delay, mtu, shared, collisions, overhead, loss_by_length, queue, jitter }
 }
 
 /// What a node is told of a radio.
 pub fn data_sheet(radio: &workload::Radio) -> RadioSpec {
     let spec = if radio.collisions {
-        RadioSpec::modem(radio.nominal_bps(), radio.mtu, Duration::from_micros(radio.overhead_us.ceil() as u64))
+        let [overhead, jitter] =
+            [radio.overhead_us, radio.jitter_ms * 1e3].map(|us| Duration::from_micros(us.ceil() as u64));
+        RadioSpec::modem(radio.nominal_bps(), radio.mtu, overhead).with_jitter(jitter)
     } else {
         RadioSpec::ip(radio.nominal_bps(), radio.mtu)
     };

@@ -40,7 +40,7 @@ impl Channel {
     pub fn new(spec: RadioSpec) -> Self {
         let price = match spec.kind {
             RadioKind::Ip => 0,
-            RadioKind::Modem { overhead } => overhead.as_nanos() as Nanos,
+            RadioKind::Modem { overhead, .. } => overhead.as_nanos() as Nanos,
         };
         let earned_share = (spec.duty_cycle < 1.0).then(|| sustained_share(spec.duty_cycle) as f32);
         Self { earned_share, ..Self::with(price, (8_000_000_000_000 / spec.rate_bps.max(100)).max(1), spec.mtu) }

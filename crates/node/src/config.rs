@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embermesh_api::Location;
 use embermesh_bundle::named;
-use embermesh_link::RadioSpec;
+use embermesh_link::{Engine, RadioSpec};
 use embermesh_routing::Policy;
 use embermesh_trust::Credentials;
 use serde::{Deserialize, Serialize};
@@ -42,11 +42,19 @@ pub struct Tuning {
     /// Whether this node packs what it sends. Without that a weather reading takes 17 times the bytes. Turn it off to
     /// compare, or where a packed length could betray a secret. See journal/packing-bodies.md.
     pub packing: bool,
+    /// How this node's modems share their channels.
+    pub engine: Engine,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { policy: Policy::default(), notices: true, custody: Custody::default(), packing: true }
+        Self {
+            policy: Policy::default(),
+            notices: true,
+            custody: Custody::default(),
+            packing: true,
+            engine: Engine::default(),
+        }
     }
 }
 

@@ -15,6 +15,7 @@
 //! One with [collisions](Profile::collisions) works as a LoRa modem does:
 //!
 //! - A radio hears those in contact with it as their datagrams start, but notices a datagram only after 1 ms.
+//! - A datagram reaches its modem after a random part of the [jitter](Profile::jitter), and passes no earlier one.
 //! - It sends at once if it notices nobody. Otherwise, and after sending, it waits for quiet, pauses for up to 16 ms, and listens again.
 //! - A datagram is lost at each radio that sends, or hears another, at any time during it.
 //!
@@ -76,6 +77,8 @@ pub struct Profile {
     pub loss_by_length: bool,
     /// The airtime that the radio queues.
     pub queue: Duration,
+    /// With collisions, each datagram reaches its modem up to this much later.
+    pub jitter: Duration,
 }
 
 impl Profile {
@@ -83,8 +86,8 @@ impl Profile {
 
     /// A radio whose links each have their own channel, and whose frames cost only their bytes.
     pub const fn ideal(rate_bps: u64, delay: Duration, mtu: usize) -> Self {
-        let (overhead, queue) = (Duration::ZERO, Duration::from_millis(200));
-        Self { rate_bps, delay, mtu, shared: false, collisions: false, overhead, loss_by_length: false, queue }
+        let (overhead, jitter, queue) = (Duration::ZERO, Duration::ZERO, Duration::from_millis(200));
+        Self { rate_bps, delay, mtu, shared: false, collisions: false, overhead, loss_by_length: false, queue, jitter }
     }
 
     pub fn airtime(&self, len: usize) -> Duration {

@@ -160,6 +160,30 @@ fn a_modem_pauses_for_up_to_16_ms_after_a_datagram_of_its_own_or_one_that_it_not
 }
 
 #[test]
+fn a_datagram_reaches_its_modem_within_the_jitter_and_passes_no_other() {
+    let mut air = chain(Profile { jitter: Duration::from_millis(40), ..MODEM }, 3, 0.0);
+    for round in 0..1000 {
+        send(&mut air, 200 * round, 1, Some(0), 984);
+        send(&mut air, 200 * round, 1, Some(2), 984);
+    }
+    let seen = arrivals(&mut air);
+    let first = || seen.iter().step_by(2).map(|arrival| arrival.0 % 200);
+    assert_eq!((seen.len(), first().min(), first().max()), (2000, Some(10), Some(49)));
+    assert!(seen.chunks(2).all(|pair| (pair[0].2, pair[1].2) == (0, 2) && pair[1].0 >= pair[0].0 + 10));
+}
+
+#[test]
+fn a_modem_listens_when_a_datagram_reaches_it_and_not_when_it_was_handed_over() {
+    let mut air = chain(Profile { jitter: Duration::from_millis(100), ..MODEM }, 2, 0.0);
+    for round in 0..1000 {
+        send(&mut air, 200 * round, 0, Some(1), 984);
+        send(&mut air, 200 * round, 1, Some(0), 984);
+    }
+    // Only pairs that start within 1 ms of each other collide, which is one in fifty.
+    assert!((1920..2000).contains(&arrivals(&mut air).len()));
+}
+
+#[test]
 fn a_contact_that_loses_everything_collides_all_the_same() {
     let mut air = chain(MODEM, 2, 0.0);
     let far = air.add_radio(MODEM);

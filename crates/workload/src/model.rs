@@ -60,6 +60,9 @@ pub struct Radio {
     /// The nodes are told that each byte is paid for.
     #[serde(default)]
     pub metered: bool,
+    /// With collisions, each datagram reaches its modem up to this much later.
+    #[serde(default)]
+    pub jitter_ms: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -203,6 +206,7 @@ impl Radio {
             told_bps: None,
             collisions: false,
             metered: false,
+            jitter_ms: 0.0,
             duty_cycle: Self::no_duty_cycle(),
         }
     }
@@ -231,6 +235,10 @@ impl Radio {
         within("queue_ms", self.queue_ms, 0.0, 1e7)?;
         within("told_bps", self.nominal_bps() as f64, 1.0, 1e12)?;
         within("duty_cycle", self.duty_cycle, 0.001, 1.0)?;
+        within("jitter_ms", self.jitter_ms, 0.0, 1e4)?;
+        if self.jitter_ms > 0.0 && !self.collisions {
+            return Err("`jitter_ms` is only for a modem, which has `collisions = true`".into());
+        }
         if self.collisions && self.metered {
             return Err("only a radio without `collisions` can be `metered`".into());
         }

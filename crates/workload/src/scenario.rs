@@ -97,6 +97,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
             collisions,
             duty_cycle,
             metered,
+            jitter_ms,
             ..
         } = entry.get_ref();
         let radio = Radio {
@@ -112,6 +113,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
             collisions,
             duty_cycle,
             metered,
+            jitter_ms,
         };
         radio.check().and_then(|()| allowance.spend(1)).map_err(|cause| source.error_at(entry.span().start, cause))?;
         Ok(radio)

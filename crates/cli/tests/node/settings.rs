@@ -31,6 +31,8 @@ fn a_mistake_is_named_by_file_line_and_cause() {
         (format!("{RADIO}peers = [\"[::1]:4556\"]"), "node.toml:1: nothing can be sent from"),
         (MODEM.replace(":8001", ""), "node.toml:4: `kiss` is a serial port"),
         (MODEM.replace("overhead_us", "#"), "node.toml:1: a modem needs `overhead_us`"),
+        (format!("{RADIO}jitter_ms = 5"), "`jitter_ms` is only for a modem"),
+        (format!("{MODEM}jitter_ms = 20000"), "`jitter_ms` must be at most"),
         (format!("{MODEM}baud = 9600"), "`baud` is only for a modem on a serial port"),
         (format!("{MODEM}interface = \"lo\""), "a radio with `kiss` takes no `interface`"),
         (format!("{MODEM}duty_cycle = 10"), "such as 0.1 for 10%"),

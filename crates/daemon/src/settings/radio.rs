@@ -16,6 +16,9 @@ const MTUS: RangeInclusive<usize> = MIN_MTU..=1472;
 const RATES_BPS: RangeInclusive<u64> = 1_000..=100_000_000_000;
 const DUTY_CYCLES: RangeInclusive<f64> = 0.001..=1.0;
 const MOST_OVERHEAD_US: u64 = 10_000_000;
+const MOST_JITTER_MS: u64 = 10_000;
+/// A stock RNode's. Too much only costs capacity, but with too little the turns on a channel overlap.
+const USUAL_JITTER_MS: u64 = 400;
 /// An idle link takes half of it.
 const LEAST_BYTES_A_DAY: u64 = 200_000;
 const USUAL_BAUD: u32 = 115_200;
@@ -30,6 +33,8 @@ pub struct Radio {
     pub mtu: usize,
     /// The airtime of each datagram's preamble and header. A radio that has it is a modem.
     overhead_us: Option<u64>,
+    /// How much the time from handing a modem a datagram to its sending it can vary on a clear channel.
+    jitter_ms: Option<u64>,
     /// The share of any hour for which it may send.
     duty_cycle: Option<f64>,
     /// Each byte is paid for. It cuts an idle link from about 220 MB a month to 3, and makes any free path win. It is off
@@ -65,14 +70,17 @@ pub struct Emulator {
 impl Radio {
     pub fn emulated(spec: RadioSpec, emulator: Emulator) -> Self {
         let RadioSpec { rate_bps, mtu, .. } = spec;
-        let overhead_us = match spec.kind {
-            RadioKind::Ip => None,
-            RadioKind::Modem { overhead } => Some(overhead.as_micros() as u64),
+        let (overhead_us, jitter_ms) = match spec.kind {
+            RadioKind::Ip => (None, None),
+            RadioKind::Modem { overhead, jitter, .. } => {
+                (Some(overhead.as_micros() as u64), Some(jitter.as_micros().div_ceil(1000) as u64))
+            }
         };
         Self {
             rate_bps,
             mtu,
             overhead_us,
+            jitter_ms,
             duty_cycle: Some(spec.duty_cycle).filter(|&share| share < 1.0),
             metered: spec.is_metered.then_some(true),
             classes: None,
@@ -89,7 +97,8 @@ impl Radio {
 
     pub fn spec(&self) -> RadioSpec {
         let spec = match self.overhead_us {
-            Some(overhead_us) => RadioSpec::modem(self.rate_bps, self.mtu, Duration::from_micros(overhead_us)),
+            Some(overhead_us) => RadioSpec::modem(self.rate_bps, self.mtu, Duration::from_micros(overhead_us))
+                .with_jitter(Duration::from_millis(self.jitter_ms.unwrap_or(USUAL_JITTER_MS))),
             None => RadioSpec::ip(self.rate_bps, self.mtu),
         };
         let padding = if self.kiss.is_some() { Padding::KISS } else { Padding::NONE };
@@ -223,6 +232,12 @@ impl Radio {
         }
         if self.overhead_us > Some(MOST_OVERHEAD_US) {
             return Err(format!("`overhead_us` must be at most {MOST_OVERHEAD_US}"));
+        }
+        if self.jitter_ms.is_some() && self.overhead_us.is_none() {
+            return Err("`jitter_ms` is only for a modem, which has `overhead_us`".into());
+        }
+        if self.jitter_ms > Some(MOST_JITTER_MS) {
+            return Err(format!("`jitter_ms` must be at most {MOST_JITTER_MS}"));
         }
         match self.kiss {
             Some(KissLine::Serial(_)) if u64::from(self.baud()) < *RATES_BPS.start() => {

@@ -30,7 +30,7 @@ pub const fn modem(rate_bps: u64, overhead_us: u64) -> Profile {
 
 pub fn data_sheet(profile: &Profile) -> RadioSpec {
     if profile.collisions {
-        RadioSpec::modem(profile.rate_bps, profile.mtu, profile.overhead)
+        RadioSpec::modem(profile.rate_bps, profile.mtu, profile.overhead).with_jitter(profile.jitter)
     } else {
         RadioSpec::ip(profile.rate_bps, profile.mtu)
     }

@@ -18,7 +18,7 @@ const LONGEST_PAUSE: Nanos = 16_000_000;
 pub(super) enum Cue {
     LastBit,
     Quiet,
-    EndOfPause,
+    Listen,
 }
 
 /// What a radio hears, and whether it may speak.
@@ -63,7 +63,7 @@ impl Air {
             match cue {
                 Cue::LastBit => self.end_reception(at, radio),
                 Cue::Quiet => self.pause_once_quiet(at, radio),
-                Cue::EndOfPause => self.listen(at, radio),
+                Cue::Listen => self.listen(at, radio),
             }
         }
     }
@@ -71,8 +71,9 @@ impl Air {
     fn listen(&mut self, now: Nanos, radio: RadioId) {
         let station = &mut self.radios[radio];
         station.modem.is_deferring = station.first().is_some();
+        let Some(first) = station.first() else { return };
         match station.modem.notices_until(now) {
-            _ if station.first().is_none() => {}
+            _ if now < first.ready_at => self.cues.push(Reverse((first.ready_at, Cue::Listen, radio))),
             Some(quiet_at) => self.cues.push(Reverse((quiet_at, Cue::Quiet, radio))),
             None => self.talk(now, radio),
         }
@@ -81,7 +82,7 @@ impl Air {
     fn pause_once_quiet(&mut self, now: Nanos, radio: RadioId) {
         let (at, cue) = match self.radios[radio].modem.notices_until(now) {
             Some(quiet_at) => (quiet_at, Cue::Quiet),
-            None => (now + self.dice.random_range(0..=LONGEST_PAUSE), Cue::EndOfPause),
+            None => (now + self.dice.random_range(0..=LONGEST_PAUSE), Cue::Listen),
         };
         self.cues.push(Reverse((at, cue, radio)));
     }

@@ -48,6 +48,8 @@ struct RadioSettings {
     duty_cycle: f64,
     #[serde(default)]
     metered: bool,
+    #[serde(default)]
+    jitter_ms: f64,
 }
 
 impl Workload {
@@ -97,6 +99,7 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
             collisions,
             duty_cycle,
             metered,
+            jitter_ms,
         } = settings.get_ref();
         let radio = Radio {
             name,
@@ -111,6 +114,7 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
             collisions,
             duty_cycle,
             metered,
+            jitter_ms,
         };
         radio.check().map_err(|cause| source.error_at(settings.span().start, cause))?;
         Ok(radio)

@@ -82,10 +82,11 @@ impl Workload {
                  collisions,
                  duty_cycle,
                  metered,
+                 jitter_ms,
              }| {
                 writeln!(out, "\n[radios.\"{name}\"]\nrate_bps = {rate_bps}\ndelay_ms = {delay_ms}\nmtu = {mtu}")?;
                 writeln!(out, "shared = {shared}\noverhead_us = {overhead_us}")?;
-                writeln!(out, "loss_by_length = {loss_by_length}\nqueue_ms = {queue_ms}")?;
+                writeln!(out, "loss_by_length = {loss_by_length}\nqueue_ms = {queue_ms}\njitter_ms = {jitter_ms}")?;
                 writeln!(out, "collisions = {collisions}\nduty_cycle = {duty_cycle}\nmetered = {metered}")?;
                 told_bps.map_or(Ok(()), |told_bps| writeln!(out, "told_bps = {told_bps}"))
             },

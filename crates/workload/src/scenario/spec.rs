@@ -63,6 +63,8 @@ pub struct RadioSpec {
     pub duty_cycle: f64,
     #[serde(default)]
     pub metered: bool,
+    #[serde(default)]
+    pub jitter_ms: f64,
     pub range_m: Option<Length>,
     #[serde(default)]
     pub loss: Loss,
