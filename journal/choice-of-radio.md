@@ -14,7 +14,7 @@ met on a better radio. Five scripts showed a sound radio shut out by one that wa
 Metered radios rank behind the modems only if both ends have the feature bit `METERED_LAST`. A node of 0.5.0 that was
 turned away there would go on calling, and each call is paid for.
 
-**What each step gained.** The tests in `crates/lab/tests/radios.rs` play 240 failures of one radio of two, and 32 pairs
+**What each step gained.** The tests in `crates/lab/tests/promises/radios.rs` play 240 failures of one radio of two, and 32 pairs
 with faint Wi-Fi. Both tests failed before.
 
 | step | failures with a late message | faint pairs with one |

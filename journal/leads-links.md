@@ -1,6 +1,6 @@
 # How the leads on links and routes ended
 
-The leads are the testers'. Those that could strand a message came first. Tests are in `crates/lab/tests/stranding`.
+The leads are the testers'. Those that could strand a message came first. Tests are in `crates/lab/tests/promises/stranding`.
 
 | lead | end |
 | --- | --- |

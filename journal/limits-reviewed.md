@@ -50,7 +50,7 @@ now *fixed*, a [*known issue*](../docs/known-issues.md), or a *limit* that no de
 | | what the manual said | how it ended |
 | --- | --- | --- |
 | 30 | Only if the links can carry them. | A limit, by arithmetic. Tasks go first. |
-| 31, 44 | Files have no time limit, and flapping links are not judged. | Fixed: [files are judged](bugs/verdict-gives-files-no-limit.md), and `crates/lab/tests/stranding` demands headway in contacts of 2 s. A path that lasts under 60 s is outside the 30 s. |
+| 31, 44 | Files have no time limit, and flapping links are not judged. | Fixed: [files are judged](bugs/verdict-gives-files-no-limit.md), and `crates/lab/tests/promises/stranding` demands headway in contacts of 2 s. A path that lasts under 60 s is outside the 30 s. |
 | 32, 39 to 41, 43 | Late on slow radios, in crowds and after overloads. | Known issues. |
 | 33 | The checker excuses short and very lossy links, and ends that lost a disk. | The simulator's page lists what it still excuses. |
 | 34 | Nothing is delivered until the inbox is read, and tasks wait after a blackout. | The first is a limit, since only the position shows an old disk. The second is a [known issue](bugs/known-tasks-wait-after-blackout.md). |

@@ -1,7 +1,7 @@
 # Metered radios
 
 An idle satellite link between a truck and a post cost 217 MB a month, and took photographs from a slower radio that was free. The figures are from six idle hours of
-`crates/lab/tests/metered.rs`, for both directions and with IP and UDP headers.
+`crates/lab/tests/promises/metered.rs`, for both directions and with IP and UDP headers.
 
 | change | what it gains |
 | --- | --- |

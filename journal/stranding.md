@@ -1,6 +1,6 @@
 # Nothing waits for ever
 
-`crates/lab/tests/stranding/random.rs` lays out seeded meshes in which the far side never has a path to the post. It sends each class both ways, repeats the contacts
+`crates/lab/tests/promises/stranding/random.rs` lays out seeded meshes in which the far side never has a path to the post. It sends each class both ways, repeats the contacts
 for up to four hours, and demands every delivery and every receipt.
 
 | shape | failed before, of 60 | failed after, of 500 |

@@ -9,6 +9,6 @@ Found by the tester of radios, a model.
 **Fix.** A closed meeting is opened again on its last radio. A call that goes unanswered for 3 s moves to the next worse
 radio that still hears the peer.
 
-**Test.** `crates/lab/tests/radios.rs`: `a_radio_that_fails_either_way_does_not_shut_out_a_sound_one`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_radio_that_fails_either_way_does_not_shut_out_a_sound_one`.
 
 **Cost.** A dozen short calls on a metered link that has failed at the same time as the free one.

@@ -9,7 +9,7 @@ Found by the tester of radios, a model.
 **Fix.** A meeting that moves to a metered radio, or from one with a bar, ends and begins anew there
 (`Node::changes_terms`).
 
-**Test.** `crates/lab/tests/radios.rs`: `a_barred_file_stays_off_the_metered_radio_while_the_wifi_flaps`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_barred_file_stays_off_the_metered_radio_while_the_wifi_flaps`.
 
 **Cost.** Each such move takes two hellos, the adverts and about a second, also where no bar is set. A sender on 0.5.0
 still has the bug.

@@ -10,7 +10,7 @@ barred files.
 **Fix.** A node whose way is paid answers, and passes the lookup on too (`router/paying.rs`). A paid answer leaves a
 lookup standing, and a trail that becomes free is told to all who knew it.
 
-**Test.** `crates/lab/tests/radios.rs`: `a_route_that_bars_a_file_does_not_hide_a_free_one`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_route_that_bars_a_file_does_not_hide_a_free_one`.
 
 **Cost.** A lookup for a node that only a metered link reaches goes as far as one for an absent node. A relay on 0.5.0
 still ends it.

@@ -8,6 +8,6 @@ Found by the tester of radios, a model.
 
 **Fix.** It takes only routes that admit the message's class. `/v1/posts` names the best for a reading.
 
-**Test.** `crates/lab/tests/radios.rs`: `the_best_post_is_not_one_that_no_reading_can_reach`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `the_best_post_is_not_one_that_no_reading_can_reach`.
 
 **Cost.** None.

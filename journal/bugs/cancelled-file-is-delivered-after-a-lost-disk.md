@@ -8,4 +8,4 @@
 
 **Fix.** The node also cancels a file that the post's folder vouches for. It knows only the first piece. My first version left the other pieces of a long file on every disk, so the member now ends those, as it does for a task.
 
-**Test.** `a_file_of_any_length_can_be_cancelled_after_a_lost_disk` in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Test.** `a_file_of_any_length_can_be_cancelled_after_a_lost_disk` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.

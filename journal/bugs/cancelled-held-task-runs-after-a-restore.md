@@ -8,4 +8,4 @@
 
 **Fix.** The node records it, and tells the member, which also covers a restore of the node's disk. [One owner for a waiting task](../one-owner-for-a-waiting-task.md) has the design, its cost and what failed.
 
-**Test.** `a_cancellation_outlasts_the_folder_that_made_it` and `so_it_does_if_the_disk_is_restored_too` in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Test.** `a_cancellation_outlasts_the_folder_that_made_it` and `so_it_does_if_the_disk_is_restored_too` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.

@@ -6,7 +6,7 @@
 
 **Fix.** News shows the way only during the meeting in which it came (`relay/seclusion.rs`). A restart ends every meeting, so each step leads to a node that still has fresher news.
 
-**Test.** `chains::messages_lie_still_on_a_cut_chain_whose_sensors_have_restarted`, in `crates/lab/tests/stranding`.
+**Test.** `chains::messages_lie_still_on_a_cut_chain_whose_sensors_have_restarted`, in `crates/lab/tests/promises/stranding`.
 
 **Cost.** A message that misses that meeting waits for the next one that brings fresher news. We did not measure that wait.
 

@@ -9,6 +9,6 @@ Found by the tester of radios, a model.
 **Fix.** A path that loses over about 60% ranks behind the modems. See [one meeting on the best radio that
 works](../choice-of-radio.md).
 
-**Test.** `crates/lab/tests/radios.rs`: `a_faint_radio_makes_nothing_late_beside_a_sound_one`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_faint_radio_makes_nothing_late_beside_a_sound_one`.
 
 **Cost.** Wi-Fi that has been faint is used again only after up to eight clean beacons.

@@ -9,6 +9,6 @@ Found by the tester of radios, a model.
 **Fix.** A file gets no metered mirror while its free next hop has taken something in the last 10 s, and has not refused
 it. Other classes still put the second disk first.
 
-**Test.** `crates/lab/tests/radios.rs`: `a_file_has_a_paid_mirror_only_once_it_stops_moving_on_a_free_path`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_file_has_a_paid_mirror_only_once_it_stops_moving_on_a_free_path`.
 
 **Cost.** The rest of such a file stays on one disk for as long as the free path needs.

@@ -9,7 +9,7 @@ Found by the tester of radios, a model.
 **Fix.** It has no more credit outstanding than half of what is left above the last fifth, or one batch. That binds old
 senders too.
 
-**Test.** `crates/lab/tests/radios.rs`: `a_file_leaves_the_end_of_its_receivers_allowance_for_alerts`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_file_leaves_the_end_of_its_receivers_allowance_for_alerts`.
 
 **Cost.** Near the last fifth a transfer slows, and within it a task moves about 8 kB in each round trip. A few batches
 still come out of that fifth.

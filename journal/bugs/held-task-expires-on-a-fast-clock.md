@@ -8,4 +8,4 @@
 
 **Fix.** Only the lower bound on the age ends a held task. [One owner for a waiting task](../one-owner-for-a-waiting-task.md) has the design, its cost and what failed.
 
-**Test.** `a_fast_clock_does_not_end_it` in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Test.** `a_fast_clock_does_not_end_it` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.

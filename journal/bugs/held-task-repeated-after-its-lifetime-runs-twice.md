@@ -11,7 +11,7 @@
 **A wrong guess.** This was left open at first, because a member seemed unable to tell a repeat from a new order under an old key. It need not. A post that has lost nothing takes the same key, text and lifetime for a repeat
 through its next 1,000 orders, so the member now does only what the post would have done.
 
-**Tests.** `it_does_not_run_again_if_a_restored_post_is_given_the_order_after_its_lifetime`, which failed before, and the two after it in `crates/lab/tests/held_tasks.rs`.
+**Tests.** `it_does_not_run_again_if_a_restored_post_is_given_the_order_after_its_lifetime`, which failed before, and the two after it in `crates/lab/tests/promises/held_tasks.rs`.
 
 **Cost.** A post that has forgotten an order cannot have the same text run again under the same two keys for up to seven days. It is shown as `in_doubt`.
 

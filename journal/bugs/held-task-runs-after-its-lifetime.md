@@ -8,4 +8,4 @@
 
 **Fix.** The node times the task, and sends it only while the upper bound on its age is within the lifetime. [One owner for a waiting task](../one-owner-for-a-waiting-task.md) has the design, its cost and what failed.
 
-**Test.** `a_clock_that_stood_still_does_not_lengthen_its_life` in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Test.** `a_clock_that_stood_still_does_not_lengthen_its_life` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.

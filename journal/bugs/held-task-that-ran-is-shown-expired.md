@@ -8,4 +8,4 @@
 
 **Fix.** After a restart the node asks the member, and the post shows `overdue` until the answer. [One owner for a waiting task](../one-owner-for-a-waiting-task.md) has the design, its cost and what failed.
 
-**Test.** `a_restored_disk_does_not_say_that_it_never_sent_it` in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Test.** `a_restored_disk_does_not_say_that_it_never_sent_it` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.

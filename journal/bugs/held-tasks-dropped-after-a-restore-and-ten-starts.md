@@ -8,4 +8,4 @@
 
 **Fix.** A node that has the task needs no recognising. For a task that it lacks, a file that it still has from its first try also identifies the disk. [One owner for a waiting task](../one-owner-for-a-waiting-task.md) has the design, its cost and what failed.
 
-**Test.** `it_runs_once_after_its_file_and_later_tasks_pass_it` in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Test.** `it_runs_once_after_its_file_and_later_tasks_pass_it` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.

@@ -14,7 +14,7 @@
 **What failed.** A first patch had the post shorten the lifetime when it heard a vouched date. Nothing waited for that date, a restart lost the correction, and a voucher that was ahead ended a live task. It was never applied.
 The guess that the node's own calendar would do was wrong too: a new disk takes no date from a neighbour that its wall clock disagrees with.
 
-**Tests.** `a_new_disk_neither_lengthens_nor_shortens_its_life` in `crates/lab/tests/held_tasks.rs`, and the script of this name, also with `AHEAD=1`.
+**Tests.** `a_new_disk_neither_lengthens_nor_shortens_its_life` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name, also with `AHEAD=1`.
 
 **Cost.** Ordering such a task saves the folder once more. After a lost disk, a task that has run out is `overdue` for as much longer as the post was off or idle.
 In a fleet where no node can vouch for the date, the tasks from before the loss are not sent, and expire, as they do there after a blackout.

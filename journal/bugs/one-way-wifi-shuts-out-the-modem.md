@@ -9,6 +9,6 @@ met elsewhere.
 
 **Fix.** Such a call challenges the meeting. See [one meeting on the best radio that works](../choice-of-radio.md).
 
-**Test.** `crates/lab/tests/radios.rs`: `a_radio_that_fails_either_way_does_not_shut_out_a_sound_one`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_radio_that_fails_either_way_does_not_shut_out_a_sound_one`.
 
 **Cost.** One probe for a call that was only late.

@@ -10,7 +10,7 @@
 
 **Rejected unbuilt.** Storing the ledger's floor when the loss is noted would need no bound. But a restored disk can hear the issuer's floor, and even restart, before the loss shows. That floor covers files which only the lost disk had, and a task would run without its file.
 
-**Tests.** `it_runs_on_a_member_that_is_restored_from_a_copy_with_its_file_and_many_later_ones` and the next in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Tests.** `it_runs_on_a_member_that_is_restored_from_a_copy_with_its_file_and_many_later_ones` and the next in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.
 
 **A wrong guess, made twice.** A file for one member goes as a plain copy, so the ledger has one stretch and the bug does not show. The tests' helper `send_files` did that too, and now sends to two.
 

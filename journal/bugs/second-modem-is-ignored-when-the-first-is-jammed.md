@@ -9,6 +9,6 @@ Found by the tester of radios, a model.
 **Fix.** Such a call challenges the meeting, which ends after four tries. See [one meeting on the best radio that
 works](../choice-of-radio.md).
 
-**Test.** `crates/lab/tests/radios.rs`: `a_radio_that_fails_either_way_does_not_shut_out_a_sound_one`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_radio_that_fails_either_way_does_not_shut_out_a_sound_one`.
 
 **Cost.** At most one probe in 10 s, and fewer under a duty cycle.

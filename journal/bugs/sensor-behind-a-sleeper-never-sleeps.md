@@ -10,7 +10,7 @@ during the relay's sleep. They also ran on for good if a receipt came in place o
 **Fix.** The wait counts from the neighbour's next window. Among sleepers, it ends once nothing depends on that
 neighbour.
 
-**Test.** `crates/lab/tests/sleep.rs`: `a_sensor_sleeps_though_its_only_mirror_does_too`.
+**Test.** `crates/lab/tests/promises/sleep.rs`: `a_sensor_sleeps_though_its_only_mirror_does_too`.
 
 **Cost.** A sleeping neighbour that does not answer is passed over up to a period later.
 

@@ -11,7 +11,7 @@ spaced queries 14 times further apart. Two metered links in a row passed for non
 **Fix.** A cost has a bit for a metered link and one for a suspect, below its bar. A route has the bits of all its links.
 Larger penalties would only have moved the limit, since one hop on the slowest modem can cost minutes.
 
-**Test.** `a_long_free_path_is_preferred_to_a_metered_link` in `crates/lab/tests/radios.rs`. Its first version let the relays
+**Test.** `a_long_free_path_is_preferred_to_a_metered_link` in `crates/lab/tests/promises/radios.rs`. Its first version let the relays
 sleep, and passed without the fix: only saving power raises a price.
 
 **Cost.** A marked cost is two bytes longer in an advert. Release 0.5.0 takes the bits for hours of airtime, so until it is

@@ -35,7 +35,7 @@ metered radio, and the call asks the peer to rank that radio first for a while. 
 - The sender could end the modem's meeting and leave the rest to a challenge. But a peer with no airtime cannot probe.
 - A metered radio with no limits could rank first. That pays for everything beside a sound modem.
 
-**Tests.** `tests/daemon/test_metered.py` failed before and passes now. `crates/lab/tests/radios.rs` has a spent modem, a
+**Tests.** `tests/daemon/test_metered.py` failed before and passes now. `crates/lab/tests/promises/radios.rs` has a spent modem, a
 crowded one, and a backlog that the metered radio bars. Seed 10500100198 failed at 4 of 10 timings, and now at none.
 
 **Cost.** A backlog that would have crossed the modem in 10 to 30 s is now partly paid for, and so is a file that is under way

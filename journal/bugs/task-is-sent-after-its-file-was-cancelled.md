@@ -8,4 +8,4 @@
 
 **Fix.** Cancelling a file stops the tasks that wait for it, in the same commit of the node. [One owner for a waiting task](../one-owner-for-a-waiting-task.md) has the design, its cost and what failed.
 
-**Test.** `cancelling_a_file_stops_its_task_although_the_member_has_that_file` in `crates/lab/tests/held_tasks.rs`, and the script of this name.
+**Test.** `cancelling_a_file_stops_its_task_although_the_member_has_that_file` in `crates/lab/tests/promises/held_tasks.rs`, and the script of this name.

@@ -8,7 +8,7 @@
 
 **Fix.** The post also keeps its disk's last 256 starts. My first guess was that the drills' post did not ask about its start as a real one does. That was true, and mending it changed none of the four.
 
-**Test.** The drills in `a_file_that_took_many_starts_can_be_waited_for`, in `crates/lab/tests/held_tasks.rs`.
+**Test.** The drills in `a_file_that_took_many_starts_can_be_waited_for`, in `crates/lab/tests/promises/held_tasks.rs`.
 
 ## It came back
 

@@ -9,7 +9,7 @@ Found by the tester of radios, a model.
 **Fix.** A free trail displaces a paid gradient. A node that pays for a message to a sensor looks for a free way, at
 most twice an hour.
 
-**Test.** `crates/lab/tests/radios.rs`: `tasks_and_files_take_a_free_path_over_lora_beside_a_metered_link`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `tasks_and_files_take_a_free_path_over_lora_beside_a_metered_link`.
 
 **Cost.** Those floods. The message that starts one is not held back, and is paid for. The cost does not tell two
 metered links with no bar from one suspect, so no trail displaces such a route.

@@ -10,7 +10,7 @@ also asked about the task every 40 s.
 **Fix.** On a metered radio only a missed beacon calls for a probe. Along a paid route, queries back off to 560 s, and
 suspicion waits 14 times as long.
 
-**Test.** `crates/lab/tests/radios.rs`: `a_message_that_waits_unread_costs_a_metered_link_little`.
+**Test.** `crates/lab/tests/promises/radios.rs`: `a_message_that_waits_unread_costs_a_metered_link_little`.
 
 **Cost.** A black hole on a paid route takes 14 times as long to be suspected, and a dead metered link with nothing
 to carry takes 90 s to be missed.

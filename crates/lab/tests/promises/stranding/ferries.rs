@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role;
 
-use crate::*;
+use super::*;
 
 const DRONE: u32 = 2;
 

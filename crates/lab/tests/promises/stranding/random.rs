@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::*;
+use super::*;
 
 const SEEDS: u64 = 100;
 /// Many times what a file waits before it goes without a share.

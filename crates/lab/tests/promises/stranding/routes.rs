@@ -5,7 +5,7 @@ use embermesh_lab::explore::Case;
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 use embermesh_node::Tuning;
 
-use crate::*;
+use super::*;
 
 fn post_and_sensors(sensors: usize) -> Harness {
     Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; sensors]].concat())

@@ -3,7 +3,7 @@
 use embermesh_bundle::Role;
 use embermesh_lab::sim::Options;
 
-use crate::*;
+use super::*;
 
 #[test]
 fn a_file_crosses_a_slow_link_in_contacts_of_two_seconds() {

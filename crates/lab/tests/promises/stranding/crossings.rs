@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role;
 
-use crate::*;
+use super::*;
 
 /// Plays `turns` for two hours, in which `talker` sends a reading every round, and returns what is outstanding.
 fn left_after(mut mesh: Harness, turns: &[Links], talker: Option<u32>, messages: &[(u32, u32, Class)]) -> Vec<String> {

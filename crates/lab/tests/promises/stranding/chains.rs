@@ -5,7 +5,7 @@ use embermesh_lab::explore::Case;
 use embermesh_lab::faults::Action::{Kill, Start};
 use embermesh_node::Tuning;
 
-use crate::*;
+use super::*;
 
 fn outstanding_on_a_chain(sensors: u32, rounds: u32, messages: &[(u32, u32, Class)]) -> Vec<String> {
     let mut mesh = Harness::unpacked(&[vec![Role::Post], vec![Role::Sensor; sensors as usize]].concat());

@@ -1,6 +1,6 @@
 //! What each kind of record costs on a few small workloads, against a snapshot, so that a regression shows in a diff.
 //!
-//! To accept a change: `UPDATE_AIRTIME=1 cargo test -p embermesh-lab --test airtime`
+//! To accept a change: `UPDATE_AIRTIME=1 cargo test -p embermesh-lab --test promises airtime::`
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -48,7 +48,7 @@ fn changes(old: &Airtime, new: &Airtime) -> Vec<String> {
 }
 
 fn compare_with_snapshot(name: &str) {
-    let scenario = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/airtime/{name}.toml"));
+    let scenario = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/promises/airtime/{name}.toml"));
     let (new, snapshot) = (measure(&scenario), scenario.with_extension("txt"));
     if std::env::var_os("UPDATE_AIRTIME").is_some() {
         fs::write(&snapshot, new.iter().map(|(kind, ms)| format!("{ms:9.0} ms  {kind}\n")).collect::<String>())
