@@ -625,6 +625,8 @@ pub struct Delivery {
     pub later_start: Option<Epoch>,
     /// The Unix time at which its source accepted it, by a clock that may be wrong. It is the same at every reading.
     pub source_date_s: Option<u32>,
+    /// The part of `age` that is [`Envelope::age`]. It is not given over HTTP.
+    pub prior_age: Option<Duration>,
     /// Its source's, on a few of the readings that come to a post.
     pub health: Option<Box<Health>>,
     /// What its source calls a file. See [`is_file_name`].

@@ -221,6 +221,7 @@ impl Recorder {
                     lifetime,
                     later_start,
                     source_date_s,
+                    prior_age: None,
                     name: None,
                     body: None,
                     health: None,

@@ -28,6 +28,7 @@ fn page(start: u64, uptime_s: u64, seqs: impl IntoIterator<Item = u64>, end: u64
             lifetime: Duration::from_secs(600),
             later_start: None,
             source_date_s: None,
+            prior_age: None,
             name: None,
             health: None,
             age: Duration::ZERO,

@@ -122,6 +122,7 @@ impl Fire {
             lifetime: Duration::from_secs(86_400),
             later_start: None,
             source_date_s: None,
+            prior_age: None,
             health: (seq % 20 == 0).then(|| Box::new(health)),
             name: None,
         };

@@ -52,6 +52,7 @@ impl HeardAlerts {
             lifetime: prior_age + Duration::from_millis(head.lifetime_ms.into()),
             later_start: None,
             source_date_s: head.accepted_s,
+            prior_age: Some(prior_age_in(head)),
             health: None,
             name: None,
         };

@@ -60,6 +60,7 @@ fn time_watching(nodes: u32) -> Result<()> {
                 lifetime: Duration::from_secs(600),
                 later_start: None,
                 source_date_s: None,
+                prior_age: None,
                 name: None,
                 health: None,
                 age,

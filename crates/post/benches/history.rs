@@ -107,6 +107,7 @@ fn message(sensor: u64, at_ms: u64) -> Delivery {
         lifetime,
         later_start,
         source_date_s,
+        prior_age: None,
         health,
         name,
     }

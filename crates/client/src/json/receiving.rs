@@ -165,6 +165,7 @@ impl From<api::Entry> for Item {
                 lifetime,
                 later_start,
                 source_date_s,
+                prior_age: _,
                 health,
                 name,
             }) => Self {
@@ -196,6 +197,7 @@ impl From<Item> for api::Entry {
                 lifetime: json.lifetime_s.map_or(api::MAX_LIFETIME, |it| it.0),
                 later_start: json.later_start,
                 source_date_s: json.source_date_s,
+                prior_age: None,
                 health: json.health,
                 name: json.name,
             }),

@@ -93,6 +93,7 @@ pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
         lifetime: if class == Class::Task { 600 * SECOND } else { 720 * HOUR },
         later_start: None,
         source_date_s: None,
+        prior_age: None,
         name: None,
         health: None,
         age: Duration::from_secs(5),

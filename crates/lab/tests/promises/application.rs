@@ -96,6 +96,7 @@ fn message(seq: u64, len: usize, body: Option<Vec<u8>>) -> Entry {
         lifetime: std::time::Duration::from_secs(600),
         later_start: None,
         source_date_s: None,
+        prior_age: None,
         name: None,
         health: None,
         age: Default::default(),

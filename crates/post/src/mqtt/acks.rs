@@ -338,6 +338,7 @@ mod tests {
             lifetime,
             later_start: None,
             source_date_s: None,
+            prior_age: None,
             name: None,
             health: None,
         };

@@ -279,6 +279,7 @@ fn item_of(number: u64, id: MessageId, about: About, payload: Vec<u8>) -> (Item,
                 lifetime,
                 later_start: None,
                 source_date_s: None,
+                prior_age: None,
                 name: None,
                 health: None,
             };

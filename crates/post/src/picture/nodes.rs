@@ -307,6 +307,7 @@ mod tests {
             lifetime: Duration::from_secs(600),
             later_start: None,
             source_date_s: None,
+            prior_age: None,
             name: None,
             health: None,
             age: Duration::from_secs(age_s),

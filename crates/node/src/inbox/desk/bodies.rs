@@ -110,6 +110,7 @@ impl Desk {
             lifetime: prior_age + Duration::from_millis(first.lifetime_ms.into()),
             later_start,
             source_date_s: (date_s > 0).then_some(date_s),
+            prior_age: Some(prior_age),
             health,
             name,
         })

@@ -19,11 +19,11 @@ fn post(number: u32, saved: &[Row]) -> Picture {
 }
 
 fn hear(picture: &mut Picture, seq: usize, minute: u64, body: &str) {
-    let (hops, lifetime, later_start, source_date_s, health, name) = Default::default();
+    let (hops, lifetime, later_start, source_date_s, prior_age, health, name) = Default::default();
     let (id, len) = (format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap(), body.len() as u64);
     let (age, body) = (Duration::from_secs(60 * (LAST_MINUTE - minute)), Some(body.into()));
     picture.hear(
-        &Delivery { id, len, body, hops, age, lifetime, later_start, source_date_s, health, name },
+        &Delivery { id, len, body, hops, age, lifetime, later_start, source_date_s, prior_age, health, name },
         false,
         NOW,
     );
