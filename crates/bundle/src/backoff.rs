@@ -1,6 +1,6 @@
 //! Waits that double.
 
-use std::time::Duration;
+use core::time::Duration;
 
 /// A schedule for trying again: each wait is twice the last, up to the longest.
 ///

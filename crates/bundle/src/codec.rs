@@ -1,5 +1,12 @@
 //! The compact encoding used on air and on disk: LEB128 integers, and fields in declaration order.
 
+use alloc::boxed::Box;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+/// What [`Wire::encode`] appends to. The macros name it, since a crate without `std` has no `Vec` in scope.
+pub type Buffer = Vec<u8>;
+
 /// Bytes that do not decode. The text names what was wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]
@@ -54,7 +61,7 @@ pub trait Wire: Sized {
 macro_rules! wire_struct {
     ($name:ty { $($field:tt),* $(,)? }) => {
         impl $crate::Wire for $name {
-            fn encode(&self, out: &mut Vec<u8>) {
+            fn encode(&self, out: &mut $crate::Buffer) {
                 $($crate::Wire::encode(&self.$field, out);)*
             }
 
@@ -80,7 +87,7 @@ macro_rules! wire_enum {
         }
 
         impl $crate::Wire for $name {
-            fn encode(&self, out: &mut Vec<u8>) {
+            fn encode(&self, out: &mut $crate::Buffer) {
                 match self {
                     $(Self::$variant $(($inner))? $({ $($field),* })? => {
                         out.push($tag);
@@ -254,7 +261,7 @@ impl Wire for String {
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let len = input.get()?;
-        str::from_utf8(input.take(len)?).map(str::to_owned).map_err(|_| Malformed("text is not UTF-8"))
+        str::from_utf8(input.take(len)?).map(String::from).map_err(|_| Malformed("text is not UTF-8"))
     }
 }
 

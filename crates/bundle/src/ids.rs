@@ -1,10 +1,11 @@
 //! The names of nodes, flows and messages.
 
-use std::fmt;
-use std::str::FromStr;
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
+use core::fmt;
+use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{Malformed, Reader, Wire, wire_enum, wire_struct};
 
@@ -17,8 +18,8 @@ pub struct BadName {
 }
 
 /// A node's ipn number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
-#[schema(format = Int64)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "std", derive(utoipa::ToSchema), schema(format = Int64))]
 pub struct NodeId(pub u32);
 wire_struct!(NodeId { 0 });
 
@@ -45,24 +46,25 @@ macro_rules! named {
             }
         }
 
-        impl ::std::fmt::Display for $name {
-            fn fmt(&self, f: &mut ::std::fmt::Formatter) -> ::std::fmt::Result {
+        impl ::core::fmt::Display for $name {
+            fn fmt(&self, f: &mut ::core::fmt::Formatter) -> ::core::fmt::Result {
                 f.pad(self.name())
             }
         }
 
-        impl ::std::str::FromStr for $name {
+        impl ::core::str::FromStr for $name {
             type Err = $crate::BadName;
 
             fn from_str(text: &str) -> Result<Self, $crate::BadName> {
                 let known = Self::ALL.iter().find(|one| one.name().eq_ignore_ascii_case(text));
-                known.copied().ok_or_else(|| $crate::BadName { found: text.to_owned(), expected: $expected })
+                known.copied().ok_or_else(|| $crate::BadName { found: text.into(), expected: $expected })
             }
         }
     };
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "std", derive(utoipa::ToSchema))]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Sensor,
@@ -80,7 +82,8 @@ impl Role {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "std", derive(utoipa::ToSchema))]
 #[serde(rename_all = "lowercase")]
 pub enum Class {
     /// Urgent, signed by an issuer, and ordered per issuer and device.
@@ -151,7 +154,7 @@ impl FromStr for Epoch {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let bits = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 2 * Self::BYTES);
-        bits.map(Self).ok_or_else(|| BadName { found: text.to_owned(), expected: "12 hexadecimal digits" })
+        bits.map(Self).ok_or_else(|| BadName { found: text.into(), expected: "12 hexadecimal digits" })
     }
 }
 
@@ -229,7 +232,7 @@ impl FromStr for MessageId {
             Some(Self { flow, seq: parts.next()?.parse().ok().filter(|&seq| seq <= Seq::MAX / 2)? })
         };
         let expected = "a message id, such as 41-1-reading-00c0ffee1234-7";
-        parse().ok_or_else(|| BadName { found: text.to_owned(), expected })
+        parse().ok_or_else(|| BadName { found: text.into(), expected })
     }
 }
 
@@ -246,13 +249,15 @@ impl From<MessageId> for String {
     }
 }
 
+#[cfg(feature = "std")]
 impl utoipa::PartialSchema for MessageId {
     fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
         String::schema()
     }
 }
 
-impl ToSchema for MessageId {}
+#[cfg(feature = "std")]
+impl utoipa::ToSchema for MessageId {}
 
 impl TryFrom<String> for MessageId {
     type Error = BadName;

@@ -1,6 +1,6 @@
 //! The address of a built-in service within a node.
 
-use std::num::NonZeroU8;
+use core::num::NonZeroU8;
 
 use crate::Class;
 

@@ -1,6 +1,7 @@
 //! Sets of sequence numbers. Offers, custody signals, notices and duplicate records are all one of these.
 
-use std::ops::Range;
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use smallvec::SmallVec;
 

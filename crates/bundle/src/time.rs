@@ -1,7 +1,7 @@
 //! Time as a value that the caller supplies, so that the same code runs in real and virtual time.
 
-use std::ops::{Add, AddAssign, Sub};
-use std::time::Duration;
+use core::ops::{Add, AddAssign, Sub};
+use core::time::Duration;
 
 /// A moment on a monotonic clock, in microseconds from an origin that the caller chooses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

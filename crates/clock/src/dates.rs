@@ -3,7 +3,9 @@
 //! Each stored piece, and each outline of one, has the date of its stamp. Stamps from before any such date may be
 //! of any age.
 
-use std::collections::BTreeMap;
+use alloc::collections::BTreeMap;
+use alloc::vec;
+use alloc::vec::Vec;
 
 use crate::{Basis, Calendar, Stamp, Start, Starts, TOLERANCE_MS};
 

@@ -5,6 +5,10 @@
 //! Wall clocks move only the upper bound, which withholds, and that can be taken back. One with no battery stands still
 //! while its board is off, so it vouches for no time off, however many others agree with it.
 
+#![cfg_attr(not(test), no_std)]
+
+extern crate alloc;
+
 mod dates;
 mod merged;
 mod starts;
@@ -12,9 +16,11 @@ mod stopwatches;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
-use std::time::Duration;
+use alloc::collections::BTreeSet;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::ops::RangeInclusive;
+use core::time::Duration;
 
 use embermesh_bundle::{Epoch, Instant, NodeId, Now, Role, wire_struct};
 use serde::{Deserialize, Serialize};
@@ -471,7 +477,7 @@ impl Clock {
 
     /// The disk has turned out to be an old copy, so a long gap is time that has passed, and not a clock that was set.
     pub fn believe_long_gaps(&mut self) {
-        if self.is_guessing() && !std::mem::replace(&mut self.calendar.is_attested, true) {
+        if self.is_guessing() && !core::mem::replace(&mut self.calendar.is_attested, true) {
             // An earlier start on this disk has taken the gap for a clock that was set.
             if u64::try_from(self.calendar.wall_lead_ms).is_ok_and(|ms| self.calendar.starts.count_gap(ms)) {
                 self.calendar.wall_lead_ms = 0;
@@ -482,7 +488,7 @@ impl Clock {
     }
 
     pub fn take_news(&mut self) -> News {
-        std::mem::take(&mut self.news)
+        core::mem::take(&mut self.news)
     }
 
     pub fn now(&self) -> Instant {
@@ -765,7 +771,7 @@ impl Clock {
             return;
         }
         if !self.is_guessing() {
-            let was_disputed = std::mem::take(&mut self.is_date_disputed);
+            let was_disputed = core::mem::take(&mut self.is_date_disputed);
             // Two clocks that stood still agree on a shorter time off too.
             let may_be_right = self.has_battery || heard.timekeeping == Timekeeping::Battery || has_jumped;
             let shorter =
@@ -848,7 +854,7 @@ impl Clock {
         self.calendar.starts.end_postponement(Basis::Unknown);
         let shift_ms = dated_ms.saturating_sub_unsigned(self.total_ms());
         self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(shift_ms);
-        if !std::mem::replace(&mut self.calendar.is_attested, true) || shift_ms != 0 {
+        if !core::mem::replace(&mut self.calendar.is_attested, true) || shift_ms != 0 {
             self.tell_and_save();
         }
     }

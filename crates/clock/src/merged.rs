@@ -2,7 +2,8 @@
 //!
 //! They are stored apart from the calendar, which is rewritten at every start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use embermesh_bundle::{Malformed, Reader, Wire};
 
@@ -36,7 +37,7 @@ impl Wire for Totals {
     fn encode(&self, out: &mut Vec<u8>) {
         let mut last = Total::default();
         let step = |&total: &Total| {
-            let last = std::mem::replace(&mut last, total);
+            let last = core::mem::replace(&mut last, total);
             let off_ms = total.earliest_ms.wrapping_sub(last.earliest_ms);
             ((total.at - last.end, total.end - total.at), (off_ms, total.latest_ms.wrapping_sub(total.earliest_ms)))
         };

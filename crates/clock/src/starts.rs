@@ -3,7 +3,8 @@
 //! Times off are kept as running totals since the first start. A wrong clock in one start then cancels out of every
 //! span that only passes through that start.
 
-use std::collections::BTreeSet;
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
 use embermesh_bundle::{wire_enum, wire_struct};
 use smallvec::{SmallVec, smallvec};

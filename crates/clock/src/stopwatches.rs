@@ -2,7 +2,8 @@
 //!
 //! One that is read before a restart and again after it has timed the gap, whatever any wall clock says.
 
-use std::ops::RangeInclusive;
+use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
 use embermesh_bundle::{NodeId, Role, wire_struct};
 
@@ -69,7 +70,7 @@ impl Stopwatches {
         self.0.push(reading);
         self.0.sort_by_key(|one| {
             let stays = one.owner.map_or(3, |(_, role)| u8::from(role == Role::Post) + u8::from(!role.is_carrier()));
-            std::cmp::Reverse((stays, one.at))
+            core::cmp::Reverse((stays, one.at))
         });
         self.0.truncate(MOST_STOPWATCHES);
         is_new

@@ -3,7 +3,8 @@
 //! A retry can seal other bytes under the same id, and a restored disk knows no counter. So no nonce could be trusted
 //! to be new, and the cipher is one that then reveals only whether two whole inputs were equal.
 
-use std::fmt;
+use alloc::vec::Vec;
+use core::fmt;
 
 use aes_gcm_siv::{AeadInOut, Aes128GcmSiv, KeyInit, Nonce};
 use embermesh_bundle::wire_struct;
@@ -39,7 +40,7 @@ impl FlowKey {
     /// so that no two are hidden alike, and so that a wrong one shows.
     pub fn mask(&self, number: u64, context: &[u8], other: [u8; 16]) -> Self {
         let pad = self.encrypt(number, context, &mut []);
-        Self(std::array::from_fn(|index| other[index] ^ pad[index]))
+        Self(core::array::from_fn(|index| other[index] ^ pad[index]))
     }
 
     pub fn into_bytes(self) -> [u8; 16] {

@@ -1,10 +1,15 @@
 //! What one node holds to prove itself and to check others.
 
-use std::fmt;
-use std::iter;
-use std::sync::{Arc, OnceLock};
+use alloc::boxed::Box;
+use alloc::format;
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::fmt;
+use core::iter;
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
+use once_cell::race::OnceBox;
 
 use crate::joint::Joint;
 use crate::keys::{KeyPair, PairKey, PublicKey, Secret, Signature};
@@ -64,7 +69,7 @@ struct Shared {
     decrees: Vec<Decree>,
     admit_old_releases: bool,
     /// Expanded on first use, so that enrolling a whole fleet is only hashing.
-    keys: OnceLock<KeyPair>,
+    keys: OnceBox<KeyPair>,
 }
 
 impl Credentials {
@@ -75,7 +80,7 @@ impl Credentials {
             let issued = Issued { certificate, secret, earlier_secrets, roster, ..issued.clone() };
             Some(Self::new(issued, None, Vec::new(), admit_old_releases))
         });
-        Self(Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceLock::new() }), None)
+        Self(Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceBox::new() }), None)
     }
 
     #[must_use]
@@ -144,7 +149,7 @@ impl Credentials {
     /// Tells this fleet from any other, by its authority's public key.
     pub fn fleet_id(&self) -> [u8; 8] {
         let hash = blake3::hash(&self.issued().authority.0);
-        std::array::from_fn(|index| hash.as_bytes()[index])
+        core::array::from_fn(|index| hash.as_bytes()[index])
     }
 
     pub fn fleet_name(&self) -> String {
@@ -207,7 +212,7 @@ impl Credentials {
             "embermesh 1 group body",
             &[&self.exchange_secret()[..], &date_s.to_le_bytes(), body].concat(),
         );
-        crate::FlowKey(std::array::from_fn(|index| key[index]))
+        crate::FlowKey(core::array::from_fn(|index| key[index]))
     }
 
     pub(crate) fn issued(&self) -> &Issued {
@@ -215,7 +220,7 @@ impl Credentials {
     }
 
     fn keys(&self) -> &KeyPair {
-        self.0.keys.get_or_init(|| KeyPair::new(&self.issued().secret))
+        self.0.keys.get_or_init(|| Box::new(KeyPair::new(&self.issued().secret)))
     }
 }
 

@@ -1,5 +1,7 @@
 //! Changes to the fleet that the authority signs and the mesh spreads.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Malformed, NodeId, Reader, Wire, wire_enum, wire_struct};
 
 use crate::keys::{Signature, derive};
@@ -53,7 +55,7 @@ impl Wire for DecreeFile {
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let decree = input.get()?;
-        let list = std::iter::from_fn(|| (!input.is_empty()).then(|| input.get())).collect::<Result<_, _>>()?;
+        let list = core::iter::from_fn(|| (!input.is_empty()).then(|| input.get())).collect::<Result<_, _>>()?;
         Ok(Self { decree, list })
     }
 }

@@ -3,6 +3,8 @@
 //! It is certified as node 0, so it is announced, rotated and revoked as a node's key is. A relay of release 0.4.0 takes it
 //! for a device's, and so can check those receipts.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::wire_struct;
 
 use crate::Certificate;

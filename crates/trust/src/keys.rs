@@ -1,12 +1,13 @@
 //! Keys, signatures and tags. No other file touches the curve.
 
-use std::fmt;
+use core::fmt;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use embermesh_bundle::{FlowId, Wire, wire_struct};
 use subtle::ConstantTimeEq;
 
 use crate::FlowKey;
+#[cfg(feature = "std")]
 use crate::verified::Claim;
 
 /// Hashes `bytes` so that the result means nothing under any other `purpose`.
@@ -45,6 +46,7 @@ impl KeyPair {
 
     pub fn sign(&self, digest: &[u8; 32]) -> Signature {
         let signature = Signature(self.0.sign(digest).to_bytes());
+        #[cfg(feature = "std")]
         Claim::new(&self.public(), digest, &signature).remember();
         signature
     }
@@ -77,6 +79,12 @@ impl fmt::Debug for PublicKey {
 }
 
 impl PublicKey {
+    #[cfg(not(feature = "std"))]
+    pub fn verifies(&self, digest: &[u8; 32], signature: &Signature) -> bool {
+        self.checks_out(digest, signature)
+    }
+
+    #[cfg(feature = "std")]
     pub fn verifies(&self, digest: &[u8; 32], signature: &Signature) -> bool {
         let claim = Claim::new(self, digest, signature);
         if claim.is_known() {
@@ -125,7 +133,7 @@ pub struct PairKey(Secret);
 impl PairKey {
     pub fn flow_key(&self, flow: &FlowId) -> FlowKey {
         let key = derive("embermesh 1 flow key", &(self.0.0, *flow).to_bytes());
-        FlowKey(std::array::from_fn(|index| key[index]))
+        FlowKey(core::array::from_fn(|index| key[index]))
     }
 
     pub fn tag(&self, bytes: &[u8]) -> Tag {

@@ -3,7 +3,9 @@
 //! A signature for each revocation would fill a small store. One for a page of them fits, so any node can prove to a
 //! neighbour that has lost its disk which keys are revoked.
 
-use std::collections::BTreeMap;
+use alloc::collections::BTreeMap;
+use alloc::vec;
+use alloc::vec::Vec;
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Wire, wire_struct};
 
@@ -36,7 +38,7 @@ impl FromIterator<(NodeId, u16)> for Generations {
 impl Wire for Generations {
     fn encode(&self, out: &mut Vec<u8>) {
         let mut last = 0;
-        let step = |(node, up_to): (NodeId, u16)| (node.0 - std::mem::replace(&mut last, node.0), up_to);
+        let step = |(node, up_to): (NodeId, u16)| (node.0 - core::mem::replace(&mut last, node.0), up_to);
         self.iter().map(step).collect::<Vec<_>>().encode(out);
     }
 

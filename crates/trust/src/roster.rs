@@ -1,7 +1,8 @@
 //! The list of the fleet's certificates.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
 
