@@ -42,7 +42,7 @@ class Outgoing:
 
     def envelope(self) -> Json:
         envelope = {"to": self.to, "class": self.class_, "lifetime_s": self.lifetime_s, "receipt": self.receipt}
-        envelope |= {"age_s": self.age_s} if self.age_s else {}  # A node before 0.5.0 refuses the field.
+        envelope |= {"age_s": self.age_s} if self.age_s else {}
         return {**envelope, "key": self.key, "booking": self.booking or self.tries.get("booking")}
 
 

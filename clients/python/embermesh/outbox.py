@@ -248,8 +248,6 @@ class Outbox:
             answers = self._node.send_batch(messages)
         except Refused as refusal:
             answers = [refusal] * len(messages)
-        if age_s and all(isinstance(answer, Refused) and answer.cause == "bad_request" for answer in answers):
-            return self._send_aged(booked, 0)  # A node before 0.5.0 takes no age.
         return answers
 
 

@@ -27,7 +27,7 @@ pub struct Health {
     /// What its application has added.
     #[schema(value_type = BTreeMap<String, f32>)]
     pub gauges: Gauges,
-    /// Its next hop toward a post, or else toward a carrier. Null if it has neither, or runs a release before 0.5.0.
+    /// Its next hop toward a post, or else toward a carrier. Null if it has neither.
     pub via: Option<NodeId>,
     /// The share of the time since its start for which it has been awake. Null if it has not slept.
     pub awake_percent: Option<u8>,

@@ -50,8 +50,8 @@ impl Origin {
     }
 }
 
-/// Older clients, and a node that has gone back to an older release, read this. So it has the form in which 0.2.0 named a
-/// recent message, and which 0.3.0 passes over: class, source, start, mark, and two dates, here in an order that none has.
+/// Applications have stored this. It has the form in which 0.2.0 named a recent message: class, source, start, mark, and two
+/// dates, here in an order that no such name has.
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (_, word) = Self::LOGS.iter().find(|(kind, _)| *kind == self.log).ok_or(fmt::Error)?;

@@ -249,7 +249,7 @@ pub struct StrangerStatus {
     pub kind: StrangerKind,
     /// Unknown for another fleet.
     pub node: Option<NodeId>,
-    /// The version of the wire, for `other_version`. Release 0.2.0 speaks version 1.
+    /// The version of the wire, for `other_version`. It is absent if only the neighbour's release is too old.
     pub version: Option<u8>,
     pub address: String,
     pub heard_s_ago: f64,
@@ -284,7 +284,7 @@ pub struct Counters {
     /// What those were packed to, with each of their patterns counted once.
     #[serde(default)]
     pub bytes_after_packing: u64,
-    /// Their pieces that relays can read, because this node lacks the destination's key or has yet to hear that it is upgraded.
+    /// Their pieces that relays can read, because this node lacks the destination's key.
     #[serde(default)]
     pub pieces_not_encrypted: u64,
     pub pieces_sent: u64,

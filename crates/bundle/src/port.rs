@@ -4,15 +4,13 @@ use core::num::NonZeroU8;
 
 use crate::Class;
 
-/// Names a built-in service. Each service declares its number here, and keeps it for ever. Tests use 200 and above.
+/// Names a built-in service. Each service declares its number here, and keeps it for ever. Port 3 is retired. Tests use 200 and above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Port(NonZeroU8);
 
 impl Port {
     /// Posts share their picture of the fleet.
     pub const PICTURE: Self = Self::new(2).unwrap();
-    /// The parts of groups' files get past relays of release 0.4.0.
-    pub const OBJECTS: Self = Self::new(3).unwrap();
 
     /// There is no port 0.
     pub const fn new(number: u8) -> Option<Self> {
@@ -26,8 +24,7 @@ impl Port {
         self.0.get()
     }
 
-    /// A task's order and receipts belong to the application, and control messages to the node itself. Relays of
-    /// release 0.4.0 hold back all readings for a destination while it refuses some, so a port has none of those either.
+    /// A task's order and receipts belong to the application, as readings do, and control messages to the node itself.
     pub fn carries(class: Class) -> bool {
         matches!(class, Class::Alert | Class::Bulk)
     }

@@ -5,8 +5,6 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use embermesh_bundle::NodeId;
-use embermesh_client::json::Published;
-use embermesh_client::{Client, Error};
 use embermesh_trust::{DecreeFile, Ruling};
 
 use crate::target::Target;
@@ -24,7 +22,7 @@ pub fn run(Args { decrees: paths, target }: Args) -> anyhow::Result<ExitCode> {
     let files: Vec<DecreeFile> = paths.iter().map(|path| DecreeFile::load(path)).collect::<Result<_, _>>()?;
     target.run(async |client| {
         for (path, file) in paths.iter().zip(&files) {
-            let published = publish(&client, file).await.with_context(|| path.display().to_string())?;
+            let published = client.publish(file).await.with_context(|| path.display().to_string())?;
             target.print(&published, || match &file.decree.ruling {
                 Ruling::Revoke { node, up_to_generation } => {
                     let later = if published.has_later_keys { "; it has later ones, and is not shut out" } else { "" };
@@ -40,18 +38,4 @@ pub fn run(Args { decrees: paths, target }: Args) -> anyhow::Result<ExitCode> {
         }
         Ok(())
     })
-}
-
-/// Shutting out a captor must not wait for an upgrade, so a node that refuses the list still gets the decree.
-async fn publish(client: &Client, file: &DecreeFile) -> Result<Published, Error> {
-    match client.publish(file).await {
-        Err(Error::Rejected(problem)) if problem.message.contains("unknown field `list_base64`") => {
-            let published = client.publish(&DecreeFile { decree: file.decree.clone(), list: Vec::new() }).await?;
-            eprintln!(
-                "This node is too old for the list of earlier revocations. Publish the file at an upgraded one too."
-            );
-            Ok(published)
-        }
-        other => other,
-    }
 }

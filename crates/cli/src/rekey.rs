@@ -54,7 +54,7 @@ pub fn rotate(args: Args) -> Result<ExitCode> {
 fn rotate_joint_key(mut fleet: Fleet) -> Result<ExitCode> {
     let NewJointKey { posts, announcement, revocation, record } = fleet.rotate_joint_key()?;
     println!("the posts have a new key for any_post");
-    println!("  1. Copy each post its new credentials, and restart it. They need release 0.5.0 or later.");
+    println!("  1. Copy each post its new credentials, and restart it.");
     posts.into_iter().for_each(|post| println!("       {}", fleet.folder_of(post).join("credentials").display()));
     println!("  2. Once every post has them, at any node: embermesh publish {}", announcement.display());
     revocation.iter().for_each(|path| println!("  3. To end the old key: embermesh publish {}", path.display()));

@@ -1,46 +1,24 @@
-//! A service on real sockets and disks, with release 0.4.0 as its relay and at first as its destination.
-//!
-//! `EMBERMESH_RELEASED` names that release's binary. Without it this build stands in. The daemons here take over the
-//! signals of their process, so this is a test program of its own.
+//! A service on real sockets and disks. The daemons here take over the signals of their process, so this is a test program
+//! of its own.
 
 #[allow(dead_code)]
 #[path = "node/rig.rs"]
 mod rig;
 
-use std::process::Command;
-
 use embermesh_api::{Entry, PortSubmission, Read, Refusal};
+use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, NodeId, Port};
 use embermesh_client::Client;
 use embermesh_daemon::settings::SettingsFile;
 use embermesh_daemon::{Daemon, PortError, PortHandle};
 use tokio::time::timeout;
 
-use rig::{BINARY, PATIENCE, Rig, Running, eventually, reading};
+use rig::{PATIENCE, Rig, eventually, reading};
 
 const PORT: Port = Port::new(200).unwrap();
 
 fn write_settings(rig: &Rig, node: u32, peers: &[u32]) {
     std::fs::write(rig.path(node, "node.toml"), rig.radio(node, 10_000_000, peers)).unwrap();
-}
-
-fn released() -> Command {
-    Command::new(std::env::var_os("EMBERMESH_RELEASED").unwrap_or(BINARY.into()))
-}
-
-fn enrol_released() -> Rig {
-    let rig = Rig::empty();
-    let run = |args: &[&str]| assert!(released().args(args).current_dir(rig.root()).output().unwrap().status.success());
-    run(&["init", "."]);
-    std::fs::write(rig.root().join("list.csv"), "node,role\n1,post\n2,sensor\n3,sensor\n").unwrap();
-    run(&["enrol", ".", "--list", "list.csv"]);
-    rig
-}
-
-async fn start_released(rig: &Rig, node: u32) -> Running {
-    let mut command = released();
-    command.args(["node", "--settings"]).arg(rig.path(node, "node.toml")).env("EMBERMESH_LOG", "error");
-    rig.start_with(node, &mut command).await
 }
 
 fn start_here(rig: &Rig, node: u32) -> PortHandle {
@@ -50,10 +28,12 @@ fn start_here(rig: &Rig, node: u32) -> PortHandle {
     port
 }
 
-async fn upgrade_under_a_service() {
-    let rig = enrol_released();
-    [(1, &[2][..]), (2, &[1, 3]), (3, &[2])].into_iter().for_each(|(node, peers)| write_settings(&rig, node, peers));
-    let (post, _relay, sender) = (start_released(&rig, 1).await, start_released(&rig, 2).await, start_here(&rig, 3));
+async fn start_the_service_late() {
+    let rig = Rig::new(&[Post, Sensor, Sensor]);
+    let post = rig.start(1, &rig.radio(1, 10_000_000, &[2])).await;
+    let _relay = rig.start(2, &rig.radio(2, 10_000_000, &[1, 3])).await;
+    write_settings(&rig, 3, &[2]);
+    let sender = start_here(&rig, 3);
     let bodies = [vec![1; 40], vec![2; 3000], vec![3; 60_000]];
     let message =
         |class, body| PortSubmission { to: NodeId(1), class, lifetime: 10 * PATIENCE, is_mirrored: true, body };
@@ -80,6 +60,6 @@ async fn upgrade_under_a_service() {
 }
 
 #[tokio::test]
-async fn a_services_messages_cross_an_old_relay_and_wait_for_their_destination_to_be_upgraded() {
-    tokio::task::LocalSet::new().run_until(upgrade_under_a_service()).await;
+async fn a_services_messages_cross_a_relay_and_wait_for_their_destination_to_start_the_service() {
+    tokio::task::LocalSet::new().run_until(start_the_service_late()).await;
 }

@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Seq, Wire};
 use embermesh_pack::Packed;
 use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey, Signature};
 use embermesh_wire::Coding;
@@ -43,22 +43,12 @@ impl Keyring {
     /// Whether the flow's pieces may be packed and encrypted. Crews read the alerts that they carry, and relays obey
     /// some control messages.
     pub fn may_code(&self, flow: &FlowId) -> bool {
-        matches!(flow.class, Class::Reading | Class::Bulk | Class::Task) && self.destination_decodes(flow)
+        matches!(flow.class, Class::Reading | Class::Bulk | Class::Task)
     }
 
-    fn destination_decodes(&self, flow: &FlowId) -> bool {
-        !self.may_meet_old_releases() || flow.is_for_any_post() || self.upgraded.contains(&flow.destination)
-    }
-
-    pub fn may_meet_old_releases(&self) -> bool {
+    /// Whether release 0.4.0 or an earlier one founded the fleet, so that its nodes may hold what that release wrote.
+    pub(crate) fn may_meet_old_releases(&self) -> bool {
         self.credentials.admit_old_releases()
-    }
-
-    /// Notes whether `node` reads packed and encrypted pieces, and returns whether that is news.
-    pub fn note_release(&mut self, node: NodeId, is_upgraded: bool) -> bool {
-        self.may_meet_old_releases()
-            && node != NodeId::ANY_POST
-            && if is_upgraded { self.upgraded.insert(node) } else { self.upgraded.remove(&node) }
     }
 
     /// Seals a body, encrypted if its flow may be and its destination's key is known. Its bytes go in `buffer`, which is empty.
@@ -70,7 +60,7 @@ impl Keyring {
         body: Body,
         buffer: &'a mut Vec<u8>,
     ) -> Piece<'a> {
-        let encrypts = if let Body::Private(_) = body { self.destination_decodes(flow) } else { self.may_code(flow) };
+        let encrypts = matches!(body, Body::Private(_)) || self.may_code(flow);
         let key = encrypts.then(|| self.key_for(flow, &head.seal)).flatten();
         let (is_packed, pattern, bytes) = match body {
             Body::Plain(bytes) | Body::Private(bytes) => (false, None, bytes),
@@ -104,13 +94,10 @@ impl Keyring {
         Piece { sealed: buffer, ..piece }
     }
 
-    /// The same piece, sealed with the newest keys and in a form that its destination reads. Its bytes go in `buffer`,
+    /// The same piece, sealed with the newest keys. Its bytes go in `buffer`,
     /// which is empty. One that this node cannot decrypt, or cannot encrypt again, stays as it is.
     pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
-        // A stub's body is a whole group's key, and an old release has no use for it.
-        let must_stay =
-            if self.destination_decodes(flow) { !self.knows(flow.destination) } else { piece.head.object().is_some() };
-        if self.awaits_key(flow) || (piece.coding.is_encrypted && must_stay) {
+        if self.awaits_key(flow) || (piece.coding.is_encrypted && !self.knows(flow.destination)) {
             return piece;
         }
         self.find_key(flow, &mut piece);

@@ -86,8 +86,6 @@ pub struct Keyring {
     /// The numbers of announced devices that this node's list of devices lacks.
     later_devices: Ranges,
     revoked: BTreeMap<NodeId, u16>,
-    /// In a fleet that admits old releases, the nodes that are known to run none of them.
-    upgraded: BTreeSet<NodeId>,
     location: Option<Location>,
     scratch: Vec<u8>,
 }
@@ -107,7 +105,6 @@ impl Keyring {
             introduced: BTreeMap::new(),
             sought: BTreeSet::new(),
             revoked: BTreeMap::new(),
-            upgraded: BTreeSet::new(),
             location: None,
             scratch: Vec::new(),
         }
@@ -518,7 +515,7 @@ impl Keyring {
         blake3::hash(&self.scratch)
     }
 
-    /// A MAC or a signature is made over the long form, so that every release can check it.
+    /// A MAC or a signature is made over the long form, as those of all stored pieces were.
     fn describe_with(&mut self, flow: &FlowId, piece: &Piece, body: &[u8]) {
         self.scratch.clear();
         (PIECE_DOMAIN, (*flow, piece.seq)).encode(&mut self.scratch);

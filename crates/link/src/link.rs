@@ -298,6 +298,12 @@ impl Link {
         self.gather_events();
     }
 
+    /// Ends a meeting, and lists the peer among the strangers until it restarts. No release that is so old has modems.
+    pub fn refuse_as_too_old(&mut self, peer: NodeId) {
+        self.ip.refuse_as_too_old(peer);
+        self.gather_events();
+    }
+
     /// Ends any meeting with a revoked node, and refuses its certificates up to this generation from now on.
     pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
         self.ip.ban(node, up_to_generation);

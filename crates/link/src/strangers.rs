@@ -23,6 +23,10 @@ pub enum Oddity {
         node: NodeId,
         version: u8,
     },
+    /// It speaks this wire, but runs release 0.4.0 or an earlier one.
+    TooOld {
+        node: NodeId,
+    },
     /// Two starts of one node are calling at once.
     Clone {
         node: NodeId,
@@ -44,6 +48,7 @@ impl fmt::Display for Oddity {
                 let older = if version < VERSION { "that node" } else { "this node" };
                 write!(f, "node {node} speaks wire version {version}, not {VERSION}: upgrade {older}")
             }
+            Self::TooOld { node } => write!(f, "node {node} runs release 0.4.0 or an older one: upgrade that node"),
             Self::Clone { node } => write!(f, "two machines are running as node {node}: stop one"),
             Self::Unanswering { node } => {
                 write!(f, "node {node} is heard and does not answer: check addresses, routes, firewalls and signal")

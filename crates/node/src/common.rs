@@ -14,7 +14,6 @@ use embermesh_link::{Lane, RadioSpec};
 use embermesh_routing::{Router, Scheme};
 use embermesh_store::Commit;
 use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
-use embermesh_wire::piece::DateForm;
 use embermesh_wire::{Query, Record, Traits};
 
 use crate::config::{Config, Tuning};
@@ -25,7 +24,6 @@ use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::meters::Meters;
 use crate::neighbour::{Neighbour, lane_of};
 use crate::passing_order::PassingOrder;
-use crate::releases::Releases;
 use crate::room::Room;
 use crate::survey::{Change, Surveyor, flows_a_slice};
 use crate::talk::Talk;
@@ -74,7 +72,6 @@ pub struct Common {
     pub clock: Clock,
     calendar_slot: NoteSlot,
     pub keyring: Keyring,
-    pub releases: Releases,
     pub vault: Vault,
     pub router: Router,
     pub scheme: Box<dyn Scheme>,
@@ -110,7 +107,6 @@ impl Common {
             memory_bytes: config.memory_bytes,
             calendar_slot: NoteSlot::default(),
             keyring: Keyring::new(config.credentials).standing_at(config.location),
-            releases: Releases::default(),
             vault,
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, clock.now()),
@@ -161,11 +157,6 @@ impl Common {
     /// Queues a record for a neighbour, if it is still met.
     pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
         self.io().mesh.tell(peer, lane, record);
-    }
-
-    /// Takes a node's own word on whether it reads packed and encrypted pieces.
-    pub fn hear_release(&mut self, node: NodeId, is_upgraded: bool) {
-        self.releases.hear(node, is_upgraded, &mut self.keyring, &mut self.vault);
     }
 
     pub fn recover_calendar(&mut self, slot: NoteSlot) {
@@ -256,7 +247,7 @@ impl Common {
 
     pub fn traits(&self) -> Traits {
         let (timekeeping, saves_power) = (self.clock.timekeeping(), self.saves_power);
-        Traits { date_form: DateForm::Short, timekeeping, marks_paid_routes: true, saves_power, ..Traits::default() }
+        Traits { timekeeping, marks_paid_routes: true, saves_power, ..Traits::default() }
     }
 }
 

@@ -35,6 +35,8 @@ pub enum LinkCall {
     Check(NodeId, Duration),
     Abandon(NodeId),
     Close(NodeId),
+    /// Its hello is that of release 0.4.0 or an earlier one.
+    RefuseAsTooOld(NodeId),
     Ban(NodeId, u16),
     /// The sleepers on the way to this node are to stay awake.
     SummonRoute(NodeId),

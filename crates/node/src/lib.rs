@@ -39,7 +39,6 @@ mod objects;
 mod outbox;
 mod passing_order;
 mod relay;
-mod releases;
 mod room;
 mod survey;
 mod talk;

@@ -37,6 +37,7 @@ pub fn stranger_status(stranger: &Stranger, now: Instant) -> StrangerStatus {
     let (kind, node, version) = match stranger.oddity {
         Oddity::OtherFleet => (StrangerKind::OtherFleet, None, None),
         Oddity::OtherVersion { node, version } => (StrangerKind::OtherVersion, Some(node), Some(version)),
+        Oddity::TooOld { node } => (StrangerKind::OtherVersion, Some(node), None),
         Oddity::Clone { node } => (StrangerKind::Clone, Some(node), None),
         Oddity::Unanswering { node } => (StrangerKind::Unanswering, Some(node), None),
     };

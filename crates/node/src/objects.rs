@@ -5,7 +5,6 @@
 
 mod charters;
 mod demands;
-mod detours;
 mod on_disk;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +21,6 @@ pub use self::charters::CharterNote;
 use self::charters::{Bond, Charters};
 pub use self::demands::DemandNote;
 use self::demands::Demands;
-use self::detours::Detours;
 pub use self::on_disk::ObjectsOnDisk;
 use crate::common::Common;
 use crate::flow::Flow;
@@ -52,7 +50,6 @@ pub fn is_whole(index: &ObjectIndex, content: Content) -> bool {
 pub struct Objects {
     charters: Charters,
     spreader: Spreader,
-    pub detours: Detours,
     pub demands: Demands,
     tenures: BTreeMap<Content, Tenure>,
     /// The spare ones of which only some parts fit.
@@ -72,7 +69,6 @@ impl Objects {
         Self {
             charters: Charters::default(),
             spreader: Spreader::new(me, seed),
-            detours: Detours::default(),
             demands: Demands::default(),
             tenures: BTreeMap::new(),
             ferried: BTreeSet::new(),
@@ -98,12 +94,10 @@ impl Objects {
         self.spreader.sample(air, now);
     }
 
-    /// A neighbour has said hello, or its link has changed. One of release 0.4.0 is left out, and one that files may not reach.
+    /// A neighbour has said hello, or its link has changed. One that files may not reach is left out.
     pub fn meet(&mut self, peer: NodeId, common: &mut Common) {
         let Some((neighbour, air)) = common.neighbours.get(&peer).zip(common.talk.air_to(peer)) else { return };
-        if neighbour.last_hello.as_ref().is_some_and(|hello| hello.traits.is_after_0_4())
-            && neighbour.bar().admits(Class::Bulk)
-        {
+        if neighbour.last_hello.as_ref().is_some() && neighbour.bar().admits(Class::Bulk) {
             let contact = Contact { air, is_poor: neighbour.is_poor, is_metered: neighbour.is_metered };
             if !self.spreader.is_met(peer) {
                 self.charters.greet(peer, common);
@@ -155,7 +149,7 @@ impl Objects {
     }
 
     pub fn deadline(&self, common: &Common) -> Option<Instant> {
-        self.review_at(common).into_iter().chain(self.spreader.deadline()).chain(self.detours.due_at).min()
+        self.review_at(common).into_iter().chain(self.spreader.deadline()).min()
     }
 
     fn review_at(&self, common: &Common) -> Option<Instant> {
@@ -209,9 +203,6 @@ impl<'a> Curator<'a> {
             self.review_tenures();
             self.premises.common.vault.objects.has_news = false;
             self.objects.is_review_due = self.objects.charters.awaits_a_sync();
-            if self.premises.common.keyring.may_meet_old_releases() {
-                now.bring_forward(&mut self.objects.detours.due_at);
-            }
             self.objects.rests_until = now + REVIEWS_APART;
         }
         let (spreader, store) = self.split();

@@ -3,7 +3,7 @@
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Reader, Wire, wire_enum};
 use embermesh_clock::Stamp;
 use embermesh_wire::Coding;
-use embermesh_wire::piece::{DateForm, Head, Piece};
+use embermesh_wire::piece::{Head, Piece};
 
 use crate::shelf::Name;
 
@@ -52,7 +52,7 @@ impl<'a> StoredPiece<'a> {
             None => (CODED_PIECE_TAG, self.shared_part()).encode(out),
         }
         ((self.stamp, self.origin), (self.piece.seq, self.piece.travel)).encode(out);
-        self.piece.head.encode_with(DateForm::Short, out);
+        self.piece.head.encode_short(out);
         out.extend((!coding.is_plain()).then(|| coding.flags()));
         self.piece.encode_rest(out);
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, PIECE_BYTES, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq, Wire};
 use embermesh_clock::Dater;
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Reserve, Store};
 use embermesh_wire::object::Content;
@@ -281,12 +281,6 @@ impl Vault {
     /// The name and the length of the shared part that a piece's record leaves out.
     pub fn shelved_part(&self, record: RecordId) -> Option<(Name, usize)> {
         self.shelf.name_in(record).map(|name| (name, self.shelf.bytes_for(record)))
-    }
-
-    /// About how many more bytes a piece has in the long form, which releases up to 0.4.0 are sent.
-    pub fn long_form_adds(&self, held: &Held) -> u64 {
-        let padding_bytes = if held.to_end > 1 { PIECE_BYTES.saturating_sub(held.bytes.into()) } else { 0 };
-        padding_bytes.max(self.shelf.bytes_for(held.record)) as u64
     }
 
     /// It must come before any piece is read or removed.

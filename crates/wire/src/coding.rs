@@ -1,7 +1,7 @@
 //! How a piece's body is packed and encrypted.
 //!
-//! Releases up to 0.4.0 know nothing of that, and are given the piece in its *long form*. There the coding is an odd
-//! extension, and the pattern is part of the body. They relay that as it is, and never deliver it.
+//! Seals are made over a piece's *long form*, in which the coding is an odd extension and the pattern is part of the body.
+//! Relays of 0.4.0 and earlier stored pieces in that form, so it is still read.
 
 use std::sync::Arc;
 

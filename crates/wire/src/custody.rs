@@ -131,7 +131,7 @@ pub struct RunHeader {
     /// No other node can be sending these, so the taker may pass them on without asking first.
     pub sole_copy: bool,
     pub fresh: bool,
-    /// Only a [`Record::PatientRun`](crate::Record::PatientRun) carries it, and releases up to 0.4.0 read none.
+    /// Only a [`Record::PatientRun`](crate::Record::PatientRun) carries it.
     pub patience: Patience,
     /// The taker's monotonic clock read at least this when the ages were written, which bounds their transit.
     pub takers_ms: u64,

@@ -4,8 +4,6 @@ use embermesh_bundle::{Bar, NodeId, wire_struct};
 use embermesh_clock::{RunName, TimeReport, Timekeeping};
 use embermesh_routing::Profile;
 
-use crate::piece::DateForm;
-
 /// Opens a meeting, and is repeated when something in it has changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
@@ -19,11 +17,9 @@ pub struct Hello {
 }
 wire_struct!(Hello { time, monotonic_ms, former_runs, card, decrees });
 
-/// One byte that ends a hello or a want list. Releases up to 0.4.0 send none and ignore it, and have the default.
+/// One byte that ends a hello or a want list. Its lowest bit is always set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traits {
-    /// The shortest that the sender reads.
-    pub date_form: DateForm,
     pub timekeeping: Timekeeping,
     /// The sender marks the routes that cross a metered link. Release 0.5.0 only raises their price.
     pub marks_paid_routes: bool,
@@ -34,30 +30,23 @@ pub struct Traits {
 }
 
 impl Traits {
-    /// Whether the sender reads all that release 0.5.0 added to the wire.
-    pub fn is_after_0_4(self) -> bool {
-        self.date_form == DateForm::Short
-    }
-
     pub fn to_byte(self) -> u8 {
-        u8::from(self.date_form == DateForm::Short)
-            | (self.timekeeping as u8) << 1
+        1 | (self.timekeeping as u8) << 1
             | u8::from(self.marks_paid_routes) << 4
             | u8::from(self.saves_power) << 5
             | (self.bar as u8) << 6
     }
 
-    /// From what follows the record. A later release may add more.
-    pub fn read(rest: &[u8]) -> Self {
-        let bits = rest.first().copied().unwrap_or(0);
-        let date_form = if bits & 1 != 0 { DateForm::Short } else { DateForm::Extension };
+    /// From what follows the record. A later release may add more, and those up to 0.4.0 send none.
+    pub fn read(rest: &[u8]) -> Option<Self> {
+        let bits = *rest.first()?;
         let timekeeping = match bits >> 1 & 3 {
             1 => Timekeeping::Battery,
             2 => Timekeeping::Lost,
             _ => Timekeeping::WhileOn,
         };
         let [marks_paid_routes, saves_power] = [4, 5].map(|bit| bits >> bit & 1 != 0);
-        Self { date_form, timekeeping, marks_paid_routes, saves_power, bar: Bar::from_bits(bits >> 6) }
+        Some(Self { timekeeping, marks_paid_routes, saves_power, bar: Bar::from_bits(bits >> 6) })
     }
 }
 

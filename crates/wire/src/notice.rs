@@ -29,8 +29,8 @@ pub struct Notice {
     pub pending: Option<Box<Pending>>,
     /// Left out by posts, whose certificates every node has.
     pub certificate: Option<Box<Certificate>>,
-    /// Optional signed fields. The first is for [`Notice::given_up`], the second is [`Tally::forgotten`], and the third is for
-    /// [`Notice::reads_codings`].
+    /// Optional signed fields. The first is for [`Notice::given_up`], the second is [`Tally::forgotten`], and the third says
+    /// that its signer reads coded pieces.
     /// Relays pass on those of a later release.
     pub extra: Vec<u8>,
     pub signature: Signature,
@@ -42,7 +42,7 @@ impl Notice {
         pending.map(|set| set.iter().len()).fold(self.tally.most_ranges(), usize::max)
     }
 
-    /// The optional fields. Only in a fleet that may have older releases need a node say that it `reads_codings`.
+    /// The optional fields. In a fleet that 0.4.0 founded, a source of 0.6.0 encrypts only for one that `reads_codings`.
     pub fn extra_for(flow: FlowId, tally: &Tally, given_up_below: Seq, reads_codings: bool) -> Vec<u8> {
         let gives_up = flow.class == Class::Task && tally.in_doubt.first().is_some_and(|first| first < given_up_below);
         let mut extra = match gives_up {
@@ -52,15 +52,6 @@ impl Notice {
         };
         extra.extend((reads_codings && extra.len() < MOST_EXTRA_BYTES).then_some(READS_CODINGS));
         extra
-    }
-
-    /// Whether its signer says that it reads packed and encrypted pieces. `None` if it had no room to.
-    pub fn reads_codings(&self) -> Option<bool> {
-        let fields = Reader::new(&self.extra).get::<((Seq, Ranges), u8)>();
-        fields
-            .ok()
-            .map(|(_, bits)| bits & READS_CODINGS != 0)
-            .or((self.extra.len() < MOST_EXTRA_BYTES).then_some(false))
     }
 
     /// The tasks in doubt that their device has skipped for good, as its application knows. Nobody need keep them.

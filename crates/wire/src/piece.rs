@@ -17,7 +17,7 @@ pub const SIGNATURE_BYTES: usize = 64;
 pub const NO_SHARE: u8 = u8::MAX;
 const DATED_BIT: u8 = 6;
 const EXTENDED_BIT: u8 = 7;
-/// The extension in which releases up to 0.4.0 pass a head's date on.
+/// The extension as which a head's date is sealed.
 const DATE_KIND: u16 = 8;
 /// The extension that names a port. It is odd, so that a release without ports does not give the message to its application.
 const PORT_KIND: u16 = 5;
@@ -27,8 +27,6 @@ const OBJECT_KIND: u16 = 7;
 const GROUP_KIND: u16 = 14;
 /// The extension that names a task's errand. A device runs only one of the tasks that an issuer sends on one errand.
 const ERRAND_KIND: u16 = 22;
-/// The extension that keeps a control message from being obeyed. It is odd, and no release may ever understand it.
-const FOR_RELAYS_KIND: u16 = 27;
 const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
@@ -106,6 +104,7 @@ impl Retried {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extension {
     /// A destination may ignore an even kind that it does not know, and must not take a message with an odd one.
+    /// Kind 27 is retired, and must never be understood.
     pub kind: u16,
     pub value: Vec<u8>,
 }
@@ -114,10 +113,6 @@ wire_struct!(Extension { kind, value });
 impl Extension {
     pub fn naming(port: Port) -> Self {
         Self { kind: PORT_KIND, value: vec![port.number()] }
-    }
-
-    pub fn for_relays() -> Self {
-        Self { kind: FOR_RELAYS_KIND, value: Vec::new() }
     }
 
     pub fn naming_object(content: Content) -> Self {
@@ -151,17 +146,21 @@ pub enum SealKind {
 }
 
 /// How a head's date is written. Either is read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum DateForm {
-    /// As its first extension, in seven bytes. Every release reads this, and seals are made over it.
-    #[default]
+#[derive(Clone, Copy, PartialEq)]
+enum DateForm {
+    /// As its first extension, in seven bytes. Seals are made over this.
     Extension,
     /// In four bytes, or in a run as a step from the last.
     Short,
 }
 
 impl Head {
-    pub fn encode_with(&self, form: DateForm, out: &mut Vec<u8>) {
+    /// As it is stored and sent.
+    pub fn encode_short(&self, out: &mut Vec<u8>) {
+        self.encode_with(DateForm::Short, out);
+    }
+
+    fn encode_with(&self, form: DateForm, out: &mut Vec<u8>) {
         let date = self.accepted_s.map(u32::to_be_bytes);
         let (short_date, long_date) = if form == DateForm::Short { (date, None) } else { (None, date) };
         let extensions = usize::from(long_date.is_some()) + self.extensions.len();
@@ -399,7 +398,7 @@ mod tests {
         assert!(as_older_releases_see_it.is_understood());
         assert_eq!(dated.to_bytes(), as_older_releases_see_it.to_bytes());
         let mut short = Vec::new();
-        dated.encode_with(DateForm::Short, &mut short);
+        dated.encode_short(&mut short);
         assert_eq!(short, [0xc0, 9, 0, 5, 1, 2, 3, 4, 1, 4, 1, 1]);
         assert_eq!([dated.to_bytes(), short].map(|bytes| Head::from_bytes(&bytes).unwrap()), [dated.clone(), dated]);
     }

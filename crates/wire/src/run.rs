@@ -3,14 +3,14 @@
 use embermesh_bundle::{MAX_SEQ, Malformed, PIECE_BYTES, Reader, Seq, Wire};
 use embermesh_clock::Age;
 
-use crate::piece::{DateForm, Head, Piece, Travel};
+use crate::piece::{Head, Piece, Travel};
 use crate::{Coding, Pattern};
 
 const SKIPS: u8 = 1;
 const NEW_HEAD: u8 = 2;
 const NEW_TRAVEL: u8 = 4;
 const NEW_AGE: u8 = 8;
-/// The head is the last one with another date. This flag and those above it are only in [`DateForm::Short`].
+/// The head is the last one with another date.
 const NEW_DATE: u8 = 16;
 /// The head is the last one with another length, and both are of lone pieces.
 const NEW_LEN: u8 = 32;
@@ -77,7 +77,7 @@ pub(crate) struct FirstPiece {
 impl Wire for FirstPiece {
     fn encode(&self, out: &mut Vec<u8>) {
         (SKIPS | NEW_HEAD | NEW_CODING | NEW_TRAVEL | NEW_AGE, self.seq).encode(out);
-        self.head.encode_with(DateForm::Short, out);
+        self.head.encode_short(out);
         out.push(self.coding.0);
         self.coding.1.iter().for_each(|place| place.encode(out));
         (self.travel, self.least_age.cast_signed()).encode(out);
@@ -97,43 +97,31 @@ impl Wire for FirstPiece {
 #[derive(Default)]
 pub struct RunWriter {
     last: Previous,
-    form: DateForm,
     patterns: Vec<Pattern>,
     /// Where in the output the first piece starts.
     pieces_at: Option<usize>,
 }
 
 impl RunWriter {
-    pub fn new(form: DateForm) -> Self {
-        Self { form, ..Self::default() }
-    }
-
     /// `out` is the same for every piece of the run.
-    pub fn push(&mut self, mut piece: Piece, age: Age, out: &mut Vec<u8>) {
-        let is_long = self.form != DateForm::Short && !piece.coding.is_plain();
+    pub fn push(&mut self, piece: Piece, age: Age, out: &mut Vec<u8>) {
         self.pieces_at.get_or_insert(out.len());
-        let coding = if is_long {
-            piece.head = piece.long_head();
-            Default::default()
-        } else {
-            (piece.coding.flags(), piece.coding.pattern.as_ref().map(|pattern| self.place_of(pattern, out)))
-        };
-        let (Self { last, form, .. }, flags_at) = (self, out.len());
+        let coding = (piece.coding.flags(), piece.coding.pattern.as_ref().map(|pattern| self.place_of(pattern, out)));
+        let (last, flags_at) = (&mut self.last, out.len());
         out.push(0);
         if piece.seq != last.next_seq {
             out[flags_at] |= SKIPS;
             (piece.seq - last.next_seq).encode(out);
         }
         let last_date = last.head.as_mut().and_then(|head| head.accepted_s.as_mut());
-        let dates = last_date.zip(piece.head.accepted_s).filter(|_| *form == DateForm::Short);
+        let dates = last_date.zip(piece.head.accepted_s);
         let step_s =
             dates.map_or(0, |(last_s, date_s)| i64::from(date_s) - i64::from(std::mem::replace(last_s, date_s)));
-        let lone =
-            last.head.as_mut().filter(|head| *form == DateForm::Short && head.first.or(piece.head.first).is_none());
+        let lone = last.head.as_mut().filter(|head| head.first.or(piece.head.first).is_none());
         let has_new_len = lone.is_some_and(|head| std::mem::replace(&mut head.len, piece.head.len) != piece.head.len);
         if last.head.as_ref() != Some(&piece.head) {
             out[flags_at] |= NEW_HEAD;
-            piece.head.encode_with(*form, out);
+            piece.head.encode_short(out);
         } else {
             if step_s != 0 {
                 out[flags_at] |= NEW_DATE;
@@ -158,12 +146,7 @@ impl RunWriter {
             out[flags_at] |= NEW_AGE;
             age.least.wrapping_sub(last.least_age).cast_signed().encode(out);
         }
-        if is_long {
-            piece.coding.encode_long_prefix(out);
-            out.extend_from_slice(piece.sealed);
-        } else {
-            piece.encode_rest(out);
-        }
+        piece.encode_rest(out);
         *last = Previous { next_seq: piece.seq + 1, head: Some(piece.head), coding, travel, least_age: age.least };
     }
 

@@ -3,7 +3,7 @@ use embermesh_clock::Age;
 use proptest::prelude::*;
 
 use super::*;
-use crate::piece::{DateForm, Head, Piece, SealKind, TAG_BYTES, Travel};
+use crate::piece::{Head, Piece, SealKind, TAG_BYTES, Travel};
 
 fn date() -> impl Strategy<Value = Option<u32>> {
     prop::option::of(prop_oneof![1_800_000_000..1_800_000_003u32, any::<u32>()])
@@ -34,7 +34,6 @@ proptest! {
     #[test]
     fn a_run_gives_back_its_pieces_and_their_ages(
         drawn in prop::collection::vec((0..3u64, prop_oneof![Just(40), 0..=2048usize], any::<u8>(), any::<u64>(), any::<u32>(), date()), 0..12),
-        form in prop::sample::select(vec![DateForm::Extension, DateForm::Short]),
     ) {
         let bytes = [9; 2048 + TAG_BYTES];
         let (mut seq, mut pieces) = (0, Vec::new());
@@ -44,7 +43,7 @@ proptest! {
             let piece = Piece { seq, head, travel: Travel { hops, ..Travel::default() }, coding: Default::default(), sealed: &bytes[..len + TAG_BYTES] };
             pieces.push((piece, Age::with_slack(least >> 1, slack)));
         }
-        let (mut writer, mut out) = (RunWriter::new(form), Vec::new());
+        let (mut writer, mut out) = (RunWriter::default(), Vec::new());
         pieces.iter().for_each(|(piece, age)| writer.push(piece.clone(), *age, &mut out));
         let mut reader = RunReader::new(Reader::new(&out));
         prop_assert_eq!(std::iter::from_fn(|| reader.next_piece().unwrap()).collect::<Vec<_>>(), pieces);

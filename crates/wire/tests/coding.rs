@@ -1,7 +1,7 @@
 use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Reader, Role, Wire};
 use embermesh_clock::Age;
 use embermesh_wire::parcel::{Contents, Parcel};
-use embermesh_wire::piece::{DateForm, Head, Piece, SealKind};
+use embermesh_wire::piece::{Head, Piece, SealKind};
 use embermesh_wire::{Coding, PatternsHeard, PatternsSent, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -27,15 +27,15 @@ fn piece(seq: u64, (flags, pattern, len, is_signed, is_part): Drawn) -> Piece<'s
     Piece { sealed: &[9; 4096][..len + head.seal_len()], ..Piece::without_bytes(seq, head, coding, len) }
 }
 
-fn run_of(pieces: &[Piece], form: DateForm) -> Vec<u8> {
-    let (mut writer, mut run) = (RunWriter::new(form), Vec::new());
+fn run_of(pieces: &[Piece]) -> Vec<u8> {
+    let (mut writer, mut run) = (RunWriter::default(), Vec::new());
     pieces.iter().for_each(|piece| writer.push(piece.clone(), Age::default(), &mut run));
     run
 }
 
 fn record_of(source: u32, is_parcel: bool, drawn: &[Drawn]) -> Vec<u8> {
     let flow = FlowId { destination: NodeId(1), source: NodeId(source), class: Class::Reading, epoch: Epoch::new(1) };
-    let run = run_of(&(0..).zip(drawn).map(|(seq, &drawn)| piece(seq, drawn)).collect::<Vec<_>>(), DateForm::Short);
+    let run = run_of(&(0..).zip(drawn).map(|(seq, &drawn)| piece(seq, drawn)).collect::<Vec<_>>());
     if is_parcel {
         let contents = Contents::Pieces { takers_ms: 0, transit_ms: 0, runs: vec![(flow, run); 2] };
         return Record::Parcel(Parcel::new(vec![NodeId(2), NodeId(1)], contents)).to_bytes();
@@ -71,9 +71,13 @@ proptest! {
     #[test]
     fn a_coded_piece_is_the_same_after_either_form(drawn in vec(drawn(), 1..8), is_long: bool) {
         let pieces: Vec<_> = (0..).zip(drawn).map(|(seq, drawn)| piece(seq, drawn)).collect();
-        let run = run_of(&pieces, if is_long { DateForm::Extension } else { DateForm::Short });
-        // Release 0.4.0 knows only the lowest four flags.
-        prop_assert!(!is_long || run[0] < 16);
+        let bodies = Vec::from_iter(pieces.iter().map(|piece| {
+            let mut body = Vec::new();
+            piece.coding.encode_long_prefix(&mut body);
+            [&body, piece.sealed].concat()
+        }));
+        let long = pieces.iter().zip(&bodies).map(|(piece, sealed)| Piece { head: piece.long_head(), coding: Coding::default(), sealed, ..*piece });
+        let run = if is_long { run_of(&Vec::from_iter(long)) } else { run_of(&pieces) };
         let mut reader = RunReader::new(Reader::new(&run));
         prop_assert_eq!(std::iter::from_fn(|| Some(reader.next_piece().unwrap()?.0)).collect::<Vec<_>>(), pieces);
     }

@@ -1,16 +1,13 @@
 //! Revoking, rotating and late enrolment, as an operator does them.
 
 use std::fs::{self, File, Permissions};
-use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::UnixListener;
-use std::sync::mpsc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use embermesh_api::Refusal;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{NodeId, Wire};
-use embermesh_trust::{Credentials, DecreeFile};
+use embermesh_trust::Credentials;
 
 use crate::rig::{Rig, Running, eventually, reading};
 use crate::shell::{fails, json, run};
@@ -44,36 +41,6 @@ fn a_restored_fleet_never_issues_a_joint_key_again() {
     assert!(run(rig.root(), "rotate . any_post").contains("announce-0-3"));
     fs::remove_dir_all(rig.root().join("decrees")).unwrap();
     assert!(run(rig.root(), "rotate . any_post").contains("announce-0-4"));
-}
-
-/// Answers publications as 0.4.0 does, and passes on those that it takes.
-fn serve_as_0_4_0(socket: &UnixListener, taken: &mpsc::Sender<serde_json::Value>) {
-    const UNKNOWN_FIELD: &str = r#"{"cause":"bad_request","retry":false,
-        "message":"unknown field `list_base64`, expected `decree_base64` at line 1 column 125"}"#;
-    for stream in socket.incoming() {
-        let mut stream = BufReader::new(stream.unwrap());
-        let head: Vec<_> = stream.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
-        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
-        let request: serde_json::Value = serde_json::from_reader(stream.by_ref().take(length)).unwrap();
-        let (status, body) = match request.get("list_base64") {
-            Some(_) => (400, UNKNOWN_FIELD),
-            None => taken.send(request).map(|()| (200, "{}")).unwrap(),
-        };
-        let length = body.len();
-        write!(stream.get_mut(), "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}")
-            .unwrap();
-    }
-}
-
-#[test]
-fn a_new_revocation_can_be_published_at_a_node_of_0_4_0() {
-    let rig = Rig::new(&[Post, Sensor]);
-    let (socket, (sender, taken)) = (UnixListener::bind(rig.path(1, "api.sock")).unwrap(), mpsc::channel());
-    std::thread::spawn(move || serve_as_0_4_0(&socket, &sender));
-    run(rig.root(), "revoke . 2");
-    run(&rig.path(1, ""), "publish ../../decrees/revoke-2-0");
-    let decree = DecreeFile::load(&rig.root().join("decrees/revoke-2-0")).unwrap().decree;
-    assert_eq!(taken.try_recv().unwrap()["decree_base64"], BASE64_STANDARD.encode(decree.to_bytes()));
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
     let rates = workload.radios.iter().map(|radio| radio.rate_bps as f64 * radio.duty_cycle);
     let most_bytes = (rates.fold(f64::INFINITY, f64::min) * FILE_S / 8.0) as u64;
     let Some((post, others)) = workload.nodes.split_first() else { return case };
-    // A member that may run an old release gets a copy of its own.
+    // Seeds of a fleet that an old release founded have smaller files.
     let copies = if case.options.admits_old_releases { others.len() as u64 } else { 1 };
     let mut extra_s = 0.0;
     for _ in 0..dice.random_range(1..=2) {

@@ -50,7 +50,7 @@ pub struct Options {
     pub memory_bytes: u64,
     /// The checker demands these reports, so only a scripted test can do without.
     pub expiry_reports: bool,
-    /// Whether the fleet is one that release 0.4.0 founded, in which nodes must learn that others are upgraded.
+    /// Whether the fleet is one that release 0.4.0 founded, which has no joint key at first.
     pub admits_old_releases: bool,
     /// A node that was enrolled after the others, who must wait for its announcement.
     pub newcomer: Option<NodeId>,

@@ -29,6 +29,12 @@ impl IpLink {
         if id == me.node && call.incarnation != me.incarnation {
             self.strangers.note(now, route.address, Oddity::Clone { node: id });
         }
+        if self.too_old.get(&id) == Some(&call.incarnation) {
+            return self.strangers.note(now, route.address, Oddity::TooOld { node: id });
+        }
+        if self.too_old.contains_key(&id) {
+            self.strangers.forget(Oddity::TooOld { node: id });
+        }
         if id == me.node || !self.admit(id, route) {
             return;
         }

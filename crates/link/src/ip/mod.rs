@@ -50,7 +50,7 @@ use crate::ip::radio::beacons::beacon_airtime;
 use crate::ip::radio::{Radio, Turn};
 use crate::session::Session;
 use crate::strangers::Strangers;
-use crate::wire::{CALL_BYTES, CallSeal, VERSION};
+use crate::wire::{CALL_BYTES, CallSeal, Incarnation, VERSION};
 use crate::{Dialect, Event, Heard, Lane, LinkReport, RadioReport, RadioSpec, Transmit};
 
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
@@ -90,6 +90,8 @@ pub struct IpLink {
     /// Until when a metered radio ranks ahead of the modems, for the peers that those have served too slowly.
     fallbacks: BTreeMap<NodeId, Instant>,
     pub strangers: Strangers,
+    /// The start in which each of these nodes has shown a release that is too old. An upgrade brings another.
+    too_old: BTreeMap<NodeId, Incarnation>,
     flapping: Flapping,
     pub events: VecDeque<Event>,
     scratch: Vec<u8>,
@@ -124,6 +126,7 @@ impl IpLink {
             met_on_modems: FxHashMap::default(),
             fallbacks: BTreeMap::new(),
             strangers: Strangers::default(),
+            too_old: BTreeMap::new(),
             flapping: Flapping::default(),
             events: VecDeque::new(),
             scratch: Vec::new(),
@@ -271,6 +274,14 @@ impl IpLink {
         // A better radio may be the one that the meeting has just had to leave.
         self.greet_on_best(peer, |path| radio.is_none_or(|radio| radio == path.route.radio));
         self.plan(peer);
+    }
+
+    pub fn refuse_as_too_old(&mut self, node: NodeId) {
+        if let Some(session) = self.peers.get(&node).and_then(|peer| peer.session.as_ref()) {
+            self.too_old.insert(node, session.incarnation);
+            self.end_meeting(node);
+            self.forget(node);
+        }
     }
 
     pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {

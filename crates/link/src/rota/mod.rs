@@ -233,7 +233,7 @@ impl Rota {
     /// Whether this node could sleep now if it had no errands.
     pub fn is_off_duty(&self, now: Instant) -> bool {
         let is_over = |sleeper: &Sleeper| sleeper.hours.sleeps_at(now) <= now && now < sleeper.next_waking;
-        // A neighbour that does not know this node's hours, as one of release 0.4.0 never will, would take it for dead.
+        // A neighbour that does not know this node's hours would take it for dead.
         self.sleeper.as_ref().is_some_and(is_over)
             && self.met.keys().all(|peer| self.fellows.get(peer).is_some_and(|fellow| fellow.knows_me))
     }

@@ -20,7 +20,7 @@ pub const MODEM_VERSION: u8 = 8;
 pub const HANDSHAKE_OFFER: u8 = VERSION << 2 | 1;
 pub const HANDSHAKE_ANSWER: u8 = VERSION << 2 | 2;
 const MARK: u8 = VERSION << 2 | 3;
-/// It is the same on both kinds of radio, and release 0.4.0 ignores it.
+/// It is the same on both kinds of radio.
 pub const CAST: u8 = 0x3f;
 /// The same holds for the [rota](crate::rota)'s datagram.
 pub const REVEILLE: u8 = 0x3e;

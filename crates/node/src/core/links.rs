@@ -110,7 +110,10 @@ impl Core {
                 return self.hear_abridged(from, lane, &record);
             }
             Record::Checkup(checkup) => return self.source().hear_checkup(*checkup),
-            Record::Hello(hello) => self.hear_hello(from, hello, Traits::read(input.rest())),
+            Record::Hello(hello) => match Traits::read(input.rest()) {
+                Some(traits) => self.hear_hello(from, hello, traits),
+                None => self.common.link_calls.push(LinkCall::RefuseAsTooOld(from)),
+            },
             Record::Decree(decree) => return self.registrar().hear_decree(from, *decree),
             Record::PagesOffered(offers) => self.registrar().hear_pages_offered(from, &offers),
             Record::PagesWanted(names) => self.registrar().hear_pages_wanted(from, &names),
@@ -141,7 +144,6 @@ impl Core {
         let digest = hello.decrees;
         // The store may have had no room for it when they met.
         self.common.learn_key_of_neighbour(from);
-        self.common.hear_release(from, traits.is_after_0_4());
         if self.relaying().hear_hello(from, hello, traits) {
             self.registrar().compare_decrees(from, digest);
         }
@@ -184,10 +186,10 @@ impl Core {
         }
     }
 
-    /// Rewrites the record that `out` has from `start` in shorthand, if the neighbour reads that.
+    /// Rewrites the record that `out` has from `start` in shorthand, once the neighbour has said hello.
     pub fn shorten(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>, start: usize) {
         if let Some(neighbour) = self.common.neighbours.get_mut(&peer)
-            && neighbour.last_hello.as_ref().is_some_and(|hello| hello.traits.is_after_0_4())
+            && neighbour.last_hello.as_ref().is_some()
         {
             neighbour.shorthand_sent[lane as usize].shorten(neighbour.role, out, start);
         }

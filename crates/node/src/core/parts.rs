@@ -117,19 +117,6 @@ impl Ends for Parts {
         self.source(common).resume_cancellation(id, spans, stamp);
     }
 
-    fn recall(&mut self, common: &mut Common, id: FlowId, pieces: &Ranges, until: Instant) {
-        let lasts = until - common.now();
-        _ = self.source(common).recall(id, pieces, lasts);
-    }
-
-    fn unfold_stubs(&mut self, common: &mut Common, id: FlowId) {
-        self.source(common).unfold_stubs(id);
-    }
-
-    fn ask_for_release(&mut self, common: &mut Common, id: FlowId) {
-        self.source(common).ask_for_release(id);
-    }
-
     fn review_exposure(&mut self, common: &mut Common, id: FlowId) {
         self.source(common).review_exposure(id);
     }

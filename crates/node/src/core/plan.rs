@@ -26,8 +26,7 @@ impl Core {
         if self.common.flows.get(&id).is_none_or(|flow| flow.destination.unchecked().is_empty()) {
             self.warden().review_quarantine(id);
         }
-        let retry_at =
-            [self.destination().admit_messages(id), self.obey_controls(id), super::objects::receive(self, id)];
+        let retry_at = [self.destination().admit_messages(id), self.obey_controls(id)];
         let pause = self.relaying().taker().notice_pause(id);
         let notice_at = match self.destination().poll_notice(id, pause) {
             Some(Announcement::Now { settled, doubted, next_page_at }) => {

@@ -433,9 +433,6 @@ impl Core {
             AnyNote::TurnedAway(TurnedAwayNote(sources)) => {
                 self.parts.decrees.quarantine.recover_turned_away(sources, slot, &mut self.common.vault)
             }
-            AnyNote::Upgraded(note) => {
-                self.common.releases.recover(note, slot, &mut self.common.keyring, &mut self.common.vault)
-            }
             AnyNote::Meter(note) => self.common.meters.recover(note, slot, &mut self.common.vault),
             AnyNote::Demand(note) => self.objects.demands.recover(note, slot, &mut self.common.vault),
             AnyNote::Charter(note) => self.objects.recover(note, slot, &mut self.common),

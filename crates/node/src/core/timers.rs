@@ -76,7 +76,7 @@ impl Timer {
                 core.common.router.handle_timeout(now, |destination| wanted.contains(&destination));
             }
             Self::Relay => core.relaying().handle_timeout(),
-            Self::Objects => super::objects::handle_timeout(core),
+            Self::Objects => core.curator().handle_timeout(),
             Self::Notices => core.relay.save_notices(&mut core.common, &core.parts),
             Self::Outbox => core.source().handle_timeout(),
             Self::Inbox => core.destination().handle_timeout(),

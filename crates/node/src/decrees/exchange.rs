@@ -119,10 +119,6 @@ impl Registrar<'_> {
     }
 
     pub(super) fn note_neighbour_has(&mut self, peer: NodeId, key: u64) {
-        // Release 0.3.0 knows no sums. It sends all of its decrees, and expects the same.
-        if self.common.neighbours.get_mut(&peer).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums)) {
-            self.queue_keys(peer, ALL_KEYS);
-        }
         if let Some(neighbour) = self.common.neighbours.get_mut(&peer) {
             neighbour.decrees.keys.remove(key..key + 1);
             neighbour.decrees.unconfirmed_at = Some(self.common.clock.now());

@@ -64,12 +64,6 @@ impl Destination<'_> {
         }
     }
 
-    /// The whole messages of one flow, for a service that is part of the node itself.
-    pub fn read_on_port(&mut self, port: Port, id: FlowId) -> Vec<PortMessage> {
-        self.ports.listeners.entry(port).or_default();
-        read_messages(&mut self.clerk, self.desk, &[id], usize::MAX)
-    }
-
     pub fn acknowledge_on_port(&mut self, port: Port, messages: &[MessageId]) -> Result<(), NoRoom> {
         let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
         for id in messages.iter().filter(|id| self.ports.flows.get(&id.flow) == Some(&port)) {

@@ -19,7 +19,6 @@ use crate::meters::MeterNote;
 use crate::objects::{CharterNote, DemandNote};
 use crate::outbox::OutboxNote;
 use crate::relay::{CarriedNote, KeepingNote};
-use crate::releases::UpgradedNote;
 
 note_kinds! {
     pub enum AnyNote {
@@ -43,7 +42,6 @@ note_kinds! {
         RevocationPage(RevocationPageNote),
         Dropped(Dropped),
         TurnedAway(TurnedAwayNote),
-        Upgraded(UpgradedNote),
         Meter(MeterNote),
         Charter(CharterNote),
         Demand(DemandNote),

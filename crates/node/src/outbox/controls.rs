@@ -3,30 +3,19 @@
 use std::time::Duration;
 
 use embermesh_api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Refusal, TaskResult};
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Wire};
 use embermesh_clock::Stamp;
 use embermesh_wire::Tally;
 use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME, Trailing};
-use embermesh_wire::piece::{Extension, SealKind, Span};
+use embermesh_wire::piece::SealKind;
 
 use super::{Draft, Source};
 use crate::relay::mirrors_for;
 use embermesh_wire::control::Query;
 
 const RESULT_MIRRORS: u8 = 2;
-/// A recall must fit in one piece.
-const MOST_SPANS_RECALLED: usize = 64;
 
 impl Source<'_> {
-    /// Any receipt says whether its signer reads coded pieces. An old release gives none for those, so it is sent a
-    /// question that it does read.
-    pub fn ask_for_release(&mut self, refused: FlowId) {
-        let may_be_old = self.io.keyring.may_meet_old_releases() && !refused.is_for_any_post();
-        if may_be_old && self.io.keyring.may_code(&refused) {
-            self.ask_for_a_receipt(refused.destination);
-        }
-    }
-
     /// A task between two gateways travels in another class, and waits for its key all the same.
     pub(super) fn require_key_of(&mut self, node: NodeId) -> Result<(), Refusal> {
         if ![self.io.me, NodeId::ANY_POST].contains(&node) && !self.io.keyring.seek_key(node) {
@@ -41,20 +30,6 @@ impl Source<'_> {
         if self.io.flows.get(&id).is_none_or(|flow| flow.held().is_empty()) {
             _ = self.send_control(node, &Control::AskTime);
         }
-    }
-
-    /// Has the relays on the way drop their copies of `pieces`, for as long as this `lasts`. They take it for a
-    /// cancellation, and the destination refuses it unread.
-    pub fn recall(&mut self, flow: FlowId, pieces: &Ranges, lasts: Duration) -> Result<MessageId, Refusal> {
-        let spans = pieces.iter().take(MOST_SPANS_RECALLED).map(|range| {
-            let pieces_each = (range.end - range.start) as u32;
-            Span { epoch: None, first: range.start, messages: 1, pieces_each, ends_in_s: 1, oldest_s: 0 }
-        });
-        let body = Control::Close { flow, spans: spans.collect() }.to_bytes();
-        let mut draft = self.draft(flow.destination, Class::Control, lasts, body.len() as u64)?;
-        (draft.mirrors, draft.head.seal) = (0, SealKind::Signature(self.io.keyring.introduction()));
-        draft.head.extensions.push(Extension::for_relays());
-        self.send_unreported(draft, &body)
     }
 
     /// Tells its issuer how a task has ended.

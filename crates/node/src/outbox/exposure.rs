@@ -71,8 +71,6 @@ pub struct Exposures {
 #[derive(Debug, Default)]
 struct Exposure {
     waiting: Ranges,
-    /// About how much longer they are for a neighbour of release 0.4.0.
-    long_form_adds: u64,
     /// How many pieces have lately left, fading over [`LEAVES_WITHIN`].
     left: f64,
     /// For how many seconds any have lately been waiting, fading alike.
@@ -94,7 +92,6 @@ impl Exposure {
     fn count_departures(&mut self, on_one_disk: &Ranges, now: Instant) {
         let waited = self.waiting.count();
         self.waiting = self.waiting.intersection(on_one_disk);
-        self.long_form_adds = self.long_form_adds * self.waiting.count() / waited.max(1);
         self.waited_s += (now - self.counted_at).as_secs_f64();
         self.fade(now);
         self.left += (waited - self.waiting.count()) as f64;
@@ -122,7 +119,7 @@ impl Exposures {
         self.flows.entry(id).and_modify(|exposure| {
             exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
             if is_alone {
-                (exposure.waiting, exposure.long_form_adds) = Default::default();
+                exposure.waiting = Ranges::default();
             }
         });
     }
@@ -190,16 +187,10 @@ impl Exposures {
         airtime: impl Fn(&Neighbour) -> Option<Duration>,
         io: &Io,
     ) -> bool {
-        let mut long_form_adds = 0;
         for (id, exposure) in self.flows.iter().filter(|(_, exposure)| !exposure.waiting.is_empty()) {
             bytes += io.flows.get(id).map_or(0, |flow| flow.bytes_of(&exposure.waiting));
-            long_form_adds += exposure.long_form_adds;
         }
-        let is_filled = |one: &Neighbour| {
-            let Some(span) = airtime(one) else { return false };
-            let is_old = one.last_hello.as_ref().is_some_and(|hello| !hello.traits.is_after_0_4());
-            bytes + u64::from(is_old) * long_form_adds >= most_bytes_in(one, span)
-        };
+        let is_filled = |one: &Neighbour| airtime(one).is_some_and(|span| bytes >= most_bytes_in(one, span));
         takers(id, io).next().is_some() && takers(id, io).all(is_filled)
     }
 
@@ -250,7 +241,6 @@ impl Exposures {
             exposure.clear_at = io.clock.now() + 2 * airtime;
         }
         let held = pieces.clone().filter_map(|seq| io.flows.get(&id)?.get(seq));
-        exposure.long_form_adds += held.clone().map(|held| io.vault.long_form_adds(held)).sum::<u64>();
         let bytes = held.map(|held| air_bytes(held.bytes.into(), 1)).sum();
         exposure.waiting.insert(pieces);
         self.charge_ration(id, bytes, io);

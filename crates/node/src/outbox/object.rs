@@ -28,14 +28,12 @@ pub fn is_spreadable(class: Class, len: u64) -> bool {
     class == Class::Bulk && len > LONGEST_PLAIN_BYTES
 }
 
-/// Those of `members` that should get a stub. One that may run release 0.4.0 needs a plain copy.
+/// Those of `members` that should get a stub.
 pub fn takers_of_stubs(source: &Source, members: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let own = source.io.vault.objects.stubs().filter(|stub| stub.origin != Origin::Received);
     let is_allowed = source.io.keyring.may_charter()
         && own.map(|stub| stub.content).collect::<BTreeSet<_>>().len() < MOST_OWN_OBJECTS;
-    let reads_stubs = |&to: &NodeId| is_allowed && source.io.keyring.may_code(&flow_to(source, to));
-    let takers: BTreeSet<_> = members.iter().copied().filter(reads_stubs).collect();
-    if takers.len() > 1 { takers } else { BTreeSet::new() }
+    if is_allowed && members.len() > 1 { members.clone() } else { BTreeSet::new() }
 }
 
 /// Writes the parts that are not here yet. They are deleted again unless a stub follows.

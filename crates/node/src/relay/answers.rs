@@ -78,10 +78,8 @@ impl Holder<'_> {
             (!forged.is_empty()).then(|| self.dispute(id, from, &forged, false));
         }
         // A destination has checked all other seals itself.
-        match refused.filter(|_| !self.common.keyring.is_for_me(id)) {
-            Some((Reason::Invalid, pieces)) => self.dispute(id, from, &pieces, false),
-            Some((Reason::StoreFull, pieces)) => self.dispute_unreadable(id, from, &pieces),
-            _ => {}
+        if let Some((Reason::Invalid, pieces)) = refused.filter(|_| !self.common.keyring.is_for_me(id)) {
+            self.dispute(id, from, &pieces, false);
         }
     }
 }

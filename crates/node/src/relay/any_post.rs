@@ -17,7 +17,7 @@ use crate::common::Common;
 use crate::flow::{Flow, Held, Proof};
 use crate::neighbour::Neighbour;
 
-/// The receipt may go back another way. And a relay of release 0.4.0 hands the pieces straight back, which must not make a tight loop.
+/// The receipt may go back another way, and pieces that come straight back must not make a tight loop.
 const PASSED_ON_AGAIN_AFTER: Duration = Duration::from_secs(300);
 
 impl Outlook<'_> {
@@ -150,8 +150,4 @@ pub(super) fn check_turn(common: &mut Common, from: NodeId, id: FlowId, pieces: 
     }
     // The post that signed for them may be stalled, and is then no longer where the route leads.
     common.flow_mut(id).relay.at_destination.subtract(pieces);
-    // Only a lookup from a relay of release 0.4.0 lays a trail to any post.
-    if common.keyring.may_meet_old_releases() && common.router.route_of(id).is_none_or(|hop| hop.via == from) {
-        common.router.check_turn(from, id.destination);
-    }
 }

@@ -45,7 +45,6 @@ impl Holder<'_> {
         if id.source == self.common.me {
             flow.relay.reseals = true;
             self.common.keyring.fall_back(id.destination);
-            self.ends.ask_for_release(self.common, id);
             // What came back under a revoked key cannot be sealed again, so only the quarantine has a use for it.
             if !are_turned_away {
                 let dropped = self.ends.drop_revoked_pieces(self.common, id, pieces);

@@ -61,12 +61,6 @@ pub trait Ends {
     fn resume_cancellation(&mut self, common: &mut Common, id: FlowId, spans: &[Span], stamp: Stamp);
     /// Lets this source look again at how much of a flow is on one disk.
     fn review_exposure(&mut self, common: &mut Common, id: FlowId);
-    /// The seals of this node's own flow have been refused, which may be because its destination has gone back a release.
-    fn ask_for_release(&mut self, common: &mut Common, id: FlowId);
-    /// Its destination has gone back to a release that reads no stubs.
-    fn unfold_stubs(&mut self, common: &mut Common, id: FlowId);
-    /// Has the relays drop their copies of this node's `pieces`, if there is room to tell them.
-    fn recall(&mut self, common: &mut Common, id: FlowId, pieces: &Ranges, until: Instant);
     /// Sends a flow's destination a run of its pieces in a control message. Returns false if there is no room for that.
     fn send_enclosed(&mut self, common: &mut Common, id: FlowId, run: Vec<u8>) -> bool;
     /// If a piece that has arrived belongs in the quarantine, returns whether its giver may let it go.

@@ -39,7 +39,7 @@ impl Holder<'_> {
         let due = flow.relay.query_timers.poll_deadline().into_iter().chain(lapse_at).min();
         self.resume_doubted(id, &unasked);
         self.common.tell_all(id, out);
-        due.into_iter().chain(self.review_release(id)).min()
+        due
     }
 
     /// What is `pending` here is now synced.

@@ -59,8 +59,6 @@ impl Outlook<'_> {
         let willing = self.view.neighbours.values().map(Box::as_ref).filter(suits);
         let holds_some = |one: &Neighbour| self.flow.exchange(one.node).is_some_and(|it| !it.spares.is_empty());
         let best = willing.max_by_key(|one| (holds_some(one), !one.role.is_carrier(), !one.saves_power()))?;
-        // A neighbour of 0.4.0 takes no copy of what it believes delivered.
-        due.remove(0..self.flow.exchange(best.node).map_or(0, |exchange| exchange.stale_below));
         (!due.is_empty()).then_some((best.node, due))
     }
 }

@@ -78,11 +78,6 @@ pub struct RelayPart {
     pub(super) put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
     pub(super) reseals: bool,
-    /// When its silence last made this source ask whether the destination has gone back a release.
-    pub(super) release_asked_at: Option<Instant>,
-    /// This source has looked for coded pieces since it learnt that the destination reads none.
-    pub(super) has_sought_coded: bool,
-    pub(super) recall: Option<Box<RecallStep>>,
     /// When its seals were last refused, unless the destination has taken a piece from this node since.
     pub(super) seals_refused_at: Option<Instant>,
     /// Their seals may be of no use. A relay takes a copy with another seal in their place, and a source expects a refusal.
@@ -96,15 +91,6 @@ pub struct RelayPart {
     pub(super) keeping: NoteSlot,
     pub(super) lingers_until: Option<Instant>,
     pub(super) alarm: Option<Instant>,
-}
-
-/// An old relay keeps a coded copy that is refused, and takes the plain one for a duplicate. So its source recalls it.
-#[derive(Clone, Copy, Debug)]
-pub enum RecallStep {
-    /// If this is then still the first piece that has brought no word.
-    Due(Seq, Instant),
-    /// No relay has the recall after this, so the pieces can go again.
-    Over(Instant),
 }
 
 impl RelayPart {

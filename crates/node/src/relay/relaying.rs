@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_wire::piece::{DateForm, Piece};
+use embermesh_wire::piece::Piece;
 use embermesh_wire::{Purpose, Reason, Terms};
 
 use super::backpressure::Holds;
@@ -110,10 +110,10 @@ impl Relaying<'_> {
         self.courier().copying(|copies, view| copies.handle_stock(view, id));
     }
 
-    /// A run of copies of `pieces`, for a node of this release.
+    /// A run of copies of `pieces`.
     pub fn write_copies(&mut self, id: FlowId, pieces: &Ranges) -> Vec<u8> {
         let mut run = Vec::new();
-        self.courier().pack(id, Purpose::Copy, pieces, DateForm::Short, &mut run);
+        self.courier().pack(id, Purpose::Copy, pieces, &mut run);
         run
     }
 

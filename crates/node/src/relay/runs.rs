@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Backoff, Class, FlowId, NodeId, Ranges};
 use embermesh_routing::LATE;
 use embermesh_vault::Origin;
-use embermesh_wire::piece::{DateForm, NO_SHARE, Travel};
+use embermesh_wire::piece::{NO_SHARE, Travel};
 use embermesh_wire::{Purpose, RunWriter};
 
 use super::parcels::Courier;
@@ -32,14 +32,7 @@ pub(super) fn run_bytes(neighbour: &Neighbour) -> u64 {
 
 impl Courier<'_> {
     /// Writes pieces with their share of the copies, and returns those that could not go.
-    pub(super) fn pack(
-        &mut self,
-        id: FlowId,
-        purpose: Purpose,
-        pieces: &Ranges,
-        date_form: DateForm,
-        out: &mut Vec<u8>,
-    ) -> Option<Ranges> {
+    pub(super) fn pack(&mut self, id: FlowId, purpose: Purpose, pieces: &Ranges, out: &mut Vec<u8>) -> Option<Ranges> {
         let reseals = reseals(self.common, id);
         let outlives_shares = self.view().outlives_shares(id);
         let is_last_resort = purpose == Purpose::Copy
@@ -48,8 +41,7 @@ impl Courier<'_> {
         let (flow, policy) = (self.common.flows.get_mut(&id)?, self.common.tuning.policy);
         flow.relay.sole_copy.subtract(pieces);
         let unshared = flow.needing_no_share(id);
-        let (mut writer, mut unreadable, mut withheld) =
-            (RunWriter::new(date_form), Ranges::default(), Ranges::default());
+        let (mut writer, mut unreadable, mut withheld) = (RunWriter::default(), Ranges::default(), Ranges::default());
         for seq in pieces.iter().flatten() {
             let held = *flow.get(seq)?;
             let mut age = self.common.clock.age(held.stamp);

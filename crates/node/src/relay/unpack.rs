@@ -55,11 +55,11 @@ impl Relaying<'_> {
                 self.herald().hear_notice(from, notice, Some(chase_for).filter(|span| !span.is_zero()));
             }
             Contents::Manifest(manifest) => self.taker().answer_manifest(sender, way, manifest),
-            Contents::Want(want) => {
-                _ = self
-                    .courier()
-                    .copying_for(Traits::read(&unread), |copies, view| copies.handle_want(view, sender, want));
+            Contents::Want(want) if Traits::read(&unread).is_some() => {
+                _ = self.courier().copying(|copies, view| copies.handle_want(view, sender, want));
             }
+            // Its sender is too old to read the copies.
+            Contents::Want(_) => {}
             Contents::Summary(Summary { role, card, seen }) => {
                 if let Some(card) = card {
                     self.ask_for_tidings(&way, Encounter { peer: sender, role, profile: &card.profile });

@@ -1,7 +1,6 @@
 //! A packed and encrypted message is as safe as a plain one, and only its two ends can read it.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use embermesh_api::Outcome::Delivered;
@@ -15,7 +14,7 @@ use embermesh_store::{LogStore, Store};
 use embermesh_trust::{Authority, Ruling};
 use embermesh_vault::{Note, SharedNote};
 use embermesh_wire::piece::{Head, Piece};
-use embermesh_wire::{Answer, Purpose, Reason, Record};
+use embermesh_wire::{Purpose, Record};
 
 use super::keys::{revocation, rotate};
 use super::mesh::{Mesh, ROGUE};
@@ -137,18 +136,22 @@ fn pieces_whose_shelved_pattern_is_lost_are_fetched_again() {
     assert_read(&mesh, 0..40);
 }
 
-/// The scripted node says no traits, as release 0.4.0 does not, and so is given the long form.
+/// A relay of release 0.4.0 stored that form.
 #[test]
-fn an_old_relay_carries_packed_readings_and_files() {
+fn packed_readings_and_files_are_read_in_their_long_form() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     let file = (0..3000).map(reading).collect::<String>();
     send_readings(&mut mesh, 2, 0..600);
     mesh.capture(&[1, 2], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
         voice.swallow(from, record, pieces);
         if let (Record::Run(run), NodeId(2)) = (record, from) {
-            pieces
-                .iter()
-                .for_each(|one| voice.pass(NodeId(1), run.terms.flow, Purpose::Forward, one.clone(), Age::default()));
+            for one in pieces {
+                let mut sealed = Vec::new();
+                one.coding.encode_long_prefix(&mut sealed);
+                sealed.extend_from_slice(one.sealed);
+                let long = Piece { head: one.long_head(), coding: Default::default(), sealed: &sealed, ..*one };
+                voice.pass(NodeId(1), run.terms.flow, Purpose::Forward, long, Age::default());
+            }
         }
     });
     mesh.run_for(120);
@@ -245,14 +248,14 @@ fn a_device_reads_its_tasks_though_its_next_keys_are_announced_early() {
 }
 
 #[test]
-fn in_an_old_fleet_a_source_encrypts_from_its_first_receipt_on_and_after_a_restart() {
+fn in_an_old_fleet_a_source_encrypts_from_its_first_reading_on_and_after_a_restart() {
     let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
     for number in 0..5 {
         send_readings(&mut mesh, 3, number..number + 1);
         mesh.run_for(60);
     }
     mesh.send(1, 3, Task, b"turn north");
-    assert_eq!([3, 1].map(|node| mesh.status(node).counters.pieces_not_encrypted), [1, 0]);
+    assert_eq!([3, 1].map(|node| mesh.status(node).counters.pieces_not_encrypted), [0, 0]);
     mesh.start(3);
     send_readings(&mut mesh, 3, 5..9);
     assert_eq!(mesh.status(3).counters.pieces_not_encrypted, 0);
@@ -260,116 +263,8 @@ fn in_an_old_fleet_a_source_encrypts_from_its_first_receipt_on_and_after_a_resta
     assert_read(&mesh, 0..9);
 }
 
-/// The scripted device stands beside node `hop`, and refuses coded pieces for `reason`.
-fn assert_sent_plain_after_going_back(hop: u32, reason: Reason) {
-    let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
-    mesh.core(1).common_mut().hear_release(NodeId(ROGUE), true);
-    let task = "photograph the ridge; ".repeat(200);
-    mesh.send(1, ROGUE, Task, task.as_bytes());
-    let read = Rc::new(RefCell::new(BTreeMap::new()));
-    let plain = read.clone();
-    mesh.capture(&[hop], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| match record {
-        Record::Hello(_) => voice.claim_route(from, NodeId(ROGUE), Sensor),
-        Record::Run(run) if pieces.iter().any(|piece| !piece.coding.is_plain()) => {
-            let refused = Some((reason, numbers(pieces)));
-            voice.say(from, &Record::Answer(Answer { refused, ..Answer::new(run.terms) }));
-        }
-        _ => {
-            pieces
-                .iter()
-                .filter(|piece| piece.head.order.is_some())
-                .for_each(|piece| _ = plain.borrow_mut().insert(piece.seq, piece.body().to_vec()));
-            voice.swallow(from, record, pieces);
-        }
-    });
-    mesh.run_for(30);
-    // The scripted device signs nothing, so this stands for its receipt.
-    if is_asking_for_a_release(&mut mesh) {
-        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), false);
-    }
-    mesh.run_for(90);
-    assert!(mesh.status(1).counters.bytes_after_packing < 400);
-    assert!(read.take().into_values().flatten().eq(task.bytes()), "{hop} {reason:?}");
-}
-
-fn is_asking_for_a_release(mesh: &mut Mesh) -> bool {
-    let mut flows = mesh.core(1).common_mut().flows.iter();
-    flows.any(|(id, flow)| (id.destination, id.class) == (NodeId(ROGUE), Class::Control) && !flow.held().is_empty())
-}
-
-/// Release 0.4.0 finds a coded piece's tag false. A signature is true, and then it refuses as if it were full.
 #[test]
-fn a_device_that_has_gone_back_to_an_old_release_is_sent_its_waiting_tasks_plain() {
-    for (hop, reason) in (1..=3).flat_map(|hop| [(hop, Reason::Invalid), (hop, Reason::StoreFull)]) {
-        assert_sent_plain_after_going_back(hop, reason);
-    }
-}
-
-#[test]
-fn a_source_asks_for_the_release_of_a_silent_device_behind_an_old_relay_or_a_gap() {
-    for (has_route, quiet_s) in [(true, 50), (false, 3590)] {
-        let mut mesh = old_fleet(&[Post], &[]);
-        if has_route {
-            mesh.capture(&[1], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
-                if let Record::Hello(_) = record {
-                    voice.claim_route(from, NodeId(ROGUE), Sensor);
-                }
-                voice.swallow(from, record, pieces)
-            });
-        }
-        mesh.run_for(30);
-        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), true);
-        mesh.send(1, ROGUE, Task, b"turn north");
-        mesh.run_for(quiet_s);
-        assert!(!is_asking_for_a_release(&mut mesh));
-        mesh.run_for(20);
-        assert!(is_asking_for_a_release(&mut mesh), "{has_route}");
-    }
-}
-
-/// The scripted device says nothing of coded pieces, so its relay keeps them as an old one does.
-#[test]
-fn a_source_recalls_the_coded_task_that_a_relay_keeps_for_a_device_that_has_gone_back() {
-    for hop in [2, 3] {
-        let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
-        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), true);
-        let task = mesh.send(1, ROGUE, Task, b"turn north");
-        let has_read = Rc::new(RefCell::new(false));
-        let plain = has_read.clone();
-        mesh.capture(&[hop], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
-            if let Record::Hello(_) = record {
-                voice.claim_route(from, NodeId(ROGUE), Sensor);
-            }
-            *plain.borrow_mut() |= pieces.iter().any(|piece| piece.body() == b"turn north");
-            voice.swallow(from, record, pieces)
-        });
-        mesh.run_for(30);
-        mesh.core(1).common_mut().hear_release(NodeId(ROGUE), false);
-        mesh.run_for(80);
-        assert_eq!((has_read.take(), mesh.outcomes(task)), (true, vec![]), "{hop}");
-    }
-}
-
-#[test]
-fn a_recall_that_reaches_its_destination_cancels_nothing() {
-    let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
-    mesh.run_for(30);
-    mesh.cut(2, 3);
-    let task = mesh.send(1, 3, Task, b"turn north");
-    mesh.run_for(30);
-    mesh.core(1).source().recall(task.flow, &(0..1).into(), std::time::Duration::from_secs(90)).unwrap();
-    mesh.send(1, 3, Reading, b"first");
-    mesh.run_for(10);
-    mesh.connect(2, 3);
-    mesh.run_for(120);
-    mesh.start(1);
-    mesh.run_for(300);
-    assert_eq!(mesh.outcomes(task), [Delivered]);
-    assert!(mesh.status(3).counters.rejected > 0);
-}
-
-#[test]
-fn a_source_takes_no_more_readings_than_can_reach_an_old_neighbour_in_their_long_form() {
+fn a_source_takes_no_more_readings_than_can_reach_its_neighbour() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     mesh.refit(crate::RadioSpec::ip(50_000, 1200));
     let copied = Rc::new(RefCell::new(Ranges::default()));
@@ -508,20 +403,6 @@ fn a_gateways_task_waits_for_a_key_that_its_node_was_never_given_and_no_relay_re
         mesh.run_for(120);
         assert_eq!([task, next].map(|id| mesh.outcomes(id)), [[Delivered], [Delivered]]);
     }
-}
-
-#[test]
-fn a_files_key_is_not_sent_plain_to_a_member_that_has_gone_back() {
-    let mut mesh = old_fleet(&[Post, Sensor, Sensor], &[]);
-    let members = [NodeId(2), NodeId(3)];
-    members.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(member, true));
-    let group = embermesh_api::Group::new(members, Bulk, std::time::Duration::from_secs(600));
-    mesh.call(1, Request::SubmitGroup { group, body: vec![7; 20_000] });
-    let post = mesh.core(1).common_mut();
-    let &stub = post.vault.objects.stubs().next().unwrap();
-    post.hear_release(stub.flow.destination, false);
-    let piece = post.vault.get_piece(post.flows[&stub.flow].get(stub.seq).unwrap().record).unwrap().piece;
-    assert!(post.keyring.reseal(&stub.flow, piece, &mut Vec::new()).coding.is_encrypted);
 }
 
 /// A known failure: journal/bugs/relay-can-tell-that-a-file-was-sent-before.md.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_api::Outcome::Delivered;
 use embermesh_api::{Group, Quarantined, Reply, Request};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_bundle::{Class, MessageId, NodeId, Role, pieces_in};
+use embermesh_bundle::{Class, MessageId, NodeId, pieces_in};
 use embermesh_trust::{Authority, Ruling};
 
 use super::keys::{revocation, rotate};
@@ -482,33 +482,22 @@ fn a_cancelled_file_does_not_come_through_a_mirror_after_its_issuer_is_restored(
 }
 
 #[test]
-fn a_member_behind_an_old_relay_gets_it_from_a_second_disk_after_its_issuer_has_burnt() {
-    burn_the_issuer_behind_an_old_relay(Post);
-}
-
-#[test]
-fn a_member_behind_an_old_relay_needs_no_other_post_for_that() {
-    burn_the_issuer_behind_an_old_relay(Sensor);
-}
-
-fn burn_the_issuer_behind_an_old_relay(bystander: Role) {
-    let (roles, links) =
-        ([Post, Sensor, Sensor, Sensor, Sensor, Sensor, bystander], [(1, 2), (2, 6), (6, 7), (6, 3), (3, 4)]);
-    let mut mesh = Mesh::of(Authority::from_seed([7; 32]).admitting_old_releases(), &roles, &links, &[]);
+fn in_an_old_fleet_a_member_gets_it_from_a_second_disk_after_its_issuer_has_burnt() {
+    let mut mesh = Mesh::of(
+        Authority::from_seed([7; 32]).admitting_old_releases(),
+        &[Post, Sensor, Sensor, Sensor, Sensor],
+        &[(1, 2), (3, 4)],
+        &[],
+    );
     mesh.run_for(60);
-    MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), true));
     send(&mut mesh, SHORT);
-    for second in 0..120 {
-        // Nobody speaks of objects to a node of release 0.4.0.
-        [6, 4].into_iter().for_each(|node| mesh.core(node).curator().objects.part(NodeId(3)));
-        if second == 10 {
-            assert!(stored(&mut mesh, 2) > SHORT && stored(&mut mesh, 7) == 0);
-            mesh.cut(1, 2);
-            mesh.burn(1);
-        }
-        mesh.run_for(1);
-    }
-    assert!(stored(&mut mesh, 3) == 0 && mesh.bodies(4) == [file(SHORT)], "the file has not come");
+    mesh.run_for(30);
+    assert!(stored(&mut mesh, 2) > SHORT);
+    mesh.cut(1, 2);
+    mesh.burn(1);
+    mesh.connect(2, 3);
+    mesh.run_for(120);
+    assert!(mesh.bodies(4) == [file(SHORT)], "the file has not come");
 }
 
 #[test]
@@ -580,59 +569,6 @@ fn a_drone_that_carries_its_stubs_does_not_drop_it_for_later_plain_files() {
     mesh.connect(3, 4);
     mesh.run_for(120);
     assert_eq!(mesh.hosts[&5].inbox.len(), 1);
-}
-
-/// The member only seems to have gone back, so it stands for one that is upgraded again while its stub is still about.
-#[test]
-fn a_file_that_is_written_out_for_a_member_that_went_back_comes_once_whatever_became_of_its_stub() {
-    for (stub_comes_first, is_read_first) in [(false, false), (true, false), (true, true)] {
-        let (authority, roles) =
-            (Authority::from_seed([7; 32]).admitting_old_releases(), [Post, Sensor, Sensor, Sensor, Sensor]);
-        let mut mesh = Mesh::of(authority, &roles, &[(1, 2), (1, 5)], &[]);
-        mesh.run_for(60);
-        MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), true));
-        let id = send(&mut mesh, SHORT)[0];
-        mesh.send(1, 4, Class::Bulk, b"next");
-        mesh.run_for(60);
-        if stub_comes_first {
-            mesh.set_application_stuck(4, !is_read_first);
-            [2, 5].into_iter().for_each(|node| mesh.cut(1, node));
-            [2, 5].into_iter().for_each(|node| mesh.connect(node, 4));
-            mesh.run_for(300);
-            assert!(is_read_first || stored(&mut mesh, 4) > SHORT);
-            [2, 5].into_iter().for_each(|node| mesh.cut(node, 4));
-        }
-        mesh.core(1).common_mut().hear_release(NodeId(4), false);
-        mesh.run_for(3700);
-        assert!(mesh.status(1).store_use.own_messages as usize > SHORT / 8 && stored(&mut mesh, 1) == 0);
-        [(1, 2), (1, 5), (2, 4)].into_iter().for_each(|(one, other)| mesh.connect(one, other));
-        mesh.run_for(300);
-        mesh.set_application_stuck(4, false);
-        mesh.run_for(300);
-        let case = format!("{stub_comes_first} {is_read_first}");
-        assert_eq!(mesh.bodies(4).iter().filter(|&&body| body == file(SHORT)).count(), 1, "{case}");
-        assert_eq!(mesh.bodies(4).len(), 2, "{case}");
-        assert_eq!(mesh.outcomes(id), [Delivered], "{case}");
-        // A receipt for the stub leaves the other pieces to run out.
-        mesh.run_for(LIFETIME.as_secs());
-        let reports = &mesh.hosts[&1].reports;
-        assert!(reports.iter().all(|report| report.outcome == Delivered), "{case}: {reports:?}");
-        assert!(mesh.status(1).owed.iter().all(|owed| owed.bytes == 0), "{case}");
-    }
-}
-
-/// An open bug.
-#[test]
-#[should_panic(expected = "it is still a stub")]
-fn so_it_is_after_its_issuer_has_restarted() {
-    let authority = Authority::from_seed([7; 32]).admitting_old_releases();
-    let mut mesh = Mesh::of(authority, &[Post, Sensor, Sensor, Sensor, Sensor], &[], &[]);
-    MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), true));
-    send(&mut mesh, SHORT);
-    mesh.start(1);
-    MEMBERS.into_iter().for_each(|member| mesh.core(1).common_mut().hear_release(NodeId(member), false));
-    mesh.run_for(3700);
-    assert!(stored(&mut mesh, 1) == 0, "it is still a stub");
 }
 
 #[test]

@@ -32,7 +32,6 @@ fn waiting_at_the_post(mesh: &mut Mesh) -> usize {
     }
 }
 
-/// To release 0.4.0 the port itself is an odd extension that it does not know. A second one has this release do the same.
 #[test]
 fn what_a_destination_cannot_understand_waits_and_holds_up_none_of_the_applications_readings() {
     let mut mesh = line();

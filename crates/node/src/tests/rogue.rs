@@ -9,7 +9,9 @@ use embermesh_link::{Event, Lane, Link, Outbound, Transmit};
 use embermesh_routing::Router;
 use embermesh_trust::Credentials;
 use embermesh_wire::piece::{Head, Order, Piece, Travel};
-use embermesh_wire::{Answer, Card, Hello, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
+use embermesh_wire::{
+    Answer, Card, Hello, PatternsHeard, Purpose, Record, RunHeader, RunReader, RunWriter, ShorthandHeard, Terms, Traits,
+};
 
 /// What the rogue does on hearing a record. A run comes with its pieces.
 pub trait Conduct: FnMut(&mut Voice, NodeId, &Record, &[Piece]) + 'static {}
@@ -19,10 +21,13 @@ pub struct Rogue {
     pub link: Link,
     pub voice: Voice,
     conduct: Box<dyn Conduct>,
+    heard: BTreeMap<NodeId, [(ShorthandHeard, PatternsHeard); 2]>,
 }
 
 pub struct Voice {
     pub keyring: Keyring,
+    /// What its hellos end in. Releases up to 0.4.0 have none.
+    pub traits: Option<Traits>,
     now: Now,
     queues: BTreeMap<NodeId, VecDeque<Vec<u8>>>,
 }
@@ -31,18 +36,26 @@ impl Rogue {
     pub fn new(credentials: Credentials, radio: crate::RadioSpec, now: Now, conduct: impl Conduct) -> Self {
         let seed = blake3::hash(&now.mono.as_millis().to_bytes()).into();
         let link = Link::new(credentials.clone(), &[radio], now.mono, seed);
-        let voice = Voice { keyring: Keyring::new(credentials), now, queues: BTreeMap::new() };
-        Self { link, voice, conduct: Box::new(conduct) }
+        let voice =
+            Voice { keyring: Keyring::new(credentials), traits: Some(Traits::default()), now, queues: BTreeMap::new() };
+        Self { link, voice, conduct: Box::new(conduct), heard: BTreeMap::new() }
     }
 
     pub fn poll_transmit(&mut self, now: Now) -> Option<(Transmit, Vec<u8>)> {
         self.voice.now = now;
         while let Some(event) = self.link.poll_event() {
             match event {
-                Event::Up { peer, .. } => self.voice.greet(peer),
-                Event::Record { peer, bytes, .. } => {
+                Event::Up { peer, .. } => {
+                    self.heard.insert(peer, Default::default());
+                    self.voice.greet(peer);
+                }
+                Event::Record { peer, lane, bytes } => {
+                    let (shorthand, patterns) = &mut self.heard.get_mut(&peer).unwrap()[lane as usize];
+                    let bytes = shorthand.restore(Role::Sensor, &bytes).unwrap().unwrap_or(bytes);
+                    let bytes = patterns.restore(Role::Sensor, &bytes).unwrap().unwrap_or(bytes);
                     let mut input = Reader::new(&bytes);
-                    let record = input.get().unwrap();
+                    let record: Record = input.get().unwrap();
+                    let record = record.run_header().map_or(record, Record::Run);
                     let mut run =
                         RunReader::new(if matches!(record, Record::Run(_)) { input } else { Reader::new(&[]) });
                     let pieces: Vec<_> = std::iter::from_fn(|| Some(run.next_piece().unwrap()?.0)).collect();
@@ -173,10 +186,9 @@ impl Voice {
     fn greet(&mut self, peer: NodeId) {
         let (time, monotonic_ms) =
             (Clock::start(Default::default(), Default::default(), self.now).0.report_time(), self.now.mono.as_millis());
-        self.say(
-            peer,
-            &Record::Hello(Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 }),
-        );
+        let hello = Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 };
+        let traits = self.traits.map(Traits::to_byte);
+        self.say_bytes(peer, [&Record::Hello(hello).to_bytes(), traits.as_slice()].concat());
     }
 }
 

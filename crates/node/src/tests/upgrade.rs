@@ -14,7 +14,8 @@ use embermesh_store::{Disk, LogStore, PeekDisk, SimDisk};
 use embermesh_trust::{Authority, Credentials};
 use tempfile::TempDir;
 
-use super::mesh::{Mesh, RADIO};
+use super::mesh::{Mesh, RADIO, ROGUE};
+use super::rogue::black_hole;
 use crate::{Config, Node, Tuning};
 
 const CAP_BYTES: u64 = 4_000_000;
@@ -180,4 +181,23 @@ fn stores_that_0_3_0_had_jammed_report_all_that_they_accepted_and_work_again() {
         mesh.run_for(90);
         assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]), "{node}");
     }
+}
+
+#[test]
+fn a_neighbour_of_0_4_0_is_refused_and_named_until_it_is_upgraded() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let reading = mesh.send(2, 1, Class::Reading, b"41 C");
+    mesh.capture(&[2], black_hole);
+    mesh.rogue().voice.traits = None;
+    mesh.run_for(60);
+    let status = mesh.status(2);
+    assert_eq!((status.neighbours.len(), status.counters.pieces_sent), (0, 0));
+    let problems = Vec::from_iter(status.strangers.iter().map(|one| &one.problem[..]));
+    assert_eq!(problems, [format!("node {ROGUE} runs release 0.4.0 or an older one: upgrade that node")]);
+    assert!(mesh.owes(2, reading));
+
+    mesh.capture(&[2], black_hole);
+    mesh.run_for(60);
+    let status = mesh.status(2);
+    assert!(status.strangers.is_empty() && status.neighbours.len() == 1 && status.counters.pieces_sent > 0);
 }

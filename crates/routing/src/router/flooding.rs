@@ -224,8 +224,7 @@ impl Router {
     }
 
     fn is_sure_of(&self, destination: NodeId) -> bool {
-        self.answers_to(destination)
-            || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
+        destination == self.me || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
     }
 }
 

@@ -31,17 +31,8 @@ impl Router {
     }
 
     /// The node whose route serves for `destination`.
-    ///
-    /// A relay of release 0.4.0 looks up any post as it would a device. The nodes on the trail of that answer must keep to it,
-    /// since their nearest post may lie back through that relay.
     pub(super) fn bound_for(&self, class: Class, destination: NodeId) -> NodeId {
-        let is_free = destination == NodeId::ANY_POST && self.trails.get(destination).is_none();
-        is_free.then(|| self.nearest_post_for(class)).flatten().unwrap_or(destination)
-    }
-
-    pub(super) fn answers_to(&self, destination: NodeId) -> bool {
-        let is_any_post = self.role == Role::Post && self.nearest_post().is_none();
-        destination == self.me || (destination == NodeId::ANY_POST && is_any_post)
+        (destination == NodeId::ANY_POST).then(|| self.nearest_post_for(class)).flatten().unwrap_or(destination)
     }
 
     /// Says whether this post is stalled.
@@ -99,13 +90,6 @@ impl Router {
     pub(super) fn choose_nearest_post(&mut self) {
         self.review_stalled();
         let nearest = CLASSES.map(|class| self.best_post_for(class));
-        if self.role == Role::Post && nearest[0].is_some() != self.nearest_post().is_some() {
-            // Relays of release 0.4.0 must look up any post again.
-            self.drop_trail(NodeId::ANY_POST);
-            for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
-                self.tell_of_trail(peer, NodeId::ANY_POST, false);
-            }
-        }
         let is_another = std::mem::replace(&mut self.nearest_posts, nearest) != nearest;
         if is_another || nearest.iter().flatten().any(|post| self.changed.contains(post)) {
             self.changed.insert(NodeId::ANY_POST);
@@ -148,17 +132,6 @@ mod tests {
                 pair[1 - from].settle(Instant::ZERO);
             }
         }
-    }
-
-    #[test]
-    fn a_stalled_post_ends_the_trails_to_itself_once_it_can_reach_another() {
-        let (mut post, relay) = (Router::new(NodeId(1), Role::Post, 0), NodeId(3));
-        post.meet(relay, Role::Sensor, 100);
-        post.set_stalled(true);
-        assert!(post.answer(relay, NodeId::ANY_POST, Instant::ZERO));
-        hear_of(&mut post, 2, 3, Distance { serial: Serial::default(), cost: 10 });
-        assert_eq!(post.next_trails(relay), Some(Gossip::TrailsLost(vec![NodeId::ANY_POST])));
-        assert!(!post.answer(relay, NodeId::ANY_POST, Instant::ZERO));
     }
 
     #[test]

@@ -22,14 +22,14 @@ impl Router {
         if self.trails.get(destination).is_some_and(|trail| trail.via == from) {
             self.drop_trail(destination);
         }
-        if !self.answers_to(destination) && self.gradient_or_trail(destination).is_none() {
+        if destination != self.me && self.gradient_or_trail(destination).is_none() {
             self.tell_of_trail(from, destination, false);
         }
     }
 
     /// Tells `asker` the way to `destination`. Returns whether this node knows one that does not lead back there.
     pub(super) fn answer(&mut self, asker: NodeId, destination: NodeId, now: Instant) -> bool {
-        if !self.answers_to(destination) {
+        if destination != self.me {
             let Some(hop) = self.gradient_or_trail(destination).filter(|hop| hop.via != asker) else { return false };
             // A gradient is not withdrawn from the asker when it ends, but a trail is.
             self.learn_trail(destination, hop, now);
@@ -42,7 +42,7 @@ impl Router {
     }
 
     pub(super) fn hear_trail(&mut self, hop: Hop, destination: NodeId, now: Instant) {
-        if self.answers_to(destination) || (!self.lookups.is_wanted(destination) && self.trails.is_full()) {
+        if destination == self.me || (!self.lookups.is_wanted(destination) && self.trails.is_full()) {
             return;
         }
         if self.is_on_modems() && self.trails.is_circling(destination, hop.cost, now) {
@@ -55,7 +55,6 @@ impl Router {
     /// The next record of what `peer` has yet to hear of trails. Withdrawals go first, since a trail that has been
     /// found again may be dearer than the one that the neighbour knows.
     pub(super) fn next_trails(&mut self, peer: NodeId) -> Option<Gossip> {
-        let is_any_post = self.answers_to(NodeId::ANY_POST);
         let Neighbour { trails_lost, trails_found, .. } = self.neighbours.get_mut(&peer)?;
         if !trails_lost.is_empty() {
             return Some(Gossip::TrailsLost(
@@ -63,8 +62,7 @@ impl Router {
             ));
         }
         let way = |destination| {
-            let is_here = destination == self.me || (is_any_post && destination == NodeId::ANY_POST);
-            let cost = if is_here { 0 } else { self.trails.get(destination)?.cost };
+            let cost = if destination == self.me { 0 } else { self.trails.get(destination)?.cost };
             Some(Way { destination, cost })
         };
         let ways: Vec<Way> =

@@ -20,7 +20,6 @@ wire_struct!(Query { flow, tasks, start, last_run, loss });
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Voucher {
-    /// Release 0.3.0 skips the other tasks that it asked about.
     pub may_run: Ranges,
     /// The issuer's tasks for this device that have no outcome yet, by start.
     pub open: Vec<(Epoch, Ranges)>,

@@ -3,7 +3,7 @@ use embermesh_clock::Age;
 use proptest::prelude::*;
 
 use super::*;
-use crate::piece::{DateForm, Extension, Head, Piece, TAG_BYTES, Travel};
+use crate::piece::{Extension, Head, Piece, TAG_BYTES, Travel};
 use crate::{Offer, Query, RunHeader, RunReader, RunWriter};
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ fn reading(seq: Seq, len: usize, date_s: u32) -> Piece<'static> {
 
 fn run(terms: Terms, takers_ms: u64, pieces: impl IntoIterator<Item = Piece<'static>>, age: Age) -> Vec<u8> {
     let header = RunHeader::from_bytes(&((terms, [1u8; 2]), takers_ms).to_bytes()).unwrap();
-    let (mut out, mut writer) = (Record::from(header).to_bytes(), RunWriter::new(DateForm::Short));
+    let (mut out, mut writer) = (Record::from(header).to_bytes(), RunWriter::default());
     pieces.into_iter().for_each(|piece| writer.push(piece, age, &mut out));
     out
 }

@@ -183,14 +183,3 @@ fn what_was_acknowledged_by_id_does_not_come_again_after_a_restore() {
         assert_eq!(mesh.outcomes(ids[1]).contains(&Outcome::Delivered), is_presented || !is_copied_first);
     }
 }
-
-/// 0.2.0 takes nothing but a number for the third field.
-#[test]
-#[should_panic(expected = "0.2.0 refuses")]
-fn a_position_from_the_middle_of_a_page_can_be_taken_back_to_0_2_0() {
-    let mut mesh = unread_post();
-    mesh.readings(2, 1, 2);
-    mesh.run_for(20.0);
-    let position = read_as(&mut mesh, "", Claim::Own, None).unwrap().items[0].1.to_string();
-    assert!(position.split('.').nth(2).unwrap().parse::<u64>().is_ok(), "0.2.0 refuses {position}");
-}

@@ -20,7 +20,7 @@ use crate::outbox::MOST_BLOCKERS;
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Each is read from the disk. What holds up only those behind is named in its turn.
 const MOST_LOOKED_AT: usize = 256;
-/// An issuer of release 0.3.0 signs for none, and they must not crowd out this node's questions.
+/// Those for an issuer that is away must not crowd out this node's questions.
 const MOST_ON_THEIR_WAY: usize = 8;
 
 #[derive(Default)]
