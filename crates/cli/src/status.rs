@@ -1,5 +1,6 @@
 //! `embermesh status`
 
+use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use bytesize::ByteSize;
@@ -74,10 +75,9 @@ fn describe(status: &Status) -> String {
     }
     warnings(status).for_each(|warning| row("warning", warning));
     for stranger in &status.strangers {
-        row(
-            "warning",
-            format!("{}; heard at {}, {} ago", stranger.problem, stranger.address, span(stranger.heard_s_ago)),
-        );
+        let address = stranger.address.parse::<SocketAddr>().ok().filter(|address| !address.ip().is_unspecified());
+        let place = address.map_or(String::new(), |address| format!(" at {address},"));
+        row("warning", format!("{}; heard{place} {} ago", stranger.problem, span(stranger.heard_s_ago)));
     }
     lines.join("\n")
 }

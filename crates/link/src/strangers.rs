@@ -50,9 +50,7 @@ impl fmt::Display for Oddity {
             }
             Self::TooOld { node } => write!(f, "node {node} runs release 0.4.0 or an older one: upgrade that node"),
             Self::Clone { node } => write!(f, "two machines are running as node {node}: stop one"),
-            Self::Unanswering { node } => {
-                write!(f, "node {node} is heard and does not answer: check addresses, routes, firewalls and signal")
-            }
+            Self::Unanswering { node } => write!(f, "node {node} is heard and does not answer"),
         }
     }
 }
@@ -65,23 +63,37 @@ pub struct Stranger {
     calls: u32,
 }
 
+impl fmt::Display for Stranger {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let advice = match self.oddity {
+            // A serial modem's datagrams come from no address.
+            Oddity::Unanswering { .. } if self.address.ip().is_unspecified() => {
+                ": check both modems and their antennas"
+            }
+            Oddity::Unanswering { .. } => ": check addresses, routes, firewalls and signal",
+            _ => "",
+        };
+        write!(f, "{}{advice}", self.oddity)
+    }
+}
+
 #[derive(Default)]
 pub struct Strangers(Vec<Stranger>);
 
 impl Strangers {
-    pub fn note(&mut self, now: Instant, address: SocketAddr, oddity: Oddity) {
-        self.0.retain(|one| now - one.heard_at < REMEMBERED_FOR);
+    pub fn note(&mut self, heard_at: Instant, address: SocketAddr, oddity: Oddity) {
+        self.0.retain(|one| heard_at - one.heard_at < REMEMBERED_FOR);
         let is_same =
             |one: &&mut Stranger| one.oddity == oddity && (oddity != Oddity::OtherFleet || one.address == address);
         if let Some(known) = self.0.iter_mut().find(is_same) {
-            *known = Stranger { oddity, address, heard_at: now, calls: known.calls.saturating_add(1) };
+            *known = Stranger { oddity, address, heard_at, calls: known.calls.saturating_add(1) };
             if known.calls == LEAST_CALLS {
-                tracing::warn!(%address, "{oddity}");
+                tracing::warn!(%address, "{known}");
             }
         } else if self.0.iter().filter(|one| discriminant(&one.oddity) == discriminant(&oddity)).count()
             < MOST_STRANGERS
         {
-            self.0.push(Stranger { oddity, address, heard_at: now, calls: 1 });
+            self.0.push(Stranger { oddity, address, heard_at, calls: 1 });
         }
     }
 

@@ -41,6 +41,6 @@ pub fn stranger_status(stranger: &Stranger, now: Instant) -> StrangerStatus {
         Oddity::Clone { node } => (StrangerKind::Clone, Some(node), None),
         Oddity::Unanswering { node } => (StrangerKind::Unanswering, Some(node), None),
     };
-    let (address, problem) = (stranger.address.to_string(), stranger.oddity.to_string());
+    let (address, problem) = (stranger.address.to_string(), stranger.to_string());
     StrangerStatus { kind, node, version, address, heard_s_ago: (now - stranger.heard_at).as_secs_f64(), problem }
 }

@@ -40,7 +40,7 @@ impl Modem {
     pub(super) fn write_greeting(&mut self, id: NodeId, out: &mut Vec<u8>) -> Option<()> {
         let peer = self.peers.get_mut(&id)?;
         if peer.calls >= IN_VAIN_AFTER {
-            self.strangers.note(self.now, peer.address, Oddity::Unanswering { node: id });
+            self.strangers.note(peer.heard_at, peer.address, Oddity::Unanswering { node: id });
         }
         let word = match (&peer.offer, peer.live_session()) {
             (None, Some(session)) => Word::Open(session.meeting, session.prove()),

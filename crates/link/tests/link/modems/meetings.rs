@@ -104,6 +104,20 @@ fn a_link_that_works_one_way_is_never_used_and_is_reported() {
 }
 
 #[test]
+fn a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_calls() {
+    let mut mesh = Mesh::new(1);
+    let [post, sensor] = [Role::Post, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
+    mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(post, sensor, 0, 0.0..60.0, 0.0) });
+    for t_s in (70..600).step_by(5).map(f64::from) {
+        mesh.run_until(t_s);
+        for stranger in mesh.nodes[sensor].link.strangers(mesh.now) {
+            within("seconds since it was heard", (mesh.now - stranger.heard_at).as_secs_f64(), t_s - 61.0..);
+        }
+    }
+    assert_eq!(mesh.nodes[sensor].link.strangers(mesh.now).count(), 0);
+}
+
+#[test]
 fn a_poor_link_costs_more() {
     let cost = |loss| {
         let mut mesh = Mesh::star(SUB_GHZ, [Role::Post, Role::Sensor], 1, loss);
