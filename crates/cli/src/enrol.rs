@@ -82,7 +82,7 @@ fn wanted(args: &Args) -> Result<Vec<Member>> {
     Ok(one.into_iter().collect())
 }
 
-fn report(Changes { enrolled, updated, announcements }: &Changes, fleet: &Fleet) {
+fn report(Changes { enrolled, updated, moved, announcements }: &Changes, fleet: &Fleet) {
     let name = |nodes: &[NodeId]| match nodes {
         [node] => format!("node {node}"),
         _ if nodes.len() <= MOST_NODES_NAMED => format!("nodes {}", list(nodes)),
@@ -97,10 +97,16 @@ fn report(Changes { enrolled, updated, announcements }: &Changes, fleet: &Fleet)
     }
     if !updated.is_empty() {
         println!("updated {}", name(updated));
-        println!(
-            "  A deployed node needs no new credentials and no restart. It learns of newcomers when they are announced."
-        );
+        println!("  A deployed node needs no new credentials. It learns of newcomers when they are announced.");
         println!("  For names and positions to show at a post or a truck, copy its members.csv to it and restart it.");
+    }
+    if let Some(&first) = moved.first() {
+        println!("moved {}", name(moved));
+        println!(
+            "  Copy each sensor's own list, such as {}, to it and restart it.",
+            fleet.folder_of(first).join(Settings::default().members).display()
+        );
+        println!("  Until then, drones show its alerts at the old place.");
     }
     if let Some(first) = announcements.first() {
         println!("Announce each newcomer at any node: embermesh publish {}", first.display());

@@ -54,6 +54,8 @@ pub struct Changes {
     pub enrolled: Vec<NodeId>,
     /// These have new credentials or a new list of members, to be copied over the ones that they have.
     pub updated: Vec<NodeId>,
+    /// The sensors among those that have a new position. Each signs its position into its alerts.
+    pub moved: Vec<NodeId>,
     /// Decrees that tell the nodes already in the field of the new keys.
     pub announcements: Vec<PathBuf>,
 }
@@ -213,9 +215,10 @@ impl Fleet {
             |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
         // Every node holds the posts' certificates, and posts hold everyone's.
         let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
+        let has_moved = |it: &Member| self.members.get(&it.node).is_some_and(|old| old.position != it.position);
         let has_new_list = |it: &Member| match it.role {
             Role::Post | Role::Truck => true,
-            Role::Sensor => self.members.get(&it.node).is_some_and(|old| old.position != it.position),
+            Role::Sensor => has_moved(it),
             Role::Drone => false,
         };
         let is_concerned = |it: &&Member| !it.is_vacant() && (posts_changed || has_new_list(it) || has_new_keys(it));
@@ -234,6 +237,7 @@ impl Fleet {
             }
             let was_enrolled = self.members.contains_key(&member.node);
             if was_enrolled { &mut changes.updated } else { &mut changes.enrolled }.push(member.node);
+            changes.moved.extend((member.role == Role::Sensor && has_moved(member)).then_some(member.node));
         }
         replace_file(&self.members_file(), &register.list)?;
         self.members = members;
