@@ -148,6 +148,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Telling a crashed post from a copy of it](mqtt-crash-or-copy.md)
 - [A post's history is ordered by time, and summed up by the hour](post-history.md)
 - [One alert for each fire, in any order of arrival](post-rules-in-any-order.md)
+- [No guess joins two fires](no-guess-joins-two-fires.md)
 - [MQTT as one more custody hand-off](post-mqtt.md)
 - [The console watches, and does not read](post-watching.md)
 - [One reader for positions](reading-positions.md)

@@ -11,7 +11,7 @@ node, which swallowed every peak inside it. The testers of the console saw three
 - **Raise at once, and withdraw an alert that proves to be a second one.** Chosen. Hot readings merge into bursts, clear
   ones into lulls, and consecutive numbers into runs. Each merge is a union, so order does not matter.
 
-Of a spell's alerts the least id stays, so two posts never withdraw both. A withdrawal travels as the existing value
+Of a spell's alerts the least id stayed, and now [the gravest](bugs/acknowledgement-covers-an-unseen-alert.md) does, so two posts never withdraw both. A withdrawal travels as the existing value
 `Removed`, which 0.5.0 ignores. Posts learn each other's spells from the words of alerts and from shared readings.
 
 ## What failed

@@ -44,9 +44,10 @@ def play_script(line: str, binary: str = BINARY) -> None:
     settings |= {name: build(it[1:]) for name, it in settings.items() if it.startswith("@")}
     own, kits = Path(__file__).parent / "scripts" / path, (FINDS / path).parent
     script = own if own.exists() else FINDS / path
+    interpreter = "bash" if script.suffix == ".sh" else sys.executable
     # On a loaded machine a script can miss the moment for its fault, and says so.
     for _ in range(3):
-        done = play(sys.executable, script, binary, PYTHONPATH=str(kits), **settings)
+        done = play(interpreter, script, binary, PYTHONPATH=str(kits), **settings)
         assert "Traceback" not in done.stderr, done.stdout + done.stderr
         if done.returncode != NO_VERDICT:
             break

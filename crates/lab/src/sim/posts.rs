@@ -217,7 +217,7 @@ impl Running {
         let tasks = picture.tasks.counts();
         self.watched.end(id, reply, picture, now);
         match reply {
-            Reply::Status(status) => self.exchange.survey(status, picture, now),
+            Reply::Status(status) => self.exchange.survey(status, picture),
             Reply::PortMessages(messages) => {
                 for message in messages {
                     let answer = self.exchange.handle(message, picture, now, |_| {}).expect("a post wrote it");

@@ -220,7 +220,6 @@ fn nothing_that_was_set_at_a_post_is_dropped_by_an_edit_that_did_not_know_of_it(
 }
 
 #[test]
-#[should_panic(expected = "it was dropped")]
 fn an_edit_that_loses_is_kept_although_its_author_has_burnt() {
     let mut posts = fleet(3, 0, 1_000_000);
     trunk(&mut posts, 2, 3, 30.0);
@@ -241,12 +240,12 @@ fn an_edit_that_loses_is_kept_although_its_author_has_burnt() {
 
 #[test]
 fn a_second_fire_raises_an_alert_although_the_cool_readings_went_to_a_post_that_was_apart() {
-    // Posts that stay in touch know that there were no cool readings.
-    for (joined_s, alerts) in [(100.0, 2), (9999.0, 1)] {
+    // Only a rule's gap makes one fire of two readings that are 15 minutes apart.
+    for (joined_s, rule, alerts) in [(100.0, "t > 60", 2), (9999.0, "t > 60 gap 20m", 1)] {
         let mut posts = fleet(3, 0, 1_000_000);
         trunk(&mut posts, 1, 2, joined_s);
         trunk(&mut posts, 1, 3, 9999.0);
-        at(&mut posts, 1, |picture, _| picture.rules.add("t > 60".parse().unwrap()));
+        at(&mut posts, 1, |picture, _| picture.rules.add(rule.parse().unwrap()));
         posts.run_for(60.0);
         hear(&mut posts, 1, 100, Class::Reading, 0, "t=70".into());
         posts.run_for(450.0);

@@ -3,6 +3,7 @@
 //! Both tables are ordered by time before node, so new rows fall on few pages, and the oldest can go in one stroke.
 //! journal/post-history.md compares the layouts.
 
+mod copies;
 mod series;
 
 use std::collections::{BTreeMap, HashMap};
@@ -12,7 +13,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use embermesh_api::Vantage;
 use embermesh_bundle::{MessageId, Wire};
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Row};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params};
 
 pub use self::series::{Part, Point, Question};
 use super::figures::{Figure, Summary};
@@ -71,6 +72,8 @@ pub struct Reading {
     pub id: MessageId,
     pub at: Moment,
     pub fields: Fields,
+    /// Another post has told of it, perhaps only of its beginning.
+    pub is_hearsay: bool,
 }
 
 /// By the numbers of their fields.
@@ -160,15 +163,7 @@ impl Database {
             figures.push((self.number_for(name)?, Figure(*value)));
         }
         let (at, node) = (reading.at.0.cast_signed(), reading.id.flow.source.0);
-        let [a, b, c, d, e, ..] = *blake3::hash(&reading.id.to_bytes()).as_bytes();
-        let id = i64::from_le_bytes([a, b, c, d, e, 0, 0, 0]);
-        // A reading can come both in the inbox and from another post, with ages that differ a little. That post tells only
-        // its beginning, so the second copy may add fields.
-        let seen = "SELECT minute * ?4 + ms, figures FROM readings
-            WHERE minute IN (?1 - 1, ?1, ?1 + 1) AND node = ?2 AND id = ?3";
-        let read = |row: &Row| Ok(<(i64, Vec<u8>)>::try_from(row).unwrap_or_default());
-        let seen =
-            self.connection.prepare_cached(seen)?.query_row((at / MINUTE_MS, node, id, MINUTE_MS), read).optional()?;
+        let (id, seen) = self.row_for(reading, &figures)?;
         let (at, kept, former_sum) = match seen {
             Some((at, bytes)) => (at, Vec::<(u32, Figure)>::from_bytes(&bytes).ok(), checksum(at, node, &bytes)),
             None => (at, Some(Vec::new()), 0),
@@ -345,6 +340,7 @@ mod tests {
             id,
             at: Moment(minute * 60_000),
             fields: vec![("t".into(), (minute % 60) as f64), ("rh".into(), 0.5)],
+            is_hearsay: false,
         }
     }
 

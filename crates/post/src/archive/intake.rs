@@ -16,11 +16,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
-use super::database::{Database, Reading, speaks_of_damage};
+use super::database::{Database, speaks_of_damage};
 use super::{Batch, MOST_FIELDS};
 use crate::Post;
 use crate::follow::Progress;
 use crate::follow::readings::{contents_of, oldest};
+use crate::picture::nodes::Taken;
 use crate::troubles::Part;
 
 const PAGE_ITEMS: usize = 1000;
@@ -132,15 +133,15 @@ async fn watch(post: &Post, mut from: Vantage, Queue { batch, is_full, written }
         let mut batch = batch.lock().await;
         for (sighting, _) in view.items {
             let Entry::Message(message) = sighting.entry else { continue };
-            let (id, at) = (message.id, now.minus(message.age));
-            if id.flow.class == Class::Reading {
+            let taken = Taken::of(&message, now);
+            if taken.id.flow.class == Class::Reading {
                 batch.bytes += message.len + 1;
                 match message.body {
-                    Some(body) => batch.own.push((id, at, body)),
+                    Some(body) => batch.own.push((taken, body)),
                     None => {
                         let fields =
                             contents_of(post, &message).await?.into_fields().into_iter().take(MOST_FIELDS).collect();
-                        batch.large.push(Reading { id, at, fields });
+                        batch.large.push((taken, fields));
                     }
                 }
             }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_api::Vantage;
-use embermesh_bundle::{MessageId, NodeId};
+use embermesh_bundle::NodeId;
 use tokio::sync::RwLock;
 use tokio::sync::watch::Sender;
 use tracing::error;
@@ -24,8 +24,8 @@ use self::database::{Database, Part, Question, Reading};
 pub(crate) use self::intake::remember;
 use crate::clock::Moment;
 use crate::follow::Progress;
-use crate::picture::fields::fields_in;
-use crate::picture::nodes::{Heard, is_after};
+use crate::picture::fields::{Fields, fields_in};
+use crate::picture::nodes::{Heard, Taken};
 
 pub const DEFAULT_CAP_BYTES: u64 = 8 << 30;
 /// Of one reading.
@@ -42,7 +42,7 @@ const LEFT_FREE_BYTES: u64 = 1 << 30;
 const LEAST_BYTES: u64 = 16 << 20;
 
 /// Each node's fields, each with its last value, and the reading and moment of that.
-pub type Latest = BTreeMap<NodeId, BTreeMap<String, (Option<MessageId>, Moment, f64)>>;
+pub type Latest = BTreeMap<NodeId, BTreeMap<String, (Option<Taken>, Moment, f64)>>;
 
 /// It is cheap to clone.
 #[derive(Clone)]
@@ -57,8 +57,8 @@ pub struct Archive {
 /// What waits to be written. Its fields are read on the writer's thread.
 #[derive(Default)]
 struct Batch {
-    own: Vec<(MessageId, Moment, Vec<u8>)>,
-    large: Vec<Reading>,
+    own: Vec<(Taken, Vec<u8>)>,
+    large: Vec<(Taken, Fields)>,
     bytes: u64,
     hearsay: Vec<Heard>,
     vantage: Option<Vantage>,
@@ -94,7 +94,7 @@ impl Archive {
         }
         let database = Database::open(&self.path)?;
         let vantage = database.vantage()?;
-        last.iter().for_each(|heard| self.note_latest(&mut reading_in(heard)));
+        last.iter().for_each(|heard| _ = self.note_latest(heard.taken(), heard.body.fields()));
         // Damage in that hour must not stop the writing.
         for (node, name, at, value) in database.last_values(now.minus(RECALLED)).unwrap_or_default() {
             self.with_latest(|latest| _ = latest.entry(node).or_default().entry(name).or_insert((None, at, value)));
@@ -103,10 +103,11 @@ impl Archive {
     }
 
     fn write(&self, mut database: Database, batch: Batch, now: Moment) -> Result<Database> {
-        let own = batch.own.into_iter().map(|(id, at, body)| Reading { id, at, fields: fields_in(&body) });
-        let told = batch.hearsay.iter().map(reading_in);
-        let mut readings: Vec<_> = own.chain(batch.large).chain(told).collect();
-        readings.iter_mut().for_each(|reading| self.note_latest(reading));
+        let own = batch.own.into_iter().map(|(taken, body)| (taken, fields_in(&body))).chain(batch.large);
+        let told = batch.hearsay.iter().map(|heard| ((heard.taken(), heard.body.fields()), true));
+        let readings = Vec::from_iter(own.map(|own| (own, false)).chain(told).map(|((taken, fields), is_hearsay)| {
+            Reading { id: taken.id, at: taken.at, fields: self.note_latest(taken, fields), is_hearsay }
+        }));
         let space = rustix::fs::statvfs(&self.path)?;
         let at_hand =
             fs::metadata(&self.path)?.len() + (space.f_bavail * space.f_frsize).saturating_sub(LEFT_FREE_BYTES);
@@ -120,24 +121,25 @@ impl Archive {
         Ok(database)
     }
 
-    /// Also drops the fields that are more than one node may have.
-    fn note_latest(&self, Reading { id, at, fields }: &mut Reading) {
+    /// Returns the fields, without those that are more than one node may have.
+    fn note_latest(&self, taken: Taken, mut fields: Fields) -> Fields {
         fields.truncate(MOST_FIELDS);
         self.with_latest(|latest| {
-            let known = latest.entry(id.flow.source).or_default();
+            let known = latest.entry(taken.id.flow.source).or_default();
             fields.retain(|(name, value)| {
                 let has_room = known.len() < 2 * MOST_FIELDS;
                 match known.get_mut(name) {
-                    Some(last) if last.0.map_or(*at > last.1, |old| is_after((*id, *at), (old, last.1))) => {
-                        *last = (Some(*id), *at, *value)
+                    Some(last) if last.0.map_or(taken.at > last.1, |old| taken.is_after(old)) => {
+                        *last = (Some(taken), taken.at, *value)
                     }
                     Some(_) => {}
-                    None if has_room => _ = known.insert(name.clone(), (Some(*id), *at, *value)),
+                    None if has_room => _ = known.insert(name.clone(), (Some(taken), taken.at, *value)),
                     None => return false,
                 }
                 true
             });
         });
+        fields
     }
 
     fn one_set_aside(&self) -> Option<PathBuf> {
@@ -155,10 +157,6 @@ impl Archive {
     }
 }
 
-fn reading_in(heard: &Heard) -> Reading {
-    Reading { id: heard.id, at: heard.at, fields: heard.body.fields() }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -168,8 +166,11 @@ mod tests {
         let archive = Archive::new(Path::new(""), 0);
         for (seq, at) in [(1, 5000), (2, 4000), (0, 6000)] {
             let id = format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap();
-            archive.note_latest(&mut Reading { id, at: Moment(at), fields: vec![("t".into(), seq.into())] });
+            archive.note_latest(Taken::on_sending(id, Moment(at)), vec![("t".into(), seq.into())]);
         }
         assert_eq!(archive.with_latest(|latest| latest[&NodeId(2)]["t"].2), 2.0);
+        let id = "2-1-reading-00c0ffee1234-3".parse().unwrap();
+        archive.note_latest(Taken { id, at: Moment(3000), prior_age_s: Some(2) }, vec![("t".into(), 3.0)]);
+        assert_eq!(archive.with_latest(|latest| latest[&NodeId(2)]["t"].2), 2.0, "it was dated back");
     }
 }

@@ -106,8 +106,8 @@ impl Alerts {
         self.table.iter().rev().map(|(&number, alert)| (number, alert))
     }
 
-    pub fn ids_from(&self, node: NodeId) -> impl Iterator<Item = MessageId> {
-        self.by_node.get(&node).into_iter().flatten().map(|number| self.table[number].heard.id)
+    pub fn of_node(&self, node: NodeId) -> impl Iterator<Item = &Alert> {
+        self.by_node.get(&node).into_iter().flatten().map(|number| &self.table[number])
     }
 
     /// Each node's alerts, newest first.
@@ -116,11 +116,8 @@ impl Alerts {
     }
 
     /// An alert that is here already keeps its number and its acknowledgement. `sealed` has its source's date and its body.
-    pub fn raise(&mut self, heard: Heard, sealed: Option<(u32, &[u8])>, possible_repeat: bool, now: Moment) {
-        if self.make_way_for(&heard) {
-            let print = Print::of_words(&heard);
-            return self.add(Alert { possible_repeat, ..Alert::new(heard, print, now) });
-        }
+    pub fn raise(&mut self, mut heard: Heard, sealed: Option<(u32, &[u8])>, possible_repeat: bool, now: Moment) {
+        self.join_words(&mut heard);
         if let Some(number) = self.numbers.get(&heard.id) {
             if let Some(alert) = self.table.edit(number) {
                 alert.possible_repeat &= possible_repeat;
@@ -128,7 +125,7 @@ impl Alerts {
             }
             return;
         }
-        let print = self.print_for(heard.id, sealed);
+        let print = self.print_for(&heard, sealed);
         match self.prints.get(&print) {
             Some(&number) => self.confirm(number, heard),
             None => self.add(Alert { possible_repeat, ..Alert::new(heard, print, now) }),
@@ -229,7 +226,7 @@ mod tests {
             lifetime: Duration::from_secs(600),
             later_start: None,
             source_date_s: None,
-            prior_age: None,
+            prior_age: Some(Duration::ZERO),
             name: None,
             health: None,
             age: Duration::from_secs(age_s),

@@ -1,14 +1,11 @@
 //! The numbers in a reading, by name.
 
-use std::collections::HashSet;
-use std::fmt;
+mod cbor;
+pub mod json;
 
-use ciborium::Value as Cbor;
-use serde::de::{Deserializer, MapAccess, Visitor};
-use serde_json::Value;
+use std::collections::HashSet;
 
 use super::Excerpt;
-use super::nodes::with_bare_words_as_null;
 
 /// Of one reading. To parse it can take some thirty times as much memory.
 pub const MOST_READ_BYTES: usize = 2 << 20;
@@ -73,8 +70,11 @@ impl Contents {
                 > explained.filter(|(name, _)| ends_in_it(name)).count()
         };
         let is_unread = self.fields.iter().any(|(name, number)| name == field && number.is_none());
+        let mut namesakes = self.fields.iter().filter(|(name, _)| name.eq_ignore_ascii_case(field)).peekable();
+        let has_other_capitals = namesakes.peek().is_some() && namesakes.all(|(name, _)| name != field);
         match (self.is_cut, has_more || is_unread) {
             (true, _) => Err("the post could read only its beginning"),
+            (_, true) if has_other_capitals => Err("it writes the field's name with other capitals than the rule does"),
             (_, true) => Err("it names the field, but not with a number in a form that the post reads"),
             _ => Ok(()),
         }
@@ -117,21 +117,16 @@ fn written_in(body: &[u8]) -> Written {
     let (body, mut fields) = (crate::without_byte_order_mark(body), Written::new());
     let text = String::from_utf8_lossy(body);
     if text.trim_start().starts_with('{') {
-        // The fields before a flaw still count, and further objects may follow the first.
-        let read = |json: &str, fields: &mut Written| {
-            let mut objects = serde_json::Deserializer::from_str(json);
-            std::iter::repeat_with(|| objects.deserialize_map(Collector(fields))).find_map(Result::err)
-        };
-        if read(&text, &mut fields).is_some_and(|flaw| !flaw.is_eof()) {
-            fields.clear();
-            read(&with_bare_words_as_null(&text), &mut fields);
+        let mut rest = Some(&*text);
+        while let Some((object, after)) = rest.map(json::object_in) {
+            for json::Field { name, value, .. } in object {
+                add_text(name, &value.unwrap_or_default(), &mut fields);
+            }
+            rest = after;
         }
     } else if let Some(0xa0..=0xbf) = body.first() {
-        let mut rest = body;
         // A line break between two samples is a number in CBOR.
-        while let Ok(item) = ciborium::from_reader(&mut rest) {
-            add_cbor("", item, &mut fields);
-        }
+        cbor::add_all(body, &mut fields);
     } else {
         for word in with_thousands_joined(&text).split(|c: char| c.is_whitespace() || ";&\0".contains(c)) {
             // A bar before a number may part the samples of one field, of which the first is not the whole.
@@ -139,7 +134,7 @@ fn written_in(body: &[u8]) -> Written {
             for word in words.chunk_by(|_, next| is_fraction(next)).map(|parts| parts.join("|")) {
                 for parts in Vec::from_iter(word.split(',')).chunk_by(|_, next| is_fraction(next)) {
                     if let Some((name, value)) = parts.join(",").split_once('=') {
-                        add(name.into(), value.trim_matches(['"', '\'']).into(), &mut fields);
+                        add_text(name.into(), value.trim_matches(['"', '\'']), &mut fields);
                     }
                 }
             }
@@ -198,28 +193,6 @@ fn number_in(text: &str) -> Option<Meanings> {
     Some([decimal, if digits.len() == 1 && unit_at.is_none() { decimal } else { parse(first)? }])
 }
 
-/// Leaves out bytes, tagged values and keys that are not text. An item that is within no other has an empty `name`.
-fn add_cbor(name: &str, cbor: Cbor, fields: &mut Written) {
-    let value = match cbor {
-        _ if name.len() > MOST_NAME_BYTES => return,
-        Cbor::Map(all) => {
-            let dot = if name.is_empty() || name == IN_A_LIST { "" } else { "." };
-            let named = all.into_iter().filter_map(|(part, it)| Some((part.into_text().ok()?, it)));
-            return named.for_each(|(part, it)| add_cbor(&format!("{name}{dot}{part}"), it, fields));
-        }
-        Cbor::Array(all) => {
-            all.into_iter().filter(|it| it.is_map() || it.is_array()).for_each(|it| add_cbor(IN_A_LIST, it, fields));
-            Value::Null
-        }
-        _ if name.starts_with(IN_A_LIST) => Value::Null,
-        Cbor::Integer(number) => (i128::from(number) as f64).into(),
-        Cbor::Float(number) => number.into(),
-        Cbor::Text(text) => text.into(),
-        _ => Value::Null,
-    };
-    add(name.into(), value, fields);
-}
-
 impl Excerpt {
     pub fn contents(&self) -> Contents {
         Contents::of(self.text.as_deref().unwrap_or_default().as_bytes(), self.bytes)
@@ -234,42 +207,25 @@ pub fn is_name(name: &str) -> bool {
     (1..=MOST_NAME_BYTES).contains(&name.len()) && !name.contains(|c: char| c.is_control() || c == '\u{fffd}')
 }
 
-fn add(name: String, value: Value, fields: &mut Written) {
-    match value {
+fn add_text(name: String, text: &str, fields: &mut Written) {
+    match text.split_once('|') {
         _ if !is_name(&name) => {}
-        Value::String(text) => match text.split_once('|') {
-            // What follows a bar may be more samples, or a time.
-            Some((first, _)) => fields.extend([(name.clone(), number_in(first)), (name, None)]),
-            None => fields.push((name, number_in(&text))),
-        },
-        Value::Number(number) => fields.push((name, number.as_f64().map(|number| [number; 2]))),
-        Value::Object(inner) => {
-            inner.into_iter().for_each(|(part, value)| add(format!("{name}.{part}"), value, fields))
-        }
-        _ => fields.push((name, None)),
+        // What follows a bar may be more samples, or a time.
+        Some((first, _)) => fields.extend([(name.clone(), number_in(first)), (name, None)]),
+        None => fields.push((name, number_in(text))),
     }
 }
 
-struct Collector<'a>(&'a mut Written);
-
-impl<'a> Visitor<'a> for Collector<'_> {
-    type Value = ();
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(self, mut object: A) -> Result<(), A::Error> {
-        while let Some((name, value)) = object.next_entry()? {
-            add(name, value, self.0);
-        }
-        Ok(())
+fn add_number(name: String, number: Option<f64>, fields: &mut Written) {
+    if is_name(&name) {
+        fields.push((name, number.filter(|number| number.is_finite()).map(|number| [number; 2])));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::picture::testing::Dice;
 
     fn shown(fields: Fields) -> String {
         Vec::from_iter(fields.iter().map(|(name, value)| format!("{name}:{value}"))).join(" ")
@@ -297,6 +253,57 @@ mod tests {
             let mut fields = fields_in(body);
             fields.sort_by(|one, other| one.0.cmp(&other.0));
             assert_eq!(shown(fields), expected);
+        }
+    }
+
+    /// Each seed sets the fields `a`, `in.b` and `t` among others that are drawn from `odd`.
+    fn among(odd: &[&[u8]], good: [&[u8]; 3], dice: &mut Dice) -> Vec<Vec<u8>> {
+        let mut all = Vec::from_iter(good.map(Vec::from));
+        all.extend((0..=dice.below(3)).map(|_| Vec::from(dice.pick(odd))));
+        dice.shuffle(&mut all);
+        all
+    }
+
+    #[test]
+    fn no_field_hides_another() {
+        let deep = |open: &[u8], middle: &[u8], close: &[u8]| [&open.repeat(300), middle, &close.repeat(300)].concat();
+        let (json_depths, cbor_depths) = (deep(br#""x": {"#, b"", b"}"), deep(b"\x61x\xa1", b"\x61x\x00", b""));
+        let json = r#""x": 1e+9999 ¶ "x": -1e999 ¶ "x": [1e999, {"t": 1e999}] ¶ "x": {"y": 1e999} ¶ "x": NaN ¶ "x": 1.#INF
+            ¶ "x": "\ud83d" ¶ "\ud83d": 1 ¶ "x": "a\qb" ¶ "x": "5" pipe" ¶ "x": ¶ "x": [1,] ¶ "x": 12 C ¶ "x": 12:30:05
+            ¶ x: 1 ¶ 'x': 'y' ¶ "x": -nan(ind) ¶ "x": "}{,[" ¶ "x": "\"t\": 1" ¶ "x": 60,8 ¶ "x": {"y": ,} ¶ "": 1 ¶"#;
+        let json = json.split('¶').map(|field| field.trim().as_bytes());
+        let json = Vec::from_iter(json.chain([&json_depths[..], b"\"x\": \"a\nb\xb0\"", b"\"x\ty\": 1"]));
+        let cbor: [&[u8]; 12] = [
+            b"\x61x\x62\xb0C",
+            b"\x62\xb0C\x01",
+            b"\x61x\xf9\x7c\x00",
+            b"\x61x\xf0",
+            b"\x61x\xc2\x51seventeen letters",
+            b"\x61x\xc3\x50\xffsixteen letters",
+            b"\x61x\x7f\x61\xb0\x61t\xff",
+            b"\x61x\x9f\xbf\x61t\x01\xff\xff",
+            b"\x61x\x80",
+            b"\x01\xa1\x61t\x01",
+            b"\x81\x61t\x01",
+            &cbor_depths,
+        ];
+        let text =
+            ["x=1e+9999", "x=nan", "x=", "x", "=", "x=1,5", "x=\"y", "x=a=b", "x=1|2", "x=°C"].map(str::as_bytes);
+        for seed in 0..500 {
+            let dice = &mut Dice::new(seed);
+            let json = among(&json, [br#""a": 1"#, br#""in": {"x": 1e999, "b": 2}"#, br#""t": 95.5"#], dice);
+            let cbor = among(&cbor, [b"\x61a\x01", b"\x62in\xa1\x61b\x02", b"\x61t\xf9\x55\xf8"], dice);
+            let text = among(&text, [b"a=1", b"in.b=2", b"t=95.5"], dice);
+            for body in [
+                [b"{", &json.join(&b", "[..])[..], b"}"].concat(),
+                [&[0xa0 + cbor.len() as u8], &cbor.concat()[..]].concat(),
+                text.join(&dice.pick(b" ,;\n")),
+            ] {
+                let mut fields = fields_in(&body);
+                fields.retain(|(name, _)| ["a", "in.b", "t"].contains(&name.as_str()));
+                fields.sort_by(|one, other| one.0.cmp(&other.0));
+                assert_eq!(shown(fields), "a:1 in.b:2 t:95.5", "{}", body.escape_ascii());
+            }
         }
     }
 

@@ -10,9 +10,10 @@ pub mod history;
 pub mod intake;
 pub mod marks;
 pub mod nodes;
-pub mod reach;
 pub mod rules;
 pub mod tasks;
+#[cfg(test)]
+pub(crate) mod testing;
 
 use anyhow::Result;
 use embermesh_api::{Delivery, Location, Outcome, Position, Report, Vantage};
@@ -43,7 +44,6 @@ pub struct Picture {
     /// What posts share, as facts.
     pub ledger: Ledger,
     pub hearsay: hearsay::Hearsay,
-    pub reach: reach::Reach,
     /// Each layer's name, with the digest that names its file.
     pub layers: Table<String, String>,
     /// How far the post has watched.
@@ -97,7 +97,6 @@ impl Picture {
             rules: rules::Rules::load(saved)?,
             ledger: Ledger::load(saved),
             hearsay: hearsay::Hearsay::default(),
-            reach: reach::Reach::default(),
             layers: Table::load("layers", saved)?,
             vantages: Table::load("vantages", saved)?,
             missed: 0,
@@ -149,7 +148,7 @@ impl Picture {
             // An alert is small, and its last words may be those that matter.
             heard.body.text = body.and_then(words_of_alert);
             let borrowed = || self.nodes.place_at(source, heard.at).filter(|_| heard.may_borrow_place(moves));
-            let fixed = |(latitude, longitude)| nodes::Place { latitude, longitude, reported: None, given_by: None };
+            let fixed = |(latitude, longitude)| nodes::Place::enrolled(latitude, longitude);
             heard.place = heard.place.or_else(borrowed).or(location.map(Location::degrees).map(fixed));
             self.alerts.raise(heard, message.source_date_s.zip(body), in_doubt, now);
         }

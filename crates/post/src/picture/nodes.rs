@@ -1,10 +1,11 @@
 //! What has been heard from each node, and where it is.
 
 mod fixes;
+mod order;
 mod paths;
 mod shared;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,7 +14,7 @@ use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::{Member, Position};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::fixes::with_bare_words_as_null;
+pub use self::order::Taken;
 use super::Excerpt;
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
@@ -22,13 +23,13 @@ use crate::shelf::{Row, Table, Which};
 const MOST_FIXES: usize = 256;
 /// Ages leave out the wait in a link's queue, so a fix that was sent before an alert can seem this much later.
 const SAME_MOMENT: Duration = Duration::from_secs(3);
-/// A message that seems this much older than one that was sent before it has been dated back by its program.
-const DATED_BACK: Duration = Duration::from_secs(30);
 /// A neighbour is alive all the time, which is not worth a write each time.
 const SAVE_ALIVE_EVERY_MS: u64 = 60_000;
 
 pub struct Nodes {
     enrolled: BTreeMap<NodeId, Enrolled>,
+    /// Those that are revoked too, since a node may still send to one.
+    posts: BTreeSet<NodeId>,
     /// Only a certified node can be heard, so the fleet bounds this.
     sightings: Table<NodeId, Sighting>,
     /// The highest generation of keys that each has been announced with.
@@ -70,8 +71,10 @@ pub struct Checkup {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Heard {
     pub id: MessageId,
-    /// When its source accepted it, and not when it arrived.
+    /// When its source took it, and not when it arrived.
     pub at: Moment,
+    /// See [`Taken`].
+    pub prior_age_s: Option<u64>,
     pub hops: u8,
     pub body: Excerpt,
     /// The position that it gave, if any.
@@ -86,6 +89,8 @@ pub struct Place {
     pub reported: Option<Moment>,
     /// The message that gave it. Releases before 0.4.0 did not keep that.
     pub given_by: Option<MessageId>,
+    /// That message's. See [`Taken`].
+    pub prior_age_s: Option<u64>,
 }
 
 /// All that is known of one node.
@@ -105,19 +110,18 @@ pub struct Known<'a> {
     pub has_keys: bool,
 }
 
-/// Within one flow the numbers give the order of sending exactly, where ages are only bounds.
-pub(crate) fn is_after((id, at): (MessageId, Moment), (old_id, old_at): (MessageId, Moment)) -> bool {
-    if id.flow == old_id.flow && at.since(old_at).max(old_at.since(at)) < DATED_BACK {
-        old_id.seq < id.seq
-    } else {
-        old_at < at
-    }
-}
-
 impl Place {
+    pub fn enrolled(latitude: f64, longitude: f64) -> Self {
+        Self { latitude, longitude, reported: None, given_by: None, prior_age_s: None }
+    }
+
+    fn taken(self) -> Option<Taken> {
+        Some(Taken { id: self.given_by?, at: self.reported?, prior_age_s: self.prior_age_s })
+    }
+
     fn is_after(self, old: Self) -> bool {
-        match (self.given_by.zip(self.reported), old.given_by.zip(old.reported)) {
-            (Some(new), Some(old)) => is_after(new, old),
+        match (self.taken(), old.taken()) {
+            (Some(new), Some(old)) => new.is_after(old),
             _ => old.reported < self.reported,
         }
     }
@@ -138,14 +142,20 @@ impl Place {
 
 impl Heard {
     pub fn of(message: &Delivery, now: Moment) -> Self {
-        let (id, at, body) = (message.id, now.minus(message.age), message.body.as_deref());
+        let (Taken { id, at, prior_age_s }, body) = (Taken::of(message, now), message.body.as_deref());
         let gives_place = matches!(id.flow.class, Class::Reading | Class::Alert);
-        let fix =
-            |Position { latitude, longitude }| Place { latitude, longitude, reported: Some(at), given_by: Some(id) };
+        let fix = |Position { latitude, longitude }| Place {
+            latitude,
+            longitude,
+            reported: Some(at),
+            given_by: Some(id),
+            prior_age_s,
+        };
         let place = body.filter(|_| gives_place).and_then(fixes::position_in).map(fix);
         Self {
             id,
             at,
+            prior_age_s,
             hops: message.hops,
             body: body.map_or(Excerpt { bytes: message.len, text: None }, Excerpt::of),
             place,
@@ -158,9 +168,12 @@ impl Heard {
         !source_moves || !self.body.text.as_deref().is_some_and(fixes::speaks_of_a_place)
     }
 
-    /// Whether it was sent after another from the same node.
+    pub fn taken(&self) -> Taken {
+        Taken { id: self.id, at: self.at, prior_age_s: self.prior_age_s }
+    }
+
     pub fn is_after(&self, other: &Self) -> bool {
-        is_after((self.id, self.at), (other.id, other.at))
+        self.taken().is_after(other.taken())
     }
 }
 
@@ -178,17 +191,13 @@ impl Known<'_> {
 impl Nodes {
     pub fn load(roles: impl Iterator<Item = (NodeId, Role)>, members: &[Member], saved: &[Row]) -> Result<Self> {
         let listed = members.iter().map(|member| {
-            let place = member.position.map(|at| Place {
-                latitude: at.latitude,
-                longitude: at.longitude,
-                reported: None,
-                given_by: None,
-            });
+            let place = member.position.map(|at| Place::enrolled(at.latitude, at.longitude));
             (member.node, Enrolled { role: member.role, place, name: member.name.clone() })
         });
-        let enrolled =
+        let enrolled: BTreeMap<_, _> =
             roles.map(|(node, role)| (node, Enrolled { role, place: None, name: None })).chain(listed).collect();
         Ok(Self {
+            posts: enrolled.iter().filter(|(_, it)| it.role == Role::Post).map(|(&node, _)| node).collect(),
             enrolled,
             sightings: Table::load("nodes", saved)?,
             announced: BTreeMap::new(),
@@ -214,6 +223,10 @@ impl Nodes {
             reading: seen.and_then(|seen| seen.reading.as_ref()),
             place: seen.and_then(|seen| seen.place).or(enrolled.and_then(|enrolled| enrolled.place)),
         })
+    }
+
+    pub fn has_several_posts(&self) -> bool {
+        self.posts.iter().filter(|&&post| post != NodeId::ANY_POST).count() > 1
     }
 
     pub fn name(&self, node: NodeId) -> Option<&str> {
@@ -248,6 +261,7 @@ impl Nodes {
     pub fn note_announced(&mut self, node: NodeId, role: Role, generation: u16) {
         let highest = self.announced.entry(node).or_default();
         *highest = generation.max(*highest);
+        self.posts.extend((role == Role::Post).then_some(node));
         self.enrolled.entry(node).or_insert(Enrolled { role, place: None, name: None });
     }
 
@@ -264,7 +278,8 @@ impl Nodes {
 
     pub fn hear_health(&mut self, id: MessageId, at: Moment, health: &Health) {
         let sighting = self.sightings.edit_or_default(id.flow.source);
-        if sighting.health.as_ref().is_none_or(|old| is_after((id, at), (old.id, old.at))) {
+        let is_after = |old: &Checkup| Taken::on_sending(id, at).is_after(Taken::on_sending(old.id, old.at));
+        if sighting.health.as_ref().is_none_or(is_after) {
             // The way that a node had before it was cut off is what explains its silence.
             let via = health.via.or(sighting.health.as_ref().and_then(|old| old.health.via));
             sighting.health = Some(Checkup { id, at, health: Health { via, ..health.clone() } });
@@ -307,7 +322,7 @@ mod tests {
             lifetime: Duration::from_secs(600),
             later_start: None,
             source_date_s: None,
-            prior_age: None,
+            prior_age: Some(Duration::ZERO),
             name: None,
             health: None,
             age: Duration::from_secs(age_s),
@@ -360,7 +375,8 @@ mod tests {
                     latitude: 38.5,
                     longitude: -122.7,
                     reported: Some(Moment(970_000)),
-                    given_by: Some(placed.id)
+                    given_by: Some(placed.id),
+                    prior_age_s: Some(0)
                 })
             );
         }
@@ -369,6 +385,7 @@ mod tests {
     #[test]
     fn a_reading_that_is_dated_back_does_not_become_the_latest() {
         let (fresh, old) = (message("reading", 1, 0, "t=95"), message("reading", 2, 900, "t=22"));
+        let old = Delivery { prior_age: Some(old.age), ..old };
         for order in [[&fresh, &old], [&old, &fresh]] {
             assert_eq!(after(&order.map(Clone::clone)).get(DRONE).unwrap().reading.unwrap().id, fresh.id);
         }

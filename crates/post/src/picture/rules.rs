@@ -1,6 +1,7 @@
 //! Thresholds on the fields of readings, such as `temp_c > 60`, and which nodes are beyond them.
 
 mod judging;
+mod spares;
 mod spells;
 #[cfg(test)]
 mod tests;
@@ -8,14 +9,17 @@ mod tests;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_api::Vantage;
 use embermesh_bundle::{MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::judging::Evidence;
-use self::spells::Spells;
+pub(super) use self::judging::{BETWEEN_RULES, words_of};
+use self::spells::{CLEAR_FOR, Joining, Spells};
 use super::fields::{Contents, is_name};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
@@ -23,12 +27,16 @@ use crate::shelf::{Row, Table, Which};
 pub const MOST_RULES: usize = 32;
 /// The longer signs come first.
 const SIGNS: [&str; 4] = [">=", "<=", ">", "<"];
+const BEFORE_THE_GAP: &str = " gap ";
+const LONGEST_STATED_GAP: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rule {
     field: String,
     sign: &'static str,
     limit: f64,
+    /// By an operator's word, readings that meet the rule this far apart are one fire, unless a clear one parts them.
+    gap: Option<Duration>,
 }
 
 impl FromStr for Rule {
@@ -37,19 +45,30 @@ impl FromStr for Rule {
     fn from_str(text: &str) -> Result<Self, String> {
         let read = |sign| {
             let (field, limit) = text.split_once(sign)?;
+            let (limit, gap) =
+                limit.split_once(BEFORE_THE_GAP).map_or((limit, None), |(limit, gap)| (limit, Some(gap)));
             let limit = limit.trim().parse().ok().filter(|limit: &f64| limit.is_finite())?;
             let field = Some(field.trim()).filter(|field| is_name(field) && !field.contains(['<', '>', '=']))?;
-            Some(Self { field: field.into(), sign, limit })
+            Some((Self { field: field.into(), sign, limit, gap: None }, gap))
         };
         let advice =
             || format!("{text:.80?} is no rule; give a field, one of > >= < <=, and a number, as in temp_c > 60");
-        SIGNS.into_iter().find_map(read).ok_or_else(advice)
+        let (rule, gap) = SIGNS.into_iter().find_map(read).ok_or_else(advice)?;
+        let read_gap = |gap: &str| {
+            let read = humantime::parse_duration(gap.trim()).ok();
+            let read = read.filter(|&gap| CLEAR_FOR < gap && gap <= LONGEST_STATED_GAP);
+            read.ok_or_else(|| {
+                format!("{gap:.80?} is no gap; give over 10m and at most 24h, as in temp_c > 60 gap 45m")
+            })
+        };
+        Ok(Self { gap: gap.map(read_gap).transpose()?, ..rule })
     }
 }
 
 impl fmt::Display for Rule {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} {} {}", self.field, self.sign, self.limit)
+        write!(f, "{} {} {}", self.field, self.sign, self.limit)?;
+        self.gap.map_or(Ok(()), |gap| write!(f, "{BEFORE_THE_GAP}{}", humantime::format_duration(gap)))
     }
 }
 
@@ -68,6 +87,10 @@ impl Rule {
         Ok(met.or(all.first()).map(|&[decimal, _]| decimal))
     }
 
+    fn excess_of(&self, value: f64) -> f64 {
+        if self.sign.starts_with('>') { value - self.limit } else { self.limit - value }
+    }
+
     fn is_met_by(&self, value: f64) -> bool {
         let is_beyond = if self.sign.starts_with('>') { value > self.limit } else { value < self.limit };
         is_beyond || (self.sign.ends_with('=') && value == self.limit)
@@ -83,6 +106,10 @@ pub struct Rules {
     /// The rules that came from other posts, with when they were added, until the readings since then are judged.
     pub arrears: Table<String, Moment>,
     pub unread: Table<String, Unread>,
+    /// How far the inbox went when the post last saw something arrive, and when that was.
+    pub last_arrival: Table<(), (Vantage, Moment)>,
+    /// The same, as this start found it.
+    pub last_arrival_before_start: Option<(Vantage, Moment)>,
 }
 
 /// The readings that a rule could not judge.
@@ -116,11 +143,13 @@ impl Rules {
             if let Some(FormerSpell { to, clear_at, next: Some(next) }) = former.remove(&key) {
                 let spells = spells.edit_or_default(key);
                 spells.note_met(next, to, None, Some(next), to);
-                spells.note_clear(clear_at);
+                spells.note_clear(clear_at, Joining::ByNumber);
             }
         }
         let (arrears, unread) = (Table::load("arrears", saved)?, Table::load("unread", saved)?);
-        Ok(Self { texts, parsed, spells, former, arrears, unread })
+        let last_arrival = Table::load("last_arrival", saved)?;
+        let last_arrival_before_start = last_arrival.get(&()).copied();
+        Ok(Self { texts, parsed, spells, former, arrears, unread, last_arrival, last_arrival_before_start })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -129,6 +158,7 @@ impl Rules {
         self.former.take_rows(which, out);
         self.arrears.take_rows(which, out);
         self.unread.take_rows(which, out);
+        self.last_arrival.take_rows(which, out);
     }
 
     pub fn changed(&self) -> Vec<String> {

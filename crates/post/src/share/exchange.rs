@@ -134,10 +134,9 @@ struct Pending {
 
 impl Exchange {
     /// Call it about every second.
-    pub fn survey(&mut self, status: &Status, picture: &mut Picture, now: Moment) {
+    pub fn survey(&mut self, status: &Status, picture: &Picture) {
         let mut ways = self.survey.ways(status);
         ways.retain(|&post, _| is_trusted(post, picture));
-        picture.reach.survey(&picture.nodes, |post| post == status.node || ways.contains_key(&post), now);
         ways.keys().for_each(|&post| _ = self.peers.entry(post).or_default());
         for (post, peer) in &mut self.peers {
             let way = ways.get(post).copied();
@@ -341,7 +340,7 @@ impl Exchange {
                 let Some(claims) = peer.follow(answer, &mut facts) else { return Ok(None) };
                 (!facts.is_empty()).then(|| before_dating(unsure_before));
                 let was_told_all = peer.nudged >= last_alert(&picture.ledger);
-                facts.into_iter().for_each(|fact| picture.merge(fact, now));
+                picture.merge_all(facts, now);
                 claims.into_iter().for_each(|(writer, number)| picture.ledger.claim(writer, number));
                 if was_told_all && peer.way.is_some_and(|way| way.is_narrow) {
                     peer.nudged = last_alert(&picture.ledger);

@@ -7,7 +7,7 @@ use embermesh_bundle::{Malformed, MessageId, NodeId, Reader, Wire, wire_enum, wi
 use crate::clock::Moment;
 use crate::picture::Excerpt;
 use crate::picture::alerts::{Acknowledger, Print};
-use crate::picture::nodes::is_after;
+use crate::picture::nodes::Taken;
 use crate::picture::tasks::TaskState;
 
 /// Ages leave out the wait in a link's queue, so two events that seem this close may be in either order.
@@ -187,8 +187,28 @@ pub struct Fact {
     pub dated: Option<Moment>,
     /// For an edit, the highest rank of each post's edits that it knowingly replaces.
     pub replaces: Vec<(NodeId, u64)>,
+    /// That of its message. See [`Taken`].
+    pub prior_age_s: Option<u64>,
 }
-wire_struct!(Fact { key, value, writer, number, rank, at, dated, replaces });
+
+impl Wire for Fact {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.key.encode(out);
+        self.value.encode(out);
+        ((self.writer, self.number), (self.rank, self.at)).encode(out);
+        self.dated.encode(out);
+        self.replaces.encode(out);
+        self.prior_age_s.encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((key, value), ((writer, number), (rank, at)), (dated, replaces)) =
+            (input.get()?, input.get()?, input.get()?);
+        // Releases before 0.7.0 saved no more.
+        let prior_age_s = if input.is_empty() { None } else { input.get()? };
+        Ok(Self { key, value, writer, number, rank, at, dated, replaces, prior_age_s })
+    }
+}
 
 impl Wire for Moment {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -235,21 +255,25 @@ impl Fact {
             let (joined, at) = (own.joined_with(other), if own.is_dated { self.at } else { loser.at });
             return (joined != *own).then_some((Value::Task(joined), at));
         }
-        let is_later = match self.message().zip(loser.message()) {
+        let is_later = match self.taken().zip(loser.taken()) {
             _ if self.writer == loser.writer || self.has_replaced(loser) || self.key.topic() == Topic::Alerts => false,
-            Some((own, other)) if own.flow == other.flow => {
-                // Never back to a lower number, which a post of 0.5.0 would undo without end.
-                other.seq > own.seq && (!are_ages_sure || is_after((other, loser.at), (own, self.at)))
+            Some((own, other)) if other.surely_follows(own) => true,
+            Some((own, other)) if own.id == other.id || own.surely_follows(other) => false,
+            // A post of 0.6.0 or earlier would undo a step back to a lower number without end.
+            Some((own, other)) if own.prior_age_s.is_none() && own.id.flow == other.id.flow && other.id < own.id => {
+                false
             }
             _ => are_ages_sure && loser.at.since(self.at) > AGES_AGREE_WITHIN + now.since(loser.at) / DRIFT,
         };
         is_later.then(|| (loser.value.clone(), loser.at))
     }
 
-    fn message(&self) -> Option<MessageId> {
+    fn taken(&self) -> Option<Taken> {
+        let taken = |id| Taken { id, at: self.at, prior_age_s: self.prior_age_s };
         match &self.value {
-            Value::Reading(Said { id, .. }) | Value::Health { id, .. } => Some(*id),
-            Value::Place(fix) => fix.given_by,
+            Value::Reading(said) => Some(taken(said.id)),
+            Value::Place(fix) => fix.given_by.map(taken),
+            Value::Health { id, .. } => Some(Taken::on_sending(*id, self.at)),
             _ => None,
         }
     }

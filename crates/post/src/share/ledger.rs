@@ -167,6 +167,19 @@ impl Ledger {
         self.write_ranked(key, value, at, dated, rank);
     }
 
+    /// The same, for what a message says.
+    pub(super) fn write_taken(
+        &mut self,
+        key: Key,
+        value: Value,
+        at: Moment,
+        prior_age_s: Option<u64>,
+        dated: Option<Moment>,
+    ) {
+        self.write(key.clone(), value, at, dated);
+        self.facts.get_mut(&key).into_iter().for_each(|(_, fact)| fact.prior_age_s = prior_age_s);
+    }
+
     /// Writes an edit from before posts shared any. Nobody knows when it was made, so every other outranks it.
     pub(super) fn inherit(&mut self, key: Key, value: Value, now: Moment) {
         if self.get(&key).is_none() {
@@ -192,7 +205,7 @@ impl Ledger {
         if key.is_edited() || key.topic() == Topic::Alerts {
             self.last_pressing = number;
         }
-        self.insert(Fact { key, value, writer, number, rank, at, dated, replaces });
+        self.insert(Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None });
         self.claim(writer, number);
     }
 
@@ -205,11 +218,11 @@ impl Ledger {
         let (key, wins) = (new.key.clone(), new.outranks(old));
         let (winner, loser) = if wins { (&new, old) } else { (old, &new) };
         let are_ages_sure = self.is_sure_of(winner) && self.is_sure_of(loser);
-        let correction = winner.corrected_by(loser, are_ages_sure, now);
+        let (correction, prior_age_s) = (winner.corrected_by(loser, are_ages_sure, now), loser.prior_age_s);
         let has_changed = wins || correction.is_some();
         wins.then(|| self.insert(new));
         if let Some((value, at)) = correction {
-            self.write(key, value, at, are_ages_sure.then_some(now));
+            self.write_taken(key, value, at, prior_age_s, are_ages_sure.then_some(now));
         }
         has_changed
     }

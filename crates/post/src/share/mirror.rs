@@ -24,7 +24,6 @@ impl Picture {
     /// Makes this the picture of the post `me`, which shares all that it has known so far.
     pub fn begin_sharing(&mut self, me: NodeId, start: Start, now: Moment) {
         self.ledger.me = Some((me, start));
-        self.reach.survey(&self.nodes, |post| post == me, now);
         for (name, members) in self.groups.members.iter() {
             self.ledger.inherit(Key::Group(name.clone()), Value::Members(members.iter().copied().collect()), now);
         }
@@ -96,7 +95,13 @@ impl Picture {
         if let Some(reading) = known.reading
             && !matches!(ledger.value(&Key::Reading(node)), Some(Value::Reading(said)) if said.id == reading.id)
         {
-            ledger.write(Key::Reading(node), Value::Reading(Said::of(reading)), reading.at, dated);
+            ledger.write_taken(
+                Key::Reading(node),
+                Value::Reading(Said::of(reading)),
+                reading.at,
+                reading.prior_age_s,
+                dated,
+            );
         }
         if let Some(checkup) = known.health
             && !matches!(ledger.value(&Key::Health(node)), Some(Value::Health { id, .. }) if *id == checkup.id)
@@ -112,7 +117,7 @@ impl Picture {
                 is_recent && matches!(&old.value, Value::Place(told) if told.degrees == fix.degrees)
             };
             if !ledger.get(&Key::Place(node)).is_some_and(is_told) {
-                ledger.write(Key::Place(node), Value::Place(fix), at, dated);
+                ledger.write_taken(Key::Place(node), Value::Place(fix), at, place.prior_age_s, dated);
             }
         }
         let told = [Key::Reading, Key::Health, Key::Alive].map(|key| ledger.get(&key(node)).map(|fact| fact.at));
@@ -134,7 +139,13 @@ impl Picture {
             (_, fix) => fix.is_some() && !alert.is_hearsay,
         };
         if self.ledger.get(&key).map_or(!alert.is_hearsay, has_moved) {
-            self.ledger.write(key, Value::Alert { said: Said::of(heard), fix }, heard.at, None);
+            self.ledger.write_taken(
+                key,
+                Value::Alert { said: Said::of(heard), fix },
+                heard.at,
+                heard.prior_age_s,
+                None,
+            );
         }
         match (alert.acknowledged, self.ledger.value(&acknowledgement)) {
             (true, None) => {
@@ -197,16 +208,23 @@ impl Picture {
     }
 
     /// The picture's own changes must have been published.
-    pub(super) fn merge(&mut self, fact: Fact, now: Moment) {
+    pub(super) fn merge_all(&mut self, mut facts: Vec<Fact>, now: Moment) {
+        // Whether an alert gives way depends on the other alerts, and on which are acknowledged.
+        facts.sort_by_key(|fact| match (&fact.key, &fact.value) {
+            (Key::Acknowledgement(_), _) => 0,
+            (Key::Alert(_), Value::Removed) => 2,
+            _ => 1,
+        });
+        facts.into_iter().for_each(|fact| self.merge(fact, now));
+    }
+
+    fn merge(&mut self, fact: Fact, now: Moment) {
         let key = fact.key.clone();
         let rivals = self.ledger.get(&key).filter(|old| old.clashes_with(&fact)).map(|old| [old.clone(), fact.clone()]);
         let has_changed = self.ledger.merge(fact, now);
         if let Some([one, other]) = rivals {
-            let (winner, loser) = if self.ledger.value(&key) == Some(&one.value) { (one, other) } else { (other, one) };
-            // One copy is enough, so its author makes it. But a correction of the ranks hides the clash from the author.
-            if self.ledger.me.is_some_and(|(me, _)| me == loser.writer.post) || loser.outranks(&winner) {
-                self.keep(loser, now);
-            }
+            // Its author may burn before it sees the clash, so no post leaves the copy to another.
+            self.keep(if self.ledger.value(&key) == Some(&one.value) { other } else { one }, now);
         }
         if has_changed {
             self.show(&key, now);
@@ -232,31 +250,33 @@ impl Picture {
 
     fn show(&mut self, key: &Key, now: Moment) {
         let (Some(fact), Some((me, _))) = (self.ledger.get(key), self.ledger.me) else { return };
-        let at = fact.at;
+        let (at, prior_age_s) = (fact.at, fact.prior_age_s);
         match (key, &fact.value) {
             (&Key::Reading(node), Value::Reading(said)) => {
-                let reading = said.heard(at, None);
+                let reading = said.heard(fact, None);
                 self.hearsay.add(&reading);
                 if !self.rules.is_empty() {
                     self.judge(&reading, Evidence::Hearsay(&reading.body.contents()), None, now);
                 }
                 self.nodes.adopt_reading(node, reading);
             }
-            (&Key::Place(node), Value::Place(fix)) => self.nodes.adopt_place(node, fix.place(at)),
+            (&Key::Place(node), Value::Place(fix)) => {
+                self.nodes.adopt_place(node, Place { prior_age_s, ..fix.place(at) })
+            }
             (&Key::Health(node), Value::Health { id, figures }) => {
                 Health::read(figures).into_iter().for_each(|health| self.nodes.adopt_health(node, *id, at, health));
             }
             (&Key::Alive(node), _) => self.nodes.adopt_alive(node, at),
             (&Key::Alert(print), Value::Alert { said, fix }) => {
-                let alert = said.heard(at, fix.as_ref().map(|fix| fix.place(at)));
+                let alert = said.heard(fact, fix.as_ref().map(|fix| fix.place(at)));
                 self.alerts.adopt(print, alert.clone(), now);
                 self.show(&Key::Acknowledgement(print), now);
                 self.judge(&alert, Evidence::Alert, None, now);
             }
-            (&Key::Alert(print), Value::Removed) => match self.alerts.number_if_acknowledged(print) {
-                // The other post had not heard of that, and takes the alert back in.
-                Some(number) => self.publish_alert(number, now),
-                None => self.alerts.withdraw(print),
+            (&Key::Alert(print), Value::Removed) => match self.alerts.with_print(print) {
+                // The other post had not heard of an acknowledgement, and takes the alert back in.
+                Some((number, alert)) if !self.has_heirs(alert) => self.publish_alert(number, now),
+                _ => self.alerts.withdraw(print),
             },
             (&Key::Acknowledgement(print), Value::Acknowledgement(by)) => {
                 self.alerts.adopt_acknowledgement(print, by.clone());
@@ -285,8 +305,8 @@ impl Said {
         Self { id: heard.id, hops: heard.hops, body: heard.body.clone() }
     }
 
-    fn heard(&self, at: Moment, place: Option<Place>) -> Heard {
-        Heard { id: self.id, at, hops: self.hops, body: self.body.clone(), place }
+    fn heard(&self, &Fact { at, prior_age_s, .. }: &Fact, place: Option<Place>) -> Heard {
+        Heard { id: self.id, at, prior_age_s, hops: self.hops, body: self.body.clone(), place }
     }
 }
 
@@ -300,7 +320,7 @@ impl Fix {
     fn place(&self, at: Moment) -> Place {
         let (latitude, longitude) = (f64::from_le_bytes(self.degrees.0), f64::from_le_bytes(self.degrees.1));
         let reported = self.lead_ms.map(|lead_ms| Moment(at.0.saturating_add_signed(lead_ms.saturating_neg())));
-        Place { latitude, longitude, reported, given_by: self.given_by }
+        Place { latitude, longitude, reported, given_by: self.given_by, prior_age_s: None }
     }
 }
 
@@ -324,7 +344,7 @@ mod tests {
             self.publish(now);
             other.publish(now);
             let facts = Topic::ALL.into_iter().flat_map(|topic| self.ledger.since(topic, 0));
-            facts.for_each(|(_, fact)| other.merge(fact.clone(), now));
+            other.merge_all(facts.map(|(_, fact)| fact.clone()).collect(), now);
         }
     }
 
@@ -334,7 +354,8 @@ mod tests {
         picture.begin_sharing(NodeId(1), [0; 4], Moment(0));
         let raise = |picture: &mut Picture, node, seq| {
             let id = format!("{node}-1-alert-00c0ffee1234-{seq}").parse().unwrap();
-            let heard = Heard { id, at: Moment(1), hops: 1, body: Excerpt::of(b"fire"), place: None };
+            let heard =
+                Heard { id, at: Moment(1), prior_age_s: None, hops: 1, body: Excerpt::of(b"fire"), place: None };
             picture.alerts.raise(heard, None, false, Moment(1));
         };
         (0..MOST_ALERTS).for_each(|count| raise(&mut picture, 10 + count / 10, count));

@@ -1,5 +1,7 @@
 //! What makes an alert the same one at every post.
 
+use std::collections::BTreeSet;
+
 use embermesh_bundle::{Class, MessageId, NodeId, Wire, wire_struct};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -7,6 +9,7 @@ use utoipa::ToSchema;
 use super::{Alert, Alerts, MOST_ALERTS};
 use crate::clock::Moment;
 use crate::picture::nodes::Heard;
+use crate::picture::rules::{BETWEEN_RULES, words_of};
 
 /// Names an alert among posts. Its id cannot, since an alert for all posts has another id at each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,7 +29,8 @@ impl Print {
         Self(std::array::from_fn(|index| digest.as_bytes()[index]))
     }
 
-    pub(super) fn of_words(heard: &Heard) -> Self {
+    /// A rule's alert has its words in its print, so no acknowledgement covers a rule that it did not name.
+    fn of_words(heard: &Heard) -> Self {
         Self::of((heard.id, heard.body.text.clone()))
     }
 
@@ -47,7 +51,11 @@ impl Alerts {
     }
 
     /// Copies have the same source, start, date and body. Two such alerts in one flow are told apart by counting them.
-    pub(super) fn print_for(&self, id: MessageId, sealed: Option<(u32, &[u8])>) -> Print {
+    pub(super) fn print_for(&self, heard: &Heard, sealed: Option<(u32, &[u8])>) -> Print {
+        let id = heard.id;
+        if id.flow.class == Class::Reading {
+            return Print::of_words(heard);
+        }
         let Some((date_s, body)) = sealed else { return Print::of(id) };
         let likeness = Print::of(((id.flow.source, id.flow.epoch), (date_s, body.to_vec())));
         let is_free = |print: &Print| self.prints.get(print).is_none_or(|it| self.table[it].heard.id.flow != id.flow);
@@ -71,15 +79,31 @@ impl Alerts {
         self.prints.contains_key(&print) || self.table.len() >= MOST_ALERTS
     }
 
-    /// A reading has one alert, which is raised anew if the reading proves to meet more rules. Returns whether it does.
-    pub(super) fn make_way_for(&mut self, heard: &Heard) -> bool {
-        let says_less = |number: &u64| self.table[number].heard.body.bytes < heard.body.bytes;
-        let known = self.numbers.get(&heard.id).copied().filter(|_| heard.id.flow.class == Class::Reading);
-        known.filter(says_less).and_then(|number| self.remove(number)).is_some()
+    /// A reading has one alert. If `heard` names a rule that the known one does not, that gives up its place and its words.
+    ///
+    /// Returns whether `heard` has gained any.
+    pub(super) fn join_words(&mut self, heard: &mut Heard) -> bool {
+        let Some(&number) = self.numbers.get(&heard.id).filter(|_| heard.id.flow.class == Class::Reading) else {
+            return false;
+        };
+        let [known, new] = [&self.table[&number].heard, heard].map(|it| {
+            BTreeSet::from_iter(it.body.text.iter().flat_map(|words| words.split(BETWEEN_RULES)).map(String::from))
+        });
+        if known.is_superset(&new) {
+            return false;
+        }
+        self.remove(number);
+        let has_gained = !new.is_superset(&known);
+        if has_gained {
+            heard.body = words_of(&known | &new);
+        }
+        has_gained
     }
 
-    pub fn adopt(&mut self, print: Print, heard: Heard, now: Moment) {
-        self.make_way_for(&heard);
+    pub fn adopt(&mut self, print: Print, mut heard: Heard, now: Moment) {
+        if self.join_words(&mut heard) {
+            return self.raise(heard, None, false, now);
+        }
         let known = self.prints.get(&print).or(self.numbers.get(&heard.id));
         match known.and_then(|number| self.table.edit(number)) {
             Some(alert) => alert.heard.place = heard.place.or(alert.heard.place),
@@ -87,8 +111,8 @@ impl Alerts {
         }
     }
 
-    pub fn number_if_acknowledged(&self, print: Print) -> Option<u64> {
-        self.prints.get(&print).copied().filter(|number| self.table[number].acknowledged)
+    pub fn with_print(&self, print: Print) -> Option<(u64, &Alert)> {
+        self.prints.get(&print).map(|number| (*number, &self.table[number]))
     }
 
     pub fn withdraw(&mut self, print: Print) {

@@ -1,18 +1,16 @@
 //! What a reading or an alert says of where its source is.
 
-use std::fmt;
-
 use embermesh_daemon::fleet::Position;
-use serde::de::{Deserializer, MapAccess, Visitor};
-use serde_json::value::RawValue;
+
+use crate::picture::fields::json;
 
 /// A node reports where it is by sending a JSON object with a latitude and a longitude among its fields.
 pub fn position_in(body: &[u8]) -> Option<Position> {
     let text = String::from_utf8_lossy(crate::without_byte_order_mark(body));
-    let json = text.trim_start().starts_with('{').then(|| with_bare_words_as_null(&text))?;
     // Firmware in C often sends the string's last zero too, so what follows the object is left unread.
-    let fields = serde_json::Deserializer::from_str(&json).deserialize_map(Fields).ok()?;
-    Position::among(fields.iter().map(|(name, value)| (name.as_str(), value.as_str()))).ok()?
+    let (fields, Some(_)) = json::object_in(&text) else { return None };
+    let outer = fields.iter().filter(|field| !field.is_inner);
+    Position::among(outer.map(|field| (field.name.as_str(), field.value.as_deref().unwrap_or("[]")))).ok()?
 }
 
 /// Whether the text gives a position anywhere, in whatever form.
@@ -36,67 +34,6 @@ pub fn speaks_of_a_place(text: &str) -> bool {
         _ => rest.get(..2).is_some_and(|pair| pair.iter().all(is_fine)),
     };
     (0..words.len()).any(|at| is_place(&words[at..]))
-}
-
-/// JSON has no word for a failed measurement. Python writes `NaN`, C `-nan` and Arduino `ovf`, and no parser takes all.
-/// A number that JSON forbids, such as `60,8`, is put in quotes.
-pub fn with_bare_words_as_null(text: &str) -> String {
-    let (mut json, mut rest) = (String::with_capacity(text.len()), text);
-    let is_mark = |c: char| c.is_whitespace() || "{}[]:,\"".contains(c);
-    let mut is_value = false;
-    while let Some(first) = rest.chars().next() {
-        let len = match first {
-            '"' => string_len(rest),
-            _ if is_mark(first) => first.len_utf8(),
-            _ if is_value => {
-                let is_decimal_comma = |at: usize| matches!(rest.as_bytes()[at..], [b',', b'0'..=b'9', ..]);
-                rest.match_indices(is_mark).map(|(at, _)| at).find(|&at| !is_decimal_comma(at)).unwrap_or(rest.len())
-            }
-            _ => rest.find(is_mark).unwrap_or(rest.len()),
-        };
-        let (token, after) = rest.split_at(len);
-        let is_json = is_mark(first) || serde_json::from_str::<&RawValue>(token).is_ok();
-        let is_number = || token.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'+' | b',' | b'-' | b'.'));
-        json.extend(if is_json {
-            ["", token, ""]
-        } else if is_number() {
-            ["\"", token, "\""]
-        } else {
-            ["", "null", ""]
-        });
-        is_value = first == ':' || (is_value && first.is_whitespace());
-        rest = after;
-    }
-    json
-}
-
-fn string_len(text: &str) -> usize {
-    let mut is_escaped = true;
-    let end = text.bytes().position(|byte| {
-        let is_end = byte == b'"' && !is_escaped;
-        is_escaped = byte == b'\\' && !is_escaped;
-        is_end
-    });
-    end.map_or(text.len(), |at| at + 1)
-}
-
-/// An object's fields in their order, which says whose hemisphere an `N` is.
-struct Fields;
-
-impl<'a> Visitor<'a> for Fields {
-    type Value = Vec<(String, String)>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(self, mut object: A) -> Result<Self::Value, A::Error> {
-        let mut fields = Vec::new();
-        while let Some((name, value)) = object.next_entry::<String, &RawValue>()? {
-            fields.push((name, serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned())));
-        }
-        Ok(fields)
-    }
 }
 
 #[cfg(test)]

@@ -1,8 +1,7 @@
 //! When one node was beyond one rule. Readings may be noted in any order, and give the same spells.
 //!
-//! A burst is readings that meet the rule, each within ten minutes of the next. A spell is one burst, or several with surely no
-//! other reading between them, as a sensor gives that reports every hour. Readings without the rule's field part two bursts, unless
-//! those keep an even pace.
+//! A burst is readings that meet the rule, each within ten minutes of the next. A spell is one burst, or several that are
+//! [joined](Joining), as a sensor gives that reports every hour.
 
 use std::time::Duration;
 
@@ -10,19 +9,37 @@ use embermesh_bundle::{MessageId, pieces_in};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Moment;
-use crate::picture::reach::Reach;
 
 /// A value that hovers at its threshold raises no new alert until it has stayed clear of it for this long.
-const CLEAR_FOR: Duration = Duration::from_secs(600);
+pub const CLEAR_FOR: Duration = Duration::from_secs(600);
 /// A sensor may say that all is well by sending nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(90 * 60);
-/// A reading that takes longer than this is part of a backlog.
-const PROMPT: Duration = Duration::from_secs(30);
 /// Of each list. To forget a burst or a run can repeat an alert, but hides none.
 const MOST_KEPT: usize = 32;
 /// A backlog comes in any order and at several posts, so more bursts are kept while it may last.
 const MOST_OF_A_BACKLOG: usize = 512;
 const BACKLOG_LASTS: Duration = Duration::from_secs(3600);
+
+/// When two bursts with no clear reading known between them are one spell.
+#[derive(Clone, Copy)]
+pub enum Joining {
+    /// Another post may have that reading. Each post's readings have their own numbers, which show no gap for it.
+    Never,
+    /// If their readings' numbers are consecutive.
+    ByNumber,
+    /// If they are no further apart than the rule says.
+    Within(Duration),
+}
+
+impl Joining {
+    fn longest_gap(self) -> Duration {
+        match self {
+            Self::Never => Duration::ZERO,
+            Self::ByNumber => LONGEST_GAP,
+            Self::Within(gap) => gap,
+        }
+    }
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Spells {
@@ -30,17 +47,10 @@ pub struct Spells {
     bursts: Vec<Burst>,
     /// Of readings that are clear of the rule.
     lulls: Stretches,
-    /// Of readings without its field, which may mean that all is well, or be about something else.
-    #[serde(default)]
-    silences: Stretches,
-    /// Consecutive readings that meet the rule or lack its field, by the first and the number after the last.
+    /// Consecutive readings that meet the rule, by the first and the number after the last. The `runs` that 0.6.0 saved
+    /// are of no use, since they take in readings without the field.
+    #[serde(default, rename = "met_runs")]
     runs: Vec<(MessageId, u64)>,
-    /// When a reading last came late.
-    #[serde(default)]
-    backlog_came: Moment,
-    /// Of the readings that are known to be for another post.
-    #[serde(default)]
-    latest_elsewhere: Moment,
 }
 
 /// The first and last moments of some readings, the oldest first. No gap between bursts fits unseen within one.
@@ -103,17 +113,7 @@ impl Spells {
         self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert, noted });
     }
 
-    pub fn note_for_another_post(&mut self, at: Moment) {
-        self.latest_elsewhere = self.latest_elsewhere.max(at);
-    }
-
-    pub fn note_arrival(&mut self, at: Moment, now: Moment) {
-        if now.since(at) > PROMPT {
-            self.backlog_came = now;
-        }
-    }
-
-    /// Notes a reading that is not clear, and whose number shows which readings came before and after it.
+    /// Notes a reading that meets the rule, and whose number shows which readings came before and after it.
     pub fn note_in_run(&mut self, id: MessageId, bytes: u64) {
         let (mut first, mut end) = (id, id.seq.saturating_add(pieces_in(bytes as _)));
         self.runs.retain(|&(its_first, its_end)| {
@@ -128,29 +128,17 @@ impl Spells {
     }
 
     /// Returns whether it may lie between two bursts of one spell.
-    pub fn note_clear(&mut self, at: Moment) -> bool {
+    pub fn note_clear(&mut self, at: Moment, joining: Joining) -> bool {
         self.lulls.note(at);
-        self.part_at(at)
-    }
-
-    /// Notes a reading without the field. It returns the same.
-    pub fn note_silent(&mut self, at: Moment) -> bool {
-        self.silences.note(at);
-        self.part_at(at)
-    }
-
-    fn part_at(&mut self, at: Moment) -> bool {
         let next = self.bursts.partition_point(|burst| burst.first.0 <= at);
         if (1..self.bursts.len()).contains(&next) && self.bursts[next - 1].last.0 < at {
             self.bursts[next].continues = false;
         }
-        self.bursts.last().is_some_and(|burst| at.since(burst.last.0) <= LONGEST_GAP)
+        self.bursts.last().is_some_and(|burst| at.since(burst.last.0) <= joining.longest_gap())
     }
 
     /// Leaves each spell with one alert. Returns the readings that must raise one, and sets `has_spare` if any had several.
-    ///
-    /// The least id stays, so posts that know different parts of a spell never withdraw all its alerts between them.
-    pub fn settle(&mut self, now: Moment, reach: &Reach, has_spare: &mut bool) -> Vec<Peak> {
+    pub fn settle(&mut self, now: Moment, joining: Joining, has_spare: &mut bool) -> Vec<Peak> {
         self.bursts.dedup_by(|next, burst| {
             let is_near = next.first.0.since(burst.last.0) <= CLEAR_FOR;
             if is_near {
@@ -162,14 +150,10 @@ impl Spells {
             is_near
         });
         for next in 1..self.bursts.len() {
-            // Each post's readings have their own numbers, which show no gap for those sent to another.
-            let (from, to) = (self.bursts[next - 1].last, self.bursts[next].first);
-            let is_none_elsewhere = to.1.flow.is_for_any_post() || reach.has_heard_all_before(to.0, self.backlog_came);
-            let is_none_between = is_none_elsewhere && self.is_unbroken(from, to) && !self.is_silent(from, to);
-            // Only the latest is told, so it stands for all before it. A node may take turns between posts at an even pace.
-            let may_take_turns = from.0.since(self.latest_elsewhere) <= LONGEST_GAP;
-            self.bursts[next].continues |=
-                is_none_between || (!may_take_turns && (self.keeps_pace(next - 1) || self.keeps_pace(next)));
+            let ((from, one), (to, other)) = (self.bursts[next - 1].last, self.bursts[next].first);
+            self.bursts[next].continues |= to.since(from) <= joining.longest_gap()
+                && (matches!(joining, Joining::Within(_)) || self.are_in_one_run([one, other]))
+                && !self.lulls.any_between(from, to);
         }
         let mut due = Vec::new();
         for spell in self.bursts.chunk_by_mut(|_, next| next.continues) {
@@ -186,26 +170,11 @@ impl Spells {
         due
     }
 
-    /// Whether a burst is one reading midway between its neighbours in a run, which shows how rarely its sensor reports.
-    fn keeps_pace(&self, index: usize) -> bool {
-        let Some([before, burst, after]) = self.bursts.get(index.saturating_sub(1)..index + 2) else { return false };
-        let (one, other) = (burst.first.0.since(before.last.0), after.first.0.since(burst.last.0));
-        burst.first.1 == burst.last.1
-            && one.abs_diff(other) <= one / 10
-            && self.is_unbroken(before.last, burst.first)
-            && self.is_unbroken(burst.last, after.first)
-    }
-
-    fn is_unbroken(&self, (from, one): (Moment, MessageId), (to, other): (Moment, MessageId)) -> bool {
-        let has_both = |&(first, end): &(MessageId, u64)| {
-            [one, other].iter().all(|id| id.flow == first.flow && (first.seq..end).contains(&id.seq))
+    fn are_in_one_run(&self, ids: [MessageId; 2]) -> bool {
+        let has = |&(first, end): &(MessageId, u64), id: &MessageId| {
+            id.flow == first.flow && (first.seq..end).contains(&id.seq)
         };
-        to.since(from) <= LONGEST_GAP && self.runs.iter().any(has_both) && !self.lulls.any_between(from, to)
-    }
-
-    /// A run does not show a reading without the field, so one of the very same moment counts too.
-    fn is_silent(&self, (from, _): (Moment, MessageId), (to, _): (Moment, MessageId)) -> bool {
-        self.silences.any_between(Moment(from.0.saturating_sub(1)), Moment(to.0.saturating_add(1)))
+        self.runs.iter().any(|run| ids.iter().all(|id| has(run, id)))
     }
 
     /// The burst to forget, if there are too many.
@@ -227,10 +196,22 @@ impl Spells {
         }
     }
 
-    /// The alert of the spell that has this moment.
-    pub fn alert_at(&self, at: Moment) -> Option<MessageId> {
-        let mut spells = self.bursts.chunk_by(|_, next| next.continues);
-        let spell = spells.find(|spell| spell.iter().any(|burst| (burst.first.0..=burst.last.0).contains(&at)))?;
-        spell.iter().find_map(|burst| burst.alert)
+    /// Counts the spells before the one that has this moment.
+    pub fn spell_at(&self, at: Moment) -> Option<usize> {
+        self.bursts.chunk_by(|_, next| next.continues).position(|spell| spell.iter().any(|burst| burst.has(at)))
+    }
+
+    /// Makes this the alert of its spell, and of its own burst in that. So if the spell is parted, the other part raises one.
+    pub fn give_alert(&mut self, id: MessageId, at: Moment) {
+        let mut spells = self.bursts.chunk_by_mut(|_, next| next.continues);
+        for burst in spells.find(|spell| spell.iter().any(|burst| burst.has(at))).into_iter().flatten() {
+            burst.alert = burst.has(at).then_some(id);
+        }
+    }
+}
+
+impl Burst {
+    fn has(&self, at: Moment) -> bool {
+        (self.first.0..=self.last.0).contains(&at)
     }
 }

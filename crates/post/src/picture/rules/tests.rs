@@ -1,32 +1,29 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
-
-use embermesh_api::Delivery;
-use embermesh_bundle::Role;
-use embermesh_daemon::fleet::Member;
 
 use super::*;
 use crate::picture::Picture;
 use crate::picture::alerts::Acknowledger;
+use crate::picture::testing::{Dice, NOW, post_among, reading};
 
-const NOW: Moment = Moment(1 << 40);
 const LAST_MINUTE: u64 = 5000;
 
-fn post(number: u32, saved: &[Row]) -> Picture {
-    let mut picture = Picture::load(std::iter::empty(), &[], saved).unwrap();
-    picture.begin_sharing(NodeId(number), [0; 4], NOW);
-    picture.rules.add("t>60".parse().unwrap());
+fn post_with(rule: &str, posts: &[u32], number: u32, saved: &[Row]) -> Picture {
+    let mut picture = post_among(posts, number, saved);
+    picture.rules.add(rule.parse().unwrap());
     picture
 }
 
+fn post(number: u32, saved: &[Row]) -> Picture {
+    post_with("t>60", &[], number, saved)
+}
+
 fn hear(picture: &mut Picture, seq: usize, minute: u64, body: &str) {
-    let (hops, lifetime, later_start, source_date_s, prior_age, health, name) = Default::default();
-    let (id, len) = (format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap(), body.len() as u64);
-    let (age, body) = (Duration::from_secs(60 * (LAST_MINUTE - minute)), Some(body.into()));
-    picture.hear(
-        &Delivery { id, len, body, hops, age, lifetime, later_start, source_date_s, prior_age, health, name },
-        false,
-        NOW,
-    );
+    hear_for(NodeId(1), picture, seq, minute, body);
+}
+
+fn hear_for(to: NodeId, picture: &mut Picture, seq: usize, minute: u64, body: &str) {
+    picture.hear(&reading(to, seq, Duration::from_secs(60 * (LAST_MINUTE - minute)), body), false, NOW);
 }
 
 fn minutes_of_alerts(picture: &Picture) -> Vec<u64> {
@@ -62,15 +59,8 @@ fn a_peak_in_a_backlog_raises_an_alert_though_the_node_is_cool_by_now() {
 fn fires_in(readings: &[(u64, &str)]) -> Vec<(u64, u64)> {
     let hot = Vec::from_iter(readings.iter().filter(|it| !matches!(it.1, "t=20" | "battery=5")).map(|it| it.0));
     let has = |body, from, to| readings.iter().any(|it| it.1 == body && (from..to).contains(&it.0));
-    let may_last = |from, to| to - from <= 90 && !has("t=20", from, to);
-    let is_paced = |three: &&[u64]| {
-        let (one, other) = (three[1] - three[0], three[2] - three[1]);
-        one.min(other) > 10 && 10 * one.abs_diff(other) <= one && three.windows(2).all(|it| may_last(it[0], it[1]))
-    };
     let is_one_fire = |&from: &u64, &to: &u64| {
-        to - from <= 10
-            || (may_last(from, to) && !has("battery=5", from, to))
-            || hot.windows(3).filter(is_paced).any(|three| three.contains(&from) && three.contains(&to))
+        to - from <= 10 || (to - from <= 90 && !has("t=20", from, to) && !has("battery=5", from, to))
     };
     hot.chunk_by(is_one_fire).map(|fire| (fire[0], fire[fire.len() - 1])).collect()
 }
@@ -78,12 +68,8 @@ fn fires_in(readings: &[(u64, &str)]) -> Vec<(u64, u64)> {
 #[test]
 fn every_fire_has_one_alert_at_every_post_whatever_the_order_of_arrival() {
     for seed in 0..1500 {
-        let mut dice = blake3::Hasher::new().update(&u32::to_le_bytes(seed)).finalize_xof();
-        let mut below = |bound: usize| {
-            let mut bytes = [0; 2];
-            dice.fill(&mut bytes);
-            usize::from(u16::from_le_bytes(bytes)) % bound
-        };
+        let mut dice = Dice::new(seed);
+        let mut below = |bound| dice.below(bound);
         let (mut readings, mut in_order, mut minute) = (Vec::new(), Vec::new(), 0);
         for seq in 0..30 {
             minute += [1, 4, 9, 11, 45][below(5)];
@@ -115,6 +101,113 @@ fn every_fire_has_one_alert_at_every_post_whatever_the_order_of_arrival() {
     }
 }
 
+/// Each alert's minute and value, and whether it is acknowledged.
+fn shown(picture: &Picture) -> Vec<(u64, u32, bool)> {
+    let value = |words: &str| words.split(' ').nth(2).unwrap().parse().unwrap();
+    let all = picture.alerts.newest_first().map(|(_, alert)| {
+        let minute = LAST_MINUTE - NOW.since(alert.heard.at).as_secs() / 60;
+        (minute, value(alert.heard.body.text.as_ref().unwrap()), alert.acknowledged)
+    });
+    Vec::from_iter(BTreeSet::from_iter(all))
+}
+
+fn acknowledge_all(picture: &mut Picture) {
+    picture.alerts.acknowledge(u64::MAX, None, &Acknowledger { post: NodeId(1), name: None });
+}
+
+#[test]
+fn no_fire_is_hidden_whichever_posts_its_sensor_sends_to() {
+    for seed in 0..1000 {
+        let (mut dice, mut readings, mut sent, mut minute) = (Dice::new(seed), Vec::new(), [0; 3], 0);
+        let apart = [[20; 3], [45; 3], [4, 11, 45]][dice.below(3)];
+        for _ in 0..20 {
+            let (flow, body) = (dice.below(3), dice.pick(&["t=70", "t=90", "t=20", "battery=5"]));
+            (minute, sent[flow]) = (minute + dice.pick(&apart), sent[flow] + 1);
+            readings.push((minute, body, flow, sent[flow]));
+        }
+        let fires = fires_in(&Vec::from_iter(readings.iter().map(|it| (it.0, it.1))));
+        (seed % 2 == 0).then(|| dice.shuffle(&mut readings));
+        let mut posts = [1, 3].map(|number| post_with("t>60", &[1, 3], number, &[]));
+        for (minute, body, flow, seq) in readings {
+            let (to, post) = [(NodeId(1), 0), (NodeId(3), 1), (NodeId::ANY_POST, dice.below(2))][flow];
+            hear_for(to, &mut posts[post], seq, minute, body);
+            let [one, other] = &mut posts;
+            (dice.below(8) == 0).then(|| one.exchange_with(other, NOW));
+        }
+        let [mut one, mut other] = posts;
+        (0..2).for_each(|_| one.exchange_with(&mut other, NOW));
+        let minutes = minutes_of_alerts(&one);
+        assert!(fires.iter().all(|fire| minutes.iter().any(|it| (fire.0..=fire.1).contains(it))), "seed {seed}");
+        assert_eq!(shown(&one), shown(&other), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_acknowledgement_covers_what_its_maker_was_not_shown() {
+    for seed in 0..1500 {
+        let (mut dice, mut posts) = (Dice::new(seed), [1, 3, 4].map(|it| post_with("t>60", &[1, 3, 4], it, &[])));
+        let (mut raised, mut acknowledged) = (BTreeSet::new(), BTreeSet::new());
+        for seq in 0..24 {
+            let index = dice.below(3);
+            let [here, there] = posts.get_disjoint_mut([index, (index + 1) % 3]).unwrap();
+            match dice.below(6) {
+                0 => {
+                    acknowledge_all(here);
+                    acknowledged.extend(shown(here));
+                }
+                1 => here.exchange_with(there, NOW),
+                _ => {
+                    // Two fires, an hour apart.
+                    let minute = (60 * dice.below(2) + dice.below(25)) as u64;
+                    hear_for(NodeId::ANY_POST, here, seq, minute, &format!("t={}", dice.pick(&[61, 95, 340])));
+                    raised.extend(shown(here));
+                }
+            }
+        }
+        for index in 0..12 {
+            let [here, there] = posts.get_disjoint_mut([index % 3, (index + 1) % 3]).unwrap();
+            here.exchange_with(there, NOW);
+        }
+        let at_the_end = shown(&posts[0]);
+        assert!(posts.iter().all(|post| shown(post) == at_the_end), "seed {seed}");
+        assert!(at_the_end.iter().filter(|it| it.2).eq(&acknowledged), "seed {seed}");
+        for (minute, value, _) in raised {
+            assert!(at_the_end.iter().any(|it| it.0 / 60 == minute / 60 && it.1 >= value), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn an_alert_that_waits_does_not_give_way_to_one_that_was_acknowledged_elsewhere() {
+    for (first, second) in [(61, 340), (95, 95), (340, 61)] {
+        for is_first_to_ask in [true, false] {
+            let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
+            hear(&mut one, 0, 1, &format!("t={first}"));
+            acknowledge_all(&mut one);
+            hear(&mut other, 1, 2, &format!("t={second}"));
+            for _ in 0..3 {
+                if is_first_to_ask { one.exchange_with(&mut other, NOW) } else { other.exchange_with(&mut one, NOW) }
+            }
+            assert_eq!([&one, &other].map(shown), [[(1, first, true), (2, second, false)]; 2]);
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_about_another_rule_that_the_same_reading_met() {
+    for rules in [["t > 60", "co > 5"], ["co > 5", "t > 60"], ["t > 60", "t > 69"]] {
+        let [mut one, mut other] = [0, 1].map(|index| post_with(rules[index], &[1, 3], [1, 3][index], &[]));
+        [&mut one, &mut other].into_iter().for_each(|post| hear_for(NodeId::ANY_POST, post, 0, 1, "t=70 co=9"));
+        acknowledge_all(&mut one);
+        (0..3).for_each(|_| one.exchange_with(&mut other, NOW));
+        for picture in [&one, &other] {
+            let waiting = picture.alerts.newest_first().filter(|(_, alert)| !alert.acknowledged);
+            let words = Vec::from_iter(waiting.filter_map(|(_, alert)| alert.heard.body.text.as_ref()));
+            assert!(matches!(words[..], [words] if words.contains(rules[1])), "{words:?}");
+        }
+    }
+}
+
 #[test]
 fn a_clear_reading_that_is_sent_late_parts_two_peaks() {
     let mut picture = post(1, &[]);
@@ -137,50 +230,36 @@ fn a_spell_whose_readings_move_to_another_post_has_one_alert() {
     }
 }
 
-/// Post 1, which has long been joined to post 3.
-fn one_of_two_posts() -> Picture {
-    let posts = [1, 3].map(|number| Member::new(NodeId(number), Role::Post));
-    let mut picture = Picture::load(std::iter::empty(), &posts, &[]).unwrap();
-    picture.rules.add("t>60".parse().unwrap());
-    picture.reach.survey(&picture.nodes, |_| true, NOW);
-    picture
-}
-
 #[test]
 fn two_peaks_in_a_backlog_are_two_fires_since_another_post_may_have_the_clear_reading() {
-    let mut picture = one_of_two_posts();
+    let mut picture = post_with("t>60", &[1, 3], 1, &[]);
     hear(&mut picture, 0, LAST_MINUTE - 80, "t=90");
     hear(&mut picture, 1, LAST_MINUTE, "t=99");
     assert_eq!(minutes_of_alerts(&picture), [LAST_MINUTE - 80, LAST_MINUTE]);
 }
 
-fn tell_of_the_last_as_for_post_3(picture: &mut Picture) {
-    let mut told = picture.nodes.get(NodeId(2)).unwrap().reading.unwrap().clone();
-    told.id.flow.destination = NodeId(3);
-    picture.judge(&told, Evidence::Hearsay(&told.body.contents()), None, NOW);
-}
-
 #[test]
-fn an_even_pace_joins_no_fires_of_a_sensor_that_is_known_to_take_turns_between_posts() {
-    let mut picture = one_of_two_posts();
-    hear(&mut picture, 0, 1, "t=20");
-    tell_of_the_last_as_for_post_3(&mut picture);
+fn an_even_pace_joins_no_fires() {
+    let mut picture = post_with("t>60", &[1, 3], 1, &[]);
     (1..=3).for_each(|seq| hear(&mut picture, seq, 40 * seq as u64, "t=90"));
     assert_eq!(minutes_of_alerts(&picture), [40, 80, 120]);
 }
 
 #[test]
-fn but_a_reading_for_another_post_hours_before_a_fire_does_not_repeat_its_alert() {
-    let mut picture = one_of_two_posts();
+fn a_rule_with_a_gap_joins_a_slow_sensors_readings_until_one_is_clear_or_the_gap_is_over() {
+    let mut picture = post_with("t>60 gap 45m", &[1, 3], 1, &[]);
     hear(&mut picture, 0, 1, "t=20");
-    tell_of_the_last_as_for_post_3(&mut picture);
     (1..=6).for_each(|seq| hear(&mut picture, seq, 200 + 40 * seq as u64, "t=90"));
     assert_eq!(minutes_of_alerts(&picture), [240]);
+    for (seq, minute, body) in [(7, 486, "t=90"), (8, 520, "t=90"), (9, 500, "t=20")] {
+        hear(&mut picture, seq, minute, body);
+    }
+    assert_eq!(minutes_of_alerts(&picture), [240, 486, 520]);
 }
 
 #[test]
 fn a_restart_after_each_battery_report_repeats_no_alert() {
-    let (mut picture, mut saved) = (post(1, &[]), BTreeMap::new());
+    let (mut picture, mut saved) = (post_with("t>60 gap 20m", &[], 1, &[]), BTreeMap::new());
     for seq in 0..12 {
         hear(&mut picture, seq, seq as u64 * 8, ["t=95", "battery=80"][seq % 2]);
         saved.extend(picture.take_rows(Which::Changed).into_iter().map(|row| (row.name.clone(), row)));
@@ -204,7 +283,8 @@ fn news_of_other_times_does_not_make_a_long_backlog_repeat_an_alert() {
 fn a_reading_that_is_dated_back_does_not_replace_another_posts_fresh_one() {
     let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
     hear(&mut one, 0, LAST_MINUTE, "t=95");
-    hear(&mut other, 1, LAST_MINUTE - 30, "t=22");
+    let old = reading(NodeId(1), 1, Duration::from_secs(1800), "t=22");
+    other.hear(&embermesh_api::Delivery { prior_age: Some(old.age), ..old }, false, NOW);
     (0..2).for_each(|_| one.exchange_with(&mut other, NOW));
     assert_eq!([one, other].map(|it| it.nodes.get(NodeId(2)).unwrap().reading.unwrap().id.seq), [0, 0]);
 }
@@ -237,6 +317,14 @@ fn a_reading_that_a_rule_cannot_read_is_counted() {
         hear(&mut picture, seq, 1, body);
     }
     assert_eq!(picture.rules.unread["t > 60"].count, unreadable.len() as u64);
+}
+
+#[test]
+fn a_name_in_other_capitals_is_given_as_the_cause() {
+    let rule: Rule = "temp_c > 60".parse().unwrap();
+    let cause = |body: &str| rule.value_in(&Contents::of(body.as_bytes(), body.len() as u64)).unwrap_err();
+    assert!(cause(r#"{"Temp_C": 99}"#).contains("capitals") && cause("TEMP_C=99").contains("capitals"));
+    assert!(!cause("temp_c=99C Temp_C=1").contains("capitals"));
 }
 
 #[test]
@@ -297,12 +385,12 @@ fn so_has_one_within_the_hour() {
 }
 
 #[test]
-fn a_slow_sensor_that_also_reports_its_battery_raises_one_alert_for_one_fire() {
-    let mut picture = post(1, &[]);
-    for seq in 0..12 {
-        hear(&mut picture, seq, seq as u64 * 8, ["t=95", "battery=80"][seq % 2]);
+fn a_slow_sensor_that_also_reports_its_battery_raises_one_alert_only_under_a_rule_with_a_gap() {
+    for (rule, alerts) in [("t>60 gap 20m", &[0][..]), ("t>60", &[0, 16, 32, 48, 64, 80])] {
+        let mut picture = post_with(rule, &[], 1, &[]);
+        (0..12).for_each(|seq| hear(&mut picture, seq, seq as u64 * 8, ["t=95", "battery=80"][seq % 2]));
+        assert_eq!(minutes_of_alerts(&picture), alerts);
     }
-    assert_eq!(minutes_of_alerts(&picture), [0]);
 }
 
 #[test]
@@ -393,13 +481,18 @@ fn a_rule_that_comes_late_alerts_though_the_reading_has_met_another() {
     let restarted = post(1, &one.take_rows(Which::All));
     for picture in [one, other, restarted] {
         let shown = picture.alerts.newest_first().map(|(_, it)| (it.heard.body.text.as_deref(), it.acknowledged));
-        assert_eq!(Vec::from_iter(shown), [(Some("t is 70 (rule: t > 60); smoke is 9 (rule: smoke > 5)"), false)]);
+        assert_eq!(Vec::from_iter(shown), [(Some("smoke is 9 (rule: smoke > 5); t is 70 (rule: t > 60)"), false)]);
     }
 }
 
 #[test]
 fn a_rule_has_one_spelling_and_nonsense_is_refused() {
     assert_eq!(" wind.mps>=1.50e1 ".parse::<Rule>().unwrap().to_string(), "wind.mps >= 15");
+    assert_eq!("gap>1 gap 90min".parse::<Rule>().unwrap().to_string(), "gap > 1 gap 1h 30m");
+    assert_eq!("air gap > 1".parse::<Rule>().unwrap().to_string(), "air gap > 1");
+    for text in ["t > 6 gap", "t > 6 gap 20", "t > 6 gap 10m", "t > 6 gap 2d"] {
+        assert!(text.parse::<Rule>().is_err(), "{text}");
+    }
     for text in ["", "t", "> 6", "t > hot", "t > nan", "t => 6", "t = 6", "5 < t < 6", "t > 6,5"] {
         assert!(text.parse::<Rule>().is_err(), "{text}");
     }
