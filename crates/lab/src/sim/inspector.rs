@@ -2,6 +2,7 @@
 //!
 //! In a small run it looks after every commit, fault and acceptance. In a large one it makes a few dozen rounds.
 
+use std::convert::identity;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use embermesh_node::{Node, ObjectsOnDisk, OnDisk, Tuning};
 use rustc_hash::FxHashMap;
 
 use super::Stuck;
-use super::host::Host;
+use super::host::{Host, look_into};
 use crate::check::{Inside, Promise, Sighting};
 use crate::{EventKind, Log, Msg, Script};
 
@@ -84,9 +85,10 @@ impl Inspector {
             let bytes = if self.script.message_count() == 0 { CLOSELY_CHECKED_BYTES } else { u64::MAX };
             hosts.iter_mut().for_each(|host| host.checked_below_bytes = bytes);
         }
-        for (host, holdings) in hosts.iter_mut().zip(&mut self.synced) {
-            if std::mem::take(&mut host.disk_changed) {
-                let before = std::mem::replace(holdings, host.synced_holdings()?);
+        let read = look_into(hosts, |host| std::mem::take(&mut host.disk_changed).then(|| host.synced_holdings()));
+        for ((host, holdings), read) in hosts.iter().zip(&mut self.synced).zip(read) {
+            if let Some(read) = read {
+                let before = std::mem::replace(holdings, read?);
                 let is_at_an_end = |Holding { flow, .. }: &&Holding| {
                     flow.class == Class::Task && [flow.source, flow.destination].contains(&host.id)
                 };
@@ -119,10 +121,12 @@ impl Inspector {
 
     pub fn round(&mut self, t_s: f64, hosts: &mut [Host], log: &Log) -> Result<(), Stuck> {
         self.next_round_s += self.round_gap_s;
-        hosts.iter().try_for_each(Host::check_invariants)?;
+        look_into(hosts, |host| host.check_invariants()).into_iter().try_for_each(identity)?;
         self.step(t_s, hosts, log)?;
         let one_in = self.closed.len().div_ceil(SIGHTED_MESSAGES).max(1);
-        for (holder, holdings) in hosts.iter().filter_map(|host| Some((host.id, host.node()?.holdings()))) {
+        for (holder, holdings) in
+            look_into(hosts, |host| Some((host.id, host.node()?.holdings()))).into_iter().flatten()
+        {
             for holding in
                 holdings.iter().filter(|holding| ![holding.flow.source, holding.flow.destination].contains(&holder))
             {
@@ -179,9 +183,10 @@ impl Inspector {
         }
     }
 
-    fn count_copies(&mut self, t_s: f64, hosts: &[Host]) {
+    fn count_copies(&mut self, t_s: f64, hosts: &mut [Host]) {
         let mut edges: Vec<(FlowId, Seq, i64)> = Vec::new();
-        for Holding { flow, copies, .. } in hosts.iter().filter_map(Host::node).flat_map(Node::holdings) {
+        let holdings = look_into(hosts, |host| host.node().map(Node::holdings));
+        for Holding { flow, copies, .. } in holdings.into_iter().flatten().flatten() {
             edges.extend(copies.iter().flat_map(|range| [(flow, range.start, 1), (flow, range.end, -1)]));
         }
         edges.sort_unstable();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use embermesh_bundle::{FlowId, PIECE_BYTES, Ranges, Seq};
 use rustc_hash::FxHashMap;
 
-use super::host::Host;
+use super::host::{Host, look_into};
 use crate::{Log, Msg, Script};
 
 /// Reading one holding costs less than a tenth of an event, so this keeps the looks to a few percent of the run.
@@ -36,15 +36,17 @@ struct Change {
 }
 
 impl Whereabouts {
-    pub(super) fn look_if_due(&mut self, t_s: f64, events: u64, duration_s: f64, hosts: &[Host]) {
+    pub(super) fn look_if_due(&mut self, t_s: f64, events: u64, duration_s: f64, hosts: &mut [Host]) {
         if t_s < self.due.0 || events < self.due.1 {
             return;
         }
         self.held.resize_with(hosts.len(), FxHashMap::default);
         let (look, earlier_changes, mut read) = (self.looks_s.len() as u32, self.changes.len(), hosts.len());
-        for ((host, before), holder) in hosts.iter().zip(&mut self.held).zip(0..) {
-            let Some(node) = host.node() else { continue };
-            let now: FxHashMap<_, _> = node.holdings().into_iter().map(|one| (one.flow, one.held)).collect();
+        let held: Vec<Option<FxHashMap<_, _>>> = look_into(hosts, |host| {
+            Some(host.node()?.holdings().into_iter().map(|one| (one.flow, one.held)).collect())
+        });
+        for ((now, before), holder) in held.into_iter().zip(&mut self.held).zip(0..) {
+            let Some(now) = now else { continue };
             let changed = now.iter().filter(|(flow, held)| before.remove(flow).as_ref() != Some(held));
             self.changes.extend(changed.map(|(&flow, held)| Change { look, holder, flow, held: held.clone() }));
             self.changes.extend(before.keys().map(|&flow| Change { look, holder, flow, held: Ranges::default() }));
