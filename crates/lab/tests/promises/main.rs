@@ -71,6 +71,10 @@ use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
 
+/// As in `embermesh sim`, since the system's allocator is slower.
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const HOUR_S: f64 = 3600.0;
 const DAY_S: f64 = 86_400.0;
 const READING: [u8; 300] = [7; 300];

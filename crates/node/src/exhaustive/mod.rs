@@ -103,7 +103,7 @@ fn check_all(cast: &Cast, most_upsets: usize) -> u64 {
             }
         }
     };
-    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let threads = thread::available_parallelism().map_or(1, usize::from);
     thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
     count.into_inner()
 }
