@@ -17,4 +17,4 @@ withdraw only milder ones, would leave two alerts in the usual case, where the f
 `nor_does_one_about_another_rule_that_the_same_reading_met`.
 
 **Limits.** A post can withdraw an alert before it hears that the graver one was acknowledged elsewhere. If no other post has the alert, it stays withdrawn. And a fire that grows
-from 61 to 340 at one post still has one alert. A post of 0.6.0 goes on withdrawing by id, and an upgraded one then tells of the alert again at each exchange, until it is acknowledged.
+from 61 to 340 at one post still has one alert. A post of 0.6.0 goes on withdrawing by id. On real processes, it withdrew its own alert at 340 before the upgraded post had heard of that. An upgraded post that has the alert keeps it.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the author of the losing edit made the copy.
 
-**Fix.** Every post that sees the clash makes the copy at once, which removes a condition. Seed 9000041057 passes at 20 timings of 20, and so do the first 400 seeds of shared pictures.
+**Fix.** Every post that sees the clash makes the copy at once, which removes a condition. Seed 9000041057 passes at 80 timings of 80, as it does on 0.6.0, and so do the first 400 seeds of shared pictures.
 
 **Cost.** Several posts can make the same copy, so a large layer may cross more than once. A post that was long away can bring a copy, or a rule, that the edit's author had since replaced.
 

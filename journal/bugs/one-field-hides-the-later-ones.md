@@ -7,7 +7,7 @@ surrogate pair, a name with no quotes, a missing value, or deep nesting. In CBOR
 
 **Fix.** JSON and CBOR are now taken apart token by token, and each value is read by itself. Positions use the same reader, and the mending pass is gone.
 
-**Test.** `no_field_hides_another`, which shuffles good fields among 47 odd ones in all three forms.
+**Test.** `no_field_hides_another`, which shuffles good fields among odd ones in all three forms.
 
 **Limits.** A flaw that changes the structure, such as a bracket or a string that is never closed, still takes what follows. A rule counts such a reading if it names the field.
 

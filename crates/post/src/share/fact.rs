@@ -278,3 +278,31 @@ impl Fact {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fact_that_0_6_0_saved_is_read_whole() {
+        struct Former {
+            key: Key,
+            value: Value,
+            writer: Writer,
+            number: u64,
+            rank: u64,
+            at: Moment,
+            dated: Option<Moment>,
+            replaces: Vec<(NodeId, u64)>,
+        }
+        wire_struct!(Former { key, value, writer, number, rank, at, dated, replaces });
+
+        let writer = Writer { topic: Topic::Commands, post: NodeId(1), start: [2; 4] };
+        let (key, value, replaces) = (Key::Rule("t > 60".into()), Value::Present, vec![(NodeId(3), 4)]);
+        let former = Former { key, value, writer, number: 5, rank: 6, at: Moment(7), dated: Some(Moment(8)), replaces };
+        let bytes = former.to_bytes();
+        let Former { key, value, writer, number, rank, at, dated, replaces } = former;
+        let expected = Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None };
+        assert_eq!(Fact::from_bytes(&bytes), Ok(expected));
+    }
+}
