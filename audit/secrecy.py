@@ -52,7 +52,9 @@ def _may_be_plain(history: History, story: Story) -> bool:
         return False
     ends = story.source, story.destination
     if not set(ends) & set(POSTS):
-        return True
+        # Releases up to 0.6.0 did not encrypt between devices.
+        upgraded = (each.end for each in history.faults.all if each.what == "upgrade" and each.node == story.source)
+        return story.tried < max(upgraded, default=-inf)
     upgrades = [each.end for each in history.faults.all if each.what == "upgrade" and each.node in ends]
     if not upgrades:
         return False

@@ -129,6 +129,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 ## Keys and security
 
 - [A relay must not be able to end a message](ages-and-liars.md)
+- [Nothing travels unencrypted: keys that follow from numbers](keys-from-numbers.md)
 - [Each revocation carries the whole list](list-of-revoked-keys.md)
 - [A revocation keeps what it refuses](quarantine.md)
 - [A captured sensor could not forge, but it could stall](security-captured-sensor.md)

@@ -21,4 +21,4 @@
 
 **Cost.** One more file in a node's folder. A mistyped number is refused, where it used to expire. So is a later device that is neither announced nor in reach.
 
-**Still open.** A node that an earlier release enrolled has no list until someone copies it there. Nothing on such a node tells a new post from a device, so it could only refuse both, and an upgrade would then stop programs that send to devices. `a_sensor_that_an_earlier_release_enrolled_awaits_an_unannounced_posts_key` is expected to fail.
+**Later.** A node that an earlier release enrolled had no list, and went on sending plain text. Release 0.7.0 [dropped the list](../keys-from-numbers.md), and built the first and last ideas above.

@@ -444,7 +444,9 @@ pub enum Refusal {
     NoPost,
     #[error("this node has no key for any_post; upgrade the posts, and then run `embermesh rotate FLEET any_post`")]
     NoJointKey,
-    #[error("this node has no key for that destination yet; if it was enrolled lately, publish its announcement")]
+    #[error(
+        "this node has no key for that destination yet, and is asking for it; if it was enrolled lately, publish its announcement"
+    )]
     AwaitingKey,
     #[error("this node has only just started, and is still looking for a post")]
     FindingPost,

@@ -284,9 +284,6 @@ pub struct Counters {
     /// What those were packed to, with each of their patterns counted once.
     #[serde(default)]
     pub bytes_after_packing: u64,
-    /// Their pieces that relays can read, because this node lacks the destination's key.
-    #[serde(default)]
-    pub pieces_not_encrypted: u64,
     pub pieces_sent: u64,
     /// What those pieces carried for applications. All else on air is control.
     pub body_bytes_sent: u64,

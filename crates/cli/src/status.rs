@@ -119,7 +119,6 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         (status.quarantined, "messages whose keys are revoked (see `embermesh quarantine`)"),
         (status.tasks_behind_a_gap, "tasks held behind a missing one"),
         (status.damaged_records, "damaged records on disk"),
-        (status.counters.pieces_not_encrypted, "pieces not encrypted, for want of their destination's key or release"),
         (status.counters.rejected, "malformed or forged items heard"),
     ];
     let flagged = [

@@ -14,6 +14,7 @@ use embermesh_trust::DecreeFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::sending::awaiting_keys;
 use crate::stopwatch::Stopwatch;
 use crate::transport::Transport;
 use crate::{Address, Error, json};
@@ -85,12 +86,17 @@ impl Client {
 
     /// Tells a task's issuer how it went.
     pub async fn finish(&self, task: MessageId, result: TaskResult) -> Result<(), Error> {
-        self.post_for_done(&format!("/v1/messages/{task}/result"), &json::TaskResult::from(result)).await
+        self.post_result(&format!("/v1/messages/{task}/result"), result).await
     }
 
     /// The same, if your own record shows that you were served the task. A node that has lost its disk then takes your word.
     pub async fn finish_served(&self, task: MessageId, result: TaskResult) -> Result<(), Error> {
-        self.post_for_done(&format!("/v1/messages/{task}/result?served=true"), &json::TaskResult::from(result)).await
+        self.post_result(&format!("/v1/messages/{task}/result?served=true"), result).await
+    }
+
+    async fn post_result(&self, path: &str, result: TaskResult) -> Result<(), Error> {
+        let result = json::TaskResult::from(result);
+        awaiting_keys(|| self.post_for_done(path, &result)).await
     }
 
     /// Sends a carrier its flight plan, in place of any earlier one.

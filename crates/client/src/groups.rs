@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use embermesh_api::{Accepted, Booking, Fingerprint, Group, Refusal};
 use embermesh_bundle::NodeId;
 
-use crate::sending::Tries;
+use crate::sending::{Tries, awaiting_keys};
 use crate::{Client, Error, json};
 
 impl Client {
@@ -16,7 +16,8 @@ impl Client {
         let mut tries = Tries::default();
         loop {
             if group.bookings.is_empty() {
-                group.bookings = self.book_group(group.clone(), body.len() as u64, Fingerprint::of(body)).await?;
+                let (len, fingerprint) = (body.len() as u64, Fingerprint::of(body));
+                group.bookings = awaiting_keys(|| self.book_group(group.clone(), len, fingerprint)).await?;
                 group.set_first_try(true);
             }
             let this_try = group.clone();

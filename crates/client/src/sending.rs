@@ -19,7 +19,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 type ByPost<T> = BTreeMap<NodeId, T>;
 
 impl Client {
-    /// Books an id for the message, submits it, and tries again for 10 s if no answer comes.
+    /// Books an id for the message, submits it, and tries again for 10 s if no answer comes or the node awaits a key.
     ///
     /// The booking stays in `submission`. Sending that again yields the same message, even if the node has lost its disk.
     /// Once a try may have been accepted, a failure is that try's, and never a later refusal.
@@ -137,7 +137,7 @@ impl Client {
         let mut tries = Tries::default();
         loop {
             if envelope.booking.is_none() {
-                envelope.booking = Some(self.book_one(intent.clone()).await?.for_first_try(true));
+                envelope.booking = Some(awaiting_keys(|| self.book_one(intent.clone())).await?.for_first_try(true));
             }
             let (this_try, booking) = (envelope.clone(), envelope.booking);
             envelope.booking = booking.map(|booking| booking.for_first_try(false));
@@ -156,6 +156,21 @@ impl Client {
     }
 }
 
+fn awaits_a_key(error: &Error) -> bool {
+    matches!(error, Error::Refused(refusal) if *refusal.cause() == Refusal::AwaitingKey)
+}
+
+/// Repeats a call while the node fetches a key, which on a connected path takes one round trip.
+pub(crate) async fn awaiting_keys<T, F: Future<Output = Result<T, Error>>>(call: impl Fn() -> F) -> Result<T, Error> {
+    let mut tries = Tries::default();
+    loop {
+        match call().await {
+            Err(error) if awaits_a_key(&error) => tries.pause_after(error).await?,
+            answer => return answer,
+        }
+    }
+}
+
 /// The failed tries of one submission.
 #[derive(Default)]
 pub(crate) struct Tries {
@@ -167,7 +182,7 @@ pub(crate) struct Tries {
 impl Tries {
     /// Returns when it is time for another try, or gives the failure to report.
     pub async fn pause_after(&mut self, error: Error) -> Result<(), Error> {
-        let is_open = error.is_unanswered() || (self.silence.is_some() && error.is_temporary());
+        let is_open = error.is_unanswered() || awaits_a_key(&error) || (self.silence.is_some() && error.is_temporary());
         if !is_open || self.first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
             return Err(self.silence.take().unwrap_or(error));
         }

@@ -9,7 +9,7 @@ use embermesh_api::status::Status;
 use embermesh_api::{Reply, Request};
 use embermesh_bundle::Role;
 use embermesh_node::Node;
-use embermesh_trust::{Credentials, Devices, ensure_private};
+use embermesh_trust::{Credentials, ensure_private};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -55,8 +55,7 @@ impl Daemon {
     /// Checks all that can be checked beside a running node: it opens no socket and does not lock the data folder.
     pub fn check(settings: &Settings) -> Result<Credentials> {
         ensure_private(&settings.credentials)?;
-        let devices = Devices::load_from(&settings.credentials.with_file_name(""))?;
-        let credentials = Credentials::load(&settings.credentials)?.with_devices(devices);
+        let credentials = Credentials::load(&settings.credentials)?;
         let role = credentials.certificate().role;
         ensure!(role == Role::Sensor || settings.power.is_default(), "`[power]` is for sensors, and this is a {role}");
         DataFolder::new(settings, &credentials)?;

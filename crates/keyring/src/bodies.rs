@@ -97,7 +97,8 @@ impl Keyring {
     /// The same piece, sealed with the newest keys. Its bytes go in `buffer`,
     /// which is empty. One that this node cannot decrypt, or cannot encrypt again, stays as it is.
     pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
-        if self.awaits_key(flow) || (piece.coding.is_encrypted && !self.knows(flow.destination)) {
+        // An earlier release may have stored a piece plain, for want of a key. It can be signed again with none.
+        if !self.can_encrypt_for(flow.destination) && (piece.coding.is_encrypted || flow.is_for_any_post()) {
             return piece;
         }
         self.find_key(flow, &mut piece);
@@ -137,13 +138,13 @@ impl Keyring {
         let lacks_key = piece.coding.is_encrypted && piece.coding.key.is_none();
         let Some(pairing) = self.pairing(flow).filter(|_| lacks_key) else { return };
         let known = self.fitting_key(flow, piece).map(|(_, key)| key);
-        let enclosed = match &piece.head.seal {
-            SealKind::Signature(Some(certificate)) if certificate.node == pairing.peer => Some(certificate),
-            _ => None,
-        };
-        let introduced =
-            || enclosed.into_iter().flat_map(|one| self.credentials.pair_keys(one)).map(|key| key.flow_key(flow));
-        piece.coding.key = known.or_else(|| introduced().find(|key| decrypt_body(piece, key).is_some()));
+        let fits = |key: &FlowKey| decrypt_body(piece, key).is_some();
+        piece.coding.key = known.or_else(|| {
+            let SealKind::Signature(Some(source)) = &piece.head.seal else { return None };
+            let enclosed = (source.node == pairing.peer).then(|| self.credentials.pair_keys(source));
+            let introduced = enclosed.into_iter().flatten().map(|key| key.flow_key(flow)).find(fits);
+            introduced.or_else(|| self.find_key_by_number(flow, source, fits))
+        });
     }
 
     /// The one of [`Self::flow_keys`] that decrypts the piece, and its index. A piece that arrives is asked about twice.
@@ -162,7 +163,7 @@ impl Keyring {
 
     fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
         self.derive_keys(Pairing::with(flow.destination));
-        let all = self.pair_keys.get(&Pairing::with(flow.destination))?;
+        let Some(all) = self.pair_keys.get(&Pairing::with(flow.destination)) else { return self.key_by_number(flow) };
         let index = self.choose_key(flow.destination, seal);
         if flow.source == self.me().node {
             self.flow_keys(flow).get(index).copied()

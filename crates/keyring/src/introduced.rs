@@ -1,5 +1,5 @@
-//! Certificates that their owners have shown this node, in a handshake or with a receipt. The authority has signed them,
-//! so they serve here as an announcement does, though they are not passed on.
+//! Certificates that other nodes have shown this one. The authority has signed them, so they serve here as an announcement
+//! does, though they are passed on only to a node that asks.
 
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::Certificate;
@@ -7,15 +7,22 @@ use embermesh_trust::Certificate;
 use crate::Keyring;
 
 impl Keyring {
-    /// Returns whether a key of `node` is known and in force. If not, it [is sought](Self::is_sought).
-    pub fn seek_key(&mut self, node: NodeId) -> bool {
-        let is_known = self.has_valid_keys(node);
-        self.sought.extend((!is_known).then_some(node));
-        is_known
+    /// The certificate to give a node that asks for the key of a device. That has its oldest keys in force, even if it has
+    /// yet to be given later ones.
+    pub fn certificate_to_tell(&self, node: NodeId) -> Option<&Certificate> {
+        let own = Some(self.me()).filter(|me| me.node == node);
+        let rank = |one: &&Certificate| match self.is_revoked(node, one.generation) {
+            true => (true, u16::MAX - one.generation),
+            false => (false, one.generation),
+        };
+        own.or_else(|| self.certificates(node).min_by_key(rank)).filter(|one| one.role != Role::Post)
     }
 
-    pub fn is_sought(&self, node: NodeId) -> bool {
-        self.sought.contains(&node)
+    /// A device's newest certificate, if this node needs it, and would lose it with its announcement.
+    pub fn known_only_by_announcement(&self, node: NodeId) -> Option<&Certificate> {
+        let is_kept =
+            |one: &Certificate| self.was_enrolled_with(one) || self.introduced.contains_key(&(node, one.generation));
+        self.announced.get(node).filter(|one| !self.is_post(node) && !is_kept(one) && !self.encrypts_by_number())
     }
 
     /// Only an announcement makes a node a post, since the whole mesh must agree on the posts.
@@ -30,11 +37,15 @@ impl Keyring {
     pub fn introduce(&mut self, certificate: Certificate) -> bool {
         let is_of_use = self.credentials.vouches_for(&certificate) && !self.was_enrolled_with(&certificate);
         if is_of_use {
-            self.sought.remove(&certificate.node);
             self.forget_derived_keys(certificate.node);
             self.introduced.insert((certificate.node, certificate.generation), Box::new(certificate));
         }
         is_of_use
+    }
+
+    pub fn forget_introduction(&mut self, node: NodeId, generation: u16) {
+        self.introduced.remove(&(node, generation));
+        self.forget_derived_keys(node);
     }
 
     pub(crate) fn introduced(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {

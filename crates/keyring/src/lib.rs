@@ -4,9 +4,11 @@ mod alerts;
 mod announced;
 mod bodies;
 mod ends;
+mod identities;
 mod introduced;
 mod missing;
 mod objects;
+mod own_texts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use std::sync::Arc;
 use embermesh_api::{Location, Refusal, Revocation};
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{
-    Certificate, Credentials, Decree, FlowKey, Generations, PairKey, RevocationPage, Signature, Tag,
+    Certificate, Credentials, Decree, FlowKey, Generations, Identity, PairKey, RevocationPage, Signature, Tag,
 };
 use embermesh_wire::parcel::{Bulletin, Watermarks};
 use embermesh_wire::piece::{Head, Piece, SealKind};
@@ -72,19 +74,18 @@ pub struct Keyring {
     credentials: Credentials,
     /// For each peer, a key for each of its generations with each of this node's, the newest pair first.
     pair_keys: BTreeMap<Pairing, Vec<SharedKey>>,
-    /// What each of those keys gives for the flow that was last asked about. A flow's pieces mostly come together.
+    /// By source and destination.
+    identity_pairs: BTreeMap<(Identity, Identity), PairKey>,
+    /// What each of a peer's keys gives for the flow that was last asked about. A flow's pieces mostly come together.
     flow_keys: Option<(FlowId, Vec<FlowKey>)>,
     /// The key that last decrypted a piece, and all else that the cipher was given.
     last_decrypted: (Option<FlowKey>, Vec<u8>),
     announced: announced::Announced,
     introduced: BTreeMap<(NodeId, u16), Box<Certificate>>,
-    sought: BTreeSet<NodeId>,
     /// The posts' keys that this node began with, unless they are their first.
     first_keys: Generations,
     /// The destinations that have refused this node's seals since its start.
     refusers: BTreeSet<NodeId>,
-    /// The numbers of announced devices that this node's list of devices lacks.
-    later_devices: Ranges,
     revoked: BTreeMap<NodeId, u16>,
     location: Option<Location>,
     scratch: Vec<u8>,
@@ -96,14 +97,13 @@ impl Keyring {
         Self {
             first_keys: posts.filter(|one| one.generation > 0).map(|one| (one.node, one.generation)).collect(),
             refusers: BTreeSet::new(),
-            later_devices: Ranges::default(),
             credentials,
             pair_keys: BTreeMap::new(),
+            identity_pairs: BTreeMap::new(),
             flow_keys: None,
             last_decrypted: Default::default(),
             announced: Default::default(),
             introduced: BTreeMap::new(),
-            sought: BTreeSet::new(),
             revoked: BTreeMap::new(),
             location: None,
             scratch: Vec::new(),
@@ -320,12 +320,8 @@ impl Keyring {
     }
 
     pub fn announce(&mut self, announcement: Arc<Decree>) {
-        let node = announcement.ruling.node();
-        self.forget_derived_keys(node);
+        self.forget_derived_keys(announcement.ruling.node());
         self.announced.insert(announcement);
-        if self.credentials.is_stranger(node) && !self.credentials.has_roster() && !self.is_post(node) {
-            self.later_devices.insert_one(node.0.into());
-        }
     }
 
     fn forget_derived_keys(&mut self, peer: NodeId) {

@@ -1,7 +1,7 @@
 //! The keys that this node lacks until an announcement brings them. What needs such a key must wait: it is neither false,
 //! nor to be sent plain.
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, NodeId, Wire};
 use embermesh_trust::Certificate;
 use embermesh_wire::piece::{Extension, Head, SealKind};
 
@@ -70,20 +70,10 @@ impl Keyring {
         }
     }
 
-    /// Whether this source must wait for its destination's key. A stranger may be a post that has yet to be announced.
+    /// Whether this source can write nothing in the flow until it has its destination's key.
     pub fn awaits_key(&self, flow: &FlowId) -> bool {
-        let to = flow.destination;
-        let is_stranger = || self.credentials.is_stranger(to) && !self.later_devices.contains(to.0.into());
-        !self.knows(to) && (flow.is_for_any_post() || (is_stranger() && self.may_code(flow)))
-    }
-
-    /// The announced devices that would be strangers again if this node forgot their announcements.
-    pub fn later_devices(&self) -> &Ranges {
-        &self.later_devices
-    }
-
-    pub fn recover_later_devices(&mut self, numbers: &Ranges) {
-        self.later_devices.add(numbers);
+        !self.can_encrypt_for(flow.destination)
+            && (flow.is_for_any_post() || !matches!(flow.class, Class::Alert | Class::Control))
     }
 
     /// Has a new piece name the keys of its tag, unless they are the first of both ends. Its destination can then tell which it lacks.

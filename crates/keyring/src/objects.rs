@@ -19,9 +19,10 @@ impl Keyring {
         may_charter(self.me())
     }
 
-    /// The same file always gets the same key here, so a retry names the same object even after a lost disk.
-    pub fn object_key(&self, file: &[u8]) -> FlowKey {
-        FlowKey::from_bytes(&self.object_secret(file)).expect("any 16 bytes are a key")
+    /// The same file in the same `order` always gets the same key here, so a retry names the same object even after a lost disk.
+    pub fn object_key(&self, order: &[u8], file: &[u8]) -> FlowKey {
+        let subject = [&digest(OBJECT_SECRET_DOMAIN, file), order].concat();
+        FlowKey::from_bytes(&self.object_secret(&subject)).expect("any 16 bytes are a key")
     }
 
     /// Bytes that only this node can derive from `subject`.

@@ -20,6 +20,7 @@ use crate::config::{Config, Tuning};
 use crate::flow::{Flow, Flows, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::heard_alerts::HeardAlerts;
+use crate::introductions::Introductions;
 use crate::io::{Effect, Io, LinkCall, Outputs, Surroundings};
 use crate::meters::Meters;
 use crate::neighbour::{Neighbour, lane_of};
@@ -73,6 +74,7 @@ pub struct Common {
     calendar_slot: NoteSlot,
     pub keyring: Keyring,
     pub vault: Vault,
+    pub introductions: Introductions,
     pub router: Router,
     pub scheme: Box<dyn Scheme>,
     pub flows: Flows,
@@ -108,6 +110,7 @@ impl Common {
             calendar_slot: NoteSlot::default(),
             keyring: Keyring::new(config.credentials).standing_at(config.location),
             vault,
+            introductions: Introductions::default(),
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, clock.now()),
             clock,
@@ -135,6 +138,7 @@ impl Common {
             memory_bytes: self.memory_bytes,
             clock: &self.clock,
             keyring: &mut self.keyring,
+            introductions: &mut self.introductions,
             vault: &mut self.vault,
             flows: &mut self.flows,
             counters: &mut self.counters,

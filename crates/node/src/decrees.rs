@@ -33,7 +33,6 @@ pub use quarantine::TurnedAwayNote;
 pub use quarantine::{Dropped, Quarantine};
 pub use rotation::{FirstKeysNote, GenerationNote};
 pub use storage::DecreeNote;
-pub use storage::LaterDevices;
 pub use storage::PublishedNote;
 pub use storage::RevokedKeys;
 pub use warden::Warden;

@@ -11,11 +11,13 @@ use embermesh_clock::Clock;
 use embermesh_keyring::Keyring;
 use embermesh_link::Lane;
 use embermesh_routing::{Demand, Haste, Router, Scheme};
+use embermesh_trust::Certificate;
 use embermesh_vault::{Ticket, Vault};
 use embermesh_wire::{Answer, Pending, Record, Tally};
 
 use crate::config::Tuning;
 use crate::flow::{Flow, Flows, Proof, port_of};
+use crate::introductions::Introductions;
 use crate::neighbour::Neighbour;
 use crate::talk::{Talk, haste_of};
 
@@ -66,6 +68,7 @@ pub struct Io<'a> {
     pub memory_bytes: u64,
     pub clock: &'a Clock,
     pub keyring: &'a mut Keyring,
+    pub introductions: &'a mut Introductions,
     pub vault: &'a mut Vault,
     pub flows: &'a mut Flows,
     pub counters: &'a mut Counters,
@@ -117,6 +120,11 @@ impl<'a> Surroundings<'a> {
         self.neighbours.values().map(Box::as_ref)
     }
 
+    /// The one that it showed in its handshake.
+    pub fn certificate_of(&self, peer: NodeId) -> Option<&Certificate> {
+        self.neighbours.get(&peer).map(|neighbour| &neighbour.certificate)
+    }
+
     pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
             self.link_calls.push(LinkCall::Ride(peer, lane, haste_of(&record, lane)));
@@ -154,6 +162,7 @@ impl Io<'_> {
         let Self { mesh, out, .. } = self;
         Io {
             keyring: self.keyring,
+            introductions: self.introductions,
             vault: self.vault,
             flows: self.flows,
             counters: self.counters,

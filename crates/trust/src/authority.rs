@@ -7,7 +7,7 @@ use embermesh_bundle::{NodeId, Role, Wire};
 use crate::credentials::Issued;
 use crate::joint::Joint;
 use crate::keys::{KeyPair, Secret, Signature, derive};
-use crate::{Certificate, Credentials, Decree, RevocationPage, Revocations, Roster, Ruling};
+use crate::{Certificate, Credentials, Decree, Identity, IdentityKeys, RevocationPage, Revocations, Roster, Ruling};
 
 /// Every key in the fleet derives from the authority's seed, so a replacement for a burnt node gets the same keys.
 #[derive(Debug)]
@@ -16,6 +16,7 @@ pub struct Authority {
     keys: KeyPair,
     first_joint_certificate: OnceLock<Certificate>,
     pub(crate) admits_old_releases: bool,
+    pub(crate) gives_identity_keys: bool,
 }
 
 impl Authority {
@@ -29,13 +30,20 @@ impl Authority {
             keys: KeyPair::new(&Secret(derive("embermesh 1 authority key", &seed))),
             first_joint_certificate: OnceLock::new(),
             admits_old_releases: false,
+            gives_identity_keys: true,
         }
     }
 
     /// The same, for a fleet that release 0.4.0 or an earlier one founded. See [`Credentials::admit_old_releases`].
     #[must_use]
     pub fn admitting_old_releases(self) -> Self {
-        Self { admits_old_releases: true, ..self }
+        Self { admits_old_releases: true, ..self.without_identity_keys() }
+    }
+
+    /// The same, for a fleet that a release before 0.7.0 founded. A source could not tell which of its nodes have them.
+    #[must_use]
+    pub fn without_identity_keys(self) -> Self {
+        Self { gives_identity_keys: false, ..self }
     }
 
     pub fn admits_old_releases(&self) -> bool {
@@ -62,7 +70,9 @@ impl Authority {
             fleet_key: Secret(derive("embermesh 1 fleet key", &self.seed.0)),
             roster: if Roster::is_given_to(role, issuer) { roster.clone() } else { roster.only_posts() },
         };
-        let credentials = Credentials::new(issued, None, Vec::new(), self.admits_old_releases);
+        let mut credentials = Credentials::new(issued, None, Vec::new(), self.admits_old_releases);
+        credentials.identity_keys =
+            self.gives_identity_keys.then(|| IdentityKeys::issue(&self.seed, Identity { node, generation }));
         // Older releases could not read the file of credentials that have it.
         if self.admits_old_releases { credentials } else { self.give_joint_key(&credentials, 0) }
     }
@@ -82,7 +92,7 @@ impl Authority {
         // The posts may still have only an earlier key.
         let earlier = (0..generation).filter(|_| issued.certificate.role != Role::Post);
         earlier.for_each(|one| issued.roster.insert(self.certify_joint_key(one)));
-        Credentials::new(issued, joint, credentials.decrees().to_vec(), self.admits_old_releases)
+        credentials.with(issued, joint, credentials.decrees().to_vec())
     }
 
     pub fn decree(&self, ruling: Ruling) -> Decree {

@@ -13,7 +13,7 @@ use once_cell::race::OnceBox;
 
 use crate::joint::Joint;
 use crate::keys::{KeyPair, PairKey, PublicKey, Secret, Signature};
-use crate::{Certificate, Decree, Devices, RevocationPage, Roster};
+use crate::{Certificate, Decree, RevocationPage, Roster};
 
 /// What the authority hands over. It is private, so that no caller can put secrets on the air by encoding them.
 #[derive(Clone)]
@@ -49,7 +49,7 @@ pub(crate) struct FiledWithJoint(pub Credentials);
 
 impl Wire for FiledWithJoint {
     fn encode(&self, out: &mut Vec<u8>) {
-        ((self.0.admit_old_releases(), self.0.0.joint.clone()), Filed(self.0.clone())).encode(out);
+        ((self.0.admit_old_releases(), self.0.shared.joint.clone()), Filed(self.0.clone())).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -60,7 +60,11 @@ impl Wire for FiledWithJoint {
 
 /// A node's secrets and what it knows of the fleet. Clones share their memory.
 #[derive(Clone)]
-pub struct Credentials(Arc<Shared>, Option<Arc<Devices>>);
+pub struct Credentials {
+    shared: Arc<Shared>,
+    #[cfg(feature = "std")]
+    pub(crate) identity_keys: Option<crate::IdentityKeys>,
+}
 
 struct Shared {
     issued: Issued,
@@ -80,46 +84,48 @@ impl Credentials {
             let issued = Issued { certificate, secret, earlier_secrets, roster, ..issued.clone() };
             Some(Self::new(issued, None, Vec::new(), admit_old_releases))
         });
-        Self(Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceBox::new() }), None)
-    }
-
-    #[must_use]
-    pub fn with_devices(self, devices: Option<Devices>) -> Self {
-        Self(self.0, devices.map(Arc::new))
-    }
-
-    /// Whether this node was told that the fleet has no `node`. It may have been enrolled later.
-    pub fn is_stranger(&self, node: NodeId) -> bool {
-        self.known(node).is_none() && (self.has_roster() || self.1.as_ref().is_some_and(|list| !list.contains(node)))
-    }
-
-    /// Whether it knows the whole fleet.
-    pub fn has_roster(&self) -> bool {
-        self.roster().get(self.certificate().node).is_some()
+        Self {
+            shared: Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceBox::new() }),
+            #[cfg(feature = "std")]
+            identity_keys: None,
+        }
     }
 
     /// The same, for a node that is to obey `decrees` from its first start.
     pub fn with_decrees(&self, decrees: Vec<Decree>) -> Self {
-        Self::new(self.issued().clone(), self.0.joint.clone(), decrees, self.admit_old_releases())
+        self.with(self.issued().clone(), self.shared.joint.clone(), decrees)
+    }
+
+    /// Other credentials for the same node and generation.
+    pub(crate) fn with(&self, issued: Issued, joint: Option<Joint>, decrees: Vec<Decree>) -> Self {
+        let mut changed = self.clone();
+        changed.shared = Self::new(issued, joint, decrees, self.admit_old_releases()).shared;
+        changed
+    }
+
+    /// Every node has them in a fleet that 0.7.0 or a later release founded, and none in any other.
+    #[cfg(feature = "std")]
+    pub fn identity_keys(&self) -> Option<&crate::IdentityKeys> {
+        self.identity_keys.as_ref()
     }
 
     /// The certificate of the posts' joint key, if the fleet had one when this node was enrolled.
     pub fn joint_certificate(&self) -> Option<&Certificate> {
-        self.0.joint.as_ref().map(|joint| &joint.certificate)
+        self.shared.joint.as_ref().map(|joint| &joint.certificate)
     }
 
     /// The credentials with which a post acts as [`NodeId::ANY_POST`].
     pub fn as_any_post(&self) -> Option<&Self> {
-        self.0.as_any_post.as_ref()
+        self.shared.as_any_post.as_ref()
     }
 
     /// Whether some member may run release 0.4.0 or an earlier one. Those refuse the files of a fleet that was founded later.
     pub fn admit_old_releases(&self) -> bool {
-        self.0.admit_old_releases
+        self.shared.admit_old_releases
     }
 
     pub fn decrees(&self) -> &[Decree] {
-        &self.0.decrees
+        &self.shared.decrees
     }
 
     pub fn certificate(&self) -> &Certificate {
@@ -215,12 +221,20 @@ impl Credentials {
         crate::FlowKey(core::array::from_fn(|index| key[index]))
     }
 
+    /// Keys for what only this node is to read, perhaps on another disk. There is one for each generation, newest first.
+    pub fn keys_for_itself(&self) -> impl Iterator<Item = crate::FlowKey> {
+        iter::once(&self.issued().secret).chain(&self.issued().earlier_secrets).map(|secret| {
+            let key = crate::keys::derive("embermesh 1 key for itself", &secret.0);
+            crate::FlowKey(core::array::from_fn(|index| key[index]))
+        })
+    }
+
     pub(crate) fn issued(&self) -> &Issued {
-        &self.0.issued
+        &self.shared.issued
     }
 
     fn keys(&self) -> &KeyPair {
-        self.0.keys.get_or_init(|| Box::new(KeyPair::new(&self.issued().secret)))
+        self.shared.keys.get_or_init(|| Box::new(KeyPair::new(&self.issued().secret)))
     }
 }
 

@@ -1,6 +1,6 @@
-//! The files that hold an authority, credentials, a decree, the list of devices or some other secret.
+//! The files that hold an authority, credentials, a decree or some other secret.
 //!
-//! The first four are text, so that they survive pasting: a line such as `embermesh decree 1`, which gives the kind
+//! The first three are text, so that they survive pasting: a line such as `embermesh decree 1`, which gives the kind
 //! and the version of its format, and then the content and a checksum in base64.
 
 use std::fs;
@@ -12,8 +12,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use embermesh_bundle::{Malformed, Wire};
 
 use crate::credentials::{Filed, FiledWithJoint};
+use crate::identity::FiledIdentityKeys;
 use crate::keys::{Secret, derive};
-use crate::{Authority, Credentials, DecreeFile, Devices, Draft};
+use crate::{Authority, Credentials, DecreeFile, Draft};
 
 const CHECKSUM_BYTES: usize = 8;
 /// Encodes to lines of 76 characters.
@@ -69,29 +70,41 @@ struct Kind {
     replaceable: bool,
 }
 
-/// Format 2 is for a fleet that admits no release before 0.5.0.
-const AUTHORITY: Kind = Kind { name: "authority", version: 1, newest_version: 2, mode: 0o600, replaceable: false };
+/// Format 2 is for a fleet that admits no release before 0.5.0, and format 3 for one that has identity keys.
+const AUTHORITY: Kind = Kind { name: "authority", version: 1, newest_version: 3, mode: 0o600, replaceable: false };
 /// Format 2 has decrees. Format 3 is the same, for a fleet that admits no release before 0.5.0. Format 4 has the
-/// posts' joint key.
-const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 4, mode: 0o600, replaceable: true };
+/// posts' joint key, and format 5 has identity keys too.
+const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, newest_version: 5, mode: 0o600, replaceable: true };
 /// Format 3 has the list of revoked keys. There is no format 2, which release 0.4.0 would have called damaged.
 const DECREE: Kind = Kind { name: "decree", version: 1, newest_version: 3, mode: 0o644, replaceable: true };
-const DEVICES: Kind = Kind { name: "devices", version: 1, newest_version: 1, mode: 0o644, replaceable: true };
 
 impl Authority {
     /// Refuses to replace a file, because a lost authority means enrolling the whole fleet again.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        Kind { version: if self.admits_old_releases { 1 } else { 2 }, ..AUTHORITY }.save(path, &self.seed)
+        let version = match self.gives_identity_keys {
+            true => 3,
+            false if self.admits_old_releases => 1,
+            false => 2,
+        };
+        Kind { version, ..AUTHORITY }.save(path, &self.seed)
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let (version, Secret(seed)) = AUTHORITY.load(path)?;
-        Ok(if version < 2 { Self::from_seed(seed).admitting_old_releases() } else { Self::from_seed(seed) })
+        Ok(match version {
+            1 => Self::from_seed(seed).admitting_old_releases(),
+            2 => Self::from_seed(seed).without_identity_keys(),
+            _ => Self::from_seed(seed),
+        })
     }
 }
 
 impl Credentials {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        if let Some(keys) = self.identity_keys.clone() {
+            return Kind { version: 5, ..CREDENTIALS }
+                .save(path, &(FiledIdentityKeys(keys), FiledWithJoint(self.clone())));
+        }
         if self.joint_certificate().is_some() {
             return Kind { version: 4, ..CREDENTIALS }.save(path, &FiledWithJoint(self.clone()));
         }
@@ -105,6 +118,11 @@ impl Credentials {
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         CREDENTIALS.load_with(path, |version, content| {
+            if version == 5 {
+                let (FiledIdentityKeys(keys), FiledWithJoint(mut credentials)) = Wire::from_bytes(content)?;
+                credentials.identity_keys = Some(keys);
+                return Ok(credentials);
+            }
             if version == 4 {
                 return Ok(FiledWithJoint::from_bytes(content)?.0);
             }
@@ -122,31 +140,6 @@ impl DecreeFile {
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         DECREE.load(path).map(|(_, decree)| decree)
-    }
-}
-
-impl Devices {
-    /// Leaves alone a file that says the same.
-    pub fn save_in(&self, folder: &Path) -> Result<(), FileError> {
-        let path = folder.join(DEVICES.name);
-        match DEVICES.load::<Self>(&path) {
-            Ok((_, saved)) if saved == *self => Ok(()),
-            _ => DEVICES.save(&path, self),
-        }
-    }
-
-    /// Releases up to 0.5.0 wrote none. A damaged list must not silence a sensor, so it counts as naming nobody.
-    pub fn load_from(folder: &Path) -> Result<Option<Self>, FileError> {
-        let path = folder.join(DEVICES.name);
-        match DEVICES.load(&path) {
-            Ok((_, devices)) => Ok(Some(devices)),
-            Err(_) if !path.exists() => Ok(None),
-            Err(error @ FileError { problem: FileProblem::UnknownVersion(_), .. }) => Err(error),
-            Err(error) => {
-                tracing::warn!(%error, "readings and files for other devices will wait for their keys");
-                Ok(Some(Self::among([].into_iter())))
-            }
-        }
     }
 }
 

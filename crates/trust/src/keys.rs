@@ -128,7 +128,7 @@ fn write_start_in_hex(f: &mut fmt::Formatter, bytes: &[u8]) -> fmt::Result {
 
 /// A key that only two nodes hold. It is the same in both directions, so tagged bytes must name their sender.
 #[derive(Clone, Debug)]
-pub struct PairKey(Secret);
+pub struct PairKey(pub(crate) Secret);
 
 impl PairKey {
     pub fn flow_key(&self, flow: &FlowId) -> FlowKey {

@@ -15,11 +15,12 @@ mod certificate;
 mod cipher;
 mod credentials;
 mod decree;
-mod devices;
 #[cfg(feature = "std")]
 mod draft;
 #[cfg(feature = "std")]
 mod file;
+#[cfg(feature = "std")]
+mod identity;
 mod joint;
 mod keys;
 mod revocations;
@@ -33,11 +34,12 @@ pub use certificate::Certificate;
 pub use cipher::{CIPHER_TAG_BYTES, FlowKey};
 pub use credentials::Credentials;
 pub use decree::{Decree, DecreeFile, Ruling};
-pub use devices::Devices;
 #[cfg(feature = "std")]
 pub use draft::Draft;
 #[cfg(feature = "std")]
 pub use file::{FileError, FileProblem, ensure_private, read_secret};
+#[cfg(feature = "std")]
+pub use identity::{Identity, IdentityKeys};
 pub use keys::{PairKey, Signature, Tag};
 pub use revocations::{Generations, RevocationPage, Revocations};
 pub use roster::Roster;

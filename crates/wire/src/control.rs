@@ -10,6 +10,7 @@ use embermesh_bundle::{
     Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Seq, Variant, Wire, wire_enum, wire_struct,
 };
 use embermesh_clock::RunName;
+use embermesh_trust::Certificate;
 
 use crate::piece::{Marked, Span};
 use crate::{AfterFile, SharedNotice};
@@ -72,12 +73,20 @@ pub enum Control {
     CalledOff { errand: [u8; 10], task: Option<MessageId>, is_sure: bool },
     /// From a device that was [asked](CallOff::about_file): it has the file for which this errand waits.
     HasFile { errand: [u8; 10] },
+    /// From a source that lacks its destination's key. It has a [retired](Self::is_retired) tag, so that earlier releases sign
+    /// for it, and their receipts have the key.
+    AskKey,
+    /// The same, to a post in reach, since that destination is not.
+    AskKeyOf(NodeId),
+    /// The answer, from that destination, a relay or a post.
+    Key(Box<Certificate>),
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
     1 => Outcomes(notice),
     2 => Finished { task, result },
     3 => Plan(visits),
+    6 => AskKey,
     7 => CallOff(call),
     8 => Close { flow, spans },
     9 => Vouch { query, can_wait, runs },
@@ -88,6 +97,8 @@ wire_enum!(Control {
     80 => HeldUp(holdup),
     81 => AskTime,
     82 => Time(runs),
+    90 => Key(certificate),
+    91 => AskKeyOf(node),
     151 => CalledOff { errand, task, is_sure },
     152 => HasFile { errand },
     225 => Leftovers { flow, pieces },
@@ -101,9 +112,14 @@ impl Control {
         Reader::new(body).get()
     }
 
+    /// Whether it is [`Self::Finished`], which has an application's words.
+    pub fn is_secret(body: &[u8]) -> bool {
+        matches!(body, [2, ..])
+    }
+
     /// With these, 0.2.0 settled the order of tasks. A device asks afresh in each start.
     pub fn is_retired(body: &[u8]) -> bool {
-        matches!(body, [4..=6, ..] | [7, 1..=255, ..])
+        matches!(body, [4..=5, ..] | [6, _, ..] | [7, 1..=255, ..])
     }
 
     /// Such an order is neither obeyed nor signed for. Its sender keeps it, and it waits here for an upgrade.

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use embermesh_api::Refusal;
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{NodeId, Wire};
-use embermesh_trust::Credentials;
+use embermesh_trust::{Authority, Credentials};
 
 use crate::rig::{Rig, Running, eventually, reading};
 use crate::shell::{fails, json, run};
@@ -106,12 +106,25 @@ async fn a_sensor_enrolled_later_is_heard_by_a_running_post_once_it_is_announced
 }
 
 #[tokio::test]
-async fn a_sensor_takes_readings_for_devices_and_none_for_a_number_that_may_be_a_new_posts() {
-    let rig = Rig::new(&[Post, Sensor]);
-    run(rig.root(), "enrol . --node 3 --role drone");
-    let sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
-    let results = sensor.client.submit_batch(vec![reading(3, b"41"), reading(4, b"41")]).await.unwrap();
-    assert!(matches!(results[..], [Ok(_), Err(Refusal::AwaitingKey)]), "{results:?}");
+async fn a_sensors_first_reading_for_another_is_taken_and_read_whichever_release_founded_the_fleet() {
+    for has_identity_keys in [true, false] {
+        let rig = Rig::new(&[Post]);
+        if !has_identity_keys {
+            let path = rig.root().join("authority");
+            let founded_earlier = Authority::load(&path).unwrap().without_identity_keys();
+            std::fs::remove_file(&path).unwrap();
+            founded_earlier.save(&path).unwrap();
+        }
+        (2..=4).for_each(|node| _ = run(rig.root(), &format!("enrol . --node {node} --role sensor")));
+        let source = rig.start(2, &rig.radio(2, RATE_BPS, &[3])).await;
+        let alone = source.client.submit_batch(vec![reading(5, b"41")]).await.unwrap().remove(0);
+        assert_eq!(alone.err(), (!has_identity_keys).then_some(Refusal::AwaitingKey));
+        let relay = rig.start(3, &rig.radio(3, RATE_BPS, &[2, 4])).await;
+        let _destination = rig.start(4, &rig.radio(4, RATE_BPS, &[3])).await;
+        eventually(async || neighbours(&relay).await == [2, 4]).await;
+        let reading = run(&rig.path(2, ""), "send --to 4 smoke=41");
+        assert_eq!(run(&rig.path(4, ""), "recv --wait 2m"), format!("{reading} \"smoke=41\""));
+    }
 }
 
 #[tokio::test]

@@ -28,7 +28,7 @@ fn an_enrolment_that_could_not_write_a_mark_leaves_no_unmarked_folder() {
             {BINARY} init .; mount -o remount,nr_inodes=$inodes .
             {BINARY} enrol . --node 2 --role sensor || true
             mount -o remount,nr_inodes=100 .; {BINARY} enrol . --node 2 --role sensor
-            [ -n \"$(cat nodes/2/data/*.log | tr -d '\\0')\" ]; [ \"$(ls nodes/2 | xargs)\" = 'credentials data devices node.toml' ]
+            [ -n \"$(cat nodes/2/data/*.log | tr -d '\\0')\" ]; [ \"$(ls nodes/2 | xargs)\" = 'credentials data node.toml' ]
             umount --lazy $PWD; cd $PWD
         done"
     );

@@ -20,9 +20,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
-use embermesh_trust::{
-    Authority, Certificate, Decree, DecreeFile, Devices, Draft, Revocations, Roster, Ruling, ensure_private,
-};
+use embermesh_trust::{Authority, Certificate, Decree, DecreeFile, Draft, Revocations, Roster, Ruling, ensure_private};
 pub use joint::NewJointKey;
 pub use member::{Member, read_list, read_members};
 pub use position::Position;
@@ -69,7 +67,6 @@ pub struct NewKeys {
 /// What goes into every node's folder.
 struct Register {
     roster: Roster,
-    devices: Devices,
     revocations: Vec<Decree>,
     list: Vec<u8>,
 }
@@ -207,7 +204,6 @@ impl Fleet {
     fn save(&mut self, members: BTreeMap<NodeId, Member>) -> Result<Changes> {
         let mut changes = Changes::default();
         if members == self.members {
-            devices_among(&members).save_in(&self.folder)?;
             return Ok(changes);
         }
         let register = self.register(&members)?;
@@ -225,11 +221,6 @@ impl Fleet {
         let concerned: Vec<&Member> = members.values().filter(is_concerned).collect();
         let writers = ThreadPoolBuilder::new().num_threads(WRITERS).build()?;
         writers.install(|| concerned.par_iter().try_for_each(|member| self.write_folder(member, &register)))?;
-        // Nodes that have yet to be deployed need no announcement of one another.
-        let folders = members.par_iter().filter(|(_, it)| !Roster::is_given_to(it.role, it.issuer));
-        let folders = folders.map(|(&node, _)| self.folder_of(node)).filter(|folder| folder.exists());
-        writers.install(|| folders.try_for_each(|folder| register.devices.save_in(&folder)))?;
-        register.devices.save_in(&self.folder)?;
         for member in concerned {
             if has_new_keys(member) && !self.members.is_empty() {
                 let certificate = self.certify(member, member.generation);
@@ -252,7 +243,6 @@ impl Fleet {
             |it: &Member| Some(self.authority.decree(Ruling::Revoke { node: it.node, up_to_generation: it.revoked? }));
         Ok(Register {
             roster: certificates.collect(),
-            devices: devices_among(members),
             revocations: members.values().filter_map(revocation).collect(),
             list: member::to_csv(members.values())?,
         })
@@ -291,7 +281,7 @@ impl Fleet {
     }
 
     fn write_identity(&self, member: &Member, register: &Register) -> Result<()> {
-        let Register { roster, devices, revocations, list } = register;
+        let Register { roster, revocations, list } = register;
         let (folder, names) = (self.folder_of(member.node), Settings::default());
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         let mut credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
@@ -306,9 +296,6 @@ impl Fleet {
             }
         }
         credentials.with_decrees(decrees).save(&folder.join(names.credentials))?;
-        if !Roster::is_given_to(member.role, member.issuer) {
-            devices.save_in(&folder)?;
-        }
         // Whoever captures a node that has no crew must not learn where the others stand.
         match member.role {
             Role::Post | Role::Truck => replace_file(&folder.join(names.members), list),
@@ -323,10 +310,6 @@ impl Fleet {
         let path = self.folder_of(node).join(SETTINGS);
         if path.exists() { Ok(()) } else { replace_file(&path, self.settings_for_new_nodes.as_bytes()) }
     }
-}
-
-fn devices_among(members: &BTreeMap<NodeId, Member>) -> Devices {
-    Devices::among(members.values().map(|member| (member.node, member.role)))
 }
 
 fn next_generation(member: &Member) -> Result<u16> {

@@ -122,6 +122,8 @@ pub struct Inside {
     pub demands_second_disks: bool,
     /// Until then a source may lack an announcement, and so refuse a message. It is 0 unless keys change.
     pub keys_known_s: f64,
+    /// The fleet has none, so a source that has no roster must ask for a device's key.
+    pub lacks_identity_keys: bool,
     pub sightings: Vec<Sighting>,
     /// Each time that a task came to be on the synced disk of its issuer or its device.
     pub known_tasks: Vec<Sighting>,

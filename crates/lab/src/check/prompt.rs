@@ -6,6 +6,7 @@
 use std::cell::LazyCell;
 
 use embermesh_bundle::{Class, NodeId, PIECE_BYTES};
+use embermesh_trust::Roster;
 use embermesh_workload::{Contact, Radio};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -323,6 +324,21 @@ pub(crate) fn had_a_path(script: &Script, from: NodeId, to: NodeId, during: Span
     let (route, troubles) = ((Some(from), to, 0), Troubles::new(&script.workload.faults));
     let paths = lasting_paths(script, &troubles, [route].into_iter(), 0);
     paths[&route].iter().any(|path| path.start.max(during.start) + WITHIN_S <= path.end.min(during.end))
+}
+
+/// When a source must have its destination's key. If it has to ask, that takes a lasting path to that destination or to a post.
+pub(super) fn key_due_s(case: &Case, story: &Story) -> f64 {
+    let (from, to, script) = (story.sent.from, story.sent.to, case.script);
+    let has_roster = script.node(from).is_some_and(|node| Roster::is_given_to(node.role, script.is_issuer(from)));
+    if !case.inside.lacks_identity_keys || has_roster || script.posts().contains(&to) {
+        return 0.0;
+    }
+    let losses = case.troubles.disk_losses.iter().filter(|&&(at_s, node)| node == from && at_s < story.life.accepted_s);
+    let since_s = losses.map(|&(at_s, _)| at_s).fold(story.sent.at_s, f64::max);
+    let routes = script.posts().iter().chain([&to]).map(|&node| (Some(from), node, 0));
+    let paths = lasting_paths(script, &case.troubles, routes, 0).into_values().flatten();
+    let due_s = |path: Span| Some(since_s.max(path.start + PATH_AGE_S) + WITHIN_S).filter(|&due_s| due_s <= path.end);
+    paths.filter_map(due_s).fold(f64::INFINITY, f64::min)
 }
 
 /// For each route, the spans in which it was connected, with its applications up, for long enough to matter.

@@ -236,6 +236,7 @@ impl Case {
         if !matches!(self.demand, Demand::Agreement | Demand::Salvage) {
             self.check_outcomes(&script, &record, &inside, &mut findings);
         }
+        inside.lacks_identity_keys = self.options.admits_old_releases;
         let changes_keys =
             self.options.newcomer.is_some() || self.twists.iter().any(|(_, twist)| matches!(twist, Twist::Keys(_)));
         if changes_keys {

@@ -121,13 +121,8 @@ impl Locksmith {
         Ok(())
     }
 
-    /// Only a source that is neither a post nor an issuer may lack its destination's key, and never a post's.
     fn find_plain_text(&mut self, workload: &Workload, mesh: &Mesh) {
-        let is_post = |node| node == NodeId::ANY_POST || workload.posts().contains(&node);
-        let is_secret = |sent: &Message| {
-            sent.bytes >= TELLING_BYTES as u64
-                && (sent.kind == Class::Task || (sent.kind != Class::Alert && (is_post(sent.from) || is_post(sent.to))))
-        };
+        let is_secret = |sent: &Message| sent.bytes >= TELLING_BYTES as u64 && sent.kind != Class::Alert;
         let secrets = workload.messages().zip(0..).filter(|(sent, _)| is_secret(sent));
         let secrets: BTreeMap<_, _> =
             secrets.map(|(sent, msg)| (Payload::of(workload.seed, msg).bytes(0, TELLING_BYTES), sent)).collect();

@@ -10,6 +10,7 @@ use embermesh_wire::{MOST_RANGES, SharedNotice};
 
 use super::Core;
 use crate::flow::every_epoch_of;
+use crate::introductions::learn_sought_key;
 use crate::io::STALL;
 use crate::outbox::Awaited;
 
@@ -119,6 +120,19 @@ impl Core {
                 let runs = self.common.clock.all_runs();
                 self.source().send_control(sender, &Control::Time(runs)).is_ok()
             }
+            Ok(Control::AskKey) if !Control::is_retired(body) => {
+                let me = self.common.me;
+                self.source().tell_key(sender, me);
+                true
+            }
+            Ok(Control::AskKeyOf(node)) => {
+                self.source().tell_key(sender, node);
+                true
+            }
+            Ok(Control::Key(certificate)) => {
+                learn_sought_key(&mut self.common.io(), &certificate);
+                true
+            }
             Ok(Control::Time(runs)) => {
                 self.common.clock.hear_witness(sender, &runs);
                 true
@@ -162,7 +176,7 @@ impl Core {
                 self.destination().hear_voucher(message.flow.epoch, query, voucher, hindsight.0.unwrap_or_default());
                 true
             }
-            Err(_) if Control::is_retired(body) => true,
+            _ if Control::is_retired(body) => true,
             // The notice goes on to the mirrors, so it must fit in a record.
             Ok(Control::Outcomes(notice))
                 if between(&notice.0.flow, self.common.me, sender) && notice.0.most_ranges() <= MOST_RANGES =>

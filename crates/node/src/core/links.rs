@@ -7,6 +7,7 @@ use embermesh_wire::object::Cast;
 use embermesh_wire::{Hello, Record, Traits};
 
 use super::Core;
+use crate::introductions::learn_key_of_neighbour;
 use crate::io::LinkCall;
 use crate::neighbour::{Neighbour, lane_of};
 
@@ -16,7 +17,7 @@ impl Core {
             Event::Up { peer, certificate, cost, min_round_trip } => {
                 let neighbour = Neighbour::new(certificate, cost, min_round_trip, self.common.now());
                 self.relaying().meet(peer, neighbour);
-                self.common.learn_key_of_neighbour(peer);
+                learn_key_of_neighbour(&mut self.common.io(), peer);
                 self.follow_meter(peer, false);
             }
             Event::Cost { peer, cost } => {
@@ -143,7 +144,7 @@ impl Core {
     fn hear_hello(&mut self, from: NodeId, hello: Hello, traits: Traits) {
         let digest = hello.decrees;
         // The store may have had no room for it when they met.
-        self.common.learn_key_of_neighbour(from);
+        learn_key_of_neighbour(&mut self.common.io(), from);
         if self.relaying().hear_hello(from, hello, traits) {
             self.registrar().compare_decrees(from, digest);
         }

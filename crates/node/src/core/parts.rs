@@ -126,6 +126,10 @@ impl Ends for Parts {
         to.is_some_and(|to| self.source(common).send_parts(to, id, run).is_ok())
     }
 
+    fn tell_key(&mut self, common: &mut Common, question: FlowId) {
+        self.source(common).tell_key(question.source, question.destination);
+    }
+
     fn quarantine_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Option<bool> {
         self.warden(common).quarantine_arrival(id, piece, age)
     }

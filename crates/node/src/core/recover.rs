@@ -423,8 +423,7 @@ impl Core {
             AnyNote::Published(PublishedNote(decree)) => self.registrar().recover_decree(*decree, slot, true),
             AnyNote::Generation(GenerationNote(generation)) => self.registrar().recover_generation(generation, slot),
             AnyNote::FirstKeys(FirstKeysNote(keys)) => self.common.keyring.keep_to(keys),
-            AnyNote::Introduced(note) => self.common.recover_introduced(note, slot),
-            AnyNote::LaterDevices(note) => self.registrar().recover_later_devices(note, slot),
+            AnyNote::Introduced(note) => crate::introductions::recover(&mut self.common.io(), note, slot),
             AnyNote::RevokedKeys(page) => self.registrar().recover_revoked_keys(page, slot),
             AnyNote::RevocationPage(RevocationPageNote(page)) => self.registrar().recover_page(*page, slot),
             AnyNote::Dropped(dropped) => {

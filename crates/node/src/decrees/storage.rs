@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{NodeId, Ranges, Role, Wire, wire_struct};
+use embermesh_bundle::{NodeId, Role, Wire, wire_struct};
 use embermesh_trust::{Decree, Generations, Ruling};
 use embermesh_vault::{Note, NoteSlot, Permit};
 
 use super::Registrar;
+use crate::introductions::{has_room_for_a_key, keep_announced_key};
 
 /// Decrees that a node only carries may take about a twentieth of its store.
 const STORE_BYTES_PER_DECREE: u64 = 8 << 10;
@@ -51,21 +52,8 @@ impl Note for RevokedKeys {
     const TAG: u8 = 110;
 }
 
-/// The numbers of the announced devices that this node was not enrolled with. It may lack room for their announcements.
-#[derive(Clone, Debug)]
-pub struct LaterDevices {
-    fleet: [u8; 8],
-    numbers: Ranges,
-}
-wire_struct!(LaterDevices { fleet, numbers });
-
-impl Note for LaterDevices {
-    const TAG: u8 = 118;
-}
-
 #[derive(Default)]
 pub struct Storage {
-    later_devices: (Ranges, NoteSlot),
     pages: Vec<(RevokedKeys, NoteSlot)>,
     /// The nodes whose revocations the pages may lack.
     unlisted: BTreeSet<NodeId>,
@@ -117,30 +105,6 @@ impl Registrar<'_> {
         self.decrees.storage.pages.push((page, slot));
     }
 
-    pub fn recover_later_devices(&mut self, note: LaterDevices, slot: NoteSlot) {
-        if note.fleet != self.common.keyring.fleet_id() {
-            return self.common.vault.erase(slot);
-        }
-        self.common.keyring.recover_later_devices(&note.numbers);
-        let (_, replaced) = std::mem::replace(&mut self.decrees.storage.later_devices, (note.numbers, slot));
-        self.common.vault.erase(replaced);
-    }
-
-    /// Until their share is full, the announcements themselves are on the disk.
-    fn save_later_devices(&mut self) {
-        let numbers = self.common.keyring.later_devices();
-        if *numbers == self.decrees.storage.later_devices.0 || self.has_share_left() {
-            return;
-        }
-        let note = LaterDevices { fleet: self.common.keyring.fleet_id(), numbers: numbers.clone() };
-        if let Ok(permit) = self.common.vault.permit_to_note(note.to_bytes().len()) {
-            let (saved, slot) = &mut self.decrees.storage.later_devices;
-            self.common.vault.rewrite_note(&permit, slot, &note);
-            self.common.vault.sync();
-            *saved = note.numbers;
-        }
-    }
-
     /// Writes as much as there is room for. The rest waits for a later call.
     pub fn save_decrees(&mut self) {
         self.heed_hearsay();
@@ -167,10 +131,13 @@ impl Registrar<'_> {
             if self.is_needed(key) || self.has_share_left() || is_news {
                 self.write_decree(&permit, key);
             }
+            // An issuer may have to task any device while it is cut off, and a key takes less room than its announcement.
+            if self.common.keyring.me().issuer && has_room_for_a_key(&self.common.io()) {
+                keep_announced_key(&mut self.common.io(), node);
+            }
             let next_keys = self.announcement_of(node).filter(|&next| is_news && !self.decrees.storage.has(next));
             self.decrees.storage.unsaved.extend(next_keys.filter(|&next| next != key));
         }
-        self.save_later_devices();
     }
 
     /// This node may be the only one that has it, so no other decree may displace it.

@@ -8,8 +8,7 @@ use embermesh_vault::{
 use super::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::common::CalendarNote;
 use crate::decrees::{
-    DecreeNote, Dropped, FirstKeysNote, GenerationNote, LaterDevices, PublishedNote, RevocationPageNote, RevokedKeys,
-    TurnedAwayNote,
+    DecreeNote, Dropped, FirstKeysNote, GenerationNote, PublishedNote, RevocationPageNote, RevokedKeys, TurnedAwayNote,
 };
 use crate::flight_plan::FlightPlan;
 use crate::inbox::InboxNote;
@@ -37,7 +36,6 @@ note_kinds! {
         Generation(GenerationNote),
         FirstKeys(FirstKeysNote),
         Introduced(IntroducedNote),
-        LaterDevices(LaterDevices),
         RevokedKeys(RevokedKeys),
         RevocationPage(RevocationPageNote),
         Dropped(Dropped),

@@ -4,10 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_api::{
-    Accepted, Address, Booking, Delivery, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission,
-    Warning,
+    Accepted, Address, Booking, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission, Warning,
 };
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Role, Seq, pieces_in};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::{Extension, Head};
@@ -18,6 +17,7 @@ use super::identity::refill::Repeat;
 use super::identity::relist::list_in_later;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
+use super::secrecy::{is_for_a_gateway, make_piece, require_key_of};
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::io::Effect;
@@ -48,8 +48,6 @@ pub struct Draft {
     /// Room for its key. Only the application's messages have one.
     pub(super) key_permit: Option<Permit>,
     has_brief_key: bool,
-    /// It carries a task to another gateway.
-    is_private: bool,
 }
 
 impl Draft {
@@ -86,9 +84,13 @@ impl Source<'_> {
             // Damage may have left only its key.
             let is_repeat =
                 matches!(place, IdSource::Retried(..)) && matches!(self.id_under(key, to, class, None), Ok(Some(_)));
-            if let (Address::Node(node), true) = (to, Delivery::is_task_in_transit(body)) {
+            if let Address::Node(node) = to
+                && node != self.io.me
+                && class == Class::Alert
+                && is_for_a_gateway(body)
+            {
                 // Its tries must not use up the limit on alerts.
-                refused.note(to, class, self.require_key_of(node))?;
+                refused.note(to, class, require_key_of(self, node))?;
             }
             let mut draft = refused.note(to, class, self.check_envelope(envelope, len, place))?;
             refused.note(to, class, self.write_whole(&mut draft, body))?;
@@ -197,8 +199,8 @@ impl Source<'_> {
         reply
     }
 
-    /// The refusals that no later try can overcome, unless the fleet changes.
-    pub(super) fn check_address(&self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
+    /// The refusals that no later try can overcome, unless the fleet changes or a key comes.
+    pub(super) fn check_address(&mut self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
         let limit_bytes = match class {
             Class::Control => return Err(Refusal::ReservedClass),
             Class::Task if !self.io.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
@@ -211,16 +213,7 @@ impl Source<'_> {
             _ => Ok(()),
         }?;
         let flow = FlowId { destination: to, source: self.io.me, class, epoch: self.io.epoch };
-        if self.io.keyring.awaits_key(&flow) { Err(Refusal::AwaitingKey) } else { Ok(()) }
-    }
-
-    /// A device stores only a few announcements, so it also asks a stranger for its key.
-    pub(super) fn check_address_and_seek_key(&mut self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
-        let verdict = self.check_address(to, class, len);
-        if verdict == Err(Refusal::AwaitingKey) && self.io.role != Role::Post {
-            self.require_key_of(to)?;
-        }
-        verdict
+        if self.io.keyring.awaits_key(&flow) { require_key_of(self, to) } else { Ok(()) }
     }
 
     /// Checks an application's envelope, and gives the message its numbers.
@@ -230,7 +223,7 @@ impl Source<'_> {
             IdSource::Next => posts::resolve(to, class, &self.io)?,
             IdSource::Booked(id) | IdSource::Retried(Booking { id, .. }, _) => id.flow.destination,
         };
-        self.check_address_and_seek_key(to, class, len)?;
+        self.check_address(to, class, len)?;
         check_lifetime(lifetime)?;
         self.outbox.alert_limit.check(to, class, &self.io)?;
         if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.io.vault) {
@@ -301,7 +294,6 @@ impl Source<'_> {
             id,
             key_permit: None,
             has_brief_key: false,
-            is_private: false,
             mirrors: mirrors_for(class),
             head: Head {
                 extensions: Vec::new(),
@@ -337,24 +329,14 @@ impl Source<'_> {
     /// Writes the draft's next piece. On failure the whole draft is abandoned.
     pub(super) fn write_piece(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {
         let (id, seq, now) = (draft.id.flow, draft.next_seq, self.io.now());
-        if seq == draft.id.seq && Delivery::is_task_in_transit(body) {
-            self.require_key_of(id.destination).inspect_err(|_| self.abandon(draft))?;
-            draft.is_private = true;
-        }
         if draft.head.retry.is_some() && self.io.flows.get(&id).is_some_and(|flow| flow.held().contains(seq)) {
             // This piece of the first try has come back, and may be its only copy.
             draft.next_seq += 1;
             return Ok(());
         }
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
-        let mut piece = self.outbox.packers.make_piece(
-            (id, seq),
-            draft.head.clone(),
-            body,
-            draft.is_private,
-            &mut sealed,
-            &mut self.io,
-        );
+        let mut piece =
+            make_piece(self, (id, seq), draft.head.clone(), body, &mut sealed).inspect_err(|_| self.abandon(draft))?;
         piece.travel.mirrors = draft.mirrors;
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
         let (record, bytes) = self.io.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;

@@ -9,6 +9,7 @@ use embermesh_wire::Tally;
 use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME, Trailing};
 use embermesh_wire::piece::SealKind;
 
+use super::secrecy::require_key_of;
 use super::{Draft, Source};
 use crate::relay::mirrors_for;
 use embermesh_wire::control::Query;
@@ -16,29 +17,27 @@ use embermesh_wire::control::Query;
 const RESULT_MIRRORS: u8 = 2;
 
 impl Source<'_> {
-    /// A task between two gateways travels in another class, and waits for its key all the same.
-    pub(super) fn require_key_of(&mut self, node: NodeId) -> Result<(), Refusal> {
-        if ![self.io.me, NodeId::ANY_POST].contains(&node) && !self.io.keyring.seek_key(node) {
-            self.ask_for_a_receipt(node);
-            return Err(Refusal::AwaitingKey);
-        }
-        Ok(())
-    }
-
-    fn ask_for_a_receipt(&mut self, node: NodeId) {
-        let id = FlowId { destination: node, source: self.io.me, class: Class::Control, epoch: self.io.epoch };
-        if self.io.flows.get(&id).is_none_or(|flow| flow.held().is_empty()) {
-            _ = self.send_control(node, &Control::AskTime);
-        }
-    }
-
     /// Tells its issuer how a task has ended.
     pub fn send_result(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
         if result.text.len() > MAX_RESULT_BYTES {
             return Err(Refusal::TooLarge { limit_bytes: MAX_RESULT_BYTES as u64 });
         }
+        require_key_of(self, task.flow.source)?;
         self.admit_lasting_control(task.flow.source, result.text.len() as u64)?;
         self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
+    }
+
+    /// Answers a question for the key of `node`, if this node has it. With no room for that, the question goes on to another.
+    pub fn tell_key(&mut self, asker: NodeId, node: NodeId) {
+        if let Some(certificate) = self.io.keyring.certificate_to_tell(node).cloned() {
+            _ = self.send_lasting_control(asker, &Control::Key(Box::new(certificate)));
+        }
+    }
+
+    /// Its destination may be a mistyped number, or never be met again.
+    pub(super) fn send_lasting_control(&mut self, to: NodeId, control: &Control) -> Result<(), Refusal> {
+        self.admit_lasting_control(to, control.to_bytes().len() as u64)?;
+        self.send_control(to, control).map(drop)
     }
 
     /// Gives a destination a run of pieces, unless that would take the room of questions and answers.
@@ -63,6 +62,7 @@ impl Source<'_> {
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
             Control::Lodge(_)
             | Control::AskTime
+            | Control::AskKeyOf(_)
             | Control::Time(_)
             | Control::Leftovers { .. }
             | Control::Parts { .. } => (BRIEF_LIFETIME, 0),

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_api::{
-    Accepted, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId, is_file_name,
+    Accepted, Booking, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId,
+    is_file_name,
 };
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges};
 use embermesh_wire::name_extension;
@@ -12,7 +13,7 @@ use embermesh_wire::piece::Extension;
 use super::accept::{check_lifetime, stored_bytes};
 use super::identity::refill::Repeat;
 use super::identity::{IdSource, Identity};
-use super::object::{self, STUB_BYTES, Stub, is_spreadable, takers_of_stubs};
+use super::object::{self, Keying, STUB_BYTES, Stub, is_spreadable, takers_of_stubs};
 use super::{Draft, Source};
 use crate::keys::{MOST_KEY_BYTES, digest};
 use crate::objects::is_whole;
@@ -131,7 +132,13 @@ fn write_portions(
     let new = group.members.iter().zip(&identities).filter(|(_, identity)| matches!(identity, Identity::New(_)));
     let new = Vec::from_iter(new.map(|(&to, _)| to));
     let is_stub = |len| len < body.len() as u64;
-    let mut stub = new.iter().find(|to| is_stub(lens[to])).map(|&to| object::store(source, to, body)).transpose()?;
+    let tried = identities.iter().filter_map(|identity| match identity {
+        Identity::Repeat(id) | Identity::New(IdSource::Retried(Booking { id, .. }, _)) => Some(*id),
+        Identity::New(_) => None,
+    });
+    let keying = Keying::of(source, group, tried.filter(|_| is_spreadable(group.class, body.len() as u64)));
+    let mut stub =
+        new.iter().find(|to| is_stub(lens[to])).map(|&to| object::store(source, &keying, to, body)).transpose()?;
     admit(source, group.class, &new, &lens)?;
     let errand = group.key.as_deref().filter(|_| group.is_errand).map(digest);
     for ((envelope, identity), (to, len)) in envelopes.iter().zip(identities).zip(lens) {
@@ -142,7 +149,7 @@ fn write_portions(
         portions.push(match identity {
             Identity::Repeat(id) => {
                 extensions.extend(group.name.as_deref().map(name_extension));
-                refill(source, (id, envelope), extensions, body, &mut stub)?;
+                refill(source, (id, envelope), extensions, (&keying, body), &mut stub)?;
                 Portion::Repeat(id)
             }
             Identity::New(place) => {
@@ -173,7 +180,7 @@ fn refill(
     source: &mut Source,
     (id, envelope): (MessageId, &Envelope),
     mut extensions: Vec<Extension>,
-    body: &[u8],
+    (keying, body): (&Keying, &[u8]),
     stub: &mut Option<Stub>,
 ) -> Result<(), Refusal> {
     let first = source.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq));
@@ -182,7 +189,7 @@ fn refill(
     let lacks_parts = first.and_then(|it| objects.stub_in(it.record)).is_some_and(|it| !is_whole(objects, it.content));
     let may_be_damaged = source.has_lost(id, id.seq) || source.io.vault.store().damaged_records() > 0;
     if is_stub && stub.is_none() && (lacks_parts || may_be_damaged) {
-        *stub = Some(object::store(source, id.flow.destination, body)?);
+        *stub = Some(object::store(source, keying, id.flow.destination, body)?);
     }
     let body = match stub.as_ref() {
         _ if !is_stub => body,
@@ -233,10 +240,9 @@ fn check(source: &Source, group: &Group, len: u64) -> Result<(), Refusal> {
 /// Finds room for the messages to all of `members`, before any is written.
 fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<NodeId, u64>) -> Result<(), Refusal> {
     let Some(&destination) = members.first() else { return Ok(()) };
-    let check = |&to| match source.check_address(to, class, lens[&to]) {
-        verdict @ (Ok(()) | Err(Refusal::AwaitingKey)) => source.io.keyring.check_device(to).and(verdict).err(),
-        Err(refusal) => Some(refusal),
-    };
+    // A post has the whole roster, so it takes a number that is not on it for a mistake.
+    let check =
+        |&to| source.io.keyring.check_device(to).and_then(|()| source.check_address(to, class, lens[&to])).err();
     blame(members.iter().zip(members.iter().map(check)))?;
     let longest = members.iter().map(|to| lens[to]).max().unwrap_or(0);
     let limit_bytes = source.room().largest_message() / members.iter().filter(|to| lens[to] == longest).count() as u64;

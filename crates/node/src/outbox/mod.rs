@@ -35,6 +35,7 @@ mod reporter;
 mod reports;
 mod retries;
 mod safekeeping;
+mod secrecy;
 mod source;
 mod spans;
 pub mod starts;

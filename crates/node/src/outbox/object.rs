@@ -3,9 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use embermesh_api::Refusal;
+use embermesh_api::{Group, Refusal};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Wire, pieces_in};
+use embermesh_keyring::plain_body;
 use embermesh_spread::Sealed;
+use embermesh_trust::FlowKey;
 use embermesh_vault::Origin;
 use embermesh_wire::piece::Extension;
 
@@ -36,9 +38,38 @@ pub fn takers_of_stubs(source: &Source, members: &BTreeSet<NodeId>) -> BTreeSet<
     if is_allowed && members.len() > 1 { members.clone() } else { BTreeSet::new() }
 }
 
+/// What a file's key follows from. Each order has its own, or a relay would see that a file is sent again.
+pub enum Keying {
+    /// The key in a stub of an earlier try. It may have followed from other bookings, keys or rules.
+    Begun(FlowKey),
+    Named(Vec<u8>),
+}
+
+impl Keying {
+    /// `tried` are the ids that earlier tries may have used.
+    pub fn of(source: &mut Source, group: &Group, mut tried: impl Iterator<Item = MessageId>) -> Self {
+        let key_in = |id: MessageId| {
+            let stub = source.io.vault.get_piece(source.io.flows.get(&id.flow)?.get(id.seq)?.record)?.piece;
+            FlowKey::from_bytes(&stub.head.object().and(plain_body(&stub))?).ok()
+        };
+        if let Some(key) = tried.find_map(key_in) {
+            return Self::Begun(key);
+        }
+        // An order with neither a key nor bookings has no retry. Its first id is still unused, and names no other.
+        let flows = group.members.iter().map(|&member| flow_to(source, member));
+        let next = flows.map(|flow| MessageId { flow, seq: source.outbox.numbers.next_seq(flow) });
+        let first =
+            group.bookings.iter().map(|booking| booking.id).chain(next.filter(|_| group.bookings.is_empty())).min();
+        Self::Named((group.key.clone(), first.filter(|_| group.key.is_none())).to_bytes())
+    }
+}
+
 /// Writes the parts that are not here yet. They are deleted again unless a stub follows.
-pub fn store(source: &mut Source, member: NodeId, file: &[u8]) -> Result<Stub, Refusal> {
-    let key = source.io.keyring.object_key(file);
+pub fn store(source: &mut Source, keying: &Keying, member: NodeId, file: &[u8]) -> Result<Stub, Refusal> {
+    let key = match keying {
+        Keying::Begun(key) => *key,
+        Keying::Named(name) => source.io.keyring.object_key(name, file),
+    };
     let sealed = Sealed::new(file, &key);
     let content = sealed.layout.content;
     // What is here already must not be evicted to make room for the rest.

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use embermesh_api::Delivery;
 use embermesh_api::status::Counters;
 use embermesh_bundle::{Class, FlowId, PIECE_BYTES, Role, Seq};
 use embermesh_keyring::{Body, Timing};
@@ -40,13 +39,12 @@ impl Packers {
         (flow, seq): (FlowId, Seq),
         mut head: Head,
         plain: &[u8],
-        is_private: bool,
+        is_secret: bool,
         buffer: &'a mut Vec<u8>,
         io: &mut Io,
     ) -> Piece<'a> {
-        // It is not for crews to read.
-        let is_private = is_private || (flow.class == Class::Alert && Delivery::is_in_transit(plain));
-        if flow.class == Class::Alert && head.port().is_none() && !is_private {
+        let is_private = is_secret && matches!(flow.class, Class::Alert | Class::Control);
+        if flow.class == Class::Alert && !is_secret {
             let timing = Timing::new(&head, io.clock.uptime(), io.clock.report_time().is_confirmed);
             io.keyring.sign_alert(&flow, &mut head, plain, timing);
         }
@@ -61,10 +59,9 @@ impl Packers {
         };
         let body = if is_private { Body::Private(plain) } else { Body::of(plain, packed.as_ref()) };
         let piece = io.keyring.make_piece(&flow, seq, head, body, buffer);
-        if is_private || !matches!(flow.class, Class::Alert | Class::Control) {
+        if is_secret && flow.class != Class::Control {
             io.counters.bytes_before_packing += plain.len() as u64;
             io.counters.bytes_after_packing += piece.body().len() as u64;
-            io.counters.pieces_not_encrypted += u64::from(!piece.coding.is_encrypted);
         }
         piece
     }

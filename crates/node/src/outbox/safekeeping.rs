@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Backoff, Epoch, Instant, MessageId, NodeId, Ranges, Wire};
+use embermesh_trust::CIPHER_TAG_BYTES;
 use embermesh_wire::control::{Alike, Control, Lodged, as_ranges, in_log_order};
 
 use super::Source;
@@ -30,6 +31,11 @@ const MOST_TEXT_BYTES: usize = 3 << 10;
 const SMALL_LODGING: u64 = 64;
 const SMALL_LODGING_BYTES: u64 = 2 << 10;
 const SMALL_LODGINGS_JOINED: usize = 12;
+
+/// Results are lodged encrypted, in base64.
+fn hidden_len(text_bytes: usize) -> usize {
+    (4 * (text_bytes + CIPHER_TAG_BYTES)).div_ceil(3)
+}
 
 fn digest(epoch: Epoch, reports: &[Alike]) -> [u8; 32] {
     blake3::derive_key("embermesh 2 lodged reports", &(epoch, reports.to_vec()).to_bytes())
@@ -144,7 +150,8 @@ impl Source<'_> {
         });
         let (mut reports, mut text_bytes) = (reports.peekable(), 0);
         let mut has_room = |(report, _): &(&Report, u64)| {
-            text_bytes += if let Outcome::Finished(result) = &report.outcome { result.text.len() } else { 0 };
+            text_bytes +=
+                if let Outcome::Finished(result) = &report.outcome { hidden_len(result.text.len()) } else { 0 };
             text_bytes <= MOST_TEXT_BYTES
         };
         let taken = std::iter::from_fn(|| reports.next_if(&mut has_room)).take(MOST_LODGED_AT_ONCE);
@@ -203,7 +210,10 @@ impl Source<'_> {
         }
         self.outbox.reports.log.note_start(self.io.vault).ok()?;
         let indexes: Ranges = reports.iter().map(|&(index, _)| index).collect();
-        let reports = as_ranges(reports);
+        let mut reports = as_ranges(reports);
+        for (text, context) in reports.iter_mut().filter_map(Alike::text_mut) {
+            *text = self.io.keyring.hide(&context, text);
+        }
         let signature = self.io.keyring.sign_for_itself(&digest(self.io.epoch, &reports));
         self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.io.epoch, reports, signature })).ok()?;
         let (now, (away, until)) = (self.io.clock.now(), &mut self.outbox.reports.safekeeping.away);
@@ -225,8 +235,12 @@ impl Source<'_> {
     }
 
     /// Returns whether the neighbour need keep them no longer.
-    pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, reports, signature }: Lodged) -> bool {
+    pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, mut reports, signature }: Lodged) -> bool {
         let is_genuine = self.io.keyring.has_signed(&digest(epoch, &reports), &signature);
+        // Releases up to 0.6.0 lodged results as they are.
+        for (text, context) in reports.iter_mut().filter(|_| is_genuine).filter_map(Alike::text_mut) {
+            *text = self.io.keyring.reveal(&context, text).unwrap_or_else(|| std::mem::take(text));
+        }
         let stored = |flow: &Flow| Some(flow.bytes_of(&flow.get(message.seq)?.onward().into()));
         let bytes = self.io.flows.get(&message.flow).and_then(stored).unwrap_or(0);
         let reports = if is_genuine { in_log_order(&reports) } else { Vec::new() };

@@ -79,6 +79,7 @@ impl<'a> Source<'a> {
     pub fn finish_recovery(&mut self) {
         self.outbox.finish_recovery(&mut self.io);
         self.recover_uploaded();
+        super::secrecy::resume_seeking_keys(self);
     }
 
     pub fn note_empty_disk(&mut self, permit: &Permit) {

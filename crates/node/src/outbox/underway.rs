@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq, Wire};
 use embermesh_clock::Stamp;
+use embermesh_keyring::plain_body;
 use embermesh_wire::control::{BRIEF_LIFETIME, Control};
 
 use crate::flow::every_epoch_of;
@@ -48,7 +49,7 @@ impl Underway {
             for first in pieces.all().filter(|held| held.is_first) {
                 if let Entry::Vacant(entry) = self.0.entry(MessageId { flow, seq: first.seq })
                     && let Some(stored) = io.vault.get_piece(first.record)
-                    && let Some(gist) = Gist::of(stored.piece.body(), first.stamp)
+                    && let Some(gist) = plain_body(&stored.piece).and_then(|body| Gist::of(&body, first.stamp))
                 {
                     entry.insert(gist);
                 }

@@ -63,6 +63,8 @@ pub trait Ends {
     fn review_exposure(&mut self, common: &mut Common, id: FlowId);
     /// Sends a flow's destination a run of its pieces in a control message. Returns false if there is no room for that.
     fn send_enclosed(&mut self, common: &mut Common, id: FlowId, run: Vec<u8>) -> bool;
+    /// Answers a question for a key that is passing through this node, if it can.
+    fn tell_key(&mut self, common: &mut Common, question: FlowId);
     /// If a piece that has arrived belongs in the quarantine, returns whether its giver may let it go.
     fn quarantine_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Option<bool>;
     fn quarantine_awaits_a_sync(&self, vault: &Vault) -> bool;

@@ -47,8 +47,15 @@ fn records(mesh: &Mesh, node: u32) -> Vec<Vec<u8>> {
     all
 }
 
-fn stores(mesh: &Mesh, node: u32, text: &str) -> bool {
+pub(super) fn stores(mesh: &Mesh, node: u32, text: &str) -> bool {
     records(mesh, node).concat().windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+/// Whether the node has some pieces of its own, and all of them are encrypted.
+fn holds_only_encrypted(mesh: &mut Mesh, node: u32) -> bool {
+    let common = mesh.core(node).common_mut();
+    let own = common.flows.iter().filter(|(id, _)| id.source == NodeId(node)).flat_map(|(_, flow)| flow.all());
+    own.map(|held| common.vault.get_piece(held.record).unwrap().piece.coding.is_encrypted).min() == Some(true)
 }
 
 fn shelved_notes(mesh: &Mesh, node: u32) -> usize {
@@ -255,10 +262,10 @@ fn in_an_old_fleet_a_source_encrypts_from_its_first_reading_on_and_after_a_resta
         mesh.run_for(60);
     }
     mesh.send(1, 3, Task, b"turn north");
-    assert_eq!([3, 1].map(|node| mesh.status(node).counters.pieces_not_encrypted), [0, 0]);
+    assert!(holds_only_encrypted(&mut mesh, 1));
     mesh.start(3);
     send_readings(&mut mesh, 3, 5..9);
-    assert_eq!(mesh.status(3).counters.pieces_not_encrypted, 0);
+    assert!(holds_only_encrypted(&mut mesh, 3));
     mesh.run_for(60);
     assert_read(&mesh, 0..9);
 }
@@ -384,19 +391,19 @@ fn a_relay_cannot_read_an_alert_that_carries_a_gateways_bundle() {
 #[test]
 fn a_gateways_task_waits_for_a_key_that_its_node_was_never_given_and_no_relay_reads_it() {
     for (class, padding) in [(Alert, 0), (Reading, 5000)] {
-        let mut mesh = Mesh::new(&[Sensor, Truck, Truck], &[(1, 2)]);
+        let mut mesh = super::late_announcements::of_0_6(&[Sensor, Sensor, Truck], &[(1, 2)], &[]);
         let body = [&[0x9f], Delivery::TASK_IN_TRANSIT, &vec![0; padding], b"gate code"].concat();
         for _ in 0..100 {
             assert_eq!(mesh.try_send(1, 3, class, &body), Err(embermesh_api::Refusal::AwaitingKey));
         }
-        mesh.send(1, 3, Alert, &[&[0x9f], Delivery::IN_TRANSIT, b"fire"].concat());
+        let alert = [&[0x9f], Delivery::IN_TRANSIT, b"fire"].concat();
+        assert_eq!(mesh.try_send(1, 3, Alert, &alert), Err(embermesh_api::Refusal::AwaitingKey));
         mesh.connect(2, 3);
         mesh.run_for(60);
         mesh.cut(2, 3);
         let task = mesh.send(1, 3, class, &body);
         mesh.run_for(120);
         assert!(!records(&mesh, 2).iter().any(|record| record.windows(9).any(|bytes| bytes == b"gate code")));
-        assert_eq!(mesh.status(1).counters.pieces_not_encrypted, 1);
         mesh.start(1);
         let next = mesh.send(1, 3, class, &body);
         mesh.connect(2, 3);
@@ -405,9 +412,7 @@ fn a_gateways_task_waits_for_a_key_that_its_node_was_never_given_and_no_relay_re
     }
 }
 
-/// A known failure: journal/bugs/relay-can-tell-that-a-file-was-sent-before.md.
 #[test]
-#[should_panic(expected = "both name one object")]
 fn a_relay_cannot_tell_that_two_orders_have_the_same_file() {
     let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
     for key in ["monday", "tuesday"] {

@@ -6,11 +6,12 @@ use embermesh_api::Outcome::Delivered;
 use embermesh_api::{Address, Envelope, Fingerprint, Group, Intent, Refusal, Reply, Request, Visit};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
-use embermesh_bundle::{FlowId, NodeId, Role};
+use embermesh_bundle::{NodeId, Role};
 use embermesh_keyring::Keyring;
 use embermesh_trust::{Authority, Certificate, Ruling};
 use embermesh_wire::object::{Charter, Content};
 
+use super::coding::stores;
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 use crate::flight_plan::Itinerary;
@@ -21,6 +22,11 @@ fn enrol(mesh: &mut Mesh, node: u32, role: Role) -> Ruling {
     mesh.roster.insert(certificate.clone());
     mesh.start(node);
     Ruling::Announce(certificate)
+}
+
+/// A fleet that has no identity keys.
+pub(super) fn of_0_6(roles: &[Role], links: &[(u32, u32)], caps: &[(u32, u64)]) -> Mesh {
+    Mesh::of(Authority::from_seed([7; 32]).without_identity_keys(), roles, links, caps)
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -115,7 +121,7 @@ fn a_backlog_that_waits_for_an_announcement_does_not_block_a_small_relay() {
 
 #[test]
 fn a_post_or_issuer_takes_no_secret_for_a_device_whose_key_it_lacks() {
-    let mut mesh = Mesh::new(&[Post], &[]);
+    let mut mesh = of_0_6(&[Post], &[], &[]);
     enrol(&mut mesh, 2, Truck);
     let mut forgetful = Keyring::new(mesh.credentials(2));
     let announcement = enrol(&mut mesh, 3, Sensor);
@@ -126,7 +132,7 @@ fn a_post_or_issuer_takes_no_secret_for_a_device_whose_key_it_lacks() {
     mesh.send(1, 3, Alert, b"never a secret");
     [1, 2].into_iter().for_each(|node| mesh.publish(node, announcement.clone()));
     let [.., task] = secrets.map(|(from, class)| mesh.send(from, 3, class, b"secret"));
-    assert_eq!([1, 2].map(|node| mesh.status(node).counters.pieces_not_encrypted), [0, 0]);
+    assert!(!stores(&mesh, 2, "secret"));
 
     // A truck need not store the announcement, and may seal the task again after a restart.
     let truck = mesh.core(2).common_mut();
@@ -137,7 +143,7 @@ fn a_post_or_issuer_takes_no_secret_for_a_device_whose_key_it_lacks() {
 /// An order goes on without the members that a refusal names.
 #[test]
 fn a_groups_refusal_names_the_member_whose_key_is_lacking() {
-    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let mut mesh = of_0_6(&[Post, Sensor], &[], &[]);
     enrol(&mut mesh, 3, Truck);
     for (from, class, refusal) in
         [(1, Bulk, Refusal::UnknownNode), (3, Bulk, Refusal::AwaitingKey), (3, Task, Refusal::AwaitingKey)]
@@ -227,7 +233,7 @@ fn a_post_is_the_second_disk_of_an_unannounced_neighbour_and_keeps_its_key() {
 
 #[test]
 fn a_sensor_asks_a_stranger_for_its_key_once_and_sends_it_no_plain_text() {
-    let mut mesh = Mesh::new(&[Sensor, Sensor], &[(1, 2), (2, 3)]);
+    let mut mesh = of_0_6(&[Sensor, Sensor], &[(1, 2), (2, 3)], &[]);
     let founders = mesh.roster.clone();
     enrol(&mut mesh, 3, Truck);
     assert_eq!(mesh.try_send(1, 3, Reading, b"secret"), Err(Refusal::AwaitingKey));
@@ -235,17 +241,18 @@ fn a_sensor_asks_a_stranger_for_its_key_once_and_sends_it_no_plain_text() {
     mesh.roster = founders;
     mesh.start(1);
     mesh.send(1, 3, Reading, b"secret");
+    assert!(!stores(&mesh, 1, "secret"));
     mesh.run_for(60);
-    assert_eq!((mesh.status(1).counters.pieces_not_encrypted, mesh.bodies(3)), (0, vec!["secret"]));
+    assert_eq!(mesh.bodies(3), ["secret"]);
 }
 
-/// A known failure: journal/bugs/sensor-sends-plain-text-to-an-unannounced-post.md.
 #[test]
-#[should_panic(expected = "relays can read it")]
 fn a_sensor_that_an_earlier_release_enrolled_awaits_an_unannounced_posts_key() {
-    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
-    let flow = FlowId { destination: NodeId(3), ..mesh.send(2, 1, Reading, b"41").flow };
-    assert!(Keyring::new(mesh.credentials(2).with_devices(None)).awaits_key(&flow), "relays can read it");
+    let mut mesh = of_0_6(&[Post, Sensor], &[], &[]);
+    enrol(&mut mesh, 3, Post);
+    mesh.connect(2, 3);
+    mesh.run_for(60);
+    assert_eq!(mesh.try_send(2, 3, Reading, b"41"), Err(Refusal::AwaitingKey));
 }
 
 /// The last node of a line has had 60 readings refused for five minutes.
@@ -303,13 +310,20 @@ fn a_source_that_awaits_its_announcement_falls_quiet() {
 
 #[test]
 fn a_small_sensor_takes_readings_for_every_announced_device_after_a_restart() {
-    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, 262_144)]);
-    for truck in 3..43 {
-        mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(truck), Truck, false, 0)));
+    for (mut mesh, needs_keys) in [Mesh::with_caps, of_0_6]
+        .map(|new| new(&[Post, Sensor], &[(1, 2)], &[(2, 262_144)]))
+        .into_iter()
+        .zip([false, true])
+    {
+        for truck in 3..43 {
+            mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(truck), Truck, false, 0)));
+        }
+        mesh.run_for(120);
+        // It keeps the keys that it has used.
+        (3..43).filter(|_| needs_keys).for_each(|truck| _ = mesh.send(2, truck, Reading, b"40"));
+        mesh.cut(1, 2);
+        mesh.start(2);
+        (3..43).for_each(|truck| _ = mesh.send(2, truck, Reading, b"41"));
+        assert_eq!(mesh.try_send(2, 43, Reading, b"41").err(), needs_keys.then_some(Refusal::AwaitingKey));
     }
-    mesh.run_for(120);
-    mesh.cut(1, 2);
-    mesh.start(2);
-    (3..43).for_each(|truck| _ = mesh.send(2, truck, Reading, b"41"));
-    assert_eq!(mesh.try_send(2, 43, Reading, b"41"), Err(Refusal::AwaitingKey));
 }

@@ -10,7 +10,7 @@ use embermesh_api::status::Status;
 use embermesh_api::{Entry, Envelope, Outcome, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Role};
 use embermesh_store::{LogStore, SimDisk};
-use embermesh_trust::{Authority, Credentials, Decree, Devices, Roster, Ruling};
+use embermesh_trust::{Authority, Credentials, Decree, Roster, Ruling};
 
 use super::rogue::{Conduct, Rogue};
 use crate::core::Core;
@@ -135,8 +135,7 @@ impl Mesh {
         let listed = self.roster.get(NodeId(node)).unwrap();
         let credentials =
             self.authority.enrol(listed.node, listed.role, listed.issuer, listed.generation, &self.roster);
-        let devices = Devices::among(self.roster.iter().map(|one| (one.node, one.role)));
-        credentials.with_decrees(self.decrees.clone()).with_devices(Some(devices))
+        credentials.with_decrees(self.decrees.clone())
     }
 
     /// Starts a node, or starts it again after a power loss, with the credentials that it would be given now.

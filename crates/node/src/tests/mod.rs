@@ -25,6 +25,7 @@ mod quarantine;
 mod revocation_list;
 mod revocations;
 mod rogue;
+mod secrecy;
 mod stalled_posts;
 mod upgrade;
 mod work;

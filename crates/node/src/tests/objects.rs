@@ -270,6 +270,56 @@ fn no_later_file_has_an_id_that_a_record_of_0_5_0_would_claim_for_it() {
     assert_eq!((mesh.bodies(4).len(), mesh.outcomes(ids[1])), (3, vec![Delivered]));
 }
 
+fn objects_at(mesh: &mut Mesh, node: u32) -> usize {
+    let contents = mesh.core(node).common().vault.objects.stubs().map(|stub| stub.content);
+    contents.collect::<std::collections::BTreeSet<_>>().len()
+}
+
+/// An order of one file, with that key and, if `is_booked`, with bookings.
+fn order(mesh: &mut Mesh, key: Option<&str>, is_booked: bool) -> Request {
+    let mut group = Group { key: key.map(Into::into), ..Group::new(MEMBERS.map(NodeId), Class::Bulk, LIFETIME) };
+    let body = file(SHORT).into_bytes();
+    if is_booked {
+        let request =
+            Request::BookGroup { group: group.clone(), len: SHORT as u64, body: embermesh_api::Fingerprint::of(&body) };
+        let Reply::Booked(results) = mesh.call(1, request) else { panic!("no bookings") };
+        group.bookings = results.into_iter().map(Result::unwrap).collect();
+    }
+    Request::SubmitGroup { group, body }
+}
+
+#[test]
+fn each_order_of_one_file_is_another_object_to_a_relay() {
+    let mut mesh = five(&[(1, 2)], &[]);
+    for (key, is_booked) in
+        [(None, false), (None, false), (None, true), (None, true), (Some("a"), false), (Some("b"), true)]
+    {
+        let request = order(&mut mesh, key, is_booked);
+        mesh.call(1, request);
+    }
+    mesh.run_for(120);
+    assert_eq!([1, 2].map(|node| objects_at(&mut mesh, node)), [6, 6]);
+}
+
+#[test]
+fn a_retry_of_an_order_is_the_same_object_even_after_a_lost_disk() {
+    for (key, is_booked) in [(Some("a"), false), (Some("a"), true), (None, true)] {
+        let mut mesh = five(&[], &[]);
+        let request = order(&mut mesh, key, is_booked);
+        let mut tries = [false, false, true]
+            .map(|loses_its_disk| {
+                loses_its_disk.then(|| mesh.burn(1));
+                mesh.start(1);
+                mesh.call(1, request.clone());
+                Vec::from_iter(mesh.core(1).common().vault.objects.stubs().map(|stub| stub.content))
+            })
+            .concat();
+        assert_eq!(tries.len(), 3 * MEMBERS.len());
+        tries.dedup();
+        assert_eq!(tries.len(), 1, "{key:?}, booked: {is_booked}");
+    }
+}
+
 #[test]
 fn a_file_that_is_sent_hundreds_of_times_keeps_no_other_from_spreading() {
     let mut mesh = five(&[(1, 2), (1, 3)], &[]);

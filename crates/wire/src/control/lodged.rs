@@ -1,7 +1,7 @@
 //! Reports as ranges, in which form many take little room on a disk or with a neighbour.
 
 use embermesh_api::{Outcome, Report};
-use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges, Wire, wire_struct};
 use embermesh_trust::Signature;
 
 /// Reports of one outcome in one flow. The numbers of their messages rise with their indexes.
@@ -13,6 +13,14 @@ pub struct Alike {
     seqs: Ranges,
 }
 wire_struct!(Alike { flow, outcome, indexes, seqs });
+
+impl Alike {
+    /// The text of its result, if it has one, and bytes that tell it from any other's.
+    pub fn text_mut(&mut self) -> Option<(&mut String, Vec<u8>)> {
+        let Outcome::Finished(result) = &mut self.outcome else { return None };
+        Some((&mut result.text, (self.flow, self.seqs.clone()).to_bytes()))
+    }
+}
 
 pub fn as_ranges(reports: Vec<(u64, Report)>) -> Vec<Alike> {
     let mut all: Vec<Alike> = Vec::new();

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A power cut leaves the file `devices` empty, just after someone has copied it to a sensor. The sensor must still raise
-alerts. CONTROL=1 leaves the file whole."""
+"""An earlier release has left a file `devices` beside the credentials, and it is empty. The sensor must still raise
+alerts. CONTROL=1 leaves no such file."""
 
 from kit import *
 

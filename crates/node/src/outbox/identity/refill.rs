@@ -2,7 +2,7 @@
 //!
 //! They keep the age and the lifetime of the first try, which its [outlines](embermesh_vault::Outline) have.
 
-use embermesh_api::{Delivery, Envelope, Refusal};
+use embermesh_api::{Envelope, Refusal};
 use embermesh_bundle::{Class, MessageId, Ranges, Seq, pieces_in, wire_struct};
 use embermesh_vault::{Note, StoredPiece};
 use embermesh_wire::piece::{Extension, Head, Retry};
@@ -11,6 +11,7 @@ use embermesh_wire::prior_age_extension;
 use crate::flow::Held;
 use crate::io::Effect;
 use crate::outbox::Source;
+use crate::outbox::secrecy::make_piece;
 use crate::relay::{may_split, mirrors_for};
 
 /// This store has had damage, so a key may have outlived its message. Compaction leaves no other trace of that.
@@ -41,18 +42,10 @@ pub fn refill(source: &mut Source, repeat: &Repeat, bodies: &[(Seq, impl AsRef<[
     let sound = left.iter().find_map(|held| Some(source.io.vault.get_piece(held.record)?.piece.head));
     let extensions = prior_age_extension(repeat.envelope.age).into_iter().chain(repeat.extensions.to_vec()).collect();
     let head = Head { extensions, ..sound.map_or_else(|| head_again(source, repeat, &outline), Ok)? };
-    let lacks_key = !source.io.keyring.knows(flow.destination);
-    let is_encrypted =
-        |held: &Held| source.io.vault.get_piece(held.record).is_some_and(|it| it.piece.coding.is_encrypted);
-    // A restart may have taken the key that the other pieces have.
-    let is_private = lacks_key && (Delivery::is_task_in_transit(bodies[0].1.as_ref()) || left.iter().any(is_encrypted));
-    if is_private {
-        source.require_key_of(flow.destination)?;
-    }
     for (seq, body) in bodies {
         // A neighbour may have brought it back during an upload.
         if source.has_lost(id, *seq) {
-            write_again(source, MessageId { flow, seq: *seq }, &outline, head.clone(), body.as_ref(), is_private)?;
+            write_again(source, MessageId { flow, seq: *seq }, &outline, head.clone(), body.as_ref())?;
         }
     }
     Ok(())
@@ -85,10 +78,9 @@ pub(super) fn write_again(
     outline: &Held,
     head: Head,
     body: &[u8],
-    is_private: bool,
 ) -> Result<(), Refusal> {
     let (MessageId { flow: id, seq }, mut sealed) = (piece, Vec::new());
-    let mut piece = source.outbox.packers.make_piece((id, seq), head, body, is_private, &mut sealed, &mut source.io);
+    let mut piece = make_piece(source, (id, seq), head, body, &mut sealed)?;
     piece.travel.mirrors = mirrors_for(id.class);
     let stored = StoredPiece { flow: id, stamp: outline.stamp, origin: outline.origin, piece };
     let (record, bytes) = source.io.vault.put_piece(&stored)?;

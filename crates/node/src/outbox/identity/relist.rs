@@ -81,5 +81,5 @@ fn list_in(source: &mut Source, (flow, later): (FlowId, Held), earlier: (FlowId,
     let mut open = OpenTasks::default();
     order.after.iter().for_each(|&span| open.push(span));
     order.after = open.list()?;
-    write_again(source, MessageId { flow, seq: later.seq }, &later, head, &body, false)
+    write_again(source, MessageId { flow, seq: later.seq }, &later, head, &body)
 }
