@@ -27,6 +27,14 @@ def eventually(holds):
     return value
 
 
+def next_entries(node, position, wait_s=PATIENCE_S):
+    """The next page of the inbox that has any. An empty one comes before it, for a reader with no record."""
+    while not (page := node.read_inbox(position, wait_s=wait_s)).items:
+        assert page.next != position, "nothing came"
+        position = page.next
+    return page
+
+
 def await_growth(items, by):
     target = len(items) + by
     eventually(lambda: len(items) > target)

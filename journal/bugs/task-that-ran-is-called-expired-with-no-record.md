@@ -2,7 +2,7 @@
 
 **Found by** a model that reviewed the manual's limits. [We had thought it unavoidable.](../served-across-a-restore.md#options-for-n3)
 
-**Mended for a restored folder, and open for a disk image:** see [the last section](#a-copy-shows-in-its-tag). A first fix was built and taken back, and is `experiments/empty-page-before-tasks.patch`. A waiting read of 0.5.0 returns with its task, and programs rely on that: seven tests and a tester's
+**Mended in 0.7.0** by [an empty page before new entries](../position-before-serving.md). This note tells of the attempts in 0.6.0. That fix was first built then, and taken back. A waiting read of 0.5.0 returns with its task, and programs rely on that: seven tests and a tester's
 script broke. The search of every schedule with two faults also found a needless `in_doubt`, when the application froze.
 
 **How it showed.** A device's disk is copied, a task starts, and the copy is restored before the application stores its next position. The disk and the position are as if the task had never come.

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from modems import TcpMock
-from rig import eventually, free_port
+from rig import eventually, free_port, next_entries
 
 from embermesh import Outgoing, Skipped
 
@@ -60,7 +60,7 @@ def test_two_sensors_that_sleep_27_s_in_30_relay_for_one_another(rig, request, r
     eventually(lambda: post.read_inbox(None).items)
     slept = len(naps(rig, 2))
     eventually(lambda: len(naps(rig, 2)) > slept + 1)
-    assert [entry.body for entry in far.read_inbox(None).items] == [b"report"]
+    assert [entry.body for entry in next_entries(far, None, wait_s=0).items] == [b"report"]
     for node, sensor in (2, relay), (3, far):
         status = sensor.status()
         assert all(one["met_s_ago"] > status["uptime_s"] - 40 for one in status["neighbours"]), status
@@ -73,7 +73,7 @@ def test_a_lifetime_runs_on_through_sleep_and_the_post_learns_of_the_time_awake(
     stale = post.send(Outgoing(2, "stale", "task", lifetime_s=35))
     fresh = post.send(Outgoing(2, "fresh", "task", lifetime_s=600))
     eventually(lambda: sum(end - start for start, end in naps(rig, 2)) > 22)
-    entries = sensor.read_inbox(None).items
+    entries = next_entries(sensor, None, wait_s=0).items
     assert [(entry.id, isinstance(entry, Skipped)) for entry in entries] == [(stale, True), (fresh, False)]
     sensor.send_batch([Outgoing(1, bytes(300)) for _ in range(20)])
     health = eventually(lambda: post.call("GET", "/v1/post/health")["nodes"][0]["health"])

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from playwright.sync_api import expect
-from rig import PATIENCE_S, await_growth, eventually
+from rig import await_growth, eventually, next_entries
 
 from embermesh import Outgoing, Refused, Result
 
@@ -354,7 +354,7 @@ def test_what_the_application_took_just_before_a_crash_still_shows(rig):
     position = None
     for round in range(4):
         task = post.send(Outgoing(3, f"task {round}", "task"))
-        position = drone.read_inbox(position, wait_s=PATIENCE_S).next
+        position = next_entries(drone, position).next
         drone.read_inbox(position, most=0)
         drone.finish(task, Result(False, f"result {round}"))
         latest = drone.send(Outgoing(1, f"reading {round}"))

@@ -18,7 +18,7 @@ from datetime import UTC, datetime
 import paho.mqtt.client as mqtt
 import pytest
 from paho.mqtt.enums import CallbackAPIVersion
-from rig import BINARY, PATIENCE_S, Rig, await_growth, eventually, free_port
+from rig import BINARY, PATIENCE_S, Rig, await_growth, eventually, free_port, next_entries
 
 from embermesh import Outgoing, Result
 
@@ -273,9 +273,8 @@ def test_tasks_published_while_the_post_is_away_run_once_in_order_and_are_report
     assert len({reply["id"] for reply in broker.replies(keys[0])}) == 1
     drone, entries, position = rig.start(3), [], None
     while len(entries) <= len(keys):
-        page = drone.read_inbox(position, wait_s=PATIENCE_S)
+        page = next_entries(drone, position)
         entries, position = entries + page.items, page.next
-        assert page.items
     assert [entry.body.decode() for entry in entries] == in_turn
     drone.finish(entries[0].id, Result(False, "no lens"))
     finished = {"id": entries[0].id, "outcome": "finished", "result": {"succeeded": False, "text": "no lens"}}

@@ -5,7 +5,7 @@ import resource
 import signal
 
 import pytest
-from rig import BINARY, PATIENCE_S, eventually
+from rig import BINARY, PATIENCE_S, eventually, next_entries
 from test_console import photograph
 
 from embermesh import Node, Outgoing, Unreachable
@@ -17,7 +17,7 @@ def test_a_picture_is_kept_though_the_application_acknowledges_it_at_once(rig):
     for body in photograph(2500), photograph(2501):
         (rig.folder / "picture").write_bytes(body)
         sent = drone.send_file(1, rig.folder / "picture")
-        page = post.read_inbox(position, wait_s=PATIENCE_S)
+        page = next_entries(post, position)
         assert [entry.id for entry in page.items] == [sent]
         position = post.read_inbox(page.next, most=0).next
         rig.kill(1)

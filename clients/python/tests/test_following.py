@@ -54,6 +54,8 @@ def test_a_task_that_comes_after_a_wait_longer_than_its_lifetime_is_handed_over_
 
     post, drone, call, tasks = rig.enrol().start(1), rig.start(3), Transport.call, []
     position = drone.read_inbox(None).next
+    # With no record, the read that waits would get an empty page.
+    drone.call("POST", "/v1/record", {"covers_s": None, "had": {}, "skipped": {}, "last_tasks": []})
     monkeypatch.setattr(Transport, "call", call_and_cancel)
     threading.Timer(6, lambda: tasks.append(post.send(Outgoing(3, "drop", "task", lifetime_s=5)))).start()
     assert [type(entry) for entry in drone.read_inbox(position, wait_s=20).items] == [Message]

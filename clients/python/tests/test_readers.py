@@ -1,5 +1,5 @@
 import pytest
-from rig import eventually
+from rig import eventually, next_entries
 
 from embermesh import Node, Outgoing, Refused
 
@@ -10,7 +10,7 @@ def test_a_second_application_can_watch_and_takes_over_only_on_purpose(rig):
     first, second = (Node(rig.home(1) / "api.sock", reader=name) for name in ["first", "second"])
     position, after = first.read_inbox(None).next, second.watch_inbox(None).next
     sent = sensor.send(Outgoing(1, "smoke", receipt=True))
-    page = first.read_inbox(position, wait_s=60)
+    page = next_entries(first, position)
     first.read_inbox(page.next, most=0)
 
     view = second.watch_inbox(after)

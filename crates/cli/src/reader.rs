@@ -171,7 +171,7 @@ impl Reader {
                 eprintln!("{failure:#}; trying again");
                 tokio::time::sleep(RETRY_EVERY).await;
             }
-            // An empty page with a new position has only passed over entries.
+            // An empty page with a new position has only passed over entries, or comes before some.
             if is_empty && saved.is_some() && from != saved && *left > 0 {
                 continue;
             }

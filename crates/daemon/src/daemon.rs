@@ -165,10 +165,7 @@ impl Daemon {
             let Some(node) = node.take() else { break };
             let mut driver = Driver::new(node, &mut world);
             match until_stopped(&mut stop_signals, driver.run()).await {
-                None => {
-                    driver.finish().await?;
-                    break data.note_stop();
-                }
+                None => break driver.finish().await?,
                 Some(Halt::Store(failure)) => last = driver.abandon(failure),
                 Some(other) => return Err(other.into()),
             }

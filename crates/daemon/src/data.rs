@@ -10,7 +10,7 @@ use embermesh_bundle::{Instant, Now};
 use embermesh_node::{Config, Node, OpenError};
 use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site};
 use embermesh_trust::Credentials;
-use tracing::{debug, warn};
+use tracing::warn;
 
 use crate::Clock;
 use crate::fleet::read_members;
@@ -75,20 +75,11 @@ impl DataFolder {
         let store = LogStore::open(disk, self.settings.storage_bytes)?;
         let mut node = Node::open(self.config.clone(), Box::new(store), now, rand::random())?;
         self.away_since.take().into_iter().for_each(|since| node.backdate_loss(now.mono - since));
-        if self.site.holds_a_copy() {
-            node.note_copied_store();
-        }
         // A kill that stands for a loss of power must not leave the machine's clock running.
         if let (Some(boot), None) = (Clock::boot_name(), &self.settings.faults.undo_journal) {
             node.name_boot(&boot);
         }
         Ok(node)
-    }
-
-    pub fn note_stop(&self) {
-        if let Err(error) = self.site.note_stop() {
-            debug!("cannot record how the store was left: {error}");
-        }
     }
 
     /// Reads every record, takes no lock and changes nothing.

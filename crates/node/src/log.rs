@@ -228,6 +228,10 @@ impl<B: Batch> Log<B> {
         self.watchers.history().reached(epoch, index, self.marks.end)
     }
 
+    pub fn revision(&self) -> u64 {
+        self.marks.revision
+    }
+
     pub fn acknowledged(&self) -> u64 {
         self.marks.acknowledged
     }

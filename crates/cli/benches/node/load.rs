@@ -44,8 +44,8 @@ pub async fn receive(destination: &Client, count: usize) -> Instant {
     let (mut from, mut first, mut seen) = (None, None, HashSet::with_capacity(count));
     while seen.len() < count {
         let page = destination.inbox(Read { from, max_entries: 4000, wait: PATIENCE }).await.unwrap();
-        assert!(!page.items.is_empty(), "only {} of {count} arrived", seen.len());
-        first.get_or_insert_with(Instant::now);
+        assert!(Some(page.next) != from, "only {} of {count} arrived", seen.len());
+        first = first.or_else(|| page.items.first().map(|_| Instant::now()));
         from = Some(page.next);
         for (entry, _) in page.items {
             let Entry::Message(message) = entry else { panic!("{entry:?}") };

@@ -153,14 +153,14 @@ async fn a_task_that_is_sent_while_its_device_waits_for_a_lost_disk_is_not_in_do
     assert_waits_for_its_disk(&rig, &sensor.client, 0).await;
     let task = post.client.submit(Submission { envelope: envelope(2, Class::Task), body: "climb".into() }).await;
     sh(&rig.path(2, ""), "touch data/lost");
-    let mut from = None;
+    let (mut from, mut entries) = (None, Vec::new());
     eventually(async || {
         let page = sensor.client.inbox(Read { from, max_entries: 1, wait: std::time::Duration::ZERO }).await;
-        page.inspect(|page| from = Some(page.next)).is_ok_and(|page| !page.items.is_empty())
+        page.into_iter().for_each(|page| (from, entries) = (Some(page.next), page.items));
+        !entries.is_empty()
     })
     .await;
-    let page = sensor.client.inbox(Read { from: None, max_entries: 1, wait: PATIENCE }).await.unwrap();
-    assert!(matches!(&page.items[0].0, Entry::Message(message) if message.id == task.unwrap().id));
+    assert!(matches!(&entries[0].0, Entry::Message(message) if message.id == task.unwrap().id));
     sh(&rig.path(2, ""), "umount --lazy card");
 }
 

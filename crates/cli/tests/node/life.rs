@@ -23,7 +23,7 @@ pub async fn assert_arrive(post: &Client, accepted: &[MessageId]) {
     let (mut from, mut arrived) = (None, Vec::new());
     while arrived.len() < accepted.len() {
         let page = post.inbox(Read { from, max_entries: 1000, wait: PATIENCE }).await.unwrap();
-        assert!(!page.items.is_empty(), "only {} of {} arrived", arrived.len(), accepted.len());
+        assert!(Some(page.next) != from, "only {} of {} arrived", arrived.len(), accepted.len());
         from = Some(page.next);
         arrived.extend(page.items.into_iter().map(|(entry, _)| match entry {
             Entry::Message(message) => (message.body.unwrap(), message.id),

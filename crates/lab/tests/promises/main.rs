@@ -66,7 +66,7 @@ mod unused_bookings;
 
 use std::time::Duration;
 
-use embermesh_api::{Accepted, Entry, Envelope, Refusal, Reply, Request, Submission};
+use embermesh_api::{Accepted, Entry, Envelope, Page, Position, Read, Refusal, Reply, Request, Submission};
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
@@ -81,6 +81,13 @@ const READING: [u8; 300] = [7; 300];
 const POWER_CUT: [Action; 3] = [Action::Kill, Action::LoseUnsynced, Action::Start];
 const WIPE: [Action; 3] = [Action::Kill, Action::Erase, Action::Start];
 
+/// Whether `page` only gives a reader with no record the position from which to read the next entries.
+fn is_prelude(from: Option<Position>, max_entries: usize, page: &Page<Entry>) -> bool {
+    let next = page.next.place;
+    let is_revised = |from: Position| from.place.revision < next.revision && from.place.index == next.index;
+    max_entries > 0 && page.items.is_empty() && !page.next.is_late && from.map_or(next.revision > 0, is_revised)
+}
+
 /// Shorthands that the tests share.
 trait Field {
     fn reading(&mut self, from: u32, to: u32, lifetime_s: f64) -> MessageId;
@@ -94,11 +101,22 @@ trait Field {
     fn in_doubt(&mut self, node: u32) -> Vec<MessageId>;
     /// Runs until `id` is listed in doubt, which must be within `most_s`.
     fn await_doubt(&mut self, id: MessageId, most_s: f64);
+    /// Reads the inbox, and reads on if that gives a prelude.
+    fn page(&mut self, node: u32, read: Read) -> Page<Entry>;
     /// What was delivered, in order of id.
     fn received(&self, node: u32) -> Vec<MessageId>;
 }
 
 impl Field for Harness {
+    fn page(&mut self, node: u32, read: Read) -> Page<Entry> {
+        let mut read_from = |from| match self.call(node, Request::ReadInbox(Read { from, ..read })) {
+            Reply::Inbox(page) => page,
+            other => panic!("{other:?}"),
+        };
+        let page = read_from(read.from);
+        if is_prelude(read.from, read.max_entries, &page) { read_from(Some(page.next)) } else { page }
+    }
+
     fn reading(&mut self, from: u32, to: u32, lifetime_s: f64) -> MessageId {
         self.send(from, to, Class::Reading, &READING, lifetime_s).unwrap()
     }

@@ -9,8 +9,7 @@ use crate::*;
 
 fn read_one(mesh: &mut Harness, from: Option<Position>) -> Page<Entry> {
     let read = Read { from, max_entries: 1, wait: Duration::from_secs(5) };
-    let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
-    page
+    mesh.page(2, read)
 }
 
 /// The device's application has a task of 20 s in hand.

@@ -8,12 +8,16 @@ use embermesh_api::{Claim, Outcome, Page, Position, Read, Reader, Sighting, Vant
 use super::*;
 
 fn read_as(mesh: &mut Harness, name: &str, claim: Claim, from: Option<Position>) -> Result<Page<Entry>, Refusal> {
-    let read = Read { from, max_entries: 1000, wait: Duration::ZERO };
-    match mesh.call(1, Request::ReadInboxAs(Reader { name: name.into(), claim }, read)) {
-        Reply::Inbox(page) => Ok(page),
-        Reply::Refused(refusal) => Err(refusal),
-        other => panic!("{other:?}"),
-    }
+    let mut read_from = |from, claim| {
+        let read = Read { from, max_entries: 1000, wait: Duration::ZERO };
+        match mesh.call(1, Request::ReadInboxAs(Reader { name: name.into(), claim }, read)) {
+            Reply::Inbox(page) => Ok(page),
+            Reply::Refused(refusal) => Err(refusal),
+            other => panic!("{other:?}"),
+        }
+    };
+    let page = read_from(from, claim)?;
+    if from.is_some() && is_prelude(from, 1000, &page) { read_from(Some(page.next), claim) } else { Ok(page) }
 }
 
 fn look(from: Option<Vantage>) -> Watch {

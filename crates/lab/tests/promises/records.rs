@@ -182,8 +182,7 @@ fn a_record_does_not_take_a_later_starts_unread_task_for_the_last_that_ran() {
     mesh.act(2, [Action::StopApplication]);
     let read = |mesh: &mut Harness, from, max_entries| {
         let read = embermesh_api::Read { from, max_entries, wait: Duration::from_secs(1) };
-        let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
-        page
+        mesh.page(2, read)
     };
     let start = read(&mut mesh, None, 0).next;
     let [ran, second] = [(); 2].map(|()| mesh.task(1, 2, DAY_S));

@@ -39,8 +39,18 @@ impl Device {
         ids
     }
 
+    /// With no record, it moves past a prelude.
     fn read(&mut self, max_entries: usize) -> Page<Entry> {
-        let read = Read { from: self.position, max_entries, wait: Duration::from_secs(1) };
+        let page = self.read_once(max_entries, 1);
+        if self.record.is_some() || !is_prelude(self.position, max_entries, &page) {
+            return page;
+        }
+        self.position = Some(page.next);
+        self.read_once(max_entries, 1)
+    }
+
+    fn read_once(&mut self, max_entries: usize, wait_s: u64) -> Page<Entry> {
+        let read = Read { from: self.position, max_entries, wait: Duration::from_secs(wait_s) };
         let Reply::Inbox(page) = self.mesh.call(2, Request::ReadInbox(read)) else { panic!() };
         if let Some(record) = self.record.clone().filter(|_| page.continuity.wants_record) {
             self.mesh.run_for(1.0);
@@ -179,16 +189,107 @@ fn a_task_that_was_started_is_not_called_expired_by_a_copy_from_before_it_was_se
     }
 }
 
+/// The copy is an image of the whole disk, from before the message came, before its prelude or after that.
 #[test]
 fn nor_if_the_application_keeps_no_record() {
-    restore_with_no_record(restore_files);
+    let readers = [(Class::Task, 0, true), (Class::Task, 1, true), (Class::Task, 1, false)];
+    let readers = readers.into_iter().chain([(Class::Reading, 0, true), (Class::Reading, 1, true)]);
+    let cases = readers.flat_map(|reader| (0..3).flat_map(move |step| [(reader, step, false), (reader, step, true)]));
+    for ((class, wait_s, has_a_position), copied_at, is_cancelled) in cases {
+        let mut device = Device::new(None);
+        let copy = |device: &mut Device, step| {
+            device.mesh.run_for(1.0);
+            device.mesh.act(2, [Snapshot(0)].into_iter().filter(|_| step <= copied_at));
+        };
+        device.position.take_if(|_| !has_a_position);
+        copy(&mut device, 0);
+        let [id] = device.send(class, [if is_cancelled { DAY_S } else { 10.0 }]);
+        copy(&mut device, 1);
+        while let Some(empty) = Some(device.read_once(10, wait_s)).filter(|page| page.items.is_empty()) {
+            device.position = Some(empty.next);
+            copy(&mut device, 2);
+        }
+        device.mesh.act(2, [Kill, Restore(0)]);
+        if is_cancelled {
+            device.mesh.call(1, Request::Cancel(id));
+        }
+        device.mesh.run_for(20.0);
+        device.mesh.act(2, [Start]);
+        device.mesh.run_for(30.0);
+        let case = format!("{class:?} {is_cancelled} {wait_s} {has_a_position} {copied_at}");
+        assert!(!device.work().contains(&(id, true)), "{case}");
+        device.mesh.run_for(120.0);
+        assert_eq!(device.mesh.outcomes(id).last(), Some(&InDoubt), "{case}");
+    }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "Some(Expired)")]
-fn nor_if_the_copy_is_then_an_image_of_the_whole_disk() {
-    restore_with_no_record(|mesh| mesh.act(2, [Kill, Restore(0)]));
+fn nor_if_the_first_prelude_was_lost_on_its_way() {
+    let mut device = Device::new(None);
+    device.mesh.act(2, [Snapshot(0)]);
+    let [task] = device.send(Class::Task, [10.0]);
+    assert_eq!(device.read_once(10, 1).items, []);
+    assert_eq!(device.read(10).items.len(), 1);
+    device.mesh.act(2, [Kill, Restore(0)]);
+    device.mesh.run_for(20.0);
+    device.mesh.act(2, [Start]);
+    device.work();
+    assert_eq!(device.mesh.outcomes(task), [Overdue, InDoubt]);
+}
+
+#[test]
+fn an_application_that_stores_no_position_of_an_empty_page_is_served() {
+    let mut device = Device::new(None);
+    device.send(Class::Task, [DAY_S; 3]);
+    let pages = [(); 6].map(|()| {
+        let page = device.read_once(1, 1);
+        device.position = page.items.last().map(|&(_, next)| next).or(device.position);
+        page.items.len()
+    });
+    assert_eq!(pages, [0, 0, 0, 1, 1, 1]);
+}
+
+#[test]
+fn so_is_one_that_presents_a_position_only_to_acknowledge() {
+    let mut device = Device::new(None);
+    device.send(Class::Task, [DAY_S]);
+    let pages = [(); 2].map(|()| {
+        device.position = None;
+        let page = device.read_once(10, 0);
+        device.position = Some(page.next);
+        device.read_once(0, 0);
+        page.items.len()
+    });
+    assert_eq!(pages, [0, 1]);
+}
+
+#[test]
+fn one_that_polls_until_a_page_is_empty_gets_a_whole_backlog_at_its_second_poll() {
+    let mut device = Device::new(None);
+    device.send(Class::Reading, [DAY_S; 7]);
+    let mut poll = || {
+        let pages = std::iter::repeat_with(|| {
+            let page = device.read_once(2, 0);
+            device.position = Some(page.next);
+            page.items.len()
+        });
+        pages.take_while(|&entries| entries > 0).sum::<usize>()
+    };
+    assert_eq!([poll(), poll()], [0, 7]);
+}
+
+#[test]
+fn one_that_reads_once_in_each_start_is_served_in_the_second() {
+    let mut device = Device::new(None);
+    let pages = [(); 2].map(|()| {
+        device.mesh.act(2, POWER_CUT);
+        device.send(Class::Reading, [DAY_S]);
+        device.mesh.run_for(30.0);
+        let page = device.read_once(1, 1);
+        device.position = Some(page.next);
+        page.items.len()
+    });
+    assert_eq!(pages, [0, 1]);
 }
 
 #[test]
@@ -198,12 +299,13 @@ fn nor_if_a_later_task_passes_it_with_no_word_from_their_issuer() {
     device.mesh.act(2, [Snapshot(0)]);
     let [task] = device.send(Class::Task, [60.0]);
     assert_eq!(device.read(10).items.len(), 1);
-    restore_files(&mut device.mesh);
+    device.mesh.act(2, [Kill, Restore(0)]);
     // Damage keeps it from coming again.
     crate::damage::spoil_bytes(&device.mesh, 1, task, 100);
-    let [later] = device.send(Class::Task, [DAY_S]);
     device.mesh.act(2, [Start]);
-    device.mesh.run_for(20.0);
+    device.mesh.run_for(5.0);
+    let [later] = device.send(Class::Task, [DAY_S]);
+    device.mesh.run_for(12.0);
     device.mesh.cut(1, 2);
     device.mesh.run_for(60.0);
     assert_eq!(device.work(), [(task, false), (later, true)]);
@@ -212,14 +314,13 @@ fn nor_if_a_later_task_passes_it_with_no_word_from_their_issuer() {
 }
 
 #[test]
-fn restored_files_cost_no_expiry_of_a_newer_task_or_beside_a_record() {
+fn a_restore_costs_no_expiry_if_nothing_has_been_served_since_the_copy() {
     for record in [None, Some(Record::default())] {
-        let mut device = Device::new(record.clone());
+        let mut device = Device::new(record);
         device.mesh.run_for(1.0);
         device.mesh.act(2, [Snapshot(0)]);
         let [older] = device.send(Class::Task, [10.0]);
-        restore_files(&mut device.mesh);
-        device.mesh.act(2, [Start]);
+        device.mesh.act(2, [Kill, Restore(0), Start]);
         device.mesh.run_for(1.0);
         device.mesh.act(2, POWER_CUT);
         device.mesh.run_for(20.0);
@@ -227,38 +328,7 @@ fn restored_files_cost_no_expiry_of_a_newer_task_or_beside_a_record() {
         device.mesh.run_for(20.0);
         assert_eq!(device.work(), [(older, false), (newer, false)]);
         let last = [older, newer].map(|task| device.mesh.outcomes(task).pop().unwrap());
-        assert_eq!(last, [if record.is_some() { Expired } else { InDoubt }, Expired]);
-    }
-}
-
-fn restore_files(mesh: &mut Harness) {
-    mesh.act(2, [Kill]);
-    mesh.mesh().restore_files(NodeId(2), 0).unwrap();
-}
-
-fn restore_with_no_record(restore: fn(&mut Harness)) {
-    for (copied_at, is_cancelled) in (0..3).flat_map(|step| [(step, false), (step, true)]) {
-        let mut device = Device::new(None);
-        let copy = |device: &mut Device, step| {
-            device.mesh.run_for(1.0);
-            device.mesh.act(2, [Snapshot(0)].into_iter().filter(|_| step <= copied_at));
-        };
-        copy(&mut device, 0);
-        let [task] = device.send(Class::Task, [if is_cancelled { DAY_S } else { 10.0 }]);
-        copy(&mut device, 1);
-        while let Some(empty) = Some(device.read(10)).filter(|page| page.items.is_empty()) {
-            device.position = Some(empty.next);
-            copy(&mut device, 2);
-        }
-        restore(&mut device.mesh);
-        if is_cancelled {
-            device.mesh.call(1, Request::Cancel(task));
-        }
-        device.mesh.run_for(20.0);
-        device.mesh.act(2, [Start]);
-        device.mesh.run_for(30.0);
-        assert_eq!(device.work(), [(task, false)], "{copied_at} {is_cancelled}");
-        assert_eq!(device.mesh.outcomes(task).last(), Some(&InDoubt), "{copied_at} {is_cancelled}");
+        assert_eq!(last, [Expired, Expired]);
     }
 }
 

@@ -6,8 +6,7 @@ use super::*;
 
 fn read(mesh: &mut Harness, from: Option<Position>, max_entries: usize) -> Page<Entry> {
     let read = Read { from, max_entries, wait: Duration::from_secs(5) };
-    let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
-    page
+    mesh.page(2, read)
 }
 
 /// Two tasks that live 30 s, in the inbox of a device whose application the test plays.

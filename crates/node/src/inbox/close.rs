@@ -68,7 +68,6 @@ impl Destination<'_> {
                 self.clerk.skip(id, span.each_message().filter(|message| withdrawn.contains(message.start)))?;
                 self.clerk.pass_in_doubt(id, span.each_message())?;
             } else if id.class == Class::Task {
-                self.clerk.allow_for_copy(id, &missing, asked_at, span.oldest_s)?;
                 self.clerk.skip(id, span.each_message())?;
             } else {
                 // A cancelled message is still within its lifetime. Its entry makes a disk from before this show as
@@ -171,10 +170,6 @@ impl Destination<'_> {
         }
         let served = entries.extract(&self.clerk.served_in(id));
         if !entries.is_empty() {
-            let pieces = self.clerk.io.flows.get(&id).into_iter().flat_map(|flow| flow.among(&entries));
-            for task in Vec::from_iter(pieces.filter(|held| held.is_first && id.class == Class::Task).copied()) {
-                self.clerk.allow_for_copy(id, &task.onward().into(), task.stamp, task.retried.earlier_s())?;
-            }
             self.clerk.expire_entered(id, &entries)?;
         }
         if served.is_empty() { Ok(()) } else { Err(Deferred::ForOwner) }

@@ -28,10 +28,6 @@ impl Destination<'_> {
         self.clerk.io.out.replan_all(ids);
     }
 
-    pub fn note_copied_store(&mut self) {
-        self.clerk.note_copied_store();
-    }
-
     pub fn backdate_loss(&mut self, idle: Duration) {
         if self.clerk.books.lost_at() == Some(self.clerk.io.clock.start_stamp()) {
             let lost_at = self.clerk.io.clock.start_stamp().older_by(idle);

@@ -16,7 +16,6 @@ use super::books::milestone::MilestoneNote;
 use super::books::record::KeepsRecordNote;
 use super::books::served::ServedNote;
 use super::border::Destination;
-use super::clerk::copied::CopiedNote;
 use super::clerk::lacks::LackedNote;
 use super::desk::named::NamedNote;
 use super::turns::called_off::CalledOffNote;
@@ -29,7 +28,6 @@ note_kinds! {
     /// The inbox's notes.
     pub enum InboxNote {
         Enrolment(EnrolmentNote),
-        Copied(CopiedNote),
         Lacked(LackedNote),
         Listed(ListedNote),
         Ledger(LedgerNote),
@@ -69,7 +67,6 @@ impl Destination<'_> {
         let (books, vault) = (&mut *self.clerk.books, &mut *self.clerk.io.vault);
         match note {
             InboxNote::Enrolment(note) => books.recover_enrolment(note, slot),
-            InboxNote::Copied(note) => self.clerk.recover_copied(note, slot),
             InboxNote::Lacked(LackedNote { flow, pieces }) => {
                 books.lacks.insert(flow, (pieces, slot)).into_iter().for_each(|(_, other)| vault.erase(other))
             }
@@ -161,7 +158,7 @@ impl Destination<'_> {
     /// Sets aside what was kept for watchers, before the rest of the inbox is recovered.
     fn recover_readers(&mut self) {
         let log = &self.clerk.books.log;
-        self.clerk.books.served.finish_recovery(log.end(), log.awaits_its_reader());
+        self.clerk.books.served.finish_recovery(log.end(), log.revision(), log.awaits_its_reader());
         self.clerk.books.served.settle(self.clerk.io.vault);
         self.clerk.books.ahead.finish_recovery(log.end(), self.clerk.io.vault);
         let entries = log.items_from(0).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));

@@ -16,7 +16,7 @@ use crate::outbox::{Awaited, OutboxNote, Unused};
 
 /// The tags that only [`read`] knows. No new kind of note may take one.
 #[cfg(test)]
-pub const RETIRED_TAGS: [u8; 9] = [3, 5, 6, 8, 17, 84, 86, 118, 135];
+pub const RETIRED_TAGS: [u8; 10] = [3, 5, 6, 8, 17, 84, 86, 118, 135, 181];
 
 /// Today's note for a stored one. One that is needed no more becomes a [`Placeholder`], which a start erases.
 pub fn read(bytes: &[u8]) -> Result<AnyNote, Malformed> {
@@ -51,6 +51,8 @@ pub fn read(bytes: &[u8]) -> Result<AnyNote, Malformed> {
         [16] | [17, ..] => AnyNote::Placeholder(Placeholder),
         // Tag 118 listed the devices that were sent plain text.
         [118, ..] => AnyNote::Placeholder(Placeholder),
+        // Tag 181 said when the folder had been copied into place, which the owner's position now shows.
+        [181, ..] => AnyNote::Placeholder(Placeholder),
         _ => AnyNote::from_bytes(bytes)?,
     })
 }

@@ -15,7 +15,6 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use super::folder::{create_private, holds_a_store};
 use super::mounts::{is_missing, is_mount, missing_mount, mount_of};
-use super::stop;
 use super::volatile::unpermitted_memory;
 
 /// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
@@ -28,8 +27,6 @@ const PACKAGE_STATE: &str = "/var/lib/embermesh";
 const LATE_MOUNT: Duration = Duration::from_secs(15);
 /// A tag's time of access, in seconds, on a file system that keeps none.
 const READS_ARE_NOT_NOTED: u64 = 1;
-/// FAT rounds the times of files to this.
-const COARSEST_TIME_S: i64 = 2;
 pub(super) const TAG_PREFIX: &str = "tag-";
 /// Not empty, since programs copy an empty file without reading it.
 pub(crate) const TAG_CONTENT: &[u8] = b"\n";
@@ -220,29 +217,6 @@ impl Site {
         }
     }
 
-    /// Whether the folder's files have been copied into place since the store was last opened, as by a restore. Call
-    /// it once the store is open.
-    pub fn holds_a_copy(&self) -> bool {
-        if self.is_tagged {
-            return false;
-        }
-        // With no record, a tag shows that the store was last opened on another machine or under another path.
-        let Some(seen) = &self.last_seen else { return tags_in(&self.folder).next().is_some() };
-        if let Some(is_as_left) = stop::is_as_left(&self.stop_note(), &seen.tag, &self.folder) {
-            return !is_as_left;
-        }
-        let Ok(tag) = self.folder.join(&seen.tag).metadata() else { return true };
-        // No copy can keep a file's time of change, and the record was written last.
-        let has_changed = self.record.metadata().is_ok_and(|record| tag.ctime() > record.mtime() + COARSEST_TIME_S);
-        has_changed || (self.link().exists() && !self.is_linked_in(&self.folder))
-    }
-
-    /// Call it after the last commit. If it fails, the next opening goes by the tag, as it does after a crash.
-    pub fn note_stop(&self) -> io::Result<()> {
-        let seen = self.last_seen.as_ref().filter(|_| self.is_tagged);
-        seen.map_or(Ok(()), |seen| stop::note(&self.stop_note(), &seen.tag, &self.folder))
-    }
-
     /// Call it once the store is open, and before anything is accepted onto it. Further calls cost nothing.
     pub fn remember(&mut self) -> io::Result<()> {
         if self.is_tagged {
@@ -250,7 +224,6 @@ impl Site {
         }
         self.is_tagged = true;
         let _ = fs::remove_file(self.folder.join(ADOPTING_NAME));
-        let _ = fs::remove_file(self.stop_note());
         let tagged = self.tag();
         // Until the record is written, the next start needs this word too.
         let _ = fs::remove_file(self.folder.join(LOST_NAME));
@@ -300,10 +273,6 @@ impl Site {
 
     fn link(&self) -> PathBuf {
         self.record.with_extension("tag")
-    }
-
-    fn stop_note(&self) -> PathBuf {
-        self.record.with_extension("stop")
     }
 
     fn fate(&self) -> Fate {
@@ -375,7 +344,7 @@ fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Disk, FolderDisk, Synced};
+    use crate::{Disk, FolderDisk};
 
     #[test]
     fn a_mount_point_that_fstab_lists_is_no_store_even_if_an_older_release_made_one_there() {
@@ -445,64 +414,6 @@ mod tests {
         let unchanged = FileTimes::new().set_accessed(UNIX_EPOCH + Duration::from_secs(READS_ARE_NOT_NOTED));
         File::open(site_in(root).link()).unwrap().set_times(unchanged).unwrap();
         assert!(site_in(root).look().is_err(), "it runs under the mount point");
-    }
-
-    #[test]
-    fn a_restored_folder_is_told_from_one_that_has_stayed() {
-        // Whether the copy is from before the last opening, and whether the record is on another disk.
-        for (is_older, is_apart) in [(false, false), (true, false), (false, true), (true, true)] {
-            let root = used_site();
-            let (root, data) = (root.path(), root.path().join("data"));
-            let tag_now = || data.join(site_in(root).last_seen.unwrap().tag);
-            let copied = tag_now();
-            if is_older {
-                site_in(root).remember().unwrap();
-            }
-            assert!(!site_in(root).holds_a_copy());
-            fs::remove_file(tag_now()).unwrap();
-            fs::write(copied, TAG_CONTENT).unwrap();
-            if is_apart {
-                fs::remove_file(site_in(root).link()).unwrap();
-                let earlier = SystemTime::now() - Duration::from_secs(60);
-                File::open(site_in(root).record).unwrap().set_modified(earlier).unwrap();
-            }
-            let mut site = site_in(root);
-            assert!(site.holds_a_copy(), "{is_older} {is_apart}");
-            site.remember().unwrap();
-            assert!(!site.holds_a_copy() && !site_in(root).holds_a_copy());
-        }
-    }
-
-    #[test]
-    fn a_folder_with_no_record_is_a_copy_if_it_has_been_used() {
-        let root = used_site();
-        let site = site_in(root.path());
-        fs::remove_file(&site.record).unwrap();
-        assert!(site_in(root.path()).holds_a_copy());
-        fs::remove_file(site.folder.join(site.last_seen.unwrap().tag)).unwrap();
-        assert!(!site_in(root.path()).holds_a_copy());
-    }
-
-    #[test]
-    fn after_a_stop_a_copy_is_told_by_its_last_commit_whatever_its_tag_shows() {
-        let root = used_site();
-        let (root, data) = (root.path(), root.path().join("data"));
-        let reach = |end| FolderDisk::open(&data).unwrap().note_synced(Synced { end, bytes: 1 }, &[]);
-        let mut site = site_in(root);
-        site.remember().unwrap();
-        reach(2);
-        site.note_stop().unwrap();
-        reach(1);
-        assert!(site_in(root).holds_a_copy(), "a restore has skipped the tag");
-
-        reach(2);
-        fs::remove_file(data.join(&site.last_seen.as_ref().unwrap().tag)).unwrap();
-        assert!(!site_in(root).holds_a_copy());
-
-        // Times of birth are as coarse as the kernel's tick.
-        std::thread::sleep(Duration::from_millis(30));
-        replace(&site.stop_note(), &fs::read(site.stop_note()).unwrap()).unwrap();
-        assert!(site_in(root).holds_a_copy(), "the note was restored with the folder");
     }
 
     #[test]

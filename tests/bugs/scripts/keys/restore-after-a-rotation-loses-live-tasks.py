@@ -25,7 +25,8 @@ ids = [post.send(3, f"photograph sector {count}", "task") for count in range(5)]
 need(until(lambda: device.status()["inbox_unread"] == 5, 60), "the tasks did not arrive")
 shutil.copytree(device.stop().data, "backup")
 device.start().call("/v1/inbox?wait_s=1&max=0")
-page = device.call("/v1/inbox?wait_s=10&max=1")[1]
+position = device.call("/v1/inbox?wait_s=10&max=1")[1]["next"]  # An empty page comes before tasks.
+page = device.call(f"/v1/inbox?wait_s=10&max=1&from={position}")[1]
 inbox.items, inbox.position = need(page["entries"], "nothing was served"), page["next"]
 
 links((2, 3))

@@ -21,6 +21,9 @@ device.process.send_signal(signal.SIGCONT)
 time.sleep(3)
 task = post.send(2, "drop the load", "task", 15)
 page = device.call(f"/v1/inbox?wait_s=10&from={position}")[1]
+if not page["entries"]:
+    position = page["next"]
+    page = device.call(f"/v1/inbox?wait_s=10&from={position}")[1]
 need([entry["kind"] for entry in page["entries"]] == ["message"], "the task was not served")
 device.stop(signal.SIGKILL)
 shutil.rmtree(device.folder)

@@ -22,6 +22,9 @@ shutil.copytree(device.data, f"{FOLDER}/copy")
 device.process.send_signal(signal.SIGCONT)
 task = post.send(2, "task", b"drop the load", 20)["id"]
 page = device.call(f"/v1/inbox?wait_s=15&from={position}")
+if not page["entries"]:
+    position = page["next"]
+    page = device.call(f"/v1/inbox?wait_s=15&from={position}")
 assert [entry["kind"] for entry in page["entries"]] == ["message"], "the task was not served"
 device.kill(signal.SIGTERM if IN_PLACE else signal.SIGKILL)
 if IN_PLACE and not CONTROL:

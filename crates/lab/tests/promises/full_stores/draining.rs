@@ -114,8 +114,8 @@ fn each_destination_counts_against_the_memory() {
 fn read_one_by_one(mesh: &mut Harness, most: usize) -> usize {
     let (mut from, wait) = (None, Duration::from_secs(1));
     for count in 0..most {
-        match mesh.call(1, Request::ReadInbox(Read { from, max_entries: 1, wait })) {
-            Reply::Inbox(page) if page.items.len() == 1 => from = Some(page.next),
+        match mesh.page(1, Read { from, max_entries: 1, wait }) {
+            page if page.items.len() == 1 => from = Some(page.next),
             _ => return count,
         }
     }

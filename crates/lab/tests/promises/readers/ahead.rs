@@ -28,8 +28,7 @@ impl Owner {
     fn read(&mut self, max_entries: usize) -> Page<Entry> {
         self.mesh.run_for(3.0);
         let read = Read { from: Some(self.position), max_entries, wait: Duration::ZERO };
-        let Reply::Inbox(page) = self.mesh.call(2, Request::ReadInbox(read)) else { panic!() };
-        page
+        self.mesh.page(2, read)
     }
 
     /// Each entry of a page, and whether it is skipped.

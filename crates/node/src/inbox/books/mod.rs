@@ -72,8 +72,6 @@ pub struct Books {
     lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
     enrolment_slot: NoteSlot,
-    /// When it last found that its store had been [copied into place](super::clerk::copied).
-    pub copied: Option<(Stamp, NoteSlot)>,
     pub served: Served,
     pub ahead: Ahead,
     pub inherited: Option<Inherited>,
@@ -143,7 +141,6 @@ impl Books {
             keeper,
             lost_at,
             enrolment_slot,
-            copied: None,
             served,
             ahead,
             inherited,
@@ -191,7 +188,7 @@ impl Books {
 
     /// Takes back what the disk says may have been served, and was not. Until that is synced, a crash leaves it in doubt.
     pub fn settle_served(&mut self, vault: &mut Vault) {
-        if self.served.allowed().min(self.log.end()) > self.served.end() {
+        if self.served.allowed().min(self.log.end()) > self.served.settled_end() {
             vault.sync();
         }
         self.served.settle(vault);

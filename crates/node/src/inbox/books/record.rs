@@ -1,7 +1,7 @@
 //! The application's record is the ledger's second copy. Where it reaches, a lost disk leaves nothing in doubt.
 //!
-//! It is asked for after every start. A position shows nothing of the page that followed it, so only the record can tell a
-//! restart from a return to a copy that was made before that page.
+//! It is asked for after every start. A position shows nothing of the page that followed it, so without preludes only the
+//! record can tell a restart from a return to a copy that was made before that page.
 
 use embermesh_api::{Position, Record};
 use embermesh_bundle::wire_struct;
@@ -15,6 +15,9 @@ use crate::log::MARKS_BYTES;
 
 /// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
 const READS_TO_ANSWER: u8 = 3;
+/// A prelude can be lost on its way. An owner that comes back with the same position this often stores no empty page's,
+/// and is not held up again in this start.
+const PRELUDES_TO_IGNORE: u8 = 3;
 
 /// The inbox's owner keeps a record, and presents it when it is asked.
 #[derive(Clone, Debug)]
@@ -67,6 +70,12 @@ pub struct Recall {
     reader_follows_on: bool,
     last_position: Option<Position>,
     reads: u8,
+    /// Another owner has read in this start, and the record that the node expects may be that one's.
+    follows_another: bool,
+    /// The latest revision among the positions of this disk that the owner has presented.
+    pub revision: Option<u64>,
+    /// How many preludes have been given since `last_position` was first presented.
+    preludes: u8,
 }
 
 impl Recall {
@@ -77,11 +86,14 @@ impl Recall {
     /// One owner's record says nothing of what the next has had.
     pub fn handle_read(&mut self, reader: &str, from: Option<Position>, follows_on: bool, has_had_a_page: bool) {
         if self.reader != reader {
-            *self = Self { reader: reader.to_owned(), ..Self::default() };
+            *self = Self { reader: reader.to_owned(), follows_another: self.reads > 0, ..Self::default() };
         }
         // Only another position can acknowledge more. That matters for a lost disk's, whose index means nothing here.
         let is_repeat = from.is_some() && from == self.last_position;
         self.reader_follows_on = follows_on || (is_repeat && self.reader_follows_on);
+        if from != self.last_position && !(self.ignores_preludes() && self.has_a_position()) {
+            self.preludes = 0;
+        }
         self.last_position = from;
         self.reads = if has_had_a_page && self.reads > 0 { READS_TO_ANSWER } else { self.reads.saturating_add(1) };
     }
@@ -93,6 +105,23 @@ impl Recall {
 
     pub fn reader_follows_on(&self) -> bool {
         self.reader_follows_on
+    }
+
+    pub fn has_a_position(&self) -> bool {
+        self.last_position.is_some()
+    }
+
+    pub fn handle_prelude(&mut self) {
+        self.preludes += 1;
+    }
+
+    pub fn ignores_preludes(&self) -> bool {
+        self.preludes >= PRELUDES_TO_IGNORE
+    }
+
+    /// Whether the owner has presented its record, or carries on from where an earlier start left it.
+    pub fn is_presented_or_expected(&self) -> bool {
+        self.is_presented() || (self.has_a_position() && !self.follows_another)
     }
 
     pub fn is_presented(&self) -> bool {

@@ -4,7 +4,7 @@
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
 use embermesh_bundle::wire_struct;
-use embermesh_vault::{NoRoom, Note, NoteSlot, Vault};
+use embermesh_vault::{NoRoom, Note, NoteSlot, Ticket, Vault};
 
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;
@@ -19,6 +19,23 @@ impl Note for ServedNote {
     const IS_VITAL: bool = true;
 }
 
+/// The entries that the owner's position stands for, if it has this revision. See [`crate::inbox::clerk`]'s `prelude`.
+#[derive(Debug, Default)]
+pub struct Prelude {
+    pub end: u64,
+    pub revision: u64,
+    /// The commit that has the revision. Entries that join it are on every disk that has the revision.
+    pub written: Ticket,
+    /// The owner may hold that position, and has yet to get the entries.
+    pub is_given: bool,
+}
+
+impl Prelude {
+    pub fn begin(&mut self, end: u64, revision: u64, written: Ticket) {
+        *self = Self { end, revision, written, is_given: false };
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Served {
     /// No entry from this index on has been served.
@@ -28,6 +45,7 @@ pub struct Served {
     slot: NoteSlot,
     /// The owner's last position was from a page that passed over what had been served, so it has none of that in hand.
     pub is_disowned: bool,
+    pub prelude: Prelude,
 }
 
 impl Served {
@@ -41,7 +59,8 @@ impl Served {
     }
 
     /// Release 0.2.0 kept no mark, and may have served any entry of a log that `was_read`.
-    pub fn finish_recovery(&mut self, log_end: u64, was_read: bool) {
+    pub fn finish_recovery(&mut self, log_end: u64, revision: u64, was_read: bool) {
+        self.prelude.revision = revision;
         self.allowed = if !self.slot.is_written() && was_read { log_end } else { self.allowed };
         self.end = self.allowed.min(log_end);
     }
@@ -59,11 +78,17 @@ impl Served {
         self.allowed
     }
 
-    /// Puts the mark on disk where the application's pages have left it, so that no later entry falls under it.
+    /// Where the application's pages, and a prelude that it has been given, have left the mark.
+    pub fn settled_end(&self) -> u64 {
+        if self.prelude.is_given { self.end.max(self.prelude.end) } else { self.end }
+    }
+
+    /// Puts the mark on disk there, so that no later entry falls under it.
     pub fn settle(&mut self, vault: &mut Vault) {
-        if self.allowed > self.end || !self.slot.is_written() {
+        self.prelude.end = self.settled_end();
+        if self.allowed > self.prelude.end || !self.slot.is_written() {
             // With no room the disk says that more was served, which can only leave more in doubt.
-            _ = self.save(self.end, vault);
+            _ = self.save(self.prelude.end, vault);
         }
     }
 

@@ -133,11 +133,15 @@ impl Clerk<'_> {
         let (first, id, seq) = (stored.index + items.start, stored.batch.flow, stored.batch.pieces(items).start);
         let is_open = self.books.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
         if is_open && self.piece_here(id, seq).is_some_and(|held| !held.is_in_time(id.class, self.io.clock)) {
+            self.books.served.prelude.is_given = false;
             self.books.settle_served(self.io.vault);
             return None;
         }
-        let log = &mut self.books.log;
         let page_end = self.books.ahead.end_of_page(first, most);
+        if most > 0 && !self.has_a_record() {
+            return self.prepare_prelude(page_end);
+        }
+        let log = &mut self.books.log;
         let is_needed = most > 0 && self.books.served.allowed() < log.end().min(page_end);
         if is_needed && self.books.served.allow(page_end, self.io.vault).is_ok() {
             log.hold_until_synced(self.io.vault);
@@ -148,6 +152,7 @@ impl Clerk<'_> {
     pub fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
         let page = Page { continuity: self.continuity(), ..page };
         self.books.served.handle_page(served_end);
+        self.advance_prelude(page.items.last().map(|(_, next)| next.place.index));
         self.books.settle_served(self.io.vault);
         self.io.out.reply(self.books.log.waiter.take()?.request, Reply::Inbox(page));
         Some(())

@@ -79,6 +79,8 @@ impl Clerk<'_> {
         let (was_awaited, is_first) = (self.awaits_a_record() || self.books.keeper.is_awaited, !log.is_open());
         let has_had_a_page = read.from.is_some_and(|position| position.start() == self.io.epoch);
         self.books.recall.handle_read(&reader.name, read.from, follows_on, has_had_a_page);
+        let own = read.from.filter(|&from| !log.is_foreign(from) && log.lost_position() != Some(from.reach()));
+        self.books.recall.revision = self.books.recall.revision.max(own.map(|from| from.place.revision));
         if !self.books.recall.may_come() && !self.books.recall.is_presented() {
             if self.books.keeper.is_awaited {
                 // A cancellation that has waited goes before the page.

@@ -2,11 +2,11 @@
 //! message's source told. The clerk knows neither whose turn it is nor how a page is put together.
 
 mod answers;
-pub mod copied;
 pub mod doubt;
 mod entries;
 pub mod lacks;
 mod loss;
+mod prelude;
 mod progress;
 mod questions;
 pub mod quota;

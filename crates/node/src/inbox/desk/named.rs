@@ -97,7 +97,7 @@ impl Desk {
         if open.iter().any(leaves_too_many_gaps) {
             return Err(Refusal::StoreFull);
         }
-        let revision = clerk.books.log.position(0).place.revision + 1;
+        let revision = clerk.books.log.revision() + 1;
         let (mut outcome, mut last_permit) = (Ok(()), None);
         // Only the read that acknowledges these frees any room, so they leave enough for its largest step.
         let flows: BTreeSet<_> = open.keys().chain(self.named.calls.keys().map(|(flow, _)| flow)).collect();

@@ -60,9 +60,9 @@ impl Desk {
         clerk.books.served.is_disowned = is_late;
         let is_own = |position: &Position| !is_late && clerk.books.log.lost_position() != Some(position.reach());
         if let Some(position) = read.from.filter(is_own).filter(|position| position.page_end > index) {
-            // The owner may act on what it has only watched as soon as it has the reply.
+            // The owner may act on what it has only watched as soon as it has the reply, whose position is then its prelude.
             if clerk.books.served.handle_page_in_hand(position.page_end, clerk.io.vault) {
-                clerk.books.log.hold_until_synced(clerk.io.vault);
+                clerk.books.log.revise(&permit, clerk.io.vault);
             }
         }
         self.note_inheritance(clerk, reader);
@@ -143,7 +143,7 @@ impl Desk {
 
     fn serve_entries(&mut self, clerk: &mut Clerk) -> Option<()> {
         let most = clerk.books.log.waiter.as_ref()?.max_entries;
-        let (end, allowed) = (clerk.prepare_page()?, clerk.books.served.allowed());
+        let (end, allowed) = (clerk.prepare_page()?, clerk.servable_end());
         let entries: Vec<_> = clerk.books.waiting().take_while(|&(index, ..)| index < end).take(most).collect();
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
         let (first, mut late) = (clerk.books.log.acknowledged(), Ranges::default());
@@ -197,6 +197,9 @@ impl Desk {
         // Or a page's worth of them would hide all that follows.
         if let Some(end) = passed_end.filter(|_| items.is_empty()) {
             return clerk.hand_over(Page { next: clerk.books.log.position(end), ..clerk.books.log.empty_page() }, 0);
+        }
+        if clerk.needs_a_prelude(&items) {
+            return clerk.give_prelude();
         }
         let page_end = items.last().map_or(0, |(_, last)| last.page_end);
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);

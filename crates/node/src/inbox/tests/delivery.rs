@@ -16,7 +16,7 @@ fn a_message_is_signed_for_only_once_a_position_has_passed_it() {
     let mut device = Device::new();
     device.read_all();
     device.receive_reading(START, 0, 0);
-    device.read_page();
+    assert_eq!([device.read_page(), device.read_page()], [0, 1]);
     assert_eq!(device.seen, [Message(START, 0)]);
     assert!(device.signed(flow(Reading, START)).delivered.is_empty());
     device.read_page();
@@ -40,7 +40,7 @@ fn a_cancelled_task_expires_unless_it_was_served() {
         device.read_all();
         device.receive_task(START, 0, Order::default());
         if was_served {
-            device.read_page();
+            assert_eq!([device.read_page(), device.read_page()], [0, 1]);
         }
         assert_eq!(device.close(id, span(0, LIFETIME_S)), Ok(()));
         device.read_all();

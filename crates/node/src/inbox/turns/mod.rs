@@ -198,7 +198,6 @@ impl Turns {
         let each = span.each_message().filter(|message| passed.contains(message.start));
         clerk.end_doubt(flow, &passed)?;
         if !may_have_run {
-            clerk.allow_for_copy(flow, &passed, task.stamp, span.oldest_s)?;
             return clerk.skip(flow, each).map(|()| Turn::Taken);
         }
         clerk.pass_in_doubt(flow, each)?;
