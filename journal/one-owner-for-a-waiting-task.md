@@ -52,7 +52,7 @@ Of 5,000 unused drills with files, from seed 1999500000, four fail:
 - In 1999500320 and 1999504264, a whole post is restored seconds after a cancellation, before `CallOff` has reached the member. The task runs, after it was shown as `expired`.
   Showing `overdue` until every member has answered would make the state true, but the task would still run, and every plain cancellation would wait for the members.
 - In 1999500987, the post refuses the task after dozens of starts that each last a second. It has probably lost track of its disk's starts.
-- In 1999504657, a restored post's retry of a plain task runs after a newer one, which the guarantees name as a limit.
+- In 1999504657, a restored post's retry of a plain task runs after a newer one, which [0.7.0 mends](place-of-a-retry.md#always-the-place-of-the-booking-070).
 
 Seed 1999711113 has no file, and is older than these changes. A plain order of 5 s expires unsent, the whole post is lost, and the operator repeats the order under its bookings. It runs.
 No node and no booking has a trace of the report, so this is the same as a retry whose first try never reached the node, which must run. The manual says to stop retrying after a final report.

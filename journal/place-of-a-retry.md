@@ -75,3 +75,18 @@ Most of the rest have 2,000 starts. These are in `experiments/open-cases/`:
 | `source-full-of-doubt`, `overdue-after-expired` | Not traced. |
 | `retry-after-receipt` | The simulated application retries after it has read the receipt, and the restarted node then says `overdue`. Only a note for every start and flow would prevent that. |
 | `doubt-from-a-wrong-clock` | A device restarts as its clock goes back a week, so it cannot show that its loss came before a task, which is skipped. Seeds 70176625, 70247805, 70281451 and 71419912 seem to be the same at the source. |
+
+## Always the place of the booking (0.7.0)
+
+The issuer's word was a guess. A restore to just before the first try looks like a restart, so the issuer said that no try was open, and the retry ran after a newer task (seed 1999504657).
+A retry now never moves. If its device knows that a later start has run a task, no word of the issuer's lets it run.
+
+**What failed.** At first no issuer vouched for any retry. In seed 730 the issuer lost power dozens of times and never its disk, so the booking could not name the start whose tasks had last run, and the retry waited for good.
+The issuer now vouches if its disk shows no newer task for that device since the booking. That word only fills in for a device that cannot place the task, as it does for any task.
+
+**Cost.** The fault in the table is now accepted: after a power cut, one thread's new task ends another's retry, which is truly reported `expired`.
+
+**What stayed, by reading.** `Unbroken` also tells a device which tasks are over and which starts are later, and without it more tasks would wait. Without `Guessed`, every retry after a reboot would be of any age,
+and so in doubt at any destination that has ever lost a disk. `Moved` is no longer written, but a stored one is honoured until its task has been read.
+
+**Test.** `a_retry_does_not_run_after_a_newer_task_though_its_issuers_restore_left_no_trace`.

@@ -60,7 +60,7 @@ pub struct Head {
 /// Says that a message was accepted under an id that an earlier start had booked, and may have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retry {
-    /// The start that accepted it, if its disk shows that no earlier try is still open. Otherwise the one that booked it.
+    /// The start that accepted it, if it is a task that its disk shows no other to have passed. Otherwise the one that booked it.
     pub start: Epoch,
     /// No try was accepted earlier than this before it. It is the largest number if the source cannot tell.
     pub booked_s_ago: u32,

@@ -173,7 +173,7 @@ fn a_first_try_that_has_come_back_is_a_repeat_and_gets_its_reports() {
 }
 
 #[test]
-fn a_task_that_was_booked_before_a_restart_runs_when_it_is_accepted_unless_that_could_be_out_of_turn() {
+fn a_task_that_was_booked_before_a_restart_is_skipped_if_a_newer_one_is_accepted_first() {
     for fault in [POWER_CUT, WIPE] {
         for is_linked in [false, true] {
             let mut mesh = pair();
@@ -189,12 +189,26 @@ fn a_task_that_was_booked_before_a_restart_runs_when_it_is_accepted_unless_that_
                 }
             }
             mesh.meet(1, 2, 30.0);
-            // The lost disk may have accepted it before the task that has now gone ahead.
-            let missed = (fault == WIPE).then(|| ids.remove(2));
+            // A lost disk may have accepted it before the task that has now gone ahead, and a restore can look like a restart.
+            let missed = ids.remove(2);
             assert_eq!(mesh.delivered(2), ids, "{fault:?} {is_linked}");
-            assert!(missed.is_none_or(|id| mesh.was_skipped(id) && mesh.outcomes(id) == [Expired]));
+            assert!(mesh.was_skipped(missed) && mesh.outcomes(missed) == [Expired]);
         }
     }
+}
+
+#[test]
+fn a_retry_does_not_run_after_a_newer_task_though_its_issuers_restore_left_no_trace() {
+    let mut mesh = pair();
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    mesh.act(1, [Action::Snapshot(0)]);
+    let first_try = try_once(&mut mesh, &message);
+    mesh.act(1, [Action::Kill, Action::Restore(0), Action::Start]);
+    let newer = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(try_once(&mut mesh, &message), first_try);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(first_try)), (vec![newer], vec![Expired]));
 }
 
 #[test]

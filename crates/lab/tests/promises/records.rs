@@ -109,7 +109,7 @@ fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_
     let old = try_once(&mut mesh, &other);
     mesh.meet(1, 2, 30.0);
     crate::holdups::release(&mut mesh, &[old]);
-    assert!(mesh.delivered(2) == [new, retried] && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
+    assert!(mesh.delivered(2) == [new] && mesh.was_skipped(retried) && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub struct Voucher {
     pub open: Vec<(Epoch, Ranges)>,
     /// Those of them that were surely accepted after the device's loss.
     pub since_loss: Vec<(Epoch, Ranges)>,
-    /// The retries that may run. Each takes the place of the start that accepted it, whichever try the device has.
+    /// The retries among `may_run`. Only a device of 0.6.0 or earlier reads this, to give them a later place.
     pub retries: Vec<(Seq, Retry)>,
 }
 wire_struct!(Voucher { may_run, open, since_loss, retries });

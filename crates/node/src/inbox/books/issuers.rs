@@ -6,13 +6,12 @@
 
 use embermesh_bundle::wire_struct;
 use embermesh_vault::{Note, NoteSlot, Permit, Vault};
-use embermesh_wire::piece::{Order, Retry};
+use embermesh_wire::piece::Order;
 
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, Epoch, FlowId, NodeId};
 
-use crate::flow::Held;
 use crate::outbox::first_names;
 
 /// The start from which a device last ran one issuer's tasks.
@@ -30,7 +29,7 @@ impl Note for Issuer {
     const IS_VITAL: bool = true;
 }
 
-/// A task of this flow that is in the inbox has the place of a later start, which retried it.
+/// Release 0.6.0 or an earlier one gave a retry of this flow the place of a later start, and it is still in the inbox.
 #[derive(Clone, Debug)]
 pub struct MovedNote(pub FlowId);
 wire_struct!(MovedNote { 0 });
@@ -53,8 +52,6 @@ pub struct Descent {
     issuer: NodeId,
     start: Epoch,
     earlier: Vec<Epoch>,
-    /// The start that booked it, if it has the place of another.
-    booked_in: Option<Epoch>,
 }
 
 impl Descent {
@@ -62,7 +59,7 @@ impl Descent {
     pub fn of(id: FlowId, order: &Order, is_retry: bool) -> Self {
         let listed = order.after.iter().filter_map(|span| span.epoch).filter(|_| !is_retry);
         let earlier = order.follows.iter().copied().chain(listed).collect();
-        Self { issuer: id.source, start: id.epoch, earlier, booked_in: None }
+        Self { issuer: id.source, start: id.epoch, earlier }
     }
 
     pub fn names(&self, start: Epoch) -> bool {
@@ -71,11 +68,6 @@ impl Descent {
 
     pub fn first_names(&self) -> Vec<Epoch> {
         first_names(self.earlier.iter().copied())
-    }
-
-    /// Its issuer has said that no try before `retry` is open, so it has the place of that one.
-    pub fn move_to(&mut self, retry: Retry) {
-        self.booked_in = Some(std::mem::replace(&mut self.start, retry.start));
     }
 }
 
@@ -100,18 +92,13 @@ impl Issuers {
         self.last_start(id.source).filter(|&last| id.class == Class::Task && last != id.epoch)
     }
 
-    /// The latest place that a task in the inbox can have, if that is not its own start. Only a retry has another: a
-    /// record that named a start whose tasks merely wait behind it would shut out those in between.
-    pub fn later_place(&self, id: FlowId, task: &Held) -> Option<Epoch> {
-        self.later_than(id).filter(|_| task.retried.is_one() || self.moved.contains_key(&id))
+    /// The latest place that a task in the inbox can have, if an earlier release has moved it.
+    pub fn later_place(&self, id: FlowId) -> Option<Epoch> {
+        self.later_than(id).filter(|_| self.moved.contains_key(&id))
     }
 
     pub fn recover_move(&mut self, id: FlowId, slot: NoteSlot, vault: &mut Vault) {
         self.moved.insert(id, slot).into_iter().for_each(|other| vault.erase(other));
-    }
-
-    pub fn note_move(&mut self, id: FlowId, permit: &Permit, vault: &mut Vault) {
-        self.moved.entry(id).or_insert_with(|| vault.write_note(permit, &MovedNote(id)));
     }
 
     /// The flow has no task in the inbox any more.
@@ -138,17 +125,9 @@ impl Issuers {
     }
 
     pub fn note_run(&mut self, task: &Descent, permit: &Permit, vault: &mut Vault) {
-        match self.last_start(task.issuer) {
-            Some(last) if last == task.start => {
-                task.booked_in.into_iter().for_each(|start| self.put_first(task.issuer, start, permit, vault))
-            }
-            last => self.save(
-                task.issuer,
-                task.start,
-                task.booked_in.iter().chain(&last).chain(&task.earlier),
-                permit,
-                vault,
-            ),
+        let last = self.last_start(task.issuer);
+        if last != Some(task.start) {
+            self.save(task.issuer, task.start, last.iter().chain(&task.earlier), permit, vault);
         }
     }
 

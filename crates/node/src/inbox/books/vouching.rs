@@ -2,7 +2,7 @@
 //!
 //! An issuer that has had a task ever since accepting it has listed it in every later one, so none can have passed it
 //! unseen. It *vouches* for such a task. It cannot for one that came back from a mirror or with an old disk, since it may
-//! have issued others while that one was lost. Nor can it for a retry, if it has lost a disk since the booking.
+//! have issued others while that one was lost. Nor can it for a retry, if it has lost a disk or issued a newer task since the booking.
 //! Such a task is not over for that. It waits, unless the answer shows that it has ended or been overtaken.
 //!
 //! A device needs that word if the task does not name the last start that ran, or if it has lost its disk
@@ -11,7 +11,6 @@
 
 use embermesh_wire::MOST_RANGES;
 use embermesh_wire::control::{Hindsight, Query, Voucher};
-use embermesh_wire::piece::Retry;
 
 use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, Ranges, Seq};
 
@@ -59,10 +58,6 @@ impl Vouching {
     pub fn since_loss(&self, start: Epoch) -> Ranges {
         let by_start = self.answer.iter().flat_map(|answer| &answer.1.since_loss);
         by_start.filter(|(epoch, _)| *epoch == start).flat_map(|(_, tasks)| tasks.iter()).collect()
-    }
-
-    pub fn retry_of(&self, task: Seq) -> Option<Retry> {
-        self.answer.as_ref()?.1.retries.iter().find(|(seq, _)| *seq == task).map(|&(_, retry)| retry)
     }
 
     pub fn over(&self) -> Ranges {

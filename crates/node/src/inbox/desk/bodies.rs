@@ -100,7 +100,7 @@ impl Desk {
             Some(content) if content.len > MAX_INLINE_BYTES => (content.len, None),
             Some(content) => (content.len, Some(self.read_object(clerk, id, content, 0..content.len)?)),
         };
-        let (later_start, age) = (clerk.books.issuers.later_place(id.flow, &first), clerk.io.clock.age(first.stamp));
+        let (later_start, age) = (clerk.books.issuers.later_place(id.flow), clerk.io.clock.age(first.stamp));
         Some(Delivery {
             id,
             len,

@@ -132,8 +132,7 @@ impl Desk {
         }
         let Ok(permit) = clerk.permit_to_amend(id, 64) else { return false };
         if !has_one_run {
-            let start = clerk.ledger_mut(id).vouching.retry_of(task).map_or(id.epoch, |retry| retry.start);
-            clerk.books.issuers.go_back(id.source, start, &permit, clerk.io.vault);
+            clerk.books.issuers.go_back(id.source, id.epoch, &permit, clerk.io.vault);
         }
         true
     }

@@ -92,7 +92,7 @@ impl Listings {
             let is_of_its_start = one.flow() == id || one.by == id;
             let was_unknown = !is_of_its_start && !one.knew.contains(&id.epoch) && !is_before(one.by.epoch);
             // A retry was sealed by a later start, so its list may lack what its own start knew.
-            was_unknown || (claim.is_retry() && (is_of_its_start || claim.descent.names(one.flow().epoch)))
+            was_unknown || (claim.is_retry && (is_of_its_start || claim.descent.names(one.flow().epoch)))
         };
         let mut spans = Vec::new();
         for one in self.listings_of(id.source).iter().filter(may_be_earlier) {

@@ -92,7 +92,7 @@ impl Turns {
             clerk.cast_doubt(id, &task.onward().into())?;
             return Ok(Turn::Taken);
         }
-        let Some(mut claim) = Candidate::read(clerk.io.vault, id, task) else {
+        let Some(claim) = Candidate::read(clerk.io.vault, id, task) else {
             clerk.io.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Ok(Turn::Taken);
         };
@@ -147,10 +147,6 @@ impl Turns {
             return Ok(Turn::Taken);
         }
         let permit = clerk.permit_to_amend(id, if claim.errand.is_some() { 96 } else { 32 })?;
-        if let Some(retry) = clerk.ledger_mut(id).vouching.retry_of(task.seq) {
-            claim.descent.move_to(retry);
-            clerk.books.issuers.note_move(id, &permit, clerk.io.vault);
-        }
         match leave {
             Leave::GivenBehind => clerk.books.issuers.note_run_behind(&claim.descent, &permit, clerk.io.vault),
             _ => clerk.books.issuers.note_run(&claim.descent, &permit, clerk.io.vault),

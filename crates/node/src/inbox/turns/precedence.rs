@@ -6,7 +6,7 @@
 use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
 use embermesh_vault::Vault;
 use embermesh_wire::AfterFile;
-use embermesh_wire::piece::{Order, Retry};
+use embermesh_wire::piece::Order;
 
 use crate::flow::{Held, every_epoch_of};
 use crate::inbox::books::issuers::{Descent, Precedence};
@@ -21,7 +21,7 @@ pub struct Candidate {
     pub descent: Descent,
     pub errand: Option<Digest>,
     pub after_file: Option<AfterFile>,
-    retry: Option<Retry>,
+    pub is_retry: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,32 +44,23 @@ pub struct Unlisted {
 }
 
 impl Candidate {
-    pub fn is_retry(&self) -> bool {
-        self.retry.is_some()
-    }
-
     pub fn lists(&self, id: FlowId, flow: FlowId) -> Ranges {
         self.order.after.iter().filter(|span| span.flow(id) == flow).map(|span| span.pieces()).collect()
-    }
-
-    /// Whether its issuer may yet give it the place of the start that retried it.
-    fn may_move(&self, id: FlowId) -> bool {
-        self.retry.is_some_and(|retry| retry.start != id.epoch)
     }
 
     /// `None` if the task is damaged.
     pub fn read(vault: &mut Vault, id: FlowId, task: &Held) -> Option<Self> {
         let head = vault.get_piece(task.record)?.piece.head;
         let errand = head.errand().and_then(|errand| errand.try_into().ok());
-        let (after_file, order, retry) = (AfterFile::of(&head), head.order?, head.retry);
+        let (after_file, order, is_retry) = (AfterFile::of(&head), head.order?, head.retry.is_some());
         Some(Self {
             flow: id,
             task: *task,
-            descent: Descent::of(id, &order, retry.is_some()),
+            descent: Descent::of(id, &order, is_retry),
             order,
             errand,
             after_file,
-            retry,
+            is_retry,
         })
     }
 
@@ -97,9 +88,9 @@ impl Candidate {
         match (precedence, overtaken_by) {
             (Precedence::SameOrLater, _) if !is_doubtful => Leave::Given,
             _ if is_over => Leave::Refused,
-            (Precedence::SameOrLater | Precedence::Unknown, _) if word == Some(true) => Leave::Given,
-            _ if self.may_move(id) && word == Some(true) => Leave::Given,
-            (_, Some(later)) if !self.may_move(id) || word.is_some() => match self.leave_behind(clerk, later) {
+            (_, None) if word == Some(true) => Leave::Given,
+            (Precedence::Unknown, _) if word == Some(true) && !self.is_retry => Leave::Given,
+            (_, Some(later)) => match self.leave_behind(clerk, later) {
                 Leave::GivenBehind if is_doubtful => Leave::AwaitsIssuer,
                 leave => leave,
             },
@@ -155,14 +146,13 @@ impl Candidate {
             later.extend(others.extract_if(.., is_later).map(|(flow, ..)| flow.epoch));
         }
         let holds_it_up = |(flow, other, tasks): (FlowId, Candidate, Vec<Held>)| {
-            let is_overtaken = !other.may_move(flow)
-                && other.precedence(clerk).1 == Precedence::Earlier
+            let is_overtaken = other.precedence(clerk).1 == Precedence::Earlier
                 && clerk.waiting(flow, 1).first().is_none_or(|next| next.seq != tasks[0].seq);
             let are_earlier = self.descent.names(flow.epoch) || clerk.ledger_mut(flow).vouching.is_before(id.epoch);
             (!is_overtaken).then_some(Unlisted { flow, tasks, are_earlier })
         };
         let mut unlisted: Vec<Unlisted> = others.into_iter().filter_map(holds_it_up).collect();
-        if self.is_retry() {
+        if self.is_retry {
             // It was sealed by a later start, which may have lost the tasks of its own flow too.
             let tasks = clerk.open_tasks(id, &self.lists(id, id).union(&(task..Seq::MAX).into()));
             unlisted.extend((!tasks.is_empty()).then_some(Unlisted { flow: id, tasks, are_earlier: true }));
