@@ -10,3 +10,5 @@ nothing named the cause.
 **Test.** `one_that_a_power_cut_has_outlasted_holds_up_no_later_one`.
 
 **Cost.** If two clocks were wrong alike, the older task is reported `expired` early. It never runs after the newer one.
+
+That cost was a lost task, so [0.7.0 names the blocker instead](held-tasks-and-wrong-clocks.md).

@@ -446,7 +446,7 @@ fn a_member_that_has_forgotten_an_errand_among_many_does_not_say_that_it_never_h
 }
 
 #[test]
-fn one_that_a_power_cut_has_outlasted_holds_up_no_later_one() {
+fn one_that_only_wall_clocks_call_over_holds_up_a_later_one_until_it_is_cancelled() {
     let mut rollout = Rollout::new(3600);
     [1, 3].into_iter().for_each(|node| rollout.mesh.act(node, [Kill]));
     rollout.mesh.run_for(4000.0);
@@ -462,6 +462,8 @@ fn one_that_a_power_cut_has_outlasted_holds_up_no_later_one() {
         members,
     };
     rollout.mesh.call(1, Request::Hold(Box::new(hold)));
+    assert_eq!((rollout.run_for(600), rollout.runs()), (Stage::Due, 0));
+    rollout.tell(Stage::Stopped);
     assert_eq!((rollout.run_for(30), rollout.runs()), (Stage::Expired, 1));
 }
 

@@ -98,7 +98,6 @@ pub fn release(source: &mut Source, request: RequestId) -> Option<Reply> {
     let mut questions = Vec::new();
     for (_, hold) in oldest_first {
         source.outbox.holds.stop_if_over(hold, source.io.clock, source.io.vault);
-        source.outbox.holds.stop_if_in_the_way(hold, source.io.clock, source.io.vault);
         call_off(source, hold);
         if source.outbox.holds.poll_questions(hold, source.io.now()) {
             questions.extend(lost_files(source, hold).map(|file| (hold, file)));

@@ -291,19 +291,6 @@ impl HeldTasks {
         }
     }
 
-    /// A task that only wall clocks call over can be neither sent nor ended. It gives way where a later one is due.
-    pub fn stop_if_in_the_way(&mut self, hold: Digest, clock: &Clock, vault: &mut Vault) {
-        let is_stuck = |task: &&HoldNote| task.is_timed(clock) && task.left_ms(clock) == 0;
-        let Some(task) = self.task(hold).filter(is_stuck) else { return };
-        let later = self.tasks().filter(|(_, other)| other.stamp.at > task.stamp.at && other.left_ms(clock) > 0);
-        let later = Vec::from_iter(later.map(|(other, _)| other));
-        let is_due = |hold, member| self.member(hold, member).is_some_and(|note| note.stage == Stage::Due);
-        let members = self.members(hold).filter(|note| note.stage == Stage::Due).map(|note| note.member);
-        for member in Vec::from_iter(members.filter(|&member| later.iter().any(|&other| is_due(other, member)))) {
-            self.advance(hold, member, HeldFor { file: None, stage: Stage::Stopped }, clock, vault);
-        }
-    }
-
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
         let is_old = |&(hold, task): &(Digest, &HoldNote)| {
             let may_be_answered =

@@ -129,8 +129,12 @@ impl OrderView {
             let members = order.members.iter().zip(order.states(&picture.tasks)).map(|((node, answer), state)| {
                 let (id, refusal) = (answer.clone().and_then(Result::ok), answer.clone().and_then(Result::err));
                 let file = picture.groups.file_for(order, *node, &picture.tasks).filter(|_| id.is_none());
-                let why =
-                    refusal.as_ref().map(ToString::to_string).or_else(|| why_missing(state, file, reasons.get(node)));
+                let blocker =
+                    picture.groups.blocker_of(order, *node, &picture.tasks).filter(|_| state == TaskState::Held);
+                let behind =
+                    blocker.map(|key| format!("it waits until the earlier order {key} is sent, ends or is cancelled"));
+                let why = refusal.as_ref().map(ToString::to_string).or(behind);
+                let why = why.or_else(|| why_missing(state, file, reasons.get(node)));
                 let known = picture.nodes.get(*node);
                 let name = known.and_then(|known| known.name).map(str::to_owned);
                 let heard_s_ago = known.and_then(|known| known.alive).map(|at| now.seconds_since(at));

@@ -149,6 +149,17 @@ impl Groups {
         Some(self.orders.get(&order.after.as_ref()?.order)?.state_of(member, tasks))
     }
 
+    /// The key of the earliest order that holds up `order`'s task for `member`. Tasks whose files have come are sent in order.
+    pub fn blocker_of(&self, order: &Order, member: NodeId, tasks: &Tasks) -> Option<&String> {
+        let is_due = |order: &Order| {
+            let is_unsent = order.members.get(&member) == Some(&None) && !order.given_up.contains(&member);
+            is_unsent && self.file_for(order, member, tasks) == Some(TaskState::Delivered)
+        };
+        let orders = is_due(order).then(|| self.orders.iter())?;
+        let earlier = orders.filter(|(_, other)| other.number < order.number && is_due(other));
+        earlier.min_by_key(|(_, other)| other.number).map(|(key, _)| key)
+    }
+
     pub fn newest_orders(&self) -> Vec<(&String, &Order)> {
         let mut orders: Vec<_> = self.orders.iter().collect();
         orders.sort_unstable_by_key(|(_, order)| std::cmp::Reverse(order.number));

@@ -23,6 +23,9 @@ need(until(lambda: post.states("v2") == {2: "delivered"}, 60), "the file did not
 if not CONTROL:
     post.command("group", "send", "2", "install", "--after", "v2", "--key", "install", "--lifetime", "1h")
 time.sleep(10)
+if not CONTROL:
+    said = post.command("group", "state", "install", "--missing").stdout
+    need("earlier order verify" in said, f"the blocker is not named: {said}")
 for node in (post, member):
     with open(f"{node.folder}/clock", "w") as file:
         file.write("0")
