@@ -135,6 +135,8 @@ class Sender:
             answers[at] = result
             if isinstance(result, Refused) and envelope["first_try"]:
                 message.tries["is_first"] = True
+            if isinstance(result, Refused) and result.cause == "unavailable":
+                message.tries["is_unanswered"] = True
 
     def _book(self, intents: list[Json]) -> list[str | Refused]:
         results = _results(self._patient, "/v1/bookings", intents) if intents else []

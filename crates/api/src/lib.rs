@@ -472,6 +472,10 @@ pub enum Refusal {
     NotForPorts,
     #[error("unacknowledged messages fill this port's share of the store, or that destination's part of it")]
     PortFull,
+    #[error(
+        "an earlier try under this key was accepted, but damage may have taken it, and it cannot be stored again yet"
+    )]
+    Unavailable,
 }
 
 impl Refusal {
@@ -497,6 +501,7 @@ impl Refusal {
                 | Self::NotKnownServed
                 | Self::UploadInterrupted
                 | Self::PortFull
+                | Self::Unavailable
         )
     }
 }

@@ -45,14 +45,14 @@ impl Error {
 
     /// Whether the node went away without saying yes or no, and may come back.
     pub fn is_unanswered(&self) -> bool {
-        self.is_temporary() && !matches!(self, Self::Refused(_))
+        self.is_temporary() && (self.may_have_taken_effect() || !matches!(self, Self::Refused(_)))
     }
 
     /// Whether the node may have done what was asked, in spite of this failure.
     pub fn may_have_taken_effect(&self) -> bool {
         match self {
             Self::Rejected(problem) => problem.cause == UNAVAILABLE,
-            Self::Interrupted(_) | Self::BadReply(_) => true,
+            Self::Interrupted(_) | Self::BadReply(_) | Self::Refused(Refusal::Unavailable) => true,
             Self::Refused(_) | Self::Unreachable { .. } | Self::BadRequest(_) | Self::Local(_) => false,
         }
     }
@@ -87,6 +87,6 @@ impl Error {
 
 impl From<Problem> for Error {
     fn from(problem: Problem) -> Self {
-        problem.refusal().map_or(Self::Rejected(problem), Self::Refused)
+        problem.refusal().filter(|_| problem.cause != UNAVAILABLE).map_or(Self::Rejected(problem), Self::Refused)
     }
 }

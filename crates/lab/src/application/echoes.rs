@@ -43,8 +43,10 @@ impl Echoes {
         self.call = None;
         let (Some((_, first, _)), Some(Reply::Submitted(results))) = (self.waiting.pop_front(), reply) else { return };
         assert!(
-            matches!(results[0], Ok(Accepted { id, is_repeat: true, .. }) if id == first),
-            "a repeat under its key was not known"
+            matches!(results[0], Ok(Accepted { id, is_repeat: true, .. }) if id == first)
+                || results[0] == Err(Refusal::Unavailable),
+            "a repeat under its key was not known: {:?}",
+            results[0]
         );
         assert!(results[1] == Err(Refusal::KeyInUse { id: first }), "a key was not refused for another body");
     }

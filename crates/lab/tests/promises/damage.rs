@@ -328,9 +328,7 @@ fn a_few_bad_bytes_before_the_first_start_are_no_lost_disk() {
     }
 }
 
-/// An open bug: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a repeat under its key was not known")]
 fn a_full_source_knows_a_repeat_after_damage_and_a_kill() {
     assert_eq!(Case::from_seed(3_000_440_304, Tuning::default()).symptoms(), []);
 }

@@ -102,10 +102,21 @@ impl Source<'_> {
             Ok(Accepted { is_repeat, ..accepted })
         };
         let results: Vec<_> = batch.iter().map(&mut submit).collect();
+        let answer =
+            |(one, result): (&Submission, Result<_, _>)| result.map_err(|it| self.refusal_of(&one.envelope, it));
+        let results: Vec<_> = batch.iter().zip(results).map(answer).collect();
         self.outbox.listed_in_batch = None;
         let failed = batch.iter().zip(&results).filter(|(_, result)| result.is_err());
         failed.for_each(|(submission, _)| self.note_refused(&submission.envelope));
         self.confirm(request, results, written)
+    }
+
+    /// Any other refusal says that the message was not accepted, which is false of a repeat that cannot be stored again.
+    pub(super) fn refusal_of(&mut self, envelope: &Envelope, refusal: Refusal) -> Refusal {
+        let key = envelope.key.as_deref().filter(|_| refusal.is_temporary()).map(digest);
+        let Ok(Some(id)) = self.id_under(key, envelope.to, envelope.class, None) else { return refusal };
+        tracing::debug!(%id, %refusal, "a repeat is put off");
+        Refusal::Unavailable
     }
 
     /// Accepts a message whose pieces are all written.

@@ -88,6 +88,7 @@ impl Source<'_> {
                     .booking
                     .into_iter()
                     .for_each(|booking| self.outbox.save_refused_booking(booking, &mut self.io));
+                let refusal = self.refusal_of(&envelope, refusal);
                 self.refuse_upload(refusal)
             }
         }
@@ -110,6 +111,7 @@ impl Source<'_> {
             }
             verdict => verdict.and_then(|()| self.finish_upload(&mut upload)),
         };
+        let accepted = accepted.map_err(|refusal| self.refusal_of(&upload.envelope, refusal));
         let is_new = accepted.as_ref().is_ok_and(|accepted| !accepted.is_repeat);
         upload.draft.take_if(|_| !is_new).inspect(|draft| self.abandon(draft));
         let written = upload.draft.map(|draft| (draft.id.flow, draft.pieces().into()));

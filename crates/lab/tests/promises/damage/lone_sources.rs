@@ -57,6 +57,24 @@ fn so_does_the_retry_of_a_task_or_a_file_for_a_group() {
 }
 
 #[test]
+fn a_full_source_does_not_tell_such_a_retry_that_it_was_never_accepted() {
+    let mut mesh = with_small_stores(&[Post, Post], &[1]);
+    let (message, id) = first_try(&mut mesh, Class::Reading, 300, false);
+    mesh.run_for(1.0);
+    spoil_bytes(&mesh, 1, id, 100);
+    mesh.act(1, [Kill, Start]);
+    mesh.run_for(1.0);
+    mesh.disk(1).set_size_limit(Some(mesh.disk(1).size_bytes()));
+    mesh.fill(1, 2);
+    assert_eq!(answer(&mut mesh, &message).unwrap_err(), Refusal::Unavailable);
+    mesh.disk(1).set_size_limit(None);
+    mesh.meet(1, 2, 120.0);
+    assert_eq!(answer(&mut mesh, &message).map(|it| (it.id, it.is_repeat)), Ok((id, true)));
+    mesh.meet(1, 2, 60.0);
+    assert!(mesh.delivered(2).contains(&id));
+}
+
+#[test]
 fn another_body_under_the_same_key_mends_nothing() {
     let mut mesh = Harness::unpacked(&[Post, Post]);
     let (message, id) = first_try(&mut mesh, Class::Bulk, 100_000, false);
