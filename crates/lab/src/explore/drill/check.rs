@@ -75,6 +75,7 @@ impl Drill<'_> {
 
     fn check_runs(&mut self, device: &Device) {
         let node = device.node;
+        self.check_files_came_once(device);
         if device.presents_record && self.case.kept_its_disk(self.post.node) {
             self.check_releases(node);
         }

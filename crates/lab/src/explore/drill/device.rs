@@ -81,7 +81,8 @@ impl Device {
         match reply {
             Some(Reply::InDoubt(ids)) if !ids.is_empty() => {
                 let unskipped = ids.into_iter().filter(|&id| !harness.inbox(self.node.0).contains(&Entry::Skipped(id)));
-                let (had, lacks) = unskipped.partition(|id| self.runs.iter().any(|run| run.id == *id));
+                let (had, lacks) =
+                    unskipped.partition(|id| self.runs.iter().chain(&self.files).any(|run| run.id == *id));
                 self.to_ask[0] = Request::SettleDoubt { had, lacks };
             }
             Some(Reply::Done | Reply::InDoubt(_)) => _ = self.to_ask.pop_front(),

@@ -30,6 +30,13 @@ impl Drill<'_> {
         }
     }
 
+    pub(super) fn check_files_came_once(&mut self, device: &Device) {
+        for (turn, file) in device.files.iter().enumerate() {
+            let is_first = device.files[..turn].iter().all(|earlier| earlier.id != file.id);
+            self.demand(is_first, Promise::AtMostOnce, "a file came twice", file.order, device.node);
+        }
+    }
+
     pub(super) fn check_held_run(&mut self, device: &Device, run: &Run) {
         let (number, node) = (run.order, device.node);
         let file_s = device.files.iter().find(|file| file.order == number).map_or(f64::INFINITY, |file| file.at_s);
