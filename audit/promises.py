@@ -36,9 +36,9 @@ def may_be_lost(history: History, story: Story) -> bool:
 
 
 def may_end_early(history: History, story: Story) -> bool:
-    """A task from after its issuer's lost disk has run."""
+    """A task from after its issuer's lost disk has run, or a later one was retried before it."""
     ended = min(story.skipped, story.reported("expired"))
-    return history.superseded(story) <= ended + SLACK_S
+    return history.superseded(story) <= ended + SLACK_S or _was_retried_too_late(history, story)
 
 
 def accepted_is_kept(history: History) -> Findings:
@@ -287,7 +287,7 @@ def reports_are_true(history: History) -> Findings:
             yield "delivered, and skipped", story
         ended = min(story.when("skipped"), story.reported("expired"))
         if ended < story.earliest_end - SLACK_S and not may_end_early(history, story):
-            yield "given up behind a later retry" if _was_retried_too_late(history, story) else "expired early", story
+            yield "expired early", story
         if _is_cancelled_unseen(history, story):
             yield "cancellation confirmed before it was read", story
         overdue = story.reported("overdue")

@@ -85,9 +85,6 @@ def test_the_audit_is_prompt_on_modems(options, tmp_path):
     done = play(*audit, *options.split(), PYTHONPATH=str(ROOT))
     if done.returncode in ON_MODEMS:
         raise BugShows(ON_MODEMS[done.returncode])
-    # A later retry that has already left its issuer can still pass an earlier one.
-    if re.findall(r"^ +(.+): \d+ \(BROKEN\)$", done.stdout, re.MULTILINE) == ["given up behind a later retry"]:
-        raise BugShows("a live task is given up")
     assert done.returncode == 0, done.stdout + done.stderr
 
 

@@ -250,6 +250,21 @@ fn tasks_that_are_retried_in_any_order_after_a_lost_disk_run_in_their_first() {
 }
 
 #[test]
+fn one_that_is_retried_after_a_later_one_has_left_never_runs_and_is_reported_expired() {
+    let mut mesh = Harness::unpacked(&[Post, Post, Drone]);
+    let tasks = [(); 2].map(|()| booked(&mut mesh, Class::Task, 300, DAY_S));
+    let [earlier, later] = tasks.each_ref().map(|task| try_once(&mut mesh, task));
+    mesh.act(1, WIPE);
+    try_once(&mut mesh, &tasks[1]);
+    mesh.meet(1, 3, 40.0);
+    try_once(&mut mesh, &tasks[0]);
+    mesh.meet(2, 3, 40.0);
+    mesh.meet(1, 2, 90.0);
+    assert!(mesh.delivered(2) == [later] && mesh.was_skipped(earlier));
+    assert_eq!([earlier, later].map(|id| mesh.outcomes(id)), [[Expired], [Delivered]]);
+}
+
+#[test]
 fn a_retry_that_arrives_alone_waits_for_an_earlier_task_that_was_retried_after_it() {
     let mut mesh = unpacked_pair();
     let tasks = [300, 300].map(|bytes| booked(&mut mesh, Class::Task, bytes, DAY_S));

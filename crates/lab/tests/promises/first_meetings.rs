@@ -115,12 +115,14 @@ fn time_off_on_a_clock_that_nobody_has_checked_delivers_nothing_twice() {
     assert_eq!(mesh.delivered(2), [id]);
 }
 
-/// An open bug. Both nodes see just what they do in the test above.
+/// Both nodes see just what they do in the test above.
 #[test]
-#[should_panic(expected = "it stays in doubt")]
-fn time_off_on_a_clock_that_nobody_has_checked_leaves_nothing_new_in_doubt() {
-    let (mesh, id) = restart_on_a_clock_that_nobody_has_checked(false);
-    assert!(mesh.delivered(2) == [id], "it stays in doubt");
+fn so_a_new_reading_is_listed_in_doubt_and_is_delivered_once_that_is_settled() {
+    let (mut mesh, id) = restart_on_a_clock_that_nobody_has_checked(false);
+    assert_eq!((mesh.in_doubt(2), mesh.delivered(2)), (vec![id], vec![]));
+    mesh.call(2, Request::SettleDoubt { had: vec![], lacks: vec![id] });
+    mesh.run_for(5.0);
+    assert_eq!(mesh.delivered(2), [id]);
 }
 
 /// Node 1 accepts a reading of a day on a new disk, and is switched off. By the time it meets node 2 its clock shows two

@@ -468,6 +468,27 @@ fn one_that_only_wall_clocks_call_over_holds_up_a_later_one_until_it_is_cancelle
 }
 
 #[test]
+fn a_cancellation_that_a_restore_takes_before_it_has_left_was_never_shown_as_final() {
+    let mut rollout = Rollout::new(DAY_S);
+    rollout.mesh.act(1, [Snapshot(0)]);
+    rollout.mesh.cut(1, 3);
+    rollout.tell(Stage::Stopped);
+    assert_eq!(rollout.run_for(600), Stage::Stopped);
+    rollout.mesh.act(1, [Kill, Restore(0), Start]);
+    rollout.mesh.connect(1, 3);
+    let task = rollout.meet().task().unwrap();
+    assert_eq!((rollout.mesh.outcomes(task), rollout.runs()), (vec![Outcome::Delivered], 1));
+}
+
+#[test]
+fn nor_is_anything_false_shown_in_the_drills_that_found_that() {
+    for seed in [FIRST_ROLLOUT + 500_320, FIRST_ROLLOUT + 504_264] {
+        let symptoms = Case::from_seed(seed, Default::default()).symptoms();
+        assert!(symptoms.iter().all(|it| it.name == "a held task ran though it was called off"), "{symptoms:?}");
+    }
+}
+
+#[test]
 fn it_does_not_run_again_if_a_restored_post_is_given_the_order_after_its_lifetime() {
     let mut rollout = Rollout::with_file_delivered(0);
     rollout.lifetime = Duration::from_secs(60);

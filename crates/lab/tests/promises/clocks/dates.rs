@@ -64,11 +64,14 @@ fn nor_does_one_whose_clock_has_stood_still_for_a_time_that_nobody_has_told_it()
     assert!(a_carried_alert_is_delivered(&mut mesh));
 }
 
-/// A known failure: journal/dates-and-identity.md.
 #[test]
-#[should_panic(expected = "in doubt")]
-fn a_post_whose_clock_is_ahead_delivers_a_carried_alert_long_after_its_loss() {
-    assert!(a_carried_alert_is_delivered(&mut a_day_after_a_loss(1, YEARS_S)), "in doubt");
+fn a_post_whose_clock_is_ahead_lists_a_carried_alert_in_doubt_and_delivers_it_once_that_is_settled() {
+    let mut mesh = a_day_after_a_loss(1, YEARS_S);
+    assert!(!a_carried_alert_is_delivered(&mut mesh));
+    let [alert] = mesh.in_doubt(1)[..] else { panic!("it is not listed") };
+    mesh.call(1, Request::SettleDoubt { had: vec![], lacks: vec![alert] });
+    mesh.run_for(5.0);
+    assert_eq!(mesh.delivered(1).last(), Some(&alert));
 }
 
 #[test]
