@@ -80,6 +80,10 @@ pub enum Control {
     AskKeyOf(NodeId),
     /// The answer, from that destination, a relay or a post.
     Key(Box<Certificate>),
+    /// From an issuer that has a notice of these pieces, and has lost their tasks: which of them begin one?
+    NameTasks { flow: FlowId, pieces: Ranges },
+    /// Their device's answer, with only the first piece of each task.
+    TasksNamed { flow: FlowId, delivered: Ranges, expired: Ranges },
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -101,6 +105,8 @@ wire_enum!(Control {
     91 => AskKeyOf(node),
     151 => CalledOff { errand, task, is_sure },
     152 => HasFile { errand },
+    160 => NameTasks { flow, pieces },
+    161 => TasksNamed { flow, delivered, expired },
     225 => Leftovers { flow, pieces },
     226 => OutcomesAtPost { notice, posts },
     227 => Parts { flow, run },

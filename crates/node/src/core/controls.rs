@@ -116,6 +116,12 @@ impl Core {
                 self.source().hear_has_file(sender, errand);
                 true
             }
+            Ok(Control::NameTasks { flow, pieces }) if between(&flow, sender, self.common.me) => {
+                self.destination().name_tasks(flow, &pieces).is_ok()
+            }
+            Ok(Control::TasksNamed { flow, delivered, expired }) if between(&flow, self.common.me, sender) => {
+                self.source().reporter().report_lost_tasks(flow, &delivered, &expired).is_ok()
+            }
             Ok(Control::AskTime) => {
                 let runs = self.common.clock.all_runs();
                 self.source().send_control(sender, &Control::Time(runs)).is_ok()

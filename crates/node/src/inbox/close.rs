@@ -102,6 +102,11 @@ impl Destination<'_> {
         told
     }
 
+    /// Answers an issuer that has lost these tasks with its disk.
+    pub fn name_tasks(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
+        self.clerk.name_tasks(id, pieces)
+    }
+
     /// Enters in the ledger those of `span` that the application's record says it was handed.
     fn recall_deliveries(&mut self, id: FlowId, span: &Span) -> Result<(), NoRoom> {
         let had = self.clerk.books.recall.had(id).without(&self.clerk.ledger_mut(id).tally.closed());

@@ -10,7 +10,7 @@ use super::books::entry::{InboxMarksNote, InboxRunNote, by_flow};
 use super::books::fresh::FreshFilesNote;
 use super::books::handed_files::HandedFilesNote;
 use super::books::issuers::{Issuer, MovedNote};
-use super::books::ledger::{Ledger, LedgerNote, MayHaveRunNote, ThinnedLedgerNote};
+use super::books::ledger::{Ledger, LedgerNote, MayHaveRunNote, TaskLedgerNote, ThinnedLedgerNote};
 use super::books::ledgers::Pack;
 use super::books::milestone::MilestoneNote;
 use super::books::record::KeepsRecordNote;
@@ -32,6 +32,7 @@ note_kinds! {
         Listed(ListedNote),
         Ledger(LedgerNote),
         ThinnedLedger(ThinnedLedgerNote),
+        TaskLedger(TaskLedgerNote),
         Issuer(Issuer),
         Moved(MovedNote),
         InboxMarks(InboxMarksNote),
@@ -58,6 +59,13 @@ impl Destination<'_> {
         }
     }
 
+    fn recover_thinned(&mut self, note: ThinnedLedgerNote, task_ids: Ranges, slot: NoteSlot) {
+        let ThinnedLedgerNote { ledger: LedgerNote { flow, tally, touched }, forgotten } = note;
+        let mut ledger = Ledger::new(Tally { forgotten, ..tally }, touched, slot);
+        ledger.task_ids = task_ids;
+        self.recover_ledger(flow, ledger);
+    }
+
     fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, slot: NoteSlot) {
         let (ledger, vault) = self.clerk.ledger_and_vault(id);
         ledger.recover_may_have_run(pieces, slot, vault);
@@ -76,9 +84,8 @@ impl Destination<'_> {
             InboxNote::Ledger(LedgerNote { flow, tally, touched }) => {
                 self.recover_ledger(flow, Ledger::new(tally, touched, slot))
             }
-            InboxNote::ThinnedLedger(ThinnedLedgerNote { ledger: LedgerNote { flow, tally, touched }, forgotten }) => {
-                self.recover_ledger(flow, Ledger::new(Tally { forgotten, ..tally }, touched, slot))
-            }
+            InboxNote::ThinnedLedger(note) => self.recover_thinned(note, Ranges::default(), slot),
+            InboxNote::TaskLedger(TaskLedgerNote { ledger, task_ids }) => self.recover_thinned(ledger, task_ids, slot),
             InboxNote::Issuer(issuer) => books.issuers.recover(issuer, slot),
             InboxNote::Moved(MovedNote(flow)) => books.issuers.recover_move(flow, slot, vault),
             InboxNote::InboxMarks(InboxMarksNote(marks)) => books.log.recover_marks(marks, slot, vault),
@@ -111,14 +118,9 @@ impl Destination<'_> {
         }
         self.recover_readers();
         self.clerk.books.recover_erased();
-        let entries = self
-            .clerk
-            .books
-            .log
-            .unacknowledged()
-            .map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
-        for (id, pieces) in entries.collect::<Vec<_>>() {
-            self.clerk.ledger_mut(id).queued.insert(pieces);
+        let entries = self.clerk.books.log.unacknowledged().map(|(stored, items)| stored.batch.slice(items));
+        for run in entries.collect::<Vec<_>>() {
+            self.clerk.ledger_mut(run.flow).note_entries(run);
         }
         for (id, ledger) in self.clerk.books.ledgers.iter_mut() {
             ledger.untold = ledger.queued.intersection(&ledger.tally.expired.union(&ledger.tally.in_doubt));

@@ -42,12 +42,13 @@ impl Source<'_> {
             }
             return Ok(());
         }
+        let knows_of_a_loss = self.reporter().knows_of_a_loss();
         let flow = self.io.flows.get(&id.flow).filter(|flow| !flow.embargoed().contains(id.seq));
         match (flow.and_then(|flow| flow.get(id.seq)).copied(), named) {
             (Some(first), _) if first.is_first => Ok(self.give_up(id.flow, &first)?),
             (None, Some(pieces)) => self.cancel_forgotten(id, (pieces.end - pieces.start) as u32),
             // Without its first piece it cannot run.
-            (None, None) if id.flow.class == Class::Task && self.knows_of_a_loss() && self.may_have_forgotten(id) => {
+            (None, None) if id.flow.class == Class::Task && knows_of_a_loss && self.may_have_forgotten(id) => {
                 self.cancel_forgotten(id, 1)
             }
             _ => Err(Refusal::UnknownMessage),
@@ -141,10 +142,6 @@ impl Source<'_> {
                 self.outbox.inquiries.inquire_by(flow, self.io.now());
             }
         }
-    }
-
-    fn knows_of_a_loss(&self) -> bool {
-        self.inbox.lost_at().is_some() || self.outbox.reports.show_a_loss()
     }
 
     /// Whether `id` can be that of a task or a group's file that a lost disk had accepted.

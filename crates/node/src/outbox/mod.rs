@@ -19,6 +19,7 @@ mod holdups;
 mod identity;
 mod inquiries;
 mod lineage;
+mod lost_tasks;
 mod numbering;
 mod numbers;
 mod object;

@@ -151,7 +151,7 @@ impl Source<'_> {
     /// Reports what the answer of one of a flow's destinations settles.
     pub fn conclude_from_answer(&mut self, id: FlowId, from: NodeId, tally: &Tally) -> Result<(), NoRoom> {
         if !id.is_for_any_post() {
-            return self.reporter().conclude(id, tally);
+            return self.asking_for_lost_tasks(id, tally, |source| source.reporter().conclude(id, tally));
         }
         self.conclude_from_tally(id, tally)?;
         if self.outbox.fates.lowest_awaited(id).is_none() {
@@ -167,10 +167,24 @@ impl Source<'_> {
     /// may have raised that floor on another post's receipt.
     pub fn conclude_from_tally(&mut self, id: FlowId, tally: &Tally) -> Result<(), NoRoom> {
         if !id.is_for_any_post() {
-            return self.conclude_from_notice(id, tally);
+            return self.asking_for_lost_tasks(id, tally, |source| source.conclude_from_notice(id, tally));
         }
         let expired = tally.expired.without(&tally.known_to_source());
         self.conclude_from_notice(id, &Tally { expired, ..tally.clone() })
+    }
+
+    /// Has `conclude` report the messages in a tally that this disk knows, and then asks about any [others](super::lost_tasks).
+    fn asking_for_lost_tasks(
+        &mut self,
+        id: FlowId,
+        tally: &Tally,
+        conclude: impl FnOnce(&mut Self) -> Result<(), NoRoom>,
+    ) -> Result<(), NoRoom> {
+        let question = self.reporter().question_about_lost_tasks(id, tally);
+        conclude(self)?;
+        // A notice is what frees a full store, so it does not wait for room for this.
+        question.inspect(|question| _ = self.send_control(id.destination, question));
+        Ok(())
     }
 
     fn report_verdict(&mut self, id: FlowId) -> Result<(), NoRoom> {

@@ -15,6 +15,7 @@ mod heard_alerts;
 mod keys;
 mod late_announcements;
 mod later_releases;
+mod lost_tasks;
 pub(crate) mod mesh;
 mod objects;
 mod patience;

@@ -9,11 +9,13 @@ use embermesh_wire::{MOST_RANGES, SharedNotice, Tally};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, Port, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, Port, Ranges, Seq, Wire};
 
+use super::entry::EntryRange;
 use super::milestone::{Milestone, MilestoneNote};
 use super::vouching::Vouching;
 use crate::flow::Flow;
+use crate::log::Batch;
 
 /// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many. Other holders wait
 /// only a little longer than this before they send the same pieces.
@@ -60,6 +62,23 @@ impl Note for ThinnedLedgerNote {
     }
 }
 
+/// A ledger that knows its [tasks' ids](Ledger::task_ids).
+#[derive(Clone, Debug)]
+pub struct TaskLedgerNote {
+    pub ledger: ThinnedLedgerNote,
+    pub task_ids: Ranges,
+}
+wire_struct!(TaskLedgerNote { ledger, task_ids });
+
+impl Note for TaskLedgerNote {
+    const TAG: u8 = 107;
+    const IS_VITAL: bool = true;
+
+    fn steady_ms(&self) -> Option<u64> {
+        self.ledger.steady_ms()
+    }
+}
+
 /// These pieces were served, and lost their entries unacknowledged.
 #[derive(Clone, Debug)]
 pub struct MayHaveRunNote {
@@ -73,11 +92,15 @@ impl Note for MayHaveRunNote {
     const IS_VITAL: bool = true;
 }
 
-fn ledger_note(flow: FlowId, tally: &Tally, touched: Stamp) -> Encoded {
-    let ledger = LedgerNote { flow, tally: tally.clone(), touched };
-    match tally.forgotten.is_empty() {
-        true => Encoded::from(&ledger),
-        false => Encoded::from(&ThinnedLedgerNote { ledger, forgotten: tally.forgotten.clone() }),
+fn ledger_note(flow: FlowId, Ledger { tally, task_ids, touched, .. }: &Ledger) -> Encoded {
+    let ledger = LedgerNote { flow, tally: tally.clone(), touched: *touched };
+    let thinned = ThinnedLedgerNote { ledger, forgotten: tally.forgotten.clone() };
+    if !task_ids.is_empty() {
+        Encoded::from(&TaskLedgerNote { ledger: thinned, task_ids: task_ids.clone() })
+    } else if tally.forgotten.is_empty() {
+        Encoded::from(&thinned.ledger)
+    } else {
+        Encoded::from(&thinned)
     }
 }
 
@@ -112,6 +135,9 @@ pub struct Ledger {
     pub withdrawn: Ranges,
     /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
     pub untold: Ranges,
+    /// The first pieces of the tasks whose outcomes their issuer may not know. A tally does not show where a task begins,
+    /// and an issuer that has lost its disk cannot report one without that.
+    pub task_ids: Ranges,
     pub vouching: Vouching,
     pub milestone: Option<Box<Milestone>>,
     /// Pieces that were served, and lost their entries unacknowledged. They can end in doubt, but never expire.
@@ -136,6 +162,7 @@ impl Ledger {
             lacked,
             withdrawn,
             untold: Ranges::default(),
+            task_ids: Ranges::default(),
             vouching: Vouching::default(),
             milestone: None,
             may_have_run: Default::default(),
@@ -188,7 +215,18 @@ impl Ledger {
 
     /// About the size of its notes.
     pub fn note_bytes(&self) -> usize {
-        self.tally.to_bytes().len() + 12 * (self.tally.forgotten.iter().len() + self.may_have_run.0.iter().len())
+        let ranges = [&self.tally.forgotten, &self.may_have_run.0, &self.task_ids].map(|set| set.iter().len());
+        self.tally.to_bytes().len() + 12 * ranges.iter().sum::<usize>()
+    }
+
+    /// Some messages of its flow have entries. The next change to the tally saves that, and until then the log has it.
+    pub fn note_entries(&mut self, run: EntryRange) {
+        self.queued.insert(run.pieces(0..run.len()));
+        if run.flow.class == Class::Task {
+            (0..run.len()).for_each(|item| self.task_ids.insert_one(run.pieces(item..item + 1).start));
+            let excess = self.task_ids.iter().len().saturating_sub(MOST_RANGES);
+            self.task_ids.split_lowest(excess);
+        }
     }
 
     pub fn erase(self, vault: &mut Vault) {
@@ -262,13 +300,15 @@ impl Ledger {
         self.once_in_doubt.add(&self.tally.in_doubt.extract(&closed).intersection(awaited));
         self.lacked = self.lacked.intersection(&self.tally.in_doubt).without(&unsure);
         self.withdrawn.subtract(&closed);
+        self.task_ids.subtract(&self.tally.known_to_source());
         self.queued.subtract(&self.tally.arrived());
         Amended { resolved: self.once_in_doubt.extract(&closed), closed, unsure }
     }
 
     pub fn save(&mut self, id: FlowId, now: Stamp, permit: &Permit, vault: &mut Vault) {
         self.touched = now;
-        vault.rewrite_note(permit, &mut self.slot, ledger_note(id, &self.tally, now));
+        let note = ledger_note(id, self);
+        vault.rewrite_note(permit, &mut self.slot, note);
     }
 
     pub fn publish(&mut self, synced: Tally) {

@@ -13,6 +13,7 @@ use embermesh_wire::SharedNotice;
 use embermesh_wire::control::Control;
 
 use super::Clerk;
+use crate::inbox::deferred::Deferred;
 
 /// With three sets of this many ranges, an answer is still one piece.
 const MOST_RANGES_TOLD: usize = 64;
@@ -36,6 +37,18 @@ impl Clerk<'_> {
             false => Control::Outcomes(notice),
         };
         self.send_control(id.source, &answer).map(|_| ())
+    }
+
+    /// Tells an issuer that has lost some tasks their ids and outcomes. It asks only once, so this waits for what is unread.
+    pub fn name_tasks(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
+        let Some(ledger) = self.books.ledgers.get(&id) else { return Ok(()) };
+        let tasks = ledger.task_ids.intersection(pieces);
+        let [delivered, expired] = [&ledger.tally.delivered, &ledger.tally.expired].map(|set| set.intersection(&tasks));
+        if !self.unacknowledged_in(id).intersection(&expired).is_empty() {
+            return Err(Deferred::ForOwner);
+        }
+        let answer = Control::TasksNamed { flow: id, delivered, expired };
+        self.send_control(id.source, &answer).map(drop).or(Err(Deferred::ForRoom))
     }
 
     /// Has their issuer told of those of the tasks that were skipped in doubt, once the application has read that.

@@ -20,7 +20,7 @@ impl Clerk<'_> {
             self.books.log.append(run, &permit, self.io.vault);
             self.allow_next_page();
             let (ledger, pieces) = (self.ledger_mut(id), Ranges::from(run.pieces(0..run.len())));
-            ledger.queued.add(&pieces);
+            ledger.note_entries(run);
             ledger.withdrawn.subtract(&pieces);
             self.books.arrivals.reconsider(id);
             if id.class == Class::Bulk && self.books.lost_at().is_some() && self.io.keyring.is_post(id.source) {

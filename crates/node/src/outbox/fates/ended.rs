@@ -70,6 +70,20 @@ impl EndedFlows {
         self.has(id, |ended| &ended.reported)
     }
 
+    /// The pieces of a flow that have had a final report, with those that a full note has dropped.
+    pub fn reported_in(&self, flow: FlowId) -> Ranges {
+        let Some((Ended { reported, .. }, _)) = self.0.get(&flow) else { return Ranges::default() };
+        let dropped_below = reported.first().filter(|_| reported.iter().len() >= MOST_RANGES);
+        reported.union(&(0..dropped_below.unwrap_or(0)).into())
+    }
+
+    /// Whether the flow has no note, and one may have made way for others.
+    pub fn may_have_forgotten(&self, flow: FlowId, vault: &Vault) -> bool {
+        !self.0.contains_key(&flow)
+            && (self.0.range(every_epoch_of(flow)).count() as u64 >= MOST_STARTS
+                || self.0.len() as u64 >= most_flows(vault))
+    }
+
     pub fn has_lapsed(&self, id: MessageId) -> bool {
         self.has(id, |ended| &ended.lapsed)
     }
@@ -124,7 +138,7 @@ impl EndedFlows {
     fn change(&mut self, flow: FlowId, clock: &Clock, vault: &mut Vault, change: impl FnOnce(&mut Ended)) {
         if !self.0.contains_key(&flow) {
             self.forget_oldest(every_epoch_of(flow), MOST_STARTS, vault);
-            self.forget_oldest(.., (vault.store().capacity_bytes() / STORE_BYTES_A_FLOW).min(MOST_FLOWS), vault);
+            self.forget_oldest(.., most_flows(vault), vault);
         }
         let (noted, [reported, delivered, expired, lapsed]) = (clock.stamp(Age::default()), Default::default());
         let none = Ended { flow, reported, delivered, expired, lapsed, noted };
@@ -139,4 +153,8 @@ impl EndedFlows {
             vault.rewrite_note(&permit, slot, &*ended);
         }
     }
+}
+
+fn most_flows(vault: &Vault) -> u64 {
+    (vault.store().capacity_bytes() / STORE_BYTES_A_FLOW).min(MOST_FLOWS)
 }
