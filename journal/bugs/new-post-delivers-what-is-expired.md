@@ -6,7 +6,7 @@ Found by the tester of the groups, a model.
 
 **Cause.** Any post with the joint key delivered, whether or not it would be asked.
 
-**Still open.** Having an added post wait until it is known [hid alerts](added-post-hides-a-carried-alert.md), which is worse, so that was undone. [The account](../posts-that-cannot-deliver.md) has the options and the costs.
+**A first fix failed.** Having an added post wait until it is known [hid alerts](added-post-hides-a-carried-alert.md), which is worse, so that was undone. [The account](../posts-that-cannot-deliver.md) has the options and the costs.
 
 **No design keeps all three promises.** Enrolment needs no running node. In each of these runs a drone takes a copy and never returns, and the source then asks the old post.
 
@@ -24,4 +24,16 @@ So one of these must go: `expired` in run 1, delivery in run 3, or the truth of 
 
 None was built. Publishing the announcement first, as the manual says, rules out run 2.
 
-**Test.** `added_posts_do_not_deliver_what_would_be_reported_expired_without_their_word`, which is expected to fail.
+**Fix.** The report claims less. It lists the posts that answered, and is then true in all three runs. The list is stored
+and lodged with the report, since the posts that a source knows can change before anyone reads it.
+
+The list is a field beside the outcome. A new outcome would have slipped past every program that waits for `expired`.
+No `delivered` follows if the source later hears from the new post, because programs count on nothing following a final
+report. The console shows tasks and groups' files, which cannot go to any post, so it needed no change.
+
+**Test.** `its_expiry_names_the_posts_that_answered_and_not_one_that_nobody_has_announced`, and
+`groups/expiry-for-any-post-names-no-posts.py`. The tester's script demands that the report not come, which gives up run
+1, so that script plays the same run and checks the list.
+
+**Cost.** Such a report takes a few more bytes for each post. A neighbour of 0.6.0 cannot read a lodging that has one, so
+those unread reports stay on one disk until the source has an upgraded neighbour.

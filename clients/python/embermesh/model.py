@@ -168,11 +168,14 @@ class Report:
     next: str
     may_be_outdated: bool = False
     """The node is on an old disk. Keep any final report that you have of this message."""
+    posts: tuple[int, ...] = ()
+    """The posts on whose word a message for any post has expired. One that they had not heard of may have had it."""
 
     @classmethod
     def from_json(cls, json: Json) -> Self:
         result = Result(json["result"]["succeeded"], json["result"]["text"]) if "result" in json else None
-        return cls(json["id"], json["outcome"], result, json["next"], json.get("may_be_outdated", False))
+        may_be_outdated, posts = json.get("may_be_outdated", False), tuple(json.get("posts", ()))
+        return cls(json["id"], json["outcome"], result, json["next"], may_be_outdated, posts)
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,8 @@ use std::time::Duration;
 
 pub use embermesh_bundle::MAX_MESSAGE_BYTES;
 use embermesh_bundle::{
-    BadName, Class, Epoch, FlowId, MessageId, NodeId, Port, Ranges, Role, pieces_in, wire_enum, wire_struct,
+    BadName, Class, Epoch, FlowId, Malformed, MessageId, NodeId, Port, Ranges, Role, Wire, pieces_in, wire_enum,
+    wire_struct,
 };
 pub use embermesh_routing::Visit;
 use embermesh_store::Full;
@@ -720,8 +721,28 @@ fn numbers_of(id: MessageId, len: u64) -> std::ops::Range<u64> {
 pub struct Report {
     pub id: MessageId,
     pub outcome: Outcome,
+    /// The posts on whose word a message for any post has [`Expired`](Outcome::Expired). It says nothing of any other post.
+    /// It is empty in all other reports, and if no copy ever left the source.
+    pub posts: Vec<NodeId>,
 }
-wire_struct!(Report { id, outcome });
+
+impl Report {
+    pub fn new(id: MessageId, outcome: Outcome) -> Self {
+        Self { id, outcome, posts: Vec::new() }
+    }
+}
+
+impl Wire for Report {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.id.encode(out);
+        self.outcome.encode_with_posts(&self.posts, out);
+    }
+
+    fn decode(input: &mut embermesh_bundle::Reader) -> Result<Self, Malformed> {
+        let (id, (outcome, posts)) = (input.get()?, Outcome::decode_with_posts(input)?);
+        Ok(Self { id, outcome, posts })
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -729,7 +750,7 @@ pub enum Outcome {
     Delivered,
     /// Its lifetime is over and no receipt has come. One of the others follows when a path allows.
     Overdue,
-    /// Final: it was not delivered and never will be.
+    /// Final: it was not delivered and never will be, at its destination or at any of the report's [posts](Report::posts).
     Expired,
     /// Nobody can tell whether it was delivered: the destination lost its disk, or the outcome went with this node's.
     InDoubt,
@@ -747,6 +768,25 @@ wire_enum!(Outcome {
     4 => Finished(result),
     5 => MayBeOutdated(warning),
 });
+
+/// `Expired` with [posts](Report::posts) has a tag of its own, so that every other report keeps its layout.
+const EXPIRED_AT_POSTS: u8 = 6;
+
+impl Outcome {
+    pub fn encode_with_posts(&self, posts: &[NodeId], out: &mut Vec<u8>) {
+        match self {
+            Self::Expired if !posts.is_empty() => (EXPIRED_AT_POSTS, posts.to_vec()).encode(out),
+            outcome => outcome.encode(out),
+        }
+    }
+
+    pub fn decode_with_posts(input: &mut embermesh_bundle::Reader) -> Result<(Self, Vec<NodeId>), Malformed> {
+        if input.clone().get() != Ok(EXPIRED_AT_POSTS) {
+            return Ok((input.get()?, Vec::new()));
+        }
+        input.get().map(|(_, posts): (u8, _)| (Self::Expired, posts))
+    }
+}
 
 /// The outcomes that are true only until a final one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -56,6 +56,10 @@ fn describe(outcome: &Outcome) -> String {
     let text = match &outcome.kind {
         OutcomeKind::Delivered => "delivered".into(),
         OutcomeKind::Overdue => "overdue: no receipt yet, and it cannot start now".into(),
+        OutcomeKind::Expired if !outcome.posts.is_empty() => {
+            let posts = Vec::from_iter(outcome.posts.iter().map(ToString::to_string)).join(", ");
+            format!("expired: not delivered, and never will be, at the posts that answered: {posts}")
+        }
         OutcomeKind::Expired => "expired: not delivered, and never will be".into(),
         OutcomeKind::InDoubt => "in doubt: its destination cannot tell whether it was delivered".into(),
         OutcomeKind::Finished(result) => {

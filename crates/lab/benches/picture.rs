@@ -134,7 +134,7 @@ impl Fire {
         let id = format!("{post}-{device}-task-00c0ffee1234-{}", self.second).parse().unwrap();
         self.posts.with(NodeId(post), |picture, now| {
             picture.tasks.accept(id, Some((Excerpt::of(b"raise the sample rate"), Duration::from_secs(3600))), now);
-            picture.tasks.report(&Report { id, outcome: Outcome::Delivered });
+            picture.tasks.report(&Report::new(id, Outcome::Delivered));
         });
     }
 

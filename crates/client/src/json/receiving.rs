@@ -275,6 +275,11 @@ pub struct Outcome {
     /// Only with `overdue` and `in_doubt`, from a node on an old disk. Keep any final report that you have of this message.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_outdated: bool,
+    /// Only with `expired`, for a message to any post of which a copy had left: the posts that have answered that they never
+    /// deliver it. A post that none of them had heard of may still have done so.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<u32>)]
+    pub posts: Vec<NodeId>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -284,7 +289,7 @@ pub enum OutcomeKind {
     Delivered,
     /// Its lifetime is over and no receipt has come. One of the others follows when a path allows.
     Overdue,
-    /// Final: it was not delivered and never will be.
+    /// Final: it was not delivered and never will be, at its destination or at any of `posts`.
     Expired,
     /// The destination cannot tell whether its application had this.
     InDoubt,
@@ -292,8 +297,8 @@ pub enum OutcomeKind {
     Finished(TaskResult),
 }
 
-impl From<api::Outcome> for Outcome {
-    fn from(outcome: api::Outcome) -> Self {
+impl From<api::Report> for Outcome {
+    fn from(api::Report { outcome, posts, .. }: api::Report) -> Self {
         let may_be_outdated = matches!(outcome, api::Outcome::MayBeOutdated(_));
         let kind = match outcome {
             api::Outcome::Delivered => OutcomeKind::Delivered,
@@ -302,32 +307,34 @@ impl From<api::Outcome> for Outcome {
             api::Outcome::InDoubt | api::Outcome::MayBeOutdated(Warning::InDoubt) => OutcomeKind::InDoubt,
             api::Outcome::Finished(result) => OutcomeKind::Finished(result.into()),
         };
-        Self { kind, may_be_outdated }
+        Self { kind, may_be_outdated, posts }
     }
 }
 
 impl From<(api::Report, Position)> for Report {
     fn from((report, next): (api::Report, Position)) -> Self {
-        Self { id: report.id, outcome: report.outcome.into(), next }
+        Self { id: report.id, outcome: report.into(), next }
     }
 }
 
-impl From<Outcome> for api::Outcome {
-    fn from(Outcome { kind, may_be_outdated }: Outcome) -> Self {
-        let warn = |warning| if may_be_outdated { Self::MayBeOutdated(warning) } else { warning.into() };
-        match kind {
-            OutcomeKind::Delivered => Self::Delivered,
+impl Outcome {
+    pub fn of(self, id: MessageId) -> api::Report {
+        let Self { kind, may_be_outdated, posts } = self;
+        let warn = |warning| if may_be_outdated { api::Outcome::MayBeOutdated(warning) } else { warning.into() };
+        let outcome = match kind {
+            OutcomeKind::Delivered => api::Outcome::Delivered,
             OutcomeKind::Overdue => warn(Warning::Overdue),
-            OutcomeKind::Expired => Self::Expired,
+            OutcomeKind::Expired => api::Outcome::Expired,
             OutcomeKind::InDoubt => warn(Warning::InDoubt),
-            OutcomeKind::Finished(result) => Self::Finished(result.into()),
-        }
+            OutcomeKind::Finished(result) => api::Outcome::Finished(result.into()),
+        };
+        api::Report { id, outcome, posts }
     }
 }
 
 impl From<Report> for (api::Report, Position) {
     fn from(json: Report) -> Self {
-        (api::Report { id: json.id, outcome: json.outcome.into() }, json.next)
+        (json.outcome.of(json.id), json.next)
     }
 }
 

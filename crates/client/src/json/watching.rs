@@ -88,13 +88,13 @@ impl From<SeenEntry> for (api::Sighting, Vantage) {
 
 impl From<(api::Report, Vantage)> for SeenReport {
     fn from((report, next): (api::Report, Vantage)) -> Self {
-        Self { id: report.id, outcome: report.outcome.into(), next }
+        Self { id: report.id, outcome: report.into(), next }
     }
 }
 
 impl From<SeenReport> for (api::Report, Vantage) {
     fn from(json: SeenReport) -> Self {
-        (api::Report { id: json.id, outcome: json.outcome.into() }, json.next)
+        (json.outcome.of(json.id), json.next)
     }
 }
 

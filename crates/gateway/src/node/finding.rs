@@ -207,7 +207,7 @@ impl Inbox<'_> {
             }
             if trace.state == State::Expired {
                 // Its report may not have been read yet, and a task that goes before that counts as one that may have left.
-                self.gateway.with(|agent| agent.handle_report(&Report { id: carrier, outcome: Outcome::Expired }));
+                self.gateway.with(|agent| agent.handle_report(&Report::new(carrier, Outcome::Expired)));
             }
         }
         Ok(())

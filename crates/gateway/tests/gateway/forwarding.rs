@@ -288,7 +288,7 @@ fn no_status_report_is_lost_on_a_full_disk(between_batches: fn(&mut Rig)) {
         let batch = rig.agent.booked(batch, bookings);
         let sent: Vec<_> = batch.iter().map(|(ticket, it)| (*ticket, it.envelope.booking.unwrap().id())).collect();
         rig.agent.submitted(sent.iter().map(|&(ticket, id)| (ticket, Ok(id))));
-        unread.extend(sent.iter().map(|&(_, id)| Report { id, outcome: Outcome::Delivered }));
+        unread.extend(sent.iter().map(|&(_, id)| Report::new(id, Outcome::Delivered)));
         while unread.pop_front_if(|report| rig.agent.handle_report(report)).is_some() {}
         reports += if round < 100 { 0 } else { rig.sent_to(0).len() };
     }
@@ -306,7 +306,7 @@ fn status_reports_follow_a_bundle_to_its_end_in_the_mesh_or_the_spool() {
     rig.wait(SECOND);
     rig.lose_power();
     for (index, outcome) in [(0, Outcome::Delivered), (1, Outcome::Overdue), (1, Outcome::Expired)] {
-        rig.agent.handle_report(&Report { id: sent[index].0, outcome });
+        rig.agent.handle_report(&Report::new(sent[index].0, outcome));
     }
     rig.wait(HOUR);
     let summary = |it: &Bundle| {

@@ -207,7 +207,7 @@ fn a_report_that_comes_before_the_nodes_answer_is_passed_on() {
     rig.agent.booked(batch, [Ok(booking)]);
     rig.wait(SECOND);
     rig.lose_power();
-    rig.agent.handle_report(&Report { id: booking.id(), outcome: Outcome::Delivered });
+    rig.agent.handle_report(&Report::new(booking.id(), Outcome::Delivered));
     assert!(status_report(&rig.sent_to(0)[0]).delivered.is_some());
     assert!(rig.sent_to_mesh().is_empty());
 }

@@ -44,7 +44,7 @@ fn carry(sent: &Submission, age: Duration, to: &mut Rig) -> MessageId {
 }
 
 fn report(rig: &mut Rig, outcome: Outcome) {
-    rig.agent.handle_report(&Report { id: booking().id(), outcome });
+    rig.agent.handle_report(&Report::new(booking().id(), outcome));
 }
 
 #[test]

@@ -293,11 +293,11 @@ fn a_task_for_another_gateway_waits_until_that_has_the_one_before_or_never_will(
         rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", 1, &payload(60_000))).unwrap();
         rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", 2, b"land")).unwrap();
         assert_eq!(submit_under(&mut rig, booking), [1]);
-        rig.agent.handle_report(&Report { id: booking.id(), outcome: Outcome::InDoubt });
+        rig.agent.handle_report(&Report::new(booking.id(), Outcome::InDoubt));
         assert_eq!(submit_under(&mut rig, booking), [0; 0]);
         rig.lose_power();
         assert_eq!(submit_under(&mut rig, booking), [1]);
-        rig.agent.handle_report(&Report { id: booking.id(), outcome: last_outcome });
+        rig.agent.handle_report(&Report::new(booking.id(), last_outcome));
         assert_eq!(submit_under(&mut rig, booking), [2]);
     }
 }
@@ -343,7 +343,7 @@ fn only_the_mesh_can_say_what_became_of_a_task_for_another_gateway() {
         rig.wait(SECOND);
         let [(next, _)] = rig.agent.next_for_mesh()[..] else { panic!("an ended task holds up its line") };
         rig.agent.unanswered([next]);
-        rig.agent.handle_report(&Report { id: booking.id(), outcome: outcome.clone() });
+        rig.agent.handle_report(&Report::new(booking.id(), outcome.clone()));
         rig.wait(48 * HOUR);
         assert!(rig.agent.handle_end(first.id));
         assert_eq!(rig.agent.withdraw(first.id), outcome == Outcome::Expired);
@@ -366,7 +366,7 @@ fn no_task_passes_a_cancelled_one_that_is_on_its_way_to_another_gateway() {
     assert!(!rig.agent.handle_end(tasks[0].id));
     rig.wait(100 * SECOND);
     assert_eq!(submit_under(&mut rig, booking), [0; 0]);
-    rig.agent.handle_report(&Report { id: booking.id(), outcome: Outcome::Delivered });
+    rig.agent.handle_report(&Report::new(booking.id(), Outcome::Delivered));
     assert_eq!(submit_under(&mut rig, booking).len(), 1);
 }
 
@@ -374,8 +374,8 @@ fn no_task_passes_a_cancelled_one_that_is_on_its_way_to_another_gateway() {
 fn no_task_passes_a_cancelled_one_for_another_gateway_after_a_restart() {
     let booking: Booking = BOOKING.parse().unwrap();
     let endings: [fn(&mut Rig, MessageId); 4] = [
-        |rig, id| _ = rig.agent.handle_report(&Report { id, outcome: Outcome::Delivered }),
-        |rig, id| _ = rig.agent.handle_report(&Report { id, outcome: Outcome::Expired }),
+        |rig, id| _ = rig.agent.handle_report(&Report::new(id, Outcome::Delivered)),
+        |rig, id| _ = rig.agent.handle_report(&Report::new(id, Outcome::Expired)),
         // An old copy of the spool gets no second report.
         |rig, id| rig.agent.handle_not_under_way(id),
         |rig, _| rig.wait(500 * SECOND),

@@ -190,7 +190,7 @@ impl Core {
                 self.hear_outcomes(sender, notice)
             }
             Ok(Control::Finished { task, result }) if between(&task.flow, self.common.me, sender) => {
-                self.source().reporter().report(vec![Report { id: task, outcome: Outcome::Finished(result) }]).is_ok()
+                self.source().reporter().report(vec![Report::new(task, Outcome::Finished(result))]).is_ok()
             }
             Ok(Control::Lodge(lodged)) => {
                 self.source().hear_lodged(sender, lodged);

@@ -190,7 +190,7 @@ impl Fates {
     }
 
     /// An application may repeat a message that has had its final report, and that must not send it again.
-    pub fn recover_report(&mut self, Report { id, outcome }: &Report) {
+    pub fn recover_report(&mut self, Report { id, outcome, .. }: &Report) {
         if *outcome == Outcome::Delivered {
             self.remembered.entry(id.flow).or_default().delivered.insert_one(id.seq);
         } else if *outcome == Outcome::Expired {

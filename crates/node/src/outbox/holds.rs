@@ -212,7 +212,7 @@ impl HeldTasks {
         }
     }
 
-    pub fn follow_report(&mut self, &Report { id, ref outcome }: &Report, clock: &Clock, vault: &mut Vault) {
+    pub fn follow_report(&mut self, &Report { id, ref outcome, .. }: &Report, clock: &Clock, vault: &mut Vault) {
         match (id.flow.class, outcome) {
             (Class::Bulk, Outcome::Delivered) => self.follow_file(id, Stage::Due, clock, vault),
             (Class::Bulk, Outcome::Expired) => self.follow_file(id, Stage::Expired, clock, vault),

@@ -38,7 +38,7 @@ impl Reporter<'_> {
         }
         let report = |seq| {
             let outcome = if delivered.contains(seq) { Outcome::Delivered } else { Outcome::Expired };
-            Report { id: MessageId { flow: id, seq }, outcome }
+            Report::new(MessageId { flow: id, seq }, outcome)
         };
         let lost = self.lost_among(id, &delivered.union(expired));
         let reports: Vec<Report> = lost.iter().flatten().take(MOST_NAMED).map(report).collect();

@@ -21,11 +21,16 @@ impl Reporter<'_> {
         if !self.io.is_reported(id) {
             return Ok(());
         }
+        // Only the word of every post that this node knows expires a message for any post, and there may be others.
+        let posts =
+            if id.is_for_any_post() && !tally.expired.is_empty() { self.io.keyring.posts() } else { Vec::new() };
         let report_on = |seq, fate: Fate| {
             let message = MessageId { flow: id, seq };
             // This start lets go of a message only with its last report, so a copy that has come back is owed none.
             let has_ended = fate.has_come_back() && id.epoch == self.io.epoch && self.fates.knows_outcome(message);
-            fate.report_on(Ending::of(seq, tally)).filter(|_| !has_ended).map(|outcome| Report { id: message, outcome })
+            let outcome = fate.report_on(Ending::of(seq, tally)).filter(|_| !has_ended)?;
+            let posts = if outcome == Outcome::Expired { posts.clone() } else { Vec::new() };
+            Some(Report { id: message, outcome, posts })
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
         let mut reports = Vec::new();

@@ -82,7 +82,7 @@ impl Reporter<'_> {
             let reports = batch.iter().flat_map(|one| {
                 // No answer will follow this warning, so the last one is repeated.
                 let outcome = (one.told == Told::GivenUp).then_some(Outcome::InDoubt);
-                [Outcome::Overdue].into_iter().chain(outcome).map(|outcome| Report { id: one.id, outcome })
+                [Outcome::Overdue].into_iter().chain(outcome).map(|outcome| Report::new(one.id, outcome))
             });
             if self.report(reports.collect()).is_err() {
                 return;
@@ -105,8 +105,7 @@ impl Reporter<'_> {
 
     /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.
     fn expire_at_source(&mut self, id: FlowId, firsts: &[Held], ending: &Ranges) -> Result<(), NoRoom> {
-        let reports =
-            firsts.iter().map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Expired });
+        let reports = firsts.iter().map(|held| Report::new(MessageId { flow: id, seq: held.seq }, Outcome::Expired));
         let permit = self.io.vault.permit_to_settle(firsts.len() * AWAITED_BYTES + MARKS_BYTES)?;
         self.report(reports.collect())?;
         self.fates.remember(id, &Tally { expired: firsts.iter().map(Held::onward).collect(), ..Tally::default() });
@@ -131,8 +130,7 @@ impl Reporter<'_> {
         if news.iter().any(|held| held.origin == Origin::Received) {
             self.reports.note_outdated_start(id.epoch, self.io.vault)?;
         }
-        let reports =
-            news.iter().map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Overdue });
+        let reports = news.iter().map(|held| Report::new(MessageId { flow: id, seq: held.seq }, Outcome::Overdue));
         let reports = reports.collect();
         self.report(reports)
     }

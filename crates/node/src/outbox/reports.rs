@@ -288,7 +288,7 @@ impl Reports {
             Outcome::InDoubt if self.marked.contains(index) => Outcome::MayBeOutdated(Warning::InDoubt),
             outcome => outcome.clone(),
         };
-        Report { id: report.id, outcome }
+        Report { outcome, ..report.clone() }
     }
 
     /// Has the warnings about a lost start's messages marked.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::status::State;
-use embermesh_api::{Entry, Outcome, Read, Request, RequestId};
+use embermesh_api::{Entry, Outcome, Read, Report, Request, RequestId};
 use embermesh_bundle::Class::{Alert, Bulk, Reading};
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{MessageId, NodeId};
@@ -45,6 +45,37 @@ fn it_does_not_expire_while_a_post_that_its_source_has_not_heard_of_may_have_had
     mesh.publish(3, Ruling::Announce(post));
     mesh.run_for(120);
     assert_eq!(mesh.outcomes(id), [Outcome::Delivered]);
+}
+
+/// No source can wait for a post that nobody has heard of, so its report names those that it speaks for.
+#[test]
+fn its_expiry_names_the_posts_that_answered_and_not_one_that_nobody_has_announced() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Post, Sensor], &[]);
+    mesh.roster.insert(mesh.authority.certify(NodeId(5), Post, true, 0));
+    mesh.start(5);
+    mesh.connect(2, 4);
+    let id = mesh.send(2, ANY, Reading, b"41");
+    mesh.run_for(60);
+    mesh.cut(2, 4);
+    mesh.connect(4, 5);
+    mesh.run_for(60);
+    mesh.cut(4, 5);
+    assert_eq!(mesh.bodies(5), ["41"]);
+
+    // The report is left unread, so that it must also come through a restart, and back from its second disk.
+    mesh.set_reports_unread(2);
+    mesh.call(2, Request::Cancel(id));
+    [1, 3].into_iter().for_each(|post| mesh.connect(2, post));
+    mesh.run_for(120);
+    let disk = mesh.hosts[&2].disk.snapshot();
+    for disk in [disk, Default::default()] {
+        mesh.start_on(2, disk);
+        mesh.run_for(if mesh.hosts[&2].reports.is_empty() { 120 } else { 0 });
+        assert_eq!(
+            mesh.hosts[&2].reports,
+            [Report { id, outcome: Outcome::Expired, posts: vec![NodeId(1), NodeId(3)] }]
+        );
+    }
 }
 
 #[test]
@@ -218,16 +249,15 @@ fn carry_to_added_post(mesh: &mut Mesh) -> MessageId {
 }
 
 #[test]
-#[should_panic(expected = "delivered and expired")]
-fn added_posts_do_not_deliver_what_would_be_reported_expired_without_their_word() {
+fn an_expiry_does_not_speak_for_added_posts_that_were_not_asked() {
     let mut mesh = with_added_posts();
     mesh.connect(4, 5);
     let id = carry_to_added_post(&mut mesh);
     mesh.call(2, Request::Cancel(id));
     mesh.connect(1, 2);
     mesh.run_for(120);
-    assert_eq!(mesh.outcomes(id), [Outcome::Expired]);
-    assert_eq!(mesh.bodies(4).len() + mesh.bodies(5).len(), 0, "delivered and expired");
+    assert_eq!(mesh.hosts[&2].reports, [Report { id, outcome: Outcome::Expired, posts: vec![NodeId(1)] }]);
+    assert_eq!([1, 4].map(|post| mesh.bodies(post)), [["(skipped)"], ["41"]]);
 }
 
 #[test]

@@ -383,7 +383,7 @@ mod tests {
     #[test]
     fn an_answer_to_one_report_or_a_notice_stands_for_nothing_else() {
         let (acks, now) = (Acks::default(), Instant::now());
-        let report = Item::of_report(Report { id: id(0), outcome: Outcome::Delivered }, None);
+        let report = Item::of_report(Report::new(id(0), Outcome::Delivered), None);
         acks.expect(&report, "report", None, true, now);
         acks.expect(&message(1, 5), "reading", None, true, now);
         hear(&acks, &json!({ "id": id(0), "outcome": "overdue" }), now);

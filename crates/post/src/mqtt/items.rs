@@ -80,16 +80,17 @@ impl Item {
         Self { id, content, next, is_taken: false, leftover: None }
     }
 
-    pub fn of_report(Report { id, outcome }: Report, next: Option<Position>) -> Self {
+    pub fn of_report(report: Report, next: Option<Position>) -> Self {
         #[derive(Serialize)]
         struct Outcome {
             id: MessageId,
             #[serde(flatten)]
             outcome: json::Outcome,
         }
+        let id = report.id;
         Self {
             id,
-            content: Content::Report(to_json(&Outcome { id, outcome: outcome.into() })),
+            content: Content::Report(to_json(&Outcome { id, outcome: report.into() })),
             next,
             is_taken: false,
             leftover: None,

@@ -367,7 +367,7 @@ mod tests {
             .unwrap();
         ids.iter().for_each(|&id| tasks.accept(id, None, Moment(0)));
         groups.claim_tasks(&mut tasks);
-        let delivered = |id| Report { id, outcome: Outcome::Delivered };
+        let delivered = |id| Report::new(id, Outcome::Delivered);
         tasks.report(&delivered(ids[0]));
         for seq in 0..2 * MOST_TASKS {
             tasks.accept(format!("1-7-task-00c0ffee1234-{seq}").parse().unwrap(), None, Moment(1));

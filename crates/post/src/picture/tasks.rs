@@ -324,7 +324,7 @@ mod tests {
     fn state_after(outcomes: &[Outcome]) -> TaskState {
         let mut tasks = Tasks::load(&[]).unwrap();
         tasks.accept(id(0), None, Moment(0));
-        outcomes.iter().for_each(|outcome| tasks.report(&Report { id: id(0), outcome: outcome.clone() }));
+        outcomes.iter().for_each(|outcome| tasks.report(&Report::new(id(0), outcome.clone())));
         tasks.accept(id(0), None, Moment(1));
         tasks.get(&id(0)).unwrap().state
     }
@@ -343,7 +343,7 @@ mod tests {
     fn a_task_that_still_waits_outlasts_newer_ones_that_have_ended() {
         let mut tasks = Tasks::load(&[]).unwrap();
         tasks.accept(id(0), None, Moment(0));
-        (1..2 * MOST_TASKS).for_each(|seq| tasks.report(&Report { id: id(seq), outcome: Outcome::Delivered }));
+        (1..2 * MOST_TASKS).for_each(|seq| tasks.report(&Report::new(id(seq), Outcome::Delivered)));
         let kept = tasks.newest_first().count();
         assert!(kept <= MOST_TASKS);
         assert_eq!(tasks.counts(), [(TaskState::Accepted, 1), (TaskState::Delivered, kept as u64 - 1)].into());

@@ -385,10 +385,10 @@ mod tests {
         issuer.tasks.accept(id(0), None, Moment(1));
         assert_eq!(share(&mut issuer, Moment(1)), Some(TaskState::Accepted));
         for (batch, now) in [(1..30_000, Moment(2)), (30_000..MOST_TASKS + 500, Moment(3))] {
-            batch.for_each(|seq| issuer.learn(&Report { id: id(seq), outcome: Outcome::Delivered }));
+            batch.for_each(|seq| issuer.learn(&Report::new(id(seq), Outcome::Delivered)));
             share(&mut issuer, now);
         }
-        issuer.learn(&Report { id: id(0), outcome: Outcome::Delivered });
+        issuer.learn(&Report::new(id(0), Outcome::Delivered));
         assert_eq!(share(&mut issuer, Moment(4)), Some(TaskState::Delivered));
     }
 }

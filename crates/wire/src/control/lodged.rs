@@ -1,7 +1,7 @@
 //! Reports as ranges, in which form many take little room on a disk or with a neighbour.
 
 use embermesh_api::{Outcome, Report};
-use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges, Wire, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Wire, wire_struct};
 use embermesh_trust::Signature;
 
 /// Reports of one outcome in one flow. The numbers of their messages rise with their indexes.
@@ -9,10 +9,24 @@ use embermesh_trust::Signature;
 pub struct Alike {
     flow: FlowId,
     outcome: Outcome,
+    posts: Vec<NodeId>,
     indexes: Ranges,
     seqs: Ranges,
 }
-wire_struct!(Alike { flow, outcome, indexes, seqs });
+
+impl Wire for Alike {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.flow.encode(out);
+        self.outcome.encode_with_posts(&self.posts, out);
+        self.indexes.encode(out);
+        self.seqs.encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let (flow, (outcome, posts)) = (input.get()?, Outcome::decode_with_posts(input)?);
+        Ok(Self { flow, outcome, posts, indexes: input.get()?, seqs: input.get()? })
+    }
+}
 
 impl Alike {
     /// The text of its result, if it has one, and bytes that tell it from any other's.
@@ -24,13 +38,20 @@ impl Alike {
 
 pub fn as_ranges(reports: Vec<(u64, Report)>) -> Vec<Alike> {
     let mut all: Vec<Alike> = Vec::new();
-    for (index, Report { id: MessageId { flow, seq }, outcome }) in reports {
-        match all.iter_mut().find(|one| one.flow == flow && one.outcome == outcome && one.seqs.last() < Some(seq)) {
+    for (index, Report { id: MessageId { flow, seq }, outcome, posts }) in reports {
+        let is_like = |one: &Alike| one.flow == flow && one.outcome == outcome && one.posts == posts;
+        match all.iter_mut().find(|one| is_like(one) && one.seqs.last() < Some(seq)) {
             Some(alike) => {
                 alike.indexes.insert_one(index);
                 alike.seqs.insert_one(seq);
             }
-            None => all.push(Alike { flow, outcome, indexes: (index..index + 1).into(), seqs: (seq..seq + 1).into() }),
+            None => all.push(Alike {
+                flow,
+                outcome,
+                posts,
+                indexes: (index..index + 1).into(),
+                seqs: (seq..seq + 1).into(),
+            }),
         }
     }
     all
@@ -38,10 +59,10 @@ pub fn as_ranges(reports: Vec<(u64, Report)>) -> Vec<Alike> {
 
 pub fn in_log_order(all: &[Alike]) -> Vec<(u64, Report)> {
     let mut reports = Vec::new();
-    for Alike { flow, outcome, indexes, seqs } in all {
-        let each =
-            seqs.iter().flatten().map(|seq| Report { id: MessageId { flow: *flow, seq }, outcome: outcome.clone() });
-        reports.extend(indexes.iter().flatten().zip(each));
+    for Alike { flow, outcome, posts, indexes, seqs } in all {
+        let report =
+            |seq| Report { id: MessageId { flow: *flow, seq }, outcome: outcome.clone(), posts: posts.clone() };
+        reports.extend(indexes.iter().flatten().zip(seqs.iter().flatten().map(report)));
     }
     reports.sort_unstable_by_key(|&(index, _)| index);
     reports
