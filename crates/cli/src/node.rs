@@ -35,7 +35,8 @@ impl AllSettings {
 
     /// Returns true if the node has to begin again, because its post's folder has come.
     async fn serve(self) -> Result<bool> {
-        let mut daemon = Daemon::open(self.settings)?;
+        let post_bytes = self.post.as_ref().map_or(0, |_| embermesh_post::memory::share_bytes());
+        let mut daemon = Daemon::open_beside(self.settings, post_bytes)?;
         embermesh_post::heard::serve(&mut daemon);
         let mut folder_comes = None;
         if let Some(post) = &self.post {

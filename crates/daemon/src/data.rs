@@ -56,6 +56,10 @@ impl DataFolder {
         Ok(Self { site, settings: settings.clone(), config, away_since: None })
     }
 
+    pub fn leave_memory(&mut self, bytes: u64) {
+        self.config.memory_bytes = self.config.memory_bytes.saturating_sub(bytes);
+    }
+
     pub fn open_node(&mut self, now: Now) -> Result<Node> {
         let node = self.recover(now);
         let node = node.with_context(|| format!("cannot open the data folder {}", self.settings.data.display()))?;

@@ -25,5 +25,6 @@ pub use clock::Clock;
 pub use daemon::Daemon;
 pub use fault::Fault;
 pub use handle::{Handle, Observer, Unavailable};
+pub use memory::budget_bytes as memory_budget_bytes;
 pub use port::{PortError, PortHandle};
 pub use radio::addresses_by_interface;

@@ -1,4 +1,4 @@
-//! How much memory the node may plan on: the least of the machine's, its control groups' and its own limits.
+//! How much memory the node and its services may plan on: the least of the machine's, its control groups' and its own limits.
 
 use std::fs;
 use std::path::Path;

@@ -53,8 +53,9 @@ const MOST_GRADED_BYTES: u64 = 64 << 20;
 /// What is kept for watchers counts toward no level. It has this share while the store is under that level.
 const WATCHERS_SHARE: u64 = 5;
 const WATCHERS_UNDER: u64 = 75;
-/// Each piece that is kept takes memory too.
 const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
+/// A short reading that is kept takes four times as much in memory as in the store, so this leaves it a tenth of the memory.
+const MEMORY_A_WATCHED_BYTE: u64 = 40;
 /// What notices may take on their way to their sources. Each is verified at a start, hence the most.
 const NOTICES_SHARE: u64 = 4;
 const MOST_FOR_NOTICES_BYTES: u64 = 4 << 20;
@@ -300,7 +301,8 @@ impl<'a> Room<'a> {
     pub fn room_for_watchers(&self) -> u64 {
         let (store, retained_bytes) = (self.vault.store(), self.retained_bytes());
         let below_the_level = (self.share(WATCHERS_UNDER) + retained_bytes).saturating_sub(store.used_bytes());
-        let share = self.share(WATCHERS_SHARE).min(MOST_FOR_WATCHERS_BYTES);
+        let share =
+            self.share(WATCHERS_SHARE).min(MOST_FOR_WATCHERS_BYTES).min(self.memory_bytes / MEMORY_A_WATCHED_BYTE);
         // A disk can be short of room before the cap is.
         let on_the_disk = if store.limit() == Full::Disk { (store.free_bytes() + retained_bytes) / 4 } else { share };
         share.min(below_the_level).min(on_the_disk)

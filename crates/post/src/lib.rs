@@ -12,6 +12,7 @@ mod cupboard;
 mod follow;
 pub mod heard;
 pub mod http;
+pub mod memory;
 mod mqtt;
 mod once;
 pub mod orders;

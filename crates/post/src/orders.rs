@@ -23,7 +23,7 @@ pub(crate) use self::submitting::group_key;
 use self::submitting::{Attempt, by_member, member_key};
 use crate::Post;
 use crate::clock::Moment;
-use crate::picture::groups::{After, MOST_IN_ORDERS, MOST_MEMBERS, Order, TooManyOrders};
+use crate::picture::groups::{After, MOST_MEMBERS, Order, TooManyOrders};
 use crate::picture::intake::Planned;
 use crate::picture::{Excerpt, Picture};
 
@@ -348,9 +348,9 @@ fn give_up(picture: &mut Picture, key: &String, member: NodeId, now: Moment) {
     }
 }
 
-fn too_many(TooManyOrders: TooManyOrders) -> Failure {
+fn too_many(TooManyOrders { most_members }: TooManyOrders) -> Failure {
     let advice = format!(
-        "the orders that this post must keep would have over {MOST_IN_ORDERS} members in all; wait until some have ended"
+        "the orders that this post must keep would have over {most_members} members in all; wait until some have ended"
     );
     Failure::new(StatusCode::CONFLICT, "too_many_orders", advice)
 }

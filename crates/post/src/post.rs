@@ -73,6 +73,7 @@ impl Post {
         };
         let (shelf, mut picture, clock) =
             open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
+        picture.fit_in(crate::memory::share_bytes());
         // Any node may have a console, but only posts share their picture.
         let is_a_post = daemon.credentials().certificate().role == Role::Post;
         if is_a_post {

@@ -29,6 +29,8 @@ const PAGE_ITEMS: usize = 1000;
 const LONG_PAGE: usize = 16;
 /// Of the readings' bodies.
 const MOST_BYTES_IN_A_WRITE: u64 = 2 << 20;
+/// A short reading takes over ten times its length in memory while it is written.
+const MOST_READINGS_IN_A_WRITE: usize = 8000;
 /// What a reading takes in the node's store, beyond its body.
 const OVERHEAD_BYTES: u64 = 100;
 /// Readings that are written together share their pages.
@@ -43,14 +45,22 @@ struct Queue {
     written: Sender<Option<Vantage>>,
 }
 
-/// A node keeps acknowledged messages in a twentieth of its store, until it is three quarters full. This leaves a margin.
+impl Batch {
+    fn is_full(&self) -> bool {
+        self.bytes >= MOST_BYTES_IN_A_WRITE || self.own.len() + self.large.len() >= MOST_READINGS_IN_A_WRITE
+    }
+}
+
+/// A node keeps acknowledged messages in a twentieth of its store, until it is three quarters full, and up to a fortieth of
+/// its memory, which is no less than the post's. This leaves a margin.
 fn is_kept_by_the_node(post: &Post, bytes: u64) -> bool {
-    post.with(|picture, _| {
-        let status = picture.history.latest.as_ref();
-        status.is_some_and(|it| {
-            bytes < it.store_capacity_bytes / 100 && it.store_free_bytes > it.store_capacity_bytes / 2
+    bytes < crate::memory::share_bytes() / 200
+        && post.with(|picture, _| {
+            let status = picture.history.latest.as_ref();
+            status.is_some_and(|it| {
+                bytes < it.store_capacity_bytes / 100 && it.store_free_bytes > it.store_capacity_bytes / 2
+            })
         })
-    })
 }
 
 pub(crate) async fn remember(post: Post) -> Result<()> {
@@ -114,7 +124,7 @@ async fn watch(post: &Post, mut from: Vantage, Queue { batch, is_full, written }
     loop {
         let began = Instant::now();
         // To date old entries would stop the clock from counting its time off. The first news ends that wait.
-        while post.clock.is_open() || batch.lock().await.bytes >= MOST_BYTES_IN_A_WRITE {
+        while post.clock.is_open() || batch.lock().await.is_full() {
             if began.elapsed() > SLOW_WRITE {
                 progress.send_replace(Progress::Refused);
             }
@@ -148,11 +158,12 @@ async fn watch(post: &Post, mut from: Vantage, Queue { batch, is_full, written }
         }
         (from, batch.vantage) = (view.next, Some(view.next));
         let (bytes, readings) = (batch.bytes, (batch.own.len() + batch.large.len()) as u64);
+        let must_write = batch.is_full();
         drop(batch);
         if bytes > 0 && !is_kept_by_the_node(post, bytes + readings * OVERHEAD_BYTES) {
             is_full.notify_one();
             _ = timeout(SLOW_WRITE, written.subscribe().wait_for(|&up_to| up_to == Some(from))).await;
-        } else if bytes >= MOST_BYTES_IN_A_WRITE {
+        } else if must_write {
             is_full.notify_one();
         }
         let has_caught_up = matches!(*progress.borrow(), Progress::Reached(_));

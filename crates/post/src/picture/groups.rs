@@ -22,13 +22,17 @@ const MOST_ORDERS: usize = 1000;
 pub const MOST_IN_ORDERS: usize = 500_000;
 
 #[derive(Debug)]
-pub struct TooManyOrders;
+pub struct TooManyOrders {
+    pub most_members: usize,
+}
 
 pub struct Groups {
     pub members: Table<String, BTreeSet<NodeId>>,
     /// By key.
     pub orders: Table<String, Order>,
     starts: Table<(), Vec<Epoch>>,
+    /// It is lower than [`MOST_IN_ORDERS`] where memory is short.
+    pub most_in_orders: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +93,7 @@ pub enum OrderState {
 impl Groups {
     pub fn load(saved: &[Row]) -> Result<Self> {
         let (members, orders) = (Table::load("groups", saved)?, Table::load("orders", saved)?);
-        Ok(Self { members, orders, starts: Table::load("starts", saved)? })
+        Ok(Self { members, orders, starts: Table::load("starts", saved)?, most_in_orders: MOST_IN_ORDERS })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -174,7 +178,7 @@ impl Groups {
         let awaited: BTreeSet<_> = holding.filter_map(|other| Some(&other.after.as_ref()?.order)).collect();
         let is_too_old = |&(index, (key, old)): &(usize, &(&String, &Order))| {
             members += old.members.len();
-            (index + 1 >= MOST_ORDERS || members > MOST_TASKS)
+            (index + 1 >= MOST_ORDERS || members > MOST_TASKS.min(self.most_in_orders))
                 && !old.is_needed(tasks, order.sent)
                 && !awaited.contains(key)
         };
@@ -183,8 +187,8 @@ impl Groups {
         for forgotten in old.iter().filter_map(|key| self.orders.remove(key)) {
             forgotten.ids().for_each(|id| tasks.set_order(id, None));
         }
-        if self.orders.values().chain([&order]).map(|kept| kept.members.len()).sum::<usize>() > MOST_IN_ORDERS {
-            return Err(TooManyOrders);
+        if self.orders.values().chain([&order]).map(|kept| kept.members.len()).sum::<usize>() > self.most_in_orders {
+            return Err(TooManyOrders { most_members: self.most_in_orders });
         }
         self.orders.insert(key, order);
         Ok(())

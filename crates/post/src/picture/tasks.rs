@@ -90,6 +90,8 @@ pub struct Tasks {
     /// The words of tasks that the node is about to accept. They are not shown, since a crash may yet prevent that.
     drafts: Table<MessageId, (Excerpt, Duration, Moment)>,
     drafts_swept: Option<Moment>,
+    /// Of those that are in no order. It is lower where memory is short.
+    pub most_loose: usize,
 }
 
 pub type Counts = BTreeMap<TaskState, u64>;
@@ -122,7 +124,14 @@ impl Tasks {
         let mut census = Census::default();
         tasks.values().for_each(|task| census.add(task));
         let oldest_first = tasks.iter().map(|(&id, task)| (task.number, (id, task.state))).collect();
-        Ok(Self { tasks, oldest_first, census, drafts: Table::load("drafts", saved)?, drafts_swept: None })
+        Ok(Self {
+            tasks,
+            oldest_first,
+            census,
+            drafts: Table::load("drafts", saved)?,
+            drafts_swept: None,
+            most_loose: MOST_TASKS,
+        })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -193,7 +202,7 @@ impl Tasks {
 
     /// Whether it may have forgotten tasks on purpose.
     pub fn is_nearly_full(&self) -> bool {
-        self.census.loose.len() >= MOST_TASKS - FORGOTTEN_AT_ONCE
+        self.census.loose.len() >= self.most_loose - FORGOTTEN_AT_ONCE
     }
 
     pub fn changed(&self) -> Vec<MessageId> {
@@ -282,7 +291,7 @@ impl Tasks {
             return None;
         }
         let number = self.oldest_first.last_key_value().map_or(0, |(last, _)| last + 1);
-        if self.census.loose.len() >= MOST_TASKS {
+        if self.census.loose.len() >= self.most_loose {
             self.forget_some();
         }
         self.oldest_first.insert(number, (id, state));

@@ -39,6 +39,8 @@ pub struct Ledger {
     writers: BTreeMap<Writer, Tally>,
     /// The kinds of fact that would grow without end.
     bounded: [Bounded; 4],
+    /// In place of [`MOST_TASKS`], where memory is short.
+    pub(crate) most_tasks: Option<usize>,
     /// Those whose facts have made way for others, and that the picture may still show.
     pub(super) dropped_tasks: Vec<MessageId>,
     unsaved: BTreeSet<Key>,
@@ -133,7 +135,7 @@ impl Ledger {
     }
 
     pub(super) fn is_full_of_tasks(&self) -> bool {
-        self.bounded[TASKS].count >= MOST_TASKS
+        self.bounded[TASKS].count >= self.most_tasks.unwrap_or(MOST_TASKS)
     }
 
     pub(super) fn last_turn(&self) -> u64 {
@@ -260,7 +262,7 @@ impl Ledger {
             // The table of alerts says which go, well before this.
             Value::Alert { .. } => (0, 2 * MOST_ALERTS),
             Value::Acknowledgement(_) => (1, 2 * MOST_ALERTS),
-            Value::Task(_) => (TASKS, MOST_TASKS),
+            Value::Task(_) => (TASKS, self.most_tasks.unwrap_or(MOST_TASKS)),
             Value::Removed => (3, MOST_REMOVALS),
             _ => return None,
         };
