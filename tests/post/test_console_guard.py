@@ -87,7 +87,9 @@ def test_an_alert_that_is_taller_than_the_banner_is_acknowledged_once_it_has_bee
     alert_from(rig.start(2), "smoke\n" * 30 + "FIRE")
     log_in(page, rig)
     expect(page.locator("#banner li")).to_have_count(1)
-    page.locator("#banner-rows").evaluate("(list) => list.scrollTop = list.scrollHeight")
+    for top in range(0, page.locator("#banner-rows").evaluate("(list) => list.scrollHeight"), 150):
+        page.locator("#banner-rows").evaluate(f"(list) => list.scrollTop = {top}")
+        page.wait_for_timeout(1100)
     press_when_live(page.locator("#banner li").get_by_text("Acknowledge"))
     expect(page.locator("#banner")).to_be_hidden()
 

@@ -1,5 +1,8 @@
 """A task that is sent again from the console goes once, and the page names whom it goes to."""
 
+import shutil
+import time
+
 import pytest
 from playwright.sync_api import expect
 from test_console import log_in, send
@@ -68,3 +71,76 @@ def test_the_page_stops_saying_no_answer_once_the_post_is_back(rig, page):
     page.click("#send")
     expect(page.locator("#sent")).to_contain_text("repeats an earlier try")
     assert tasked(post) == [2]
+
+
+def press_twice(page, how):
+    """The second press comes after the answer to the first, as it does with a post that is quick."""
+    if how == "held key":
+        page.focus("#to")
+    box = page.locator("#send").bounding_box()
+    middle = (box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
+    page.mouse.move(*middle)
+    for number in 1, 2:
+        if how == "held key":
+            page.keyboard.down("Enter")
+        elif how == "double tap":
+            page.touchscreen.tap(*middle)
+        else:
+            page.mouse.down(click_count=number)
+            page.mouse.up(click_count=number)
+        if number == 1:
+            page.wait_for_function("() => document.getElementById('sent').className === 'bad'")
+        if how != "double tap":
+            expect(page.locator("#send")).to_be_enabled()
+    page.keyboard.up("Enter")
+
+
+@pytest.mark.parametrize("how", ["double click", "double tap", "held key"])
+@pytest.mark.parametrize("warning", ["differs a little", "Nothing new was sent"])
+def test_the_second_half_of_a_double_press_does_not_answer_a_warning(rig, page, how, warning):
+    post = rig.enrol(FLEET).start(1, "[post]")
+    page.clock.install()
+    log_in(page, rig)
+    send_unanswered(page, "2", "open gate")
+    expect(page.locator("#send")).to_be_enabled()
+    if warning == "differs a little":
+        page.fill("#text", "Open gate.")
+    else:
+        post.cancel(post.call("GET", "/v1/post/tasks")["tasks"][0]["id"])
+    page.locator("#send").scroll_into_view_if_needed()
+    if how == "double tap":
+        # However slow this machine is, the page is to find the taps close together.
+        page.clock.pause_at(page.evaluate("Date.now()") / 1000 + 1)
+    press_twice(page, how)
+    time.sleep(1)
+    expect(page.locator("#sent")).to_contain_text(warning)
+    assert tasked(post) == [2]
+
+
+def test_an_order_whose_first_try_never_reached_the_node_is_no_repeat(rig, page):
+    post = rig.enrol(FLEET).start(1, "[post]")
+    log_in(page, rig)
+    page.route("**/v1/post/orders", lambda route: (rig.kill(1), route.abort()), times=1)
+    send(page, "2, 3", "open gate")
+    expect(page.locator("#sent")).to_contain_text("may have been accepted")
+    rig.restart(1)
+    assert tasked(post) == []
+    page.click("#send")
+    expect(page.locator("#sent.good")).to_have_text("Accepted. It goes only once to 2 nodes, even if an earlier try got through.")
+    assert tasked(post) == [2, 3]
+
+
+def test_an_order_that_the_node_took_is_a_repeat_though_the_folder_has_forgotten_it(rig, page):
+    rig.enrol(FLEET).start(1, "[post]")
+    rig.kill(1)
+    shutil.copytree(rig.home(1) / "post", rig.folder / "old")
+    post = rig.restart(1)
+    log_in(page, rig)
+    send_unanswered(page, "2, 3", "open gate")
+    rig.kill(1)
+    shutil.rmtree(rig.home(1) / "post")
+    shutil.copytree(rig.folder / "old", rig.home(1) / "post")
+    rig.restart(1)
+    page.click("#send")
+    expect(page.locator("#sent")).to_contain_text("repeats an earlier try")
+    assert tasked(post) == [2, 3]

@@ -1,22 +1,21 @@
-// The banner: the alerts that wait for an operator. Only what is in sight can be acknowledged.
+// The banner: the alerts that wait for an operator. Only one whose every word has been in sight can be acknowledged.
 
 import { source, words } from "./alerts.js";
 import { call } from "./api.js";
 import { ask } from "./dialog.js";
+import { NOTICE_MS, Reading, isWithin, middleOf, visiblePartOf } from "./sight.js";
 import { ago, button, byId, count, element, fill, note, number, repeatMark, wherePlaced, who } from "./text.js";
 
-/** A finger that is on its way to a button must not acknowledge an alert that has only just come under it. */
-const SETTLE_MS = 700;
 /** This much of a row, in pixels, has no words in it. */
 const ROW_PADDING = 5;
 
 const list = byId("banner-rows");
 /** The banner's rows, those of them that are wholly in sight, and how many alerts wait in all. */
 let [lineUp, inSight, waiting] = [[], [], 0];
-/** For each row that can be read, where its button is and since when. */
+/** For each row whose button is in sight, where that is and since when. */
 let shown = new Map();
-/** The rows whose beginnings have been in sight. */
-let begun = new Set();
+/** How much of each row has been read. */
+let readings = new Map();
 let settling;
 
 export function showBanner({ banner, unacknowledged }) {
@@ -35,7 +34,7 @@ export async function acknowledge(subject, question) {
 }
 
 function areSeen(ids) {
-  const settled = [...shown.values()].filter(({ since }) => performance.now() - since >= SETTLE_MS);
+  const settled = [...shown.values()].filter(({ since, reading }) => reading.isDone && performance.now() - since >= NOTICE_MS);
   return ids.every((id) => settled.some((row) => row.ids.has(id)));
 }
 
@@ -68,22 +67,23 @@ function bannerRow({ latest, first, ids }) {
 }
 
 function look() {
-  const [box, before, hadBegun] = [list.getBoundingClientRect(), shown, begun];
-  const [upper, lower] = [Math.max(box.top, 0) - ROW_PADDING, Math.min(box.bottom, innerHeight) + ROW_PADDING];
-  [inSight, shown, begun] = [[], new Map(), new Set()];
+  const [view, before, begun] = [visiblePartOf(list), shown, readings];
+  [inSight, shown, readings] = [[], new Map(), new Map()];
   lineUp.forEach((row, index) => {
-    const [name, { top, bottom }] = [nameOf(row), list.children[index].getBoundingClientRect()];
-    const isWhole = top >= upper && bottom <= lower;
-    if (isWhole) inSight.push(row);
-    if (hadBegun.has(name) || (top >= upper && top < (upper + lower) / 2)) begun.add(name);
-    // A row that is too tall ever to be whole is read by scrolling to its end.
-    const isReadOut = bottom - top > box.height && begun.has(name) && bottom <= lower && bottom > (upper + lower) / 2;
-    const since = Math.abs(before.get(name)?.bottom - bottom) < 1 ? before.get(name).since : performance.now();
-    if (isWhole || isReadOut) shown.set(name, { bottom, since, ids: new Set(row.ids) });
+    const [name, item] = [nameOf(row), list.children[index]];
+    const [said, place] = [item.children[1].firstChild, middleOf(item.lastChild.getBoundingClientRect())];
+    const reading = begun.get(name)?.text === said.textContent ? begun.get(name) : new Reading(said.textContent);
+    reading.look(said, view);
+    readings.set(name, reading);
+    if (isWithin(view, item.getBoundingClientRect(), ROW_PADDING)) inSight.push(row);
+    // A button that has moved may have come under a finger that was on its way to another.
+    const since = Math.abs(before.get(name)?.top - place.top) < 1 ? before.get(name).since : performance.now();
+    if (isWithin(view, place)) shown.set(name, { top: place.top, since, reading, isWhole: inSight.at(-1) === row, ids: new Set(row.ids) });
   });
   for (const it of byId("banner").querySelectorAll("[data-action^=acknowledge]")) it.className = areSeen(it.dataset.subject.split(" ")) ? "" : "unseen";
+  byId("banner-unread").hidden = [...shown.values()].every(({ isWhole, reading }) => isWhole || reading.isDone);
   clearTimeout(settling);
-  if (shown.size) settling = setTimeout(look, SETTLE_MS / 4);
+  if (lineUp.length) settling = setTimeout(look, NOTICE_MS / 4);
 }
 
 function showWhatIsInSight() {
@@ -105,6 +105,6 @@ function showWhatIsInSight() {
 
 list.onscroll = showWhatIsInSight;
 byId("banner-size").onclick = () => (byId("banner").classList.toggle("tall"), showWhatIsInSight());
-addEventListener("resize", showWhatIsInSight);
+visualViewport.onresize = visualViewport.onscroll = document.onvisibilitychange = showWhatIsInSight;
 // The banner covers the top of the page, so whatever is brought into view must stop below it.
 new ResizeObserver(() => document.documentElement.style.setProperty("--banner", `${byId("banner").offsetHeight}px`)).observe(byId("banner"));

@@ -3,6 +3,7 @@
 import { Refused, call, inWords, isSure } from "./api.js";
 import { chosenFile, describeFile, dropFile, inBase64 } from "./attachment.js";
 import { attemptAt, earlierTry, keepForNextSend, similarTry } from "./attempts.js";
+import { NOTICE_MS } from "./sight.js";
 import { nameFile } from "./tasks.js";
 import { ago, byId, count, duration, element, fill, number, who } from "./text.js";
 
@@ -190,10 +191,13 @@ export async function sendTask() {
     }
     const ageS = (Date.now() - attempt.state.at) / 1000;
     const reminder = ageS > RECENT_S ? ` That try was ${ago(ageS)}. If you meant a new task, send it again.` : "";
-    const lifetimes = attempt.earlierLifetimes ?? [attempt.state.lifetime_s];
+    // An order keeps its first lifetime even if the post had only written it down.
+    const lifetimes = !to.to ? [attempt.state.lifetime_s] : isRepeat ? attempt.earlierLifetimes : [];
     const kept = lifetimes.every((it) => it === attempt.lifetime_s) ? "" : ` It has that try's lifetime of ${lifetimes.map(duration).join(" or ")}.`;
-    const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${changes}${kept}${reminder}` : `Accepted for ${words}.${changes}`;
-    say(refusals || changes || (isRepeat && (reminder || kept)) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
+    // A post that has been replaced cannot know of an earlier try, so this says only what holds either way.
+    const accepted = attempt.wasTried && !to.to ? `Accepted. It goes only once to ${words}, even if an earlier try got through.` : `Accepted for ${words}.`;
+    const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${changes}${kept}${reminder}` : `${accepted}${changes}${kept}`;
+    say(refusals || changes || kept || (isRepeat && reminder) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
     if (byId("text").value === text) byId("text").value = byId("after").value = "";
     if (file && file === chosenFile()) dropFile();
     return true;
@@ -203,7 +207,9 @@ export async function sendTask() {
     if (error.cause === "wrong_booking" || !attempt?.wasTried) attempt?.forget();
     say("bad", `${attempt?.wasTried ? "An earlier try may have been accepted. This one was refused." : "Not sent."} ${inWords(error)}`);
   } finally {
-    byId("send").disabled = false;
+    // After a warning the next Send may make a second task, so it must not be the second half of a double click.
+    if (byId("sent").className === "bad") setTimeout(() => (byId("send").disabled = false), NOTICE_MS);
+    else byId("send").disabled = false;
     labelButton();
   }
 }
@@ -239,15 +245,15 @@ async function sendToMany(attempt) {
   const order = () => ({ ...task, ...attempt.body, key: state.key, lifetime_s: state.lifetime_s, bookings: state.bookings });
   state.bookings = (await call("POST", "/v1/post/bookings", order())).bookings;
   attempt.save();
-  const { members, cancelled } = await call("POST", "/v1/post/orders", order());
+  const { members, cancelled, repeat: isRepeat } = await call("POST", "/v1/post/orders", order());
   const refused = members.filter((member) => member.refused);
   const lapsed = new Set(refused.filter((member) => member.refused.cause === "booking_lapsed").map((member) => member.node));
   // A booking begins with its source and its destination.
   state.bookings = state.bookings.filter((booking) => !lapsed.has(Number(booking.split("-")[1])));
-  if (lapsed.size && !cancelled) return sendToMany(attempt);
+  if (lapsed.size && !cancelled) return { ...(await sendToMany(attempt)), isRepeat };
   const possible = members.filter((member) => !member.refused || member.refused.retry);
   const isOver = possible.length > 0 && possible.every((member) => ENDED.includes(member.state));
-  return { members: members.map((member) => member.node), refused, isRepeat: attempt.wasTried, hasEnded: cancelled || isOver };
+  return { members: members.map((member) => member.node), refused, isRepeat, hasEnded: cancelled || isOver };
 }
 
 async function hasOrder(key) {
@@ -259,4 +265,7 @@ async function hasOrder(key) {
   }
 }
 
+// Nor may it be a key that is held down, or a double click that is slower than most.
+byId("compose").onkeydown = ({ key, repeat, target }) => !(repeat && key === "Enter" && target !== byId("text"));
+byId("send").onclick = ({ detail }) => detail < 2;
 byId("to").oninput = byId("text").oninput = byId("file").onchange = byId("after").onchange = labelButton;

@@ -40,6 +40,8 @@ let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
 let hasBeenLive = false;
 /** Where a change takes effect. Only posts share theirs. */
 let reach = "";
+/** Whom the post cannot hear, in words. The page is then in touch with the post, but what it shows is not live. */
+let cutOff = "";
 
 async function refresh() {
   const thisRound = ++round;
@@ -99,6 +101,8 @@ function showOverview(overview, taskCounts, groupSizes, spanS, { order, fields, 
   document.body.classList.toggle("without-controls", overview.hide_controls);
   byId("name").textContent = status ? `${status.role} ${status.node}` : "";
   reach = status && status.role !== "post" ? `on this ${status.role} only` : "at every post";
+  const { unreached_posts: posts } = overview;
+  cutOff = status?.neighbours.length === 0 ? "cut off: no neighbour is in touch" : posts.length ? `cut off from post ${posts.join(", ")}` : "";
   byId("rules-reach").textContent = reach;
   byId("history-partial").hidden = !nodes.some(({ node, role }) => role === "post" && node !== status?.node);
   showBanner(overview);
@@ -113,8 +117,8 @@ function showOverview(overview, taskCounts, groupSizes, spanS, { order, fields, 
 function showPulse() {
   const silentMs = Date.now() - answeredAt;
   const fault = trouble ?? (silentMs > STALE_MS ? "no answer from the post" : null);
-  const textContent = fault ? `${fault}; this view is from ${ago(silentMs / 1000)}` : "live";
-  if (byId("pulse").textContent !== textContent) Object.assign(byId("pulse"), { className: fault ? "bad" : "good", textContent });
+  const textContent = fault ? `${fault}; this view is from ${ago(silentMs / 1000)}` : cutOff || "live";
+  if (byId("pulse").textContent !== textContent) Object.assign(byId("pulse"), { className: fault || cutOff ? "bad" : "good", textContent });
   document.body.classList.toggle("out-of-touch", fault != null);
   // A page that has been sent back to the login hears nothing either. One failed call is not yet worth an alarm.
   raiseAlarm(hasBeenLive && Math.abs(silentMs) > STALE_MS);

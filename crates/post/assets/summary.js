@@ -9,8 +9,9 @@ const UNREAD_S = 10;
 /** The share of the store that is still free shortly before messages are refused. */
 const NEARLY_FULL = 0.25;
 
-export function showSummary({ status, missed, nodes, history }, taskCounts) {
-  const owed = status.owed.reduce((sum, backlog) => sum + backlog.messages, 0);
+export function showSummary({ status, missed, nodes, history, overdue_tasks }, taskCounts) {
+  // Control messages wait in a healthy mesh too, and are nobody's work.
+  const owed = status.owed.reduce((sum, backlog) => sum + (backlog.class === "control" ? 0 : backlog.messages), 0);
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
   const tasks = (...states) => number(states.reduce((sum, state) => sum + (taskCounts[state] ?? 0), 0));
   const headlines = [
@@ -18,7 +19,7 @@ export function showSummary({ status, missed, nodes, history }, taskCounts) {
     [number(status.neighbours.length), "neighbours in touch"],
     [number(owed), owed ? `owed, the oldest for ${duration(status.oldest_owed_s ?? 0)}` : "owed by this post"],
     [tasks("accepted", "handed_on"), "tasks on their way"],
-    [tasks("overdue", "in_doubt"), "tasks overdue or in doubt"],
+    [number(overdue_tasks), "tasks overdue or in doubt"],
     [`${number(100 * (1 - status.store_free_bytes / status.store_capacity_bytes))}%`, "of the store in use"],
   ];
   const headline = ([value, label]) =>

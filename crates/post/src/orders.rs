@@ -65,6 +65,13 @@ pub struct Recipients {
     pub members: Result<BTreeSet<NodeId>, Failure>,
 }
 
+/// What one call to send an order has turned out to be.
+#[derive(Clone, Copy)]
+pub struct Try {
+    /// The node had taken some member's message before. A try that got no further than the post's folder does not count.
+    pub is_repeat: bool,
+}
+
 /// What each member is sent.
 pub struct Contents {
     pub lifetime: Duration,
@@ -165,13 +172,13 @@ impl Post {
     }
 
     /// It goes on even if the caller leaves, so that a dropped connection does not task half a group.
-    pub(crate) async fn send_order(&self, order: NewOrder) -> Result<(), Failure> {
+    pub(crate) async fn send_order(&self, order: NewOrder) -> Result<Try, Failure> {
         let post = self.clone();
         let sent = tokio::spawn(async move { post.send_in_turn(order).await }).await;
         sent.unwrap_or(Err(Unavailable.into()))
     }
 
-    async fn send_in_turn(&self, mut order: NewOrder) -> Result<(), Failure> {
+    async fn send_in_turn(&self, mut order: NewOrder) -> Result<Try, Failure> {
         let (to, contents) = self.read_order(&mut order).await?;
         let _turn = self.sending.lock().await;
         send(self, order.key, to, contents, order.bookings.as_deref()).await
@@ -202,7 +209,7 @@ impl Post {
         let Planned { group, members, lifetime } = planned;
         let contents = Contents { lifetime, body, file: None, after: None };
         let _turn = self.sending.lock().await;
-        send(self, key, Recipients { group, members: Ok(members) }, contents, None).await
+        send(self, key, Recipients { group, members: Ok(members) }, contents, None).await.map(drop)
     }
 
     async fn book_members(
@@ -255,15 +262,16 @@ pub async fn send(
     to: Recipients,
     contents: Contents,
     bookings: Option<&[Booking]>,
-) -> Result<(), Failure> {
+) -> Result<Try, Failure> {
     let attempt = contents.attempt(desk, &key);
     let (new, unsent) = desk.with(|picture, now| plan(picture, now, to, &attempt))?;
     let is_new = new.is_some();
+    let is_held = contents.after.is_some() && held::list(desk).await?.contains_key(&group_key(&key, &attempt.digest));
+    let has_sent = desk.with(|picture, _| picture.groups.orders.get(&key).is_some_and(|it| it.ids().next().is_some()));
+    let mut this_try = Try { is_repeat: is_held || has_sent };
     if let Some(order) = new {
         // A node that has the task knows who has had it, whatever the folder has lost.
-        if let Some(file) = &contents.after
-            && !held::list(desk).await?.contains_key(&group_key(&key, &attempt.digest))
-        {
+        if let Some(file) = contents.after.as_ref().filter(|_| !is_held) {
             recall::check_file(desk, file, &unsent).await?;
         }
         desk.with(|picture, _| picture.groups.add_order(key.clone(), order, &mut picture.tasks)).map_err(too_many)?;
@@ -274,17 +282,18 @@ pub async fn send(
         // Those that were refused get another try.
         let again = unsent.iter().map(|&member| (member, None));
         desk.with(|picture, _| picture.groups.orders.edit(&key).map(|order| order.members.extend(again)));
-        return Ok(held::square(desk, &key, &held::list(desk).await?, |_| false).await??);
+        held::square(desk, &key, &held::list(desk).await?, |_| false).await??;
+        return Ok(this_try);
     } else if contents.after.is_some() {
         let taken = held::exchange(desk, &key, true, |_| false).await?;
         taken.inspect_err(|_| desk.with(|picture, _| drop(picture.groups.orders.remove(&key))))?;
         // Its end date must outlast the node's disk. The task is held whatever this says.
         let _ = desk.save().await;
-        return Ok(());
+        return Ok(this_try);
     }
     recall::send_lost_files(contents.attempt(desk, &key), bookings.unwrap_or_default()).await?;
     if unsent.is_empty() {
-        return Ok(());
+        return Ok(this_try);
     }
     let answers = attempt.submit(&unsent, bookings).await?;
     // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
@@ -296,10 +305,11 @@ pub async fn send(
         desk.with(|picture, _| picture.groups.orders.remove(&key));
         return Err(refusal.clone().into());
     }
+    this_try.is_repeat |= answers.values().flatten().any(|accepted| accepted.is_repeat);
     attempt.record(answers);
     // The messages are accepted whatever this says, and their bookings still cover a retry.
     let _ = desk.save().await;
-    Ok(())
+    Ok(this_try)
 }
 
 /// Ends the lifetime of each of the order's messages that has no outcome yet, or of `only` one member's.

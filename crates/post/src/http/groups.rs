@@ -73,6 +73,14 @@ pub struct OrderView {
     pub members: Vec<MemberView>,
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct SentOrder {
+    #[serde(flatten)]
+    order: OrderView,
+    /// An earlier call had got as far as the node, for some member at least.
+    repeat: bool,
+}
+
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct MemberView {
     pub node: u32,
@@ -262,15 +270,15 @@ pub(crate) async fn book(
 /// accepted together, or all refused. If a refusal may pass, repeat the call.
 #[utoipa::path(
     post, path = "/v1/post/orders", operation_id = "send_order", request_body = NewOrder,
-    responses((status = 200, body = OrderView), Failure),
+    responses((status = 200, body = SentOrder), Failure),
 )]
 pub(crate) async fn send(
     State(post): State<Post>,
     JsonWithFile(order, _turn): JsonWithFile<NewOrder>,
-) -> Result<Json<OrderView>, Failure> {
+) -> Result<Json<SentOrder>, Failure> {
     let key = order.key.clone();
-    post.send_order(order).await?;
-    OrderView::current(&post, &key).await.map(Json)
+    let repeat = post.send_order(order).await?.is_repeat;
+    Ok(Json(SentOrder { order: OrderView::current(&post, &key).await?, repeat }))
 }
 
 /// An order's combined state, and each member's

@@ -18,6 +18,7 @@ use crate::picture::Picture;
 use crate::picture::alerts::Alert;
 use crate::picture::history::Sample;
 use crate::picture::nodes::Place;
+use crate::picture::tasks::{Counts, TaskState};
 
 /// The map rings all of them, and the list of alerts has the rest.
 const MOST_ALARMS: usize = 200;
@@ -40,6 +41,9 @@ struct Overview<'a> {
     status: Option<&'a Status>,
     /// It grows while the node itself hangs, and so takes in no alerts.
     status_s_ago: Option<f64>,
+    unreached_posts: &'a [NodeId],
+    /// With those in doubt.
+    overdue_tasks: u64,
     nodes: Vec<Dot<'a>>,
     unacknowledged: usize,
     banner: Vec<BannerRow>,
@@ -87,6 +91,8 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
             unsure_beyond_s: post.clock.unsure_before().map(|at| now.seconds_since(at)),
             status: picture.history.latest.as_ref(),
             status_s_ago: picture.history.sampled().map(|at| now.seconds_since(at)),
+            unreached_posts: &picture.unreached_posts,
+            overdue_tasks: overdue_tasks(picture),
             nodes: dots.collect(),
             unacknowledged: picture.alerts.newest_first().filter(|(_, alert)| !alert.acknowledged).count(),
             banner: banner(picture, now),
@@ -96,6 +102,15 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
             history: picture.history.over(query.history_s.0, now),
         };
         Json(overview).into_response()
+    })
+}
+
+/// A task that waits for a file has no id until it is sent, and after that its order may know better than its report.
+fn overdue_tasks(Picture { tasks, groups, .. }: &Picture) -> u64 {
+    let among = |counts: Counts| counts.range(TaskState::Overdue..=TaskState::InDoubt).map(|(_, many)| many).sum();
+    let after_files = groups.orders.values().filter(|order| order.after.is_some());
+    after_files.fold(among(tasks.counts()), |all: u64, order| {
+        all + among(order.counts(tasks)) - among(tasks.counts_in_order(order.number))
     })
 }
 

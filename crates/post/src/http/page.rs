@@ -22,6 +22,7 @@ pub fn console() -> Router {
         script!("main.js"),
         script!("api.js"),
         script!("text.js"),
+        script!("sight.js"),
         script!("tick.js"),
         script!("alarm.js"),
         script!("alerts.js"),

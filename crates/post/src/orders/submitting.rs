@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_api::{Booking, Fingerprint, Group, MAX_LIFETIME, Refusal, Reply, Request};
-use embermesh_bundle::{MessageId, NodeId};
+use embermesh_api::{Accepted, Booking, Fingerprint, Group, MAX_LIFETIME, Refusal, Reply, Request};
+use embermesh_bundle::NodeId;
 use embermesh_daemon::http::Failure;
 
 use super::{Contents, Desk};
@@ -49,12 +49,12 @@ impl<D: Desk> Attempt<'_, D> {
     }
 
     /// If the caller keeps the bookings, a member for which none is `given` is refused, with the reason or as lapsed.
-    pub async fn submit(&self, members: &[NodeId], given: Option<&[Booking]>) -> Result<ByMember<MessageId>, Failure> {
+    pub async fn submit(&self, members: &[NodeId], given: Option<&[Booking]>) -> Result<ByMember<Accepted>, Failure> {
         let mut answers = self.submit_once(members, given).await?;
         // A booking that has lapsed was never used, so the message can have another.
         for _ in 1..crate::once::MOST_BOOKINGS {
             let lapsed: Vec<_> =
-                members.iter().copied().filter(|to| answers[to] == Err(Refusal::BookingLapsed)).collect();
+                members.iter().copied().filter(|to| matches!(answers[to], Err(Refusal::BookingLapsed))).collect();
             if given.is_some() || lapsed.is_empty() {
                 break;
             }
@@ -64,20 +64,20 @@ impl<D: Desk> Attempt<'_, D> {
     }
 
     /// Writes the answers into the order.
-    pub fn record(&self, answers: ByMember<MessageId>) {
+    pub fn record(&self, answers: ByMember<Accepted>) {
         self.desk.with(|picture, now| {
             let Some(order) = picture.groups.orders.edit(self.key) else { return };
             order.ends = order.ends.max(Some(now.plus(self.lifetime.min(MAX_LIFETIME))));
-            for &id in answers.values().flatten() {
+            for &Accepted { id, .. } in answers.values().flatten() {
                 picture.tasks.join_order(id, order.number);
                 // The order itself now says that this one needs no retry.
                 picture.bookings.forget(&self.key_of(id.flow.destination));
             }
-            order.members.extend(answers.into_iter().map(|(member, answer)| (member, Some(answer))));
+            order.members.extend(answers.into_iter().map(|(member, answer)| (member, Some(answer.map(|it| it.id)))));
         });
     }
 
-    async fn submit_once(&self, members: &[NodeId], given: Option<&[Booking]>) -> Result<ByMember<MessageId>, Failure> {
+    async fn submit_once(&self, members: &[NodeId], given: Option<&[Booking]>) -> Result<ByMember<Accepted>, Failure> {
         let mut bookings = self.book(members, given.unwrap_or_default()).await?;
         // Tasks must not wait for a failing folder, and the node's keys cover a retry unless its disk fails too.
         let _ = self.desk.save().await;
@@ -96,7 +96,7 @@ impl<D: Desk> Attempt<'_, D> {
             }
         };
         let results = |reply| match reply {
-            Reply::Submitted(results) => Ok(results.into_iter().map(|accepted| Ok(accepted?.id)).collect()),
+            Reply::Submitted(results) => Ok(results),
             other => Err(other.into()),
         };
         let mut answers = self.call_for(booked.keys().copied().collect(), request, results).await?;

@@ -50,6 +50,8 @@ pub struct Picture {
     pub vantages: Table<Log, Vantage>,
     /// Messages and reports that the node gave up, since this start, before the post came to watch them.
     pub missed: u64,
+    /// The other posts to which there was no path at the last look.
+    pub unreached_posts: Vec<NodeId>,
     /// How far the MQTT bridge has read.
     pub bookmarks: Table<Log, Position>,
     /// The skipped messages whose notices wait for a consumer.
@@ -100,6 +102,7 @@ impl Picture {
             layers: Table::load("layers", saved)?,
             vantages: Table::load("vantages", saved)?,
             missed: 0,
+            unreached_posts: Vec::new(),
             bookmarks: Table::load("bookmarks", saved)?,
             notices: Table::load("notices", saved)?,
             offers: Table::load("offers", saved)?,

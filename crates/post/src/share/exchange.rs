@@ -134,9 +134,12 @@ struct Pending {
 
 impl Exchange {
     /// Call it about every second.
-    pub fn survey(&mut self, status: &Status, picture: &Picture) {
+    pub fn survey(&mut self, status: &Status, picture: &mut Picture) {
         let mut ways = self.survey.ways(status);
         ways.retain(|&post, _| is_trusted(post, picture));
+        let posts =
+            picture.nodes.all().filter(|known| known.role == Some(Role::Post) && known.has_keys).map(|it| it.node);
+        picture.unreached_posts = posts.filter(|post| *post != status.node && !ways.contains_key(post)).collect();
         ways.keys().for_each(|&post| _ = self.peers.entry(post).or_default());
         for (post, peer) in &mut self.peers {
             let way = ways.get(post).copied();

@@ -228,7 +228,7 @@ async fn send(
             tracing::info!(key, status = %failure.status(), "an order failed");
             is_held && failure.status().is_client_error()
         }
-        Ok(()) => desk.with(|picture, _| {
+        Ok(_) => desk.with(|picture, _| {
             let sent = &picture.groups.orders[&key];
             let has_lapsed = |member| sent.members[&member] == Some(Err(Refusal::BookingLapsed));
             notebook.inspect(|it| it.borrow_mut().retain(|(of, member), _| *of != key || !has_lapsed(*member)));
