@@ -126,7 +126,9 @@ def test_an_order_whose_first_try_never_reached_the_node_is_no_repeat(rig, page)
     rig.restart(1)
     assert tasked(post) == []
     page.click("#send")
-    expect(page.locator("#sent.good")).to_have_text("Accepted. It goes only once to 2 nodes, even if an earlier try got through.")
+    expect(page.locator("#sent.good")).to_have_text(
+        "Accepted. It goes only once to 2 nodes, even if an earlier try got through."
+    )
     assert tasked(post) == [2, 3]
 
 
