@@ -23,6 +23,9 @@ things took memory that nobody had counted, as a run of 800,000 readings showed:
 - What the node kept for watchers was bounded only by the store, at 48 MB or about 800,000 readings. It now has a tenth of
   the node's memory.
 
+With both, the post refuses at 804,815 readings and delivers all 1,600,000. With a restart while it is full, its data
+reach about 173 MB of 256, or 88 MB of 128.
+
 **Test.** `season/post-runs-out-of-memory-in-place-of-refusing.py`, and
 `the_tasks_that_it_keeps_and_shares_stay_within_its_share`.
 
