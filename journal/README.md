@@ -148,6 +148,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Health rides on readings](health-on-readings.md)
 - [Only a consumer's word delivers over MQTT](mqtt-consumers-acknowledge.md)
 - [Telling a crashed post from a copy of it](mqtt-crash-or-copy.md)
+- [Errands as ranges](errands-as-ranges.md)
 - [A post's history is ordered by time, and summed up by the hour](post-history.md)
 - [One alert for each fire, in any order of arrival](post-rules-in-any-order.md)
 - [No guess joins two fires](no-guess-joins-two-fires.md)

@@ -22,5 +22,5 @@ That made the second round trip of an overtaken task needless, and it is gone. S
 
 **Cost.** 12 bytes on such a task, and a note on its device. A plain task has neither. The folder has one more row for each task of a batch.
 
-**Left.** If the node loses its disk just after a task was overtaken, nothing says that the booking had lapsed, and the device skips the retry. A new booking is no way out, since the first may have been sent with no errand. `test_a_task_that_was_overtaken_just_before…` is expected to fail.
+**Left, and [mended later](../errands-as-ranges.md).** If the node loses its disk just after a task was overtaken, nothing says that the booking had lapsed, and the device skips the retry. A new booking is no way out, since the first may have been sent with no errand. `test_a_task_that_was_overtaken_just_before…` is expected to fail.
 By reading, a device bars the second task only for the first one's lifetime, which can end earlier by the length of the wait. And it forgets its errands with its disk.

@@ -12,5 +12,5 @@
 
 **Cost.** The smallest store can give 6 kB to these notes, in place of 3.6. A copy that is older than a device's last 64 such tasks can still repeat them, as the manual says.
 
-**Still open.** The tester of this fix, a model, ran one more overtaken task before the restore, and all 64 ran twice again (`one-later-task-repeats-a-whole-batch.py`, expected to fail). The fix moved the edge and left the chain
+**Later.** [Ranges](../errands-as-ranges.md) replaced the bound. The tester of this fix, a model, ran one more overtaken task before the restore, and all 64 ran twice again (`one-later-task-repeats-a-whole-batch.py`). The fix moved the edge and left the chain
 of evictions. Keeping the notes that a run of twins is about to need is untried. 60e85672 passes this script, and repeated tasks in a simpler case.

@@ -603,14 +603,14 @@ def test_a_request_that_was_overtaken_before_a_crash_is_sent_while_the_broker_is
     assert run_until(drone, "land") == ["local", "climb", "land"]
 
 
-@pytest.mark.xfail(reason="an open bug: only the lost disk knew that its booking had lapsed", raises=AssertionError)
-def test_a_task_that_was_overtaken_just_before_the_nodes_disk_was_lost_runs(rig, broker):
+@pytest.mark.parametrize("climb", [task("climb"), CLIMB_ORDER], ids=["task", "order"])
+def test_a_task_that_was_overtaken_just_before_the_nodes_disk_was_lost_runs(rig, broker, climb):
     def overtake_it(post):
         post.send(Outgoing(3, "local", "task"))
         run_until(drone, "local")
 
     drone = rig.start(3)
-    crash_while_it_waits_for_the_broker(rig, broker, task("climb"), first=task("first", to=2), meanwhile=overtake_it)
+    crash_while_it_waits_for_the_broker(rig, broker, climb, first=task("first", to=2), meanwhile=overtake_it)
     lose_the_nodes_disk(rig)
     rig.restart(1).send(Outgoing(3, "land", "task"))
     assert run_until(drone, "land") == ["local", "climb", "land"]

@@ -64,8 +64,9 @@ pub struct Booking {
     is_first_try: bool,
     /// It is left out of the text form too.
     has_brief_key: bool,
-    /// So is this.
+    /// So are these.
     errand: Option<MessageId>,
+    is_replaceable: bool,
 }
 
 impl Booking {
@@ -81,6 +82,7 @@ impl Booking {
             is_first_try: false,
             has_brief_key: false,
             errand: None,
+            is_replaceable: false,
         }
     }
 
@@ -110,8 +112,8 @@ impl Booking {
         self.has_brief_key
     }
 
-    /// For a task that has had several bookings, of which this id was the `first`. A device runs only one of the tasks
-    /// that name it.
+    /// For a task that may come to have several bookings, of which this id was the `first`. A device runs only one of the
+    /// tasks that name it. They must all be for that device, and have one body.
     #[must_use]
     pub fn on_errand(self, first: MessageId) -> Self {
         Self { errand: Some(first), ..self }
@@ -119,6 +121,17 @@ impl Booking {
 
     pub fn errand(&self) -> Option<MessageId> {
         self.errand
+    }
+
+    /// Says whether every earlier try has named its errand. A node that has lost its disk since then gives the task a
+    /// new id, since it cannot tell whether a later task has passed this one.
+    #[must_use]
+    pub fn replaceable(self, is_replaceable: bool) -> Self {
+        Self { is_replaceable, ..self }
+    }
+
+    pub fn is_replaceable(&self) -> bool {
+        self.is_replaceable
     }
 
     pub fn id(&self) -> MessageId {

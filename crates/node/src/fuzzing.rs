@@ -242,9 +242,7 @@ impl Mesh {
     fn forge_piece(&mut self, from: usize, to: usize, dice: &mut Dice) {
         let flow = self.any_flow(from, dice);
         let body = match flow.class {
-            Class::Control if dice.below(2) == 0 => {
-                Control::Close { flow: self.any_flow(from, dice), spans: spans(dice) }.to_bytes()
-            }
+            Class::Control if dice.below(2) == 0 => Control::close(self.any_flow(from, dice), spans(dice)).to_bytes(),
             Class::Control => Control::Outcomes(self.any_notice(from, dice)).to_bytes(),
             _ => vec![7; 1 << dice.below(12)],
         };

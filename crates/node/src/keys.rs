@@ -37,7 +37,7 @@ pub fn digest(key: &str) -> Digest {
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-/// The errand of a task that has had several bookings. Its device can tell it from the digest of a key.
+/// How 0.6.0 names the errand of a task that has had several bookings. It can be told from the digest of a key.
 pub fn errand_of_booking(first: MessageId) -> Digest {
     let mut errand = digest(&first.to_string());
     errand[..BOOKING_MARK.len()].copy_from_slice(&BOOKING_MARK);

@@ -13,7 +13,7 @@ use embermesh_clock::RunName;
 use embermesh_trust::Certificate;
 
 use crate::piece::{Marked, Span};
-use crate::{AfterFile, SharedNotice};
+use crate::{AfterFile, Errand, SharedNotice};
 
 pub use lodged::{Alike, Lodged, as_ranges, in_log_order};
 pub use vouching::{Hindsight, Query, Voucher};
@@ -26,7 +26,12 @@ pub const BRIEF_LIFETIME: Duration = Duration::from_secs(3600);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Control {
     /// From a source: these messages are over. Deliver none that has not been, and say how they ended.
-    Close { flow: FlowId, spans: Vec<Span> },
+    Close {
+        flow: FlowId,
+        spans: Vec<Span>,
+        /// The errand of a span's first task, with that span's index, if another task may have had it.
+        errands: Trailing<Vec<(u8, Errand)>>,
+    },
     /// The same, as 0.2.0 wrote it. One may have been on its way during an upgrade.
     CloseV1 { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
     /// From a source: it knows every outcome below this, and in these stretches above, so the gaps there need not be
@@ -92,7 +97,7 @@ wire_enum!(Control {
     3 => Plan(visits),
     6 => AskKey,
     7 => CallOff(call),
-    8 => Close { flow, spans },
+    8 => Close { flow, spans, errands },
     9 => Vouch { query, can_wait, runs },
     10 => Vouched { query, voucher, hindsight },
     11 => Floor { flow, floor, known },
@@ -113,6 +118,11 @@ wire_enum!(Control {
 });
 
 impl Control {
+    /// A question that names no errand.
+    pub fn close(flow: FlowId, spans: Vec<Span>) -> Self {
+        Self::Close { flow, spans, errands: Trailing(None) }
+    }
+
     /// A later release may have added optional fields at the end.
     pub fn read(body: &[u8]) -> Result<Self, Malformed> {
         Reader::new(body).get()

@@ -25,8 +25,6 @@ const PORT_KIND: u16 = 5;
 const OBJECT_KIND: u16 = 7;
 /// The extension that marks a task for a group. If the body is encrypted, its value is the tag that all members' pieces share.
 const GROUP_KIND: u16 = 14;
-/// The extension that names a task's errand. A device runs only one of the tasks that an issuer sends on one errand.
-const ERRAND_KIND: u16 = 22;
 const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
@@ -122,10 +120,6 @@ impl Extension {
     fn object(&self) -> Option<Content> {
         let content = (self.kind == OBJECT_KIND).then(|| Content::from_bytes(&self.value).ok())??;
         (content.len <= MAX_MESSAGE_BYTES).then_some(content)
-    }
-
-    pub fn naming_errand(errand: &[u8]) -> Self {
-        Self { kind: ERRAND_KIND, value: errand.to_vec() }
     }
 
     pub fn of_group() -> Self {
@@ -245,10 +239,6 @@ impl Head {
     /// `None` unless it is one member's task of a group.
     pub fn group_tag(&self) -> Option<&[u8]> {
         self.extensions.iter().find(|one| one.kind == GROUP_KIND).map(|one| &one.value[..])
-    }
-
-    pub fn errand(&self) -> Option<&[u8]> {
-        self.extensions.iter().find(|one| one.kind == ERRAND_KIND).map(|one| &one.value[..])
     }
 
     pub fn set_group_tag(&mut self, tag: &[u8]) {

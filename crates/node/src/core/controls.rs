@@ -81,10 +81,11 @@ impl Core {
             flow.is_for_any_post() && self.common.role == Role::Post && self.common.keyring.is_post(sender)
         };
         match Control::read(body) {
-            Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
-                if between(&flow, sender, self.common.me) =>
-            {
-                self.destination().close(flow, &spans, sent).is_ok()
+            Ok(Control::Close { flow, spans, errands }) if between(&flow, sender, self.common.me) => {
+                self.destination().close(flow, &spans, &errands.0.unwrap_or_default(), sent).is_ok()
+            }
+            Ok(Control::CloseV1 { flow, spans, .. }) if between(&flow, sender, self.common.me) => {
+                self.destination().close(flow, &spans, &[], sent).is_ok()
             }
             Ok(Control::Floor { flow, floor, known }) if between(&flow, sender, self.common.me) => {
                 self.destination().hear_floor(flow, floor, &known.0.unwrap_or_default()).is_ok()

@@ -3,6 +3,7 @@
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{NoRoom, StoredPiece};
+use embermesh_wire::Errand;
 use embermesh_wire::piece::{Piece, Span};
 
 use super::border::Destination;
@@ -15,7 +16,13 @@ const MOST_MESSAGES_CLOSED: u64 = 1 << 22;
 
 impl Destination<'_> {
     /// Answers a source's question.
-    pub fn close(&mut self, id: FlowId, spans: &[Span], asked_at: Stamp) -> Result<(), Deferred> {
+    pub fn close(
+        &mut self,
+        id: FlowId,
+        spans: &[Span],
+        errands: &[(u8, Errand)],
+        asked_at: Stamp,
+    ) -> Result<(), Deferred> {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return Ok(());
         }
@@ -91,6 +98,10 @@ impl Destination<'_> {
         if needs_the_record {
             return Err(Deferred::ForOwner);
         }
+        if id.class == Class::Task {
+            let repeats = self.turns.errands.repeats_among(&self.clerk, id, spans, errands, asked_at);
+            self.doubt_expired(id, &repeats.intersection(&asked))?;
+        }
         // An answer of `in_doubt` would end the questions, and the next may be quick enough to clear these.
         if !marginal.is_empty() && self.clerk.ledger_mut(id).vouching.put_off_answer() {
             asked.subtract(&marginal);
@@ -105,6 +116,17 @@ impl Destination<'_> {
     /// Answers an issuer that has lost these tasks with its disk.
     pub fn name_tasks(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         self.clerk.name_tasks(id, pieces)
+    }
+
+    /// `expired` would tell an issuer that the errands of these tasks have not run. Only their source knows the errands of
+    /// those that never came, and it settles a task by nothing but an answer, so this is early enough.
+    fn doubt_expired(&mut self, id: FlowId, repeats: &Ranges) -> Result<(), NoRoom> {
+        let expired = self.clerk.ledger_mut(id).tally.expired.intersection(repeats);
+        if !expired.is_empty() {
+            let permit = self.clerk.permit_to_amend(id, 2 * expired.iter().len())?;
+            self.clerk.amend(&permit, id, |tally| tally.in_doubt.add(&tally.expired.extract(&expired)));
+        }
+        Ok(())
     }
 
     /// Enters in the ledger those of `span` that the application's record says it was handed.

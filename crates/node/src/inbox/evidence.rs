@@ -76,7 +76,7 @@ impl Destination<'_> {
         if !spoilt.is_empty() {
             self.clerk.amend(&permit, id, |tally| tally.in_doubt.subtract(&spoilt));
         }
-        self.turns.errands.forget_unserved(&mut self.clerk, id, pieces);
+        self.turns.errands.forget_unserved(&mut self.clerk, id, pieces, &permit);
         Ok(())
     }
 

@@ -21,6 +21,7 @@ use super::desk::named::NamedNote;
 use super::turns::called_off::CalledOffNote;
 use super::turns::errands::ErrandNote;
 use super::turns::listed::ListedNote;
+use super::turns::spent::SpentNote;
 use crate::flow::{Held, Proof};
 use crate::log::LogNote;
 
@@ -45,6 +46,7 @@ note_kinds! {
         MayHaveRun(MayHaveRunNote),
         Milestone(MilestoneNote),
         Errand(ErrandNote),
+        Spent(SpentNote),
         CalledOff(CalledOffNote),
         FreshFiles(FreshFilesNote),
         HandedFiles(HandedFilesNote),
@@ -91,6 +93,7 @@ impl Destination<'_> {
             InboxNote::InboxMarks(InboxMarksNote(marks)) => books.log.recover_marks(marks, slot, vault),
             InboxNote::InboxRun(InboxRunNote { index, run }) => books.log.recover_batch(index, run, slot),
             InboxNote::Errand(note) => self.turns.errands.insert(note, slot, vault),
+            InboxNote::Spent(note) => self.turns.errands.spent.recover(note, slot, vault),
             InboxNote::CalledOff(note) => self.turns.called_off.insert(note, slot, vault),
             InboxNote::FreshFiles(note) => books.fresh_files.recover(note, slot, vault),
             InboxNote::HandedFiles(note) => books.handed_files.recover(note, slot, vault),

@@ -32,6 +32,7 @@ pub fn read(bytes: &[u8]) -> Result<AnyNote, Malformed> {
                 stamp,
                 lifetime_ms,
                 retried: Retried::default(),
+                errand: None,
                 told,
             }))
         }

@@ -250,10 +250,18 @@ impl Source<'_> {
         if self.io.keyring.is_post(to) {
             draft.head.extensions.extend(self.outbox.pulse.health_for(to, class, len, &self.io));
         }
-        draft.head.extensions.extend(prior_age_extension(envelope.age));
-        let errand = envelope.booking.and_then(|booking| booking.errand()).filter(|_| class == Class::Task);
-        draft.head.extensions.extend(errand.map(|first| Extension::naming_errand(&errand_of_booking(first))));
+        draft.head.extensions.extend(self.extensions_for(draft.id, envelope));
         Ok(draft)
+    }
+
+    /// What an envelope puts into the head of the message `id`.
+    pub(super) fn extensions_for(&self, id: MessageId, envelope: &Envelope) -> Vec<Extension> {
+        let first = envelope.booking.and_then(|booking| booking.errand()).filter(|_| id.flow.class == Class::Task);
+        let errand = first.map(|first| Extension::naming_booking(id, first, self.has_lost_start_of(first)));
+        // A device of 0.6.0 reads only this, and has room for few. A later one goes by the first of the two.
+        let again = first.filter(|&first| first != id || id.flow.epoch != self.io.epoch);
+        let digest = again.map(|first| Extension::naming_key(errand_of_booking(first)));
+        prior_age_extension(envelope.age).into_iter().chain(errand).chain(digest).collect()
     }
 
     pub fn draft(&mut self, to: NodeId, class: Class, lifetime: Duration, len: u64) -> Result<Draft, Refusal> {

@@ -137,6 +137,7 @@ impl Source<'_> {
                         lifetime_ms,
                         retried: Retried::default(),
                         told: Told::Unknown,
+                        errand: None,
                     },
                 );
                 self.outbox.inquiries.inquire_by(flow, self.io.now());
@@ -161,7 +162,15 @@ impl Source<'_> {
         let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
         self.reporter().save_awaited(
             &permit,
-            Awaited { id, pieces, stamp, lifetime_ms, retried: Retried::default(), told: Told::Forgotten },
+            Awaited {
+                id,
+                pieces,
+                stamp,
+                lifetime_ms,
+                retried: Retried::default(),
+                told: Told::Forgotten,
+                errand: None,
+            },
         );
         self.inquire_about(id);
         Ok(())

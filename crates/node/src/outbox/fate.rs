@@ -10,11 +10,11 @@ use std::ops::Range;
 
 use embermesh_api::Outcome;
 use embermesh_api::status::State;
-use embermesh_bundle::{MessageId, Seq, wire_enum, wire_struct};
+use embermesh_bundle::{Malformed, MessageId, Reader, Seq, Wire, wire_enum, wire_struct};
 use embermesh_clock::Stamp;
-use embermesh_vault::Note;
-use embermesh_wire::Tally;
+use embermesh_vault::{Encoded, Note};
 use embermesh_wire::piece::Retried;
+use embermesh_wire::{Errand, Tally};
 
 /// Room for a report and the note that stands in for its message.
 pub const AWAITED_BYTES: usize = 128;
@@ -54,8 +54,32 @@ pub struct Awaited {
     pub lifetime_ms: u32,
     pub retried: Retried,
     pub told: Told,
+    /// A task's, if another may have been sent on it. Only an [`AwaitedOnErrand`] stores it.
+    pub errand: Option<Errand>,
 }
-wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
+
+impl Wire for Awaited {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (((self.id, self.pieces), (self.stamp, self.lifetime_ms)), (self.retried, self.told)).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let (((id, pieces), (stamp, lifetime_ms)), (retried, told)) = input.get()?;
+        Ok(Self { id, pieces, stamp, lifetime_ms, retried, told, errand: None })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct AwaitedOnErrand(pub Awaited, pub Errand);
+wire_struct!(AwaitedOnErrand { 0, 1 });
+
+impl Note for AwaitedOnErrand {
+    const TAG: u8 = 148;
+
+    fn steady_ms(&self) -> Option<u64> {
+        self.0.steady_ms()
+    }
+}
 
 impl Note for Awaited {
     const TAG: u8 = 40;
@@ -144,6 +168,10 @@ impl Told {
 }
 
 impl Awaited {
+    pub fn note(&self) -> Encoded {
+        self.errand.map_or_else(|| self.into(), |errand| (&AwaitedOnErrand(self.clone(), errand)).into())
+    }
+
     pub fn pieces(&self) -> Range<Seq> {
         self.id.seq..self.id.seq + u64::from(self.pieces)
     }

@@ -132,7 +132,7 @@ impl Fates {
     }
 
     fn write_lone(&mut self, permit: &Permit, awaited: Awaited, vault: &mut Vault) {
-        let slot = vault.write_note(permit, &awaited);
+        let slot = vault.write_note(permit, awaited.note());
         self.awaited.insert(awaited.id, (awaited, slot)).into_iter().for_each(|(_, replaced)| vault.erase(replaced));
     }
 
@@ -154,7 +154,7 @@ impl Fates {
                 if told == Told::GivenUp
                     && let Ok(permit) = io.vault.permit_to_note(AWAITED_BYTES)
                 {
-                    io.vault.rewrite_note(&permit, &mut slot, &awaited);
+                    io.vault.rewrite_note(&permit, &mut slot, awaited.note());
                 }
                 self.awaited.insert(id, (awaited, slot));
             }

@@ -144,7 +144,7 @@ fn write_portions(
     for ((envelope, identity), (to, len)) in envelopes.iter().zip(identities).zip(lens) {
         let is_shared = group.class == Class::Task && group.members.len() > 1;
         let mut extensions = Vec::from_iter(is_shared.then(Extension::of_group));
-        extensions.extend(errand.map(|errand| Extension::naming_errand(&errand)));
+        extensions.extend(errand.map(Extension::naming_key));
         extensions.extend(extras.get(&to).cloned());
         portions.push(match identity {
             Identity::Repeat(id) => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_vault::{NoRoom, Origin};
-use embermesh_wire::Tally;
+use embermesh_wire::{Errand, Tally};
 
 use super::CONCLUDED;
 use super::Reporter;
@@ -97,10 +97,16 @@ impl Reporter<'_> {
     }
 
     /// The whole messages among `pieces` of which no copy has left. Only this start can vouch for that, since an
-    /// old disk would not know.
-    fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
+    /// old disk would not know. Nor can it vouch for an errand that an earlier start may have sent.
+    fn never_left(&mut self, id: FlowId, pieces: &Ranges) -> Ranges {
         let Some(flow) = self.io.flows.get(&id).filter(|_| id.epoch == self.io.epoch) else { return Ranges::default() };
-        flow.whole_messages(&pieces.intersection(flow.relay.sole_copy())).map(Held::onward).collect()
+        let firsts = Vec::from_iter(flow.whole_messages(&pieces.intersection(flow.relay.sole_copy())).copied());
+        let is_new = |first: &&Held| match self.shared_errand(id, first) {
+            Some(Errand::Key { is_order, .. }) => is_order,
+            Some(Errand::Booking { epoch, .. }) => epoch == id.epoch,
+            None => true,
+        };
+        firsts.iter().filter(is_new).map(Held::onward).collect()
     }
 
     /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.

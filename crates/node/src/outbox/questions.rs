@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Backoff, FlowId, MAX_SEQ, MessageId, NodeId, Ranges, Wire};
 use embermesh_vault::NoRoom;
 use embermesh_wire::Tally;
-use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
+use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME, Trailing};
 use embermesh_wire::piece::Span;
 
 use super::Source;
@@ -53,7 +53,7 @@ impl Source<'_> {
             return;
         };
         let spans = vec![self.outbox.span_of(id, one.pieces, one.stamp, one.retried, one.lifetime_ms, &self.io)];
-        if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
+        if let Ok(question) = self.send_control(id.flow.destination, &self.question(id.flow, spans)) {
             let has_folds = self.outbox.fates.folds.lowest(id.flow).is_some();
             let (now, is_outdated) =
                 (self.io.now(), has_folds || self.outbox.fates.awaited_in(id.flow).nth(1).is_some());
@@ -209,7 +209,7 @@ impl Source<'_> {
             let cancelled = self.outbox.fates.awaited_from(MessageId { flow: id, seq: first });
             let spans = self.spans_of(cancelled.filter(|one| left.contains(one.id.seq)).cloned());
             let Some(end) = spans.last().map(|last| last.pieces().end) else { return };
-            let close = Control::Close { flow: id, spans };
+            let close = self.question(id, spans);
             let mut is_sent = false;
             for to in self.io.keyring.destinations_of(id) {
                 let room = self.admit_lasting_control(to, close.to_bytes().len() as u64);
@@ -239,7 +239,7 @@ impl Source<'_> {
                 return asked;
             }
             spans.iter().for_each(|span| covered.insert(span.pieces()));
-            let Ok(question) = self.send_control(to, &Control::Close { flow: id, spans }) else {
+            let Ok(question) = self.send_control(to, &self.question(id, spans)) else {
                 return asked;
             };
             (asked.latest, asked.count) = (Some(question), asked.count + 1);
@@ -309,6 +309,12 @@ impl Source<'_> {
         self.spans_of(in_order)
     }
 
+    fn question(&self, flow: FlowId, spans: Vec<Span>) -> Control {
+        let errand_of = |span: &Span| self.outbox.fates.awaiting(MessageId { flow, seq: span.first })?.errand;
+        let errands = Vec::from_iter((0..=u8::MAX).zip(&spans).filter_map(|(at, span)| Some((at, errand_of(span)?))));
+        Control::Close { flow, spans, errands: Trailing(Some(errands).filter(|errands| !errands.is_empty())) }
+    }
+
     /// As many of `messages` as one question can name.
     fn spans_of(&self, messages: impl Iterator<Item = Awaited>) -> Vec<Span> {
         let mut spans: Vec<Span> = Vec::new();
@@ -324,7 +330,8 @@ impl Source<'_> {
             let is_close = |last: &&mut Span| {
                 last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S && (last.ends_in_s > 0) == (span.ends_in_s > 0)
             };
-            if !spans.last_mut().filter(is_close).is_some_and(|last| last.absorb(&span)) {
+            // A question names only the errand of a span's first task.
+            if awaited.errand.is_some() || !spans.last_mut().filter(is_close).is_some_and(|last| last.absorb(&span)) {
                 if spans.len() == SPANS_PER_QUESTION {
                     break;
                 }

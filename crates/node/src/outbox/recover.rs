@@ -6,7 +6,7 @@ use embermesh_wire::control::in_log_order;
 
 use super::Outbox;
 use super::devices::Tasked;
-use super::fate::Awaited;
+use super::fate::{Awaited, AwaitedOnErrand};
 use super::fates::{DoubtedNote, Ended, Fold, Unsent, WarnedNote};
 use super::holds::{HoldNote, MemberNote};
 use super::holdups::HeldUpNote;
@@ -36,6 +36,7 @@ note_kinds! {
         HeldUp(HeldUpNote),
         Keys(KeyBatch),
         Awaited(Awaited),
+        AwaitedOnErrand(AwaitedOnErrand),
         Fold(Fold),
         PackedReports(PackedReportsNote),
         ReportMarks(ReportMarksNote),
@@ -70,6 +71,9 @@ impl Outbox {
             OutboxNote::Awaited(awaited) => {
                 self.inquiries.inquire_by(awaited.id.flow, io.now());
                 self.fates.recover_awaited(awaited, slot);
+            }
+            OutboxNote::AwaitedOnErrand(AwaitedOnErrand(awaited, errand)) => {
+                self.recover_note(OutboxNote::Awaited(Awaited { errand: Some(errand), ..awaited }), slot, io)
             }
             OutboxNote::Fold(fold) => {
                 let flow = self.fates.folds.push(fold, slot);

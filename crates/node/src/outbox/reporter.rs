@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_api::{Outcome, Report};
 use embermesh_bundle::{Class, FlowId, MessageId, Wire};
 use embermesh_vault::{NoRoom, Permit};
+use embermesh_wire::Errand;
 
 use super::devices::Devices;
 use super::fate::{Awaited, Told};
@@ -85,10 +86,19 @@ impl Reporter<'_> {
         let id = MessageId { flow, seq: first.seq };
         if !self.fates.is_given_up(id) {
             let Held { to_end: pieces, stamp, lifetime_ms, retried, .. } = *first;
-            self.save_awaited(permit, Awaited { id, pieces, stamp, lifetime_ms, retried, told });
+            let errand = self.shared_errand(flow, first);
+            self.save_awaited(permit, Awaited { id, pieces, stamp, lifetime_ms, retried, told, errand });
         }
         self.io.out.replan(flow);
         self.inquiries.inquire_by(flow, self.io.now() + ask_after);
+    }
+
+    /// The errand of a task, unless this is the first try under its first booking.
+    pub(super) fn shared_errand(&mut self, flow: FlowId, first: &Held) -> Option<Errand> {
+        (flow.class == Class::Task).then_some(())?;
+        let id = MessageId { flow, seq: first.seq };
+        let errand = Errand::of(id, &self.io.vault.get_piece(first.record)?.piece.head)?;
+        (first.retried.is_one() || errand.first_booking(flow) != Some(id)).then_some(errand)
     }
 
     pub(super) fn save_awaited(&mut self, permit: &Permit, awaited: Awaited) {

@@ -28,7 +28,7 @@ impl Gist {
     /// `start` is the body of the first piece, which has all of a question.
     fn of(start: &[u8], sent: Stamp) -> Option<Self> {
         let mut gist = Self { tag: *start.first()?, sent, asks_about: None, is_question: false };
-        if let Ok(close @ Control::Close { flow, spans }) = &Control::read(start) {
+        if let Ok(close @ Control::Close { flow, spans, .. }) = &Control::read(start) {
             gist.asks_about = Some((*flow, spans.iter().map(|span| span.pieces()).collect()));
             gist.is_question = close.cancels_for() <= BRIEF_LIFETIME;
         }

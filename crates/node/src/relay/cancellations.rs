@@ -82,7 +82,7 @@ fn drop_cancelled(common: &mut Common, id: FlowId, cancelled: &Ranges) {
 /// The messages that this piece ends before their time, if it is a question that their source has signed.
 fn read_cancellation(common: &mut Common, id: FlowId, held: &Held) -> Option<(FlowId, Vec<Span>)> {
     let piece = Some(common.vault.get_piece(held.record)?.piece).filter(|piece| piece.coding.is_plain())?;
-    let Ok(Control::Close { flow, mut spans }) = Control::read(piece.body()) else { return None };
+    let Ok(Control::Close { flow, mut spans, .. }) = Control::read(piece.body()) else { return None };
     spans.retain(|span| span.ends_in_s > 0);
     let is_sound = !spans.is_empty()
         && flow.source == id.source

@@ -11,7 +11,11 @@ use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 
 fn send(mesh: &mut Mesh, members: &[u32], key: &str) -> Vec<MessageId> {
-    let group = Group::new(members.iter().copied().map(NodeId), Class::Task, Duration::from_secs(3600));
+    send_for(mesh, members, key, 3600)
+}
+
+fn send_for(mesh: &mut Mesh, members: &[u32], key: &str, lifetime_s: u64) -> Vec<MessageId> {
+    let group = Group::new(members.iter().copied().map(NodeId), Class::Task, Duration::from_secs(lifetime_s));
     let group = Group { key: Some(key.into()), is_errand: true, ..group };
     let Reply::Submitted(results) = mesh.call(1, Request::SubmitGroup { group, body: key.into() }) else { panic!() };
     mesh.run_for(60);
@@ -116,9 +120,28 @@ fn a_second_task_that_is_cancelled_after_its_turn_stays_in_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "a cancellation names no errand")]
 fn so_does_one_that_is_cancelled_before_it_arrives() {
-    assert_eq!(cancel_the_second(false).last(), Some(&Outcome::InDoubt), "a cancellation names no errand");
+    assert_eq!(cancel_the_second(false).last(), Some(&Outcome::InDoubt));
+}
+
+#[test]
+fn so_does_one_whose_shorter_lifetime_ends_on_its_way_or_before_it_has_left() {
+    for (a, b) in [(2, 3), (1, 2)] {
+        let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(1, 2), (2, 3)]);
+        send(&mut mesh, &[3], "install");
+        wipe_the_issuer(&mut mesh);
+        mesh.cut(a, b);
+        mesh.run_for(60);
+        let again = send_for(&mut mesh, &[3], "install", 20)[0];
+        let other = send_for(&mut mesh, &[3], "other", 20)[0];
+        send(&mut mesh, &[3], "reboot");
+        mesh.start(1);
+        mesh.connect(a, b);
+        mesh.run_for(600);
+        assert_eq!(mesh.bodies(3), ["install", "(skipped)", "(skipped)", "reboot"]);
+        assert!(!mesh.outcomes(again).contains(&Outcome::Expired));
+        assert_eq!([again, other].map(|id| mesh.outcomes(id).pop()), [Outcome::InDoubt, Outcome::Expired].map(Some));
+    }
 }
 
 /// Tells node 1 of a task for node 2, and lets it send what is due.

@@ -9,6 +9,7 @@ mod coding;
 mod decoding;
 mod decrees;
 mod errands;
+mod errands_of_bookings;
 mod forgery;
 mod formats;
 mod heard_alerts;

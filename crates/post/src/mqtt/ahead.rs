@@ -3,8 +3,8 @@
 //! The next start must take each for a retry, and a device skips a retry that a newer task has passed. So the folder has the
 //! tasks themselves, and a start gives them to its node before anybody else is served, without waiting for the broker.
 //!
-//! That start may be a copy, whose original has booked a task again and sent it. So each task that a start sends, and each that
-//! is booked again, names its first booking as its errand, and the device runs only one of them.
+//! That start may be a copy, whose original has booked a task again and sent it. Or its node may have lost its disk, and must
+//! book again what it may have sent. So each task names its first booking as its errand, and the device runs only one of them.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -43,6 +43,7 @@ pub fn keep(
                 until: now.plus(lifetime),
                 wall_lead_ms,
                 order,
+                names_its_errand: true,
             });
         });
     }
@@ -66,13 +67,14 @@ pub fn resume(post: &Post) -> impl Future<Output = ()> + use<> {
                     let refused = tasks.iter().zip(&replies).filter(|(_, reply)| is_refusal(reply, &cause));
                     Vec::from_iter(refused.map(|(task, _)| task.clone()))
                 };
+                // Under their keys, this only fetches the ids that the node has given them.
+                let moved = tasks.iter().zip(&replies).filter(|(task, reply)| has_a_new_id(task, reply));
+                book_again(&post, &Vec::from_iter(moved.map(|(task, _)| task.clone()))).await;
                 let overtaken = refused_as(Refusal::BookingLapsed);
                 if overtaken.is_empty() || bookings.next().is_none() {
                     break refused_as(Refusal::BadLifetime);
                 }
-                let is_order = overtaken[0].envelope.booking.is_some_and(|booking| !booking.has_brief_key());
-                let _ = once::book_all(&post, &overtaken, if is_order { MAX_LIFETIME } else { KEY_MEMORY }).await;
-                let _ = post.save().await;
+                book_again(&post, &overtaken).await;
             } else {
                 sleep(RETRY_AFTER).await;
             }
@@ -85,6 +87,18 @@ pub fn resume(post: &Post) -> impl Future<Output = ()> + use<> {
         }
         post.with(|picture, _| picture.intake.forget_ahead(|_| true));
     }
+}
+
+async fn book_again(post: &Post, tasks: &[Submission]) {
+    let Some(first) = tasks.first() else { return };
+    let is_order = first.envelope.booking.is_some_and(|booking| !booking.has_brief_key());
+    let _ = once::book_all(post, tasks, if is_order { MAX_LIFETIME } else { KEY_MEMORY }).await;
+    let _ = post.save().await;
+}
+
+fn has_a_new_id(task: &Submission, reply: &Reply) -> bool {
+    let booked = task.envelope.booking.map(|booking| booking.id());
+    matches!(reply, Reply::Submitted(results) if results.iter().flatten().any(|it| Some(it.id) != booked))
 }
 
 /// The broker's repeat must not give these tasks a new lifetime. Their bookings stay, since a lost disk may have sent them.
@@ -119,11 +133,13 @@ fn tasks(post: &Post) -> Vec<Submission> {
             let untimed = Duration::from_millis((wall_lead_ms - ahead.wall_lead_ms).try_into().unwrap_or(0));
             for key in &ahead.booked {
                 let Some(first) = picture.bookings.first(key) else { continue };
-                let booking = picture.bookings.get(key, Moment(0)).unwrap_or(first).on_errand(first.id());
+                let lifetime = ahead.until.since(now.plus(untimed));
+                let booking = picture.bookings.to_submit(key, picture.bookings.get(key, Moment(0)).unwrap_or(first));
+                let booking = booking.replaceable(ahead.names_its_errand && lifetime >= Duration::from_secs(1));
                 let envelope = Envelope {
                     to: Address::Node(booking.id().flow.destination),
                     class: Class::Task,
-                    lifetime: ahead.until.since(now.plus(untimed)),
+                    lifetime,
                     key: Some(key.clone()),
                     booking: Some(if *key == ahead.key { booking.with_brief_key() } else { booking }),
                     receipt: true,

@@ -64,12 +64,13 @@ impl Bookings {
         self.table.remove(key);
     }
 
-    /// Remembers the present bookings of these keys for `memory`, unless they have had earlier ones.
+    /// Remembers the present bookings of these keys for `memory`, unless the same tasks have had earlier ones.
     pub fn note_firsts(&mut self, keys: &[String], now: Moment, memory: Duration) {
         let ended = self.firsts.iter().filter(|(_, (_, until))| *until <= now).map(|(key, _)| key.clone());
         self.forget_firsts(&Vec::from_iter(ended));
         for key in keys {
-            if let Some(first) = self.first(key).or(self.get(key, now)) {
+            if let Some(booking) = self.get(key, now) {
+                let first = self.first_of(key, booking).unwrap_or(booking);
                 self.firsts.insert(key.clone(), (first, now.plus(memory)));
             }
         }
@@ -83,10 +84,15 @@ impl Bookings {
         keys.iter().for_each(|key| _ = self.firsts.remove(key));
     }
 
-    /// A task under any later booking names its first, so that its device can tell it from the one that a copy sends.
+    /// A task names its first booking, so that its device can tell it from the one that a copy or a new disk sends.
     pub fn to_submit(&self, key: &str, booking: Booking) -> Booking {
-        let first = self.first(key).filter(|first| first.id() != booking.id());
-        first.map_or(booking, |first| booking.on_errand(first.id()))
+        self.first_of(key, booking).map_or(booking, |first| booking.on_errand(first.id()))
+    }
+
+    /// The key of a task that was refused can be given to another.
+    fn first_of(&self, key: &str, booking: Booking) -> Option<Booking> {
+        let task = |it: &Booking| (it.id().flow.destination, it.id().flow.class, it.body);
+        self.first(key).filter(|first| task(first) == task(&booking))
     }
 
     /// Over the bound, those that would go soonest go now. The node's own keys still cover them on its present disk.

@@ -65,6 +65,9 @@ pub struct Ahead {
     /// As [`crate::clock::Clock::wall_lead_ms`] was when it was booked.
     pub wall_lead_ms: i64,
     pub order: Option<Planned>,
+    /// Release 0.6.0 sent a first try with no errand, so its device would not know that under another id.
+    #[serde(default)]
+    pub names_its_errand: bool,
 }
 
 /// An order as it was booked. Its group may change before it is sent.

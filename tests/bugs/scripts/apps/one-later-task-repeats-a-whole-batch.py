@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""As small-store-runs-a-copys-batch-twice.py, but LATER (1) more overtaken tasks run before the restore. The device should still remember 63 of the 64.
+"""As small-store-runs-a-copys-batch-twice.py, but LATER (1) more overtaken tasks run before the restore.
 LATER=0 is the control."""
 
 import collections

@@ -153,7 +153,7 @@ impl Device {
     /// The post asks that the messages of `span` never be delivered.
     pub fn close(&mut self, id: FlowId, span: Span) -> Result<(), Deferred> {
         let asked_at = self.common.clock.stamp(Age::default());
-        self.call(|inbox| inbox.close(id, &[span], asked_at))
+        self.call(|inbox| inbox.close(id, &[span], &[], asked_at))
     }
 
     pub fn read_from(&mut self, from: Option<Position>) -> Page<Entry> {

@@ -7,10 +7,12 @@ pub mod called_off;
 pub mod errands;
 pub mod listed;
 mod precedence;
+pub mod spent;
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, MessageId, Ranges};
+use embermesh_bundle::{FlowId, Instant, Ranges};
+use embermesh_wire::Errand;
 use embermesh_wire::piece::Span;
 
 use super::clerk::Clerk;
@@ -120,7 +122,6 @@ impl Turns {
         if !unlisted.is_empty() {
             return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| clerk.ask_issuer(id))));
         }
-        let message = MessageId { flow: id, seq: task.seq };
         let (sent, held_s) = (clerk.dated(task), claim.after_file.as_ref().and_then(|mark| mark.held_s));
         let may_have_run =
             claim.after_file.as_ref().is_some_and(|mark| may_have_run_before_loss(clerk, id, sent, mark));
@@ -129,14 +130,12 @@ impl Turns {
             .as_ref()
             .map(|mark| mark.file_id(id))
             .is_some_and(|file| !has_had(clerk, file) && !is_in_the_inbox(clerk, file));
-        if (may_have_run || lacks_its_file) && awaits_the_application(clerk) {
+        let is_called_off = matches!(claim.errand, Some(Errand::Key { digest, .. })
+            if self.called_off.bars(id.source, digest, sent, held_s, &clerk.io));
+        let needs_the_record = claim.errand.is_some_and(|errand| errands::may_predate_loss(clerk, errand, sent));
+        if (may_have_run || lacks_its_file || needs_the_record) && awaits_the_application(clerk) {
             return Err(Deferred::ForOwner);
-        } else if claim
-            .errand
-            .is_some_and(|errand| self.errands.is_repeat(clerk, errand, message, claim.after_file.is_some()))
-            || claim.errand.is_some_and(|errand| self.called_off.bars(id.source, errand, sent, held_s, &clerk.io))
-            || may_have_run
-        {
+        } else if self.errands.bars(clerk, id, task, claim.errand) || is_called_off || may_have_run {
             // `expired` would tell the operator that the order has not run here.
             clerk.skip_in_doubt(id, vec![task.onward()])?;
             clerk.tell_when_read(id, &task.onward().into());
@@ -157,7 +156,7 @@ impl Turns {
             clerk.enter(id, [task.onward()])?
         }
         if let Some(errand) = claim.errand {
-            self.errands.note_turn(errand, message, task, &permit, clerk.io.vault);
+            self.errands.note_turn(clerk, id, task, errand, &permit);
         }
         Ok(Turn::Taken)
     }

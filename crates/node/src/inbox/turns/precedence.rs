@@ -3,15 +3,14 @@
 //! A live task is refused only on proof: a later one has run, or its issuer knows how it ended. Without proof either
 //! way, it waits.
 
-use embermesh_bundle::{Epoch, FlowId, Ranges, Seq};
+use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges, Seq};
 use embermesh_vault::Vault;
-use embermesh_wire::AfterFile;
 use embermesh_wire::piece::Order;
+use embermesh_wire::{AfterFile, Errand};
 
 use crate::flow::{Held, every_epoch_of};
 use crate::inbox::books::issuers::{Descent, Precedence};
 use crate::inbox::clerk::Clerk;
-use crate::keys::Digest;
 
 /// A task that asks for its turn, with what it says of its own place.
 pub struct Candidate {
@@ -19,7 +18,7 @@ pub struct Candidate {
     task: Held,
     pub order: Box<Order>,
     pub descent: Descent,
-    pub errand: Option<Digest>,
+    pub errand: Option<Errand>,
     pub after_file: Option<AfterFile>,
     pub is_retry: bool,
 }
@@ -51,7 +50,7 @@ impl Candidate {
     /// `None` if the task is damaged.
     pub fn read(vault: &mut Vault, id: FlowId, task: &Held) -> Option<Self> {
         let head = vault.get_piece(task.record)?.piece.head;
-        let errand = head.errand().and_then(|errand| errand.try_into().ok());
+        let errand = Errand::of(MessageId { flow: id, seq: task.seq }, &head);
         let (after_file, order, is_retry) = (AfterFile::of(&head), head.order?, head.retry.is_some());
         Some(Self {
             flow: id,

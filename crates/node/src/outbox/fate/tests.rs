@@ -13,7 +13,7 @@ const IN_DOUBT: Option<Outcome> = Some(Outcome::InDoubt);
 fn awaited(told: Told) -> Awaited {
     let flow = FlowId { destination: NodeId(2), source: NodeId(1), class: Class::Task, epoch: Epoch::new(1) };
     let id = MessageId { flow, seq: 0 };
-    Awaited { id, pieces: 1, stamp: stamp(), lifetime_ms: 1000, retried: Retried::default(), told }
+    Awaited { id, pieces: 1, stamp: stamp(), lifetime_ms: 1000, retried: Retried::default(), told, errand: None }
 }
 
 fn stored(change: fn(&mut OwnMessage)) -> Fate {

@@ -57,7 +57,15 @@ impl Fold {
     fn message(&self, seq: Seq) -> Awaited {
         let end = self.rests.iter().find(|rest| rest.start == seq + 1).map_or(seq + 1, |rest| rest.end);
         let (id, pieces) = (MessageId { flow: self.flow, seq }, (end - seq) as u32);
-        Awaited { id, pieces, stamp: self.oldest, lifetime_ms: 0, retried: Retried::default(), told: Told::Overdue }
+        Awaited {
+            id,
+            pieces,
+            stamp: self.oldest,
+            lifetime_ms: 0,
+            retried: Retried::default(),
+            told: Told::Overdue,
+            errand: None,
+        }
     }
 
     /// Folds never overlap, so that one search finds a message.

@@ -6,7 +6,6 @@ use embermesh_api::{Envelope, Refusal};
 use embermesh_bundle::{Class, MessageId, Ranges, Seq, pieces_in, wire_struct};
 use embermesh_vault::{Note, StoredPiece};
 use embermesh_wire::piece::{Extension, Head, Retry};
-use embermesh_wire::prior_age_extension;
 
 use crate::flow::Held;
 use crate::io::Effect;
@@ -40,7 +39,7 @@ pub fn refill(source: &mut Source, repeat: &Repeat, bodies: &[(Seq, impl AsRef<[
     // A lifetime begins with the last piece.
     let outline = Held { stamp: last.stamp, ..*first };
     let sound = left.iter().find_map(|held| Some(source.io.vault.get_piece(held.record)?.piece.head));
-    let extensions = prior_age_extension(repeat.envelope.age).into_iter().chain(repeat.extensions.to_vec()).collect();
+    let extensions = [source.extensions_for(id, repeat.envelope), repeat.extensions.to_vec()].concat();
     let head = Head { extensions, ..sound.map_or_else(|| head_again(source, repeat, &outline), Ok)? };
     for (seq, body) in bodies {
         // A neighbour may have brought it back during an upload.
