@@ -145,6 +145,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [The gateway is an application with a spool](gateway-design.md)
 - [What other implementations made of the gateway](gateway-interoperation.md)
 - [The gateway's spool is a cache of what its node holds](gateway-spool-is-a-cache.md)
+- [What a gateway holds on one disk](gateway-on-one-disk.md)
 - [Health rides on readings](health-on-readings.md)
 - [Only a consumer's word delivers over MQTT](mqtt-consumers-acknowledge.md)
 - [Telling a crashed post from a copy of it](mqtt-crash-or-copy.md)

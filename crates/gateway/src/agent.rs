@@ -90,6 +90,7 @@ pub struct Agent {
     /// One for each peer.
     custodians: Vec<Custodian>,
     paces: Vec<Pace>,
+    sessions: Vec<usize>,
     unsent_signals: BTreeMap<Eid, Signal>,
     cache: Cache,
     /// Bundles that the node has accepted, and that stay for a receipt or a report.
@@ -137,6 +138,7 @@ impl Agent {
             routes: settings.routes(Some(node)),
             custodians: (0..settings.peers.len() as u64).map(|peer| Custodian::new((seed >> 33) + peer + 1)).collect(),
             paces: vec![Pace::default(); settings.peers.len()],
+            sessions: vec![0; settings.peers.len()],
             settings,
             own: node_endpoint(node),
             queues: Queues::default(),

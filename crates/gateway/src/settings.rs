@@ -93,6 +93,11 @@ pub struct Peer {
     pub custody: bool,
     #[serde(default = "number::<60>")]
     pub custody_retry_s: u64,
+    /// Acknowledges this peer's fragments, and its bundles for other peers, once the spool has them. The peer then sends each
+    /// only once, and need not keep it. It is off because a lost spool then loses them with no report. Turn it on if the spool
+    /// is on mirrored disks, or if this peer does not offer again what is refused. See journal/gateway-on-one-disk.md.
+    #[serde(default)]
+    pub one_disk: bool,
     pub tls_name: Option<String>,
     /// Reaches a peer that has no TLS, such as dtn7; no gain in speed was measured. It is off because anyone on the way can
     /// then read bundles and pass for the peer. Turn it on only on a trusted network. See journal/gateway-interoperation.md.

@@ -51,7 +51,12 @@ impl Agent {
     pub fn receive(&mut self, sender: Sender, bytes: &[u8]) -> Result<Taken, Rejection> {
         let bundle =
             Bundle::decode(bytes).inspect_err(|cause| tracing::warn!("refused a malformed bundle: {cause}"))?;
-        Ok(Taken { name: self.receive_decoded(sender, bundle)?.whole_bundle(), at_ms: self.clock_ms })
+        let may_rest_here = self.trusts_one_disk(sender) || self.claim_on(sender, &bundle)?.is_some();
+        let name = match self.receive_decoded(sender, bundle)? {
+            Arrival::Part { whole, .. } if !may_rest_here => Some(whole),
+            arrival => arrival.whole_bundle(),
+        };
+        Ok(Taken { name, at_ms: self.clock_ms, may_rest_here })
     }
 
     /// Returns whether there was room, or `None` if the message's `body` is not a bundle.
@@ -82,12 +87,7 @@ impl Agent {
         let asks_about_a_block =
             bundle.extensions.iter().any(|block| is_unknown(block) && block.flags.report_on_failure);
         let received = if asks_about_a_block { Event::ReceivedUnknownBlock } else { Event::Received };
-        // A custodian that cuts a bundle itself sends all of it this way. Other fragments may never all come.
-        let is_from_custodian = |claim: &Claim| {
-            self.peer(sender).is_some_and(|peer| claim.custodian.to_node_id().is_ok_and(|node| node == peer.id))
-        };
-        let claim = Claim::of(&bundle)?.filter(|claim| !bundle.primary.flags.is_fragment || is_from_custodian(claim));
-        let claim = claim.map(|claim| (claim.counter(&bundle.primary.destination), claim));
+        let claim = self.claim_on(sender, &bundle)?.map(|claim| (claim.counter(&bundle.primary.destination), claim));
 
         if let Sender::Peer(_) = sender {
             self.witnesses.hear_peer(&bundle, self.now());
@@ -109,12 +109,27 @@ impl Agent {
         }
         match (claim, &outcome) {
             (None, _) | (_, Ok(Arrival::Part { .. })) => {}
-            (Some((counter, claim)), Ok(arrival)) => self.accept_custody(arrival.whole_bundle(), counter, claim),
+            (Some((counter, claim)), Ok(arrival)) => {
+                self.accept_custody(arrival.whole_bundle(), self.trusts_one_disk(sender), counter, claim)
+            }
             (Some((counter, claim)), Err(_)) => {
                 self.unsent_signals.entry(claim.custodian).or_default().add(counter, claim.number, false);
             }
         }
         outcome
+    }
+
+    /// A custodian that cuts a bundle itself sends all of it this way. Other fragments may never all come.
+    fn claim_on(&self, sender: Sender, bundle: &Bundle) -> Result<Option<Claim>, Unacceptable> {
+        let is_from_custodian = |claim: &Claim| {
+            self.peer(sender).is_some_and(|peer| claim.custodian.to_node_id().is_ok_and(|node| node == peer.id))
+        };
+        Ok(Claim::of(bundle)?.filter(|claim| !bundle.primary.flags.is_fragment || is_from_custodian(claim)))
+    }
+
+    /// What another gateway sends stays in the node's inbox too.
+    fn trusts_one_disk(&self, sender: Sender) -> bool {
+        self.peer(sender).is_none_or(|peer| peer.one_disk)
     }
 
     /// Whether it comes from another gateway's node, in a class that gateways use.

@@ -56,7 +56,12 @@ pub enum Transferred {
 impl Agent {
     /// The peer may have come back with new settings.
     pub fn handle_new_session(&mut self, peer: PeerIndex) {
+        self.sessions[peer] += 1;
         self.queues.retry(Lane::Peer(peer));
+    }
+
+    pub fn handle_end_of_session(&mut self, peer: PeerIndex) {
+        self.sessions[peer] -= 1;
     }
 
     pub fn waiting_for(&self, peer: PeerIndex) -> Option<Waiting> {
@@ -114,7 +119,12 @@ impl Agent {
                 self.queues.release(ticket);
             }
             Transferred::RefusedForNow => {
-                self.queues.release_at(ticket, self.clock_ms + REFUSED_RETRY_MS);
+                // The peer may be refusing it until the rest have come, so it must not keep those back.
+                if self.load(ticket).is_some_and(|(_, bundle)| bundle.primary.flags.is_fragment) {
+                    self.queues.put_last(ticket, self.clock_ms + REFUSED_RETRY_MS);
+                } else {
+                    self.queues.release_at(ticket, self.clock_ms + REFUSED_RETRY_MS);
+                }
                 self.queues.pause(Lane::Peer(peer), self.clock_ms + PEER_REST_MS);
             }
             Transferred::NotAcceptable => self.set_aside(ticket, "the peer refuses it"),

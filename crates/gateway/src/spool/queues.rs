@@ -86,6 +86,12 @@ impl Queues {
         self.slots.entry(ticket).and_modify(|(slot, _)| slot.rank |= PUT_BACK);
     }
 
+    /// The same, and it also goes after those whose waits end sooner, so that they all take turns.
+    pub fn put_last(&mut self, ticket: Ticket, until_ms: u64) {
+        self.release_at(ticket, until_ms);
+        self.slots.entry(ticket).and_modify(|(slot, _)| slot.rank = PUT_BACK | until_ms);
+    }
+
     /// Ends the waits of the lane's bundles that were put back.
     pub fn retry(&mut self, lane: Lane) {
         let waiting = self.waiting.iter().take_while(|&&(until_ms, _)| until_ms < u64::MAX).map(|&(_, ticket)| ticket);

@@ -31,7 +31,7 @@ const LOOK_FOR_URGENT_EVERY: Duration = Duration::from_secs(1);
 struct Answer {
     message: Message,
     after_commits: u64,
-    /// The bundle that it acknowledges, which may also have to wait for the node.
+    /// The bundle that it acknowledges, which may also have to wait for the node or another peer.
     taken: Option<Taken>,
 }
 
@@ -85,5 +85,6 @@ impl Drop for Session<'_> {
         for (ticket, how) in self.window(Window::abandon) {
             self.gateway.with(|agent| agent.transferred(self.terms.peer, ticket, how));
         }
+        self.gateway.with(|agent| agent.handle_end_of_session(self.terms.peer));
     }
 }

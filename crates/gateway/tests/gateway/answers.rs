@@ -1,7 +1,7 @@
-//! A peer may let go of a bundle for the mesh only once the node has accepted it.
+//! A peer may let go of a bundle only once the node or the next peer has it, unless it is content with one disk.
 
 use embermesh_api::Refusal;
-use embermesh_gateway::agent::{Sender, Taken};
+use embermesh_gateway::agent::{Sender, Taken, Transferred};
 use embermesh_gateway::bp::Bundle;
 use embermesh_gateway::bp::custody::{Counter, Signal};
 
@@ -15,9 +15,9 @@ fn offer(rig: &mut Rig, bundle: &Bundle) -> Taken {
 }
 
 #[test]
-fn a_bundle_for_the_mesh_is_acknowledged_once_the_node_has_it_and_one_for_a_peer_at_once() {
+fn a_bundle_for_the_mesh_is_acknowledged_once_the_node_has_it_even_with_one_disk() {
     for (to, at_once) in [("ipn:41.3", None), ("ipn:300.3", None), ("ipn:300.1", None), ("ipn:200.3", Some(true))] {
-        let mut rig = Rig::new("", "", "");
+        let mut rig = Rig::new("", "one_disk = true", "");
         let taken = offer(&mut rig, &bundle("ipn:100.1", to, 1, b"x"));
         assert_eq!(rig.agent.may_acknowledge(taken), at_once, "{to}");
         rig.sent_to_mesh();
@@ -57,7 +57,7 @@ fn a_node_that_hangs_holds_up_the_peers_answers_for_20_seconds() {
 
 #[test]
 fn the_last_fragment_of_a_bundle_for_the_mesh_waits_for_the_node() {
-    let mut rig = Rig::new("", "", "");
+    let mut rig = Rig::new("", "one_disk = true", "");
     let fragments = bundle("ipn:100.1", "ipn:41.4", 1, &payload(3000)).encode_fragments(2000).unwrap();
     let taken: Vec<_> = fragments.iter().map(|it| offer(&mut rig, &Bundle::decode(it).unwrap())).collect();
     assert_eq!(taken.iter().map(|&it| rig.agent.may_acknowledge(it)).collect::<Vec<_>>(), [Some(true), None]);
@@ -92,4 +92,56 @@ fn a_task_that_ends_before_the_node_has_it_is_not_acknowledged() {
     let taken = offer(&mut rig, &bundle("ipn:100.1", "ipn:41.1", 1, b"land"));
     rig.wait(HOUR);
     assert_eq!((rig.sent_to_mesh().len(), rig.agent.may_acknowledge(taken)), (0, Some(false)));
+}
+
+#[test]
+fn a_bundle_for_another_peer_is_kept_and_is_acknowledged_once_that_has_it() {
+    let (mut rig, wind) = (Rig::new("", "", ""), bundle("ipn:100.1", "ipn:200.3", 1, b"wind"));
+    let taken = offer(&mut rig, &wind);
+    assert_eq!(rig.agent.may_acknowledge(taken), Some(false), "the other peer is away");
+    rig.lose_power();
+    rig.agent.handle_new_session(1);
+    let taken = offer(&mut rig, &wind);
+    assert_eq!(rig.agent.may_acknowledge(taken), None);
+    rig.wait(SECOND);
+    assert_eq!(rig.agent.may_acknowledge(taken), Some(false), "the other peer is slow");
+    assert_eq!(rig.sent_to(1).len(), 1);
+    let repeat = offer(&mut rig, &wind);
+    assert_eq!((rig.agent.may_acknowledge(repeat), rig.sent_to(1).len()), (Some(true), 0));
+}
+
+#[test]
+fn custody_of_a_bundle_for_another_peer_is_taken_only_once_that_has_it() {
+    let mut rig = Rig::new("", "", "");
+    let taken = offer(&mut rig, &claimed("ipn:200.3", 5, 1));
+    assert_eq!((rig.agent.may_acknowledge(taken), rig.sent_to(0)), (Some(true), vec![]));
+    assert_eq!(rig.sent_to(1).len(), 1);
+    let signal = Signal::decode(&rig.sent_to(0)[0].payload.data).unwrap().unwrap();
+    assert!(signal.accepted[&Counter::Id(1)].contains(5));
+}
+
+/// However many fragments there are, those that were refused must not keep the rest back.
+#[test]
+fn a_file_passes_between_two_gateways_in_fragments_though_the_second_loses_its_spool() {
+    for lost_after in [0, 1, 15, 29] {
+        let (mut first, mut second) = (Rig::new("", "one_disk = true", ""), Rig::new("", "", ""));
+        let text = settings_text("", "one_disk = true", r#"reaches = ["ipn:41"]"#);
+        first.restart_with(load(&text, &[]).unwrap());
+        first.receive(0, &bundle("ipn:100.1", "ipn:41.4", 1, &payload(55_000))).unwrap();
+        let (mut transfers, mut bodies) = (0, Vec::new());
+        for _ in 0..600 {
+            first.wait(SECOND);
+            let Some(outgoing) = first.agent.next_for_peer(1, 2000) else { continue };
+            let taken = offer(&mut second, &Bundle::decode(&outgoing.bytes).unwrap());
+            bodies.extend(second.bodies_sent_to_mesh());
+            let is_taken = second.agent.may_acknowledge(taken).unwrap();
+            let how = if is_taken { Transferred::Acknowledged } else { Transferred::RefusedForNow };
+            first.agent.transferred(1, outgoing.ticket, how);
+            transfers += 1;
+            if transfers == lost_after && bodies.is_empty() {
+                second = Rig::new("", "", "");
+            }
+        }
+        assert!(bodies == [payload(55_000)] && transfers < 120, "{lost_after}: {transfers}");
+    }
 }

@@ -26,7 +26,7 @@ pub fn answer(sent: &Bundle, accepted: bool) -> Bundle {
 
 #[test]
 fn one_signal_answers_many_claims_in_the_layout_of_the_standard() {
-    let mut rig = Rig::new("", "", "");
+    let mut rig = Rig::new("", "one_disk = true", "");
     for number in [5, 6, 7, 10] {
         rig.receive(0, &claimed("ipn:200.1", number, 1)).unwrap();
     }
@@ -67,7 +67,7 @@ fn a_copy_is_accepted_again_and_then_discarded() {
 
 #[test]
 fn a_full_spool_refuses_custody_explicitly() {
-    let mut rig = Rig::new("max_bundle_bytes = 20000\nspool_bytes = 1000000", "", "");
+    let mut rig = Rig::new("max_bundle_bytes = 20000\nspool_bytes = 1000000", "one_disk = true", "");
     let refused =
         (0..).find(|&number| rig.receive(0, &claimed("ipn:200.1", number, 10_000)) == Err(Rejection::Full)).unwrap();
     let signal = Signal::decode(&rig.sent_to(0)[0].payload.data).unwrap().unwrap();

@@ -33,8 +33,11 @@ async fn start(settings: Settings, node: u32, disk: &SimDisk) -> SocketAddr {
     address
 }
 
+/// No node runs here, so bundles go between peers, and often the second has yet to come.
+const ONE_DISK: &str = "one_disk = true";
+
 pub async fn start_plain(top: &str) -> SocketAddr {
-    start(load(&settings_text(top, "", ""), &[]).unwrap(), NODE.0, &SimDisk::new()).await
+    start(load(&settings_text(top, ONE_DISK, ONE_DISK), &[]).unwrap(), NODE.0, &SimDisk::new()).await
 }
 
 pub struct Peer(pub Framed<TcpStream, Codec>);
@@ -111,7 +114,7 @@ fn turned_away(reason: u8) -> Option<Message> {
 
 #[tokio::test]
 async fn what_is_acknowledged_is_on_disk_and_a_cut_transfer_is_sent_again() {
-    let (disk, text) = (SimDisk::new(), settings_text("", "", ""));
+    let (disk, text) = (SimDisk::new(), settings_text("", ONE_DISK, ONE_DISK));
     let address = start(load(&text, &[]).unwrap(), NODE.0, &disk).await;
     Peer::join(address, "ipn:100.0").await.hand_over(&bundle("ipn:100.1", "ipn:200.1", 1, &payload(200_000))).await;
     let after_a_power_cut = disk.snapshot();
@@ -240,10 +243,12 @@ impl Authority {
             id = "ipn:{local}.0"
             accept_from = ["127.0.0.1"]
             plaintext = true
+            one_disk = true
             [[peers]]
             id = "ipn:{other}.0"
             reaches = ["*"]
             custody = true
+            one_disk = true
             tls_name = "node{other}.example"
             {other_table}
             "#
@@ -342,4 +347,16 @@ async fn a_transfer_is_taken_only_at_the_length_that_it_announces() {
         };
         assert_eq!(peer.segment(END, transfer, rest).await, Some(expected));
     }
+}
+
+#[tokio::test]
+async fn by_default_a_bundle_for_another_peer_is_acknowledged_only_once_that_has_it() {
+    let address = start(load(&settings_text("", "", ""), &[]).unwrap(), NODE.0, &SimDisk::new()).await;
+    let (mut near, wind) = (Peer::join(address, "ipn:100.0").await, bundle("ipn:100.1", "ipn:200.3", 1, b"wind"));
+    let refused = Some(Message::Refuse { reason: refusal::NO_RESOURCES, transfer: 1 });
+    assert_eq!(near.segment(START | END, 1, &wind.encode()).await, refused);
+    let mut far = Peer::join(address, "ipn:200.0").await;
+    assert_eq!(far.collect().await.payload.data, b"wind");
+    while near.segment(START | END, 1, &wind.encode()).await == refused {}
+    near.hand_over(&wind).await;
 }

@@ -130,7 +130,7 @@ fn a_transfer_does_not_give_way_again_if_the_spool_has_no_room_to_cut_it() {
 #[test]
 fn custody_of_a_bundle_in_fragments_moves_once_all_of_them_have_come() {
     let mut near = Rig::new("", "custody = true", "");
-    let text = settings_text("", "", "").replace("ipn:200.0", "ipn:9.0");
+    let text = settings_text("", "", "one_disk = true").replace("ipn:200.0", "ipn:9.0");
     let mut far = Rig::at(embermesh_bundle::NodeId(8), load(&text, &[]).unwrap());
     export_file(&mut near, 9000);
     let fragments = near.sent_within(0, 2000);
