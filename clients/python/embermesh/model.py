@@ -37,12 +37,15 @@ class Outgoing:
     """From `Node.book`, for a message that is stored and may be sent again by a later run of the program."""
     age_s: float = 0
     """How old it already is. Its reader is shown an age and a lifetime that are that much longer."""
+    may_be_older: bool = False
+    """Nobody knows its whole age, so `age_s` is only the least that it can be. Its reader is told so."""
     tries: Json = field(default_factory=dict, init=False, repr=False, compare=False)
     """The client's own notes of the booking that it has made."""
 
     def envelope(self) -> Json:
         envelope = {"to": self.to, "class": self.class_, "lifetime_s": self.lifetime_s, "receipt": self.receipt}
         envelope |= {"age_s": self.age_s} if self.age_s else {}
+        envelope |= {"may_be_older": True} if self.may_be_older else {}
         return {**envelope, "key": self.key, "booking": self.booking or self.tries.get("booking")}
 
 
@@ -94,6 +97,8 @@ class Message:
     name: str | None = None
     """What its source calls a file."""
     lifetime_s: float | None = None
+    may_be_older: bool = False
+    """Its source did not know how old it already was, so it may be older than `age_s` by any amount."""
 
 
 @dataclass(frozen=True)
@@ -121,6 +126,7 @@ def entry_from(json: Json) -> Message | Skipped:
         json.get("in_doubt", False),
         json.get("name"),
         json.get("lifetime_s"),
+        json.get("may_be_older", False),
     )
 
 

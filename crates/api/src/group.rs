@@ -52,6 +52,7 @@ impl Group {
             booking: bookings.get(&to).copied(),
             receipt: true,
             age: Duration::ZERO,
+            may_be_older: false,
         };
         self.members.iter().map(envelope_to).collect()
     }

@@ -243,6 +243,8 @@ pub struct Envelope {
     pub receipt: bool,
     /// How old the message already is. Its reader is shown an age and a lifetime that are that much longer.
     pub age: Duration,
+    /// Nobody knows its whole age, so `age` is only the least that it can be. Its reader is told so.
+    pub may_be_older: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -367,6 +369,7 @@ impl Alert {
             booking,
             receipt: true,
             age: Duration::ZERO,
+            may_be_older: false,
         };
         Submission { envelope, body: self.body.clone() }
     }
@@ -635,6 +638,8 @@ pub struct Delivery {
     pub source_date_s: Option<u32>,
     /// The part of `age` that is [`Envelope::age`]. It is not given over HTTP.
     pub prior_age: Option<Duration>,
+    /// Its source did not know how old it already was, so it may be older than `age` by any amount.
+    pub may_be_older: bool,
     /// Its source's, on a few of the readings that come to a post.
     pub health: Option<Box<Health>>,
     /// What its source calls a file. See [`is_file_name`].

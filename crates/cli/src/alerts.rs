@@ -31,5 +31,5 @@ fn line(alert: &HeardAlertView) -> String {
         None => "at an unknown place".to_owned(),
     };
     let source = format!("{}{} {place}", if alert.checked { "" } else { "UNCHECKED: " }, who(alert.node, &alert.name));
-    describe(source, alert.raised_s_ago, &alert.body, false)
+    describe(source, (alert.raised_s_ago, alert.may_be_older), &alert.body, false)
 }

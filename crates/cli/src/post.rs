@@ -137,8 +137,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let AlertList { alerts } = client.json("GET", &latest.path("alerts"), NO_BODY).await?;
             alerts.iter().try_for_each(|alert| {
                 let state = if alert.acknowledged { "seen" } else { "NEW " };
-                let about =
-                    describe(who(alert.node, &alert.name), alert.raised_s_ago, &alert.body, alert.possible_repeat);
+                let about = describe(
+                    who(alert.node, &alert.name),
+                    (alert.raised_s_ago, alert.may_be_older),
+                    &alert.body,
+                    alert.possible_repeat,
+                );
                 latest.target.print(alert, || format!("{:10}  {state}  {about}", alert.number))
             })
         }),
@@ -151,7 +155,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let FileList { files } = client.json("GET", &latest.path("files"), NO_BODY).await?;
             files.iter().try_for_each(|file| {
                 let kind = file.picture.as_ref().map(|it| format!(", a picture of {} by {}", it.width, it.height));
-                let about = describe(who(file.node, &file.name), file.sent_s_ago, &file.body, file.possible_repeat);
+                let about = describe(
+                    who(file.node, &file.name),
+                    (file.sent_s_ago, file.may_be_older),
+                    &file.body,
+                    file.possible_repeat,
+                );
                 latest.target.print(file, || format!("{}  {about}{}", file.id, kind.unwrap_or_default()))
             })
         }),
@@ -242,10 +251,11 @@ pub fn who(node: u32, name: &Option<String>) -> String {
     name.as_ref().map_or_else(|| format!("node {node}"), |name| format!("node {node} {name:?}"))
 }
 
-pub fn describe(source: String, s_ago: f64, body: &Excerpt, possible_repeat: bool) -> String {
+pub fn describe(source: String, (s_ago, may_be_older): (f64, bool), body: &Excerpt, possible_repeat: bool) -> String {
     let age = humantime::format_duration(Duration::from_secs(s_ago as u64));
     let words = body.text.as_ref().map_or_else(|| format!("{} bytes", body.bytes), |text| format!("{text:?}"));
-    format!("{source}, {age} ago: {words}{}", if possible_repeat { " (possible repeat)" } else { "" })
+    let least = if may_be_older { "at least " } else { "" };
+    format!("{source}, {least}{age} ago: {words}{}", if possible_repeat { " (possible repeat)" } else { "" })
 }
 
 pub fn at_post(target: &Target, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<ExitCode> {

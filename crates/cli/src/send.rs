@@ -76,7 +76,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let booking = args.booking.first().copied();
     let class = args.class.unwrap_or(if args.file.is_some() { Class::Bulk } else { Class::Reading });
     let Args { lifetime, key, receipt, .. } = args;
-    let envelope = Envelope { to, class, lifetime: *lifetime, key, booking, receipt, age: Default::default() };
+    let envelope = Envelope {
+        to,
+        class,
+        lifetime: *lifetime,
+        key,
+        booking,
+        receipt,
+        age: Default::default(),
+        may_be_older: false,
+    };
     let mut message = Submission { envelope, body: args.text.unwrap_or_default().into_vec() };
     args.target.run(async |client| {
         let file =

@@ -225,6 +225,7 @@ impl Recorder {
                     name: None,
                     body: None,
                     health: None,
+                    may_be_older: false,
                 })
             }
             skipped => skipped.clone(),

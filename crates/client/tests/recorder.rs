@@ -32,6 +32,7 @@ fn page(start: u64, uptime_s: u64, seqs: impl IntoIterator<Item = u64>, end: u64
             name: None,
             health: None,
             age: Duration::ZERO,
+            may_be_older: false,
         })
     };
     let items = seqs.into_iter().map(|seq| (task(seq), position(start, seq + 1))).collect();

@@ -38,8 +38,16 @@ async fn send_through(replies: &[(u16, &str)]) -> embermesh_client::Error {
     let booked = (200, format!(r#"{{"results": [{{"id": "{id}", "booking": "{BOOKING}"}}]}}"#));
     let (_folder, client) = node([booked].into_iter().chain(replies.iter().map(|&(at, it)| (at, it.into()))).collect());
     let (to, class, lifetime) = (NodeId(1), Class::Reading, Duration::from_secs(60));
-    let envelope =
-        Envelope { to: to.into(), class, lifetime, key: None, booking: None, receipt: false, age: Duration::ZERO };
+    let envelope = Envelope {
+        to: to.into(),
+        class,
+        lifetime,
+        key: None,
+        booking: None,
+        receipt: false,
+        age: Duration::ZERO,
+        may_be_older: false,
+    };
     client.send(&mut Submission { envelope, body: b"smoke".to_vec() }).await.unwrap_err()
 }
 

@@ -29,6 +29,7 @@ pub const FIRST_BYTE: u8 = 0x9f;
 const PAYLOAD_NUMBER: u64 = 1;
 /// It is in the range that RFC 9171 leaves for private use. Other nodes pass it on.
 const ADDED_AGE_BLOCK: Type = Type::Unrecognised(232);
+const UNMEASURED_AGE_BLOCK: Type = Type::Unrecognised(233);
 
 /// Why a bundle can go no further, as it and the settings are.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -169,6 +170,15 @@ impl Bundle {
 
     pub fn set_added_age(&mut self, added: Duration) {
         self.set(ADDED_AGE_BLOCK, &millis(added));
+    }
+
+    /// If some of its life was not timed, the part of its age that is a guess at that.
+    pub fn unmeasured_age(&self) -> Option<Duration> {
+        self.read(UNMEASURED_AGE_BLOCK).map(Duration::from_millis)
+    }
+
+    pub fn set_unmeasured_age(&mut self, guess: Duration) {
+        self.set(UNMEASURED_AGE_BLOCK, &millis(guess));
     }
 
     pub fn hops(&self) -> Option<HopInfo> {

@@ -125,6 +125,7 @@ impl Fire {
             prior_age: None,
             health: (seq % 20 == 0).then(|| Box::new(health)),
             name: None,
+            may_be_older: false,
         };
         self.posts.with(NodeId(post), |picture, now| picture.hear(&reading, false, now));
     }

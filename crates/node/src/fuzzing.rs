@@ -228,6 +228,7 @@ impl Mesh {
             booking: None,
             receipt: true,
             age: Duration::ZERO,
+            may_be_older: false,
         };
         let batch = vec![Submission { envelope, body: vec![7; 1 << dice.below(15)] }];
         self.act(node, |core| core.handle_request(RequestId(0), Request::Submit(batch)));

@@ -11,7 +11,7 @@ use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_keyring::{Authorship, Keyring, confirmed_date_in, digest_of_alert, location_in};
 use embermesh_wire::piece::{Head, Piece};
-use embermesh_wire::prior_age_in;
+use embermesh_wire::{may_be_older, prior_age_in};
 
 use crate::common::Common;
 
@@ -55,6 +55,7 @@ impl HeardAlerts {
             prior_age: Some(prior_age_in(head)),
             health: None,
             name: None,
+            may_be_older: may_be_older(head),
         };
         let authorship = keyring.authorship(&flow, piece);
         if authorship != Authorship::False && alert.is_an_alarm() {

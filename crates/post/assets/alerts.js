@@ -29,7 +29,7 @@ export function showAlerts(alarms, listed, { node, hasMore }) {
 
 /** A node's line has its other alerts behind it. */
 function entry({ shown: alert, count = 1, unacknowledged = 0, is_latest }) {
-  const heading = element("div", { className: "row" }, source(alert), note(ago(alert.raised_s_ago)));
+  const heading = element("div", { className: "row" }, source(alert), note(ago(alert.raised_s_ago, alert.may_be_older)));
   const waiting = unacknowledged > 1 ? ` (${number(unacknowledged - 1)} waiting)` : "";
   const others = count > 1 ? button("link note", "select", alert.node, `${number(count - 1)} ${is_latest ? "earlier" : "more"}${waiting}`) : null;
   const by = alert.acknowledged_by;

@@ -56,7 +56,7 @@ function arrange(banner) {
 }
 
 function bannerRow({ latest, first, ids }) {
-  const when = ids.length > 1 ? `${number(ids.length)} times, first ${ago(first.raised_s_ago)}, last ${ago(latest.raised_s_ago)}` : ago(latest.raised_s_ago);
+  const when = ids.length > 1 ? `${number(ids.length)} times, first ${ago(first.raised_s_ago, first.may_be_older)}, last ${ago(latest.raised_s_ago, latest.may_be_older)}` : ago(latest.raised_s_ago, latest.may_be_older);
   return element(
     "li",
     {},

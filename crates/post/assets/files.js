@@ -42,7 +42,7 @@ export function showFiles(files, { node, last, hasMore }) {
   }
   const isElsewhere = node && last && last.node !== node;
   byId("files-card").hidden = !files.length && !isElsewhere;
-  fill(byId("last-file"), isElsewhere ? [button("link", "select", last.node, `The latest came from ${who(last)}, sent ${ago(last.sent_s_ago)}`)] : []);
+  fill(byId("last-file"), isElsewhere ? [button("link", "select", last.node, `The latest came from ${who(last)}, sent ${ago(last.sent_s_ago, last.may_be_older)}`)] : []);
   byId("files-title").textContent = node ? `Files from node ${node}` : "Files";
   byId("older-files").hidden = !hasMore;
   redraw = () => fill(byId("files"), files.map(tile));
@@ -70,7 +70,7 @@ function tile(file) {
   const face = src && file.picture
     ? button("face", "view", file.id, element("img", { src, alt: `Picture from ${caption}` }))
     : element("div", { className: "face" }, words);
-  const facts = note(`${ago(file.sent_s_ago)} · ${size(file.body.bytes)}`);
+  const facts = note(`${ago(file.sent_s_ago, file.may_be_older)} · ${size(file.body.bytes)}`);
   return element("li", { title: file.id }, face, button("link", "select", file.node, who(file)), element("div", {}, facts, " ", repeatMark(file)));
 }
 
@@ -81,7 +81,7 @@ export async function viewPicture(id) {
   URL.revokeObjectURL(image.src);
   image.src = URL.createObjectURL(whole);
   image.alt = `Picture from ${who(file)}, ${size(file.body.bytes)}`;
-  byId("viewer-caption").textContent = `${image.alt} · sent ${ago(file.sent_s_ago)} · ${wherePlaced(file)}`;
+  byId("viewer-caption").textContent = `${image.alt} · sent ${ago(file.sent_s_ago, file.may_be_older)} · ${wherePlaced(file)}`;
   Object.assign(byId("viewer-save"), { href: image.src, download: `${id}.${whole.type.split("/")[1]}` });
   byId("viewer").hidden = false;
 }

@@ -67,7 +67,7 @@ export function showNode(feature, health) {
   const placedBy = node.position_s_ago == null ? "at enrolment" : ago(node.position_s_ago);
   const reading = node.reading_id && [
     element("div", { className: "body" }, excerpt({ bytes: node.reading_bytes, text: node.reading_text })),
-    note(`${ago(node.reading_s_ago)}, by ${node.reading_hops} ${node.reading_hops === 1 ? "hop" : "hops"}`),
+    note(`${ago(node.reading_s_ago, node.reading_may_be_older)}, by ${node.reading_hops} ${node.reading_hops === 1 ? "hop" : "hops"}`),
   ];
   const facts = {
     Heard: [node.heard_s_ago == null ? "never" : ago(node.heard_s_ago)],

@@ -45,7 +45,7 @@ let unsureBeyondS = Infinity;
 /** Greater ages span time off that the post has not counted in full. It is null if there is none. */
 export const doubtAgesBeyond = (seconds) => (unsureBeyondS = seconds ?? Infinity);
 
-export const ago = (seconds) => `${seconds > unsureBeyondS ? "at least " : ""}${duration(seconds)} ago`;
+export const ago = (seconds, mayBeOlder) => `${mayBeOlder || seconds > unsureBeyondS ? "at least " : ""}${duration(seconds)} ago`;
 
 /** Where an alert or a file came from. */
 export function wherePlaced({ latitude, longitude, position_s_before }) {

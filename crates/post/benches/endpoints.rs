@@ -64,6 +64,7 @@ fn time_watching(nodes: u32) -> Result<()> {
                 name: None,
                 health: None,
                 age,
+                may_be_older: false,
             })
         };
         let page: Vec<_> = (2..=nodes).map(entry).collect::<Result<_>>()?;

@@ -110,5 +110,6 @@ fn message(sensor: u64, at_ms: u64) -> Delivery {
         prior_age: None,
         health,
         name,
+        may_be_older: false,
     }
 }

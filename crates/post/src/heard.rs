@@ -41,6 +41,9 @@ pub struct HeardAlertView {
     pub node: u32,
     pub name: Option<String>,
     pub raised_s_ago: f64,
+    /// Nobody knows its whole age, so it is at least that old.
+    #[serde(default)]
+    pub may_be_older: bool,
     pub body: Excerpt,
     /// The place that it gives, or else that of its source in the node list, unless that moves. Null if there is neither.
     pub latitude: Option<f64>,
@@ -84,6 +87,7 @@ pub(crate) async fn list(State(lookout): State<Lookout>) -> Result<Json<HeardAle
             node: alert.id.flow.source.0,
             name: source.and_then(|it| it.name.clone()),
             raised_s_ago: alert.age.as_secs_f64(),
+            may_be_older: alert.may_be_older,
             body: Excerpt { bytes: alert.len, text: alert.body.as_deref().and_then(words_of_alert) },
             latitude,
             longitude,
@@ -162,6 +166,7 @@ mod tests {
                 prior_age: None,
                 name: None,
                 health: None,
+                may_be_older: false,
             };
             show(alert, None, &mut picture, Moment(1_000_000));
         }

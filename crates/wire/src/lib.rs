@@ -40,7 +40,7 @@ pub use name::{name_extension, name_in};
 pub use notice::{Notice, Pending, SharedNotice};
 pub use patience::Patience;
 pub use patterns::{PatternsHeard, PatternsSent};
-pub use prior_age::{prior_age_extension, prior_age_in};
+pub use prior_age::{may_be_older, prior_age_extensions, prior_age_in};
 pub use record::{FIRST_OPTIONAL_TAG, MOST_RANGES, Record};
 pub use run::{RunReader, RunWriter};
 pub use shorthand::{ShorthandHeard, ShorthandSent};

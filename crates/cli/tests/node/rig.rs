@@ -120,6 +120,7 @@ pub fn envelope(to: u32, class: Class) -> Envelope {
         booking: None,
         receipt: false,
         age: Duration::ZERO,
+        may_be_older: false,
     }
 }
 

@@ -121,6 +121,9 @@ pub struct Item {
     /// Its source's, on a few of the readings that come to a post.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub health: Option<Box<Health>>,
+    /// Its source did not know how old it already was, so it may be older than `age_s` by any amount.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_older: bool,
     /// What its source calls a file. It is one line, with no slash and no dot in front.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
@@ -150,6 +153,7 @@ impl From<api::Entry> for Item {
                 base64: None,
                 later_start: None,
                 source_date_s: None,
+                may_be_older: false,
                 health: None,
                 name: None,
             }
@@ -168,11 +172,13 @@ impl From<api::Entry> for Item {
                 prior_age: _,
                 health,
                 name,
+                may_be_older,
             }) => Self {
                 health,
                 name,
                 later_start,
                 source_date_s,
+                may_be_older,
                 bytes: Some(len),
                 hops: Some(hops),
                 age_s: Some(Seconds(age)),
@@ -200,6 +206,7 @@ impl From<Item> for api::Entry {
                 prior_age: None,
                 health: json.health,
                 name: json.name,
+                may_be_older: json.may_be_older,
             }),
         }
     }

@@ -33,6 +33,9 @@ pub struct Message {
     /// How old the message already is, up to 30 days. That is added to the age and the lifetime that its reader is shown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub age_s: Option<Seconds>,
+    /// Nobody knows its whole age, so `age_s` is only the least that it can be. Its reader is told so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_older: bool,
     /// Sent as UTF-8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
@@ -42,8 +45,21 @@ pub struct Message {
 
 impl From<Submission> for Message {
     fn from(Submission { envelope, body }: Submission) -> Self {
-        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, .. } = envelope.into();
-        Self { to, class, lifetime_s, key, booking, first_try, receipt, age_s, text: None, base64: Some(Base64(body)) }
+        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, may_be_older, .. } =
+            envelope.into();
+        Self {
+            to,
+            class,
+            lifetime_s,
+            key,
+            booking,
+            first_try,
+            receipt,
+            age_s,
+            may_be_older,
+            text: None,
+            base64: Some(Base64(body)),
+        }
     }
 }
 
@@ -51,12 +67,23 @@ impl TryFrom<Message> for Submission {
     type Error = String;
 
     fn try_from(
-        Message { to, class, lifetime_s, key, booking, first_try, receipt, age_s, text, base64 }: Message,
+        Message { to, class, lifetime_s, key, booking, first_try, receipt, age_s, may_be_older, text, base64 }: Message,
     ) -> Result<Self, String> {
         let body = body_of(text, base64)?;
         Ok(Self {
-            envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, before_s: None }
-                .try_into()?,
+            envelope: FileQuery {
+                to,
+                class,
+                lifetime_s,
+                key,
+                booking,
+                first_try,
+                receipt,
+                age_s,
+                before_s: None,
+                may_be_older,
+            }
+            .try_into()?,
             body,
         })
     }
@@ -97,6 +124,9 @@ pub struct FileQuery {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<f64>)]
     pub age_s: Option<Seconds>,
+    /// Nobody knows its whole age, so `age_s` is only the least that it can be. Its reader is told so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_older: bool,
     /// A Unix time on the node's machine. If the upload begins after it, the node answers `too_slow`. Otherwise the
     /// lifetime counts from that beginning.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -105,7 +135,7 @@ pub struct FileQuery {
 }
 
 impl From<Envelope> for FileQuery {
-    fn from(Envelope { to, class, lifetime, key, booking, receipt, age }: Envelope) -> Self {
+    fn from(Envelope { to, class, lifetime, key, booking, receipt, age, may_be_older }: Envelope) -> Self {
         let first_try = booking.is_some_and(|booking| booking.is_first_try());
         let age_s = (!age.is_zero()).then_some(Seconds(age));
         Self {
@@ -117,6 +147,7 @@ impl From<Envelope> for FileQuery {
             first_try,
             receipt,
             age_s,
+            may_be_older,
             before_s: None,
         }
     }
@@ -126,7 +157,7 @@ impl TryFrom<FileQuery> for Envelope {
     type Error = String;
 
     fn try_from(
-        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, before_s: _ }: FileQuery,
+        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt, age_s, before_s: _, may_be_older }: FileQuery,
     ) -> Result<Self, String> {
         check_key(key.as_deref())?;
         let age = age_s.unwrap_or_default().0;
@@ -134,7 +165,7 @@ impl TryFrom<FileQuery> for Envelope {
             return Err("`age_s` must be at most 30 days".into());
         }
         let booking = booking.map(|booking| booking.for_first_try(first_try));
-        Ok(Self { to: to.0, class, lifetime: lifetime_s.0, key, booking, receipt, age })
+        Ok(Self { to: to.0, class, lifetime: lifetime_s.0, key, booking, receipt, age, may_be_older })
     }
 }
 

@@ -6,8 +6,8 @@ use embermesh_bundle::Now;
 use embermesh_store::Full;
 
 use super::{Agent, dating};
-use crate::bp::millis;
-use crate::spool::{Digest, Moment, Parcel, SinceBoot};
+use crate::bp::{Bundle, Type, millis};
+use crate::spool::{Digest, Moment, Origin, Parcel, SinceBoot};
 
 const SHORTEST_PAUSE_MS: u64 = 2_000;
 /// Enough to read what gathered in a socket.
@@ -66,6 +66,17 @@ impl Agent {
             held_ms = by_date_ms.map_or(u64::MAX, |since_ms| held_ms.max(since_ms.max(0) as u64));
         }
         Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
+    }
+
+    /// If a bundle's age is not wholly known, and it does not say so yet, the part of that age which is a guess.
+    pub(super) fn unmeasured(&self, parcel: &Parcel, bundle: &Bundle) -> Option<Duration> {
+        if bundle.unmeasured_age().is_some() || bundle.primary.flags.is_admin_record {
+            None
+        } else if matches!(parcel.origin, Origin::Peer(_)) && bundle.block(Type::BundleAge).is_none() {
+            Some(Duration::from_millis(parcel.age_on_arrival_ms))
+        } else {
+            (parcel.ticket < self.first_ticket && !self.is_task(parcel.ticket)).then_some(Duration::ZERO)
+        }
     }
 
     /// Whether a task that seems too old is only held back, because it may yet prove to be alive. No later task waits

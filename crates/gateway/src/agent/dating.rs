@@ -93,16 +93,21 @@ pub fn leave_undated(bundle: &mut Bundle, age: Duration) -> Duration {
     age + CENTURY
 }
 
-/// As much of a bundle's `age` on arrival as does not rest on a date. A clock that is behind would make a new fire look
-/// like an old one, and a post would raise no alert for it.
-pub fn measured(bundle: &Bundle, age: Duration) -> Duration {
-    // Releases before 0.6.0 do not say what they add to an export's age, and other software may use the block's number.
-    if let (Some(added), Some(by_block), true) = (bundle.added_age(), bundle.age(), looks_exported(bundle)) {
-        let age = age.min(by_block).saturating_sub(added);
-        return age.checked_sub(CENTURY).unwrap_or(age);
+/// As much of a bundle's `age` on arrival as does not rest on a date, and whether it may be older. A clock that is behind
+/// would make a new fire look like an old one, and a post would raise no alert for it.
+pub fn measured(bundle: &Bundle, age: Duration, is_task: bool) -> (Duration, bool) {
+    let Some(by_block) = bundle.age() else { return (Duration::ZERO, true) };
+    let (added, guess) = (bundle.added_age().filter(|_| looks_exported(bundle)), bundle.unmeasured_age());
+    // A task's age may be by its date, and what was added to an export is known only for its first fragment.
+    let timed = if is_task || added.is_some() { age.min(by_block) } else { age };
+    let is_in_doubt = guess.is_some() || (millis(age - timed) > AGREE_WITHIN_MS && !(is_task && added.is_some()));
+    let timed = timed.saturating_sub(added.unwrap_or_default()).saturating_sub(guess.unwrap_or_default());
+    match timed.checked_sub(CENTURY) {
+        Some(timed) => (timed, is_in_doubt),
+        // Releases before 0.6.0 do not say what they add to an export's age.
+        None if added.is_none() && looks_exported(bundle) => (Duration::ZERO, true),
+        None => (timed, is_in_doubt),
     }
-    let rests_on_a_date = bundle.block(Type::BundleAge).is_none() || looks_exported(bundle);
-    age.checked_sub(CENTURY).unwrap_or(if rests_on_a_date { Duration::ZERO } else { age })
 }
 
 /// Another gateway's exports may be from January 2000, which is no clock's reading.

@@ -73,6 +73,7 @@ impl Agent {
         bundle.primary.flags.do_not_fragment = self.export_peer(class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
         bundle.set_added_age(backdated);
+        message.may_be_older.then(|| bundle.set_unmeasured_age(Duration::ZERO));
         let name = self.export_name(message, offset, len);
         self.hold_as(name, Origin::Mesh, &bundle, age, None)?;
         self.cache(message, Some(name), offset + len);

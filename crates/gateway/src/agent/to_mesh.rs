@@ -20,7 +20,7 @@ const NODE_REST_MS: u64 = 1_000;
 const RESUBMIT_AFTER_MS: u64 = 60_000;
 const SLOWEST_RESUBMIT_MS: u64 = 3_600_000;
 /// More than a bundle gains as it is stamped and marked.
-const STAMPS_BYTES: usize = 168;
+const STAMPS_BYTES: usize = 192;
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 
 pub type Batch = Vec<(Ticket, Submission)>;
@@ -273,11 +273,15 @@ impl Agent {
             receipt: self.awaits_receipt(parcel.ticket)
                 || (self.settings.status_reports && Subject::of(&bundle).wants_outcome()),
             age: Duration::ZERO,
+            may_be_older: false,
         };
+        let guess = self.unmeasured(parcel, &bundle);
         if !self.is_gateway(to) {
             let on_arrival = Duration::from_millis(parcel.age_on_arrival_ms);
-            let age = (dating::measured(&bundle, on_arrival) + (age - on_arrival)).min(MAX_LIFETIME);
-            return Ok(Submission { envelope: Envelope { age, ..envelope }, body: bundle.payload.data });
+            let (measured, is_in_doubt) = dating::measured(&bundle, on_arrival, is_task);
+            let age = measured + (age - on_arrival);
+            let (age, may_be_older) = (age.min(MAX_LIFETIME), is_in_doubt || guess.is_some() || age > MAX_LIFETIME);
+            return Ok(Submission { envelope: Envelope { age, may_be_older, ..envelope }, body: bundle.payload.data });
         }
         // A task's time off is added to the clock, so that no later start need work it out the same.
         let clock_ms = parcel.arrived_ms + (millis(age) - parcel.age_on_arrival_ms);
@@ -295,6 +299,13 @@ impl Agent {
         if is_task && envelope.booking.is_none_or(|booking| booking.len != bundle.encode().len() as u64) {
             mark_as_task(&mut bundle);
         }
-        Ok(Submission { envelope, body: bundle.encode() })
+        // So must what was booked before its age came into doubt.
+        let doubted = guess.map(|guess| {
+            let mut bundle = bundle.clone();
+            bundle.set_unmeasured_age(guess);
+            bundle.encode()
+        });
+        let doubted = doubted.filter(|body| envelope.booking.is_none_or(|booking| booking.len == body.len() as u64));
+        Ok(Submission { envelope, body: doubted.unwrap_or_else(|| bundle.encode()) })
     }
 }

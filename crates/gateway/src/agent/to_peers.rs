@@ -82,7 +82,10 @@ impl Agent {
             let may_be_cut = !bundle.primary.flags.do_not_fragment || is_export(parcel.origin, &bundle);
             Mark::take_from(&mut bundle);
             let age = self.age(&parcel, self.now());
-            if self.spool.part(parcel.ticket).is_some() {
+            let is_part = self.spool.part(parcel.ticket).is_some();
+            let guess = self.unmeasured(&parcel, &bundle).filter(|_| !is_part);
+            guess.into_iter().for_each(|guess| bundle.set_unmeasured_age(guess));
+            if is_part {
                 bundle.set_age(age);
             } else if let Err(cause) = self.stamp(&parcel, &mut bundle, self.now(), age) {
                 self.delete(parcel.ticket, &cause);

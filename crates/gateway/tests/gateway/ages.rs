@@ -120,10 +120,64 @@ fn an_export_keeps_its_age_though_its_gateways_date_leaps_while_it_waits() {
     assert_eq!(imported_after(Duration::ZERO, &mut rig, &export).age, SECOND);
 }
 
+fn shown(Envelope { age, may_be_older, .. }: Envelope) -> (Duration, bool) {
+    (age, may_be_older)
+}
+
 #[test]
-#[should_panic(expected = "its age is wrong")]
-fn a_bundle_with_no_age_block_keeps_its_age() {
+fn a_bundle_with_no_age_block_is_at_least_as_old_as_the_gateway_has_timed() {
+    for (by_block, expected) in [(None, (SECOND, true)), (Some(2 * HOUR), (2 * HOUR + SECOND, false))] {
+        let mut rig = Rig::new("", "", "");
+        let reading = reading(rig.now.wall_ms - 7_200_000, by_block);
+        assert_eq!(shown(imported_after(SECOND, &mut rig, &reading)), expected);
+    }
+}
+
+#[test]
+fn an_age_block_that_a_gateway_has_made_up_from_a_date_is_not_believed() {
+    for to in ["ipn:200.3", "ipn:300.3"] {
+        let mut first = Rig::new("", "", "");
+        let mut wind = reading(first.now.wall_ms - 7_200_000, None);
+        wind.primary.readdress(eid(to), 24 * HOUR);
+        first.receive(0, &wind).unwrap();
+        first.wait(5 * SECOND);
+        let crossing = first.bodies_sent_to_mesh().pop().map(|body| Bundle::decode(&body).unwrap());
+        let mut onward = crossing.or_else(|| first.sent_to(1).pop()).unwrap();
+        assert_eq!(onward.age(), Some(2 * HOUR + 5 * SECOND), "its lifetime goes by the date");
+        onward.primary.readdress(eid("ipn:41.3"), 24 * HOUR);
+        assert_eq!(shown(imported_after(SECOND, &mut Rig::new("", "", ""), &onward)), (6 * SECOND, true));
+    }
+}
+
+#[test]
+fn an_export_says_whether_its_message_may_be_older() {
+    for may_be_older in [false, true] {
+        let mut other = Rig::new("", "", "");
+        other.export(&Delivery { may_be_older, ..delivery(Class::Reading, 0, 4) }, 0, b"wind".to_vec()).unwrap();
+        let mut export = other.sent_to(0).remove(0);
+        export.primary.readdress(eid("ipn:41.3"), export.primary.lifetime);
+        assert_eq!(shown(imported_after(SECOND, &mut Rig::new("", "", ""), &export)), (6 * SECOND, may_be_older));
+    }
+}
+
+#[test]
+fn a_reading_that_waited_while_the_gateway_was_off_may_be_older() {
     let mut rig = Rig::new("", "", "");
-    let reading = reading(rig.now.wall_ms - 7_200_000, None);
-    assert_eq!(imported_after(SECOND, &mut rig, &reading).age, 2 * HOUR + SECOND, "its age is wrong");
+    for (to, number) in [("ipn:41.3", 1), ("ipn:200.3", 2)] {
+        rig.receive(0, &bundle("ipn:100.1", to, number, b"wind")).unwrap();
+    }
+    rig.wait(Duration::ZERO);
+    rig.stay_off(HOUR / 2);
+    assert_eq!(shown(rig.sent_to_mesh().remove(0).1.envelope), (Duration::ZERO, true));
+    assert_eq!(rig.sent_to(1)[0].unmeasured_age(), Some(Duration::ZERO));
+}
+
+#[test]
+fn a_task_lives_by_its_date_but_is_not_shown_as_that_old() {
+    let mut rig = Rig::new("", r#"classes = ["task"]"#, "");
+    rig.agent.hear_clocks([rig.now.wall_ms].into_iter());
+    let mut task = reading(rig.now.wall_ms - 7_200_000, Some(SECOND));
+    task.primary.readdress(eid("ipn:41.1"), 3 * HOUR);
+    let envelope = imported_after(Duration::ZERO, &mut rig, &task);
+    assert_eq!((envelope.lifetime, shown(envelope)), (HOUR, (SECOND, true)));
 }

@@ -97,6 +97,7 @@ pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
         name: None,
         health: None,
         age: Duration::from_secs(5),
+        may_be_older: false,
     }
 }
 

@@ -59,7 +59,8 @@ fn an_export_outlasts_any_wait_within_its_lifetime_on_the_way_to_a_second_gatewa
         let [bundle] = &far.sent_to(0)[..] else { panic!("lost after {on_the_way} and {there} hours") };
         assert_eq!((&bundle.primary.destination, &bundle.payload.data[..]), (&eid("ipn:300.8"), &b"fire"[..]));
         assert!(bundle.added_age().is_some());
-        assert_eq!(bundle.extensions.len(), 4, "it has more than its two ages, its hops and its previous node");
+        assert!(bundle.unmeasured_age().is_some(), "the gateway has restarted");
+        assert_eq!(bundle.extensions.len(), 5, "it has more than its ages, its hops and its previous node");
         assert!(bundle.primary.lifetime >= bundle.age().unwrap() + 12 * HOUR);
         let created_ms = bundle.primary.id.timestamp.creation_time().unwrap().millisecs() as i64 + DTN_EPOCH_UNIX_MS;
         assert!(created_ms + bundle.primary.lifetime.as_millis() as i64 > far.now.wall_ms, "it is over by its date");

@@ -403,6 +403,7 @@ impl Waiting {
             booking: self.booking.map(|booking| booking.for_first_try(self.unanswered_try.is_none())),
             receipt: matches!(message.kind, Class::Task | Class::Bulk),
             age: Duration::ZERO,
+            may_be_older: false,
         }
     }
 

@@ -134,7 +134,7 @@ fn send(mesh: &mut Harness, row: &Traffic, seed: u64, sent: &mut Vec<Sent>) {
         let lifetime = Duration::from_secs(row.lifetime_s as u64 + TASKS_END_APART_S * earlier_tasks as u64);
         let key = (seed + sent.len() as u64).is_multiple_of(2).then(|| sent.len().to_string());
         let (to, class, age) = (row.to.into(), row.kind, Duration::ZERO);
-        let envelope = Envelope { to, class, lifetime, key, booking: None, receipt: true, age };
+        let envelope = Envelope { to, class, lifetime, key, booking: None, receipt: true, age, may_be_older: false };
         let mut message = Submission { envelope, body };
         if message.envelope.key.is_none() {
             let Reply::Booked(mut results) = mesh.call(SOURCE.0, Request::Book(vec![message.intent()])) else { return };

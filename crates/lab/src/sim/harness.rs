@@ -189,6 +189,7 @@ impl Harness {
             booking: None,
             receipt: true,
             age: Duration::ZERO,
+            may_be_older: false,
         };
         match self.call(from, Request::Submit(vec![Submission { envelope, body: body.to_vec() }])) {
             Reply::Submitted(mut results) => results.remove(0).map(|accepted| accepted.id),

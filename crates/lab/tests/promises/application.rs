@@ -100,6 +100,7 @@ fn message(seq: u64, len: usize, body: Option<Vec<u8>>) -> Entry {
         name: None,
         health: None,
         age: Default::default(),
+        may_be_older: false,
     })
 }
 

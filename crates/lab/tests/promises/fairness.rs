@@ -39,6 +39,7 @@ fn flood(mesh: &mut Harness, to: u32, class: Class) {
         booking: None,
         receipt: false,
         age: Duration::ZERO,
+        may_be_older: false,
     };
     mesh.cut(NOISY, RELAY);
     assert!(mesh.run_until(120.0, |mesh| mesh.status(NOISY).neighbours.is_empty()));

@@ -207,6 +207,7 @@ fn envelope(to: u32, class: Class, key: Option<&str>) -> Envelope {
         booking: None,
         receipt: true,
         age: Duration::ZERO,
+        may_be_older: false,
     }
 }
 

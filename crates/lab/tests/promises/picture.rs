@@ -48,7 +48,20 @@ fn hear(posts: &mut Posts, post: u32, sensor: u32, class: Class, seq: u64, body:
     let (len, body, lifetime) = (body.len() as u64, Some(body.into()), Duration::from_secs(600));
     let (hops, age, later_start, health, name) = Default::default();
     let (source_date_s, prior_age) = (Some(7), Some(age));
-    let message = Delivery { id, len, body, hops, age, lifetime, later_start, source_date_s, prior_age, health, name };
+    let message = Delivery {
+        id,
+        len,
+        body,
+        hops,
+        age,
+        lifetime,
+        later_start,
+        source_date_s,
+        prior_age,
+        health,
+        name,
+        may_be_older: false,
+    };
     at(posts, post, |picture, now| picture.hear(&message, false, now));
 }
 

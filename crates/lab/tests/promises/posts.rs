@@ -40,6 +40,7 @@ fn reading(body: &[u8], key: Option<&str>) -> Submission {
         booking: None,
         receipt: false,
         age: Duration::ZERO,
+        may_be_older: false,
     };
     Submission { envelope, body: body.to_vec() }
 }

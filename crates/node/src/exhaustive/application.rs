@@ -48,8 +48,16 @@ impl Application {
     pub fn send(&mut self, to: NodeId, messages: &[(Class, usize, u64)], naming: Naming) {
         for (index, &(class, bytes, lifetime_s)) in messages.iter().enumerate() {
             let (lifetime, key) = (Duration::from_secs(lifetime_s), (naming == Naming::Key).then(|| index.to_string()));
-            let envelope =
-                Envelope { to: to.into(), class, lifetime, key, booking: None, receipt: true, age: Duration::ZERO };
+            let envelope = Envelope {
+                to: to.into(),
+                class,
+                lifetime,
+                key,
+                booking: None,
+                receipt: true,
+                age: Duration::ZERO,
+                may_be_older: false,
+            };
             self.to_send.push(Submission { envelope, body: vec![index as u8; bytes] });
         }
     }

@@ -10,7 +10,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Se
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::{Extension, Head};
-use embermesh_wire::prior_age_extension;
+use embermesh_wire::prior_age_extensions;
 
 use super::Source;
 use super::identity::refill::Repeat;
@@ -261,7 +261,7 @@ impl Source<'_> {
         // A device of 0.6.0 reads only this, and has room for few. A later one goes by the first of the two.
         let again = first.filter(|&first| first != id || id.flow.epoch != self.io.epoch);
         let digest = again.map(|first| Extension::naming_key(errand_of_booking(first)));
-        prior_age_extension(envelope.age).into_iter().chain(errand).chain(digest).collect()
+        prior_age_extensions(envelope.age, envelope.may_be_older).chain(errand).chain(digest).collect()
     }
 
     pub fn draft(&mut self, to: NodeId, class: Class, lifetime: Duration, len: u64) -> Result<Draft, Refusal> {

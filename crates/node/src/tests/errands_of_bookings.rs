@@ -26,7 +26,8 @@ fn small_mesh() -> Mesh {
 
 fn submission(text: &str, booking: Option<Booking>) -> Submission {
     let (to, lifetime, age) = (NodeId(3).into(), Duration::from_secs(86_400), Duration::ZERO);
-    let envelope = Envelope { to, class: Class::Task, lifetime, key: None, booking, receipt: true, age };
+    let envelope =
+        Envelope { to, class: Class::Task, lifetime, key: None, booking, receipt: true, age, may_be_older: false };
     Submission { envelope, body: text.into() }
 }
 

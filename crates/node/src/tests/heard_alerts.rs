@@ -8,7 +8,7 @@ use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{FlowId, MessageId, NodeId};
 use embermesh_clock::Age;
 use embermesh_wire::piece::Piece;
-use embermesh_wire::{Purpose, prior_age_extension};
+use embermesh_wire::{Purpose, prior_age_extensions};
 
 use super::mesh::Mesh;
 use super::rogue::silent;
@@ -64,13 +64,22 @@ fn a_captor_cannot_show_one_as_younger_than_it_is() {
     mesh.run_for(30);
     mesh.cut(1, 3);
     let (to, lifetime) = (NodeId(1).into(), HOUR / 2);
-    let saved = Envelope { to, class: Alert, lifetime, key: None, booking: None, receipt: false, age: HOUR };
+    let saved = Envelope {
+        to,
+        class: Alert,
+        lifetime,
+        key: None,
+        booking: None,
+        receipt: false,
+        age: HOUR,
+        may_be_older: false,
+    };
     let MessageId { flow, seq } = mesh.submit(3, saved, b"flames").unwrap();
     let source = mesh.core(3).common_mut();
     let piece = source.vault.get_piece(source.flows[&flow].get(seq).unwrap().record).unwrap().piece;
     let (sealed, Piece { head, travel, coding, .. }) = (piece.sealed.to_vec(), piece);
     let mut without_prior_age = head.clone();
-    without_prior_age.extensions.retain(|one| Some(one) != prior_age_extension(HOUR).as_ref());
+    without_prior_age.extensions.retain(|one| Some(one) != prior_age_extensions(HOUR, false).next().as_ref());
     mesh.run_for(HOUR.as_secs());
     for (seq, head) in [(7, without_prior_age), (8, head)] {
         let piece = Piece { seq, head, travel, coding: coding.clone(), sealed: &sealed };

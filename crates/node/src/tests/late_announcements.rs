@@ -167,7 +167,16 @@ fn a_wiped_sensor_puts_off_a_retry_until_it_has_its_destinations_key_again() {
         let Reply::Booked(mut booked) = mesh.call(1, Request::Book(vec![intent])) else { panic!("no booking") };
         let (booking, lifetime) = (booked.remove(0).unwrap(), Duration::from_secs(600));
         let age = Duration::ZERO;
-        let retry = Envelope { to, class: Reading, lifetime, key: None, booking: Some(booking), receipt: false, age };
+        let retry = Envelope {
+            to,
+            class: Reading,
+            lifetime,
+            key: None,
+            booking: Some(booking),
+            receipt: false,
+            age,
+            may_be_older: false,
+        };
         mesh.roster = founders;
         mesh.burn(1);
         mesh.start(1);

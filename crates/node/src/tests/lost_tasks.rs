@@ -24,6 +24,7 @@ fn task(mesh: &mut Mesh, lifetime_s: u64, bytes: usize) -> MessageId {
         booking: None,
         receipt: true,
         age: Duration::ZERO,
+        may_be_older: false,
     };
     let mut body = vec![0; bytes];
     blake3::Hasher::new().finalize_xof().fill(&mut body);

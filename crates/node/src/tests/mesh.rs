@@ -285,6 +285,7 @@ impl Mesh {
             booking: None,
             receipt: true,
             age: Duration::ZERO,
+            may_be_older: false,
         };
         self.submit(from, envelope, body)
     }

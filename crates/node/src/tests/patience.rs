@@ -33,6 +33,7 @@ fn send_unasked(mesh: &mut Mesh, lifetime_s: u64, bytes: usize) -> MessageId {
         booking: None,
         receipt: false,
         age: Duration::ZERO,
+        may_be_older: false,
     };
     mesh.submit(3, envelope, &body).unwrap()
 }

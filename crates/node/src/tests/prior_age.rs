@@ -16,7 +16,16 @@ fn it_is_shown_as_old_but_lives_and_is_trusted_from_its_acceptance() {
     mesh.run_for(120);
     let (lifetime, age) = (Duration::from_secs(60), Duration::from_secs(3600));
     for (class, len) in [(Class::Alert, 2048), (Class::Reading, 2), (Class::Reading, 5000)] {
-        let envelope = Envelope { to: NodeId(1).into(), class, lifetime, key: None, booking: None, receipt: true, age };
+        let envelope = Envelope {
+            to: NodeId(1).into(),
+            class,
+            lifetime,
+            key: None,
+            booking: None,
+            receipt: true,
+            age,
+            may_be_older: false,
+        };
         mesh.submit(3, envelope, &vec![b'x'; len]).unwrap();
     }
     mesh.run_for(20);

@@ -32,6 +32,7 @@ fn order(mesh: &mut Mesh, devices: impl Iterator<Item = u32>) -> (u32, u64) {
         booking: None,
         receipt: true,
         age: Duration::ZERO,
+        may_be_older: false,
     };
     let batch = devices.map(|to| Submission { envelope: envelope(to), body: b"sample".to_vec() }).collect();
     let before = mesh.core(POST).common().flows.work();
@@ -111,6 +112,7 @@ fn a_task_lists_the_same_predecessors_in_a_batch_as_alone() {
                 booking: None,
                 receipt: true,
                 age: Duration::ZERO,
+                may_be_older: false,
             };
             Submission { envelope, body: vec![7; if index % 40 == 3 { 5000 } else { 9 }] }
         };

@@ -309,6 +309,9 @@ impl<'a> Event<'a> {
         let (start, stale) = (rfc3339(observed), rfc3339(observed + fresh_for));
         let Place { latitude, longitude, .. } = self.place;
         let mut remarks = self.alert.or(reading).map(|heard| remarks(&heard.body)).unwrap_or_default();
+        if self.alert.or(reading).is_some_and(|heard| heard.may_be_older) {
+            remarks += " (may be older than its time says)";
+        }
         let fix_age = self.alert.zip(self.place.reported).map_or(0, |(alert, fix)| alert.at.since(fix).as_secs());
         if self.source.moves() && fix_age > 0 {
             remarks += &format!(" (marked where its source was {fix_age} s before)");
@@ -369,6 +372,7 @@ mod tests {
                 name: None,
                 health: None,
                 age: Duration::from_secs(age_s),
+                may_be_older: false,
             },
             false,
             at(at_s),

@@ -29,6 +29,9 @@ pub struct AlertView {
     pub node: u32,
     pub name: Option<String>,
     pub raised_s_ago: f64,
+    /// Nobody knows its whole age, so it is at least that old.
+    #[serde(default)]
+    pub may_be_older: bool,
     pub body: Excerpt,
     /// Where it was raised. Null, like `longitude`, if that is not known.
     pub latitude: Option<f64>,
@@ -51,6 +54,7 @@ impl AlertView {
             node: node.0,
             name: picture.nodes.name(node).map(Into::into),
             raised_s_ago: now.seconds_since(heard.at),
+            may_be_older: heard.may_be_older,
             body: heard.body.clone(),
             latitude: heard.place.map(|at| at.latitude),
             longitude: heard.place.map(|at| at.longitude),

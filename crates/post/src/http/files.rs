@@ -27,6 +27,9 @@ pub struct FileView {
     pub node: u32,
     pub name: Option<String>,
     pub sent_s_ago: f64,
+    /// Nobody knows its whole age, so it is at least that old.
+    #[serde(default)]
+    pub may_be_older: bool,
     /// Where its source last said that it was before it sent the file. Null, like `longitude`, if that is not known.
     pub latitude: Option<f64>,
     pub longitude: Option<f64>,
@@ -50,6 +53,7 @@ pub(crate) async fn list(State(post): State<Post>, Query(latest): Query<Latest>)
             node: heard.id.flow.source.0,
             name: picture.nodes.name(heard.id.flow.source).map(Into::into),
             sent_s_ago: now.seconds_since(heard.at),
+            may_be_older: heard.may_be_older,
             latitude: heard.place.map(|at| at.latitude),
             longitude: heard.place.map(|at| at.longitude),
             position_s_before: heard.place.and_then(|at| at.reported).map(|at| heard.at.seconds_since(at)),

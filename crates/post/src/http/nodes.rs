@@ -51,6 +51,9 @@ struct Properties<'a> {
     #[schema(value_type = Option<String>)]
     reading_id: Option<MessageId>,
     reading_s_ago: Option<f64>,
+    /// Nobody knows the reading's whole age, so it is at least that old.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    reading_may_be_older: bool,
     reading_hops: Option<u8>,
     reading_bytes: Option<u64>,
     /// The first 400 bytes at most, if the reading is UTF-8.
@@ -68,6 +71,7 @@ impl<'a> Feature<'a> {
             position_s_ago: place.and_then(|place| place.reported).map(|at| now.seconds_since(at)),
             reading_id: reading.map(|reading| reading.id),
             reading_s_ago: reading.map(|reading| now.seconds_since(reading.at)),
+            reading_may_be_older: reading.is_some_and(|reading| reading.may_be_older),
             reading_hops: reading.map(|reading| reading.hops),
             reading_bytes: reading.map(|reading| reading.body.bytes),
             reading_text: reading.and_then(|reading| reading.body.text.as_deref()),

@@ -341,6 +341,7 @@ mod tests {
             prior_age: None,
             name: None,
             health: None,
+            may_be_older: false,
         };
         Item::of_entry(Entry::Message(message), None, Moment(0))
     }

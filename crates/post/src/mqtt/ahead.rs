@@ -27,7 +27,7 @@ pub fn keep(
     post: &Post,
     key: &str,
     booked: Vec<String>,
-    (age, lifetime): (Duration, Duration),
+    (age, may_be_older, lifetime): (Duration, bool, Duration),
     body: &[u8],
     order: Option<Planned>,
 ) {
@@ -40,6 +40,7 @@ pub fn keep(
                 booked,
                 body,
                 age,
+                may_be_older,
                 until: now.plus(lifetime),
                 wall_lead_ms,
                 order,
@@ -144,6 +145,7 @@ fn tasks(post: &Post) -> Vec<Submission> {
                     booking: Some(if *key == ahead.key { booking.with_brief_key() } else { booking }),
                     receipt: true,
                     age: ahead.age,
+                    may_be_older: ahead.may_be_older,
                 };
                 tasks.push(Submission { envelope, body: ahead.body.0.clone() });
             }

@@ -86,7 +86,14 @@ impl Fence {
         let (key, envelope) = (once::key_of(message), &message.envelope);
         self.passes().insert(key.clone(), Pass::Booked(booking));
         if envelope.class == Class::Task {
-            ahead::keep(&self.post, key, vec![key.clone()], (envelope.age, envelope.lifetime), &message.body, None);
+            ahead::keep(
+                &self.post,
+                key,
+                vec![key.clone()],
+                (envelope.age, envelope.may_be_older, envelope.lifetime),
+                &message.body,
+                None,
+            );
         }
     }
 
@@ -99,7 +106,14 @@ impl Fence {
         };
         self.passes().insert(key.clone(), Pass::Order(booked.clone()));
         if contents.file.is_none() {
-            ahead::keep(&self.post, key, booked, (Duration::ZERO, contents.lifetime), &contents.body, Some(planned));
+            ahead::keep(
+                &self.post,
+                key,
+                booked,
+                (Duration::ZERO, false, contents.lifetime),
+                &contents.body,
+                Some(planned),
+            );
         }
         self.cross(broker, key).await
     }

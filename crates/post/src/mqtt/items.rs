@@ -159,6 +159,8 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         source: NodeId,
         class: Class,
         observed_at: String,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        may_be_older: bool,
         #[serde(skip_serializing_if = "Option::is_none")]
         lifetime_s: Option<json::Seconds>,
         hops: u8,
@@ -180,6 +182,7 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
         source: message.id.flow.source,
         class: message.id.flow.class,
         observed_at: rfc3339(date(now.since(accepted))),
+        may_be_older: message.may_be_older,
         lifetime_s: (message.id.flow.class == Class::Task).then_some(json::Seconds(message.lifetime)),
         hops: message.hops,
         bytes: message.len,

@@ -282,6 +282,7 @@ fn item_of(number: u64, id: MessageId, about: About, payload: Vec<u8>) -> (Item,
                 prior_age: None,
                 name: None,
                 health: None,
+                may_be_older: false,
             };
             (Content::Message(message, accepted), timer)
         }

@@ -230,6 +230,7 @@ mod tests {
             name: None,
             health: None,
             age: Duration::from_secs(age_s),
+            may_be_older: false,
         }
     }
 

@@ -61,6 +61,8 @@ pub struct Ahead {
     pub booked: Vec<String>,
     pub body: Base64,
     pub age: Duration,
+    #[serde(default)]
+    pub may_be_older: bool,
     pub until: Moment,
     /// As [`crate::clock::Clock::wall_lead_ms`] was when it was booked.
     pub wall_lead_ms: i64,

@@ -75,6 +75,9 @@ pub struct Heard {
     pub at: Moment,
     /// See [`Taken`].
     pub prior_age_s: Option<u64>,
+    /// Its source did not know how old it already was, so `at` is only the latest that it can have been made.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_older: bool,
     pub hops: u8,
     pub body: Excerpt,
     /// The position that it gave, if any.
@@ -156,6 +159,7 @@ impl Heard {
             id,
             at,
             prior_age_s,
+            may_be_older: message.may_be_older,
             hops: message.hops,
             body: body.map_or(Excerpt { bytes: message.len, text: None }, Excerpt::of),
             place,
@@ -326,6 +330,7 @@ mod tests {
             name: None,
             health: None,
             age: Duration::from_secs(age_s),
+            may_be_older: false,
         }
     }
 

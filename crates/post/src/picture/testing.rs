@@ -45,5 +45,18 @@ pub fn reading(to: NodeId, seq: usize, age: Duration, body: &str) -> Delivery {
     let (hops, lifetime, later_start, source_date_s, health, name) = Default::default();
     let (id, len) = (format!("2-{}-reading-00c0ffee1234-{seq}", to.0).parse().unwrap(), body.len() as u64);
     let (body, prior_age) = (Some(body.into()), Some(Duration::ZERO));
-    Delivery { id, len, body, hops, age, lifetime, later_start, source_date_s, prior_age, health, name }
+    Delivery {
+        id,
+        len,
+        body,
+        hops,
+        age,
+        lifetime,
+        later_start,
+        source_date_s,
+        prior_age,
+        health,
+        name,
+        may_be_older: false,
+    }
 }

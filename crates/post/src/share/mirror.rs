@@ -301,12 +301,17 @@ impl Picture {
 }
 
 impl Said {
+    /// It is a bit of the hops, since a post of 0.6.0 reads no fact that has another field.
+    const MAY_BE_OLDER: u8 = 1 << 7;
+
     fn of(heard: &Heard) -> Self {
-        Self { id: heard.id, hops: heard.hops, body: heard.body.clone() }
+        let hops = heard.hops.min(!Self::MAY_BE_OLDER) | if heard.may_be_older { Self::MAY_BE_OLDER } else { 0 };
+        Self { id: heard.id, hops, body: heard.body.clone() }
     }
 
     fn heard(&self, &Fact { at, prior_age_s, .. }: &Fact, place: Option<Place>) -> Heard {
-        Heard { id: self.id, at, prior_age_s, hops: self.hops, body: self.body.clone(), place }
+        let (hops, may_be_older) = (self.hops & !Self::MAY_BE_OLDER, self.hops & Self::MAY_BE_OLDER != 0);
+        Heard { id: self.id, at, prior_age_s, may_be_older, hops, body: self.body.clone(), place }
     }
 }
 
@@ -354,8 +359,15 @@ mod tests {
         picture.begin_sharing(NodeId(1), [0; 4], Moment(0));
         let raise = |picture: &mut Picture, node, seq| {
             let id = format!("{node}-1-alert-00c0ffee1234-{seq}").parse().unwrap();
-            let heard =
-                Heard { id, at: Moment(1), prior_age_s: None, hops: 1, body: Excerpt::of(b"fire"), place: None };
+            let heard = Heard {
+                id,
+                at: Moment(1),
+                prior_age_s: None,
+                hops: 1,
+                body: Excerpt::of(b"fire"),
+                place: None,
+                may_be_older: false,
+            };
             picture.alerts.raise(heard, None, false, Moment(1));
         };
         (0..MOST_ALERTS).for_each(|count| raise(&mut picture, 10 + count / 10, count));

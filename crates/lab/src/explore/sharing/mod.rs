@@ -105,6 +105,7 @@ fn submission(row: &Traffic, posts: &[NodeId], number: u32) -> Request {
             booking: None,
             receipt: class == Class::Task,
             age: Duration::ZERO,
+            may_be_older: false,
         };
         Submission { envelope, body: body.clone().into() }
     };

@@ -9,15 +9,16 @@ use embermesh_keyring::plain_body;
 use embermesh_spread::Layout;
 use embermesh_trust::FlowKey;
 use embermesh_wire::object::Content;
-use embermesh_wire::{health_in, name_in, prior_age_in};
+use embermesh_wire::{health_in, may_be_older, name_in, prior_age_in};
 
 use super::Desk;
 use crate::inbox::clerk::Clerk;
 
 pub const MOST_PAGE_BYTES: u64 = 2 << 20;
 
-/// A message's length, its hops, any health that it carries, its sealed date or zero, any name, and its prior age.
-pub type About = (u64, u8, Option<Box<Health>>, u32, Option<String>, Duration);
+/// A message's length, its hops, any health that it carries, its sealed date or zero, any name, and its prior age with
+/// whether it may be older.
+pub type About = (u64, u8, Option<Box<Health>>, u32, Option<String>, (Duration, bool));
 
 impl Desk {
     pub fn read_body(
@@ -68,7 +69,7 @@ impl Desk {
 
     /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
     pub fn read_pieces(&mut self, clerk: &mut Clerk, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
-        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0, None, Duration::ZERO));
+        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0, None, (Duration::ZERO, false)));
         for seq in pieces {
             let stored = clerk.io.vault.get_piece(clerk.piece_here(id, seq)?.record);
             let Some((stored, plain)) = stored.as_ref().and_then(|one| Some((one, plain_body(&one.piece)?))) else {
@@ -82,7 +83,7 @@ impl Desk {
                 health_in(head),
                 about.3.max(head.date_s()),
                 about.4.or_else(|| name_in(head)),
-                prior_age_in(head),
+                (prior_age_in(head), may_be_older(head)),
             );
             if body.is_empty() { body = plain.into_owned() } else { body.extend_from_slice(&plain) }
         }
@@ -93,7 +94,8 @@ impl Desk {
         let first = clerk.piece_here(id.flow, id.seq)?;
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
-        let (body, (len, hops, health, date_s, name, prior_age)) = self.read_pieces(clerk, id.flow, pieces)?;
+        let (body, (len, hops, health, date_s, name, (prior_age, may_be_older))) =
+            self.read_pieces(clerk, id.flow, pieces)?;
         let (len, body) = match clerk.io.vault.objects.stub_in(first.record).map(|stub| stub.content) {
             None => (len, is_inline.then_some(body)),
             Some(_) if clerk.io.is_holding(id) && clerk.awaits_its_object(&first) => return None,
@@ -113,6 +115,7 @@ impl Desk {
             prior_age: Some(prior_age),
             health,
             name,
+            may_be_older,
         })
     }
 }

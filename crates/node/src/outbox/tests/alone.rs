@@ -116,6 +116,7 @@ impl Alone {
             booking: None,
             receipt: false,
             age: Duration::ZERO,
+            may_be_older: false,
         };
         let at_once = self.source().submit(CALL, vec![Submission { envelope, body: vec![7; 1000] }]);
         let Some(Reply::Submitted(mut results)) = at_once.or_else(|| self.sync()) else { panic!("no reply") };

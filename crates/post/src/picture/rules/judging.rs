@@ -99,12 +99,7 @@ impl Picture {
             let place = reading.place.filter(|_| its_id == id).or_else(|| self.nodes.place_at(node, at));
             let (prior_age_s, body) = (reading.prior_age_s.filter(|_| its_id == id), words_of(words));
             let in_doubt = matches!(evidence, Evidence::Own { in_doubt: true, .. });
-            self.alerts.raise(
-                Heard { id: its_id, at, prior_age_s, hops: reading.hops, body, place },
-                None,
-                in_doubt,
-                now,
-            );
+            self.alerts.raise(Heard { id: its_id, at, prior_age_s, body, place, ..*reading }, None, in_doubt, now);
         }
         if has_spare {
             self.withdraw_spares(node, now);
