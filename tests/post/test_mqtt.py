@@ -615,6 +615,19 @@ def test_a_task_that_is_published_again_after_the_node_lost_its_disk_runs_once(r
     assert len(same) > 1 and len({reply["id"] for reply in same}) == 1 and other["refused"]["cause"] == "key_in_use"
 
 
+def test_another_order_under_a_key_that_is_in_use_is_refused_with_that_cause(rig, broker):
+    post = broker.start_post()
+    broker.await_subscription()
+    order = {"members": [3], "key": "all", "lifetime_s": 600, "text": "climb"}
+    changes = [{"text": "land"}, {"members": [2, 3]}, {"lifetime_s": 60}, {"file": "climb.txt"}]
+    others = [order | change for change in changes] + [order | {"members": None, "group": "role:drone"}]
+    for publication in order, *others, task("last"):
+        broker.publish(publication)
+    eventually(lambda: broker.replies("last"))
+    causes = [reply["refused"]["cause"] for reply in broker.replies("all") if "refused" in reply]
+    assert (causes, texts_of_tasks(post)) == (["key_in_use"] * len(others), ["climb", "last"])
+
+
 def test_the_bridge_settles_doubt_from_its_own_record_after_the_node_lost_its_disk(rig, broker):
     broker.start_post()
     sensor = rig.start(2)
