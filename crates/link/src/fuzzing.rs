@@ -1,5 +1,6 @@
 //! What the fuzzer and the seeded test both run: a meeting in which each end has the keys, and lies.
 
+use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -73,7 +74,7 @@ pub fn converse(radios: &[RadioSpec], bytes: &[u8]) -> usize {
 }
 
 fn reseal(links: &[Link; 2], from: usize, datagram: Vec<u8>, dice: &mut Dice) -> Option<Vec<u8>> {
-    match links.each_ref().map(|link| link.modems.first()) {
+    match links.each_ref().map(|link| (link.modems.first()?.as_ref() as &dyn Any).downcast_ref()) {
         [Some(one), Some(other)] => crate::modem::fuzzing::reseal([one, other], from, datagram, dice),
         _ => crate::ip::fuzzing::reseal(links.each_ref().map(|link| &link.ip), from, datagram, dice),
     }

@@ -12,6 +12,7 @@ use embermesh_trust::Credentials;
 
 use crate::cast::Casts;
 use crate::duty::{Duty, Ration, Savings, ip_airtime, ip_burst, sustained_share};
+use crate::engine::ModemEngine;
 use crate::ip::IpLink;
 use crate::modem::Modem;
 use crate::rota::Rota;
@@ -37,7 +38,7 @@ pub struct Link {
     /// The caller's number for each IP radio.
     ip_radios: Vec<usize>,
     /// The best first.
-    pub(crate) modems: Vec<Modem>,
+    pub(crate) modems: Vec<Box<dyn ModemEngine>>,
     /// By the caller's number.
     places: Vec<Place>,
     duties: Vec<Duty>,
@@ -60,7 +61,10 @@ impl Link {
         let casts = Casts::new(&credentials.fleet_key(), radios.len());
         let ip = IpLink::new(credentials, &ips, now, seed);
         let mut link = Self {
-            modems: modems.into_iter().map(|(radio, spec)| Modem::new(&ip.identity, radio, spec, now, seed)).collect(),
+            modems: modems
+                .into_iter()
+                .map(|(radio, spec)| Box::new(Modem::new(&ip.identity, radio, spec, now, seed)) as _)
+                .collect(),
             rota: Rota::new(&ip.identity, radios, now, seed),
             now,
             ip,
@@ -144,7 +148,10 @@ impl Link {
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         self.now = self.now.max(now);
-        self.follow_only_copies(source);
+        for modem in &mut self.modems {
+            let duty = &mut self.duties[modem.radio()];
+            modem.follow_only_copies(self.now, duty, source);
+        }
         let reveille = self.compose_reveille(source, out);
         let transmit =
             reveille.or_else(|| self.compose(now, source, out)).or_else(|| self.compose_cast(now, source, out))?;
@@ -161,20 +168,9 @@ impl Link {
         Some(transmit)
     }
 
-    /// An only copy has the first claim on the air. The caller is asked only while that makes a difference.
-    fn follow_only_copies(&mut self, source: &mut impl Outbound) {
-        for modem in &mut self.modems {
-            let duty = &mut self.duties[modem.radio];
-            duty.lends_reserve = false;
-            let is_short = modem.is_short(duty, self.now) || self.now < modem.talk_gate();
-            modem.has_only_copy = Lane::ALL.map(|lane| is_short && source.has_only_copy(lane));
-            duty.lends_reserve = modem.has_only_copy[Lane::Normal as usize];
-        }
-    }
-
     fn compose(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         for place in 0..self.modems.len() {
-            let radio = self.modems[place].radio;
+            let radio = self.modems[place].radio();
             if self.modems[place].poll_transmit(now, &self.duties[radio], source, out) {
                 return Some(Transmit { radio, to: None });
             }
@@ -213,7 +209,7 @@ impl Link {
 
     /// When to call [`Self::handle_timeout`] and poll again. `None` only without radios.
     pub fn poll_deadline(&self) -> Option<Instant> {
-        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(&self.duties[modem.radio]));
+        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(&self.duties[modem.radio()]));
         let casts = (0..self.places.len()).filter_map(|radio| self.cast_at(radio));
         modems.chain(self.ip.poll_deadline()).chain(casts).chain(self.rota_deadline()).min()
     }
@@ -287,7 +283,7 @@ impl Link {
     /// Ends a meeting without waiting any longer for the peer. If either wants another, it begins when they hear each other.
     pub fn abandon(&mut self, peer: NodeId) {
         self.ip.abandon(peer);
-        self.modems.iter_mut().for_each(|modem| modem.end_meeting(peer));
+        self.modems.iter_mut().for_each(|modem| modem.abandon(peer));
         self.gather_events();
     }
 
@@ -313,17 +309,17 @@ impl Link {
 
     /// Everybody who has been heard lately, once for each radio.
     pub fn earshot(&self) -> impl Iterator<Item = Heard<'_>> {
-        self.ip.earshot().chain(self.modems.iter().flat_map(Modem::earshot))
+        self.ip.earshot().chain(self.modems.iter().flat_map(|modem| modem.earshot()))
     }
 
     /// Whether some radio hears too many to meet them all.
     pub fn hears_a_crowd(&self) -> bool {
-        self.ip.hears_a_crowd() || self.modems.iter().any(Modem::has_bystanders)
+        self.ip.hears_a_crowd() || self.modems.iter().any(|modem| modem.hears_a_crowd())
     }
 
     /// How many nodes contend with this one for the fullest of its channels that have shown themselves to be shared.
     pub fn contenders(&self) -> u32 {
-        self.modems.iter().map(Modem::contenders).fold(self.ip.contenders(), u32::max)
+        self.modems.iter().map(|modem| modem.contenders()).fold(self.ip.contenders(), u32::max)
     }
 
     /// Whether anybody new or long silent, or a new banner, has been heard since this was last asked.
@@ -358,7 +354,7 @@ impl Link {
 
     /// Those heard in the last few minutes with whom no sound meeting is possible.
     pub fn strangers(&self, now: Instant) -> impl Iterator<Item = &Stranger> {
-        self.ip.strangers.recent(now).chain(self.modems.iter().flat_map(move |modem| modem.strangers.recent(now)))
+        self.ip.strangers.recent(now).chain(self.modems.iter().flat_map(move |modem| modem.strangers().recent(now)))
     }
 
     pub fn radio_reports(&self, now: Instant) -> impl Iterator<Item = RadioReport> {
@@ -437,6 +433,6 @@ impl Link {
     fn advance(&mut self, now: Instant) {
         self.now = self.now.max(now);
         self.ip.advance(now);
-        self.modems.iter_mut().for_each(|modem| modem.now = self.now);
+        self.modems.iter_mut().for_each(|modem| modem.advance(self.now));
     }
 }

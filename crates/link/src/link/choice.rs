@@ -14,7 +14,7 @@ use embermesh_bundle::{Instant, NodeId};
 
 use super::Link;
 use crate::Event;
-use crate::modem::Elsewhere;
+use crate::engine::Elsewhere;
 
 impl Link {
     /// Whether the node has both a modem and a metered radio.
@@ -39,7 +39,7 @@ impl Link {
 
     /// Follows any datagram that a radio has been given. Its `speaker` on an IP radio may have become faint, or clear.
     pub(super) fn review_choice(&mut self, speaker: Option<NodeId>) {
-        let on_modem = self.modems.iter_mut().find_map(|modem| modem.turned_away.take());
+        let on_modem = self.modems.iter_mut().find_map(|modem| modem.take_turned_away());
         if let Some(caller) = self.ip.turned_away.take().or(on_modem) {
             self.ip.challenge(caller);
             self.modems.iter_mut().for_each(|modem| modem.challenge(caller));
@@ -55,7 +55,7 @@ impl Link {
             let on_ip = || self.ip.earshot().filter(|heard| !self.modems[place].has_made_way_in_vain(heard.peer));
             let elsewhere = || on_ip().chain(others().flat_map(|(_, modem)| modem.earshot()));
             let is_heard = |peer: &NodeId| elsewhere().any(|heard| heard.peer == *peer && heard.is_fresh);
-            for peer in self.modems[place].unanswering().filter(is_heard).collect::<Vec<_>>() {
+            for peer in self.modems[place].unanswering().into_iter().filter(is_heard).collect::<Vec<_>>() {
                 self.modems[place].challenge(peer);
             }
         }
@@ -82,7 +82,7 @@ impl Link {
 
     /// Any other meeting with the peer ends before the caller hears of a new one.
     fn gather_from_modem(&mut self, place: usize) {
-        while let Some(event) = self.modems[place].events.pop_front() {
+        while let Some(event) = self.modems[place].poll_event() {
             match event {
                 Event::Up { peer, .. } => {
                     self.ip.make_way(peer, self.modems[place].dialect(peer));

@@ -66,7 +66,7 @@ impl Link {
         let can_pay = |radio: usize| self.allowed(radio).map(|at| at <= by);
         let mut errands: Vec<_> = self.ip.errands(by).collect();
         errands.sort_unstable();
-        errands.extend(self.modems.iter().flat_map(|modem| modem.errands(by, can_pay(modem.radio))));
+        errands.extend(self.modems.iter().flat_map(|modem| modem.errands(by, can_pay(modem.radio()))));
         errands
     }
 
@@ -74,7 +74,7 @@ impl Link {
     pub(super) fn hear_for_rota(&mut self, radio: usize, datagram: &mut [u8]) {
         let (speaker, delay) = match self.places.get(radio) {
             Some(Place::Ip(_)) => (self.ip.speaker.take(), Duration::ZERO),
-            Some(&Place::Modem(place)) => (self.modems[place].speaker.take(), self.modems[place].delay()),
+            Some(&Place::Modem(place)) => (self.modems[place].take_speaker(), self.modems[place].delay()),
             None => return,
         };
         if datagram.first() == Some(&REVEILLE)

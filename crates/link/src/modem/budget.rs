@@ -81,7 +81,7 @@ impl Modem {
     }
 
     /// A neighbour is watched only once it has been sent something, so a message's first frame would pass for talk.
-    pub(super) fn find_ways(&mut self, source: &mut impl Outbound) {
+    pub(super) fn find_ways(&mut self, source: &mut dyn Outbound) {
         self.uplink = source.next_hop(NodeId::ANY_POST);
         let is_budgeted = self.role == Role::Sensor && self.budget.stretch > 1.0;
         for (&id, meeting) in &mut self.meetings {

@@ -130,7 +130,7 @@ impl Modem {
     }
 
     /// The waits that let sensors join in turn are for a route. They must not keep an only copy from a second disk.
-    pub(super) fn seek_second_disk(&mut self, duty: &Duty, source: &mut impl Outbound) {
+    pub(super) fn seek_second_disk(&mut self, duty: &Duty, source: &mut dyn Outbound) {
         let is_lacking = self.meetings.is_empty() && source.lacks_second_disk();
         // In a crowd that all has only copies, joining in turn is the quickest way to a second disk too.
         let is_in_no_queue = || self.peers.values().all(|peer| peer.depth == CUT_OFF && peer.joining.is_none());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 
-use super::Modem;
+use super::{Elsewhere, Modem};
 
 /// A peer that ranks the radios differently goes on calling, and must not keep the meeting busy with probes.
 const CHALLENGES_APART: Duration = Duration::from_secs(10);
@@ -21,15 +21,6 @@ const MOST_DOUBLINGS: u32 = 6;
 /// An IP radio that hears the peer and did not take over may be deaf at the other end. The modem does not make way for it again
 /// until it has had the airtime for so many frames, or its meetings would end before they carry anything.
 const FRAMES_AFTER_VAIN: f32 = 100.0;
-
-/// How the radio on which a peer is met compares with this modem.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Elsewhere {
-    Better,
-    Worse,
-    /// The same, but it is a modem, which bars nothing and costs no money.
-    Slower,
-}
 
 impl Modem {
     pub fn set_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>) {

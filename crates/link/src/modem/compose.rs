@@ -35,7 +35,7 @@ impl Modem {
         &mut self,
         id: NodeId,
         means: Means,
-        source: &mut impl Outbound,
+        source: &mut dyn Outbound,
         out: &mut Vec<u8>,
     ) -> Option<()> {
         let is_pressed = self.is_pressed(id);

@@ -65,7 +65,7 @@ impl Modem {
     }
 
     /// Replaces `out` with the next datagram, and returns whether one may be sent now.
-    pub fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut impl Outbound, out: &mut Vec<u8>) -> bool {
+    pub fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut dyn Outbound, out: &mut Vec<u8>) -> bool {
         self.now = self.now.max(now);
         self.set_distance(source.distance());
         self.find_ways(source);
@@ -281,7 +281,7 @@ impl Modem {
         passes_on.then(|| at.max(self.access.load.eased_at) + HEAD_START)
     }
 
-    fn write_beacon(&mut self, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<()> {
+    fn write_beacon(&mut self, source: &mut dyn Outbound, out: &mut Vec<u8>) -> Option<()> {
         if self.is_cut_off() && self.beacons.is_mute() && (self.has_prospect() || self.hears_one_joining()) {
             // It would draw answers, and has no use for them.
             self.beacons.put_off(self.now + first_pause(&self.access));
