@@ -3,55 +3,26 @@
 //!
 //! On modems the certificates travel apart, so that one serves all who hear it. The two ends then begin *acquainted*, and
 //! each half of their handshake is a quarter as long.
-//!
-//! The fleet key comes first in it (`psk0`), so an outsider learns no identity and costs no Diffie-Hellman.
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{NodeId, Reader, Wire, wire_struct};
+use embermesh_bundle::{NodeId, Reader, Wire};
+pub use embermesh_hop::handshake::Party;
+use embermesh_hop::handshake::Repertoire;
+use embermesh_hop::noise::{Noise, Secrets};
 use embermesh_trust::{Certificate, Credentials};
-use rand::{Rng, RngCore, SeedableRng};
+use rand::Rng;
 use rand_chacha::ChaCha20Rng;
-use snow::HandshakeState;
-use snow::params::{CipherChoice, DHChoice, HashChoice};
-use snow::resolvers::{CryptoResolver, DefaultResolver};
-use snow::types::{Cipher, Dh, Hash, Random};
 
+use crate::Dialect;
 use crate::session::Session;
-use crate::wire::{HANDSHAKE_ANSWER, HANDSHAKE_OFFER, Incarnation, VERSION};
-use crate::{Dialect, MIN_MTU};
-
-const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_SHA256";
-const ACQUAINTED_PATTERN: &str = "Noise_KKpsk0_25519_ChaChaPoly_SHA256";
+use crate::wire::{HANDSHAKE_ANSWER, HANDSHAKE_OFFER, VERSION};
 
 /// The usual length of an offer or an answer.
 pub const HANDSHAKE_BYTES: usize = 204;
 
-/// What one build speaks.
-#[derive(Clone, Copy)]
-struct Repertoire {
-    oldest: u8,
-    newest: u8,
-    features: u64,
-}
-wire_struct!(Repertoire { oldest, newest, features });
-
-impl Repertoire {
-    const OWN: Self = Self { oldest: VERSION, newest: VERSION, features: Dialect::METERED_LAST | Dialect::POLLING };
-
-    fn agree(self, other: Self) -> Option<Dialect> {
-        let version = self.newest.min(other.newest);
-        (version >= self.oldest.max(other.oldest))
-            .then_some(Dialect { version, features: self.features & other.features })
-    }
-}
-
-/// One start of one node. A handshake is bound to both, so none can be replayed after a restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Party {
-    pub node: NodeId,
-    pub incarnation: Incarnation,
-}
+const REPERTOIRE: Repertoire =
+    Repertoire { oldest: VERSION, newest: VERSION, features: Dialect::METERED_LAST | Dialect::POLLING };
 
 /// This node's side of every handshake.
 pub struct Identity {
@@ -70,7 +41,7 @@ pub struct Offer {
 }
 
 struct Handshake {
-    state: HandshakeState,
+    state: Noise,
     /// The peer's certificate, if the two began acquainted.
     known: Option<Certificate>,
 }
@@ -88,7 +59,7 @@ impl Identity {
         let party = Party { node: credentials.certificate().node, incarnation: secrets.random() };
         // A revoked post still has the posts' joint key, and must not come back under that.
         let banned = BTreeMap::from([(NodeId::ANY_POST, u16::MAX)]);
-        Self { credentials, party, repertoire: Repertoire::OWN, secrets, banned }
+        Self { credentials, party, repertoire: REPERTOIRE, secrets, banned }
     }
 
     /// The same start of the same node, for another radio.
@@ -129,16 +100,14 @@ impl Identity {
     fn answer_with(&self, peer: Party, offer: &[u8], mut noise: Handshake) -> Option<Answer> {
         let terms = self.read(peer, offer, &mut noise)?;
         let datagram = self.write(HANDSHAKE_ANSWER, &mut noise);
-        let (receive_key, send_key) = noise.state.dangerously_get_raw_split();
-        let session = Session::new(terms, peer.incarnation, send_key, receive_key);
+        let session = Session::new(terms, peer.incarnation, noise.state.split());
         Some(Answer { datagram, session, offer: blake3::hash(offer) })
     }
 
     /// A datagram that is not the answer leaves the offer standing.
     pub fn conclude(&self, peer: Party, offer: &mut Offer, answer: &[u8]) -> Option<Session> {
         let terms = self.read(peer, answer, &mut offer.noise)?;
-        let (send_key, receive_key) = offer.noise.state.dangerously_get_raw_split();
-        Some(Session::new(terms, peer.incarnation, send_key, receive_key))
+        Some(Session::new(terms, peer.incarnation, offer.noise.state.split()))
     }
 
     fn check(&self, peer: Party, certificate: Certificate) -> Option<Certificate> {
@@ -157,69 +126,28 @@ impl Identity {
                 certificate.encode(&mut prologue);
             }
         }
-        let (secret, fleet_key) = (self.credentials.exchange_secret(), self.credentials.fleet_key());
-        let resolver = Box::new(Seeded(ChaCha20Rng::from_rng(&mut self.secrets)));
         let their_key = known.as_ref().map(Certificate::exchange_key);
-        let build = || {
-            let builder = match &their_key {
-                Some(key) => {
-                    snow::Builder::with_resolver(ACQUAINTED_PATTERN.parse()?, resolver).remote_public_key(key)?
-                }
-                None => snow::Builder::with_resolver(PATTERN.parse()?, resolver),
-            };
-            let builder = builder.local_private_key(&secret)?.psk(0, &fleet_key)?.prologue(&prologue)?;
-            if offering { builder.build_initiator() } else { builder.build_responder() }
-        };
-        Handshake { state: build().expect("the pattern and the lengths of the keys are fixed"), known }
+        let state = Noise::new(&self.own_secrets(), their_key.as_ref(), &prologue, offering, &mut self.secrets);
+        Handshake { state, known }
+    }
+
+    fn own_secrets(&self) -> Secrets {
+        Secrets { exchange_secret: self.credentials.exchange_secret(), fleet_key: self.credentials.fleet_key() }
     }
 
     fn write(&self, kind: u8, noise: &mut Handshake) -> Vec<u8> {
-        let mut datagram = vec![kind; MIN_MTU];
         let mut payload = if noise.known.is_some() { Vec::new() } else { self.credentials.certificate().to_bytes() };
         self.repertoire.encode(&mut payload);
-        let len = noise.state.write_message(&payload, &mut datagram[1..]);
-        datagram.truncate(1 + len.expect("a certificate fits the smallest MTU"));
-        datagram
+        [&[kind], &noise.state.write(&payload)[..]].concat()
     }
 
     fn read(&self, peer: Party, datagram: &[u8], noise: &mut Handshake) -> Option<(Certificate, Dialect)> {
-        let mut payload = [0; MIN_MTU];
-        let len =
-            noise.state.read_message(datagram.get(1..).filter(|rest| rest.len() < MIN_MTU)?, &mut payload).ok()?;
-        let mut payload = Reader::new(&payload[..len]);
+        let payload = noise.state.read(datagram.get(1..)?)?;
+        let mut payload = Reader::new(&payload);
         let certificate = noise.known.clone().or_else(|| self.check(peer, payload.get().ok()?))?;
-        let holds_its_key = noise.state.get_remote_static()? == certificate.exchange_key();
+        let holds_its_key = noise.state.their_key()? == certificate.exchange_key();
         // A later version may append fields.
         holds_its_key.then_some(certificate).zip(self.repertoire.agree(payload.get().ok()?))
-    }
-}
-
-/// Snow's own primitives, with randomness from the link's seed so that a simulation repeats.
-#[derive(Clone)]
-struct Seeded(ChaCha20Rng);
-
-impl Random for Seeded {
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
-        self.0.fill_bytes(bytes);
-        Ok(())
-    }
-}
-
-impl CryptoResolver for Seeded {
-    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(self.clone()))
-    }
-
-    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
-        DefaultResolver.resolve_dh(choice)
-    }
-
-    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
-        DefaultResolver.resolve_hash(choice)
-    }
-
-    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
-        DefaultResolver.resolve_cipher(choice)
     }
 }
 
@@ -228,7 +156,10 @@ mod tests {
     use embermesh_bundle::Role;
     use embermesh_trust::{Authority, Roster};
 
+    use rand::SeedableRng;
+
     use super::*;
+    use crate::MIN_MTU;
 
     fn identity(node: u32) -> Identity {
         let credentials = Authority::from_seed([1; 32]).enrol(NodeId(node), Role::Sensor, false, 0, &Roster::default());
@@ -282,10 +213,9 @@ mod tests {
 
         // Nor with the other's certificate, which is public.
         let mut noise = captured.begin(honest.party, None, true);
-        let mut offer = [HANDSHAKE_OFFER; MIN_MTU];
-        let payload = (identity(3).credentials.certificate().clone(), Repertoire::OWN).to_bytes();
-        let len = noise.state.write_message(&payload, &mut offer[1..]).unwrap();
-        assert!(honest.answer(captured.party, &offer[..=len]).is_none());
+        let payload = (identity(3).credentials.certificate().clone(), REPERTOIRE).to_bytes();
+        let offer = [&[HANDSHAKE_OFFER], &noise.state.write(&payload)[..]].concat();
+        assert!(honest.answer(captured.party, &offer).is_none());
     }
 
     #[test]

@@ -1,41 +1,13 @@
 //! The keys that two running nodes share. They outlive meetings, so that meeting again is cheap.
 
-use aes::Aes128Enc;
-use ccm::aead::{AeadInPlace, KeyInit};
-use ccm::consts::{U8, U12};
+use embermesh_hop::cipher::Key;
+pub use embermesh_hop::handshake::Dialect;
 use embermesh_trust::Certificate;
 
-use crate::wire::{Incarnation, Proof, TAG_BYTES};
+use crate::wire::{Incarnation, Proof};
 
 /// No meeting lives to send this frame, so its nonce is free for the proof.
 const PROOF_NUMBER: u64 = u64::MAX;
-
-/// AES-128-CCM-8, as in RFC 6655. Unlike Poly1305 and GHASH, CCM's tag is as strong as it is long when cut short.
-type Cipher = ccm::Ccm<Aes128Enc, U8, U12>;
-type Key = [u8; 16];
-
-/// What both ends of a session speak. It covers the records in their lanes too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Dialect {
-    pub version: u8,
-    /// A bit for each optional feature that both have. Version 2 began with none.
-    pub features: u64,
-}
-
-impl Dialect {
-    /// A grant of credit can say that it is a poll.
-    pub(crate) const POLLING: u64 = 1;
-    /// A modem is preferred to a metered radio.
-    pub(crate) const METERED_LAST: u64 = 1 << 6;
-
-    pub(crate) fn ranks_metered_last(self) -> bool {
-        self.features & Self::METERED_LAST != 0
-    }
-
-    pub(crate) fn has_polling(self) -> bool {
-        self.features & Self::POLLING != 0
-    }
-}
 
 pub struct Session {
     pub certificate: Certificate,
@@ -51,10 +23,9 @@ impl Session {
     pub fn new(
         (certificate, dialect): (Certificate, Dialect),
         incarnation: Incarnation,
-        send_key: [u8; 32],
-        receive_key: [u8; 32],
+        secrets: [[u8; 32]; 2],
     ) -> Self {
-        let [send_key, receive_key] = [send_key, receive_key].map(|key| std::array::from_fn(|index| key[index]));
+        let [send_key, receive_key] = secrets.each_ref().map(Key::new);
         Self { certificate, dialect, incarnation, meeting: 0, send_key, receive_key }
     }
 
@@ -66,7 +37,7 @@ impl Session {
     /// Encrypts what follows the header, and appends the tag.
     pub fn seal(&self, number: u64, header_bytes: usize, frame: &mut Vec<u8>) {
         let (header, body) = frame.split_at_mut(header_bytes);
-        let tag = self.tag(number, header, body);
+        let tag = self.send_key.seal(self.meeting, number, header, body);
         frame.extend_from_slice(&tag);
     }
 
@@ -74,35 +45,14 @@ impl Session {
     pub fn open<'a>(&self, number: u64, header_bytes: usize, frame: &'a mut [u8]) -> Option<&'a [u8]> {
         let (header, sealed) = frame.split_at_mut_checked(header_bytes)?;
         let (body, tag) = sealed.split_last_chunk_mut()?;
-        self.verify(nonce(self.meeting, number), header, body, *tag).then_some(body)
+        self.receive_key.open(self.meeting, number, header, body, *tag).then_some(body)
     }
 
     pub fn prove(&self) -> Proof {
-        self.tag(PROOF_NUMBER, &[], &mut [])
+        self.send_key.seal(self.meeting, PROOF_NUMBER, &[], &mut [])
     }
 
     pub fn accepts(&self, meeting: u32, proof: Proof) -> bool {
-        self.verify(nonce(meeting, PROOF_NUMBER), &[], &mut [], proof)
+        self.receive_key.open(meeting, PROOF_NUMBER, &[], &mut [], proof)
     }
-
-    fn tag(&self, number: u64, header: &[u8], body: &mut [u8]) -> [u8; TAG_BYTES] {
-        let tag = cipher(self.send_key).encrypt_in_place_detached(&nonce(self.meeting, number).into(), header, body);
-        tag.expect("a frame is far below the cipher's limit").into()
-    }
-
-    fn verify(&self, nonce: [u8; 12], header: &[u8], body: &mut [u8], tag: [u8; TAG_BYTES]) -> bool {
-        cipher(self.receive_key).decrypt_in_place_detached(&nonce.into(), header, body, &tag.into()).is_ok()
-    }
-}
-
-/// Made for each use, since an expanded key takes 700 bytes and a carrier has a thousand sessions.
-fn cipher(key: Key) -> Cipher {
-    Cipher::new(&key.into())
-}
-
-fn nonce(meeting: u32, number: u64) -> [u8; 12] {
-    let mut bytes = [0; 12];
-    bytes[..4].copy_from_slice(&meeting.to_le_bytes());
-    bytes[4..].copy_from_slice(&number.to_le_bytes());
-    bytes
 }

@@ -16,7 +16,7 @@ use super::length::Length;
 use super::outgoing::{Outgoing, WINDOW};
 use super::wire::{Body, NUMBERS, Part, at_least, low_bits};
 use crate::Lane;
-use crate::lane::{ReceiveLane, order, streak_after};
+use embermesh_hop::lane::{ReceiveLane, order, streak_after};
 
 const SHORT_RECORD_BYTES: usize = 60;
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use embermesh_bundle::{Instant, Ranges};
 
 use super::wire::Part;
-use crate::lane::append_record;
+use embermesh_hop::lane::append_record;
 
 /// How far a lane may run ahead of its oldest unacknowledged byte. Offsets go on air in 16 bits.
 pub const WINDOW: u64 = 32 << 10;

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::{Ack, FIRST_FRAME, Truncated};
 use crate::Lane;
 
-pub const TAG_BYTES: usize = 8;
+pub use embermesh_hop::cipher::TAG_BYTES;
 /// The length of a probe.
 pub const FRAME_OVERHEAD: usize = 2 + TAG_BYTES;
 

@@ -9,10 +9,10 @@ use super::receipts::{LEISURE, milliseconds};
 use super::recovery::Sent;
 use super::{Meeting, OPENING_SPACING};
 use crate::ip::radio::{Channel, HEAVY_LOSS, Radio, Turn};
-use crate::lane::{order, streak_after};
 use crate::session::Session;
 use crate::wire::{Ack, AckForm, Detail, Flags, Level, Reply, Segment, TAG_BYTES, Truncated};
 use crate::{Lane, Outbound};
+use embermesh_hop::lane::{order, streak_after};
 
 /// Where a frame's records come from.
 pub struct Supply<'a, S> {

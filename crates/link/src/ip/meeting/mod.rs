@@ -26,8 +26,8 @@ pub use self::liveness::{EAGER_INTERVAL, LONGEST_ROUND_TRIP, PATIENCE};
 use self::receipts::{LEISURE, Receipts};
 use self::recovery::Recovery;
 use crate::ip::radio::{Channel, LONG_ROUND_TRIP, Radio, Turn};
-use crate::lane::{ReceiveLane, SendLane};
 use crate::{Event, Lane, LinkReport};
+use embermesh_hop::lane::{ReceiveLane, SendLane};
 
 /// The first answer may take the longest round trip that the link supports, and be lost a few times.
 const FIRST_PATIENCE: Duration = Duration::from_secs(4);

@@ -11,8 +11,8 @@ use super::liveness::LONGEST_ROUND_TRIP;
 use super::receipts::LEISURE;
 use crate::ip::earshot::FEW;
 use crate::ip::radio::{Channel, LONG_ROUND_TRIP, Radio};
-use crate::lane::SendLane;
 use crate::wire::{Ack, Reply};
+use embermesh_hop::lane::SendLane;
 
 /// More than the longest delay both ways and a full queue on the slowest radio.
 const LONGEST_SAMPLE: Duration = Duration::from_secs(6);

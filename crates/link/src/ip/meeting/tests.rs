@@ -49,7 +49,7 @@ fn any_ack(dice: &mut ChaCha8Rng, form: AckForm, meeting: &Meeting) -> Ack {
 #[test]
 fn no_frames_panic_a_meeting_or_grow_it_without_bound() {
     let certificate = Authority::from_seed([1; 32]).certify(NodeId(2), Role::Sensor, false, 0);
-    let session = Session::new((certificate, crate::Dialect { version: 2, features: 0 }), [0; 3], [1; 32], [2; 32]);
+    let session = Session::new((certificate, crate::Dialect { version: 2, features: 0 }), [0; 3], [[1; 32], [2; 32]]);
     let mut fullest = 0;
     for seed in 0..40 {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);

@@ -31,9 +31,9 @@ pub use crate::channel::Channel;
 use crate::handshake::HANDSHAKE_BYTES;
 use crate::ip::earshot::{FEW, THRONG};
 use crate::ip::meeting::{EAGER_INTERVAL, LONGEST_ROUND_TRIP};
-use crate::lane::{order, streak_after};
 use crate::wire::{CALL_BYTES, Call, FIRST_FRAME, FRAME_OVERHEAD, Mark, Pair, call_version, mark_for};
 use crate::{Lane, MIN_MTU, RadioReport, RadioSpec};
+use embermesh_hop::lane::{order, streak_after};
 
 /// A radio with more meetings than this is the hub of a crowd.
 const HUB_FROM: u32 = 8;

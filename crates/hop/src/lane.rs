@@ -1,16 +1,29 @@
 //! A lane is a stream of bytes in which each record follows its length. Frames cut it anywhere.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use alloc::boxed::Box;
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use embermesh_bundle::{Malformed, Ranges, Reader, Wire};
 
-use crate::{Lane, MAX_RECORD_BYTES};
-
+/// The longest record that a lane carries.
+pub const MAX_RECORD_BYTES: usize = 16 * 1024;
 /// How many turns in a row go to the urgent lane while the normal one waits.
 const URGENT_STREAK: u8 = 7;
 /// Beside this many unacknowledged bytes, one frame more costs nothing.
 const LONG_STREAM: u64 = 1 << 20;
+
+/// One of the two ordered streams of records in each direction of a meeting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Urgent,
+    Normal,
+}
+
+impl Lane {
+    pub const ALL: [Self; 2] = [Self::Urgent, Self::Normal];
+}
 
 /// The order in which the lanes are served, after this many urgent turns in a row.
 pub fn order(streak: u8) -> [Lane; 2] {
@@ -73,6 +86,28 @@ impl SendLane {
         !self.lost.is_empty()
     }
 
+    /// The offset of the oldest byte that is not acknowledged.
+    pub fn base(&self) -> u64 {
+        self.base
+    }
+
+    /// Whether all that has been sent is acknowledged.
+    pub fn is_settled(&self) -> bool {
+        self.base == self.unsent
+    }
+
+    /// The bytes that have been pulled, and are yet to be sent or to be sent again.
+    pub fn waiting(&self) -> u64 {
+        self.lost.count() + self.end() - self.unsent
+    }
+
+    /// Pulls records until more than so many bytes are unsent, or there are no more.
+    pub fn fill(&mut self, bytes: u64, record: &mut Vec<u8>, mut pull: impl FnMut(&mut Vec<u8>)) {
+        while self.awake && self.end() - self.unsent <= bytes {
+            self.awake = append_record(&mut self.buffer, record, &mut pull);
+        }
+    }
+
     /// Where the next segment starts, at the latest.
     pub fn next_offset(&self) -> u64 {
         self.lost.first().unwrap_or(self.unsent)
@@ -99,10 +134,8 @@ impl SendLane {
     }
 
     /// It pulls one byte more than `room`, so as to know whether more waits.
-    fn take_unsent(&mut self, room: u64, record: &mut Vec<u8>, mut pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
-        while self.awake && self.end() - self.unsent <= room {
-            self.awake = append_record(&mut self.buffer, record, &mut pull);
-        }
+    fn take_unsent(&mut self, room: u64, record: &mut Vec<u8>, pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
+        self.fill(room, record, pull);
         let start = self.unsent;
         self.unsent = self.end().min(start + room);
         start..self.unsent
@@ -168,7 +201,7 @@ pub struct ReceiveLane {
     /// The start of a record whose end has not come.
     partial: Vec<u8>,
     early: BTreeMap<u64, Box<[u8]>>,
-    pub(super) early_bytes: u64,
+    pub early_bytes: u64,
 }
 
 impl ReceiveLane {
@@ -201,7 +234,7 @@ impl ReceiveLane {
     /// How much is lacking below the last bytes that have come.
     pub fn missing_bytes(&self) -> u64 {
         let gaps = self.early.iter().scan(self.next, |end, (&offset, bytes)| {
-            Some(offset.saturating_sub(std::mem::replace(end, (offset + bytes.len() as u64).max(*end))))
+            Some(offset.saturating_sub(core::mem::replace(end, (offset + bytes.len() as u64).max(*end))))
         });
         gaps.sum()
     }

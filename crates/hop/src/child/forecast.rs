@@ -1,0 +1,90 @@
+//! When a child will next have something to send, and how much. Most sensors read at a fixed period, with other records
+//! now and then in between.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+use core::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::timing::steps_in;
+
+const REMEMBERED: usize = 8;
+/// Wakes that are no further apart count as one, and a period may vary by as much.
+const TOLERANCE: Duration = Duration::from_millis(300);
+/// A turn that comes a little late loses that much, and one that comes too soon is lost.
+const MARGIN: Duration = Duration::from_millis(60);
+
+#[derive(Default)]
+pub struct Forecast {
+    /// The latest first, in both.
+    wakes: VecDeque<Instant>,
+    sizes: VecDeque<usize>,
+}
+
+impl Forecast {
+    pub fn handle_wake(&mut self, now: Instant) {
+        if self.wakes.front().is_none_or(|last| now - *last > TOLERANCE) {
+            self.wakes.truncate(REMEMBERED - 1);
+            self.wakes.push_front(now);
+        }
+    }
+
+    /// So many bytes were all that waited.
+    pub fn handle_sent(&mut self, bytes: usize) {
+        self.sizes.truncate(REMEMBERED - 1);
+        self.sizes.push_front(bytes);
+    }
+
+    /// Enough for most. A turn that is too short needs another, and one that is too long wastes only the difference.
+    pub fn bytes(&self) -> usize {
+        let mut sizes = Vec::from_iter(self.sizes.iter().copied());
+        sizes.sort_unstable();
+        let usual = sizes.get(sizes.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        sizes.into_iter().rfind(|size| *size <= usual + usual / 4).unwrap_or(0)
+    }
+
+    /// The next beat of the shortest period that three wakes have kept, unless two beats have since gone by without one.
+    pub fn next_beat(&self, now: Instant) -> Option<Instant> {
+        let is_wake = |at: Instant| self.wakes.iter().any(|wake| (*wake - at).max(at - *wake) <= TOLERANCE);
+        let pairs = self.wakes.iter().flat_map(|&first| self.wakes.iter().map(move |&second| (first, second)));
+        let beats = pairs.filter(|(first, second)| first < second).filter_map(|(first, second)| {
+            let (period, third) = (second - first, second + (second - first));
+            let gone = steps_in(now - third, period);
+            (gone < 2 && is_wake(third)).then(|| third + period * (gone + 1) + MARGIN + period / 1000)
+        });
+        beats.min()
+    }
+
+    /// The usual time between wakes, or the time since the last if that is longer.
+    pub fn lull(&self, now: Instant) -> Duration {
+        let (Some(&last), Some(&first)) = (self.wakes.front(), self.wakes.back()) else { return Duration::ZERO };
+        ((last - first) / self.wakes.len() as u32).max(now - last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn next_beat(wakes_s: &[u64], now_s: u64) -> Option<u64> {
+        let (mut forecast, at) = (Forecast::default(), |seconds| Instant::ZERO + Duration::from_secs(seconds));
+        wakes_s.iter().for_each(|&wake| forecast.handle_wake(at(wake)));
+        forecast.next_beat(at(now_s)).map(|beat| beat.as_millis() / 1000)
+    }
+
+    #[test]
+    fn a_period_is_found_among_other_wakes_and_dropped_when_it_stops() {
+        assert_eq!(next_beat(&[10, 40], 41), None);
+        assert_eq!(next_beat(&[10, 40, 47, 70, 73], 74), Some(100));
+        assert_eq!(next_beat(&[10, 40, 70], 101), Some(130));
+        assert_eq!(next_beat(&[10, 40, 70], 131), None);
+    }
+
+    #[test]
+    fn one_long_record_does_not_lengthen_the_bookings() {
+        let mut forecast = Forecast::default();
+        [40, 38, 200, 44, 41].into_iter().for_each(|bytes| forecast.handle_sent(bytes));
+        assert_eq!(forecast.bytes(), 44);
+    }
+}

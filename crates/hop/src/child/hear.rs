@@ -1,0 +1,90 @@
+//! What a parent's call means for one child.
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::time::Duration;
+
+use super::{Asking, Child, Event, Turn};
+use crate::station::Station;
+use crate::wire::{Answer, Call, Entry, Rank, Welcome};
+
+/// After a wrong short tag it takes none for this long, which leaves a forger one guess in 65,536 for each such time.
+const WARY_FOR: Duration = Duration::from_secs(3600);
+/// One frame that is disowned may have been garbled, or have come twice.
+const MOST_DISOWNED: u8 = 2;
+
+impl Child {
+    /// Takes a fresh call of its parent's, which was so many `bytes` long.
+    pub fn handle_call(&mut self, call: &Call, bytes: usize, station: &mut Station) -> Vec<Event> {
+        let (now, mut events) = (station.now, Vec::new());
+        if call.from != self.parent {
+            // All of its children will join at once, and it has yet to count them.
+            self.asking = Asking::new(self.terms);
+            (self.parent, self.seat) = (call.from, None);
+            self.rejoin();
+        }
+        (self.terms, self.parents_role, self.turn) = (call.terms, call.role, None);
+        self.vigil.hear(now);
+        let welcome = call.welcomes.iter().find(|welcome| welcome.node == station.own.party.node);
+        welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));
+        match call.entries.iter().find(|entry| Some(entry.seat) == self.seat) {
+            Some(entry) => self.hear_entry(entry, station, &mut events),
+            None if welcome.is_some() => self.await_turn(station),
+            None => self.hear_no_answer(call, bytes, station),
+        }
+        if let Some((_, size, turn)) = call.turns(&station.timing).find(|(seat, ..)| Some(*seat) == self.seat) {
+            let round_ends = now + call.round(&station.timing);
+            self.turn = Some(Turn { at: now + turn.start, bytes: size.bytes(), is_begun: false, round_ends });
+        }
+        if call.disowned.contains(&self.sent_name) && self.joining.is_none() {
+            self.disowned += 1;
+            if self.disowned >= MOST_DISOWNED {
+                self.rejoin();
+            }
+        }
+        events
+    }
+
+    fn hear_welcome(&mut self, welcome: &Welcome, station: &Station, events: &mut Vec<Event>) {
+        self.seat = Some(welcome.seat);
+        let Some(joining) = &mut self.joining else { return };
+        joining.parent_knows = Some(welcome.knows);
+        if let Some((offer, certificate)) = &mut joining.offer
+            && let Some(agreement) = station.own.conclude(offer, &welcome.answer)
+        {
+            events.push(Event::Up { certificate: core::mem::take(certificate), dialect: agreement.dialect });
+            (self.meeting, self.joining) = (Some(Box::new(agreement.meeting)), None);
+            self.vigil.handle_answer(station.now);
+        }
+    }
+
+    fn hear_entry(&mut self, entry: &Entry, station: &Station, events: &mut Vec<Event>) {
+        let now = station.now;
+        let opened = match (&entry.answer, &mut self.meeting) {
+            (Answer::Long(parcel), Some(meeting)) => meeting.open(parcel, 0, now),
+            (&Answer::Short { tag, is_ditto }, Some(meeting)) if self.wary_until <= now && meeting.has_flights() => {
+                let opened = meeting.open_short(tag, is_ditto, now);
+                self.wary_until = if opened.is_none() { now + WARY_FOR } else { self.wary_until };
+                opened
+            }
+            (Answer::None, _) => return self.await_turn(station),
+            _ => None,
+        };
+        match opened {
+            Some(Ok(opened)) => {
+                events.extend(opened.records.into_iter().map(|(lane, bytes)| Event::Record(lane, bytes)));
+                events.extend(opened.note.leaves.then_some(Event::Over));
+                self.vigil.handle_answer(now);
+                self.promised = self.asking.handle_answer().or(self.promised);
+                (self.joining, self.disowned) = (None, 0);
+            }
+            Some(Err(_)) => events.push(Event::Over),
+            None => {}
+        }
+    }
+
+    /// The parent has heard it, and will give it a turn.
+    fn await_turn(&mut self, station: &Station) {
+        self.promised = self.asking.handle_answer().or(self.promised).or(Some((station.now, Rank::Normal)));
+    }
+}

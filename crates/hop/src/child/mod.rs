@@ -1,0 +1,172 @@
+//! What a node does toward one parent. It uses the turns that it is given, and speaks unasked only if none is coming.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `hear` | what a call means for it |
+//! | `unasked` | when it speaks without a turn, and how it backs off |
+//! | `speak` | what it says in a turn, or without one |
+//! | `forecast` | what it books |
+
+mod forecast;
+mod hear;
+mod speak;
+mod unasked;
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::time::Duration;
+
+use embermesh_bundle::{Instant, Role};
+
+use self::forecast::Forecast;
+use self::unasked::Asking;
+use crate::handshake::{Dialect, Known, Offer, Party};
+use crate::lane::Lane;
+use crate::meeting::Meeting;
+use crate::station::Station;
+use crate::vigil::Vigil;
+use crate::wire::{CertificateName, Handle, Rank, Seat, ShortTag, Terms};
+
+/// What a child asks of the node around it.
+pub trait Host {
+    /// Appends one record for the parent, or nothing.
+    fn pull(&mut self, lane: Lane, out: &mut Vec<u8>);
+    /// Whether one of the node's own messages for the normal lane is on no other disk.
+    fn has_only_copy(&mut self) -> bool;
+    /// When the duty cycle lets a lane have so much airtime.
+    fn affords_at(&self, lane: Lane, airtime: Duration) -> Instant;
+    /// The parent's certificate, if the node has one that it vouches for.
+    fn parent(&self, party: Party) -> Option<Known>;
+}
+
+pub enum Event {
+    /// A meeting begins, and any former one is over. The certificate is the one that [`Host::parent`] gave.
+    Up {
+        certificate: Vec<u8>,
+        dialect: Dialect,
+    },
+    Record(Lane, Vec<u8>),
+    /// The parent has ended the meeting, or has broken its rules.
+    Over,
+}
+
+/// What [`Child::poll`] has done.
+pub enum Step {
+    Sent(Vec<u8>),
+    WaitUntil(Instant),
+}
+
+pub struct Child {
+    parent: Party,
+    parents_role: Role,
+    parents_handle: Handle,
+    /// As of its last call.
+    terms: Terms,
+    seat: Option<Seat>,
+    meeting: Option<Box<Meeting>>,
+    /// While it lasts, any meeting is in doubt and says nothing.
+    joining: Option<Joining>,
+    turn: Option<Turn>,
+    /// The turn that the parent owes it: from when, and for what.
+    promised: Option<(Instant, Rank)>,
+    asking: Asking,
+    /// Its last frame.
+    sent_at: Instant,
+    sent_name: ShortTag,
+    /// How many frames in a row the parent has disowned.
+    disowned: u8,
+    /// Until then it takes no short entry.
+    wary_until: Instant,
+    forecast: Forecast,
+    pub vigil: Vigil,
+}
+
+struct Joining {
+    /// With the certificate that it is made to.
+    offer: Option<(Box<Offer>, Vec<u8>)>,
+    /// The certificate that the parent has for this node, once it has said.
+    parent_knows: Option<CertificateName>,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    /// When its next frame is due, and how long its frames may yet be in all.
+    at: Instant,
+    bytes: usize,
+    is_begun: bool,
+    round_ends: Instant,
+}
+
+impl Child {
+    /// Begins to join a parent that has been heard to call.
+    pub fn new(station: &Station, parent: Party, role: Role, terms: Terms) -> Self {
+        Self {
+            parent,
+            parents_role: role,
+            parents_handle: station.handle_of(parent.node),
+            terms,
+            seat: None,
+            meeting: None,
+            joining: Some(Joining { offer: None, parent_knows: None }),
+            turn: None,
+            promised: None,
+            asking: Asking::new(terms),
+            sent_at: station.now,
+            sent_name: ShortTag::default(),
+            disowned: 0,
+            wary_until: Instant::ZERO,
+            forecast: Forecast::default(),
+            vigil: Vigil::new(station.now),
+        }
+    }
+
+    pub fn is_met(&self) -> bool {
+        self.meeting.is_some()
+    }
+
+    pub fn is_joining(&self) -> bool {
+        self.joining.is_some()
+    }
+
+    /// Whether the parent has heard it.
+    pub fn has_seat(&self) -> bool {
+        self.seat.is_some()
+    }
+
+    pub fn terms(&self) -> Terms {
+        self.terms
+    }
+
+    /// The bytes that have been pulled for the parent, and wait for a turn.
+    pub fn backlog(&self) -> usize {
+        self.meeting.as_ref().map_or(0, |meeting| meeting.waiting(Lane::Normal))
+    }
+
+    /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.
+    pub fn wake(&mut self, lane: Lane, by: Instant, now: Instant) {
+        if let Some(meeting) = &mut self.meeting {
+            meeting.wake(lane, by.max(now));
+            if lane == Lane::Normal && by <= now {
+                self.forecast.handle_wake(now);
+            }
+        }
+    }
+
+    /// Call it after any other call, and when it says.
+    pub fn poll(&mut self, station: &mut Station, host: &mut impl Host) -> Step {
+        match self.turn {
+            Some(turn) if station.now < turn.at => Step::WaitUntil(turn.at),
+            Some(turn) => match self.use_turn(turn, station, host) {
+                Some(datagram) => Step::Sent(datagram),
+                None => self.poll_unasked(station, host),
+            },
+            None => self.poll_unasked(station, host),
+        }
+    }
+
+    /// Starts a new handshake. The meeting stands until that has succeeded, since what led to it may be forged.
+    fn rejoin(&mut self) {
+        self.joining = Some(Joining { offer: None, parent_knows: None });
+        (self.turn, self.promised, self.disowned) = (None, None, 0);
+    }
+}

@@ -1,0 +1,142 @@
+//! When a child speaks without a turn, and how it backs off.
+//!
+//! A modem reports no collisions, so a parent cannot tell a full gap from an empty one. Each child therefore widens its own
+//! window. That starts as wide as the crowd for whatever all of a crowd may do at once.
+
+use core::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use super::{Child, Host, Step};
+use crate::floor::Ticket;
+use crate::lane::Lane;
+use crate::station::Station;
+use crate::timing::{LAG, NEVER, SYNC, steps_in};
+use crate::wire::{Call, KNOCK_BYTES, Rank, Terms};
+
+/// A record waits this long for a turn that is booked, rather than ask for another.
+const BOOKED_WITHIN: Duration = Duration::from_secs(8);
+/// These are in slots. A joiner does not know how many others are knocking, so its window may grow much further.
+const LEAST_WINDOW: u32 = 4;
+const WIDEST_FOR_EACH: u32 = 4;
+const WIDEST_FOR_A_JOIN: u32 = 2048;
+/// A window below this is tripled at each failure, and any other is doubled.
+const NARROW: u32 = 16;
+
+pub struct Asking {
+    ticket: Option<(Ticket, Rank)>,
+    /// Of the last try that failed.
+    window: u32,
+    /// The crowd that the parent had when this child began to join.
+    crowd: u32,
+    /// When the datagram that awaits its answer had left, and the turn that it asks for.
+    asked: Option<(Instant, Option<(Instant, Rank)>)>,
+    failed: Option<u32>,
+}
+
+impl Asking {
+    pub fn new(terms: Terms) -> Self {
+        Self { ticket: None, window: 0, crowd: terms.crowd.get(), asked: None, failed: None }
+    }
+
+    /// Returns the turn that was asked for.
+    pub fn handle_answer(&mut self) -> Option<(Instant, Rank)> {
+        (self.ticket, self.failed) = (None, None);
+        self.asked.take()?.1
+    }
+}
+
+impl Child {
+    pub(super) fn poll_unasked(&mut self, station: &mut Station, host: &mut impl Host) -> Step {
+        let (now, timing) = (station.now, station.timing);
+        if let Some((left_at, _)) = self.asking.asked {
+            let overdue_at = self.answer_overdue_at(left_at, station);
+            if now < overdue_at {
+                return Step::WaitUntil(overdue_at);
+            }
+            self.fail();
+        }
+        let affords_at = |rank: Rank| host.affords_at(rank.lane(), timing.airtime(KNOCK_BYTES));
+        let reasons = self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(now), rank));
+        let (at, rank) = reasons.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
+        if now < at {
+            self.asking.ticket = None;
+            return Step::WaitUntil(at);
+        }
+        // What is urgent does not wait for the ticket of what is not.
+        let mut ticket = self.asking.ticket.filter(|(_, drawn_for)| *drawn_for <= rank).map(|(ticket, _)| ticket);
+        if ticket.is_none() {
+            self.asking.window = self.window(rank, station);
+        }
+        let at = station.contend(&mut ticket, self.asking.window);
+        self.asking.ticket = ticket.filter(|_| now < at).map(|ticket| (ticket, rank));
+        if now < at {
+            return Step::WaitUntil(at);
+        }
+        // A knock is cheaper to lose.
+        let is_bold = self.asking.failed.is_none() && (rank == Rank::Urgent || !station.floor.is_contended(now));
+        let Some((datagram, need)) = self.speak_unasked(is_bold, station, host) else {
+            return self.poll_unasked(station, host);
+        };
+        self.asking.asked = Some((now + timing.airtime(datagram.len()) + timing.guard(), need));
+        Step::Sent(datagram)
+    }
+
+    /// A call has no word for it, though the parent would have had its datagram by then.
+    pub(super) fn hear_no_answer(&mut self, call: &Call, bytes: usize, station: &Station) {
+        let crossing = station.timing.airtime(bytes) + station.timing.guard() + LAG + 4 * SYNC;
+        if !call.terms.is_behind && self.asking.asked.is_some_and(|(left_at, _)| left_at + crossing < station.now) {
+            self.fail();
+        }
+    }
+
+    fn fail(&mut self) {
+        self.asking.asked = None;
+        self.asking.failed = Some(self.asking.window);
+        self.vigil.handle_failure(self.sent_at);
+    }
+
+    fn answer_overdue_at(&self, left_at: Instant, station: &Station) -> Instant {
+        let call = station.timing.longest_call() + SYNC;
+        // The parent may be waiting for a round that this child has heard of, but not for one after another.
+        (left_at + self.terms.pace()).max(station.floor.free_at().min(left_at + 16 * call)) + call
+    }
+
+    /// From when it has each reason, if no turn comes first.
+    fn reasons_to_ask(&self, station: &Station) -> [(Instant, Rank); 3] {
+        let patience = 2 * (self.terms.wait() + self.terms.pace() + station.timing.longest_call());
+        let overdue_at = |from: Instant| from.max(self.sent_at) + patience + self.terms.guard() * 16;
+        let Some(meeting) = self.meeting.as_ref().filter(|_| self.joining.is_none()) else {
+            return [(self.promised.map_or(Instant::ZERO, |(from, _)| overdue_at(from)), Rank::Normal); 3];
+        };
+        let [urgent, normal] = [Rank::Urgent, Rank::Normal].map(|rank| {
+            let due = meeting.due(rank.lane());
+            let covers = |&(from, promised): &(Instant, Rank)| match rank {
+                Rank::Urgent => promised == Rank::Urgent,
+                _ => from <= due + BOOKED_WITHIN,
+            };
+            (self.promised.filter(covers).map_or(due, |(from, _)| overdue_at(from.max(due))), rank)
+        });
+        let doubt = match self.asking.failed {
+            Some(_) => Instant::ZERO,
+            None if meeting.has_flights() => overdue_at(self.sent_at),
+            None => self.vigil.probe_at().max(self.sent_at + patience),
+        };
+        let is_urgent = meeting.has_flights_in(Lane::Urgent);
+        [urgent, normal, (doubt, if is_urgent { Rank::Urgent } else { Rank::Normal })]
+    }
+
+    fn window(&self, rank: Rank, station: &Station) -> u32 {
+        let (crowd, now) = (self.terms.crowd.get(), station.now);
+        let (least, widest) = match rank {
+            _ if self.joining.is_some() => (crowd.max(self.asking.crowd).max(LEAST_WINDOW), WIDEST_FOR_A_JOIN),
+            _ => (if self.terms.books && rank != Rank::Urgent { crowd } else { 0 }, NARROW + WIDEST_FOR_EACH * crowd),
+        };
+        // All who have waited for the floor would otherwise go as it opens.
+        let waited = if now < station.floor.free_at() { LEAST_WINDOW } else { 0 };
+        // No answer comes sooner than the parent's pace allows.
+        let unhurried = if rank == Rank::Urgent { 0 } else { steps_in(self.terms.pace() / 4, station.timing.slot()) };
+        let grown = self.asking.failed.map_or(0, |last| (last * if last < NARROW { 3 } else { 2 }).max(LEAST_WINDOW));
+        grown.min(widest).max(least).max(waited).max(unhurried)
+    }
+}

@@ -1,0 +1,136 @@
+//! When the channel is *open*: no round is going on, and no call or answer is expected.
+//!
+//! Whatever goes without a turn first draws a [`Ticket`], which is a random amount of open time. That clock stands still
+//! while the floor is taken, so a busy channel slows all who wait for it, and does not bunch them.
+
+use core::ops::Range;
+use core::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::timing::steps_in;
+
+/// The load is averaged over about this long.
+const LOAD_SPAN: Duration = Duration::from_secs(16);
+const CONTENDED: Duration = Duration::from_secs(4);
+
+/// A reading of the clock of open time.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket(Duration);
+
+pub struct Floor {
+    slot: Duration,
+    /// The open time that had gone by at `open_from`.
+    clock: Duration,
+    open_from: Instant,
+    /// When a call is expected. A datagram that was handed over then would follow it, and spoil its first turn.
+    shut: Range<Instant>,
+    /// The time for which it has lately been taken, as of `counted_at`.
+    taken: Duration,
+    counted_at: Instant,
+}
+
+impl Floor {
+    pub fn new(slot: Duration, now: Instant) -> Self {
+        Self { slot, clock: Duration::ZERO, open_from: now, shut: now..now, taken: Duration::ZERO, counted_at: now }
+    }
+
+    /// When whatever has the floor will have ended.
+    pub fn free_at(&self) -> Instant {
+        self.open_from
+    }
+
+    /// The same, or when the expected call will have come, if that is later.
+    pub fn settled_at(&self) -> Instant {
+        self.open_from.max(self.shut.end)
+    }
+
+    /// Takes the floor for somebody. Slots are then counted from `until`, so that all who heard of it agree on them.
+    pub fn reserve(&mut self, now: Instant, until: Instant) {
+        if until > now.max(self.open_from) {
+            self.count(now, until - now.max(self.open_from));
+            (self.clock, self.open_from) = (self.slot * self.next_slot(now), until);
+        }
+    }
+
+    /// The round that has the floor turns out to end at another time.
+    pub fn amend(&mut self, now: Instant, until: Instant) {
+        self.reserve(now, until);
+        self.open_from = self.open_from.min(until.max(now));
+    }
+
+    pub fn expect_call(&mut self, now: Instant, during: Range<Instant>) {
+        (self.clock, self.open_from) = (self.reading(now), self.open_from.max(now));
+        self.shut = during;
+    }
+
+    /// Draws one of the next `window` slots. With none, it is for the first open moment.
+    pub fn draw(&self, now: Instant, window: u32, dice: &mut impl rand::Rng) -> Ticket {
+        Ticket(match window {
+            0 => self.reading(now),
+            _ => self.slot * self.next_slot(now).saturating_add(dice.random_range(0..window)),
+        })
+    }
+
+    /// When a ticket's time comes, unless the floor is taken first.
+    pub fn time_of(&self, ticket: Ticket, now: Instant) -> Instant {
+        let from = now.max(self.open_from);
+        let at = from + ticket.0.saturating_sub(self.reading(from));
+        if at < self.shut.start { at } else { at + (self.shut.end - from.max(self.shut.start)) }
+    }
+
+    /// Counts a datagram that has just been heard toward the load, as far as no reservation has.
+    pub fn hear(&mut self, now: Instant, airtime: Duration) {
+        self.count(now, airtime.min(now - self.open_from));
+    }
+
+    /// The thousandths of the time for which it has lately been taken.
+    pub fn load(&self, now: Instant) -> u32 {
+        steps_in(self.taken_at(now), LOAD_SPAN / 1000).min(1000)
+    }
+
+    pub fn is_contended(&self, now: Instant) -> bool {
+        self.taken_at(now) > CONTENDED
+    }
+
+    fn reading(&self, now: Instant) -> Duration {
+        let shut = now.min(self.shut.end) - self.open_from.max(self.shut.start);
+        self.clock + (now - self.open_from).saturating_sub(shut)
+    }
+
+    fn next_slot(&self, now: Instant) -> u32 {
+        steps_in(self.reading(now) + self.slot - Duration::from_micros(1), self.slot)
+    }
+
+    fn count(&mut self, now: Instant, span: Duration) {
+        (self.taken, self.counted_at) = (self.taken_at(now) + span, now.max(self.counted_at));
+    }
+
+    /// It fades about as an exponential does.
+    fn taken_at(&self, now: Instant) -> Duration {
+        let gone = steps_in(now - self.counted_at, LOAD_SPAN / 2000).min(100_000);
+        (0..2).fold(self.taken, |taken, _| taken * 4000 / (4000 + gone))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant::from_micros(1000 * ms)
+    }
+
+    #[test]
+    fn a_ticket_waits_out_rounds_and_expected_calls() {
+        let (mut floor, ticket) = (Floor::new(Duration::from_millis(10), at(0)), Ticket(Duration::from_millis(100)));
+        assert_eq!(floor.time_of(ticket, at(0)), at(100));
+        floor.reserve(at(35), at(1000));
+        assert_eq!(floor.time_of(ticket, at(35)), at(1060));
+        floor.expect_call(at(35), at(1020)..at(1500));
+        assert_eq!([500, 1200, 1510].map(|now| floor.time_of(ticket, at(now))), [at(1540); 3]);
+        // The call comes early, and gives no turns.
+        floor.expect_call(at(1100), at(1100)..at(1100));
+        assert_eq!(floor.time_of(ticket, at(1100)), at(1140));
+    }
+}

@@ -1,0 +1,353 @@
+//! Either end of a meeting in rounds: its keys, its two lanes in each direction, and the parcels that are in flight.
+//!
+//! A *parcel* is the sealed part of a child's frame, or of a long entry in a call:
+//!
+//! ```text
+//! number and marks | acknowledgement and flags | address | sealed: flags, missed, note, segments | tag
+//! ```
+//!
+//! Numbers are cut to six bits, and a parcel omits its offsets while nothing is in flight. The tag covers all of those in
+//! full, so two ends that disagree about one reject the parcel, and never misplace a byte.
+
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use embermesh_bundle::{Instant, Malformed, Reader, Wire};
+
+use crate::cipher::{Key, TAG_BYTES};
+use crate::lane::{Lane, ReceiveLane, SendLane, order, streak_after};
+use crate::timing::NEVER;
+use crate::wire::{Note, ShortTag};
+
+/// What a parcel takes beyond its address, note and segments.
+pub const PARCEL_OVERHEAD: usize = 3 + TAG_BYTES;
+/// The most that a parcel spends on saying which parcels it has missed, and where its bytes belong.
+pub const PLACING_BYTES: usize = 2 + 2 * OFFSET_BYTES + 2;
+const OFFSET_BYTES: usize = 2;
+/// A lane runs no further ahead of its oldest missing byte, which is well within what an offset can say.
+const WINDOW: u64 = 8192;
+const NUMBERS: u64 = 64;
+/// In the second byte.
+const IS_SETTLED: u8 = 0x40;
+const HAS_MISSED: u8 = 0x80;
+/// The note has the other bits of the first sealed byte.
+const HAS_SEGMENT: [u8; 2] = [0x40, 0x80];
+/// A ditto repeats this many bytes of the normal lane, which are the usual custody signal.
+pub const DITTO_BYTES: usize = 3;
+const NORMAL: usize = Lane::Normal as usize;
+
+type Ranges = [Range<u64>; 2];
+
+pub struct Meeting {
+    keys: [Key; 2],
+    /// Under which this end makes and checks short tags.
+    short_keys: [[u8; 32]; 2],
+    sending: [SendLane; 2],
+    /// By lane, when the caller's records may wait no longer.
+    due: [Instant; 2],
+    streak: u8,
+    /// The number of the last parcel. The first is 1.
+    sent: u64,
+    flights: Vec<(u64, Ranges)>,
+    receiving: [ReceiveLane; 2],
+    /// The highest number that has come, and a bit for each of those before it that has not.
+    heard: u64,
+    missed: u16,
+    /// The highest number that the peer is known to have heard.
+    acknowledged: u64,
+    /// The last bytes of the normal lane that have been sent, and that have come in order.
+    tails: [Tail; 2],
+}
+
+/// The bytes before an offset.
+#[derive(Clone, Copy, Default)]
+struct Tail(u64, Option<[u8; DITTO_BYTES]>);
+
+impl Tail {
+    fn follow(&mut self, offset: u64, bytes: &[u8]) {
+        *self = Self(offset + bytes.len() as u64, bytes.last_chunk().copied());
+    }
+
+    fn before(self, offset: u64) -> Option<[u8; DITTO_BYTES]> {
+        self.1.filter(|_| self.0 == offset)
+    }
+}
+
+/// The bytes that the next parcel will hold. It must be sealed next.
+pub struct Cut {
+    ranges: Ranges,
+    is_settled: bool,
+}
+
+impl Cut {
+    pub fn bytes(&self, lane: Lane) -> usize {
+        let range = &self.ranges[lane as usize];
+        (range.end - range.start) as usize
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ranges.iter().all(Range::is_empty)
+    }
+}
+
+pub struct Opened {
+    pub note: Note,
+    /// It held bytes of a lane.
+    pub has_data: bool,
+    /// Its sender had nothing else in flight.
+    pub is_settled: bool,
+    pub records: Vec<(Lane, Vec<u8>)>,
+}
+
+impl Meeting {
+    /// Takes the secrets under which this end sends and receives.
+    pub fn new(secrets: [[u8; 32]; 2]) -> Self {
+        Self {
+            keys: secrets.each_ref().map(Key::new),
+            short_keys: secrets.map(|secret| blake3::derive_key("embermesh rounds short tag", &secret)),
+            sending: Default::default(),
+            due: [NEVER; 2],
+            streak: 0,
+            sent: 0,
+            flights: Vec::new(),
+            receiving: Default::default(),
+            heard: 0,
+            missed: 0,
+            acknowledged: 0,
+            tails: Default::default(),
+        }
+    }
+
+    pub fn wake(&mut self, lane: Lane, by: Instant) {
+        self.sending[lane as usize].awake = true;
+        self.due[lane as usize] = self.due[lane as usize].min(by);
+    }
+
+    /// From when a lane has had something that should go.
+    pub fn due(&self, lane: Lane) -> Instant {
+        self.due[lane as usize]
+    }
+
+    /// Pulls records until more than `bytes` wait in the lane, or there are no more.
+    pub fn fill(&mut self, lane: Lane, bytes: usize, now: Instant, pull: impl FnMut(&mut Vec<u8>)) {
+        self.sending[lane as usize].fill(bytes as u64, &mut Vec::new(), pull);
+        self.review_due(lane, now);
+    }
+
+    /// The bytes that have been pulled, and are yet to be sent or to be sent again.
+    pub fn waiting(&self, lane: Lane) -> usize {
+        self.sending[lane as usize].waiting() as usize
+    }
+
+    /// Whether all that has been sent is acknowledged.
+    pub fn is_settled(&self) -> bool {
+        self.sending.iter().all(SendLane::is_settled)
+    }
+
+    pub fn has_flights(&self) -> bool {
+        !self.flights.is_empty()
+    }
+
+    pub fn has_flights_in(&self, lane: Lane) -> bool {
+        self.flights.iter().any(|(_, ranges)| !ranges[lane as usize].is_empty())
+    }
+
+    /// How many of the peer's parcels it knows that it has missed, since the last that left nothing in flight.
+    pub fn missed(&self) -> u32 {
+        self.missed.count_ones()
+    }
+
+    /// Takes whatever is still in flight to be lost.
+    pub fn give_up_flights(&mut self, now: Instant) {
+        for (_, ranges) in core::mem::take(&mut self.flights) {
+            self.settle(ranges, false, now);
+        }
+    }
+
+    /// What a parcel would spend on placing its bytes, if it took from each of these lanes that has any.
+    pub fn placing_bytes(&self, lanes: &[Lane]) -> usize {
+        let segments = lanes.iter().filter(|lane| self.waiting(**lane) > 0).count();
+        let offsets = if self.is_settled() { 0 } else { OFFSET_BYTES * segments };
+        offsets + 2 * usize::from(self.missed != 0) + 2 * usize::from(segments > 1)
+    }
+
+    /// Chooses bytes that have been pulled, for a parcel with so much `room` beyond its overhead, address and note.
+    pub fn cut(&mut self, room: usize, lanes: &[Lane], now: Instant) -> Cut {
+        let mut cut = Cut { ranges: [0..0, 0..0], is_settled: self.is_settled() };
+        let mut room = room.saturating_sub(self.placing_bytes(lanes)) as u64;
+        for lane in order(self.streak).into_iter().filter(|lane| lanes.contains(lane)) {
+            let sending = &mut self.sending[lane as usize];
+            if room > 0 && sending.waiting() > 0 && sending.has_work(WINDOW) {
+                let is_awake = core::mem::take(&mut sending.awake);
+                let range = sending.take(room, false, &mut Vec::new(), |_| {});
+                sending.awake = is_awake;
+                (room, self.streak) = (room - (range.end - range.start), streak_after(lane, self.streak));
+                cut.ranges[lane as usize] = range;
+                self.review_due(lane, now);
+            }
+        }
+        cut
+    }
+
+    /// Returns the parcel. `marks` are the top two bits of its first byte.
+    pub fn seal(&mut self, cut: Cut, marks: u8, address: &[u8], note: Note) -> Vec<u8> {
+        self.sent += 1;
+        let flags = if cut.is_settled { IS_SETTLED } else { 0 } | if self.missed != 0 { HAS_MISSED } else { 0 };
+        let mut parcel = Vec::from([marks | (self.sent % NUMBERS) as u8, flags | (self.heard % NUMBERS) as u8]);
+        parcel.extend_from_slice(address);
+        let header_bytes = parcel.len();
+        let segments = || Lane::ALL.into_iter().filter(|lane| cut.bytes(*lane) > 0);
+        parcel.push(segments().fold(note.flags(), |flags, lane| flags | HAS_SEGMENT[lane as usize]));
+        parcel.extend(self.missed.to_le_bytes().into_iter().filter(|_| self.missed != 0));
+        note.encode(&mut parcel);
+        for lane in segments() {
+            let range = cut.ranges[lane as usize].clone();
+            parcel.extend((range.start as u16).to_le_bytes().into_iter().filter(|_| !cut.is_settled));
+            if lane == Lane::Urgent && cut.bytes(Lane::Normal) > 0 {
+                cut.bytes(lane).encode(&mut parcel);
+            }
+            self.sending[lane as usize].copy(range.clone(), &mut parcel);
+            if lane == Lane::Normal {
+                self.tails[0].follow(range.start, &parcel[parcel.len() - cut.bytes(lane)..]);
+            }
+        }
+        let offsets = cut.is_settled.then(|| self.sending.each_ref().map(SendLane::base));
+        let (header, body) = parcel.split_at_mut(header_bytes);
+        let tag = self.keys[0].seal(0, self.sent, &covered(header, self.heard, offsets), body);
+        parcel.extend(tag);
+        self.flights.extend((!cut.is_empty()).then_some((self.sent, cut.ranges)));
+        parcel
+    }
+
+    /// `None` unless the parcel is genuine and fresh. After an error the meeting must end.
+    pub fn open(&mut self, parcel: &[u8], address_bytes: usize, now: Instant) -> Option<Result<Opened, Malformed>> {
+        let (header, sealed) = parcel.split_at_checked(2 + address_bytes)?;
+        let (body, tag) = sealed.split_last_chunk()?;
+        let number = self.heard + 1 + u64::from(header[0]).wrapping_sub(self.heard + 1) % NUMBERS;
+        let acknowledged = self.sent.checked_sub(self.sent.wrapping_sub(header[1].into()) % NUMBERS)?;
+        let is_settled = header[1] & IS_SETTLED != 0;
+        let offsets = is_settled.then(|| self.receiving.each_ref().map(ReceiveLane::next_offset));
+        let mut body = body.to_vec();
+        self.keys[1].open(0, number, &covered(header, acknowledged, offsets), &mut body, *tag).then(|| {
+            self.note_heard(number, is_settled);
+            let mut input = Reader::new(&body);
+            let flags: u8 = input.get()?;
+            let missed = if header[1] & HAS_MISSED != 0 { u16::from_le_bytes(input.get()?) } else { 0 };
+            self.acknowledge(acknowledged, missed, now);
+            let has = HAS_SEGMENT.map(|bit| flags & bit != 0);
+            let note = Note::decode(flags, &mut input)?;
+            let mut opened = Opened { note, has_data: has.contains(&true), is_settled, records: Vec::new() };
+            for lane in Lane::ALL.into_iter().filter(|lane| has[*lane as usize]) {
+                let next = self.receiving[lane as usize].next_offset();
+                let ahead = if is_settled { 0 } else { u16::from_le_bytes(input.get()?).wrapping_sub(next as u16) };
+                let offset = next.checked_add_signed((ahead as i16).into()).ok_or(Malformed("impossible offset"))?;
+                let len = if lane == Lane::Urgent && has[NORMAL] { input.get()? } else { input.rest().len() };
+                self.receive(lane, offset, input.take(len)?, &mut opened.records)?;
+            }
+            Ok(opened)
+        })
+    }
+
+    /// Whether a short entry could say all that a long one would, and if so whether it is a ditto.
+    pub fn fits_short_entry(&self) -> Option<bool> {
+        let is_plain = self.missed == 0 && self.acknowledged == self.sent && self.waiting(Lane::Urgent) == 0;
+        let normal = &self.sending[NORMAL];
+        let repeats = || {
+            let (from, mut next) = (normal.base(), Vec::new());
+            normal.copy(from..from + DITTO_BYTES as u64, &mut next);
+            self.tails[0].before(from).is_some_and(|tail| tail == *next)
+        };
+        (is_plain && self.is_settled()).then(|| self.waiting(Lane::Normal) >= DITTO_BYTES && repeats())
+    }
+
+    /// Says that all of the peer's parcels have come. Ask [`Self::fits_short_entry`] first.
+    pub fn seal_short(&mut self, is_ditto: bool, now: Instant) -> ShortTag {
+        self.sent += 1;
+        if is_ditto {
+            let cut = self.cut(DITTO_BYTES, &[Lane::Normal], now);
+            self.tails[0].0 += DITTO_BYTES as u64;
+            self.flights.push((self.sent, cut.ranges));
+        }
+        short_tag(&self.short_keys[0], self.sent, self.heard, self.sending[NORMAL].base(), is_ditto)
+    }
+
+    /// The same as [`Self::open`], for a short entry.
+    pub fn open_short(&mut self, tag: ShortTag, is_ditto: bool, now: Instant) -> Option<Result<Opened, Malformed>> {
+        let (number, acknowledged) = (self.heard + 1, self.flights.last()?.0);
+        let offset = self.receiving[NORMAL].next_offset();
+        let again = if is_ditto { Some(self.tails[1].before(offset)?) } else { None };
+        (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, is_ditto)).then(|| {
+            self.note_heard(number, true);
+            self.acknowledge(acknowledged, 0, now);
+            let mut opened =
+                Opened { note: Note::default(), has_data: is_ditto, is_settled: true, records: Vec::new() };
+            again.map(|bytes| self.receive(Lane::Normal, offset, &bytes, &mut opened.records)).transpose()?;
+            Ok(opened)
+        })
+    }
+
+    fn note_heard(&mut self, number: u64, is_settled: bool) {
+        let step = (number - self.heard).min(u64::from(u16::BITS) + 1);
+        let missed = u64::from(self.missed) << step | ((1 << (step - 1)) - 1);
+        (self.heard, self.missed) = (number, if is_settled { 0 } else { missed as u16 });
+    }
+
+    fn acknowledge(&mut self, highest: u64, missed: u16, now: Instant) {
+        self.acknowledged = highest;
+        let judged = self.flights.partition_point(|(number, _)| *number <= highest);
+        for (number, ranges) in Vec::from_iter(self.flights.drain(..judged)) {
+            let age = highest - number;
+            self.settle(ranges, age == 0 || age <= u16::BITS.into() && missed >> (age - 1) & 1 == 0, now);
+        }
+    }
+
+    fn settle(&mut self, ranges: Ranges, has_arrived: bool, now: Instant) {
+        for (lane, range) in Lane::ALL.into_iter().zip(ranges).filter(|(_, range)| !range.is_empty()) {
+            if has_arrived {
+                self.sending[lane as usize].acknowledge(range);
+            } else {
+                self.sending[lane as usize].lose(range);
+                self.review_due(lane, now);
+            }
+        }
+    }
+
+    fn receive(
+        &mut self,
+        lane: Lane,
+        offset: u64,
+        bytes: &[u8],
+        out: &mut Vec<(Lane, Vec<u8>)>,
+    ) -> Result<(), Malformed> {
+        let receiving = &mut self.receiving[lane as usize];
+        if !receiving.has_room(offset, 4 * WINDOW) {
+            return Err(Malformed("a lane has run past its window"));
+        }
+        if lane == Lane::Normal {
+            self.tails[1].follow(offset, bytes);
+        }
+        receiving.receive(offset, bytes, &mut |record| out.push((lane, record)))
+    }
+
+    /// Bytes that have been pulled wait for no ride.
+    fn review_due(&mut self, lane: Lane, now: Instant) {
+        let (sending, due) = (&self.sending[lane as usize], &mut self.due[lane as usize]);
+        *due = match sending.waiting() {
+            0 if sending.awake => *due,
+            0 => NEVER,
+            _ => now.min(*due),
+        };
+    }
+}
+
+/// What a parcel's tag covers beside its body.
+fn covered(header: &[u8], acknowledged: u64, offsets: Option<[u64; 2]>) -> Vec<u8> {
+    let mut covered = header.to_vec();
+    (acknowledged, offsets.map(|[urgent, normal]| (urgent, normal))).encode(&mut covered);
+    covered
+}
+
+fn short_tag(key: &[u8; 32], number: u64, acknowledged: u64, offset: u64, is_ditto: bool) -> ShortTag {
+    let hash = blake3::keyed_hash(key, &((number, acknowledged), (offset, is_ditto)).to_bytes());
+    core::array::from_fn(|index| hash.as_bytes()[index])
+}

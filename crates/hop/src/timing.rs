@@ -1,0 +1,82 @@
+//! The times that follow from a modem's data sheet.
+
+use core::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::wire::{KNOCK_BYTES, PLAIN_CALL_BYTES};
+
+pub const NEVER: Instant = Instant::from_micros(u64::MAX);
+/// The longest that two modems together take to hand over a datagram each. Any more must be counted as jitter.
+pub const LAG: Duration = Duration::from_millis(50);
+/// A parent waits this long for its disk before it answers, so that its custody signal can ride on the answer.
+pub const SYNC: Duration = Duration::from_millis(5);
+/// A modem pauses for up to this long after each datagram of its own.
+const PAUSE: Duration = Duration::from_millis(16);
+/// For the drift of two clocks within a round, and for a timer that is late.
+const SLACK: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The airtime of an empty datagram, and of each byte.
+    pub empty: Duration,
+    pub byte: Duration,
+    /// The length of a full frame.
+    pub frame_bytes: usize,
+    /// Each datagram reaches the modem up to this much later than the earliest that one can.
+    pub jitter: Duration,
+}
+
+impl Timing {
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        self.empty + self.byte * bytes as u32
+    }
+
+    pub fn frame(&self) -> Duration {
+        self.airtime(self.frame_bytes)
+    }
+
+    /// The least that keeps one turn from running into the next.
+    pub fn guard(&self) -> Duration {
+        self.jitter + SLACK
+    }
+
+    /// The airtime of a turn whose frames are this long in all. All but the last are full.
+    pub fn airtime_of_turn(&self, bytes: usize) -> Duration {
+        self.empty * self.frames_in(bytes) + self.byte * bytes as u32
+    }
+
+    /// The same with its pauses, but without its guard.
+    pub fn turn(&self, bytes: usize) -> Duration {
+        self.airtime_of_turn(bytes) + PAUSE * (self.frames_in(bytes) - 1)
+    }
+
+    /// Open time is counted in slots, each of which holds one knock.
+    pub fn slot(&self) -> Duration {
+        self.airtime(KNOCK_BYTES) + self.guard()
+    }
+
+    /// From the arrival of a frame to the end of a short call that answers it at once.
+    pub fn answer(&self) -> Duration {
+        SYNC + self.guard() + self.airtime(PLAIN_CALL_BYTES + KNOCK_BYTES)
+    }
+
+    /// The longest from when a call is due until it has arrived.
+    pub fn longest_call(&self) -> Duration {
+        LAG + PAUSE + self.guard() + self.frame()
+    }
+
+    /// The step in which a frame says how long its round goes on.
+    pub fn hold_step(&self) -> Duration {
+        (self.frame() / 8).clamp(Duration::from_millis(2), Duration::from_millis(24)).max(self.jitter / 16)
+    }
+
+    fn frames_in(&self, bytes: usize) -> u32 {
+        bytes.div_ceil(self.frame_bytes).max(1) as u32
+    }
+}
+
+/// How many whole `steps` fit in a span.
+pub fn steps_in(span: Duration, step: Duration) -> u32 {
+    u32::try_from(span.as_micros() / step.as_micros().max(1)).unwrap_or(u32::MAX)
+}

@@ -1,0 +1,82 @@
+//! When a peer's silence calls for a probe, and when it ends their meeting.
+//!
+//! A dead peer and a full channel both leave tries unanswered, but only a dead peer is silent to everybody.
+
+use core::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::timing::NEVER;
+
+/// A peer that is heard, and does not hear, is given up after so many tries.
+const MOST_TRIES: u8 = 28;
+
+/// What it takes to give up a silent peer. Both must be reached.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    pub tries: u8,
+    pub silence: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Vigil {
+    /// When anything of the peer's was last heard, and when that was last under the meeting's keys.
+    pub heard_at: Instant,
+    pub proven_at: Instant,
+    /// A silence of this length always calls for a probe.
+    pub usual_silence: Duration,
+    /// A probe is due then, unless the peer is heard first.
+    check_at: Instant,
+    /// The tries that have failed in a row, and those of them since the peer was heard.
+    pub failures: u8,
+    silent_tries: u8,
+    silent_since: Instant,
+}
+
+impl Vigil {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            heard_at: now,
+            proven_at: now,
+            usual_silence: Duration::MAX,
+            check_at: NEVER,
+            failures: 0,
+            silent_tries: 0,
+            silent_since: now,
+        }
+    }
+
+    pub fn hear(&mut self, now: Instant) {
+        (self.heard_at, self.check_at, self.silent_tries) = (now, NEVER, 0);
+    }
+
+    pub fn handle_answer(&mut self, now: Instant) {
+        self.hear(now);
+        (self.proven_at, self.failures) = (now, 0);
+    }
+
+    /// A try that was made `at` that time has had no answer.
+    pub fn handle_failure(&mut self, at: Instant) {
+        self.failures = self.failures.saturating_add(1);
+        if self.heard_at <= at {
+            self.silent_since = if self.silent_tries == 0 { at } else { self.silent_since };
+            self.silent_tries = self.silent_tries.saturating_add(1);
+        }
+    }
+
+    pub fn check(&mut self, silence: Duration) {
+        self.check_at = self.check_at.min(self.heard_at + silence);
+    }
+
+    pub fn probe_at(&self) -> Instant {
+        self.check_at.min(self.heard_at + self.usual_silence)
+    }
+
+    pub fn give_up_at(&self, patience: Patience) -> Instant {
+        match self.failures {
+            MOST_TRIES.. => Instant::ZERO,
+            _ if self.silent_tries >= patience.tries => self.silent_since + patience.silence,
+            _ => NEVER,
+        }
+    }
+}

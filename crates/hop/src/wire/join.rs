@@ -1,0 +1,52 @@
+//! What a child says to a parent with which it has no meeting.
+
+use alloc::vec::Vec;
+
+use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
+
+use super::{Hold, Level, ROLES, pack, role_bits, unpack};
+use crate::handshake::Party;
+
+/// The longest join that holds neither a certificate nor an offer, and about what a certificate adds.
+pub const JOIN_BYTES: usize = 25;
+pub const CERTIFICATE_BYTES: usize = 108;
+
+/// A hash of a certificate, or 0 for none. It shows whether one has to be sent.
+pub type CertificateName = u8;
+
+pub fn certificate_name(certificate: &[u8]) -> CertificateName {
+    blake3::hash(certificate).as_bytes()[0].max(1)
+}
+
+/// Without an offer it is a knock, which asks for a seat and a turn in which to make one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Join {
+    pub from: Party,
+    pub role: Role,
+    pub to: NodeId,
+    pub is_in_turn: bool,
+    pub hold: Hold,
+    /// Its modem's, in milliseconds.
+    pub jitter: Level,
+    /// The child's own certificate, and the one that it has for the parent.
+    pub shows: CertificateName,
+    pub knows: CertificateName,
+    pub certificate: Option<Vec<u8>>,
+    pub offer: Option<Vec<u8>>,
+}
+
+impl Wire for Join {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let flags = role_bits(self.role) | pack(2, [self.is_in_turn, self.certificate.is_some(), self.offer.is_some()]);
+        ((self.from, self.to), ([flags, self.hold, self.shows, self.knows], self.jitter)).encode(out);
+        self.certificate.iter().chain(&self.offer).for_each(|bytes| bytes.encode(out));
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((from, to), ([flags, hold, shows, knows], jitter)): (_, ([u8; 4], _)) = input.get()?;
+        let ([is_in_turn, has_certificate, has_offer], role) = (unpack(2, flags), ROLES[usize::from(flags & 3)]);
+        let certificate = has_certificate.then(|| input.get()).transpose()?;
+        let offer = has_offer.then(|| input.get()).transpose()?;
+        Ok(Self { from, role, to, is_in_turn, hold, jitter, shows, knows, certificate, offer })
+    }
+}
