@@ -12,6 +12,9 @@ use crate::timing::steps_in;
 
 /// The load is averaged over about this long.
 const LOAD_SPAN: Duration = Duration::from_secs(16);
+/// In thousandths.
+const LEAST_OPEN: u32 = 40;
+const BURST: Duration = Duration::from_millis(300);
 const CONTENDED: Duration = Duration::from_secs(4);
 
 /// A reading of the clock of open time.
@@ -25,6 +28,8 @@ pub struct Floor {
     open_from: Instant,
     /// When a call is expected. A datagram that was handed over then would follow it, and spoil its first turn.
     shut: Range<Instant>,
+    /// When what has been heard in open time will have taken no more than two thirds of the time.
+    eased_at: Instant,
     /// The time for which it has lately been taken, as of `counted_at`.
     taken: Duration,
     counted_at: Instant,
@@ -32,7 +37,15 @@ pub struct Floor {
 
 impl Floor {
     pub fn new(slot: Duration, now: Instant) -> Self {
-        Self { slot, clock: Duration::ZERO, open_from: now, shut: now..now, taken: Duration::ZERO, counted_at: now }
+        Self {
+            slot,
+            clock: Duration::ZERO,
+            open_from: now,
+            shut: now..now,
+            eased_at: now,
+            taken: Duration::ZERO,
+            counted_at: now,
+        }
     }
 
     /// When whatever has the floor will have ended.
@@ -81,12 +94,22 @@ impl Floor {
 
     /// Counts a datagram that has just been heard toward the load, as far as no reservation has.
     pub fn hear(&mut self, now: Instant, airtime: Duration) {
-        self.count(now, airtime.min(now - self.open_from));
+        let unreserved = airtime.min(now - self.open_from);
+        self.count(now, unreserved);
+        // Modems that hear each other would fill every moment of open time.
+        self.eased_at =
+            self.eased_at.max(Instant::ZERO + (now - Instant::ZERO).saturating_sub(unreserved)) + unreserved * 3 / 2;
+        self.reserve(now, now + (self.eased_at - now).saturating_sub(BURST));
     }
 
     /// The thousandths of the time for which it has lately been taken.
     pub fn load(&self, now: Instant) -> u32 {
         steps_in(self.taken_at(now), LOAD_SPAN / 1000).min(1000)
+    }
+
+    /// About how many slots will be open within a span.
+    pub fn slots_within(&self, span: Duration, now: Instant) -> u32 {
+        steps_in(span * (1000 - self.load(now)).max(LEAST_OPEN) / 1000, self.slot)
     }
 
     pub fn is_contended(&self, now: Instant) -> bool {

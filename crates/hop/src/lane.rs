@@ -133,6 +133,16 @@ impl SendLane {
         range
     }
 
+    /// The same with no echoes, of what has been pulled. A repeat takes along the new bytes that follow it.
+    pub fn take_pulled(&mut self, room: u64) -> Range<u64> {
+        let mut range = take_first(&mut self.lost, room).unwrap_or(self.unsent..self.unsent);
+        if range.end == self.unsent {
+            self.unsent = self.end().min(range.start + room);
+            range.end = self.unsent;
+        }
+        range
+    }
+
     /// It pulls one byte more than `room`, so as to know whether more waits.
     fn take_unsent(&mut self, room: u64, record: &mut Vec<u8>, pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
         self.fill(room, record, pull);

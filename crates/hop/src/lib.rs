@@ -8,7 +8,7 @@
 //! | `seal`, `cipher` | what the fleet key protects, and what a meeting's keys do |
 //! | `noise`, `handshake` | where those keys come from |
 //! | `wire` | the layout of calls, joins and frames |
-//! | `meeting` | either end of a meeting: its lanes, and what is in flight |
+//! | `meeting`, `ditto` | either end of a meeting: its lanes, what is in flight, and the record that need not be spelled out |
 //! | `vigil` | when silence calls for a probe, and when it ends a meeting |
 //! | `timing`, `floor`, `station` | a modem's times, when its channel is open, and all that its parent and children share |
 //! | `child` | the child's side of rounds |
@@ -21,6 +21,7 @@ extern crate std;
 
 pub mod child;
 pub mod cipher;
+pub mod ditto;
 pub mod floor;
 pub mod handshake;
 pub mod lane;

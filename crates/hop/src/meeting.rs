@@ -15,6 +15,7 @@ use core::ops::Range;
 use embermesh_bundle::{Instant, Malformed, Reader, Wire};
 
 use crate::cipher::{Key, TAG_BYTES};
+use crate::ditto::{DITTO_BYTES, Signals};
 use crate::lane::{Lane, ReceiveLane, SendLane, order, streak_after};
 use crate::timing::NEVER;
 use crate::wire::{Note, ShortTag};
@@ -32,8 +33,6 @@ const IS_SETTLED: u8 = 0x40;
 const HAS_MISSED: u8 = 0x80;
 /// The note has the other bits of the first sealed byte.
 const HAS_SEGMENT: [u8; 2] = [0x40, 0x80];
-/// A ditto repeats this many bytes of the normal lane, which are the usual custody signal.
-pub const DITTO_BYTES: usize = 3;
 const NORMAL: usize = Lane::Normal as usize;
 
 type Ranges = [Range<u64>; 2];
@@ -55,22 +54,7 @@ pub struct Meeting {
     missed: u16,
     /// The highest number that the peer is known to have heard.
     acknowledged: u64,
-    /// The last bytes of the normal lane that have been sent, and that have come in order.
-    tails: [Tail; 2],
-}
-
-/// The bytes before an offset.
-#[derive(Clone, Copy, Default)]
-struct Tail(u64, Option<[u8; DITTO_BYTES]>);
-
-impl Tail {
-    fn follow(&mut self, offset: u64, bytes: &[u8]) {
-        *self = Self(offset + bytes.len() as u64, bytes.last_chunk().copied());
-    }
-
-    fn before(self, offset: u64) -> Option<[u8; DITTO_BYTES]> {
-        self.1.filter(|_| self.0 == offset)
-    }
+    signals: Signals,
 }
 
 /// The bytes that the next parcel will hold. It must be sealed next.
@@ -114,7 +98,7 @@ impl Meeting {
             heard: 0,
             missed: 0,
             acknowledged: 0,
-            tails: Default::default(),
+            signals: Signals::default(),
         }
     }
 
@@ -129,8 +113,15 @@ impl Meeting {
     }
 
     /// Pulls records until more than `bytes` wait in the lane, or there are no more.
-    pub fn fill(&mut self, lane: Lane, bytes: usize, now: Instant, pull: impl FnMut(&mut Vec<u8>)) {
-        self.sending[lane as usize].fill(bytes as u64, &mut Vec::new(), pull);
+    pub fn fill(&mut self, lane: Lane, bytes: usize, now: Instant, mut pull: impl FnMut(&mut Vec<u8>)) {
+        let sending = &mut self.sending[lane as usize];
+        let base = sending.base();
+        sending.fill(bytes as u64, &mut Vec::new(), |record| {
+            pull(record);
+            if lane == Lane::Normal {
+                self.signals.handle_pulled(record, base);
+            }
+        });
         self.review_due(lane, now);
     }
 
@@ -148,8 +139,9 @@ impl Meeting {
         !self.flights.is_empty()
     }
 
-    pub fn has_flights_in(&self, lane: Lane) -> bool {
-        self.flights.iter().any(|(_, ranges)| !ranges[lane as usize].is_empty())
+    /// The bytes of a lane that are in flight.
+    pub fn in_flight(&self, lane: Lane) -> usize {
+        self.flights.iter().map(|(_, ranges)| ranges[lane as usize].clone().count()).sum()
     }
 
     /// How many of the peer's parcels it knows that it has missed, since the last that left nothing in flight.
@@ -178,11 +170,11 @@ impl Meeting {
         for lane in order(self.streak).into_iter().filter(|lane| lanes.contains(lane)) {
             let sending = &mut self.sending[lane as usize];
             if room > 0 && sending.waiting() > 0 && sending.has_work(WINDOW) {
-                let is_awake = core::mem::take(&mut sending.awake);
-                let range = sending.take(room, false, &mut Vec::new(), |_| {});
-                sending.awake = is_awake;
+                let range = sending.take_pulled(room);
                 (room, self.streak) = (room - (range.end - range.start), streak_after(lane, self.streak));
                 cut.ranges[lane as usize] = range;
+                // What is left goes to the back of the queue.
+                self.due[lane as usize] = now;
                 self.review_due(lane, now);
             }
         }
@@ -206,10 +198,7 @@ impl Meeting {
             if lane == Lane::Urgent && cut.bytes(Lane::Normal) > 0 {
                 cut.bytes(lane).encode(&mut parcel);
             }
-            self.sending[lane as usize].copy(range.clone(), &mut parcel);
-            if lane == Lane::Normal {
-                self.tails[0].follow(range.start, &parcel[parcel.len() - cut.bytes(lane)..]);
-            }
+            self.sending[lane as usize].copy(range, &mut parcel);
         }
         let offsets = cut.is_settled.then(|| self.sending.each_ref().map(SendLane::base));
         let (header, body) = parcel.split_at_mut(header_bytes);
@@ -251,13 +240,7 @@ impl Meeting {
     /// Whether a short entry could say all that a long one would, and if so whether it is a ditto.
     pub fn fits_short_entry(&self) -> Option<bool> {
         let is_plain = self.missed == 0 && self.acknowledged == self.sent && self.waiting(Lane::Urgent) == 0;
-        let normal = &self.sending[NORMAL];
-        let repeats = || {
-            let (from, mut next) = (normal.base(), Vec::new());
-            normal.copy(from..from + DITTO_BYTES as u64, &mut next);
-            self.tails[0].before(from).is_some_and(|tail| tail == *next)
-        };
-        (is_plain && self.is_settled()).then(|| self.waiting(Lane::Normal) >= DITTO_BYTES && repeats())
+        (is_plain && self.is_settled()).then(|| self.signals.repeats_at(self.sending[NORMAL].base()))
     }
 
     /// Says that all of the peer's parcels have come. Ask [`Self::fits_short_entry`] first.
@@ -265,7 +248,7 @@ impl Meeting {
         self.sent += 1;
         if is_ditto {
             let cut = self.cut(DITTO_BYTES, &[Lane::Normal], now);
-            self.tails[0].0 += DITTO_BYTES as u64;
+
             self.flights.push((self.sent, cut.ranges));
         }
         short_tag(&self.short_keys[0], self.sent, self.heard, self.sending[NORMAL].base(), is_ditto)
@@ -275,7 +258,7 @@ impl Meeting {
     pub fn open_short(&mut self, tag: ShortTag, is_ditto: bool, now: Instant) -> Option<Result<Opened, Malformed>> {
         let (number, acknowledged) = (self.heard + 1, self.flights.last()?.0);
         let offset = self.receiving[NORMAL].next_offset();
-        let again = if is_ditto { Some(self.tails[1].before(offset)?) } else { None };
+        let again = if is_ditto { Some(self.signals.again()?) } else { None };
         (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, is_ditto)).then(|| {
             self.note_heard(number, true);
             self.acknowledge(acknowledged, 0, now);
@@ -323,10 +306,12 @@ impl Meeting {
         if !receiving.has_room(offset, 4 * WINDOW) {
             return Err(Malformed("a lane has run past its window"));
         }
-        if lane == Lane::Normal {
-            self.tails[1].follow(offset, bytes);
-        }
-        receiving.receive(offset, bytes, &mut |record| out.push((lane, record)))
+        receiving.receive(offset, bytes, &mut |record| {
+            if lane == Lane::Normal {
+                self.signals.handle_received(&record);
+            }
+            out.push((lane, record));
+        })
     }
 
     /// Bytes that have been pulled wait for no ride.

@@ -78,5 +78,5 @@ impl Timing {
 
 /// How many whole `steps` fit in a span.
 pub fn steps_in(span: Duration, step: Duration) -> u32 {
-    u32::try_from(span.as_micros() / step.as_micros().max(1)).unwrap_or(u32::MAX)
+    u32::try_from(span.as_nanos() / step.as_nanos().max(1)).unwrap_or(u32::MAX)
 }

@@ -64,6 +64,11 @@ impl Vigil {
         }
     }
 
+    /// Whether it has been heard since the last try.
+    pub fn is_heard(&self) -> bool {
+        self.silent_tries == 0
+    }
+
     pub fn check(&mut self, silence: Duration) {
         self.check_at = self.check_at.min(self.heard_at + silence);
     }

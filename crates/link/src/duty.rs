@@ -166,8 +166,29 @@ impl Duty {
 
     /// By lane, how many frames of this airtime could go at once.
     pub fn frames_in_hand(&self, now: Instant, frame: Duration) -> [u8; 2] {
+        self.seconds_in_hand(now).map(|airtime| (airtime / frame.as_secs_f64()) as u8)
+    }
+
+    /// By lane, the airtime that could go at once.
+    pub fn in_hand(&self, now: Instant) -> [Duration; 2] {
+        self.seconds_in_hand(now).map(|airtime| Duration::from_secs_f64(airtime.clamp(0.0, HOUR_S)))
+    }
+
+    /// How much of what the normal lane can save is gone, from 0 to 1.
+    pub fn spent_share(&self, now: Instant) -> f32 {
+        let Some(hourly) = self.hourly else { return 0.0 };
+        let most = hourly * self.parts.saved - self.kept();
+        (1.0 - self.seconds_in_hand(now)[Lane::Normal as usize] / most).clamp(0.0, 1.0) as f32
+    }
+
+    /// How long it takes to earn so much airtime, if there is a limit.
+    pub fn time_to_earn(&self, airtime: Duration) -> Duration {
+        self.hourly.map_or(Duration::ZERO, |hourly| airtime.div_f64(self.rate(hourly)))
+    }
+
+    fn seconds_in_hand(&self, now: Instant) -> [f64; 2] {
         let left = self.left(now).map_or(f64::INFINITY, |left| left.as_secs_f64());
-        [left, left - self.kept()].map(|airtime| (airtime / frame.as_secs_f64()) as u8)
+        [left, left - self.kept()]
     }
 
     /// The share of the time for which the radio could send more, and keep it up. It falls as the savings do.

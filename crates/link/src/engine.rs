@@ -75,7 +75,9 @@ pub trait ModemEngine: Any + Send {
     fn sent_cast(&mut self, bytes: usize);
     fn expect_casts(&mut self, turns: CastingTurns);
 
-    /// Who sent the last datagram. This and the rest serve the [rota](crate::rota).
+    /// Whether it keeps to sleepers' hours. This and the rest serve the [rota](crate::rota).
+    fn can_sleep(&self) -> bool;
+    /// Who sent the last datagram.
     fn take_speaker(&mut self) -> Option<NodeId>;
     /// How long the modems take to hand over a datagram.
     fn delay(&self) -> Duration;

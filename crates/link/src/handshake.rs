@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{NodeId, Reader, Wire};
 pub use embermesh_hop::handshake::Party;
-use embermesh_hop::handshake::Repertoire;
+use embermesh_hop::handshake::{Own, Repertoire};
 use embermesh_hop::noise::{Noise, Secrets};
 use embermesh_trust::{Certificate, Credentials};
 use rand::Rng;
@@ -73,7 +73,17 @@ impl Identity {
     }
 
     pub fn refuses(&self, session: &Session) -> bool {
-        self.banned.get(&session.certificate.node).is_some_and(|up_to| session.certificate.generation <= *up_to)
+        self.has_banned(&session.certificate)
+    }
+
+    pub fn has_banned(&self, certificate: &Certificate) -> bool {
+        self.banned.get(&certificate.node).is_some_and(|up_to| certificate.generation <= *up_to)
+    }
+
+    /// Its side of the handshakes of rounds.
+    pub fn own(&self, dice: ChaCha20Rng) -> Own {
+        let (certificate, secrets) = (self.credentials.certificate().to_bytes(), self.own_secrets());
+        Own { party: self.party, certificate, secrets, repertoire: self.repertoire, leaf: None, dice }
     }
 
     pub fn offer(&mut self, peer: Party) -> Offer {

@@ -11,15 +11,17 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_trust::Credentials;
 
 use crate::cast::Casts;
+use crate::cell::Cell;
 use crate::duty::{Duty, Ration, Savings, ip_airtime, ip_burst, sustained_share};
 use crate::engine::ModemEngine;
+use crate::handshake::Identity;
 use crate::ip::IpLink;
 use crate::modem::Modem;
 use crate::rota::Rota;
 use crate::wire::FRAME_OVERHEAD;
 use crate::{
-    Air, CastingTurns, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec, Stranger,
-    Transmit,
+    Air, CastingTurns, Copies, Dialect, Engine, Event, Heard, Lane, LinkReport, Outbound, RadioKind, RadioReport,
+    RadioSpec, Stranger, Transmit,
 };
 
 /// Back-offs and the waits for replies take the rest of a modem's time.
@@ -61,10 +63,7 @@ impl Link {
         let casts = Casts::new(&credentials.fleet_key(), radios.len());
         let ip = IpLink::new(credentials, &ips, now, seed);
         let mut link = Self {
-            modems: modems
-                .into_iter()
-                .map(|(radio, spec)| Box::new(Modem::new(&ip.identity, radio, spec, now, seed)) as _)
-                .collect(),
+            modems: modems.into_iter().map(|(radio, spec)| engine_for(&ip.identity, radio, spec, now, seed)).collect(),
             rota: Rota::new(&ip.identity, radios, now, seed),
             now,
             ip,
@@ -434,5 +433,20 @@ impl Link {
         self.now = self.now.max(now);
         self.ip.advance(now);
         self.modems.iter_mut().for_each(|modem| modem.advance(self.now));
+    }
+}
+
+fn engine_for(
+    identity: &Identity,
+    radio: usize,
+    spec: RadioSpec,
+    now: Instant,
+    seed: [u8; 32],
+) -> Box<dyn ModemEngine> {
+    match spec.kind {
+        RadioKind::Modem { engine: Engine::Rounds, jitter, .. } => {
+            Box::new(Cell::new(identity, radio, spec, jitter, now, seed))
+        }
+        _ => Box::new(Modem::new(identity, radio, spec, now, seed)),
     }
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Reader};
 
+use embermesh_hop::wire::VERSION as ROUNDS_VERSION;
+
 use crate::wire::{CallSeal, Incarnation, MODEM_VERSION, VERSION, call_version};
 
 /// One odd call may be noise, or have been overtaken by its sender's restart.
@@ -41,8 +43,11 @@ impl fmt::Display for Oddity {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
             Self::OtherFleet => write!(f, "a neighbour was enrolled in another fleet"),
-            Self::OtherVersion { node, version: VERSION | MODEM_VERSION } => {
-                write!(f, "only one of this node and node {node} takes their radio for a modem: check the settings")
+            Self::OtherVersion { node, version: VERSION | MODEM_VERSION | ROUNDS_VERSION } => {
+                write!(
+                    f,
+                    "this node and node {node} differ on whether their radio is a modem, or on its engine: check the settings"
+                )
             }
             Self::OtherVersion { node, version } => {
                 let older = if version < VERSION { "that node" } else { "this node" };

@@ -23,17 +23,17 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub fn handle_wake(&mut self, now: Instant) {
-        if self.wakes.front().is_none_or(|last| now - *last > TOLERANCE) {
-            self.wakes.truncate(REMEMBERED - 1);
-            self.wakes.push_front(now);
+    pub fn handle_pulled(&mut self, bytes: usize, now: Instant) {
+        match self.wakes.front().zip(self.sizes.front_mut()) {
+            _ if bytes == 0 => {}
+            Some((last, size)) if now - *last <= TOLERANCE => *size += bytes,
+            _ => {
+                self.wakes.push_front(now);
+                self.sizes.push_front(bytes);
+                self.wakes.truncate(REMEMBERED);
+                self.sizes.truncate(REMEMBERED);
+            }
         }
-    }
-
-    /// So many bytes were all that waited.
-    pub fn handle_sent(&mut self, bytes: usize) {
-        self.sizes.truncate(REMEMBERED - 1);
-        self.sizes.push_front(bytes);
     }
 
     /// Enough for most. A turn that is too short needs another, and one that is too long wastes only the difference.
@@ -44,16 +44,26 @@ impl Forecast {
         sizes.into_iter().rfind(|size| *size <= usual + usual / 4).unwrap_or(0)
     }
 
-    /// The next beat of the shortest period that three wakes have kept, unless two beats have since gone by without one.
+    /// What the beats within a span will bring.
+    pub fn bytes_within(&self, now: Instant, span: Duration) -> usize {
+        let beats = self.beat(now).and_then(|(at, period)| Some(1 + steps_in(span.checked_sub(at - now)?, period)));
+        self.bytes() * beats.unwrap_or(0).min(REMEMBERED as u32) as usize
+    }
+
     pub fn next_beat(&self, now: Instant) -> Option<Instant> {
+        self.beat(now).map(|(at, _)| at)
+    }
+
+    /// The next beat of the shortest period that three wakes have kept, unless two beats have since gone by without one.
+    fn beat(&self, now: Instant) -> Option<(Instant, Duration)> {
         let is_wake = |at: Instant| self.wakes.iter().any(|wake| (*wake - at).max(at - *wake) <= TOLERANCE);
         let pairs = self.wakes.iter().flat_map(|&first| self.wakes.iter().map(move |&second| (first, second)));
         let beats = pairs.filter(|(first, second)| first < second).filter_map(|(first, second)| {
             let (period, third) = (second - first, second + (second - first));
             let gone = steps_in(now - third, period);
-            (gone < 2 && is_wake(third)).then(|| third + period * (gone + 1) + MARGIN + period / 1000)
+            (gone < 2 && is_wake(third)).then(|| (period, third + period * (gone + 1) + MARGIN + period / 1000))
         });
-        beats.min()
+        beats.min().map(|(period, at)| (at, period))
     }
 
     /// The usual time between wakes, or the time since the last if that is longer.
@@ -69,7 +79,7 @@ mod tests {
 
     fn next_beat(wakes_s: &[u64], now_s: u64) -> Option<u64> {
         let (mut forecast, at) = (Forecast::default(), |seconds| Instant::ZERO + Duration::from_secs(seconds));
-        wakes_s.iter().for_each(|&wake| forecast.handle_wake(at(wake)));
+        wakes_s.iter().for_each(|&wake| forecast.handle_pulled(40, at(wake)));
         forecast.next_beat(at(now_s)).map(|beat| beat.as_millis() / 1000)
     }
 
@@ -84,7 +94,9 @@ mod tests {
     #[test]
     fn one_long_record_does_not_lengthen_the_bookings() {
         let mut forecast = Forecast::default();
-        [40, 38, 200, 44, 41].into_iter().for_each(|bytes| forecast.handle_sent(bytes));
+        for (bytes, second) in [40, 38, 200, 44, 41].into_iter().zip(0..) {
+            forecast.handle_pulled(bytes, Instant::from_micros(second * 1_000_000));
+        }
         assert_eq!(forecast.bytes(), 44);
     }
 }

@@ -85,6 +85,7 @@ impl Child {
 
     /// The parent has heard it, and will give it a turn.
     fn await_turn(&mut self, station: &Station) {
+        self.vigil.failures = 0;
         self.promised = self.asking.handle_answer().or(self.promised).or(Some((station.now, Rank::Normal)));
     }
 }

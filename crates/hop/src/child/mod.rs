@@ -73,6 +73,8 @@ pub struct Child {
     /// Its last frame.
     sent_at: Instant,
     sent_name: ShortTag,
+    /// Its last data went without a turn.
+    was_bold: bool,
     /// How many frames in a row the parent has disowned.
     disowned: u8,
     /// Until then it takes no short entry.
@@ -111,8 +113,10 @@ impl Child {
             turn: None,
             promised: None,
             asking: Asking::new(terms),
+
             sent_at: station.now,
             sent_name: ShortTag::default(),
+            was_bold: false,
             disowned: 0,
             wary_until: Instant::ZERO,
             forecast: Forecast::default(),
@@ -143,17 +147,13 @@ impl Child {
     }
 
     /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.
-    pub fn wake(&mut self, lane: Lane, by: Instant, now: Instant) {
-        if let Some(meeting) = &mut self.meeting {
-            meeting.wake(lane, by.max(now));
-            if lane == Lane::Normal && by <= now {
-                self.forecast.handle_wake(now);
-            }
-        }
+    pub fn wake(&mut self, lane: Lane, by: Instant) {
+        self.meeting.iter_mut().for_each(|meeting| meeting.wake(lane, by));
     }
 
     /// Call it after any other call, and when it says.
     pub fn poll(&mut self, station: &mut Station, host: &mut impl Host) -> Step {
+        self.pull_what_is_due(station, host);
         match self.turn {
             Some(turn) if station.now < turn.at => Step::WaitUntil(turn.at),
             Some(turn) => match self.use_turn(turn, station, host) {
@@ -162,6 +162,19 @@ impl Child {
             },
             None => self.poll_unasked(station, host),
         }
+    }
+
+    /// Records are pulled as they come, until a frame's worth waits. Two readings that are pulled together take half as
+    /// much again as they would apart, so a late turn would make the next later. Nor is a wake that is for nothing a beat.
+    fn pull_what_is_due(&mut self, station: &Station, host: &mut impl Host) {
+        let (now, Some(meeting)) = (station.now, &mut self.meeting) else { return };
+        let before = meeting.waiting(Lane::Normal);
+        for lane in Lane::ALL {
+            if meeting.due(lane) <= now {
+                meeting.fill(lane, station.timing.frame_bytes, now, |out| host.pull(lane, out));
+            }
+        }
+        self.forecast.handle_pulled(meeting.waiting(Lane::Normal) - before, now);
     }
 
     /// Starts a new handshake. The meeting stands until that has succeeded, since what led to it may be forged.

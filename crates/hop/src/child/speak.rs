@@ -61,7 +61,7 @@ impl Child {
         Some(datagram)
     }
 
-    /// Unless it `is_bold`, it only knocks. `None` if there turns out to be nothing to say.
+    /// Unless it `is_bold`, it only knocks.
     pub(super) fn speak_unasked(&mut self, is_bold: bool, station: &mut Station, host: &mut impl Host) -> Option<Said> {
         // Data goes only while none is in flight, so that a short entry can mean only one frame.
         let is_bold = is_bold && (self.joining.is_some() || self.meeting.as_ref()?.is_settled());
@@ -70,13 +70,7 @@ impl Child {
         if self.joining.is_some() {
             return self.write_join(opening, station, host);
         }
-        let (now, meeting) = (station.now, self.meeting.as_mut()?);
-        let had_work = Lane::ALL.into_iter().any(|lane| meeting.due(lane) <= now);
-        for lane in Lane::ALL {
-            meeting.fill(lane, station.timing.frame_bytes, now, |out| host.pull(lane, out));
-        }
-        let is_idle = Lane::ALL.into_iter().all(|lane| meeting.waiting(lane) == 0);
-        (!had_work || !is_idle).then(|| Some(self.write_frame(opening, station, host)?.0))?
+        Some(self.write_frame(opening, station, host)?.0)
     }
 
     /// The frame that tells the parent that their meeting is over.
@@ -89,22 +83,29 @@ impl Child {
 
     /// Returns the frame, and whether another follows in its turn.
     fn write_frame(&mut self, opening: Opening, station: &mut Station, host: &mut impl Host) -> Option<(Said, bool)> {
-        let (now, timing, booking) = (station.now, station.timing, self.booking(station));
-        let meeting = self.meeting.as_mut()?;
+        let (now, timing) = (station.now, station.timing);
         // Twice the turn, so that a backlog's turns can double.
         let ahead = 2 * (opening.bytes + opening.later_bytes).max(timing.frame_bytes);
+        let meeting = self.meeting.as_mut()?;
         Lane::ALL.into_iter().for_each(|lane| meeting.fill(lane, ahead, now, |out| host.pull(lane, out)));
+        let booking = self.booking(station, host);
+        // What comes while it waits for its turn should go in that too.
+        let growth = self.forecast.bytes_within(now, self.terms.wait());
+        let meeting = self.meeting.as_mut()?;
         let waiting = Lane::ALL.map(|lane| meeting.waiting(lane));
         let overhead = FRAME_OVERHEAD + booking.map_or(1, Need::bytes);
         let bytes = opening.bytes.min(overhead + PLACING_BYTES + waiting.iter().sum::<usize>());
         let lanes = Lane::ALL.iter().take_while(|lane| host.affords_at(**lane, timing.airtime(bytes)) <= now).count();
         let cut = meeting.cut(bytes.saturating_sub(overhead), &Lane::ALL[..lanes], now);
-        let left = Lane::ALL.map(|lane| meeting.waiting(lane));
-        if left == [0; 2] && cut.bytes(Lane::Normal) > 0 {
-            self.forecast.handle_sent(cut.bytes(Lane::Normal));
-        }
+        // A parent knows that a turn has failed, but not that a frame has which it did not ask for.
+        let is_repeat = opening.bytes == 0 && self.asking.has_failed();
+        let left = Lane::ALL
+            .map(|lane| meeting.waiting(lane) + if is_repeat && self.was_bold { meeting.in_flight(lane) } else { 0 });
+        let offsets = if opening.bytes == 0 && !meeting.is_settled() { PLACING_BYTES / 2 } else { 0 };
+        self.was_bold = if cut.is_empty() { self.was_bold } else { opening.round_ends.is_none() };
+
         let sent = overhead + cut.bytes(Lane::Urgent) + cut.bytes(Lane::Normal);
-        let need = if left == [0; 2] { booking } else { Some(need_for(left, sent, station, host)) };
+        let need = if left == [0; 2] { booking } else { Some(need_for(left, offsets + growth, sent, station, host)) };
         let goes_on = left != [0; 2] && opening.later_bytes > KNOCK_BYTES + PLACING_BYTES && !cut.is_empty();
         let goes_on = goes_on && need.is_some_and(|need| need.after.is_zero());
         let (hold, note) =
@@ -112,23 +113,29 @@ impl Child {
         let head =
             FrameHead { is_in_turn: opening.round_ends.is_some(), hold, to: self.parents_handle, from: station.handle };
         let frame = self.meeting.as_mut()?.seal(cut, head.marks(), &head.address(), note);
+        tracing::trace!(to = %self.parent.node, bytes = frame.len(), of = opening.bytes, head.is_in_turn, ?need, "frame");
         self.note_sent(&frame, hold, station);
         Some(((frame, need.map(|need| (now + need.after, need.rank))), goes_on))
     }
 
     /// The turn that it will need next, if nothing waits now.
-    fn booking(&self, station: &Station) -> Option<Need> {
+    fn booking(&self, station: &Station, host: &mut impl Host) -> Option<Need> {
         let now = station.now;
         let need = |after, bytes: usize| {
             let need = Need { rank: Rank::Normal, size: Size::at_least(0), after };
             Need { size: Size::at_least((FRAME_OVERHEAD + need.bytes() + bytes).max(KNOCK_BYTES)), ..need }
         };
-        let on_beat = self.forecast.next_beat(now).map(|at| need(at - now, self.forecast.bytes()));
+        let on_beat = self
+            .forecast
+            .next_beat(now)
+            .map(|at| need(at - now, self.forecast.bytes_within(now, at - now + self.terms.wait())));
         let lull = Some(self.forecast.lull(now)).filter(|lull| *lull < LONGEST_LULL && station.floor.is_contended(now));
         // What wakes it that often will have something by then.
         let guess = lull
             .map(|lull| need(lull.max(SHORTEST_LULL), if lull < SHORTEST_LULL { self.forecast.bytes() } else { 0 }));
-        on_beat.or(guess).filter(|_| self.terms.books)
+        let need = on_beat.or(guess).filter(|_| self.terms.books)?;
+        // The next reading will be as much an only copy as the one that is leaving.
+        Some(Need { rank: if host.has_only_copy() { Rank::OnlyCopy } else { Rank::Normal }, ..need })
     }
 
     fn write_join(&mut self, opening: Opening, station: &mut Station, host: &mut impl Host) -> Option<Said> {
@@ -162,6 +169,7 @@ impl Child {
         }
         join.hold = self.hold(opening, length_of(&join), station);
         let datagram = station.join_seal.seal(&join.to_bytes());
+        tracing::trace!(to = %self.parent.node, bytes = datagram.len(), join.is_in_turn, "join");
         self.note_sent(&datagram, join.hold, station);
         Some((datagram, Some((station.now, Rank::Normal))))
     }
@@ -187,7 +195,7 @@ fn length_of(join: &Join) -> usize {
 }
 
 /// The turn for what is `left` in each lane after a frame of so many bytes. It asks only for what it can pay for.
-fn need_for(left: [usize; 2], sent: usize, station: &Station, host: &mut impl Host) -> Need {
+fn need_for(left: [usize; 2], extra: usize, sent: usize, station: &Station, host: &mut impl Host) -> Need {
     let (now, timing) = (station.now, station.timing);
     let rank = match left {
         [0, _] if host.has_only_copy() => Rank::OnlyCopy,
@@ -195,8 +203,8 @@ fn need_for(left: [usize; 2], sent: usize, station: &Station, host: &mut impl Ho
         _ => Rank::Urgent,
     };
     // A backlog gets no more of the urgent rank than fills up its frame.
-    let data =
-        if rank == Rank::Urgent { (left[0] + left[1]).min(left[0].max(timing.frame_bytes / 2)) } else { left[1] };
+    let data = extra
+        + if rank == Rank::Urgent { (left[0] + left[1]).min(left[0].max(timing.frame_bytes / 2)) } else { left[1] };
     let overhead = FRAME_OVERHEAD + NOTE_BYTES + 2 * usize::from(!left.contains(&0));
     let mut bytes = overhead + data;
     if bytes > timing.frame_bytes {

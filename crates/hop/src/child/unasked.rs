@@ -16,6 +16,8 @@ use crate::wire::{Call, KNOCK_BYTES, Rank, Terms};
 
 /// A record waits this long for a turn that is booked, rather than ask for another.
 const BOOKED_WITHIN: Duration = Duration::from_secs(8);
+const FIRST_WITHIN: Duration = Duration::from_secs(12);
+const ANY_WITHIN: Duration = Duration::from_secs(60);
 /// These are in slots. A joiner does not know how many others are knocking, so its window may grow much further.
 const LEAST_WINDOW: u32 = 4;
 const WIDEST_FOR_EACH: u32 = 4;
@@ -39,6 +41,10 @@ impl Asking {
         Self { ticket: None, window: 0, crowd: terms.crowd.get(), asked: None, failed: None }
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failed.is_some()
+    }
+
     /// Returns the turn that was asked for.
     pub fn handle_answer(&mut self) -> Option<(Instant, Rank)> {
         (self.ticket, self.failed) = (None, None);
@@ -56,6 +62,7 @@ impl Child {
             }
             self.fail();
         }
+
         let affords_at = |rank: Rank| host.affords_at(rank.lane(), timing.airtime(KNOCK_BYTES));
         let reasons = self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(now), rank));
         let (at, rank) = reasons.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
@@ -76,7 +83,7 @@ impl Child {
         // A knock is cheaper to lose.
         let is_bold = self.asking.failed.is_none() && (rank == Rank::Urgent || !station.floor.is_contended(now));
         let Some((datagram, need)) = self.speak_unasked(is_bold, station, host) else {
-            return self.poll_unasked(station, host);
+            return Step::WaitUntil(NEVER);
         };
         self.asking.asked = Some((now + timing.airtime(datagram.len()) + timing.guard(), need));
         Step::Sent(datagram)
@@ -99,7 +106,8 @@ impl Child {
     fn answer_overdue_at(&self, left_at: Instant, station: &Station) -> Instant {
         let call = station.timing.longest_call() + SYNC;
         // The parent may be waiting for a round that this child has heard of, but not for one after another.
-        (left_at + self.terms.pace()).max(station.floor.free_at().min(left_at + 16 * call)) + call
+        let behind = if self.terms.is_behind { self.terms.wait() + self.terms.pace() } else { Duration::ZERO };
+        (left_at + self.terms.pace() + behind).max(station.floor.free_at().min(left_at + 16 * call)) + call
     }
 
     /// From when it has each reason, if no turn comes first.
@@ -113,7 +121,7 @@ impl Child {
             let due = meeting.due(rank.lane());
             let covers = |&(from, promised): &(Instant, Rank)| match rank {
                 Rank::Urgent => promised == Rank::Urgent,
-                _ => from <= due + BOOKED_WITHIN,
+                _ => from <= due.max(self.sent_at) + BOOKED_WITHIN,
             };
             (self.promised.filter(covers).map_or(due, |(from, _)| overdue_at(from.max(due))), rank)
         });
@@ -122,7 +130,7 @@ impl Child {
             None if meeting.has_flights() => overdue_at(self.sent_at),
             None => self.vigil.probe_at().max(self.sent_at + patience),
         };
-        let is_urgent = meeting.has_flights_in(Lane::Urgent);
+        let is_urgent = meeting.in_flight(Lane::Urgent) > 0;
         [urgent, normal, (doubt, if is_urgent { Rank::Urgent } else { Rank::Normal })]
     }
 
@@ -136,7 +144,10 @@ impl Child {
         let waited = if now < station.floor.free_at() { LEAST_WINDOW } else { 0 };
         // No answer comes sooner than the parent's pace allows.
         let unhurried = if rank == Rank::Urgent { 0 } else { steps_in(self.terms.pace() / 4, station.timing.slot()) };
-        let grown = self.asking.failed.map_or(0, |last| (last * if last < NARROW { 3 } else { 2 }).max(LEAST_WINDOW));
-        grown.min(widest).max(least).max(waited).max(unhurried)
+        let grown =
+            self.asking.failed.map_or(0, |last| (last * if last < NARROW { 3 } else { 2 }).max(2 * LEAST_WINDOW));
+        // Where rounds leave little open time, few need it, and a window as wide as the crowd would last for minutes.
+        let [first, longest] = [FIRST_WITHIN, ANY_WITHIN].map(|span| station.floor.slots_within(span, now));
+        grown.min(widest).min(longest.max(NARROW)).max(least.min(first)).max(waited).max(unhurried)
     }
 }

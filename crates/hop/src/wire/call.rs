@@ -1,6 +1,7 @@
 //! A parent's call. It answers the last round, and lays out the next. With no entries it is any node's beacon.
 
 use alloc::vec::Vec;
+use core::fmt;
 use core::ops::Range;
 use core::time::Duration;
 
@@ -134,6 +135,26 @@ impl Call {
 
     pub fn round(&self, timing: &Timing) -> Duration {
         self.turns(timing).last().map_or(Duration::ZERO, |(.., turn)| turn.end)
+    }
+}
+
+/// For logs.
+impl fmt::Display for Call {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let [pace, wait, guard, gap] =
+            [self.terms.pace, self.terms.wait, self.terms.guard, self.terms.gap].map(Level::get);
+        write!(f, "pace {pace} wait {wait} guard {guard} gap {gap}")?;
+        self.beacon.iter().try_for_each(|_| write!(f, ", beacon"))?;
+        self.welcomes.iter().try_for_each(|welcome| write!(f, ", node {} at {}", welcome.node, welcome.seat))?;
+        self.entries.iter().try_for_each(|entry| {
+            write!(f, ", {}", entry.seat)?;
+            match &entry.answer {
+                Answer::None => Ok(()),
+                Answer::Short { is_ditto, .. } => f.write_str(if *is_ditto { " ditto" } else { " short" }),
+                Answer::Long(parcel) => write!(f, " long {}", parcel.len()),
+            }?;
+            entry.turn.iter().try_for_each(|size| write!(f, " turn {}", size.bytes()))
+        })
     }
 }
 

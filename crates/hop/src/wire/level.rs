@@ -1,6 +1,5 @@
 //! Counts and times that need not be exact.
 
-use alloc::vec::Vec;
 use core::time::Duration;
 
 use embermesh_bundle::wire_struct;

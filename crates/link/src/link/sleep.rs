@@ -11,8 +11,12 @@ use crate::{Event, Lane, Outbound, Transmit};
 
 impl Link {
     /// Lets this node sleep, with a waking in each `period`. That is kept within [`WAKE_EVERY`](crate::WAKE_EVERY).
+    ///
+    /// A node that holds rounds on some modem stays awake.
     pub fn allow_sleep(&mut self, period: Duration, now: Instant) {
-        self.rota.allow_sleep(period, now);
+        if self.modems.iter().all(|modem| modem.can_sleep()) {
+            self.rota.allow_sleep(period, now);
+        }
     }
 
     /// The shortest waking that its radios allow. With a period that is no longer, it never sleeps.

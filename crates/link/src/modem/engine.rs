@@ -102,6 +102,10 @@ impl ModemEngine for Modem {
         Modem::unanswering(self).collect()
     }
 
+    fn can_sleep(&self) -> bool {
+        true
+    }
+
     fn take_speaker(&mut self) -> Option<NodeId> {
         self.speaker.take()
     }

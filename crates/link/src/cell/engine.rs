@@ -1,0 +1,274 @@
+//! Puts rounds behind [`Link`](crate::Link).
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_hop::timing::{LAG, NEVER};
+use embermesh_hop::wire::KNOCK_BYTES;
+
+use super::Cell;
+use super::neighbours::price::clean_cost;
+use crate::channel::Channel;
+use crate::duty::Duty;
+use crate::engine::{Elsewhere, ModemEngine};
+use crate::ip::FEW;
+use crate::rota::{Errand, Hearing, Hours};
+use crate::strangers::Strangers;
+use crate::{CastingTurns, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport};
+
+/// A handshake, two hellos and the short datagrams around them take about so many full frames.
+const MEETING_FRAMES: u32 = 3;
+/// The checks on one peer take one part in this many of a duty cycle, at most.
+const CHECKS_PART: u32 = 16;
+/// With no other radio, a peer that is faint or deaf is tried for longer.
+const MOST_TRIES_BESIDE_ANOTHER: u8 = 6;
+const MOST_FAREWELLS: usize = 8;
+
+impl ModemEngine for Cell {
+    fn radio(&self) -> usize {
+        self.radio
+    }
+
+    fn channel(&self) -> &Channel {
+        &self.channel
+    }
+
+    fn advance(&mut self, now: Instant) {
+        self.station.now = self.station.now.max(now);
+    }
+
+    fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        self.advance(now);
+        self.receive(from, datagram);
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.advance(now);
+        self.give_up_the_silent();
+    }
+
+    fn follow_only_copies(&mut self, now: Instant, duty: &mut Duty, source: &mut dyn Outbound) {
+        duty.lends_reserve = false;
+        let is_short = duty.in_hand(now)[Lane::Normal as usize] < 2 * self.station.timing.frame();
+        duty.lends_reserve = is_short && source.has_only_copy(Lane::Normal);
+    }
+
+    fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut dyn Outbound, out: &mut Vec<u8>) -> bool {
+        self.advance(now);
+        self.transmit(duty, source).map(|datagram| datagram.clone_into(out)).is_some()
+    }
+
+    fn poll_deadline(&self, _: &Duty) -> Option<Instant> {
+        Some(self.deadline).filter(|at| *at < NEVER)
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
+        let now = self.station.now;
+        self.children.get_mut(&peer).into_iter().for_each(|child| child.wake(lane, by.max(now)));
+        self.parent.wake(peer, lane, by.max(now));
+    }
+
+    fn watch(&mut self, peer: NodeId, watched: bool) {
+        self.meetings.entry(peer).and_modify(|met| met.is_watched = watched);
+        self.plan_probe(peer);
+    }
+
+    fn check(&mut self, peer: NodeId, silence: Duration) {
+        let affordable = self.channel.time_to_earn(self.station.timing.airtime(KNOCK_BYTES)) * CHECKS_PART;
+        self.vigil_mut(peer).into_iter().for_each(|vigil| vigil.check(silence.max(affordable)));
+    }
+
+    fn want(&mut self, peer: NodeId, wanted: bool) {
+        if let Some(neighbour) = self.neighbours.all.get_mut(&peer) {
+            self.neighbours.has_changed |= std::mem::replace(&mut neighbour.is_wanted, wanted) != wanted;
+        }
+    }
+
+    fn abandon(&mut self, peer: NodeId) {
+        self.end_meeting(peer);
+    }
+
+    fn close(&mut self, peer: NodeId) {
+        let farewell = self.children.remove(&peer).and_then(|child| child.farewell(&self.station));
+        self.farewells.extend(farewell.filter(|_| self.farewells.len() < MOST_FAREWELLS).map(|frame| (frame, None)));
+        self.parent.dismiss(peer, self.station.now);
+        self.announce_end(peer);
+    }
+
+    fn ban(&mut self, node: NodeId, up_to_generation: u16) {
+        self.identity.ban(node, up_to_generation);
+        if self.meetings.get(&node).is_some_and(|met| self.identity.has_banned(&met.certificate)) {
+            self.end_meeting(node);
+        }
+    }
+
+    fn opened_at(&self, peer: NodeId) -> Option<Instant> {
+        Some(self.meetings.get(&peer)?.opened_at)
+    }
+
+    fn dialect(&self, peer: NodeId) -> Option<Dialect> {
+        Some(self.meetings.get(&peer)?.dialect)
+    }
+
+    fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
+        let reception = &self.neighbours.all.get(&peer).filter(|_| self.meetings.contains_key(&peer))?.reception;
+        Some(LinkReport {
+            radio: self.radio,
+            loss: reception.loss(),
+            frame_limit: None,
+            round_trip: self.round_trip(),
+            is_poor: reception.is_poor(),
+            heard_at: self.vigil(peer)?.proven_at,
+        })
+    }
+
+    /// Those of whom enough is known to choose among them: a post needs no banner.
+    fn earshot(&self) -> Box<dyn Iterator<Item = Heard<'_>> + '_> {
+        let (now, crowd) = (self.station.now, self.crowd());
+        Box::new(self.neighbours.all.iter().filter_map(move |(&peer, neighbour)| {
+            let (met, crowd) = (self.meetings.get(&peer), crowd.max(neighbour.terms.crowd.get()));
+            (met.is_some() || neighbour.beaconed_at.is_some() || neighbour.role == Role::Post).then(|| Heard {
+                peer,
+                role: met.map_or(neighbour.role, |met| met.certificate.role),
+                banner: &neighbour.banner,
+                cost: self.cost_to(peer),
+                is_met_unasked: crowd <= FEW,
+                is_fresh: neighbour.is_fresh(now),
+                round: self.station.timing.frame() * MEETING_FRAMES * crowd,
+            })
+        }))
+    }
+
+    /// A meeting is dear on a modem, so the caller chooses even among a few.
+    fn hears_a_crowd(&self) -> bool {
+        self.crowd() > FEW || self.neighbours.all.len() > self.meetings.len()
+    }
+
+    fn contenders(&self) -> u32 {
+        Some(self.crowd())
+            .filter(|crowd| *crowd > FEW / 2 && self.station.floor.is_contended(self.station.now))
+            .unwrap_or(0)
+    }
+
+    fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.neighbours.has_news)
+    }
+
+    /// Sensors seldom beacon in a crowd, so there one counts as heard all along.
+    fn heard_since(&self, peer: NodeId) -> Option<Instant> {
+        let neighbour = self.neighbours.all.get(&peer)?;
+        let is_resident = [self.station.role, neighbour.role] == [Role::Sensor; 2] && self.crowd() > FEW;
+        Some(if is_resident { Instant::ZERO } else { neighbour.heard_since })
+    }
+
+    fn take_for_resident(&mut self, peer: NodeId) {
+        self.neighbours.all.entry(peer).and_modify(|neighbour| neighbour.heard_since = Instant::ZERO);
+    }
+
+    fn last_beacon(&self, peer: NodeId) -> Option<Instant> {
+        self.neighbours.all.get(&peer)?.beaconed_at
+    }
+
+    fn strangers(&self) -> &Strangers {
+        &self.neighbours.strangers
+    }
+
+    fn report(&self, now: Instant) -> RadioReport {
+        RadioReport {
+            configured_bps: self.spec.rate_bps,
+            measured_bps: None,
+            frame_price: Duration::from_nanos(self.channel.price),
+            clean_cost: clean_cost(&self.station.timing),
+            load: self.station.floor.load(now) as f32 / 1000.0,
+            pace: 1.0,
+            contenders: self.contenders(),
+        }
+    }
+
+    /// A parent shares out its channel, so no child needs a budget of its own.
+    fn rationed_to(&self, _: Instant) -> Option<f32> {
+        None
+    }
+
+    fn set_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>) {
+        let former = match elsewhere {
+            Some(elsewhere) => self.neighbours.elsewhere.insert(peer, elsewhere),
+            None => self.neighbours.elsewhere.remove(&peer),
+        };
+        self.neighbours.has_changed |= former != elsewhere;
+        if elsewhere == Some(Elsewhere::Better) && former != elsewhere {
+            self.end_meeting(peer);
+        }
+    }
+
+    fn take_turned_away(&mut self) -> Option<NodeId> {
+        self.turned_away.take()
+    }
+
+    fn challenge(&mut self, peer: NodeId) {
+        if self.meetings.get_mut(&peer).is_some_and(|met| !std::mem::replace(&mut met.is_challenged, true)) {
+            self.check(peer, Duration::ZERO);
+        }
+    }
+
+    fn unanswering(&self) -> Vec<NodeId> {
+        let parents = self.children.iter().map(|(node, child)| (*node, &child.vigil));
+        let failing =
+            parents.chain(self.parent.failing()).filter(|(_, vigil)| vigil.failures >= MOST_TRIES_BESIDE_ANOTHER);
+        failing.map(|(node, _)| node).collect()
+    }
+
+    fn has_made_way_in_vain(&self, _: NodeId) -> bool {
+        false
+    }
+
+    fn cast_gate(&self) -> Instant {
+        self.station.floor.settled_at()
+    }
+
+    fn sent_cast(&mut self, bytes: usize) {
+        self.station.send(bytes, Duration::ZERO);
+    }
+
+    /// Frames do not yet keep to a caster's turns.
+    fn expect_casts(&mut self, turns: CastingTurns) {
+        let now = self.station.now;
+        self.vigil_mut(turns.peer).into_iter().for_each(|vigil| vigil.hear(now));
+    }
+
+    fn can_sleep(&self) -> bool {
+        false
+    }
+
+    fn take_speaker(&mut self) -> Option<NodeId> {
+        self.speaker.take()
+    }
+
+    fn delay(&self) -> Duration {
+        LAG / 2
+    }
+
+    fn set_hours(&mut self, _: NodeId, _: Option<Hours>) {}
+
+    fn set_own_hours(&mut self, _: Option<Hours>, _: Instant) {}
+
+    fn hear_reveille(&mut self, _: &Hearing) {}
+
+    /// No neighbour on this radio sleeps.
+    fn reveille_gate(&self, _: u32) -> Instant {
+        NEVER
+    }
+
+    fn sent_reveille(&mut self, bytes: usize, _: u32) {
+        self.sent_cast(bytes);
+    }
+
+    fn errands(&self, _: Instant, _: [bool; 2]) -> Vec<Errand> {
+        Vec::new()
+    }
+}

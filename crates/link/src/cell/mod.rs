@@ -1,0 +1,168 @@
+//! Rounds on one modem: a parent's call answers a whole round of its children's frames, and gives out the next turns.
+//!
+//! A node is the child in some of its meetings, and the parent in the others. `embermesh_hop` has the datagrams and the
+//! child's side, and `docs/internals/rounds.md` explains the design.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `parent` | seats, claims, and the calls that serve them |
+//! | `neighbours` | who is heard, whom to join, prices and liveness |
+//! | `receive`, `transmit` | one datagram in, and the choice of the next out |
+//! | `engine` | the calls that [`Link`](crate::Link) makes |
+
+mod engine;
+mod neighbours;
+mod parent;
+mod receive;
+mod transmit;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use embermesh_hop::child::Child;
+use embermesh_hop::floor::Ticket;
+use embermesh_hop::station::Station;
+use embermesh_hop::timing::{LAG, Timing};
+use embermesh_hop::wire::{CUT_OFF, Depth, Handle};
+use embermesh_trust::Certificate;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use self::neighbours::Neighbours;
+use self::neighbours::beacons::{Beacons, SETTLED_PAUSE};
+use self::neighbours::price::clean_cost;
+use self::parent::Parent;
+use crate::channel::Channel;
+use crate::handshake::Identity;
+use crate::{Dialect, Event, RadioSpec};
+
+pub struct Cell {
+    /// Its place among the node's radios.
+    radio: usize,
+    spec: RadioSpec,
+    channel: Channel,
+    identity: Identity,
+    station: Station,
+    depth: Depth,
+    neighbours: Neighbours,
+    beacons: Beacons,
+    parent: Parent,
+    /// This node as the child of each of its parents, met or being joined.
+    children: BTreeMap<NodeId, Child>,
+    meetings: BTreeMap<NodeId, Met>,
+    /// The last words of meetings in which it was the child.
+    farewells: VecDeque<(Vec<u8>, Option<Ticket>)>,
+    /// The caller whose round has the floor, and until when. The holds of its children's frames say nothing new.
+    overheard: Option<(Handle, Instant)>,
+    /// The caller whose next call the floor expects.
+    expected: Option<NodeId>,
+    joins_reviewed_at: Instant,
+    rolled_at: Instant,
+    /// As of the last poll.
+    deadline: Instant,
+    turned_away: Option<NodeId>,
+    speaker: Option<NodeId>,
+    events: VecDeque<Event>,
+}
+
+/// A meeting that the caller has been told of, whichever side this node has in it.
+struct Met {
+    certificate: Certificate,
+    dialect: Dialect,
+    opened_at: Instant,
+    cost: u32,
+    is_watched: bool,
+    /// The peer has called on a worse radio.
+    is_challenged: bool,
+}
+
+impl Cell {
+    pub fn new(
+        identity: &Identity,
+        radio: usize,
+        spec: RadioSpec,
+        jitter: Duration,
+        now: Instant,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut dice = ChaCha20Rng::from_seed(blake3::derive_key("embermesh rounds seed", &(seed, radio).to_bytes()));
+        let (channel, identity) = (Channel::new(spec), identity.twin(ChaCha20Rng::from_rng(&mut dice)));
+        let empty = Duration::from_nanos(channel.airtime(0));
+        let byte = (Duration::from_nanos(channel.airtime(1000)) - empty) / 1000;
+        let timing = Timing { empty, byte, frame_bytes: channel.frame_bytes, jitter };
+        let role = identity.credentials.certificate().role;
+        let mut station = Station::new(identity.own(dice), role, timing, now);
+        Self {
+            radio,
+            spec,
+            channel,
+            identity,
+            depth: if role == Role::Post { 0 } else { CUT_OFF },
+            neighbours: Neighbours::default(),
+            beacons: Beacons::new(&mut station),
+            station,
+            parent: Parent::default(),
+            children: BTreeMap::new(),
+            meetings: BTreeMap::new(),
+            farewells: VecDeque::new(),
+            overheard: None,
+            expected: None,
+            joins_reviewed_at: now,
+            rolled_at: now,
+            deadline: now,
+            turned_away: None,
+            speaker: None,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Tells the caller of a meeting that has begun on one side, and that any former one is over.
+    fn begin_meeting(&mut self, certificate: Certificate, dialect: Dialect, opened_at: Instant) {
+        let peer = certificate.node;
+        self.announce_end(peer);
+        if self.identity.has_banned(&certificate) || self.neighbours.is_better_elsewhere(peer) {
+            return self.end_meeting(peer);
+        }
+        let (cost, min_round_trip) = (self.cost_to(peer), self.round_trip());
+        self.events.push_back(Event::Up { peer, certificate: certificate.clone(), cost, min_round_trip });
+        self.meetings
+            .insert(peer, Met { certificate, dialect, opened_at, cost, is_watched: false, is_challenged: false });
+        self.neighbours.all.entry(peer).and_modify(|neighbour| neighbour.setbacks = 0);
+        self.neighbours.strangers.forget(crate::Oddity::Unanswering { node: peer });
+        self.neighbours.has_changed = true;
+        self.plan_probe(peer);
+    }
+
+    /// Ends any meeting or join with a peer, and tells it nothing.
+    fn end_meeting(&mut self, peer: NodeId) {
+        self.children.remove(&peer);
+        self.parent.unseat(peer);
+        self.announce_end(peer);
+    }
+
+    fn announce_end(&mut self, peer: NodeId) {
+        self.events.extend(self.meetings.remove(&peer).map(|_| Event::Down { peer }));
+        self.neighbours.has_changed = true;
+    }
+
+    fn cost_to(&self, peer: NodeId) -> u32 {
+        let hops = self.neighbours.all.get(&peer).map_or(1, |neighbour| neighbour.reception.hops());
+        clean_cost(&self.station.timing).saturating_mul(hops.into())
+    }
+
+    fn round_trip(&self) -> Duration {
+        LAG + self.station.timing.slot() + self.station.timing.answer()
+    }
+
+    /// The most that this radio or any of its parents has around it.
+    fn crowd(&self) -> u32 {
+        let parents = self.children.values().map(|child| child.terms().crowd.get());
+        parents.fold(self.neighbours.all.len() as u32, u32::max)
+    }
+
+    /// Until a node beacons, it is taken to do so as one with a route does.
+    fn assumed_interval(&self) -> Duration {
+        self.station.timing.frame() * SETTLED_PAUSE
+    }
+}

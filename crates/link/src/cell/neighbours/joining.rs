@@ -1,0 +1,94 @@
+//! Whom a node joins or invites, and when.
+//!
+//! A first meeting is dear, so a node makes one at a time, and first with the neighbour that is nearest to a post. Of two
+//! nodes, the nearer to a post is the parent.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use embermesh_hop::child::Child;
+use embermesh_hop::timing::NEVER;
+use embermesh_hop::wire::{CUT_OFF, Depth};
+
+use super::Neighbour;
+use crate::cell::Cell;
+use crate::engine::Elsewhere;
+
+/// A neighbour that has been given up is left alone for so many frames, which doubles so often at most.
+const SHUNNED_FRAMES: u32 = 16;
+const MOST_DOUBLINGS: u8 = 5;
+/// A join that has been put off is considered again after this long.
+const REVIEW: Duration = Duration::from_secs(10);
+
+impl Cell {
+    /// Begins the join that is of most use, if any is.
+    pub(in crate::cell) fn review_joins(&mut self) {
+        let now = self.station.now;
+        if !std::mem::take(&mut self.neighbours.has_changed) && now < self.joins_reviewed_at {
+            return;
+        }
+        let met = self.meetings.keys().filter_map(|node| self.neighbours.all.get(node));
+        let depth = met.map(Neighbour::depth_offered).fold(self.depth, Depth::min);
+        let is_contended = self.station.floor.is_contended(now);
+        let of_use = || self.neighbours.all.values().filter(|it| it.is_fresh(now) && self.has_use_for(it, depth));
+        // On a busy channel, a meeting that brings no better route would hold up those that do.
+        let can_wait =
+            |it: &Neighbour| is_contended && depth != CUT_OFF && it.depth_offered() >= depth && it.role == Role::Sensor;
+        let ready_at = |it: &Neighbour| it.shunned_until.max(if can_wait(it) { now + REVIEW } else { now });
+        let rank = |it: &Neighbour| (it.depth_offered(), it.role == Role::Sensor, it.setbacks, it.terms.crowd.get());
+        let best = of_use().filter(|it| ready_at(it) <= now).min_by_key(|it| rank(it));
+        let reviewed_at = of_use().map(ready_at).filter(|at| *at > now).min().unwrap_or(NEVER);
+        let attempt = self.children.iter().find(|(_, child)| !child.is_met());
+        let attempt = attempt.and_then(|(node, child)| Some((self.neighbours.all.get(node)?, child.has_seat())));
+        let (best, attempt) = match (best, attempt) {
+            (Some(best), Some((present, false))) if best.depth_offered() < present.depth_offered() => {
+                (Some(best), Some(present))
+            }
+            (_, Some((present, false))) if !self.has_use_for(present, depth) => (best, Some(present)),
+            (_, Some(_)) => (None, None),
+            (best, None) => (best, None),
+        };
+        let (best, attempt) = (best.map(|it| it.party.node), attempt.map(|it| it.party.node));
+        self.joins_reviewed_at = reviewed_at;
+        attempt.into_iter().for_each(|node| _ = self.children.remove(&node));
+        best.into_iter().for_each(|node| self.join(node));
+    }
+
+    /// Notes that a join or a meeting has failed.
+    pub(in crate::cell) fn shun(&mut self, node: NodeId) {
+        if let Some(neighbour) = self.neighbours.all.get_mut(&node) {
+            let rest = self.station.timing.frame() * (SHUNNED_FRAMES << neighbour.setbacks.min(MOST_DOUBLINGS));
+            (neighbour.shunned_until, neighbour.setbacks) =
+                (self.station.now + rest, neighbour.setbacks.saturating_add(1));
+            self.neighbours.has_changed = true;
+        }
+    }
+
+    /// Of two joins that cross, whether this node is to be the parent. Both ends must agree, whatever they know of depths.
+    pub(in crate::cell) fn outranks(&self, node: NodeId, role: Role) -> bool {
+        (self.station.role == Role::Sensor, self.station.own.party.node) < (role == Role::Sensor, node)
+    }
+
+    /// `depth` is what this node has, or will have from those that it has met.
+    fn has_use_for(&self, neighbour: &Neighbour, depth: Depth) -> bool {
+        let node = neighbour.party.node;
+        let elsewhere = self.neighbours.elsewhere.get(&node);
+        let is_passing = neighbour.role.is_carrier() && self.station.role == Role::Sensor && depth == CUT_OFF;
+        let is_of_use = neighbour.is_wanted || neighbour.depth_offered() < depth || is_passing || elsewhere.is_some();
+        is_of_use
+            && elsewhere != Some(&Elsewhere::Better)
+            && !self.meetings.contains_key(&node)
+            && !self.parent.is_joining(node)
+    }
+
+    fn join(&mut self, node: NodeId) {
+        let neighbour = &self.neighbours.all[&node];
+        if (self.station.role == Role::Sensor, self.depth) < (neighbour.role == Role::Sensor, neighbour.depth) {
+            let certificate = self.neighbours.certificate(node, &self.identity).map(Wire::to_bytes);
+            self.parent.invite(node, certificate.as_deref(), &self.station);
+            self.joins_reviewed_at = Instant::min(self.joins_reviewed_at, self.station.now + REVIEW);
+        } else {
+            self.children.insert(node, Child::new(&self.station, neighbour.party, neighbour.role, neighbour.terms));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! How long a peer may be silent before it is probed, and before it is given up.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::timing::NEVER;
+use embermesh_hop::vigil::{Patience, Vigil};
+
+use crate::Oddity;
+use crate::cell::Cell;
+
+/// A peer is probed after so many of its beacons' intervals, or so many if it is watched or either end can move.
+const MISSED: f32 = 4.2;
+const MISSED_IF_WATCHED: f32 = 2.1;
+/// Fixed nodes do not drift apart, so the quick beacons that follow news are no promise. A carrier may have moved on after
+/// the second of these times. Both are in frames.
+const LEAST_FIXED_SILENCE: u32 = 400;
+const CARRIERS_SILENCE: u32 = 72;
+/// A silent peer is given up after so many tries, over so many frames and so long at least.
+const TRIES: u8 = 9;
+/// Fewer will do if one end can move, or if the peer has a crowd, which would have made it call.
+const FEW_TRIES: u8 = 4;
+const SILENT_FRAMES: u32 = 30;
+const LEAST_SILENCE: Duration = Duration::from_secs(4);
+/// Those that have been gone for so many of their intervals are forgotten.
+const FORGOTTEN_AFTER: u32 = 8;
+const ROLL_EVERY: Duration = Duration::from_secs(60);
+
+impl Cell {
+    pub(in crate::cell) fn vigil(&self, node: NodeId) -> Option<&Vigil> {
+        self.children.get(&node).map(|child| &child.vigil).or_else(|| self.parent.vigil(node))
+    }
+
+    pub(in crate::cell) fn vigil_mut(&mut self, node: NodeId) -> Option<&mut Vigil> {
+        self.children.get_mut(&node).map(|child| &mut child.vigil).or_else(|| self.parent.vigil_mut(node))
+    }
+
+    pub(in crate::cell) fn plan_probe(&mut self, node: NodeId) {
+        let Some((met, neighbour)) = self.meetings.get(&node).zip(self.neighbours.all.get(&node)) else { return };
+        let frame = self.station.timing.frame();
+        let is_watched = met.is_watched || neighbour.role.is_carrier();
+        let mut silence = neighbour.interval.mul_f32(if is_watched { MISSED_IF_WATCHED } else { MISSED });
+        if self.station.role.is_carrier() {
+            // A meeting that has lasted will last.
+            let crowded = frame * CARRIERS_SILENCE * (1 + self.meetings.len() as u32 / crate::ip::FEW);
+            silence = silence.min(crowded.max(LEAST_SILENCE).max((self.station.now - met.opened_at) / 4));
+        } else if !neighbour.role.is_carrier() {
+            silence = silence.max(frame * LEAST_FIXED_SILENCE);
+        }
+        let silence = silence.max(self.channel.time_to_earn(frame) * 4);
+        self.vigil_mut(node).into_iter().for_each(|vigil| vigil.usual_silence = silence);
+    }
+
+    /// When the next peer is to be given up, and which.
+    pub(in crate::cell) fn next_loss(&self) -> Option<(Instant, NodeId)> {
+        let parents = self.children.iter().map(|(node, child)| (*node, &child.vigil));
+        let failing = parents.filter(|(_, vigil)| vigil.failures > 0).chain(self.parent.failing());
+        failing.map(|(node, vigil)| (vigil.give_up_at(self.patience(node)), node)).min().filter(|(at, _)| *at < NEVER)
+    }
+
+    pub(in crate::cell) fn give_up_the_silent(&mut self) {
+        let now = self.station.now;
+        while let Some((_, node)) = self.next_loss().filter(|(at, _)| *at <= now) {
+            tracing::debug!(peer = %node, "giving up");
+            let is_heard = self.vigil(node).is_some_and(|vigil| vigil.is_heard());
+            if let Some(neighbour) = self.neighbours.all.get_mut(&node).filter(|_| !self.meetings.contains_key(&node)) {
+                is_heard.then(|| self.neighbours.strangers.note(now, neighbour.address, Oddity::Unanswering { node }));
+            }
+            self.end_meeting(node);
+            self.shun(node);
+        }
+        if self.rolled_at + ROLL_EVERY <= now {
+            self.rolled_at = now;
+            self.neighbours.all.retain(|node, neighbour| {
+                now < neighbour.heard_at + neighbour.interval * FORGOTTEN_AFTER
+                    || self.meetings.contains_key(node)
+                    || self.children.contains_key(node)
+                    || self.parent.is_joining(*node)
+            });
+        }
+    }
+
+    fn patience(&self, node: NodeId) -> Patience {
+        let (frame, neighbour) = (self.station.timing.frame(), self.neighbours.all.get(&node));
+        let can_move = self.station.role.is_carrier() || neighbour.is_some_and(|it| it.role.is_carrier());
+        let terms = self.children.get(&node).map(|child| child.terms()).unwrap_or_default();
+        let is_challenged = self.meetings.get(&node).is_some_and(|met| met.is_challenged);
+        // A peer under the same duty cycle may be saving up for its answer.
+        let silence = (frame * SILENT_FRAMES).max(LEAST_SILENCE) + 3 * terms.pace() + self.channel.time_to_earn(frame);
+        Patience { tries: if can_move || terms.books || is_challenged { FEW_TRIES } else { TRIES }, silence }
+    }
+}

@@ -1,0 +1,178 @@
+//! Who is heard on a modem, met or not.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `beacons` | when this node makes itself known |
+//! | `joining` | whom it joins or invites, and when |
+//! | `liveness` | how long a silence may last |
+//! | `price` | what a link costs |
+
+pub mod beacons;
+mod joining;
+mod liveness;
+pub mod price;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use embermesh_hop::handshake::{Known, Party};
+use embermesh_hop::wire::{CUT_OFF, Call, Depth, Terms};
+use embermesh_trust::Certificate;
+
+use self::price::Reception;
+use crate::engine::Elsewhere;
+use crate::handshake::Identity;
+use crate::strangers::Strangers;
+use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
+
+/// A call that is no newer than the last is a repeat for this long. Any holder of the fleet key can forge a count.
+const REPEATS_WITHIN: Duration = Duration::from_secs(10);
+/// A start that another has followed is not believed to be back for this long.
+const FORMER_SHUT_OUT: Duration = Duration::from_secs(60);
+
+pub struct Neighbour {
+    pub party: Party,
+    former: Option<(Party, Instant)>,
+    pub role: Role,
+    pub depth: Depth,
+    pub terms: Terms,
+    pub address: SocketAddr,
+    /// Of its last call, and when that came.
+    counter: Option<(u8, Instant)>,
+    pub heard_at: Instant,
+    pub heard_since: Instant,
+    pub beaconed_at: Option<Instant>,
+    /// Until its next beacon.
+    pub interval: Duration,
+    pub banner: Vec<u8>,
+    /// One that it has shown, and that this node vouches for.
+    certificate: Option<Box<Certificate>>,
+    pub reception: Reception,
+    pub is_wanted: bool,
+    /// It is not joined again before then, after so many joins or meetings that have failed in a row.
+    pub shunned_until: Instant,
+    pub setbacks: u8,
+}
+
+impl Neighbour {
+    /// It has not missed its last two beacons, nor been given up since it was heard.
+    pub fn is_fresh(&self, now: Instant) -> bool {
+        now < self.heard_at + self.interval * 9 / 4
+    }
+
+    /// The depth that a meeting with it would give.
+    pub fn depth_offered(&self) -> Depth {
+        self.depth.saturating_add(self.reception.hops())
+    }
+}
+
+#[derive(Default)]
+pub struct Neighbours {
+    pub all: BTreeMap<NodeId, Neighbour>,
+    /// Those that are met on another radio.
+    pub elsewhere: BTreeMap<NodeId, Elsewhere>,
+    pub strangers: Strangers,
+    /// Somebody new or long silent, or a new banner, has been heard.
+    pub has_news: bool,
+    /// Something has changed that may give a use for a join.
+    pub has_changed: bool,
+}
+
+impl Neighbours {
+    /// Notes that a start of a node has been heard, unless it is not to be heeded. Until it beacons, it is taken to do so
+    /// at this `interval`.
+    pub fn admit(
+        &mut self,
+        me: Party,
+        (party, role): (Party, Role),
+        address: SocketAddr,
+        interval: Duration,
+        now: Instant,
+    ) -> Option<&mut Neighbour> {
+        if party.node == me.node && party != me {
+            self.strangers.note(now, address, Oddity::Clone { node: me.node });
+        }
+        if party.node == me.node || self.all.len() >= MAX_PEERS && !self.all.contains_key(&party.node) {
+            return None;
+        }
+        let neighbour = self.all.entry(party.node).or_insert_with(|| Neighbour {
+            party,
+            former: None,
+            role,
+            depth: CUT_OFF,
+            terms: Terms::default(),
+            address,
+            counter: None,
+            heard_at: Instant::ZERO,
+            heard_since: now,
+            beaconed_at: None,
+            interval: Duration::ZERO,
+            banner: Vec::new(),
+            certificate: None,
+            reception: Reception::default(),
+            is_wanted: false,
+            shunned_until: now,
+            setbacks: 0,
+        });
+        if neighbour.former.is_some_and(|(former, since)| former == party && now < since + FORMER_SHUT_OUT) {
+            self.strangers.note(now, address, Oddity::Clone { node: party.node });
+            return None;
+        }
+        if neighbour.party != party {
+            (neighbour.former, neighbour.counter) = (Some((neighbour.party, now)), None);
+            (neighbour.depth, neighbour.shunned_until, neighbour.setbacks) = (CUT_OFF, now, 0);
+        }
+        if !neighbour.is_fresh(now) {
+            (neighbour.heard_since, neighbour.interval, neighbour.counter) = (now, interval, None);
+            (self.has_news, self.has_changed) = (true, true);
+        }
+        (neighbour.party, neighbour.role, neighbour.address, neighbour.heard_at) = (party, role, address, now);
+        Some(neighbour)
+    }
+
+    /// Takes a call of a neighbour that has been admitted. Returns whether it is fresh.
+    pub fn hear_call(&mut self, call: &Call, bytes: usize, now: Instant) -> bool {
+        let Some(neighbour) = self.all.get_mut(&call.from.node) else { return false };
+        if let Some((counter, at)) = neighbour.counter {
+            match call.counter.wrapping_sub(counter) as i8 {
+                ..=0 if now < at + REPEATS_WITHIN => return false,
+                ..=0 => {}
+                step => neighbour.reception.count(step as u32 - 1, bytes),
+            }
+        }
+        self.has_changed |= neighbour.depth != call.depth;
+        (neighbour.counter, neighbour.depth, neighbour.terms) = (Some((call.counter, now)), call.depth, call.terms);
+        if let Some(beacon) = call.beacon.as_ref().filter(|beacon| beacon.banner.len() <= MAX_BANNER_BYTES) {
+            self.has_news |= neighbour.beaconed_at.replace(now).is_none() || neighbour.banner != beacon.banner;
+            neighbour.interval = Duration::from_millis(100) * beacon.interval.get();
+            neighbour.banner.clone_from(&beacon.banner);
+        }
+        true
+    }
+
+    pub fn hear_certificate(&mut self, node: NodeId, bytes: &[u8], identity: &Identity) {
+        let certificate = Certificate::from_bytes(bytes).ok().filter(|it| it.node == node);
+        if let Some((neighbour, certificate)) = self.all.get_mut(&node).zip(certificate)
+            && neighbour.certificate.as_deref() != Some(&certificate)
+            && identity.credentials.vouches_for(&certificate)
+        {
+            neighbour.certificate = Some(Box::new(certificate));
+        }
+    }
+
+    /// The one that it has shown, or else the roster's, unless that is revoked.
+    pub fn certificate<'a>(&'a self, node: NodeId, identity: &'a Identity) -> Option<&'a Certificate> {
+        let shown = self.all.get(&node).and_then(|neighbour| neighbour.certificate.as_deref());
+        shown.or_else(|| identity.credentials.known(node)).filter(|certificate| !identity.has_banned(certificate))
+    }
+
+    pub fn is_better_elsewhere(&self, node: NodeId) -> bool {
+        self.elsewhere.get(&node) == Some(&Elsewhere::Better)
+    }
+}
+
+pub fn known(party: Party, certificate: &Certificate) -> Known {
+    Known { party, certificate: certificate.to_bytes(), exchange_key: certificate.exchange_key() }
+}

@@ -1,0 +1,205 @@
+//! What a parent makes of frames and joins.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::handshake::HANDSHAKE_BYTES;
+use embermesh_hop::meeting::Opened;
+use embermesh_hop::station::Station;
+use embermesh_hop::timing::SYNC;
+use embermesh_hop::wire::{CERTIFICATE_BYTES, FrameHead, Hold, JOIN_BYTES, Join, Rank, Seat, certificate_name};
+use embermesh_trust::Certificate;
+
+use super::Parent;
+use super::member::{Asked, Member, Owed, Pending, Reply};
+use crate::cell::neighbours::known;
+use crate::{Dialect, Lane};
+
+/// The first turn of a meeting has room for a hello.
+const FIRST_TURN_BYTES: usize = 96;
+const MOST_DISOWNED: usize = 4;
+/// A node whose meetings last no longer than this may be crashing. Its next join waits for twice as long each time, up to
+/// so many times the first wait.
+const SHORT_LIVED: Duration = Duration::from_secs(180);
+const MOST_DOUBLINGS: u8 = 4;
+const LEAST_WAIT: Duration = Duration::from_secs(2);
+
+/// What a frame has brought.
+pub struct Arrival {
+    pub from: NodeId,
+    /// It is the first of a meeting that was answered at that time.
+    pub begins: Option<(Certificate, Dialect, Instant)>,
+    pub records: Vec<(Lane, Vec<u8>)>,
+    /// The child has left, or has broken the rules.
+    pub ends: bool,
+}
+
+impl Parent {
+    /// Takes any bytes that are addressed to its handle.
+    pub fn handle_frame(&mut self, head: FrameHead, frame: &[u8], station: &mut Station) -> Option<Arrival> {
+        let (now, name) = (station.now, FrameHead::name(frame));
+        let mut is_repeat = false;
+        for (_, seat) in Vec::from_iter(self.handles.range((head.from, 0)..=(head.from, Seat::MAX)).copied()) {
+            let member = &mut self.members[usize::from(seat)];
+            is_repeat |= member.last_name == name;
+            let Some(arrival) = member.open(frame, head.is_in_turn, station) else { continue };
+            member.last_name = name;
+            let given = member.given.filter(|given| head.is_in_turn && given.frames(station) == 1);
+            self.pace.slack +=
+                station.timing.byte * given.map_or(0, |it| it.asked.bytes.saturating_sub(frame.len())) as u32;
+            arrival.ends.then(|| member.unseat());
+            self.follow_hold(head.is_in_turn, head.hold, station);
+            return Some(arrival);
+        }
+        if !is_repeat && self.disowned.names.len() < MOST_DISOWNED {
+            self.disowned.names.push(name);
+            self.disowned.calls *= u32::from(now < self.disowned.due + SHORT_LIVED);
+        }
+        None
+    }
+
+    /// `certificate` is the one that this node has for the joiner, and vouches for. A join takes so long to `earn`.
+    pub fn handle_join(
+        &mut self,
+        join: &Join,
+        certificate: Option<Certificate>,
+        earn: Duration,
+        station: &mut Station,
+    ) {
+        let Some(member) = self.begin_join(join.from.node, station) else { return };
+        let (now, known) = (station.now, certificate.as_ref().map(|it| known(join.from, it)));
+        let joining = member.joining.get_or_insert_default();
+        // A child that had the answer would not be using its turn for a join.
+        joining.pending.take_if(|pending| join.offer.as_ref().map_or(join.is_in_turn, |offer| *offer != pending.offer));
+        joining.knows = known.as_ref().map_or(0, |known| certificate_name(&known.certificate));
+        if let Some(((offer, known), certificate)) = join.offer.clone().zip(known).zip(certificate)
+            && joining.pending.is_none()
+        {
+            let answer = station.own.answer(&known, &offer);
+            joining.pending =
+                answer.map(|(answer, agreement)| Pending { offer, answer, agreement, certificate, made_at: now });
+            joining.knows *= u8::from(joining.pending.is_some());
+        }
+        let has_failed = joining.pending.is_none() && (join.is_in_turn || join.offer.is_some());
+        let bytes = if joining.pending.is_some() { FIRST_TURN_BYTES } else { offer_bytes(joining.knows != join.shows) };
+        let repeats = member.met.filter(|(at, _)| now < *at + SHORT_LIVED).map_or(0, |(_, repeats)| repeats);
+        let held_until =
+            member.met.map_or(now, |(at, _)| at + earn.max(LEAST_WAIT) * (2 << repeats.min(MOST_DOUBLINGS)));
+        let due = member.asked.filter(|_| !join.is_in_turn).map_or(now, |asked| asked.due.min(now));
+        member.asked =
+            Some(Asked { due: if repeats > 0 { due.max(held_until) } else { due }, rank: Rank::Normal, bytes });
+        member.owed = (!join.is_in_turn).then_some(Owed { since: now, rank: Rank::Normal, reply: Reply::Heard });
+        (member.jitter, member.given, member.rests_until) =
+            (Duration::from_millis(join.jitter.get().into()), None, now);
+        member.vigil.hear(now);
+        if has_failed {
+            member.vigil.handle_failure(Instant::ZERO);
+            member.back_off(station);
+        }
+        self.shows_certificate |= join.knows != certificate_name(&station.own.certificate);
+        self.follow_hold(join.is_in_turn, join.hold, station);
+    }
+
+    /// Gives a node a seat and a turn in which to join, though it has not knocked.
+    pub fn invite(&mut self, node: NodeId, certificate: Option<&[u8]>, station: &Station) {
+        if let Some(member) = self.begin_join(node, station) {
+            member.joining.get_or_insert_default().knows = certificate.map_or(0, certificate_name);
+            member.asked =
+                Some(Asked { due: station.now, rank: Rank::Normal, bytes: offer_bytes(certificate.is_none()) });
+        }
+    }
+
+    fn begin_join(&mut self, node: NodeId, station: &Station) -> Option<&mut Member> {
+        let seat = self.seat(node, station)?;
+        let member = &mut self.members[usize::from(seat)];
+        if member.joining.is_none() {
+            member.vigil.handle_answer(station.now);
+            (member.farewell, member.asked, member.rests_until) = (None, None, station.now);
+        }
+        Some(member)
+    }
+
+    /// The children know when the round ends, since they heard the call.
+    fn follow_hold(&mut self, is_in_turn: bool, hold: Hold, station: &mut Station) {
+        self.pace.heard(is_in_turn, station.now + SYNC);
+        if let Some(round) = self.round.as_mut().filter(|_| is_in_turn) {
+            let told = station.end_of(hold);
+            round.ends_at = match hold {
+                Hold::MAX => round.ends_at.max(told),
+                _ if std::mem::replace(&mut round.is_timed, true) => round.ends_at.min(told),
+                _ => told,
+            };
+            station.floor.amend(station.now, round.ends_at);
+        }
+    }
+}
+
+fn offer_bytes(with_certificate: bool) -> usize {
+    JOIN_BYTES + HANDSHAKE_BYTES + if with_certificate { CERTIFICATE_BYTES } else { 0 }
+}
+
+impl Member {
+    fn open(&mut self, frame: &[u8], is_in_turn: bool, station: &Station) -> Option<Arrival> {
+        let (now, mut begins) = (station.now, None);
+        let opened = match self.meeting.as_mut().and_then(|it| it.open(frame, FrameHead::ADDRESS_BYTES, now)) {
+            Some(opened) => opened,
+            None => {
+                let pending = &mut self.joining.as_mut()?.pending;
+                let opened = pending.as_mut()?.agreement.meeting.open(frame, FrameHead::ADDRESS_BYTES, now)?;
+                let Pending { agreement, certificate, made_at, .. } = pending.take()?;
+                let former = self.met.filter(|(at, _)| now < *at + SHORT_LIVED);
+                self.met = Some((now, former.map_or(0, |(_, repeats)| repeats.saturating_add(1))));
+                (self.meeting, self.owed) = (Some(Box::new(agreement.meeting)), None);
+                begins = Some((certificate, agreement.dialect, made_at));
+                opened
+            }
+        };
+        self.joining = None;
+        let Ok(opened) = opened else {
+            return Some(Arrival { from: self.node, begins, records: Vec::new(), ends: true });
+        };
+        self.follow(&opened, is_in_turn, station);
+        Some(Arrival { from: self.node, begins, ends: opened.note.leaves, records: opened.records })
+    }
+
+    fn follow(&mut self, opened: &Opened, is_in_turn: bool, station: &Station) {
+        let (now, note, Some(meeting)) = (station.now, opened.note, &mut self.meeting) else { return };
+        // The frame has acknowledged whatever its sender had.
+        meeting.give_up_flights(now);
+        self.vigil.handle_answer(now);
+        (self.is_wary, self.rests_until) = (note.is_wary, now);
+        let given = self.given.filter(|given| is_in_turn && !given.is_heard).map(|given| given.asked);
+        self.served += given.map_or(0, |given| given.bytes);
+        // What a short turn has left over keeps its place in the queue.
+        let keeps_place =
+            note.need.is_some_and(|need| need.after.is_zero()) && self.served < station.timing.frame_bytes;
+        self.served *= usize::from(keeps_place);
+        let was_due =
+            given.filter(|_| keeps_place).or(self.asked.filter(|_| !is_in_turn)).map_or(now, |it| it.due.min(now));
+        self.asked = note.need.map(|need| Asked {
+            due: if need.after.is_zero() { was_due } else { now + need.after },
+            rank: need.rank,
+            bytes: need.size.bytes(),
+        });
+        if is_in_turn && let Some(given) = &mut self.given {
+            // Frames that are missing from this turn will have to come again.
+            let missing = meeting.missed().min(given.frames(station) - 1) as usize * station.timing.frame_bytes;
+            let asked =
+                self.asked.filter(|asked| asked.due <= now).unwrap_or(Asked { due: now, rank: Rank::Normal, bytes: 0 });
+            self.asked = if missing > 0 { Some(Asked { bytes: asked.bytes + missing, ..asked }) } else { self.asked };
+            given.is_heard = true;
+        }
+        let reply = match self.owed.map(|owed| owed.reply) {
+            // A turn that it has been given, and that this frame has crossed, may bring more.
+            _ if opened.has_data && !note.goes_on && is_in_turn == self.given.is_some() => Reply::Short,
+            _ if opened.has_data || !opened.is_settled => Reply::Long,
+            None if is_in_turn => return,
+            None | Some(Reply::Heard) if note.need.is_some() => Reply::Heard,
+            _ => Reply::Long,
+        };
+        let is_urgent = opened.records.iter().any(|(lane, _)| *lane == Lane::Urgent);
+        let rank =
+            self.owed.map_or(Rank::Normal, |owed| owed.rank).min(if is_urgent { Rank::Urgent } else { Rank::Normal });
+        self.owed = Some(Owed { since: self.owed.map_or(now, |owed| owed.since), rank, reply });
+    }
+}

@@ -1,0 +1,264 @@
+//! What a parent knows of the node in one seat, and what that node has coming.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::ditto::DITTO_BYTES;
+use embermesh_hop::handshake::Agreement;
+use embermesh_hop::meeting::{Meeting, PARCEL_OVERHEAD, PLACING_BYTES};
+use embermesh_hop::station::Station;
+use embermesh_hop::timing::NEVER;
+use embermesh_hop::vigil::Vigil;
+use embermesh_hop::wire::{Answer, CertificateName, Entry, KNOCK_BYTES, Note, Rank, Seat, ShortTag, Welcome};
+use embermesh_trust::Certificate;
+use rand::Rng;
+
+use super::schedule::{Claim, Grant};
+use crate::{Lane, Outbound};
+
+/// So many turns in a row may be lost by chance. Before each further one, it waits for a time that doubles so often at most.
+const EAGER_TRIES: u8 = 2;
+const MOST_DOUBLINGS: u8 = 6;
+/// What a welcome takes beside its answer, at most.
+const WELCOME_BYTES: usize = 9;
+
+pub struct Member {
+    pub node: NodeId,
+    pub jitter: Duration,
+    pub meeting: Option<Box<Meeting>>,
+    /// While it lasts, the seat's turns are for the handshake. Any meeting stands, since a join may be a replay.
+    pub joining: Option<Box<Joining>>,
+    /// The parcel that says that their meeting is over, until it has gone.
+    pub farewell: Option<Vec<u8>>,
+    pub owed: Option<Owed>,
+    pub asked: Option<Asked>,
+    /// Its turn in the present round.
+    pub given: Option<Given>,
+    /// Nothing goes to it before then, unless it speaks.
+    pub rests_until: Instant,
+    /// The bytes of the turns that it has had since it last went to the back of the queue.
+    pub served: usize,
+    pub is_wary: bool,
+    pub last_name: ShortTag,
+    pub vigil: Vigil,
+    /// When its last meeting began, and how many came just before that.
+    pub met: Option<(Instant, u8)>,
+}
+
+#[derive(Default)]
+pub struct Joining {
+    /// The certificate that this node has for it.
+    pub knows: CertificateName,
+    pub pending: Option<Pending>,
+}
+
+/// A meeting that begins once a frame shows that its offer was no replay.
+pub struct Pending {
+    pub offer: Vec<u8>,
+    pub answer: Vec<u8>,
+    pub agreement: Agreement,
+    pub certificate: Certificate,
+    pub made_at: Instant,
+}
+
+#[derive(Clone, Copy)]
+pub struct Owed {
+    pub since: Instant,
+    pub rank: Rank,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reply {
+    /// Any entry, to say that its knock has been heard.
+    Heard,
+    /// An acknowledgement of the last frame that it has sent.
+    Short,
+    Long,
+}
+
+/// A turn that it has asked for.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub due: Instant,
+    pub rank: Rank,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Given {
+    pub asked: Asked,
+    at: Instant,
+    /// An acknowledgement went with it.
+    was_answered: bool,
+    pub is_heard: bool,
+}
+
+impl Given {
+    pub fn frames(self, station: &Station) -> u32 {
+        self.asked.bytes.div_ceil(station.timing.frame_bytes).max(1) as u32
+    }
+}
+
+impl Member {
+    pub fn new(node: NodeId, station: &Station) -> Self {
+        Self {
+            node,
+            jitter: station.timing.jitter,
+            meeting: None,
+            joining: None,
+            farewell: None,
+            owed: None,
+            asked: None,
+            given: None,
+            rests_until: Instant::ZERO,
+            served: 0,
+            is_wary: false,
+            last_name: ShortTag::default(),
+            vigil: Vigil::new(station.now),
+            met: None,
+        }
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.meeting.is_some() || self.joining.is_some()
+    }
+
+    pub fn unseat(&mut self) {
+        (self.meeting, self.joining, self.owed, self.asked, self.given) = (None, None, None, None, None);
+    }
+
+    /// By lane, from when it has had a claim.
+    pub fn due(&self) -> [Instant; 2] {
+        let mut due = [NEVER; 2];
+        if let Some(meeting) = self.sound_meeting() {
+            due = Lane::ALL.map(|lane| meeting.due(lane).max(self.rests_until));
+            due[Lane::Normal as usize] = due[Lane::Normal as usize].min(self.probe_at());
+        }
+        let owed = self.owed.map(|owed| (owed.since, owed.rank));
+        for (at, rank) in owed.into_iter().chain(self.asked.map(|asked| (asked.due.max(self.rests_until), asked.rank)))
+        {
+            due[rank.lane() as usize] = due[rank.lane() as usize].min(at);
+        }
+        due
+    }
+
+    /// Pulls what waits for it in these lanes. `entry_bytes` is what the head of an entry takes.
+    pub fn claim(
+        &mut self,
+        lanes: &[Lane],
+        entry_bytes: usize,
+        station: &Station,
+        source: &mut dyn Outbound,
+    ) -> Option<Claim> {
+        let (now, node) = (station.now, self.node);
+        let is_due = |member: &Self| lanes.iter().any(|lane| member.due()[*lane as usize] <= now);
+        if is_due(self)
+            && self.joining.is_none()
+            && let Some(meeting) = &mut self.meeting
+        {
+            for &lane in lanes {
+                meeting.fill(lane, station.timing.frame_bytes, now, |out| source.pull(node, lane, out));
+            }
+        }
+        let [urgent, normal] = Some(self.due()).filter(|_| is_due(self))?;
+        let asked = self.asked.filter(|asked| asked.due.max(self.rests_until) <= now);
+        let mut claim = Claim {
+            rank: if urgent <= now { Rank::Urgent } else { asked.map_or(Rank::Normal, |asked| asked.rank) },
+            due: if urgent <= now { urgent } else { asked.map_or(normal, |asked| asked.due) },
+            data_due: now,
+            entry_bytes,
+            turn_entry_bytes: 1,
+            is_owed: self.owed.is_some(),
+            asks_again: self.owed.is_some(),
+            data_bytes: 0,
+            data_entry_bytes: 0,
+            turn_bytes: asked.map_or(0, |asked| asked.bytes),
+        };
+        if let Some(joining) = &self.joining {
+            claim.entry_bytes += WELCOME_BYTES;
+            claim.turn_entry_bytes += joining.pending.as_ref().map_or(0, |pending| pending.answer.len());
+        } else if let Some(meeting) = &self.meeting {
+            let long = 2 + PARCEL_OVERHEAD + meeting.placing_bytes(lanes);
+            claim.data_due = meeting.due(Lane::Normal);
+            claim.data_bytes = lanes.iter().map(|lane| meeting.waiting(*lane)).sum();
+            let answer = match (self.short_answer(), self.owed.map(|owed| owed.reply)) {
+                (Some(_), _) => size_of::<ShortTag>(),
+                (_, Some(Reply::Short | Reply::Long)) => long,
+                _ => 0,
+            };
+            let is_ditto = self.short_answer() == Some(true) && claim.data_bytes == DITTO_BYTES;
+            (claim.entry_bytes, claim.data_entry_bytes) = (entry_bytes + answer, long - answer);
+            claim.data_bytes = if is_ditto { 0 } else { claim.data_bytes };
+            claim.turn_bytes = claim.turn_bytes.max(if self.probe_at() <= now { KNOCK_BYTES } else { 0 });
+        } else {
+            claim.entry_bytes += 1 + self.farewell.as_ref().map_or(0, Vec::len);
+        }
+        Some(claim)
+    }
+
+    pub fn serve(
+        &mut self,
+        seat: Seat,
+        claim: Claim,
+        grant: Grant,
+        lanes: &[Lane],
+        now: Instant,
+    ) -> (Entry, Option<Welcome>) {
+        let (short, owed) = (self.short_answer(), self.owed.take());
+        let answer = match (&mut self.meeting, short) {
+            _ if self.joining.is_some() => Answer::None,
+            (None, _) => self.farewell.take().map_or(Answer::None, Answer::Long),
+            (Some(meeting), Some(is_ditto)) if grant.data_bytes == 0 => {
+                Answer::Short { tag: meeting.seal_short(is_ditto, now), is_ditto }
+            }
+            (Some(meeting), _) if grant.data_bytes > 0 || owed.is_some_and(|owed| owed.reply != Reply::Heard) => {
+                let cut = meeting.cut(grant.data_bytes + meeting.placing_bytes(lanes), lanes, now);
+                Answer::Long(meeting.seal(cut, 0, &[], Note::default()))
+            }
+            _ => Answer::None,
+        };
+        if let Some(size) = grant.turn {
+            let asked = Asked { due: claim.due, rank: claim.rank, bytes: size.bytes() };
+            self.given = Some(Given { asked, at: now, was_answered: answer != Answer::None, is_heard: false });
+        }
+        let welcome = self.joining.as_ref().map(|joining| {
+            let answer = joining.pending.as_ref().filter(|_| grant.turn.is_some()).map(|it| it.answer.clone());
+            Welcome { node: self.node, seat, knows: joining.knows, answer: answer.unwrap_or_default() }
+        });
+        (Entry { seat, answer, turn: grant.turn }, welcome)
+    }
+
+    /// A turn in which nothing came is given again. Either the call or the frame was lost, and it cannot tell which.
+    pub fn close_round(&mut self, station: &mut Station) {
+        let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return };
+        let bytes = (given.asked.bytes + PLACING_BYTES / 2).min(station.timing.frame_bytes);
+        self.asked = Some(Asked { bytes, ..given.asked });
+        self.vigil.handle_failure(given.at);
+        self.back_off(station);
+        if given.was_answered && self.vigil.failures <= EAGER_TRIES || self.owed.is_some() {
+            self.owed = Some(Owed { since: station.now, rank: given.asked.rank, reply: Reply::Long });
+        }
+    }
+
+    pub fn back_off(&mut self, station: &mut Station) {
+        if let Some(doublings) = self.vigil.failures.checked_sub(EAGER_TRIES) {
+            let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(MOST_DOUBLINGS));
+            self.rests_until = station.now + longest.mul_f32(station.dice.random());
+        }
+    }
+
+    fn sound_meeting(&self) -> Option<&Meeting> {
+        self.meeting.as_deref().filter(|_| self.joining.is_none())
+    }
+
+    fn probe_at(&self) -> Instant {
+        self.vigil.probe_at().max(self.rests_until)
+    }
+
+    /// Whether the answer that it is owed can be short, and if so whether that is a ditto.
+    fn short_answer(&self) -> Option<bool> {
+        self.owed.filter(|owed| owed.reply == Reply::Short && !self.is_wary)?;
+        self.sound_meeting()?.fits_short_entry()
+    }
+}

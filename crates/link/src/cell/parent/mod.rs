@@ -1,0 +1,150 @@
+//! What a node does toward its children. It calls, and each call answers one round and lays out the next.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `member` | one child, and what it has coming |
+//! | `hear` | frames and joins |
+//! | `pace` | when it calls, and the gaps that it leaves |
+//! | `schedule` | who gets what |
+//! | `call` | writing that down |
+
+mod call;
+mod hear;
+mod member;
+mod pace;
+mod schedule;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::floor::Ticket;
+use embermesh_hop::station::Station;
+use embermesh_hop::vigil::Vigil;
+use embermesh_hop::wire::{Handle, Note, Rank, Seat, ShortTag};
+
+pub use self::call::Heading;
+use self::member::{Member, Owed, Reply};
+use self::pace::Pace;
+pub use self::pace::ROUND;
+use crate::{Lane, MAX_PEERS};
+
+/// A seat goes to another node only once its last holder has been silent for this long, and cannot still be using it.
+const SEAT_KEPT_FOR: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Parent {
+    /// By seat.
+    members: Vec<Member>,
+    seats: BTreeMap<NodeId, Seat>,
+    handles: BTreeSet<(Handle, Seat)>,
+    counter: u8,
+    round: Option<Round>,
+    pace: Pace,
+    /// With whether it was drawn for more than a beacon.
+    ticket: Option<(Ticket, bool)>,
+    /// Somebody who is joining lacks its certificate.
+    shows_certificate: bool,
+    disowned: Disowned,
+}
+
+struct Round {
+    /// In terms of when frames arrive here.
+    ends_at: Instant,
+    /// A frame has shown when the call went, which the modem may have held back.
+    is_timed: bool,
+    seats: Vec<Seat>,
+}
+
+/// The frames that were for this node and belong to no meeting. Some are for another with the same handle.
+#[derive(Default)]
+struct Disowned {
+    names: Vec<ShortTag>,
+    /// They are worth a call of their own from then, and after so many such calls in a row.
+    due: Instant,
+    calls: u32,
+}
+
+impl Parent {
+    /// How many have a seat.
+    pub fn crowd(&self) -> u32 {
+        self.members.iter().filter(|member| member.is_seated()).count() as u32
+    }
+
+    pub fn is_joining(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.joining.is_some())
+    }
+
+    pub fn vigil(&self, node: NodeId) -> Option<&Vigil> {
+        self.member(node).filter(|member| member.is_seated()).map(|member| &member.vigil)
+    }
+
+    pub fn vigil_mut(&mut self, node: NodeId) -> Option<&mut Vigil> {
+        self.member_mut(node).filter(|member| member.is_seated()).map(|member| &mut member.vigil)
+    }
+
+    /// The seated who have missed their last turn.
+    pub fn failing(&self) -> impl Iterator<Item = (NodeId, &Vigil)> {
+        let failing = self.members.iter().filter(|member| member.vigil.failures > 0 && member.is_seated());
+        failing.map(|member| (member.node, &member.vigil))
+    }
+
+    pub fn wake(&mut self, node: NodeId, lane: Lane, by: Instant) {
+        if let Some(meeting) = self.member_mut(node).and_then(|member| member.meeting.as_mut()) {
+            meeting.wake(lane, by);
+        }
+    }
+
+    /// Ends any meeting or handshake with a node.
+    pub fn unseat(&mut self, node: NodeId) {
+        self.member_mut(node).into_iter().for_each(Member::unseat);
+    }
+
+    /// The same, and tells it.
+    pub fn dismiss(&mut self, node: NodeId, now: Instant) {
+        let Some(member) = self.member_mut(node) else { return };
+        let meeting = member.meeting.take();
+        member.unseat();
+        if let Some(mut meeting) = meeting {
+            let cut = meeting.cut(0, &[], now);
+            member.farewell = Some(meeting.seal(cut, 0, &[], Note { leaves: true, ..Note::default() }));
+            member.owed = Some(Owed { since: now, rank: Rank::Normal, reply: Reply::Long });
+        }
+    }
+
+    /// Ends a handshake that has come to nothing, and leaves any meeting as it was.
+    pub fn drop_join(&mut self, node: NodeId, now: Instant) {
+        if let Some(member) = self.member_mut(node) {
+            (member.joining, member.owed, member.asked, member.given) = (None, None, None, None);
+            member.vigil.handle_answer(now);
+        }
+    }
+
+    fn member(&self, node: NodeId) -> Option<&Member> {
+        Some(&self.members[usize::from(*self.seats.get(&node)?)])
+    }
+
+    fn member_mut(&mut self, node: NodeId) -> Option<&mut Member> {
+        Some(&mut self.members[usize::from(*self.seats.get(&node)?)])
+    }
+
+    /// Finds the node's seat, or gives it one.
+    fn seat(&mut self, node: NodeId, station: &Station) -> Option<Seat> {
+        if let Some(&seat) = self.seats.get(&node) {
+            return Some(seat);
+        }
+        let is_free = |member: &Member| !member.is_seated() && member.vigil.heard_at + SEAT_KEPT_FOR <= station.now;
+        let index = self.members.iter().position(is_free).unwrap_or(self.members.len());
+        let (seat, member) = ((index < MAX_PEERS).then_some(index as Seat)?, Member::new(node, station));
+        if let Some(former) = self.members.get_mut(index) {
+            let former = std::mem::replace(former, member).node;
+            self.seats.remove(&former);
+            self.handles.remove(&(station.handle_of(former), seat));
+        } else {
+            self.members.push(member);
+        }
+        self.seats.insert(node, seat);
+        self.handles.insert((station.handle_of(node), seat));
+        Some(seat)
+    }
+}

@@ -1,0 +1,81 @@
+//! When a parent calls, and the gaps that it leaves for those who have no turn.
+//!
+//! A call costs much the same for one child as for ten. So a parent that has a crowd, or is short of airtime, lets claims
+//! gather. With few children and air to spare it calls at once, and its call is then a plain reply.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+use embermesh_hop::timing::{Timing, steps_in};
+use embermesh_hop::wire::{Level, PLAIN_CALL_BYTES, Terms};
+
+use crate::duty::Duty;
+
+/// A parent of so many takes bookings.
+pub const CROWD: u32 = 8;
+/// The fixed part of its calls then takes one part in this many of the time, at most.
+const CALLS_PART: u32 = 20;
+/// With no savings left, that takes one part in this many of what a duty cycle earns. A reading still meets the 30 s.
+const EARNINGS_PART: f32 = 10.0;
+const LONGEST_PAUSE: Duration = Duration::from_secs(22);
+/// An alert waits for a round to end, so none is longer than the first, unless calls are further apart anyway.
+pub const ROUND: Duration = Duration::from_secs(3);
+const LONGEST_ROUND: Duration = Duration::from_secs(6);
+const LONGEST_GAP: Duration = Duration::from_millis(1700);
+/// The gap after a round is so many slots at least.
+const LEAST_GAP: u32 = 2;
+
+#[derive(Default)]
+pub struct Pace {
+    /// By lane, how long after the round the next call may come, and when that is once the round has ended.
+    after_round: [Duration; 2],
+    pub free_at: [Instant; 2],
+    /// Whatever has been heard is on disk by then.
+    pub synced_at: Instant,
+    gap: u32,
+    unasked: u32,
+    /// The time that frames have left unused in their turns, since the last call.
+    pub slack: Duration,
+}
+
+impl Pace {
+    pub fn heard(&mut self, is_in_turn: bool, synced_at: Instant) {
+        (self.unasked, self.synced_at) = (self.unasked + u32::from(!is_in_turn), synced_at);
+    }
+
+    /// How long claims gather, from the start of one call to the next.
+    pub fn pause(crowd: u32, duty: &Duty, now: Instant, timing: &Timing) -> Duration {
+        let call = timing.airtime(PLAIN_CALL_BYTES + Terms::BYTES);
+        let for_crowd = if crowd >= CROWD { call * CALLS_PART } else { Duration::ZERO };
+        let longest = duty.time_to_earn(call).mul_f32(EARNINGS_PART).min(LONGEST_PAUSE);
+        for_crowd.max(longest.mul_f32(duty.spent_share(now).powi(2)))
+    }
+
+    pub fn longest_round(pause: Duration, guard: Duration, timing: &Timing) -> Duration {
+        pause.max(12 * guard).clamp(ROUND, LONGEST_ROUND).max(timing.frame() + guard)
+    }
+
+    /// The least gap after the round that is being laid out. It widens while knocks come, since more will have collided.
+    pub fn take_gap(&mut self, has_crowd: bool, timing: &Timing) -> Duration {
+        let unasked = std::mem::take(&mut self.unasked).saturating_sub((!has_crowd).into());
+        let wanted = LEAST_GAP + unasked * (unasked + 1);
+        self.gap = wanted.max(self.gap / 2).min(steps_in(LONGEST_GAP * 7 / 8, timing.slot())).max(LEAST_GAP);
+        timing.slot() * self.gap
+    }
+
+    /// The silence that the last round has had beyond its plan counts toward the next one's.
+    pub fn take_rest(&mut self, rest: Duration) -> Duration {
+        rest - std::mem::take(&mut self.slack).min(rest / 2)
+    }
+
+    /// Returns the gap that the call is to announce. Knocks are timed by that, so an urgent call cuts short only a long one.
+    pub fn plan(&mut self, gap: Duration, timing: &Timing) -> Level {
+        let slots = Level::at_least(steps_in(gap + timing.slot() - Duration::from_micros(1), timing.slot()));
+        self.after_round = [(timing.slot() * slots.get()).min(LONGEST_GAP), timing.slot() * slots.get()];
+        slots
+    }
+
+    pub fn end_round(&mut self, at: Instant) {
+        self.free_at = self.after_round.map(|gap| at + gap);
+    }
+}

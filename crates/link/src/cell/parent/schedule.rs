@@ -1,0 +1,235 @@
+//! Who gets what in the next call and its round. It is a pure function of the claims and of the airtime.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+use embermesh_hop::timing::Timing;
+use embermesh_hop::wire::{KNOCK_BYTES, Rank, Size};
+
+/// An only copy goes ahead of what has waited up to this much longer. So a sensor's own backlog starves no relay.
+const HEAD_START: Duration = Duration::from_secs(10);
+/// What goes down a normal lane is mostly receipts, which can wait, and come in waves. It yields to newer readings.
+const DATA_YIELDS: Duration = Duration::from_secs(40);
+/// Data rides on an answer ahead of others' turns if it is no longer than this. A longer record is not cut below the second.
+const RIDER_BYTES: usize = 8;
+const LEAST_PART: usize = 48;
+/// A turn that only acknowledges data has room for a custody signal.
+const ACKNOWLEDGING_TURN: usize = KNOCK_BYTES + 8;
+/// No turn is longer than either, so that its guard comes soon enough to keep the radios under 90% of any 10 s.
+const LONGEST_TURN: Duration = Duration::from_millis(1600);
+const MOST_FRAMES: usize = 12;
+/// No radio is busy for more than this share of a round and its gap. Knocks may fill this share of the gap.
+const MOST_BUSY: f64 = 0.87;
+const GAP_BUSY: f64 = 0.5;
+
+/// All that one child has coming.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    pub rank: Rank,
+    /// Since when it has waited for its turn, and for the data of its normal lane.
+    pub due: Instant,
+    pub data_due: Instant,
+    /// What any entry for it takes in the call, and what a turn adds to that.
+    pub entry_bytes: usize,
+    pub turn_entry_bytes: usize,
+    /// It has spoken, and is owed an entry whatever else it gets.
+    pub is_owed: bool,
+    /// It will ask again if that entry is lost, so data that rides there needs no turn for its acknowledgement.
+    pub asks_again: bool,
+    /// The lane bytes that wait for it, and what carrying any adds to its entry.
+    pub data_bytes: usize,
+    pub data_entry_bytes: usize,
+    /// The length of the frames that it has asked to send.
+    pub turn_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Grant {
+    pub data_bytes: usize,
+    pub turn: Option<Size>,
+}
+
+/// What is yet to be given out.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub call_bytes: usize,
+    pub round: Duration,
+    pub guard: Duration,
+}
+
+/// Returns a grant for each claim that gets an entry.
+///
+/// What is urgent is served first. Then come the answers that are owed, and then data and one frame each for those who have
+/// waited longest. Backlogs share what is left of the round.
+pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option<Grant>> {
+    let mut order = Vec::from_iter(0..claims.len());
+    order.sort_by_key(|&index| (claims[index].rank != Rank::Urgent, claims[index].place()));
+    let mut grants = vec![None; claims.len()];
+    let mut raise = |index: usize, most_data: usize, turn_bytes: usize| {
+        room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
+    };
+    let (urgent, others) = order.split_at(order.partition_point(|&index| claims[index].rank == Rank::Urgent));
+    let first_frame = |index: usize| match claims[index].turn_bytes {
+        // A few bytes that are left over would need a turn of their own.
+        bytes if bytes <= timing.frame_bytes * 3 / 2 => bytes,
+        _ => timing.frame_bytes,
+    };
+    urgent.iter().all(|&index| raise(index, usize::MAX, first_frame(index)));
+    for &index in order.iter().filter(|&&index| claims[index].is_owed) {
+        let rides = claims[index].asks_again && claims[index].data_bytes <= RIDER_BYTES;
+        raise(index, if rides { RIDER_BYTES } else { 0 }, 0);
+    }
+    // Nobody passes one who has to wait, or short claims would starve a long one.
+    let turns = others.iter().map(|&index| (claims[index].place(), index, 0, first_frame(index)));
+    let data = others.iter().map(|&index| (claims[index].data_due + DATA_YIELDS, index, claims[index].data_bytes, 0));
+    let mut queue =
+        Vec::from_iter(turns.chain(data).filter(|(.., data_bytes, turn_bytes)| data_bytes + turn_bytes > 0));
+    queue.sort_unstable();
+    let [mut gives_turns, mut gives_data] = [true; 2];
+    for (_, index, data_bytes, turn_bytes) in queue {
+        let gives = if turn_bytes > 0 { &mut gives_turns } else { &mut gives_data };
+        *gives = *gives && raise(index, data_bytes, turn_bytes);
+    }
+    // A longer turn costs the call nothing.
+    for frames in (2..=MOST_FRAMES).take_while(|frames| timing.frame() * *frames as u32 <= LONGEST_TURN) {
+        for &index in order.iter().filter(|&&index| claims[index].turn_bytes > (frames - 1) * timing.frame_bytes) {
+            if grants[index].is_some_and(|grant: Grant| grant.turn.is_some()) {
+                room.raise(
+                    &claims[index],
+                    &mut grants[index],
+                    0,
+                    claims[index].turn_bytes.min(frames * timing.frame_bytes),
+                    timing,
+                );
+            }
+        }
+    }
+    grants
+}
+
+impl Room {
+    /// Raises a grant to so much, and returns whether there was room. Data may be cut short.
+    fn raise(
+        &mut self,
+        claim: &Claim,
+        grant: &mut Option<Grant>,
+        most_data: usize,
+        turn_bytes: usize,
+        timing: &Timing,
+    ) -> bool {
+        let former = grant.unwrap_or_default();
+        let call_bytes = self.call_bytes + grant.map_or(0, |grant| claim.bytes_for(grant));
+        let round = self.round + self.time_for(former, timing);
+        let all_data = claim.data_bytes.min(most_data).max(former.data_bytes);
+        let with = |data_bytes| {
+            let is_sure = claim.asks_again && claim.rank != Rank::Urgent && data_bytes == claim.data_bytes;
+            let bytes = if data_bytes == 0 || is_sure { turn_bytes } else { turn_bytes.max(ACKNOWLEDGING_TURN) };
+            let size = if bytes % timing.frame_bytes == 0 { Size::at_most(bytes) } else { Size::at_least(bytes) };
+            Grant { data_bytes, turn: (bytes > 0).then_some(size).max(former.turn) }
+        };
+        let mut wanted = with(all_data);
+        if claim.bytes_for(wanted) > call_bytes {
+            let part = call_bytes.saturating_sub(claim.entry_bytes + claim.turn_entry_bytes + claim.data_entry_bytes);
+            wanted = with(if part >= LEAST_PART { part.min(all_data) } else { former.data_bytes });
+        }
+        let is_of_use = claim.is_owed || wanted != Grant::default();
+        let left =
+            call_bytes.checked_sub(claim.bytes_for(wanted)).zip(round.checked_sub(self.time_for(wanted, timing)));
+        let Some(left) = left.filter(|_| is_of_use) else { return false };
+        ((self.call_bytes, self.round), *grant) = (left, Some(wanted));
+        wanted.data_bytes > 0 || all_data == 0 || wanted.turn > former.turn
+    }
+
+    fn time_for(&self, grant: Grant, timing: &Timing) -> Duration {
+        grant.turn.map_or(Duration::ZERO, |size| timing.turn(size.bytes()) + self.guard)
+    }
+}
+
+impl Claim {
+    fn place(&self) -> Instant {
+        if self.rank == Rank::Normal { self.due + HEAD_START } else { self.due }
+    }
+
+    fn bytes_for(&self, grant: Grant) -> usize {
+        let data = if grant.data_bytes > 0 { self.data_entry_bytes + grant.data_bytes } else { 0 };
+        self.entry_bytes + data + grant.turn.map_or(0, |_| self.turn_entry_bytes)
+    }
+}
+
+/// The silence that a call, its turns and their gap need in all, so that no radio is saturated.
+pub fn rest(call: Duration, turns: &[Size], gap: Duration, timing: &Timing) -> Duration {
+    let airtime: Duration = turns.iter().map(|size| timing.airtime_of_turn(size.bytes())).sum();
+    (call + airtime + gap.mul_f64(GAP_BUSY)).div_f64(MOST_BUSY).saturating_sub(call + airtime + gap)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const LORA: Timing = Timing {
+        empty: Duration::from_micros(43_400),
+        byte: Duration::from_nanos(1_462_500),
+        frame_bytes: 240,
+        jitter: Duration::from_millis(5),
+    };
+    const ROOM: Room = Room { call_bytes: 220, round: Duration::from_secs(3), guard: Duration::from_millis(6) };
+
+    fn claim(rank: Rank, due_s: u64, turn_bytes: usize) -> Claim {
+        Claim {
+            rank,
+            due: Instant::ZERO + Duration::from_secs(due_s),
+            data_due: Instant::ZERO,
+            entry_bytes: 2,
+            turn_entry_bytes: 1,
+            is_owed: false,
+            asks_again: false,
+            data_bytes: 0,
+            data_entry_bytes: 12,
+            turn_bytes,
+        }
+    }
+
+    fn turns(claims: &[Claim]) -> Vec<usize> {
+        schedule(claims, ROOM, &LORA)
+            .into_iter()
+            .map(|grant| grant.and_then(|it| it.turn).map_or(0, Size::bytes))
+            .collect()
+    }
+
+    #[test]
+    fn an_alert_and_an_only_copy_pass_older_backlogs() {
+        let mut claims = vec![claim(Rank::Normal, 100, 2000); 20];
+        claims.extend([claim(Rank::OnlyCopy, 105, 60), claim(Rank::Urgent, 900, 100)]);
+        let turns = turns(&claims);
+        assert_eq!((&turns[..8], &turns[20..]), (&[240, 240, 240, 240, 240, 240, 0, 0][..], &[60, 100][..]));
+    }
+
+    #[test]
+    fn backlogs_share_a_round_evenly() {
+        assert_eq!(
+            turns(&[claim(Rank::Normal, 1, 4000), claim(Rank::Normal, 2, 4000), claim(Rank::Normal, 3, 56)]),
+            [704, 704, 56]
+        );
+    }
+
+    proptest! {
+        #[test]
+        fn nothing_is_given_out_twice_and_somebody_is_always_served(
+            drawn in prop::collection::vec((0..3usize, 0..50u64, any::<bool>(), 0..500usize, 1..3000usize), 1..80),
+        ) {
+            let claims = Vec::from_iter(drawn.into_iter().map(|(rank, due_s, is_owed, data_bytes, turn_bytes)| Claim {
+                is_owed,
+                asks_again: is_owed,
+                data_bytes,
+                ..claim([Rank::Urgent, Rank::OnlyCopy, Rank::Normal][rank], due_s, turn_bytes)
+            }));
+            let grants = schedule(&claims, ROOM, &LORA);
+            let granted = || claims.iter().zip(&grants).filter_map(|(claim, grant)| Some((claim, (*grant)?)));
+            prop_assert!(granted().any(|(_, grant)| grant.turn.is_some()));
+            prop_assert!(granted().map(|(claim, grant)| claim.bytes_for(grant)).sum::<usize>() <= ROOM.call_bytes);
+            prop_assert!(granted().map(|(_, grant)| ROOM.time_for(grant, &LORA)).sum::<Duration>() <= ROOM.round);
+        }
+    }
+}

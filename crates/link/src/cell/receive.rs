@@ -1,0 +1,159 @@
+//! One datagram in.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{NodeId, Role, Wire};
+use embermesh_hop::child::{self, Child};
+use embermesh_hop::wire::{CUT_OFF, Call, FrameHead, Handle, Hold, JOIN, Join};
+use embermesh_trust::Certificate;
+
+use super::Cell;
+use super::parent::ROUND;
+use crate::{Event, Lane};
+
+impl Cell {
+    /// Takes any bytes at all.
+    pub(super) fn receive(&mut self, from: SocketAddr, datagram: &mut [u8]) {
+        let (now, bytes) = (self.station.now, datagram.len());
+        self.station.floor.hear(now, self.station.timing.airtime(bytes.min(self.spec.mtu)));
+        if let Some(head) = FrameHead::parse(datagram) {
+            self.hear_frame(head, datagram);
+        } else if datagram.first() == Some(&JOIN) {
+            let join = self.station.join_seal.open(datagram).and_then(|body| Join::from_bytes(body).ok());
+            join.into_iter().for_each(|join| _ = self.hear_join(from, &join));
+        } else if let Some(body) = self.neighbours.strangers.open_call(now, from, &self.station.call_seal, datagram) {
+            Call::from_bytes(body).into_iter().for_each(|call| _ = self.hear_call(from, &call, bytes));
+        }
+    }
+
+    fn hear_frame(&mut self, head: FrameHead, frame: &[u8]) {
+        let is_for_me = head.to == self.station.handle;
+        let Some(arrival) = is_for_me.then(|| self.parent.handle_frame(head, frame, &mut self.station)).flatten()
+        else {
+            return self.overhear(head.to, head.hold);
+        };
+        let peer = arrival.from;
+        self.neighbours.all.entry(peer).and_modify(|neighbour| neighbour.heard_at = self.station.now);
+        self.speaker = Some(peer);
+        if let Some((certificate, dialect, opened_at)) = arrival.begins {
+            self.children.remove(&peer);
+            self.begin_meeting(certificate, dialect, opened_at);
+        }
+        arrival.records.into_iter().for_each(|(lane, bytes)| self.deliver(peer, lane, bytes));
+        arrival.ends.then(|| self.end_meeting(peer));
+    }
+
+    /// Keeps out of the round that a datagram for another parent is in, or leaves room for its answer.
+    fn overhear(&mut self, to: Handle, hold: Hold) {
+        let now = self.station.now;
+        if self.overheard.is_none_or(|(caller, until)| caller != to || until <= now) {
+            self.station.floor.reserve(now, self.station.end_of(hold));
+        }
+    }
+
+    fn hear_join(&mut self, from: SocketAddr, join: &Join) -> Option<()> {
+        let (now, me, node) = (self.station.now, self.station.own.party, join.from.node);
+        if join.to != me.node {
+            self.overhear(self.station.handle_of(join.to), join.hold);
+            return None;
+        }
+        self.neighbours.admit(me, (join.from, join.role), from, self.assumed_interval(), now)?;
+        self.speaker = Some(node);
+        if self.neighbours.is_better_elsewhere(node) {
+            self.turned_away = Some(node);
+            return None;
+        }
+        if self.children.get(&node).is_some_and(|child| !child.is_met()) {
+            self.outranks(node, join.role).then(|| self.children.remove(&node))?;
+        }
+        join.certificate.iter().for_each(|bytes| self.neighbours.hear_certificate(node, bytes, &self.identity));
+        let certificate = self.neighbours.certificate(node, &self.identity).cloned();
+        let earn = self.channel.time_to_earn(self.station.timing.frame());
+        self.parent.handle_join(join, certificate, earn, &mut self.station);
+        Some(())
+    }
+
+    fn hear_call(&mut self, from: SocketAddr, call: &Call, bytes: usize) -> Option<()> {
+        let (now, me, node) = (self.station.now, self.station.own.party, call.from.node);
+        self.neighbours.admit(me, (call.from, call.role), from, self.assumed_interval(), now)?;
+        self.neighbours.hear_call(call, bytes, now).then_some(())?;
+        self.speaker = Some(node);
+        call.certificate.iter().for_each(|bytes| self.neighbours.hear_certificate(node, bytes, &self.identity));
+        self.keep_out_of_round(call);
+        self.parent.vigil_mut(node).into_iter().for_each(|vigil| vigil.hear(now));
+        call.beacon.is_some().then(|| self.hear_beacon(call));
+        self.follow_price(node);
+        let is_invited = call.welcomes.iter().any(|welcome| welcome.node == me.node && welcome.answer.is_empty());
+        if is_invited && !self.children.contains_key(&node) {
+            if self.neighbours.is_better_elsewhere(node) {
+                self.turned_away = Some(node);
+            } else if !self.parent.is_joining(node) || !self.outranks(node, call.role) {
+                self.parent.drop_join(node, now);
+                self.children.insert(node, Child::new(&self.station, call.from, call.role, call.terms));
+            }
+        }
+        for event in self.children.get_mut(&node)?.handle_call(call, bytes, &mut self.station) {
+            match event {
+                child::Event::Up { certificate, dialect } => {
+                    self.parent.unseat(node);
+                    self.begin_meeting(Certificate::from_bytes(&certificate).ok()?, dialect, now);
+                }
+                child::Event::Record(lane, bytes) => self.deliver(node, lane, bytes),
+                child::Event::Over => self.end_meeting(node),
+            }
+        }
+        Some(())
+    }
+
+    fn keep_out_of_round(&mut self, call: &Call) {
+        let (now, timing) = (self.station.now, self.station.timing);
+        let ends_at = now + call.round(&timing);
+        self.station.floor.reserve(now, ends_at);
+        let (caller, gap) = (self.station.handle_of(call.from.node), call.terms.gap.get());
+        let is_expected =
+            self.expected.is_none_or(|it| it == call.from.node) || self.station.floor.settled_at() <= ends_at;
+        if gap > 0 && (is_expected || self.children.contains_key(&call.from.node)) {
+            let from = ends_at + timing.slot() * gap;
+            // If that call is missed, its round is too, and will be about as long as this one.
+            let round =
+                if call.terms.books { (ends_at - now).max(call.terms.pace().min(ROUND)) } else { Duration::ZERO };
+            self.station.floor.expect_call(now, from..from + timing.longest_call() + round);
+            self.expected = Some(call.from.node);
+        } else if self.expected.take_if(|it| *it == call.from.node).is_some() {
+            self.station.floor.expect_call(now, now..now);
+        }
+        self.overheard = (now < ends_at).then_some((caller, ends_at)).or(self.overheard);
+    }
+
+    fn hear_beacon(&mut self, call: &Call) {
+        let node = call.from.node;
+        self.plan_probe(node);
+        if self.station.role == Role::Sensor && call.depth <= self.depth {
+            self.beacons.heard_rival();
+        }
+        let is_newcomer = self.neighbours.all[&node].heard_since == self.station.now;
+        let is_looking = is_newcomer && (call.depth == CUT_OFF && self.depth == CUT_OFF || call.role.is_carrier());
+        let is_met = self.meetings.contains_key(&node) || self.neighbours.is_better_elsewhere(node);
+        if !is_met && (self.depth.saturating_add(1) < call.depth || is_looking && !self.is_joining()) {
+            let crowd = if self.station.role == Role::Sensor { self.crowd() } else { 0 };
+            self.beacons.answer(crowd, &mut self.station);
+        }
+    }
+
+    fn follow_price(&mut self, peer: NodeId) {
+        let cost = self.cost_to(peer);
+        if let Some(met) = self.meetings.get_mut(&peer).filter(|met| met.cost != cost) {
+            met.cost = cost;
+            self.events.push_back(Event::Cost { peer, cost });
+            self.neighbours.has_changed = true;
+        }
+    }
+
+    fn deliver(&mut self, peer: NodeId, lane: Lane, bytes: Vec<u8>) {
+        if let Some(met) = self.meetings.get_mut(&peer) {
+            met.is_challenged = false;
+            self.events.push_back(Event::Record { peer, lane, bytes });
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The choice of the next datagram out.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_hop::child::{Host, Step};
+use embermesh_hop::handshake::{Known, Party};
+use embermesh_hop::timing::NEVER;
+use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, Level};
+
+use super::Cell;
+use super::neighbours::price::clean_cost;
+use super::neighbours::{Neighbours, known};
+use super::parent::Heading;
+use crate::duty::Duty;
+use crate::handshake::Identity;
+use crate::ip::FEW;
+use crate::{Lane, MAX_BANNER_BYTES, Outbound};
+
+/// A beacon or a farewell draws among so many slots.
+const WINDOW: u32 = 4;
+
+/// The node, as one of its children sees it.
+struct Around<'a> {
+    parent: NodeId,
+    source: &'a mut dyn Outbound,
+    duty: &'a Duty,
+    neighbours: &'a Neighbours,
+    identity: &'a Identity,
+}
+
+impl Host for Around<'_> {
+    fn pull(&mut self, lane: Lane, out: &mut Vec<u8>) {
+        self.source.pull(self.parent, lane, out);
+    }
+
+    fn has_only_copy(&mut self) -> bool {
+        self.source.has_only_copy(Lane::Normal)
+    }
+
+    fn affords_at(&self, lane: Lane, airtime: Duration) -> Instant {
+        self.duty.allowed(airtime)[lane as usize]
+    }
+
+    fn parent(&self, party: Party) -> Option<Known> {
+        self.neighbours.certificate(party.node, self.identity).map(|certificate| known(party, certificate))
+    }
+}
+
+impl Cell {
+    /// Returns a datagram, or else sets the deadline.
+    pub(super) fn transmit(&mut self, duty: &Duty, source: &mut dyn Outbound) -> Option<Vec<u8>> {
+        self.follow_distance(source.distance(), duty);
+        self.review_joins();
+        let (now, mut deadline) = (self.station.now, self.joins_reviewed_at);
+        for (&parent, child) in &mut self.children {
+            let host = &mut Around { parent, source, duty, neighbours: &self.neighbours, identity: &self.identity };
+            match child.poll(&mut self.station, host) {
+                Step::Sent(datagram) => return Some(datagram),
+                Step::WaitUntil(at) => deadline = deadline.min(at),
+            }
+        }
+        loop {
+            // It would tell others that it has no route just as it gets one.
+            let beacon_at =
+                if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
+            let at = self.parent.call_at((beacon_at, WINDOW), duty, &mut self.station);
+            if now < at {
+                deadline = deadline.min(at);
+                break;
+            }
+            if let Step::Sent(call) = self.call(beacon_at <= now, duty, source) {
+                return Some(call);
+            }
+        }
+        if let Some((farewell, ticket)) = self.farewells.front_mut() {
+            let affords_at = duty.allowed(self.station.timing.airtime(farewell.len()))[Lane::Normal as usize];
+            let at = if now < affords_at { affords_at } else { self.station.contend(ticket, WINDOW) };
+            if at <= now {
+                self.station.send(farewell.len(), Duration::ZERO);
+                return self.farewells.pop_front().map(|(farewell, _)| farewell);
+            }
+            deadline = deadline.min(at);
+        }
+        self.deadline =
+            self.next_loss().map_or(deadline, |(at, _)| deadline.min(at.max(now + Duration::from_micros(1))));
+        None
+    }
+
+    /// Whether it has no route, and is about to have one.
+    pub(super) fn is_joining(&self) -> bool {
+        let has_route = |node| self.neighbours.all.get(node).is_some_and(|neighbour| neighbour.depth != CUT_OFF);
+        self.depth == CUT_OFF && self.children.keys().any(has_route)
+    }
+
+    fn call(&mut self, is_beacon_due: bool, duty: &Duty, source: &mut dyn Outbound) -> Step {
+        let pause = is_beacon_due.then(|| self.beacons.pause(self.depth, self.crowd(), duty, &self.station));
+        let beacon = pause.map(|pause| Beacon {
+            interval: Level::tenths(pause),
+            banner: Some(source.banner()).filter(|banner| banner.len() <= MAX_BANNER_BYTES).unwrap_or_default(),
+        });
+        let heading = Heading { depth: self.depth, neighbours: self.neighbours.all.len() as u32, beacon };
+        let step = self.parent.call(heading, duty, &mut self.station, source);
+        if let (Step::Sent(_), Some(pause)) = (&step, pause) {
+            self.beacons.handle_sent(pause, &mut self.station);
+        }
+        step
+    }
+
+    /// See [`Outbound::distance`].
+    fn follow_distance(&mut self, distance: Option<u64>, duty: &Duty) {
+        let hop = u64::from(clean_cost(&self.station.timing)).max(1);
+        let hops =
+            distance.map(|distance| (distance.saturating_add(hop / 2) / hop).min(u64::from(CUT_OFF) - 8) as Depth);
+        let depth = if self.station.role == Role::Post { 0 } else { hops.unwrap_or(CUT_OFF) };
+        let former = std::mem::replace(&mut self.depth, depth);
+        self.neighbours.has_changed |= depth != former;
+        if (depth == CUT_OFF) != (former == CUT_OFF) {
+            match self.crowd() {
+                crowd if crowd > FEW && depth != CUT_OFF && self.station.role == Role::Sensor => {
+                    self.beacons.settle(depth, crowd, duty, &mut self.station);
+                }
+                crowd => self.beacons.hurry(crowd, &mut self.station),
+            }
+        }
+    }
+}
