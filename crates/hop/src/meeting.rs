@@ -78,8 +78,6 @@ pub struct Opened {
     pub note: Note,
     /// It held bytes of a lane.
     pub has_data: bool,
-    /// Its sender had nothing else in flight.
-    pub is_settled: bool,
     pub records: Vec<(Lane, Vec<u8>)>,
 }
 
@@ -225,7 +223,7 @@ impl Meeting {
             self.acknowledge(acknowledged, missed, now);
             let has = HAS_SEGMENT.map(|bit| flags & bit != 0);
             let note = Note::decode(flags, &mut input)?;
-            let mut opened = Opened { note, has_data: has.contains(&true), is_settled, records: Vec::new() };
+            let mut opened = Opened { note, has_data: has.contains(&true), records: Vec::new() };
             for lane in Lane::ALL.into_iter().filter(|lane| has[*lane as usize]) {
                 let next = self.receiving[lane as usize].next_offset();
                 let ahead = if is_settled { 0 } else { u16::from_le_bytes(input.get()?).wrapping_sub(next as u16) };
@@ -262,8 +260,7 @@ impl Meeting {
         (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, is_ditto)).then(|| {
             self.note_heard(number, true);
             self.acknowledge(acknowledged, 0, now);
-            let mut opened =
-                Opened { note: Note::default(), has_data: is_ditto, is_settled: true, records: Vec::new() };
+            let mut opened = Opened { note: Note::default(), has_data: is_ditto, records: Vec::new() };
             again.map(|bytes| self.receive(Lane::Normal, offset, &bytes, &mut opened.records)).transpose()?;
             Ok(opened)
         })

@@ -12,6 +12,9 @@ use crate::seal::CallSeal;
 use crate::timing::{Timing, steps_in};
 use crate::wire::{CALL, Handle, Hold, JOIN};
 
+const LEAST_STRAIN: u32 = 4;
+const MOST_STRAIN: u32 = 256;
+
 pub struct Station {
     pub own: Own,
     pub role: Role,
@@ -22,6 +25,8 @@ pub struct Station {
     pub join_seal: CallSeal,
     /// The latest time that the caller has given.
     pub now: Instant,
+    /// The least window, in slots, of whatever it begins by itself. See [`Self::handle_outcome`].
+    pub strain: u32,
     /// For waits, and nothing secret.
     pub dice: ChaCha8Rng,
 }
@@ -37,6 +42,7 @@ impl Station {
             call_seal: CallSeal::of_kind(&fleet_key, CALL, timing.frame_bytes),
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
+            strain: 0,
             dice: ChaCha8Rng::from_rng(&mut own.dice),
             own,
         }
@@ -50,6 +56,15 @@ impl Station {
     pub fn contend(&mut self, ticket: &mut Option<Ticket>, window: u32) -> Instant {
         let ticket = ticket.get_or_insert_with(|| self.floor.draw(self.now, window, &mut self.dice));
         self.floor.time_of(*ticket, self.now)
+    }
+
+    /// Says whether a try or a round has succeeded. Neighbouring cells cannot hear all of each other's reservations, so on a
+    /// busy channel each failure slows all that a node begins, until fewer than a quarter fail.
+    pub fn handle_outcome(&mut self, has_succeeded: bool) {
+        self.strain = match has_succeeded || !self.floor.is_contended(self.now) {
+            true => self.strain * 4 / 5,
+            false => (2 * self.strain).clamp(LEAST_STRAIN, MOST_STRAIN),
+        };
     }
 
     /// Keeps the floor for a datagram that is being handed over, and for what `follows` it.

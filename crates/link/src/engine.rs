@@ -59,6 +59,8 @@ pub trait ModemEngine: Any + Send {
     fn report(&self, now: Instant) -> RadioReport;
     /// Its share of a crowded channel, if it has overdrawn that.
     fn rationed_to(&self, now: Instant) -> Option<f32>;
+    /// See [`Air::turn_within`](crate::Air::turn_within).
+    fn turn_within(&self, now: Instant) -> Duration;
 
     /// Says where else the peer is met. `link/choice.rs` has the rule that this and the next four serve.
     fn set_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>);

@@ -372,8 +372,8 @@ impl Link {
             Place::Modem(place) => (self.modems[place].channel(), true),
         };
         let RadioReport { load, pace, .. } = self.radio_report(radio, now);
-        let budgeted =
-            if let Place::Modem(place) = self.places[radio] { self.modems[place].rationed_to(now) } else { None };
+        let modem = if let Place::Modem(place) = self.places[radio] { Some(&self.modems[place]) } else { None };
+        let budgeted = modem.and_then(|modem| modem.rationed_to(now));
         Air {
             radio,
             is_modem,
@@ -385,6 +385,7 @@ impl Link {
             rationed_to: (now < self.allowed(radio)[Lane::Normal as usize])
                 .then(|| sustained_share(self.specs[radio].duty_cycle) as f32)
                 .or(budgeted),
+            turn_within: modem.map_or(Duration::ZERO, |modem| modem.turn_within(now)),
         }
     }
 

@@ -225,7 +225,16 @@ mod tests {
 
     fn air(radio: usize, free: f32) -> Air {
         let (frame, bare_frame) = (Duration::from_millis(40), Duration::from_millis(5));
-        Air { radio, is_modem: true, frame, frame_bytes: 240, bare_frame, free, rationed_to: None }
+        Air {
+            radio,
+            is_modem: true,
+            frame,
+            frame_bytes: 240,
+            bare_frame,
+            free,
+            rationed_to: None,
+            turn_within: Duration::ZERO,
+        }
     }
 
     /// How many records of 10 ms a node sends in 1,000 s if it always has one.

@@ -39,6 +39,7 @@ pub struct Packed {
 #[derive(Default)]
 pub struct Packer {
     is_series: bool,
+    lot: u8,
     noise: Noise,
     /// The oldest first.
     examples: Vec<Example>,
@@ -64,6 +65,11 @@ impl Packer {
     /// compressed, and which the second would otherwise have to bring.
     pub fn for_series() -> Self {
         Self { is_series: true, ..Self::default() }
+    }
+
+    /// Has it wait up to twice as long between tries at a new pattern, by its `lot`.
+    pub fn staggered(self, lot: u8) -> Self {
+        Self { lot, ..self }
     }
 
     /// `None` if the body is best left as it is. Counters and times pack best if `number` rises by one for each body.
@@ -134,7 +140,7 @@ impl Packer {
     fn is_time_to_learn(&self) -> bool {
         let has_gone_stale = self.in_use.as_ref().is_some_and(|known| 2 * self.excess_bytes >= known.bytes.len());
         (has_gone_stale && self.on_trial.as_ref().is_none_or(|known| known.saved_bytes <= 0) && self.since_learning > 1)
-            || self.since_learning >= (self.served / 2).min(LONGEST_PAUSE)
+            || self.since_learning >= (self.served * (256 + usize::from(self.lot)) / 512).min(LONGEST_PAUSE)
     }
 
     /// Keeps the latest bodies, and ever fewer of the older ones.

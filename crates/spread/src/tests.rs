@@ -12,8 +12,16 @@ use crate::code::{Heap, Volley};
 use crate::{Contact, Interest, Output, PART_BYTES, PartStore, Sealed, Spreader, Stance};
 
 const FRAME: Duration = Duration::from_millis(43);
-pub const MODEM: Air =
-    Air { radio: 0, is_modem: true, frame: FRAME, frame_bytes: 240, bare_frame: FRAME, free: 1.0, rationed_to: None };
+pub const MODEM: Air = Air {
+    radio: 0,
+    is_modem: true,
+    frame: FRAME,
+    frame_bytes: 240,
+    bare_frame: FRAME,
+    free: 1.0,
+    rationed_to: None,
+    turn_within: Duration::ZERO,
+};
 /// What the link's seal leaves of the smallest datagram.
 const ROOM: usize = 235;
 

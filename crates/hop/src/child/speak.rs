@@ -98,6 +98,7 @@ impl Child {
         let lanes = Lane::ALL.iter().take_while(|lane| host.affords_at(**lane, timing.airtime(bytes)) <= now).count();
         let cut = meeting.cut(bytes.saturating_sub(overhead), &Lane::ALL[..lanes], now);
         // A parent knows that a turn has failed, but not that a frame has which it did not ask for.
+        let awaits_answer = opening.bytes == 0 && meeting.has_flights();
         let is_repeat = opening.bytes == 0 && self.asking.has_failed();
         let left = Lane::ALL
             .map(|lane| meeting.waiting(lane) + if is_repeat && self.was_bold { meeting.in_flight(lane) } else { 0 });
@@ -107,7 +108,7 @@ impl Child {
         let sent = overhead + cut.bytes(Lane::Urgent) + cut.bytes(Lane::Normal);
         let need = if left == [0; 2] { booking } else { Some(need_for(left, offsets + growth, sent, station, host)) };
         let goes_on = left != [0; 2] && opening.later_bytes > KNOCK_BYTES + PLACING_BYTES && !cut.is_empty();
-        let goes_on = goes_on && need.is_some_and(|need| need.after.is_zero());
+        let goes_on = goes_on && need.is_some_and(|need| need.after.is_zero()) || awaits_answer;
         let (hold, note) =
             (self.hold(opening, sent, station), Note { need, goes_on, is_wary: now < self.wary_until, leaves: false });
         let head =

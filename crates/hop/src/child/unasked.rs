@@ -41,6 +41,10 @@ impl Asking {
         Self { ticket: None, window: 0, crowd: terms.crowd.get(), asked: None, failed: None }
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.asked.is_some()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failed.is_some()
     }
@@ -60,7 +64,7 @@ impl Child {
             if now < overdue_at {
                 return Step::WaitUntil(overdue_at);
             }
-            self.fail();
+            self.fail(station);
         }
 
         let affords_at = |rank: Rank| host.affords_at(rank.lane(), timing.airtime(KNOCK_BYTES));
@@ -90,14 +94,15 @@ impl Child {
     }
 
     /// A call has no word for it, though the parent would have had its datagram by then.
-    pub(super) fn hear_no_answer(&mut self, call: &Call, bytes: usize, station: &Station) {
+    pub(super) fn hear_no_answer(&mut self, call: &Call, bytes: usize, station: &mut Station) {
         let crossing = station.timing.airtime(bytes) + station.timing.guard() + LAG + 4 * SYNC;
         if !call.terms.is_behind && self.asking.asked.is_some_and(|(left_at, _)| left_at + crossing < station.now) {
-            self.fail();
+            self.fail(station);
         }
     }
 
-    fn fail(&mut self) {
+    fn fail(&mut self, station: &mut Station) {
+        station.handle_outcome(false);
         self.asking.asked = None;
         self.asking.failed = Some(self.asking.window);
         self.vigil.handle_failure(self.sent_at);
@@ -148,6 +153,7 @@ impl Child {
             self.asking.failed.map_or(0, |last| (last * if last < NARROW { 3 } else { 2 }).max(2 * LEAST_WINDOW));
         // Where rounds leave little open time, few need it, and a window as wide as the crowd would last for minutes.
         let [first, longest] = [FIRST_WITHIN, ANY_WITHIN].map(|span| station.floor.slots_within(span, now));
-        grown.min(widest).min(longest.max(NARROW)).max(least.min(first)).max(waited).max(unhurried)
+        let strain = if rank == Rank::Urgent { station.strain / 4 } else { station.strain };
+        grown.min(widest).max(strain).min(longest.max(NARROW)).max(least.min(first)).max(waited).max(unhurried)
     }
 }

@@ -111,7 +111,7 @@ impl Need {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Note {
     pub need: Option<Need>,
-    /// Another frame follows in this turn.
+    /// In a turn, another frame follows. In a knock, an earlier frame awaits its acknowledgement.
     pub goes_on: bool,
     /// A wrong short tag has come lately, so it takes only long entries.
     pub is_wary: bool,

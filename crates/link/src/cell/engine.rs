@@ -195,6 +195,11 @@ impl ModemEngine for Cell {
         None
     }
 
+    fn turn_within(&self, now: Instant) -> Duration {
+        let parents = self.children.values().map(|child| child.terms().wait() + child.terms().pace());
+        parents.fold(self.parent.turn_within(now), Duration::max)
+    }
+
     fn set_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>) {
         let former = match elsewhere {
             Some(elsewhere) => self.neighbours.elsewhere.insert(peer, elsewhere),

@@ -99,7 +99,7 @@ impl Cell {
             interval: Level::tenths(pause),
             banner: Some(source.banner()).filter(|banner| banner.len() <= MAX_BANNER_BYTES).unwrap_or_default(),
         });
-        let heading = Heading { depth: self.depth, neighbours: self.neighbours.all.len() as u32, beacon };
+        let heading = Heading { depth: self.depth, beacon };
         let step = self.parent.call(heading, duty, &mut self.station, source);
         if let (Step::Sent(_), Some(pause)) = (&step, pause) {
             self.beacons.handle_sent(pause, &mut self.station);

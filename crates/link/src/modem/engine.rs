@@ -102,6 +102,10 @@ impl ModemEngine for Modem {
         Modem::unanswering(self).collect()
     }
 
+    fn turn_within(&self, _: Instant) -> Duration {
+        Duration::ZERO
+    }
+
     fn can_sleep(&self) -> bool {
         true
     }

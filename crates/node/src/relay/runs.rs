@@ -84,7 +84,8 @@ impl Courier<'_> {
         let others = self.common.neighbours.len().saturating_sub(1);
         if let Some(neighbour) = self.common.neighbours.get_mut(&from) {
             let run_airtime = Duration::from_micros(4 * u64::from(neighbour.cost));
-            let fair = FAIR_TRANSIT + 2 * neighbour.round_trip + run_airtime;
+            let turn = self.common.talk.air_to(from).map_or(Duration::ZERO, |air| air.turn_within);
+            let fair = FAIR_TRANSIT + 2 * (neighbour.round_trip + turn) + run_airtime;
             // On a busy radio the rest of a run waits while the others have their turns. No hello would mend that.
             let queued = if transit_ms > 0 { neighbour.round(others, TURN_BYTES) } else { Duration::ZERO };
             let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair + queued;

@@ -32,10 +32,13 @@ impl Cell {
         let is_contended = self.station.floor.is_contended(now);
         let of_use = || self.neighbours.all.values().filter(|it| it.is_fresh(now) && self.has_use_for(it, depth));
         // On a busy channel, a meeting that brings no better route would hold up those that do.
-        let can_wait =
-            |it: &Neighbour| is_contended && depth != CUT_OFF && it.depth_offered() >= depth && it.role == Role::Sensor;
+        let can_wait = |it: &Neighbour| is_contended && it.depth_offered() >= depth && it.role == Role::Sensor;
         let ready_at = |it: &Neighbour| it.shunned_until.max(if can_wait(it) { now + REVIEW } else { now });
-        let rank = |it: &Neighbour| (it.depth_offered(), it.role == Role::Sensor, it.setbacks, it.terms.crowd.get());
+        // A relay's calls cost much the same for more children, unless its duty cycle has to pay for their readings.
+        let sign = if self.spec.duty_cycle < 1.0 { 1 } else { -1 };
+        let rank = |it: &Neighbour| {
+            (it.depth_offered(), it.role == Role::Sensor, it.setbacks, sign * it.terms.crowd.get() as i32)
+        };
         let best = of_use().filter(|it| ready_at(it) <= now).min_by_key(|it| rank(it));
         let reviewed_at = of_use().map(ready_at).filter(|at| *at > now).min().unwrap_or(NEVER);
         let attempt = self.children.iter().find(|(_, child)| !child.is_met());

@@ -86,7 +86,10 @@ impl Cell {
         let terms = self.children.get(&node).map(|child| child.terms()).unwrap_or_default();
         let is_challenged = self.meetings.get(&node).is_some_and(|met| met.is_challenged);
         // A peer under the same duty cycle may be saving up for its answer.
-        let silence = (frame * SILENT_FRAMES).max(LEAST_SILENCE) + 3 * terms.pace() + self.channel.time_to_earn(frame);
+        let silence = (frame * SILENT_FRAMES).max(LEAST_SILENCE)
+            + 5 * terms.pace()
+            + terms.wait()
+            + self.channel.time_to_earn(frame);
         Patience { tries: if can_move || terms.books || is_challenged { FEW_TRIES } else { TRIES }, silence }
     }
 }

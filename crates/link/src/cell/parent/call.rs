@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Wire};
+use embermesh_bundle::{Instant, Role, Wire};
 use embermesh_hop::child::Step;
 use embermesh_hop::seal::CallSeal;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::{LAG, NEVER, steps_in};
 use embermesh_hop::wire::{Answer, Beacon, Call, Depth, Level, PLAIN_CALL_BYTES, Seat, Terms};
 
-use super::pace::{CROWD, Pace};
+use super::pace::{CROWD, Pace, ROUND};
 use super::schedule::{Claim, Room, rest, schedule};
 use super::{Parent, Round};
 use crate::duty::Duty;
@@ -26,8 +26,6 @@ const MOST_DOUBLINGS: u32 = 8;
 /// What the rest of the node has to say in a call.
 pub struct Heading {
     pub depth: Depth,
-    /// How many are in earshot.
-    pub neighbours: u32,
     /// A beacon that is due to ride on any call.
     pub beacon: Option<Beacon>,
 }
@@ -37,7 +35,11 @@ impl Parent {
     pub fn call_at(&mut self, (beacon_at, window): (Instant, u32), duty: &Duty, station: &mut Station) -> Instant {
         let now = station.now;
         if let Some(round) = self.round.take_if(|round| round.ends_at <= now) {
-            round.seats.into_iter().for_each(|seat| self.members[usize::from(seat)].close_round(station));
+            let heard =
+                round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(station)).count();
+            if !round.seats.is_empty() {
+                station.handle_outcome(2 * heard >= round.seats.len());
+            }
             self.pace.end_round(round.ends_at);
         }
         if let Some(round) = &self.round {
@@ -53,8 +55,16 @@ impl Parent {
             return at;
         }
         let is_for_work = work_at <= now;
-        let has_waited = now < station.floor.free_at() && station.role == embermesh_bundle::Role::Sensor;
-        let window = if is_for_work { WINDOW * u32::from(has_waited) } else { window };
+        let has_waited = now < station.floor.free_at();
+        let window = match station.role {
+            _ if !is_for_work => window.max(station.strain),
+            // An answer at once has had room left for it.
+            Role::Sensor if has_waited || !self.pace.is_answering(now) => {
+                station.strain.max(WINDOW * u32::from(has_waited))
+            }
+            Role::Sensor => 0,
+            _ => station.strain / 4,
+        };
         let mut ticket = self.ticket.filter(|(_, was_for_work)| *was_for_work == is_for_work).map(|(ticket, _)| ticket);
         let at = station.contend(&mut ticket, window);
         self.ticket = ticket.filter(|_| now < at).map(|ticket| (ticket, is_for_work));
@@ -64,6 +74,8 @@ impl Parent {
     /// Call it once [`Self::call_at`] has come. There may turn out to be nothing to say.
     pub fn call(&mut self, heading: Heading, duty: &Duty, station: &mut Station, source: &mut dyn Outbound) -> Step {
         let (now, timing, crowd) = (station.now, station.timing, self.crowd());
+        let is_relay_in_rush = crowd > 0 && station.role == Role::Sensor && station.floor.is_contended(now);
+        let books = crowd >= CROWD || is_relay_in_rush;
         let affordable =
             duty.in_hand(now).map(|airtime| steps_in(airtime.saturating_sub(timing.empty), timing.byte) as usize);
         let lanes = &Lane::ALL[..if affordable[Lane::Normal as usize] >= LEAST_CALL_BYTES { 2 } else { 1 }];
@@ -74,7 +86,7 @@ impl Parent {
             counter: self.counter.wrapping_add(1),
             role: station.role,
             depth: heading.depth,
-            terms: Terms { crowd: Level::at_least(crowd), books: crowd >= CROWD, ..Terms::default() },
+            terms: Terms { crowd: Level::at_least(crowd), books, ..Terms::default() },
             certificate: (self.shows_certificate && heading.beacon.is_none()).then(|| station.own.certificate.clone()),
             beacon: heading.beacon,
             disowned: self.disowned.names.clone(),
@@ -90,7 +102,7 @@ impl Parent {
         let call_bytes = timing.frame_bytes.min(affordable[usize::from(!is_urgent)]).checked_sub(fixed);
         let jitters = seats.iter().map(|seat| self.members[usize::from(*seat)].jitter);
         let guard = timing.guard() - timing.jitter + jitters.max().unwrap_or_default();
-        let pause = Pace::pause(crowd, duty, now, &timing);
+        let pause = Pace::pause(crowd, duty, now, &timing).max(if is_relay_in_rush { ROUND } else { Duration::ZERO });
         let room =
             Room { call_bytes: call_bytes.unwrap_or(0), round: Pace::longest_round(pause, guard, &timing), guard };
         let (mut oldest, mut is_full) = (now, false);
@@ -119,9 +131,8 @@ impl Parent {
         let can_go_on = is_full && affordable[Lane::Normal as usize] >= 2 * timing.frame_bytes;
         let cycle = self.time_round(&mut call, if can_go_on { Duration::ZERO } else { pause }, guard, station);
         (call.terms.pace, call.terms.wait) = (Level::tenths(cycle.max(pause)), Level::tenths(now - oldest));
-        if call.beacon.is_some() {
-            call.terms.crowd = Level::at_least(crowd.max(heading.neighbours.min(CROWD - 1)));
-        }
+        self.pace.note_wait(cycle.max(pause) + (now - oldest), now);
+
         Step::Sent(self.send(&call, station))
     }
 

@@ -192,7 +192,7 @@ impl Member {
         let reply = match self.owed.map(|owed| owed.reply) {
             // A turn that it has been given, and that this frame has crossed, may bring more.
             _ if opened.has_data && !note.goes_on && is_in_turn == self.given.is_some() => Reply::Short,
-            _ if opened.has_data || !opened.is_settled => Reply::Long,
+            _ if opened.has_data || note.goes_on => Reply::Long,
             None if is_in_turn => return,
             None | Some(Reply::Heard) if note.need.is_some() => Reply::Heard,
             _ => Reply::Long,

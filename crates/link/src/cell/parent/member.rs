@@ -230,8 +230,9 @@ impl Member {
     }
 
     /// A turn in which nothing came is given again. Either the call or the frame was lost, and it cannot tell which.
-    pub fn close_round(&mut self, station: &mut Station) {
-        let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return };
+    /// Returns whether something came.
+    pub fn close_round(&mut self, station: &mut Station) -> bool {
+        let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return true };
         let bytes = (given.asked.bytes + PLACING_BYTES / 2).min(station.timing.frame_bytes);
         self.asked = Some(Asked { bytes, ..given.asked });
         self.vigil.handle_failure(given.at);
@@ -239,6 +240,7 @@ impl Member {
         if given.was_answered && self.vigil.failures <= EAGER_TRIES || self.owed.is_some() {
             self.owed = Some(Owed { since: station.now, rank: given.asked.rank, reply: Reply::Long });
         }
+        false
     }
 
     pub fn back_off(&mut self, station: &mut Station) {

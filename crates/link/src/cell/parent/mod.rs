@@ -71,6 +71,10 @@ impl Parent {
         self.members.iter().filter(|member| member.is_seated()).count() as u32
     }
 
+    pub fn turn_within(&self, now: Instant) -> Duration {
+        self.pace.longest_wait(now)
+    }
+
     pub fn is_joining(&self, node: NodeId) -> bool {
         self.member(node).is_some_and(|member| member.joining.is_some())
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
-use embermesh_hop::timing::{Timing, steps_in};
+use embermesh_hop::timing::{SYNC, Timing, steps_in};
 use embermesh_hop::wire::{Level, PLAIN_CALL_BYTES, Terms};
 
 use crate::duty::Duty;
@@ -15,6 +15,8 @@ use crate::duty::Duty;
 pub const CROWD: u32 = 8;
 /// The fixed part of its calls then takes one part in this many of the time, at most.
 const CALLS_PART: u32 = 20;
+/// Every child hears every call, so a large crowd is called less often even on a quick radio.
+const PAUSE_FOR_EACH: Duration = Duration::from_millis(4);
 /// With no savings left, that takes one part in this many of what a duty cycle earns. A reading still meets the 30 s.
 const EARNINGS_PART: f32 = 10.0;
 const LONGEST_PAUSE: Duration = Duration::from_secs(22);
@@ -32,6 +34,8 @@ pub struct Pace {
     pub free_at: [Instant; 2],
     /// Whatever has been heard is on disk by then.
     pub synced_at: Instant,
+    /// The longest that a claim has lately waited, and when that was.
+    longest_wait: (Duration, Instant),
     gap: u32,
     unasked: u32,
     /// The time that frames have left unused in their turns, since the last call.
@@ -43,10 +47,27 @@ impl Pace {
         (self.unasked, self.synced_at) = (self.unasked + u32::from(!is_in_turn), synced_at);
     }
 
+    pub fn is_answering(&self, now: Instant) -> bool {
+        self.unasked > 0 && now <= self.synced_at + SYNC
+    }
+
+    /// It fades more slowly than time passes, since what was pulled before a wait is sent after it.
+    pub fn longest_wait(&self, now: Instant) -> Duration {
+        self.longest_wait.0.saturating_sub((now - self.longest_wait.1) / 8)
+    }
+
+    pub fn note_wait(&mut self, wait: Duration, now: Instant) {
+        self.longest_wait = (self.longest_wait(now).max(wait), now);
+    }
+
     /// How long claims gather, from the start of one call to the next.
     pub fn pause(crowd: u32, duty: &Duty, now: Instant, timing: &Timing) -> Duration {
         let call = timing.airtime(PLAIN_CALL_BYTES + Terms::BYTES);
-        let for_crowd = if crowd >= CROWD { call * CALLS_PART } else { Duration::ZERO };
+        let for_crowd = if crowd >= CROWD {
+            (call * CALLS_PART).max((PAUSE_FOR_EACH * crowd).min(ROUND / 3))
+        } else {
+            Duration::ZERO
+        };
         let longest = duty.time_to_earn(call).mul_f32(EARNINGS_PART).min(LONGEST_PAUSE);
         for_crowd.max(longest.mul_f32(duty.spent_share(now).powi(2)))
     }
@@ -71,7 +92,8 @@ impl Pace {
     /// Returns the gap that the call is to announce. Knocks are timed by that, so an urgent call cuts short only a long one.
     pub fn plan(&mut self, gap: Duration, timing: &Timing) -> Level {
         let slots = Level::at_least(steps_in(gap + timing.slot() - Duration::from_micros(1), timing.slot()));
-        self.after_round = [(timing.slot() * slots.get()).min(LONGEST_GAP), timing.slot() * slots.get()];
+        let gap = timing.slot() * slots.get();
+        self.after_round = [gap.min(LONGEST_GAP.max(gap / 4)), gap];
         slots
     }
 
