@@ -15,7 +15,7 @@ use core::ops::Range;
 use embermesh_bundle::{Instant, Malformed, Reader, Wire};
 
 use crate::cipher::{Key, TAG_BYTES};
-use crate::ditto::{DITTO_BYTES, Signals};
+use crate::ditto::{Ditto, Signals};
 use crate::lane::{Lane, ReceiveLane, SendLane, order, streak_after};
 use crate::timing::NEVER;
 use crate::wire::{Note, ShortTag};
@@ -235,32 +235,37 @@ impl Meeting {
         })
     }
 
-    /// Whether a short entry could say all that a long one would, and if so whether it is a ditto.
-    pub fn fits_short_entry(&self) -> Option<bool> {
+    /// Whether a short entry could say all that a long one would, and if so with which ditto.
+    pub fn fits_short_entry(&self) -> Option<Option<Ditto>> {
         let is_plain = self.missed == 0 && self.acknowledged == self.sent && self.waiting(Lane::Urgent) == 0;
-        (is_plain && self.is_settled()).then(|| self.signals.repeats_at(self.sending[NORMAL].base()))
+        (is_plain && self.is_settled()).then(|| self.signals.repeat_at(self.sending[NORMAL].base()))
     }
 
     /// Says that all of the peer's parcels have come. Ask [`Self::fits_short_entry`] first.
-    pub fn seal_short(&mut self, is_ditto: bool, now: Instant) -> ShortTag {
+    pub fn seal_short(&mut self, ditto: Option<Ditto>, now: Instant) -> ShortTag {
         self.sent += 1;
-        if is_ditto {
-            let cut = self.cut(DITTO_BYTES, &[Lane::Normal], now);
+        if let Some(ditto) = ditto {
+            let cut = self.cut(ditto.lane_bytes(), &[Lane::Normal], now);
 
             self.flights.push((self.sent, cut.ranges));
         }
-        short_tag(&self.short_keys[0], self.sent, self.heard, self.sending[NORMAL].base(), is_ditto)
+        short_tag(&self.short_keys[0], self.sent, self.heard, self.sending[NORMAL].base(), ditto)
     }
 
     /// The same as [`Self::open`], for a short entry.
-    pub fn open_short(&mut self, tag: ShortTag, is_ditto: bool, now: Instant) -> Option<Result<Opened, Malformed>> {
+    pub fn open_short(
+        &mut self,
+        tag: ShortTag,
+        ditto: Option<Ditto>,
+        now: Instant,
+    ) -> Option<Result<Opened, Malformed>> {
         let (number, acknowledged) = (self.heard + 1, self.flights.last()?.0);
         let offset = self.receiving[NORMAL].next_offset();
-        let again = if is_ditto { Some(self.signals.again()?) } else { None };
-        (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, is_ditto)).then(|| {
+        let again = if let Some(ditto) = ditto { Some(self.signals.again(ditto)?) } else { None };
+        (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, ditto)).then(|| {
             self.note_heard(number, true);
             self.acknowledge(acknowledged, 0, now);
-            let mut opened = Opened { note: Note::default(), has_data: is_ditto, records: Vec::new() };
+            let mut opened = Opened { note: Note::default(), has_data: ditto.is_some(), records: Vec::new() };
             again.map(|bytes| self.receive(Lane::Normal, offset, &bytes, &mut opened.records)).transpose()?;
             Ok(opened)
         })
@@ -329,7 +334,8 @@ fn covered(header: &[u8], acknowledged: u64, offsets: Option<[u64; 2]>) -> Vec<u
     covered
 }
 
-fn short_tag(key: &[u8; 32], number: u64, acknowledged: u64, offset: u64, is_ditto: bool) -> ShortTag {
-    let hash = blake3::keyed_hash(key, &((number, acknowledged), (offset, is_ditto)).to_bytes());
+fn short_tag(key: &[u8; 32], number: u64, acknowledged: u64, offset: u64, ditto: Option<Ditto>) -> ShortTag {
+    let hash =
+        blake3::keyed_hash(key, &((number, acknowledged), (offset, ditto.map_or(0, Ditto::record_bytes))).to_bytes());
     core::array::from_fn(|index| hash.as_bytes()[index])
 }

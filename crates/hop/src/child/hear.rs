@@ -66,8 +66,8 @@ impl Child {
         let now = station.now;
         let opened = match (&entry.answer, &mut self.meeting) {
             (Answer::Long(parcel), Some(meeting)) => meeting.open(parcel, 0, now),
-            (&Answer::Short { tag, is_ditto }, Some(meeting)) if self.wary_until <= now && meeting.has_flights() => {
-                let opened = meeting.open_short(tag, is_ditto, now);
+            (&Answer::Short { tag, ditto }, Some(meeting)) if self.wary_until <= now && meeting.has_flights() => {
+                let opened = meeting.open_short(tag, ditto, now);
                 self.wary_until = if opened.is_none() { now + WARY_FOR } else { self.wary_until };
                 opened
             }

@@ -8,6 +8,7 @@ use core::time::Duration;
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 
 use super::{CertificateName, Level, ROLES, ShortTag, Size, pack, role_bits, unpack};
+use crate::ditto::Ditto;
 use crate::handshake::Party;
 use crate::timing::Timing;
 
@@ -88,7 +89,7 @@ pub enum Answer {
     /// With no turn, it says that the child's knock has been heard.
     None,
     /// All of the child's frames have come.
-    Short { tag: ShortTag, is_ditto: bool },
+    Short { tag: ShortTag, ditto: Option<Ditto> },
     /// A [parcel](crate::meeting) with no address.
     Long(Vec<u8>),
 }
@@ -150,7 +151,7 @@ impl fmt::Display for Call {
             write!(f, ", {}", entry.seat)?;
             match &entry.answer {
                 Answer::None => Ok(()),
-                Answer::Short { is_ditto, .. } => f.write_str(if *is_ditto { " ditto" } else { " short" }),
+                Answer::Short { ditto, .. } => f.write_str(if ditto.is_some() { " ditto" } else { " short" }),
                 Answer::Long(parcel) => write!(f, " long {}", parcel.len()),
             }?;
             entry.turn.iter().try_for_each(|size| write!(f, " turn {}", size.bytes()))
@@ -177,13 +178,16 @@ impl Wire for Call {
         for Entry { seat, answer, turn } in &self.entries {
             let kind = match answer {
                 Answer::None => 0,
-                Answer::Short { is_ditto, .. } => 1 + u32::from(*is_ditto),
-                Answer::Long(_) => 3,
+                Answer::Short { ditto: None, .. } => 1,
+                Answer::Short { ditto: Some(Ditto::USUAL), .. } => 2,
+                _ => 3,
             };
             ((u32::from(*seat) - next) << 3 | kind << 1 | u32::from(turn.is_some())).encode(out);
             turn.iter().for_each(|size| size.encode(out));
             match answer {
                 Answer::None => {}
+                // No parcel is as short as a ditto, so one length serves for both.
+                Answer::Short { tag, ditto: Some(ditto) } if kind == 3 => (ditto.record_bytes(), *tag).encode(out),
                 Answer::Short { tag, .. } => tag.encode(out),
                 Answer::Long(parcel) => parcel.encode(out),
             }
@@ -215,8 +219,11 @@ impl Wire for Call {
             let turn = optional(head & 1 != 0, input)?;
             let answer = match head >> 1 & 3 {
                 0 => Answer::None,
-                3 => Answer::Long(input.get()?),
-                kind => Answer::Short { tag: input.get()?, is_ditto: kind == 2 },
+                3 => match input.get().map(|len| (len, Ditto::of(len)))? {
+                    (len, None) => Answer::Long(input.take(len)?.to_vec()),
+                    (_, ditto) => Answer::Short { tag: input.get()?, ditto },
+                },
+                kind => Answer::Short { tag: input.get()?, ditto: (kind == 2).then_some(Ditto::USUAL) },
             };
             call.entries.push(Entry { seat, answer, turn });
         }

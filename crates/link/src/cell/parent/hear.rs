@@ -168,14 +168,7 @@ impl Member {
         meeting.give_up_flights(now);
         self.vigil.handle_answer(now);
         (self.is_wary, self.rests_until) = (note.is_wary, now);
-        let given = self.given.filter(|given| is_in_turn && !given.is_heard).map(|given| given.asked);
-        self.served += given.map_or(0, |given| given.bytes);
-        // What a short turn has left over keeps its place in the queue.
-        let keeps_place =
-            note.need.is_some_and(|need| need.after.is_zero()) && self.served < station.timing.frame_bytes;
-        self.served *= usize::from(keeps_place);
-        let was_due =
-            given.filter(|_| keeps_place).or(self.asked.filter(|_| !is_in_turn)).map_or(now, |it| it.due.min(now));
+        let was_due = self.asked.filter(|_| !is_in_turn).map_or(now, |asked| asked.due.min(now));
         self.asked = note.need.map(|need| Asked {
             due: if need.after.is_zero() { was_due } else { now + need.after },
             rank: need.rank,

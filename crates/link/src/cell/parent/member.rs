@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
-use embermesh_hop::ditto::DITTO_BYTES;
+use embermesh_hop::ditto::Ditto;
 use embermesh_hop::handshake::Agreement;
 use embermesh_hop::meeting::{Meeting, PARCEL_OVERHEAD, PLACING_BYTES};
 use embermesh_hop::station::Station;
@@ -36,8 +36,6 @@ pub struct Member {
     pub given: Option<Given>,
     /// Nothing goes to it before then, unless it speaks.
     pub rests_until: Instant,
-    /// The bytes of the turns that it has had since it last went to the back of the queue.
-    pub served: usize,
     pub is_wary: bool,
     pub last_name: ShortTag,
     pub vigil: Vigil,
@@ -112,7 +110,7 @@ impl Member {
             asked: None,
             given: None,
             rests_until: Instant::ZERO,
-            served: 0,
+
             is_wary: false,
             last_name: ShortTag::default(),
             vigil: Vigil::new(station.now),
@@ -183,11 +181,11 @@ impl Member {
             claim.data_due = meeting.due(Lane::Normal);
             claim.data_bytes = lanes.iter().map(|lane| meeting.waiting(*lane)).sum();
             let answer = match (self.short_answer(), self.owed.map(|owed| owed.reply)) {
-                (Some(_), _) => size_of::<ShortTag>(),
+                (Some(ditto), _) => size_of::<ShortTag>() + usize::from(ditto.is_some_and(|it| it != Ditto::USUAL)),
                 (_, Some(Reply::Short | Reply::Long)) => long,
                 _ => 0,
             };
-            let is_ditto = self.short_answer() == Some(true) && claim.data_bytes == DITTO_BYTES;
+            let is_ditto = self.short_answer().flatten().is_some_and(|ditto| claim.data_bytes == ditto.lane_bytes());
             (claim.entry_bytes, claim.data_entry_bytes) = (entry_bytes + answer, long - answer);
             claim.data_bytes = if is_ditto { 0 } else { claim.data_bytes };
             claim.turn_bytes = claim.turn_bytes.max(if self.probe_at() <= now { KNOCK_BYTES } else { 0 });
@@ -209,8 +207,8 @@ impl Member {
         let answer = match (&mut self.meeting, short) {
             _ if self.joining.is_some() => Answer::None,
             (None, _) => self.farewell.take().map_or(Answer::None, Answer::Long),
-            (Some(meeting), Some(is_ditto)) if grant.data_bytes == 0 => {
-                Answer::Short { tag: meeting.seal_short(is_ditto, now), is_ditto }
+            (Some(meeting), Some(ditto)) if grant.data_bytes == 0 => {
+                Answer::Short { tag: meeting.seal_short(ditto, now), ditto }
             }
             (Some(meeting), _) if grant.data_bytes > 0 || owed.is_some_and(|owed| owed.reply != Reply::Heard) => {
                 let cut = meeting.cut(grant.data_bytes + meeting.placing_bytes(lanes), lanes, now);
@@ -258,8 +256,8 @@ impl Member {
         self.vigil.probe_at().max(self.rests_until)
     }
 
-    /// Whether the answer that it is owed can be short, and if so whether that is a ditto.
-    fn short_answer(&self) -> Option<bool> {
+    /// Whether the answer that it is owed can be short, and if so with which ditto.
+    fn short_answer(&self) -> Option<Option<Ditto>> {
         self.owed.filter(|owed| owed.reply == Reply::Short && !self.is_wary)?;
         self.sound_meeting()?.fits_short_entry()
     }
