@@ -200,6 +200,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Comparing the policies](policies-compared.md)
 - [The link emulator: exact in the model, cheap on the machine](run-emulator.md)
 - [Starting, faulting and ending thousands of processes](run-processes.md)
+- [The time that a build, CI and a simulated fleet take](build-time.md)
 - [What the checker looks at, and what it excuses](sim-checker.md)
 - [What a simulated event costs, and what was worth removing](sim-cost-of-an-event.md)
 - [The fault search](sim-fault-search.md)
