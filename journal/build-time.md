@@ -65,7 +65,7 @@ done, since pytest gives each worker two neighbours in the list, and so would pu
 Simulations run at a lower priority than real processes. The seeds use 48 threads where they used 192, since a starved seed once met the search's watchdog.
 The check of two faults is no longer held to eight. Old releases are built from the start, in one target folder, and so share their dependencies.
 
-The build and the mended bugs then make about 13 minutes. We guess that all the steps need 17,000 s of processor time, which is nine minutes of the machine.
+The build and the mended bugs then make 11 minutes, and more while old releases are built beside them. We guess that all the steps need 17,000 s of processor time, which is nine minutes of the machine.
 
 ## The simulator
 
