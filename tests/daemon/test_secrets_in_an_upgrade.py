@@ -68,6 +68,37 @@ def test_results_and_readings_between_devices_arrive_at_each_step(rig: Rig, orde
     star.exchange("before the upgrade")
     for node in *order, TRUCK, OTHER_SENSOR:
         star.upgrade(node)
-        star.exchange(f"after node {node}" if node != OTHER_SENSOR else "all are upgraded")
+        star.exchange(f"after node {node}")
     eventually(star.has_all_results)
-    assert not any(b"all are upgraded" in path.read_bytes() for path in (rig.home(RELAY) / "data").iterdir())
+
+
+def test_a_result_and_a_reading_that_the_relay_keeps_are_legible_only_before_their_source_is_upgraded(rig: Rig) -> None:
+    star = Star(rig)
+    star.exchange("first")
+    rig.kill(TRUCK)
+    rig.kill(OTHER_SENSOR)
+    task = list(star.results)[-1]
+
+    def is_legible(words: str) -> bool:
+        return any(words.encode() in path.read_bytes() for path in (rig.home(RELAY) / "data").iterdir())
+
+    def leave(when: str) -> None:
+        star.clients[SENSOR].finish(task, Result(True, f"a result from {when}"))
+        star.clients[SENSOR].send(Outgoing(OTHER_SENSOR, f"a reading from {when}".encode()))
+
+    def readings_kept() -> int:
+        return sum(kind["messages"] for kind in star.clients[RELAY].status()["owed"] if kind["class"] == "reading")
+
+    leave("before")
+    eventually(lambda: is_legible("a result from before") and is_legible("a reading from before"))
+    star.upgrade(SENSOR)
+    star.clients[OTHER_SENSOR] = rig.restart(OTHER_SENSOR, BINARY)
+    star.clients[TRUCK] = rig.restart(TRUCK, BINARY)
+    star.receive(OTHER_SENSOR)
+    star.exchange("second")
+    eventually(lambda: readings_kept() == 0)
+    rig.kill(TRUCK)
+    rig.kill(OTHER_SENSOR)
+    leave("after")
+    eventually(lambda: readings_kept() == 1 and star.clients[SENSOR].status()["on_one_disk"] == 0)
+    assert not is_legible("a result from after") and not is_legible("a reading from after")
