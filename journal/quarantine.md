@@ -88,3 +88,24 @@ No seal covers a whole file. If forged and real pieces arrive in turns, the real
 
 A second reader tried three versions of a file, with restarts. The real one survives two forgeries that share nothing with it. If only the first shares pieces with it, the third version takes the second's pieces in their place,
 though each came whole. A shared piece is stored once, and nothing records with which versions it came. That test is expected to fail.
+
+## Tried: a chain of hashes, so that one version is always the real file
+
+Versions are made by the order in which rivals came, so a captor can leave none that is the real file. `experiments/chained-pieces.patch` gives each later piece a hash of all those before it. The last piece then stands for the whole, and the quarantine follows the hashes back from it. A tree would need the whole file before its first piece, which an upload does not have. The hash is keyed by the flow's key, or a relay could test guesses at the bytes.
+
+The test that is expected to fail passed with it. So did the first half of a new one, at its first seed, in which a captor mixes up to 14 altered pieces and hashes with the real ones.
+
+| one file of 4 MB over two hops | bytes on air without | with | wait without | with |
+| --- | --- | --- | --- | --- |
+| from a sensor to a post | 8,229,260 | 8,353,948 (+1.5%) | 75.9 s | 77.1 s |
+| from a sensor to a sensor | 8,609,093 | 9,026,586 (+4.8%) | 79.5 s | 83.3 s |
+
+The hash is only 18 bytes, but a piece whose head differs from the last one's repeats that head, and a signed one has its certificate there.
+
+It was left out for three reasons.
+
+- **The quarantine could not be emptied.** A drop spares the pieces that another version shares. With hashes, a version can have none of its own, and then it stays. Versions would have to be named by their last pieces, and no longer by rank, with another rule for the pieces that none follows.
+- **`a_file_that_fits_only_once_takes_the_room_of_its_quarantined_copy` never ended.** The cause was not found.
+- **Every file would pay,** and the operator would still have to judge which version is real. Pieces of 0.6.0, and those that are written again after damage or under new keys, would have no usable hash.
+
+A cheaper form would put the hash beside the cipher's tag, in each piece's own part, at 0.8%. Relays of 0.6.0 could not carry that, so it has to wait for a change of the wire.
