@@ -217,7 +217,7 @@ impl Common {
     }
 
     pub fn poll_commit(&mut self, now: Instant) -> Option<Commit> {
-        self.vault.poll_commit(now, |id| self.flows.get(&id).map(|flow| flow.held()))
+        self.vault.poll_commit(now)
     }
 
     pub fn save_calendar(&mut self) {

@@ -40,6 +40,8 @@ pub fn every_epoch_of(flow: FlowId) -> RangeInclusive<FlowId> {
 
 #[derive(Debug, Default)]
 pub struct Flow {
+    /// Every flow in the table has it.
+    id: Option<FlowId>,
     pub holdings: Holdings,
     pub source: SourcePart,
     pub destination: DestinationPart,
@@ -62,9 +64,9 @@ impl Deref for Flow {
 
 impl Flow {
     /// A flow of `pieces`, which are in order, all owed, and all at their depth limit.
-    pub fn recovered(pieces: Vec<Held>, now: Instant) -> Self {
+    pub fn recovered(id: FlowId, pieces: Vec<Held>, now: Instant) -> Self {
         let holdings = Holdings::recovered(pieces);
-        Self { relay: RelayPart::recovered(&holdings), holdings, sweep_at: Some(now), ..Self::default() }
+        Self { id: Some(id), relay: RelayPart::recovered(&holdings), holdings, sweep_at: Some(now), ..Self::default() }
     }
 
     /// The service that the pieces here are for. A source never mixes ports in a flow, nor a port with the application.
@@ -86,6 +88,7 @@ impl Flow {
         mut dispose: impl FnMut(Held, &mut Vault),
     ) {
         let removed = self.holdings.remove(pieces, proof, |held| dispose(held, vault));
+        self.id.into_iter().for_each(|id| vault.unlist(id, &removed));
         self.too_old.subtract(&removed);
         self.source.forget(&removed);
         self.destination.handle_removed(&removed);

@@ -109,7 +109,10 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn open(folder: &Path) -> Result<(Self, Vec<Row>)> {
-        let mut store = Box::new(LogStore::open(FolderDisk::open(folder)?, CAP_BYTES)?);
+        let disk = FolderDisk::open(folder)?;
+        // The history lies in this folder too, and may be written before any row is.
+        disk.bolt();
+        let mut store = Box::new(LogStore::open(disk, CAP_BYTES)?);
         let (mut records, mut rows, mut outdated) = (HashMap::new(), Vec::new(), Vec::new());
         store.scan(&mut |id, record| {
             if let Some((name, value)) = String::from_utf8_lossy(record).split_once('\n') {

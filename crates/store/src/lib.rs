@@ -25,11 +25,10 @@ mod disk;
 mod log;
 
 pub use api::{
-    Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, MAX_SUMMARY_BYTES, OpenError, RECORD_OVERHEAD,
-    RecordId, Reserve, Store,
+    Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve, Store,
 };
 pub use disk::{
     Away, Disk, DiskStats, FolderDisk, LOST_NAME, Loss, Origin, PeekDisk, SimDisk, Site, Synced, VOLATILE_VARIABLE,
     ensure_lasting,
 };
-pub use log::{FORMAT_VERSION, LogStore, MIN_CAP_BYTES};
+pub use log::{AnnexWrite, FORMAT_VERSION, LogStore, MIN_CAP_BYTES, SUMMARY_LINE_BYTES, Summary};

@@ -26,5 +26,5 @@ pub use outline::{DatedOutline, OUTLINE_BYTES, Outline};
 pub use permit::{NoRoom, Permit};
 pub use shelf::{Name as SharedName, SharedNote, Shelf};
 pub use stored::{Origin, StoredPiece};
-pub use summary::Summary;
+pub use summary::FormerSummary;
 pub use vault::{NoteSlot, Ticket, Vault};

@@ -11,9 +11,10 @@ use embermesh_wire::object::Content;
 use crate::objects::{HeldStub, ObjectIndex, PartNote};
 use crate::permit::STEP_BYTES;
 use crate::shelf::{Name, Shelf, Use};
+use crate::summary::Summary;
 use crate::{
-    Checksum, Encoded, EscapeBuffer, Held, NoRoom, Note, Origin, Outline, Permit, Placeholder, StoredPiece, Summary,
-    fingerprint,
+    Checksum, Encoded, EscapeBuffer, FormerSummary, Held, NoRoom, Note, Origin, Outline, Permit, Placeholder,
+    StoredPiece, fingerprint,
 };
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
@@ -70,7 +71,7 @@ pub struct Vault {
     shared: BTreeMap<RecordId, (MessageId, Seq)>,
     pub dater: Dater,
     pub objects: ObjectIndex,
-    pub summary: Summary,
+    summary: Summary,
     shelf: Shelf,
     begun: Ticket,
     begun_at: Instant,
@@ -145,8 +146,7 @@ impl Vault {
         self.tidy_at.filter(|_| self.begun == self.synced)
     }
 
-    /// `held` gives the pieces that are stored of a flow.
-    pub fn poll_commit<'a>(&mut self, now: Instant, held: impl Fn(FlowId) -> Option<&'a Ranges>) -> Option<Commit> {
+    pub fn poll_commit(&mut self, now: Instant) -> Option<Commit> {
         if self.untidy && self.tidy_at.is_none() {
             self.tidy_at = Some(now + TIDY_WITHIN);
         }
@@ -155,8 +155,6 @@ impl Vault {
             return None;
         }
         self.save_notes_checksum();
-        self.summary.keep_only(held);
-        self.store.set_summary(self.summary.encode());
         (self.begun, self.untidy, self.tidy_at) = (self.ticket(), false, None);
         self.begun_at = now;
         Some(self.store.begin_commit())
@@ -197,7 +195,7 @@ impl Vault {
             let held = Held::new(stored, record, bytes);
             self.outline(stored.flow, held);
             if held.to_end == 1 {
-                self.summary.add(stored.flow, stored.piece.head.message(held.seq), &held, self.dater);
+                self.summary.add(stored.flow, stored.piece.head.message(held.seq), &held, self.dater, &mut *self.store);
             }
             self.objects.add_piece(record, HeldStub::of(stored));
             return Ok((record, bytes));
@@ -319,6 +317,26 @@ impl Vault {
         if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&outline.to_dated_record(self.dater))) {
             self.attach_outline(held.record, outline);
         }
+    }
+
+    /// At a start, lists in the summary what was there and is still `held`.
+    pub fn resume_summary<'a>(&mut self, former: FormerSummary, held: impl Fn(FlowId) -> &'a [Held]) {
+        self.summary.resume(former, held, &mut *self.store);
+    }
+
+    /// At a start, lists a whole message that the summary lacks.
+    pub fn list_again(&mut self, flow: FlowId, first: &Held, last: &Held) {
+        self.summary.add_again(flow, first.onward(), last, &mut *self.store);
+    }
+
+    /// These pieces have been deleted, so damage must not bring their messages back.
+    pub fn unlist(&mut self, flow: FlowId, pieces: &Ranges) {
+        pieces.iter().for_each(|range| self.summary.remove(flow, range, &mut *self.store));
+    }
+
+    /// The last piece of each message that the summary lists.
+    pub fn listed(&self) -> impl Iterator<Item = MessageId> {
+        self.summary.listed(&*self.store)
     }
 
     pub fn attach_outline(&mut self, piece: RecordId, outline: RecordId) {

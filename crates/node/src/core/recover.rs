@@ -6,11 +6,11 @@ use std::time::Duration;
 use embermesh_api::position::Kind;
 use embermesh_api::status::Holding;
 use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Seq, Wire};
-use embermesh_clock::{Clock, Dater, Dates, Past};
+use embermesh_clock::{Clock, Dates, Past};
 use embermesh_store::{Failed, Full, RecordId, Store};
 use embermesh_vault::{
-    Checksum, HeldStub, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, ObjectIndex, Origin, Outline, PartNote, SharedNote,
-    Shelf, StoredPiece, Summary, Vault, fingerprint,
+    Checksum, FormerSummary, HeldStub, Note, NoteKinds, NoteSlot, OUTLINE_BYTES, ObjectIndex, Origin, Outline,
+    PartNote, SharedNote, Shelf, StoredPiece, Vault, fingerprint,
 };
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
@@ -117,7 +117,7 @@ struct DiskContents {
     objects: ObjectIndex,
     dates: Dates,
     survey: Survey,
-    summary: Summary,
+    summary: FormerSummary,
 }
 
 impl DiskContents {
@@ -175,7 +175,7 @@ impl DiskContents {
 
     /// Damage that has taken a message and its outline leaves only the summary to tell of it.
     fn outline_from_summary(mut self, store: &mut dyn Store) -> Self {
-        self.summary = Summary::recover(store.summary());
+        self.summary = FormerSummary::take_from(store);
         if store.damaged_records() == 0 && !self.notes.contains_key(&DamagedNote.to_record()) {
             return self;
         }
@@ -272,7 +272,7 @@ impl Core {
         let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
         core.common.vault.recover_shelf(shelf);
         core.common.vault.objects = objects;
-        core.common.vault.summary = summary;
+        core.common.vault.resume_summary(summary, |id| pieces.get(&id).map_or(&[], Vec::as_slice));
         spent.into_iter().for_each(|(_, slot)| core.common.vault.erase(slot));
         surplus.into_iter().for_each(|record| core.common.vault.remove(record));
         outlined.into_iter().for_each(|(piece, outline)| core.common.vault.attach_outline(piece, outline));
@@ -363,7 +363,7 @@ impl Core {
             // Releases up to 0.3.0 stored no right to make mirrors there.
             pieces.iter_mut().for_each(|held| held.mirrors = mirrors_for(id.class));
         }
-        let mut flow = Flow::recovered(pieces, self.common.now());
+        let mut flow = Flow::recovered(id, pieces, self.common.now());
         if id.source == self.common.me {
             // An upload that a crash cut short was never accepted.
             let unfinished = flow
@@ -375,8 +375,7 @@ impl Core {
             flow.keep_all();
             for first in flow.all().filter(|held| held.is_first) {
                 let last = flow.get(first.onward().end - 1);
-                last.into_iter()
-                    .for_each(|last| self.common.vault.summary.add(id, first.onward(), last, Dater::default()));
+                last.into_iter().for_each(|last| self.common.vault.list_again(id, first, last));
             }
         }
         *self.common.flows.open(id) = flow;

@@ -7,7 +7,7 @@ use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, RangeBounds};
 
-use embermesh_bundle::{FlowId, NodeId, Role};
+use embermesh_bundle::{FlowId, MessageId, NodeId, Role};
 
 use super::census::{Census, Count};
 use super::{Flow, flows_to};
@@ -140,7 +140,7 @@ impl Flows {
         let counting = self.counting.get_mut();
         let row = self.by_id.entry(id).or_insert_with(|| {
             counting.uncounted.insert(id);
-            Box::default()
+            Box::new(Row { flow: Flow { id: Some(id), ..Flow::default() }, ..Row::default() })
         });
         counting.lend(id, row)
     }
@@ -168,6 +168,11 @@ impl Flows {
         }
         let uncounted = self.by_id.iter().filter(|(_, row)| !row.is_counted.get()).map(|(id, _)| id);
         require(afresh == counting.census && uncounted.eq(&counting.uncounted), "the census is that of the flows")
+    }
+
+    pub fn check_listed(&self, mut listed: impl Iterator<Item = MessageId>) -> Result<(), Broken> {
+        let is_held = |id: MessageId| self.by_id.get(&id.flow).is_some_and(|row| row.flow.held().contains(id.seq));
+        require(listed.all(is_held), "the summary lists only what is held")
     }
 }
 

@@ -7,6 +7,7 @@ use embermesh_api::{
     is_file_name,
 };
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges};
+use embermesh_store::SUMMARY_LINE_BYTES;
 use embermesh_wire::name_extension;
 use embermesh_wire::piece::Extension;
 
@@ -250,7 +251,7 @@ fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<
         return Err(Refusal::TooLarge { limit_bytes });
     }
     let flow = FlowId { destination, source: source.io.me, class, epoch: source.io.epoch };
-    let bytes = members.iter().map(|to| stored_bytes(lens[to], 0)).sum();
+    let bytes = members.iter().map(|to| stored_bytes(lens[to], 0) + SUMMARY_LINE_BYTES).sum();
     source.admit_own(flow, bytes).map_err(|full| source.room().refusal_for(full, bytes))
 }
 

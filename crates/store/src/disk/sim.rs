@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use super::memory::Memory;
 use super::unsynced::{Change, Files, Loss, Unsynced};
 use super::{Disk, Synced, lock};
+use crate::AnnexWrite;
 use crate::Commit;
 
 /// Smaller than a real folder's, since files cost nothing here and dead bytes cost memory.
@@ -26,6 +27,8 @@ pub struct DiskStats {
     pub syncs: u64,
     /// Of the note alone. No note from before the last of these can come back.
     pub note_syncs: u64,
+    /// How much has been written to the annex of the summary.
+    pub annex_bytes: u64,
     /// The largest `size_bytes` there has been, even within a commit.
     pub peak_size_bytes: u64,
     /// A checksum of every write's place and bytes, in order.
@@ -51,6 +54,7 @@ struct State {
     reserve_bytes: u64,
     synced: Synced,
     echo: Vec<u8>,
+    annex: Vec<u8>,
     unsynced: Unsynced,
     faults: Faults,
     stats: DiskStats,
@@ -199,7 +203,7 @@ impl SimDisk {
 
 impl State {
     fn size_bytes(&self) -> u64 {
-        self.files.total_bytes() + self.reserve_bytes
+        self.files.total_bytes() + self.reserve_bytes + self.annex.len() as u64
     }
 
     fn available_bytes(&self) -> u64 {
@@ -314,6 +318,21 @@ impl Disk for SimDisk {
             (state.synced, state.echo) = (synced, echo.to_vec());
         }
         Ok(true)
+    }
+
+    fn write_annex(&self, write: &AnnexWrite) -> io::Result<()> {
+        let state = &mut *self.step()?;
+        state.grow(state.annex.len() as u64, write.length)?;
+        state.annex.resize(write.length as usize, 0);
+        for (offset, bytes) in &write.changes {
+            state.annex[*offset as usize..][..bytes.len()].copy_from_slice(bytes);
+            state.stats.annex_bytes += bytes.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn annex(&self, _: u64) -> Vec<u8> {
+        self.state().annex.clone()
     }
 
     fn synced(&self) -> Synced {

@@ -2,9 +2,10 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::entry::{self, Address, HEADER_BYTES, Kind, MARK_BYTES, Mark};
-use crate::{Disk, Synced};
+use crate::{AnnexWrite, Disk, Synced};
 
 /// A sync that does not lengthen its file spares the file system a journal commit, so small commits write over zeros.
 const ZEROS_AHEAD_BYTES: u64 = 32 << 10;
@@ -57,6 +58,8 @@ pub struct Batch {
     pub most_reserve_bytes: u64,
     /// See [`super::echo`].
     pub echo: Vec<u8>,
+    pub annex: Option<AnnexWrite>,
+    pub has_annex_failed: AtomicBool,
 }
 
 impl Batch {
@@ -73,6 +76,8 @@ impl Batch {
             log_bytes: 0,
             most_reserve_bytes: u64::MAX,
             echo: Vec::new(),
+            annex: None,
+            has_annex_failed: AtomicBool::new(false),
         }
     }
 
@@ -157,6 +162,9 @@ impl Batch {
         }
         if let Some(last) = self.chunks.last() {
             let synced = Synced { end: self.head.address.0, bytes: self.log_bytes };
+            // As with the rest of the note, the commit is safe without it.
+            let has_failed = self.annex.as_ref().is_some_and(|write| disk.write_annex(write).is_err());
+            self.has_annex_failed.store(has_failed, Ordering::Relaxed);
             if !disk.sync_note(synced, &self.echo, last.address.segment())? {
                 disk.note_synced(synced, &self.echo);
             }

@@ -2,7 +2,7 @@
 //!
 //! | share | for |
 //! | --- | --- |
-//! | 80% | live records, with their headers and their future tombstones |
+//! | 80% | live records, with their headers and their future tombstones, and the annex of the summary |
 //! | up to 1/16 | the copies that one commit makes before it deletes their originals |
 //! | up to 1/32 | the reserve against a full disk |
 //! | 1/64 | the marks and spare tombstones of the commit in flight |
@@ -11,8 +11,7 @@
 //! The shares for copies and marks are idle between commits, so the reserve may hold those too. Its own share alone
 //! would not take the copies of one segment.
 
-use super::echo::SUMMARY_FRAMING_BYTES;
-use crate::MAX_SUMMARY_BYTES;
+use super::summary::MOST_NOTED_BYTES;
 use crate::disk::{MOST_ECHO_BYTES, SMALL_FILES_BYTES};
 
 /// Below this, the fixed costs of a commit outweigh what compaction can gain.
@@ -91,10 +90,14 @@ impl Budget {
         (steps * self.floor_bytes).min(self.left_beside(self.log_bytes()))
     }
 
-    /// What the reserve may hold while the segments add up to `files_bytes`. The folder's small files come out of it.
+    /// What the reserve may hold while the segments and the annex add up to `files_bytes`. The folder's small files come out of it.
     pub fn left_beside(self, files_bytes: u64) -> u64 {
-        let noted_bytes = self.echo_bytes().max((SUMMARY_FRAMING_BYTES + MAX_SUMMARY_BYTES) as u64);
-        self.cap_bytes - files_bytes.min(self.files_bytes()) - SMALL_FILES_BYTES - noted_bytes
+        self.cap_bytes - files_bytes.min(self.files_bytes()) - SMALL_FILES_BYTES - self.noted_bytes()
+    }
+
+    /// The room for an echo and the first lines of the summary. The annex follows it.
+    pub fn noted_bytes(self) -> u64 {
+        self.echo_bytes().max(MOST_NOTED_BYTES)
     }
 
     /// The room for an [echo](super::echo), which a small cap cannot spare.

@@ -5,7 +5,6 @@ use std::mem;
 
 use super::LogStore;
 use super::batch::Batch;
-use super::echo;
 use super::entry::{self, Address, Kind, MAX_TOMBSTONE_BYTES, Tombstone};
 use super::index::Place;
 use super::reader::Reader;
@@ -69,17 +68,17 @@ impl LogStore {
         if batch.bytes() == 0 {
             return batch;
         }
-        let room = self.budget.left_beside(self.segments.total_bytes()).saturating_sub(self.full_reserve_bytes());
-        let room = room.min(self.budget.files_bytes().saturating_sub(self.segments.total_bytes()));
+        let room = self.budget.left_beside(self.files_bytes()).saturating_sub(self.full_reserve_bytes());
+        let room = room.min(self.budget.files_bytes().saturating_sub(self.files_bytes()));
         let spare_bytes = room.min(available_bytes / 2).saturating_sub(batch.bytes());
         batch.retired.clone_from(&retired);
         batch.finish(self.budget.segment_bytes(self.used_bytes), spare_bytes);
-        echo::write_summary(batch.head().address, &self.summary, &mut batch.echo);
+        batch.annex = self.summary.lay_out(batch.head().address, self.budget.noted_bytes(), &mut batch.echo);
 
         batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));
         let grown_bytes = self.segments.total_bytes();
         let zeros_bytes = self.head.zeros_ahead_bytes() + batch.head().zeros_ahead_bytes();
-        batch.most_reserve_bytes = self.budget.left_beside(grown_bytes + zeros_bytes);
+        batch.most_reserve_bytes = self.budget.left_beside(self.files_bytes() + zeros_bytes);
         self.segments.retire(&retired);
         batch.log_bytes = self.segments.total_bytes();
         batch.retired_bytes = grown_bytes - batch.log_bytes;

@@ -3,7 +3,7 @@
 //!
 //! Until then they and the commit's tombstones are *echoed* in the `synced` note, which is written anyway.
 //!
-//! The [summary](crate::Store::set_summary) ends the echo. It is an entry at the address after its commit, and so is valid
+//! The [summary](super::summary) ends the echo. It is an entry at the address after its commit, and so is valid
 //! for no other.
 
 use std::ops::Range;

@@ -18,6 +18,7 @@ mod redo;
 mod segments;
 mod space;
 mod spacing;
+mod summary;
 mod twins;
 
 use std::cell::Cell;
@@ -25,6 +26,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bad_sectors::BadSectors;
 use batch::{Batch, Head};
@@ -35,10 +37,11 @@ use entry::{Address, HEADER_BYTES, Tombstone};
 use index::{Index, Place, Slot};
 use reader::{Found, Reader};
 use segments::{Segments, push_tombstone};
+pub use summary::{AnnexWrite, SUMMARY_LINE_BYTES, Summary};
 
 use crate::{
-    Commit, Committed, Damaged, Disk, Failed, Full, MAX_RECORD_BYTES, MAX_SUMMARY_BYTES, OpenError, RECORD_OVERHEAD,
-    RecordId, Reserve, Store,
+    Commit, Committed, Damaged, Disk, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve,
+    Store,
 };
 
 /// With this much waiting, the store asks for a commit.
@@ -81,7 +84,8 @@ pub struct LogStore {
     reader: Option<Reader>,
     /// Oldest first.
     tails: Vec<echo::Tail>,
-    summary: Vec<u8>,
+    summary: Summary,
+    former_summary: Vec<u8>,
     /// Where the tails may have been when the store was opened.
     unspaced: Option<Range<Address>>,
     /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
@@ -114,7 +118,9 @@ impl LogStore {
         let used_bytes = recovered.slots.iter().map(|slot| cost_bytes(slot.length())).sum();
         let budget = if limit.is_exceeded_by(used_bytes) { limit.stretched_to(used_bytes) } else { limit };
         let reserve_bytes = budget.reserve_bytes(recovered.segments.largest_bytes());
-        batch::keep_reserve(&disk, reserve_bytes.min(budget.left_beside(recovered.segments.total_bytes())))?;
+        let summary = Summary::after(&disk, budget.noted_bytes());
+        let files_bytes = recovered.segments.total_bytes() + summary.file_bytes();
+        batch::keep_reserve(&disk, reserve_bytes.min(budget.left_beside(files_bytes)))?;
         let mut store = Self {
             peak_spare_bytes: disk.available_bytes().saturating_add(disk.reserve_bytes()),
             renew_below: 0,
@@ -130,7 +136,8 @@ impl LogStore {
             in_flight: None,
             reader: None,
             tails: Vec::new(),
-            summary: recovered.summary,
+            summary,
+            former_summary: recovered.summary.text,
             unspaced: None,
             promised_available_bytes: Cell::new(0),
             bad_sectors: recovered.bad_sectors,
@@ -218,13 +225,16 @@ impl Store for LogStore {
         self.index.partner(record).filter(|&partner| self.index.get(partner).is_outline())
     }
 
-    fn set_summary(&mut self, summary: Vec<u8>) {
-        assert!(summary.len() <= MAX_SUMMARY_BYTES, "the cap has no room for a longer summary");
-        self.summary = summary;
+    fn summary(&self) -> &Summary {
+        &self.summary
     }
 
-    fn summary(&self) -> &[u8] {
-        &self.summary
+    fn summary_mut(&mut self) -> &mut Summary {
+        &mut self.summary
+    }
+
+    fn take_former_summary(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.former_summary)
     }
 
     fn renew(&mut self) {
@@ -280,7 +290,7 @@ impl Store for LogStore {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.used_bytes
+        self.used_bytes + self.summary.used_bytes()
     }
 
     fn limit(&self) -> Full {
@@ -303,7 +313,7 @@ impl Store for LogStore {
     fn begin_commit(&mut self) -> Commit {
         assert!(self.in_flight.is_none(), "one commit runs at a time");
         let batch = Arc::new(self.lay_out_commit());
-        let files_bytes = self.segments.total_bytes() + self.head.zeros_ahead_bytes();
+        let files_bytes = self.files_bytes() + self.head.zeros_ahead_bytes();
         let reserve_bytes = self.full_reserve_bytes().min(self.budget.left_beside(files_bytes));
         self.in_flight = Some(batch.clone());
         self.promised_available_bytes.set(0);
@@ -313,10 +323,14 @@ impl Store for LogStore {
     }
 
     fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {
-        self.in_flight = None;
+        if let Some(batch) = self.in_flight.take()
+            && let Some(write) = &batch.annex
+        {
+            self.summary.handle_written(write, batch.has_annex_failed.load(Ordering::Relaxed));
+        }
         self.reader = None;
         self.peak_spare_bytes = self.peak_spare_bytes.max(self.disk.reserve_bytes());
-        self.budget = self.budget.narrowed(self.limit, self.used_bytes);
+        self.budget = self.budget.narrowed(self.limit, self.used_bytes());
         self.promised_available_bytes.set(0);
         done.outcome().inspect_err(|Failed(error)| self.failure = Some(copy_of(error)))
     }

@@ -34,13 +34,18 @@ impl LogStore {
         if self.index.is_full() {
             return 0;
         }
-        let for_records = capacity_bytes.saturating_sub(self.used_bytes);
+        let for_records = capacity_bytes.saturating_sub(self.used_bytes + self.summary.used_bytes());
         for_records.min(self.budget.log_bytes().saturating_sub(self.in_log_bytes()))
+    }
+
+    /// The segments and the annex.
+    pub(super) fn files_bytes(&self) -> u64 {
+        self.segments.total_bytes() + self.summary.file_bytes()
     }
 
     fn in_log_bytes(&self) -> u64 {
         let prepaid = (self.index.live() as u64 + self.pending.removed_records) * PREPAID_BYTES;
-        self.segments.total_bytes() + self.pending.entry_bytes + prepaid
+        self.files_bytes() + self.pending.entry_bytes + prepaid
     }
 
     /// What a commit may spend on writing its tombstones twice. Like its marks, they may go beyond the log's share.
@@ -66,7 +71,8 @@ impl LogStore {
     /// Leaves an eighth of what the disk has, since the reserve must grow with the log.
     pub(super) fn free_on_disk(&self, available_bytes: u64) -> u64 {
         let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes());
-        (available_bytes / 8 * 7).saturating_sub(in_flight + self.pending.entry_bytes + DISK_MARGIN_BYTES)
+        let pending = self.pending.entry_bytes + self.summary.growth_bytes();
+        (available_bytes / 8 * 7).saturating_sub(in_flight + pending + DISK_MARGIN_BYTES)
     }
 
     /// Part of the reserve stays for tombstones and compaction, which are what win the space back.

@@ -42,7 +42,7 @@ impl LogStore {
             + twins.held_back_bytes()
             + (tombstones.len() + moves) as u64 * MAX_TOMBSTONE_BYTES
             + TAIL_FRAMING_BYTES
-            + (echo::SUMMARY_FRAMING_BYTES + self.summary.len()) as u64;
+            + self.summary.noted_bytes();
         let is_echoed = apart_bytes >= self.disk.page_bytes() && echo_bytes <= self.budget.echo_bytes();
         let due = match apart_bytes {
             0 => 0,

@@ -8,6 +8,7 @@ mod model;
 mod power_cuts;
 mod redo;
 mod space;
+mod summary;
 mod wear;
 
 use embermesh_store::{Disk, LogStore, RECORD_OVERHEAD, RecordId, Store};

@@ -5,6 +5,8 @@ use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::explore::{Case, FIRST_LONE_SOURCE};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::{PAGE_BYTES, move_to_a_card, spoil_bytes};
 use crate::bookings::{book, booked, try_once};
@@ -226,9 +228,7 @@ fn damage_brings_no_report_of_a_message_that_has_ended() {
     assert_eq!((mesh.received(1), mesh.outcomes(open).last()), (ended, Some(&Expired)));
 }
 
-/// An open bug: the summary has room for only about ten lifetimes, lengths or destinations.
 #[test]
-#[should_panic(expected = "is unreported")]
 fn what_bad_pages_take_of_many_different_messages_is_reported() {
     let mut mesh = unpacked_pair();
     move_to_a_card(&mut mesh, 2);
@@ -238,6 +238,37 @@ fn what_bad_pages_take_of_many_different_messages_is_reported() {
     mesh.act(2, [Start]);
     mesh.meet(1, 2, 300.0);
     ids.into_iter().for_each(|id| assert!(!mesh.outcomes(id).is_empty(), "{id} is unreported"));
+}
+
+/// The destinations, lifetimes and lengths differ at random, and some messages end before the damage.
+#[test]
+fn damage_to_the_whole_log_leaves_just_the_open_messages_of_any_mix_to_be_reported() {
+    for seed in 0..8 {
+        let (mut mesh, mut dice) = (Harness::unpacked(&[Post, Sensor, Post]), SmallRng::seed_from_u64(seed));
+        move_to_a_card(&mut mesh, 2);
+        let kinds = 1 << (seed % 4 * 2);
+        let send = |_| {
+            let kind = dice.random_range(0..kinds);
+            let (to, body) = (1 + kind % 2 * 2, vec![7; 40 + 2100 * (kind as usize % 3)]);
+            mesh.send(2, to, Class::Reading, &body, 200.0 + f64::from(kind)).unwrap()
+        };
+        let ids: Vec<_> = (0..300).map(send).collect();
+        let (cancelled, open): (Vec<_>, Vec<_>) = ids.into_iter().partition(|_| dice.random_ratio(1, 3));
+        cancelled.iter().for_each(|&id| drop(mesh.call(2, Request::Cancel(id))));
+        mesh.act(2, [Kill, Start]);
+        mesh.run_for(10.0);
+        mesh.act(2, [Kill]);
+        mesh.disk(2).scramble_across_files(0, mesh.disk(2).data_bytes() as usize);
+        mesh.act(2, [Start]);
+        let held = mesh.holdings(2).into_iter().filter(|one| one.flow.class == Class::Reading);
+        let held: Vec<_> = held
+            .flat_map(|one| Vec::from_iter(one.held.iter().flatten().map(|seq| MessageId { flow: one.flow, seq })))
+            .collect();
+        assert!(cancelled.iter().all(|id| !held.contains(id)), "seed {seed}");
+        [1, 3].into_iter().for_each(|post| mesh.connect(2, post));
+        mesh.run_for(600.0);
+        open.into_iter().for_each(|id| assert_eq!(mesh.outcomes(id).last(), Some(&Expired), "seed {seed}: {id}"));
+    }
 }
 
 fn assert_all_are_reported(start: fn() -> Harness, bad_pages: usize) {
