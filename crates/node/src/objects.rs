@@ -129,10 +129,15 @@ impl Objects {
 
     /// Those of the flow's stubs whose object no neighbour keeps whole.
     pub fn on_one_disk(&self, flow: &Flow, common: &Common) -> Ranges {
-        let is_alone = |stub: &HeldStub| !self.spreader.is_whole_at_a_neighbour(stub.content);
+        let is_alone = |stub: &HeldStub| self.keepers_of(stub.content).next().is_none();
         let pieces = if self.tenures.is_empty() { Ranges::default() } else { flow.sendable() };
         let stubs = flow.among(&pieces).filter(|held| common.vault.objects.stub_in(held.record).is_some_and(is_alone));
         stubs.map(|held| held.seq).collect()
+    }
+
+    /// The neighbours that keep the whole object.
+    pub fn keepers_of(&self, content: Content) -> impl Iterator<Item = NodeId> {
+        self.spreader.keepers_of(content)
     }
 
     pub fn lacks_room_for(&self, content: Content) -> bool {

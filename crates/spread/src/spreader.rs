@@ -93,9 +93,9 @@ impl Spreader {
         self.contacts.keys().copied()
     }
 
-    /// Whether a neighbour has said that it keeps every part.
-    pub fn is_whole_at_a_neighbour(&self, content: Content) -> bool {
-        self.transfers.get(&content.short_name()).is_some_and(Transfer::has_whole_neighbour)
+    /// The neighbours that have said that they keep every part.
+    pub fn keepers_of(&self, content: Content) -> impl Iterator<Item = NodeId> {
+        self.transfers.get(&content.short_name()).into_iter().flat_map(Transfer::keepers)
     }
 
     /// The objects that a neighbour has needed, and of which no whole copy was in reach at the last planning. One that is

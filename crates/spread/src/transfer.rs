@@ -176,8 +176,9 @@ impl Transfer {
         self.passing.get(&part).cloned().or_else(|| store.read(self.layout.content, part))
     }
 
-    pub fn has_whole_neighbour(&self) -> bool {
-        self.way.keepers().any(|peer| !self.guards.relieved.contains(&peer))
+    /// The neighbours that have all of it, and will not evict it.
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.way.keepers().filter(|peer| !self.guards.relieved.contains(peer))
     }
 
     /// A neighbour has needed it, and no whole copy is in reach.

@@ -255,7 +255,6 @@ fn a_post_tells_a_member_that_lacks_room_from_one_that_has_yet_to_read() {
 }
 
 #[test]
-#[should_panic(expected = "it names a custodian")]
 fn a_trace_gives_custody_to_no_node_that_lacks_the_file() {
     let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor]);
     join(&mut mesh, &[(1, 2), (2, 3), (2, 4)]);
@@ -265,7 +264,18 @@ fn a_trace_gives_custody_to_no_node_that_lacks_the_file() {
         let Reply::Trace(trace) = mesh.call(1, Request::Trace(ids[0])) else { panic!("there is no trace") };
         let reason = trace.waiting_for.unwrap_or_default();
         assert!(!reason.contains("has custody"), "it names a custodian: {reason}");
+        assert_eq!((trace.state, trace.copies_on), (embermesh_api::status::State::Accepted, Vec::new()));
         mesh.run_for(0.01);
         assert!(mesh.mesh().now_s() < 300.0);
     }
+}
+
+#[test]
+fn a_trace_names_the_neighbour_that_keeps_the_whole_file() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor]);
+    join(&mut mesh, &[(1, 2)]);
+    let ids = send(&mut mesh, 3..=4, FILE_BYTES);
+    mesh.run_for(120.0);
+    let Reply::Trace(trace) = mesh.call(1, Request::Trace(ids[0])) else { panic!("there is no trace") };
+    assert_eq!((trace.state, trace.copies_on), (embermesh_api::status::State::HandedOn, vec![NodeId(2)]));
 }

@@ -144,6 +144,11 @@ impl Core {
             exchanges.filter(|exchange| copies(exchange).covers(pieces.clone())).map(|exchange| exchange.peer);
         let absences = flow.iter().flat_map(|flow| flow.relay.absences());
         let absent = absences.filter(|absence| absence.pieces.covers(pieces.clone())).map(|absence| absence.peer);
+        // Whoever has only the stub of a group's file has no copy of the message.
+        let copies_on = match held.and_then(|held| self.common.vault.objects.stub_in(held.record)) {
+            Some(stub) => self.objects.keepers_of(stub.content).collect(),
+            None => present.chain(absent).collect(),
+        };
         let (state, waiting_for) = match flow.filter(|_| matches!(fate, Fate::Stored(_))) {
             Some(flow) => self.state_of_held(id, flow, &fate),
             None if self.parts.decrees.quarantine.has(id) => {
@@ -178,14 +183,7 @@ impl Core {
             }
             reason => reason,
         };
-        Trace {
-            id,
-            state,
-            age_s,
-            copies_on: present.chain(absent).collect(),
-            waiting_for,
-            blocked_by: blocked_by.into(),
-        }
+        Trace { id, state, age_s, copies_on, waiting_for, blocked_by: blocked_by.into() }
     }
 
     fn state_of_held(&self, id: MessageId, flow: &Flow, fate: &Fate) -> (State, Option<String>) {
@@ -248,6 +246,9 @@ impl Core {
         let pieces = flow.get(seq).map_or(seq..seq + 1, Held::onward);
         let successor = flow.relay.exchanges().iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
         let reason = match (successor, self.common.router.route_of(id.flow)) {
+            (Some(exchange), _) if stub.is_some() => {
+                format!("a receipt; node {} has the order, and perhaps not the file", exchange.peer)
+            }
             (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
             _ if id.flow.source == self.common.me && !flow.held().without(flow.damaged()).covers(pieces.clone()) => {
                 "a retry or a neighbour's copy, since some of it is damaged or missing here".into()
@@ -259,7 +260,8 @@ impl Core {
         let promised = flow.relay.exchanges().iter().flat_map(|one| [&one.succeeds, &one.answers_for, &one.mirrors]);
         let promised = promised.chain(flow.relay.absences().iter().map(|absence| &absence.pieces));
         let here = flow.custody().union(flow.embargoed()).intersection(&pieces.into());
-        let has_gone_on = promised.fold(here, |only_here, set| only_here.without(set)).is_empty();
+        let has_gone_on = promised.fold(here, |only_here, set| only_here.without(set)).is_empty()
+            && stub.is_none_or(|stub| self.objects.keepers_of(stub.content).next().is_some());
         let state = fate.state().unwrap_or(if has_gone_on { State::HandedOn } else { State::Accepted });
         (state, Some(reason))
     }
