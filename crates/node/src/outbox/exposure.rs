@@ -5,6 +5,8 @@
 //! waits may need no more than the radio has saved and will earn in those 20 s, unless the readings come so slowly that they are
 //! not what uses it up.
 //!
+//! A crowd may all begin at once, and its channel shows that only seconds later. So there a source never takes the air for idle.
+//!
 //! Only a shortage of air is a reason to refuse, since waiting would mend nothing else. So a source that is alone, or whose
 //! neighbours are full or deaf, goes on accepting, and what it accepted while alone is never held against it.
 
@@ -201,7 +203,7 @@ impl Exposures {
         let is_metered = self.flows.get(&id).is_some_and(|exposure| exposure.is_metered(now));
         let is_short_of_air = |one: &Neighbour| {
             let is_taking = one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
-            one.contenders > 0 || (is_taking && (is_metered || one.spare_air.was_full_lately()))
+            one.contenders.max(one.crowd) > 0 || (is_taking && (is_metered || one.spare_air.was_full_lately()))
         };
         let is_air_full = takers(id, io).any(is_short_of_air);
         let repeats = takers(id, io).map(|one| one.round_trip).min().unwrap_or_default() * MEASURED_AFTER_TRIPS;
@@ -271,7 +273,8 @@ fn most_bytes_in(neighbour: &Neighbour, airtime: Duration) -> u64 {
 }
 
 fn is_slight_for(neighbour: &Neighbour, bytes: u64) -> bool {
-    neighbour.spare_air.most_bytes_in(SLIGHT_AIRTIME / neighbour.contenders.max(1)).is_some_and(|most| bytes < most)
+    let sharers = neighbour.contenders.max(neighbour.crowd).max(1);
+    neighbour.spare_air.most_bytes_in(SLIGHT_AIRTIME / sharers).is_some_and(|most| bytes < most)
 }
 
 /// The neighbours that could be the flow's second disk, for all that this node knows.

@@ -353,11 +353,24 @@ fn five_that_offer_five_times_what_it_carries_are_a_few_seconds_late_at_worst() 
     assert!(worst_s.iter().all(|&seconds| seconds < 35.0), "{worst_s:?}");
 }
 
-/// An open bug: each accepts for two seconds before it can tell that the others have begun too.
+/// None can tell at first that the others have begun too.
 #[test]
-#[should_panic(expected = "a second disk came late")]
 fn no_reading_is_late_when_thirty_begin_at_once() {
     assert_in_time(250_000, 30, 5.0, 2);
+}
+
+/// An open bug. Each takes its first batch as a lone source must, and cannot tell that the others have done the same.
+#[test]
+#[should_panic(expected = "a second disk came late")]
+fn nor_if_each_of_them_begins_with_a_large_batch() {
+    assert_in_time(250_000, 30, 20.0, 2);
+}
+
+#[test]
+fn one_of_those_thirty_gets_most_of_the_channel_while_the_others_are_silent() {
+    let mut mesh = channel(250_000, 30);
+    let accepted = offer(&mut mesh, &[2], 100.0, 60.0).len();
+    assert!(accepted > 3000, "{accepted}");
 }
 
 /// Each is on air for under a quarter of the time, which must not pass for idle air.

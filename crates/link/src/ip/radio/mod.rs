@@ -165,6 +165,7 @@ impl Radio {
 
     pub fn report(&self, now: Instant) -> RadioReport {
         RadioReport {
+            crowd: if self.crowd > FEW { self.crowd } else { 0 },
             configured_bps: self.gauge.told().rate_bps(),
             measured_bps: self.gauge.knows_rate().then(|| self.channel.rate_bps()),
             frame_price: Duration::from_nanos(self.channel.price),
