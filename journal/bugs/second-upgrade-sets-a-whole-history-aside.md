@@ -10,6 +10,6 @@ All 170 are there on 60e85672, with no bad page, or if the post stays on 0.5.0.
 **Tried and undone.** I let damage undo that step and nothing else (`experiments/history-passes-over-damage-at-an-upgrade.patch`). The script passed. But its tester, a model, showed that one passing read error then
 made the stale checksums permanent, so that a sound history's export failed with no fault shown. The old bug at least shows a fault and keeps the file.
 
-**Open.** A stored mark that says up to which hour the checksums are stale would need no scan. That is untried.
+**Fix.** No earlier release opens the post's folder any more, so the step is needed once at most. It renames the two columns and adds new ones, which changes only the schema and reads no page of the hours.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, in which 0.6.0 now makes the first upgrade.

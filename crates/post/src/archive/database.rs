@@ -45,24 +45,12 @@ const SCHEMA: &str = "
 ";
 
 /// SQLite has no checksums. `tally` sums those of an hour's single readings, and `seal` is that of its summaries. They are
-/// null in what 0.5.0 wrote, and so is `tally` once the hour has lost readings to the cap. New columns need no
-/// [forgetting](FORGET_STALE_CHECKSUMS), which would read every page and fail on any bad one.
-const ADD_CHECKSUMS: &str = "
-    BEGIN;
-    ALTER TABLE hours ADD COLUMN tally INTEGER;
-    ALTER TABLE hours ADD COLUMN seal INTEGER;
-    REPLACE INTO vantage SELECT 1, text FROM vantage WHERE only = 0;
-    COMMIT;
-";
+/// null in what 0.5.0 wrote, and so is `tally` once the hour has lost readings to the cap.
+const ADD_CHECKSUMS: &str = "ALTER TABLE hours ADD COLUMN tally INTEGER; ALTER TABLE hours ADD COLUMN seal INTEGER;";
 
-/// The vantage is written twice, and 0.5.0 writes only the first. So the two differ if it has had the file since, and has
-/// changed rows without their checksums.
-const FORGET_STALE_CHECKSUMS: &str = "
-    BEGIN;
-    UPDATE hours SET tally = NULL, seal = NULL WHERE (tally NOT NULL OR seal NOT NULL) AND seal IS NOT -1;
-    REPLACE INTO vantage SELECT 1, text FROM vantage WHERE only = 0;
-    COMMIT;
-";
+/// To clear them would read every page, and fail on any bad one. This changes only the schema.
+const SET_CHECKSUMS_ASIDE: &str =
+    "ALTER TABLE hours RENAME tally TO stale_tally; ALTER TABLE hours RENAME seal TO stale_seal;";
 
 #[derive(Debug, thiserror::Error)]
 #[error("a part of it is damaged; ask for another node or a shorter time")]
@@ -101,15 +89,27 @@ impl Database {
     pub fn open(path: &Path) -> Result<Self> {
         let connection = Connection::open(path)?;
         connection.execute_batch(SCHEMA)?;
-        if !connection.column_exists(None, "hours", "tally")? {
-            connection.execute_batch(ADD_CHECKSUMS)?;
-        }
         let database = Self { connection, numbers: HashMap::new() };
-        let text_of = |row: u8| database.one::<String>("SELECT text FROM vantage WHERE only = ?", [row]);
-        if text_of(0)? != text_of(1)? {
-            database.connection.execute_batch(FORGET_STALE_CHECKSUMS)?;
+        if database.one("PRAGMA user_version", [])? == Some(0) {
+            database.take_over()?;
         }
         Ok(database)
+    }
+
+    /// Brings a new file, or one of an earlier release, to today's layout. No earlier release opens its folder again.
+    fn take_over(&self) -> Result<()> {
+        let transaction = self.connection.unchecked_transaction()?;
+        // Release 0.6.0 wrote the vantage twice, and 0.5.0 only once. So the two differ if the post has gone back, and has
+        // changed rows without their checksums.
+        let text_of = |row: u8| self.one::<String>("SELECT text FROM vantage WHERE only = ?", [row]);
+        if transaction.column_exists(None, "hours", "tally")? && text_of(0)? != text_of(1)? {
+            transaction.execute_batch(SET_CHECKSUMS_ASIDE)?;
+        }
+        if !transaction.column_exists(None, "hours", "tally")? {
+            transaction.execute_batch(ADD_CHECKSUMS)?;
+        }
+        transaction.execute_batch("DELETE FROM vantage WHERE only = 1; PRAGMA user_version = 1")?;
+        Ok(transaction.commit()?)
     }
 
     /// SQLite also calls a file corrupt when one read of it fails, so this reads it all and then has it checked.
@@ -144,7 +144,7 @@ impl Database {
         let cap_bytes = cap_bytes.max(self.bytes()?.saturating_sub(SHRINKS_BY_BYTES));
         readings.iter().try_for_each(|reading| self.add(reading))?;
         if let Some(vantage) = vantage {
-            self.run("REPLACE INTO vantage VALUES (0, ?1), (1, ?1)", [String::from(vantage)])?;
+            self.run("REPLACE INTO vantage VALUES (0, ?)", [String::from(vantage)])?;
         }
         self.sum_up_before(now.0.cast_signed() / HOUR_MS, SUMMED_AT_ONCE + readings.len() as i64 / 8)?;
         while self.bytes()? > cap_bytes && self.forget_oldest()? {}
@@ -436,7 +436,10 @@ mod tests {
         let path = folder.path().join("db");
         let mut database = Database::open(&path).unwrap();
         fill(&mut database, 1..90, u64::MAX);
-        database.connection.execute_batch("ALTER TABLE hours DROP tally; ALTER TABLE hours DROP seal").unwrap();
+        database
+            .connection
+            .execute_batch("ALTER TABLE hours DROP tally; ALTER TABLE hours DROP seal; PRAGMA user_version = 0")
+            .unwrap();
         drop(database);
         let mut database = Database::open(&path).unwrap();
         [0..1, 90..130].into_iter().for_each(|minutes| fill(&mut database, minutes, u64::MAX));
