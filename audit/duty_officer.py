@@ -17,8 +17,7 @@ class DutyOfficer:
 
     def release_tasks(self, client: Client) -> None:
         time.sleep(LOOK_EVERY_S)
-        # Releases before 0.4.0 name none.
-        named = client.status().get("blocking_tasks", [])
+        named = client.status()["blocking_tasks"]
         for name in set(named) - self._named_since.keys():
             self._note("named", id=name)
         self._named_since = {name: self._named_since.get(name, now()) for name in named}

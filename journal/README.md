@@ -48,6 +48,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Part of a file that nobody will finish](stranded-parts.md)
 - [A lost disk holds up tasks for a minute at most](tasks-in-doubt.md)
 - [A second disk for unread reports](unread-reports.md)
+- [A crowd that begins an overload at once](crowd-begins-at-once.md)
 - [Refusing readings from the start of an overload](window-for-readings.md)
 
 ## The node's parts and their speed
@@ -96,6 +97,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [The reserve of a small store](reserve-of-a-small-store.md)
 - [Which rules for room earn their place](room-rules.md)
 - [Stalls in full stores](stalls-in-full-stores.md)
+- [A summary that grows](summary-that-grows.md)
+- [The end of running beside 0.4.0, and of going back](end-of-old-releases.md)
 - [A store has a name](store-has-a-name.md)
 - [A log of our own, or redb](store-log-or-redb.md)
 - [Staying under the cap, and living on a full disk](store-space.md)

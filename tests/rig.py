@@ -7,12 +7,14 @@ import secrets
 import shutil
 import socket
 import subprocess
+import tarfile
 import time
 from pathlib import Path
 
 from embermesh import Node
 
 BINARY = os.environ.get("EMBERMESH_BINARY", str(Path(__file__).parents[1] / "target/debug/embermesh"))
+FIXTURES = Path(__file__).parents[1] / "fixtures"
 PATIENCE_S = 120  # It only turns a hang into a failure.
 # Each worker has its own ports, below those that the kernel hands out, so nobody takes one before its server starts.
 FIRST_PORT = 11_000 + 400 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
@@ -58,6 +60,22 @@ class Rig:
     def enrol(self, members="1,post,38.5,-122.7\n2,sensor,38.51,-122.71\n3,drone,,\n"):
         self.run("init", "fleet")
         return self.enrol_more(members)
+
+    def found_as_of_0_4_0(self):
+        """The fleet has no joint key, and its authority writes the credentials that release did."""
+        self.run("init", "fleet")
+        with tarfile.open(FIXTURES / "0.4.0.tar.gz") as archive:
+            (self.folder / "fleet/authority").write_bytes(archive.extractfile("authority").read())
+        return self
+
+    def unpack(self, fixture, fleet="."):
+        """Takes a fixture's fleet for its own. Returns the settings by which a node's clock shows a minute later."""
+        (stored := self.folder / "stored").mkdir()
+        subprocess.run(["tar", "-xzf", FIXTURES / f"{fixture}.tar.gz"], cwd=stored, check=True)
+        self.written_at = int((stored / "written-at").read_text())
+        (self.folder / "offset").write_text(str(self.written_at + 60 - int(time.time())))
+        (stored / fleet).rename(self.folder / "fleet")
+        return f"battery_clock = true\nfaults.clock_offset_file = '{self.folder}/offset'\n"
 
     def enrol_more(self, members):
         (self.folder / "list.csv").write_text("node,role,latitude,longitude,name\n" + members)

@@ -34,11 +34,9 @@ def page():
         assert errors == []
 
 
-@pytest.fixture(scope="module")
-def released():
-    """Release 0.4.0, the last that knows nothing of packed bodies, groups or joint keys."""
-    build = [Path(__file__).parents[1] / ".ci/released", "38d7da7"]
-    return subprocess.check_output(build, text=True).strip()
+@pytest.fixture(scope="session")
+def last_release():
+    return subprocess.check_output([Path(__file__).parents[1] / ".ci/released", "34784444"], text=True).strip()
 
 
 @pytest.fixture(scope="session")

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 
 import pytest
 from rig import BINARY, eventually
@@ -78,8 +79,8 @@ def test_a_post_that_lacks_the_new_joint_key_cannot_read_what_is_sent_after_a_ro
     eventually(lambda: owes(sensor) == 0)
 
 
-def test_an_old_fleet_gets_a_joint_key_and_its_old_relay_carries_the_messages_and_receipts(rig, released):
-    line = Line(rig, released)
+def test_an_old_fleet_gets_a_joint_key_and_its_old_relay_carries_the_messages_and_receipts(rig, last_release):
+    line = Line(rig, last_release)
     line.start(SENSOR, BINARY)
     sensor = line.clients[SENSOR]
     with pytest.raises(Refused) as refusal:
@@ -95,6 +96,28 @@ def test_an_old_fleet_gets_a_joint_key_and_its_old_relay_carries_the_messages_an
     assert sent.items() < receive(line.clients[POST], 4).items()
     eventually(lambda: not any(line.owes(node) for node in line.clients))
     assert not line.stores_plain_text(TRUCK)
+
+
+def test_a_sensor_that_had_the_joint_key_from_a_decree_answers_a_retry_after_it_has_lost_its_disk(rig):
+    rig.found_as_of_0_4_0().enrol_more("1,post,,\n2,sensor,,\n").run("rotate", "fleet", "any_post")
+    post, sensor = rig.start(1, "[post]"), rig.start(2)
+    command(rig, 1, "publish", "fleet/decrees/announce-0-0")
+    eventually(lambda: not isinstance(sensor.send_batch([Outgoing("any_post", "first")])[0], Refused))
+    receive(post, 1)
+    rig.kill(1)
+    booked = sensor.book(Outgoing("any_post", "smoke=41"))
+    rig.kill(2)
+    shutil.rmtree(rig.home(2) / "data")
+    (rig.home(2) / "data").mkdir()
+    (rig.home(2) / "data/lost").touch()
+    for _ in range(3):
+        rig.restart(2).send_batch([booked])
+        assert rig.nodes[2].poll() is None
+        rig.kill(2)
+    post, sensor = rig.restart(1), rig.restart(2)
+    eventually(lambda: not isinstance(sensor.send_batch([booked])[0], Refused))
+    retried = sensor.send(booked)
+    eventually(lambda: retried in [message.id for message in post.read_inbox(None).items] + post.doubts())
 
 
 def test_a_post_that_is_added_later_announces_itself_to_the_sources_that_it_serves(rig):

@@ -1,4 +1,4 @@
-"""A group's file spreads among real processes that are killed and wiped meanwhile, or that run release 0.4.0."""
+"""A group's file spreads among real processes that are killed and wiped meanwhile, or that run the last release."""
 
 import io
 import json
@@ -10,7 +10,7 @@ import subprocess
 import pytest
 from rig import BINARY, PATIENCE_S, eventually, free_port
 
-from embermesh import GroupMessage, Node, Outgoing
+from embermesh import GroupMessage, Node
 
 POST, RELAY, NEAR, FAR = 1, 2, 3, 4
 FILE = random.Random(1).randbytes(1_500_000)
@@ -73,14 +73,8 @@ def test_members_that_are_killed_and_wiped_in_mid_transfer_get_it_once(rig):
 
 
 @pytest.mark.parametrize("members", [[NEAR, FAR], [RELAY, NEAR, FAR]], ids=["relay", "member"])
-def test_it_gets_past_an_old_relay_and_to_an_old_member(rig, released, members):
-    line = Line(rig, released, {RELAY: released})
-    # Their receipts tell the post which of them have been upgraded.
-    for node in members:
-        line.clients[POST].send(Outgoing(node, "hello", class_="task"))
-        page = eventually(lambda: (page := line.clients[node].read_inbox(None, wait_s=1)).items and page)  # noqa: B023
-        line.clients[node].read_inbox(page.next, most=0)
-    eventually(lambda: len(line.clients[POST].read_reports(None).items) == len(members))
+def test_it_gets_past_an_old_relay_and_to_an_old_member(rig, last_release, members):
+    line = Line(rig, last_release, {RELAY: last_release})
     ids = line.send(members)
     assert line.stored(POST) > len(FILE)
     for node in members:

@@ -1,4 +1,4 @@
-"""Packing and encryption while a fleet is upgraded from release 0.4.0. A post, a truck and a sensor stand in a line."""
+"""A fleet that release 0.4.0 founded is upgraded from the last release. A post, a truck and a sensor stand in a line."""
 
 import itertools
 import json
@@ -15,18 +15,18 @@ POST, TRUCK, SENSOR = 1, 2, 3
 
 
 class Line:
-    def __init__(self, rig, released):
+    def __init__(self, rig, last_release):
         self.rig, self.clients, self.numbers = rig, {}, itertools.count()
         self.owed, self.positions = {POST: {}, SENSOR: {}}, {}
         (rig.folder / "list.csv").write_text("node,role\n1,post\n2,truck\n3,sensor\n")
-        for command in ["init", "fleet"], ["enrol", "fleet", "--list", "list.csv"]:
-            subprocess.run([released, *command], cwd=rig.folder, check=True, stdout=subprocess.DEVNULL)
+        rig.found_as_of_0_4_0()
+        subprocess.run([last_release, "enrol", "fleet", "--list", "list.csv"], cwd=rig.folder, check=True)
         radios = {node: f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}" for node in (POST, TRUCK, SENSOR)}
         for node, address in radios.items():
             peers = json.dumps([radios[peer] for peer in radios if abs(peer - node) == 1])
             radio = f"[radios.field]\nrate_bps = 50000000\nmtu = 1400\nbind = '{address}'\npeers = {peers}\n"
             (rig.home(node) / "node.toml").write_text(radio)
-            self.start(node, released)
+            self.start(node, last_release)
 
     def start(self, node, binary):
         if node in self.rig.nodes:
@@ -64,8 +64,8 @@ class Line:
 
 
 @pytest.mark.parametrize("order", list(itertools.permutations([POST, TRUCK, SENSOR])), ids=str)
-def test_everything_arrives_at_each_step_of_an_upgrade(rig, released, order):
-    line = Line(rig, released)
+def test_everything_arrives_at_each_step_of_an_upgrade(rig, last_release, order):
+    line = Line(rig, last_release)
     for node in order:
         line.send()
         line.start(node, BINARY)
@@ -77,51 +77,32 @@ def test_everything_arrives_at_each_step_of_an_upgrade(rig, released, order):
 
 
 @pytest.mark.parametrize("upgrades", [False, True])
-def test_an_old_truck_cannot_read_the_only_copies_and_delivers_them(rig, released, upgrades):
-    line = Line(rig, released)
+def test_an_old_truck_cannot_read_the_only_copies_and_delivers_them(rig, last_release, upgrades):
+    line = Line(rig, last_release)
     for node in POST, SENSOR:
         line.start(node, BINARY)
     line.exchange()
     rig.kill(TRUCK)
     shutil.rmtree(rig.home(TRUCK) / "data")
-    subprocess.run([released, "enrol", "fleet", "--replace", str(TRUCK)], cwd=rig.folder, check=True)
+    subprocess.run([last_release, "enrol", "fleet", "--replace", str(TRUCK)], cwd=rig.folder, check=True)
     line.send()
     rig.kill(POST)
-    line.start(TRUCK, released)
+    line.start(TRUCK, last_release)
     eventually(lambda: line.clients[SENSOR].status()["on_one_disk"] == 0 and line.owes(TRUCK) == 31)
     rig.kill(SENSOR)
     del line.owed[SENSOR], line.clients[SENSOR]
     rig.kill(TRUCK)
     assert not line.stores_plain_text(TRUCK)
-    line.start(TRUCK, BINARY if upgrades else released)
+    line.start(TRUCK, BINARY if upgrades else last_release)
     line.start(POST, BINARY)
     eventually(lambda: line.has_delivered() or not line.owed[POST])
 
 
-def test_a_post_that_goes_back_to_the_old_release_gets_its_readings(rig, released):
-    line = Line(rig, released)
-    line.exchange()
-    rig.kill(POST)
-    shutil.copytree(rig.home(POST) / "data", rig.folder / "copy")
-    position = line.positions[POST]
-    for node in POST, TRUCK, SENSOR:
-        line.start(node, BINARY)
-    line.exchange()
-    rig.kill(POST)
-    shutil.rmtree(rig.home(POST) / "data")
-    shutil.rmtree(rig.home(POST) / "post", ignore_errors=True)
-    shutil.copytree(rig.folder / "copy", rig.home(POST) / "data")
-    line.positions[POST] = position
-    line.start(POST, released)
-    line.exchange()
-
-
-def test_a_groups_tasks_and_files_reach_an_old_member_and_a_new_one_behind_it(rig, released):
-    line = Line(rig, released)
+def test_a_groups_tasks_and_files_reach_an_old_member_and_a_new_one_behind_it(rig, last_release):
+    line = Line(rig, last_release)
     line.owed[TRUCK] = {}
     for node in POST, SENSOR:
         line.start(node, BINARY)
-    # The second time, the post knows that the sensor reads what is encrypted.
     for _ in range(2):
         for kind, body in ("task", line.reading()), ("task", line.reading() * 50), ("bulk", line.reading() * 500):
             message = GroupMessage([TRUCK, SENSOR], body, kind, name="v2.bin" if kind == "bulk" else None)

@@ -4,7 +4,6 @@ import json
 import shutil
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from rig import BINARY, eventually
@@ -196,12 +195,6 @@ def test_a_task_that_was_shown_as_expired_does_not_run_from_an_old_folder_beside
     send_file(rig)
     eventually(lambda: handed.extend(inbox(device)) or post.order("go").members[2] == "in_doubt")
     assert "install" not in handed + handed_since(post, device)
-
-
-@pytest.fixture(scope="module")
-def release_0_5():
-    build = [Path(__file__).parents[2] / ".ci/released", "8c097293"]
-    return subprocess.check_output(build, text=True).strip()
 
 
 @pytest.mark.parametrize("old_folders", [[], ["post"]], ids=["as it was", "with an old folder"])

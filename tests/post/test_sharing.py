@@ -4,7 +4,6 @@ import json
 import random
 import shutil
 import socket
-import subprocess
 
 from playwright.sync_api import expect
 from rig import BINARY, eventually, free_port
@@ -117,28 +116,9 @@ def test_a_post_that_was_cut_off_or_restored_goes_on_working_and_undoes_nothing(
     assert first.call("GET", "/v1/post/tasks", **{"from": 1})["tasks"] == []
 
 
-def test_what_two_posts_knew_under_the_last_release_is_all_shared(rig, released):
-    (rig.folder / "list.csv").write_text("node,role\n1,post\n2,post\n3,sensor\n4,sensor\n")
-    for command in ["init", "fleet"], ["enrol", "fleet", "--list", "list.csv"]:
-        subprocess.run([released, *command], cwd=rig.folder, env=rig.environment, check=True)
-    first, second, sensor = (
-        start_beside(rig, node, peers, "[post]", released) for node, peers in ((1, []), (2, [1]), (4, [2]))
-    )
-    for post, member in (first, 3), (second, 4):
-        post.set_group("north", [member])
-        post.set_layer("edge", {"type": "Point", "coordinates": [member, 5]})
-    sensor.send_alert(Alert("seen"))
-    for post in first, second:
-        post.acknowledge_alerts(eventually(post.alerts)[0]["number"])
-    sensor.send_batch([Outgoing(2, "unseen", "alert"), Outgoing(2, "t=41")])
-    second.send(Outgoing(3, "look", "task"))
-    eventually(lambda: len(second.alerts()) == 2 and second.call("GET", "/v1/post/nodes/4")["properties"]["reading_id"])
-
-    for node in 1, 2:
-        rig.nodes[node].terminate()
-        rig.nodes[node].wait()
-        rig.restart(node)
-        eventually(lambda: first.status()["reachable_posts"])
+def test_what_two_posts_knew_under_0_4_0_is_all_shared(rig):
+    settings = rig.unpack("0.4.0-two-posts") + "[post]"
+    first, second, _ = (start_beside(rig, node, peers, settings) for node, peers in ((1, []), (2, [1]), (4, [2])))
     eventually(lambda: len(view(first)["layers"]) == len(view(first)["groups"]) == 2 and view(first) == view(second))
     shown = view(first)
     assert (list(shown["groups"]), shown["layers"]) == (["north", "north (post 1)"], ["edge", "edge (post 1)"])

@@ -434,7 +434,7 @@ class Node:
 
 
 def _time_left_s(page: Json) -> float:
-    """That of the task with the least. A node before 0.4.0 does not say."""
+    """That of the task with the least."""
     tasks = (entry for entry in page["entries"] if entry["class"] == "task" and "lifetime_s" in entry)
     return float(min((task["lifetime_s"] - task["age_s"] for task in tasks), default=math.inf))
 

@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 import time
-from functools import partial
 
 import pytest
 from rig import eventually
@@ -39,8 +38,8 @@ def test_a_sensor_whose_own_disk_is_full_still_raises_an_alert(rig):
     eventually(lambda: bodies(post) == [b"fire", b"smoke"])
 
 
-def test_readings_that_wait_for_the_joint_key_of_an_older_fleet_need_no_restart(rig, released):
-    subprocess.run([released, "init", "fleet"], cwd=rig.folder, check=True)
+def test_readings_that_wait_for_the_joint_key_of_an_older_fleet_need_no_restart(rig):
+    rig.found_as_of_0_4_0()
     rig.enrol_more("1,post,,\n2,sensor,,\n").start(1)
     rig.start(2)
     with (log := rig.folder / "log").open("w") as errors:
@@ -152,14 +151,3 @@ def test_the_age_of_an_alert_includes_its_wait_in_the_outbox(rig):
     eventually(lambda: bodies(post))
     waited_s = time.monotonic() - raised_at
     assert post.read_inbox(None).items[0].age_s >= waited_s
-
-
-def test_a_node_that_takes_no_age_still_gets_an_alert_that_has_waited(rig, released, monkeypatch):
-    monkeypatch.setattr("rig.BINARY", released)
-    post = rig.enrol().start(1)
-    program = start(rig, [OUTBOX + "print(outbox.alert('fire'), flush=True); time.sleep(600)"], stdout=subprocess.PIPE)
-    program.stdout.readline()
-    time.sleep(2)
-    rig.restart = partial(rig.restart, binary=released)
-    rig.start(2)
-    eventually(lambda: bodies(post) == [b"fire"])

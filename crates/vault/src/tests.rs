@@ -33,7 +33,7 @@ fn vault_on(disk: &SimDisk) -> Vault {
 fn commit(vault: &mut Vault) {
     let ticket = vault.sync();
     assert!(!vault.is_synced(ticket));
-    let done = vault.poll_commit(Instant::ZERO, |_| None).unwrap().run();
+    let done = vault.poll_commit(Instant::ZERO).unwrap().run();
     vault.handle_committed(done).unwrap();
     assert!(vault.is_synced(ticket));
 }

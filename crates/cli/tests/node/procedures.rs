@@ -265,7 +265,7 @@ fn check_fails_files_that_root_has_left_closed_to_the_service() {
     let rig = Rig::new(&[Post, Sensor]);
     let script = "echo embermesh:x:4556:4556::/: >/etc/passwd; echo embermesh:x:4556: >/etc/group
         embermesh-adopt nodes/1; embermesh check
-        for file in /etc/embermesh/credentials /var/lib/embermesh/data/*.log /var/lib/embermesh/data; do
+        for file in /etc/embermesh/credentials /var/lib/embermesh/data/v1-*.log /var/lib/embermesh/data; do
             chmod 755 /var/lib/embermesh/data; chown 0 $file
             embermesh check 2>said && exit 1
             grep 'as the user embermesh' said

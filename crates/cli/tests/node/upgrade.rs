@@ -99,6 +99,26 @@ async fn all_that_0_5_0_accepted_or_booked_is_delivered_after_the_upgrade_once_a
     deliver_all_and_the_booked("0.5.0").await;
 }
 
+#[tokio::test]
+async fn all_that_0_6_0_accepted_or_booked_is_delivered_after_the_upgrade_once_and_in_order() {
+    deliver_all_and_the_booked("0.6.0").await;
+}
+
+/// That release did not note how far it had served its inbox, so no later one can say that the task never ran.
+#[tokio::test]
+async fn a_task_that_0_2_0_may_have_served_is_in_doubt_and_not_expired_once_it_is_given_up() {
+    let fleet = Upgraded::start("0.2.0", &[1, 4]).await;
+    run(&fleet.at(1), &format!("cancel {}", fleet.id("task-2")));
+    let trace = format!("trace {}", fleet.id("task-2"));
+    let position = fs::read_to_string(fleet.rig.root().join("positions/4.inbox")).unwrap();
+    let look = format!("/v1/inbox?max=0&reader=app&from={}", position.trim());
+    eventually(async || {
+        let _: Value = fleet.nodes[1].client.json("GET", &look, None::<&()>).await.unwrap();
+        json(&fleet.at(1), &trace)["state"] == "in_doubt"
+    })
+    .await;
+}
+
 async fn deliver_all_and_the_booked(release: &'static str) {
     let fleet = Upgraded::start(release, &[1, 2, 3, 4, 5, 8]).await;
     for name in ["booked-sent", "booked-unsent"] {
@@ -173,7 +193,9 @@ fn check_and_node_name_a_format_that_they_cannot_read_and_change_nothing() {
         assert!(files() == before);
         fails(&rig.path(3, ""), "node --settings node.toml", why);
     };
-    refused(&unpack("0.1.0"), "the format of release 0.1.0");
+    let rig = unpack("0.1.0");
+    refused(&rig, "the format of release 0.1.0");
+    assert!(!rig.path(3, "data/v2-0000000000.log").exists(), "release 0.1.0 is locked out");
 
     let rig = unpack("0.2.0");
     fs::write(rig.path(3, "node.toml"), "").unwrap();

@@ -113,15 +113,14 @@ impl<'a> Inbox<'a> {
             passed.iter().for_each(|&(id, _)| agent.handle_acknowledged(id));
         });
         ended.retain(|id| !passed.iter().any(|(passed, _)| passed == id));
-        self.pass_skipped(ended, page.next).await?;
+        self.pass_skipped(ended).await?;
         self.take_found(waiting, asked).await?;
         Ok(is_at_head && count > 0)
     }
 
-    /// Lets the node close what its page at `shown` has skipped behind a message that waits.
-    async fn pass_skipped(&self, skipped: Vec<MessageId>, shown: Position) -> Result<(), Error> {
-        // A node of 0.4.0 takes this for a delivery, unless it is still in the start that has shown them as skipped.
-        if skipped.is_empty() || self.renew_position().await?.start() != shown.start() {
+    /// Lets the node close what its page has skipped behind a message that waits.
+    async fn pass_skipped(&self, skipped: Vec<MessageId>) -> Result<(), Error> {
+        if skipped.is_empty() {
             return Ok(());
         }
         // After a refusal, the position passes them in their turn.

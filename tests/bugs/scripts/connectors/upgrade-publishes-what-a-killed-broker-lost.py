@@ -1,39 +1,29 @@
 #!/usr/bin/env python3
-"""$RELEASED is release 0.4.0, which calls messages delivered while their consumer is away. The broker is killed, and the post
-is upgraded. The consumer must get all that is live, the tasks in order and before a new one, and the copies must then go.
+"""Release 0.4.0 has called messages delivered while their consumer was away, and the broker was killed. The post is
+upgraded. The consumer must get all that is live, the tasks in order and before a new one, and the copies must then go.
 With HOW=unusable, the upgraded post cannot open the copies at first."""
 
 import fcntl
+from pathlib import Path
 
 from kit import *
 
-rig = sys.modules["rig"]
-new, rig.BINARY = rig.BINARY, os.environ["RELEASED"]
-post, source = fleet("post", "post")
+os.mkdir("fleet")
+sh(f"tar -xzf {os.environ['EMBERMESH_SOURCE']}/fixtures/0.4.0-mqtt.tar.gz -C fleet")
+Path("offset").write_text(str(int(Path("fleet/written-at").read_text()) + 15 - int(time.time())))
+CLOCK = f"battery_clock = true\nfaults.clock_offset_file = '{FOLDER}/offset'"
+post, source = Node("fleet/nodes/1"), Node("fleet/nodes/2")
+own, picture = Path("fleet/ids").read_text().split()[1], bytes(range(250)) * 2400
 broker = Mosquitto()
 user = Consumer("user", "embermesh/1/+/+")
 user.client.disconnect()
 user.client.loop_stop()
-broker.process.send_signal(signal.SIGUSR1)
-post.start(settings(1, 2) + bridge())
-source.start(settings(2, 1))
-reports, picture = Follower(source, "reports"), os.urandom(600_000)
-reading = {"to": 1, "class": "reading", "lifetime_s": 600, "text": "x", "receipt": True}
-api(source, "/v1/batches", {"messages": [reading] * 1200})
-api(source, "/v1/files?to=1&class=bulk&lifetime_s=600&receipt=true", picture)
-for text, lifetime_s in ("climb", 600), ("drop", 12), ("turn", 600):
-    submit(source, 1, "task", text, lifetime_s)
-own = submit(post, 2, "reading", "late", 1, receipt=True)
-need(lambda: [it["outcome"] for it in reports.items].count("delivered") == 1204, 10, "the receipts")
-time.sleep(3)
-stop(broker.process, signal.SIGKILL)
-stop(post.process)
-time.sleep(12)
-rig.BINARY = new
+stop(broker.process)
+source.start(settings(2, 1, top=CLOCK))
 held = os.open(f"{post.folder}/post/mqtt-messages", os.O_RDONLY)
 if os.environ.get("HOW") == "unusable":
     fcntl.flock(held, fcntl.LOCK_EX)
-post.start(settings(1, 2) + bridge())
+post.start(settings(1, 2, top=CLOCK) + bridge())
 submit(source, 1, "task", "land")
 broker.start()
 time.sleep(5)

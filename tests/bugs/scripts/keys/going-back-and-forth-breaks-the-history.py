@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
-"""A post is upgraded, goes back to 0.5.0 with the copy of its data folder, and is upgraded again. Its post folder stays in
+"""A post runs 0.6.0, goes back to 0.5.0 with the copy of its data folder, and is upgraded. Its post folder stays in
 place, and 0.5.0 opens that without a word. No byte is damaged, so the history must still export, with every reading.
 
-$PREVIOUS names 0.5.0. In the control, no reading comes while the post runs 0.5.0 for the second time.
+$PREVIOUS names 0.5.0, and $LAST 0.6.0. In the control, no reading comes while the post runs 0.5.0 for the second time.
 """
 
 from kit import *
@@ -29,7 +29,7 @@ def run(binary):
 report(sensors[0])
 post.stop()
 subprocess.run(["cp", "-a", post.data, "copy"], check=True)
-run(BINARY)
+run(os.environ["LAST"])
 report(sensors[1])  # The first of this sensor in this hour.
 post.stop()
 shutil.rmtree(post.data)

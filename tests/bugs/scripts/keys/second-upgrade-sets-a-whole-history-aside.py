@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A post is upgraded, goes back to 0.5.0 with the copy of its data folder, gets one bad page in an old part of its history, and is
-upgraded again. The sound parts must still export. CONTROL=1 spoils nothing. STAY=1 leaves the post on 0.5.0."""
+"""A post runs 0.6.0, goes back to 0.5.0 with the copy of its data folder, gets one bad page in an old part of its history, and is
+upgraded. The sound parts must still export. CONTROL=1 spoils nothing. STAY=1 leaves the post on 0.5.0."""
 
 import glob
 import sqlite3
@@ -29,7 +29,7 @@ def rows():
 before = need(rows(), "no history")
 post.stop()
 subprocess.run(["cp", "-a", post.data, "copy"], check=True)
-post.binary = BINARY
+post.binary = os.environ["LAST"]
 need(post.start().is_alive(), post.log())
 time.sleep(3)
 post.stop()

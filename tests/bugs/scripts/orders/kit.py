@@ -22,7 +22,7 @@ if "EM_KEYS_INSIDE" not in os.environ:
     os.execvp("unshare", ["unshare", "-nm" if os.geteuid() == 0 else "-rnm", sys.executable, "-B", "-u", *sys.argv])
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 CONTROL = os.environ.get("CONTROL") == "1"
-PREVIOUS = os.path.abspath(os.environ.get("PREVIOUS") or f"{os.path.dirname(BINARY)}/embermesh-38d7da7")
+PREVIOUS = os.environ.get("PREVIOUS") and os.path.abspath(os.environ["PREVIOUS"])
 SOURCE = os.environ.get("EMBERMESH_SOURCE") and os.path.abspath(os.environ["EMBERMESH_SOURCE"])
 FOLDER = os.environ["HOME"] = tempfile.mkdtemp(prefix="em-keys-")
 os.chdir(FOLDER)
