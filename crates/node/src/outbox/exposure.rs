@@ -26,6 +26,8 @@ use crate::relay::MIRROR_AFTER_MS;
 const LATE_AFTER: Duration = Duration::from_secs(20);
 /// After this long on its way, the oldest has shown how fast the others will follow.
 const MEASURED_AFTER: Duration = Duration::from_secs(2);
+/// In a crowd, each moment before that adds the readings of all.
+const MEASURED_IN_A_CROWD_AFTER: Duration = Duration::from_millis(900);
 /// Or after this many round trips, since on a far link a few repeats hold it up though the air is idle.
 const MEASURED_AFTER_TRIPS: u32 = 10;
 /// A link is near if its round trip is no longer than this.
@@ -50,6 +52,8 @@ const LEAST_AIR_BYTES: u64 = 35;
 const SLIGHT_AIRTIME: Duration = Duration::from_millis(500);
 /// Beyond that, what waits should leave in this time. The rest of the 30 s is for the rate to fall.
 const LEAVES_WITHIN: Duration = Duration::from_secs(6);
+/// The sources of a crowd wait for their turns, and some for three times as long as most. So each lets only this part wait.
+const PART_IN_A_FULL_CROWD: f64 = 0.5;
 const MIRROR_AFTER: Duration = Duration::from_millis(MIRROR_AFTER_MS);
 /// A refused application builds up a queue, which it would hand over all at once.
 const METERED_FOR: Duration = Duration::from_secs(60);
@@ -213,6 +217,9 @@ impl Exposures {
         let is_near = takers(id, io).map(distance).min().unwrap_or_default() <= NEAR_ROUND_TRIP;
         // With no route, each reading waits for its mirror on purpose.
         let pause = if io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
+        let is_in_a_crowd = takers(id, io).any(|one| one.crowd > 0);
+        let part =
+            if takers(id, io).all(|one| one.crowd > 0 && one.contenders > 0) { PART_IN_A_FULL_CROWD } else { 1.0 };
         let Some(exposure) = self.flows.get_mut(&id) else { return false };
         // While none has left, it may be waiting for its turn among its neighbours, until they must be taken for deaf.
         let awaits_turn = waited < LATE_AFTER && io.mesh.neighbours().nth(1).is_some();
@@ -221,11 +228,17 @@ impl Exposures {
         if !(is_air_full || is_slow) {
             return false;
         }
-        let measured_after = if is_air_full || is_near { MEASURED_AFTER } else { MEASURED_AFTER.max(repeats) };
+        let measured_after = if is_in_a_crowd {
+            MEASURED_IN_A_CROWD_AFTER
+        } else if is_air_full || is_near {
+            MEASURED_AFTER
+        } else {
+            MEASURED_AFTER.max(repeats)
+        };
         let is_measured = waited >= LATE_AFTER.min(pause + measured_after);
         let will_be_late = is_measured && exposure.outlasts(LATE_AFTER.saturating_sub(waited));
-        let has_enough =
-            exposure.waiting.count() as f64 >= exposure.left * (pause + LEAVES_WITHIN).div_duration_f64(LEAVES_WITHIN);
+        let has_enough = exposure.waiting.count() as f64
+            >= part * exposure.left * (pause + LEAVES_WITHIN).div_duration_f64(LEAVES_WITHIN);
         let is_behind = has_enough && (will_be_late || exposure.is_metered(now));
         if is_behind {
             let span = if waited < pause + BRIEF_CUT { BRIEFLY_METERED_FOR } else { METERED_FOR };
