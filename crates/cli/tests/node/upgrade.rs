@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
+use embermesh_bundle::Class;
 use embermesh_store::{FolderDisk, LogStore, Store};
 use serde_json::Value;
 
@@ -108,15 +109,12 @@ async fn all_that_0_6_0_accepted_or_booked_is_delivered_after_the_upgrade_once_a
 #[tokio::test]
 async fn a_task_that_0_2_0_may_have_served_is_in_doubt_and_not_expired_once_it_is_given_up() {
     let fleet = Upgraded::start("0.2.0", &[1, 4]).await;
-    run(&fleet.at(1), &format!("cancel {}", fleet.id("task-2")));
-    let trace = format!("trace {}", fleet.id("task-2"));
-    let position = fs::read_to_string(fleet.rig.root().join("positions/4.inbox")).unwrap();
-    let look = format!("/v1/inbox?max=0&reader=app&from={}", position.trim());
-    eventually(async || {
-        let _: Value = fleet.nodes[1].client.json("GET", &look, None::<&()>).await.unwrap();
-        json(&fleet.at(1), &trace)["state"] == "in_doubt"
-    })
-    .await;
+    let controls = async || fleet.nodes[1].client.status().await.unwrap().owed[Class::Control as usize].messages;
+    let (task, before) = (fleet.id("task-2"), controls().await);
+    run(&fleet.at(1), &format!("cancel {task}"));
+    eventually(async || controls().await > before).await;
+    assert_eq!(fleet.read(4, "recv", 1).await[0]["kind"], "skipped");
+    eventually(async || json(&fleet.at(1), &format!("trace {task}"))["state"] == "in_doubt").await;
 }
 
 async fn deliver_all_and_the_booked(release: &'static str) {
