@@ -105,7 +105,7 @@ The hash is only 18 bytes, but a piece whose head differs from the last one's re
 It was left out for three reasons.
 
 - **The quarantine could not be emptied.** A drop spares the pieces that another version shares. With hashes, a version can have none of its own, and then it stays. Versions would have to be named by their last pieces, and no longer by rank, with another rule for the pieces that none follows.
-- **`a_file_that_fits_only_once_takes_the_room_of_its_quarantined_copy` never ended.** The cause was not found.
+- **`a_file_that_fits_only_once_takes_the_room_of_its_quarantined_copy` never ended.** It read the inbox again and again with no time passing, and asked for room to acknowledge. The longer heads may have filled its store, but that was not confirmed.
 - **Every file would pay,** and the operator would still have to judge which version is real. Pieces of 0.6.0, and those that are written again after damage or under new keys, would have no usable hash.
 
 A cheaper form would put the hash beside the cipher's tag, in each piece's own part, at 0.8%. Relays of 0.6.0 could not carry that, so it has to wait for a change of the wire.
