@@ -187,6 +187,7 @@ impl ModemEngine for Cell {
             load: self.station.floor.load(now) as f32 / 1000.0,
             pace: 1.0,
             contenders: self.contenders(),
+            crowd: 0,
         }
     }
 
