@@ -352,3 +352,20 @@ fn a_watcher_is_not_shown_an_age_within_the_lifetime_of_what_may_be_too_old() {
     let [(Sighting { entry: Entry::Message(reading), .. }, _)] = &view.items[..] else { panic!("{view:?}") };
     assert!(reading.age >= reading.lifetime, "{:?}", reading.age);
 }
+
+#[test]
+fn a_message_that_outlived_its_lifetime_while_the_post_was_off_is_shown_at_its_whole_age() {
+    use embermesh_bundle::Role::{Post, Sensor};
+    let mut mesh = Harness::new(&[Post, Sensor]);
+    mesh.act(1, [Action::StopApplication]);
+    mesh.reading(2, 1, 100.0);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(read_as(&mut mesh, "", Claim::Own, None).unwrap().items.len(), 1);
+    mesh.act(1, [Action::Kill]);
+    mesh.run_for(HOUR_S);
+    mesh.act(1, [Action::Start]);
+    mesh.run_for(10.0);
+    let view = watch(&mut mesh, Some(Vantage { epoch: embermesh_bundle::Epoch::new(0), index: u64::MAX, doubts: 0 }));
+    let [(Sighting { entry: Entry::Message(reading), .. }, _)] = &view.items[..] else { panic!("{view:?}") };
+    assert!((HOUR_S + 69.0..HOUR_S + 80.0).contains(&reading.age.as_secs_f64()), "{:?}", reading.age);
+}

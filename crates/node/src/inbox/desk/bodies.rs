@@ -15,6 +15,8 @@ use super::Desk;
 use crate::inbox::clerk::Clerk;
 
 pub const MOST_PAGE_BYTES: u64 = 2 << 20;
+/// A greater bound on an age comes from a clock that is lost or wrong, and says only that the message may be too old.
+const MOST_CREDIBLE_AGE_MS: u64 = 366 * 86_400_000;
 
 /// A message's length, its hops, any health that it carries, its sealed date or zero, any name, and its prior age with
 /// whether it may be older.
@@ -103,12 +105,13 @@ impl Desk {
             Some(content) => (content.len, Some(self.read_object(clerk, id, content, 0..content.len)?)),
         };
         let (later_start, age) = (clerk.books.issuers.later_place(id.flow), clerk.io.clock.age(first.stamp));
+        let most_ms = if age.most <= MOST_CREDIBLE_AGE_MS { age.most } else { age.least.max(first.lifetime_ms.into()) };
         Some(Delivery {
             id,
             len,
             body,
             hops,
-            age: prior_age + Duration::from_millis(age.most.min(first.lifetime_ms.into()).max(age.least)),
+            age: prior_age + Duration::from_millis(most_ms),
             lifetime: prior_age + Duration::from_millis(first.lifetime_ms.into()),
             later_start,
             source_date_s: (date_s > 0).then_some(date_s),
