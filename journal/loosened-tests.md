@@ -677,3 +677,23 @@ The second reader was a tester, a model. It read the diffs, and played none of t
 | `test_suspend.py` finds the TAK event by `-2-alert-`, and not by the message's id. | It is as strict. Node 2 sends one alert, and the bounds on its time are the same. The loop has no deadline, so a missing event hangs it. |
 
 Another tester, also a model, found these as strict or stricter: the changes to seed 72239 in `test_meshes.py`, to `next_hop.rs` and to seed 2291000015, and the tests changed in 9d11a82c, 38c186cf and e5e651aa.
+
+## The picture's mends (4a0a4887, 600f186a, 64c8bdd1, 5fb724a9)
+
+The second reader was a tester, a model. It read the diffs, and ran the tests.
+
+| change | verdict |
+| --- | --- |
+| `fires_in` no longer joins readings by their pace. | It is stricter about hidden fires, with the same seeds and dice, and still demands exactly one alert for each. It now counts a paced fire with battery reports as several, as was decided. |
+| `one-fire-raises-an-alert-for-each-reading.py` and `battery-reports-repeat-an-alert.py` use a rule with a gap. | The count is as exact, but **they demand less**: a plain rule may repeat its alert, as was decided. The unit tests `an_even_pace_joins_no_fires` and `a_slow_sensor_…` pin what a plain rule does. |
+| `a_restart_after_each_battery_report_repeats_no_alert` uses a gap. | It is as strict about the alert, but **covers less**. Under a gap a battery report changes no saved state, so the restarts test only that bursts are saved. |
+| `a_slow_sensor_that_also_reports_its_battery_…` has two rules. | **It demands less** of a plain rule, as was decided, and is exact for both. |
+| The joined half of `a_second_fire_raises_an_alert_although_…_apart` uses a gap. | **It demands less**: joined posts no longer make one fire of it under a plain rule. The half that guards against a hidden fire is unchanged. No test had a gap with posts that are apart, and that hides the second fire. It is now an expected failure. |
+| `an_even_pace_joins_no_fires` replaces `…_of_a_sensor_that_is_known_to_take_turns_between_posts`. | It is stricter. It demands the same three alerts with no hint from the other post. |
+| `a_rule_with_a_gap_joins_…` replaces `but_a_reading_for_another_post_hours_before_…`. | It demands the same one alert only under a gap, and adds two cases. It dropped the other post's reading, which `a_clear_reading_at_another_post_parts_two_fires_within_a_gap` now plays. |
+| The two tests of a reading that is dated back give it a prior age. | They are as strict, and truer: a node always gives that age. They no longer cover a sender before 0.5.0, which could not date a reading back. |
+| `a_rule_that_comes_late_alerts_…` expects its words in another order. | It is as strict. |
+| `an_edit_that_loses_is_kept_although_its_author_has_burnt` must pass, and two scripts moved to the fixed. | It is stricter. |
+
+That tester changed three tests itself, which no second reader has checked yet. The two tests that a reading for several posts has one row now demand one row for each
+[message](bugs/reading-for-two-posts-is-kept-twice.md). `T=95` became `T=95C` among the readings that a rule cannot read, and the test of the cause for other capitals became one that such a field is read.

@@ -16,5 +16,8 @@ withdraw only milder ones, would leave two alerts in the usual case, where the f
 **Tests.** `no_acknowledgement_covers_what_its_maker_was_not_shown`, `an_alert_that_waits_does_not_give_way_to_one_that_was_acknowledged_elsewhere` and
 `nor_does_one_about_another_rule_that_the_same_reading_met`.
 
-**Limits.** A post can withdraw an alert before it hears that the graver one was acknowledged elsewhere. If no other post has the alert, it stays withdrawn. And a fire that grows
+**A twin.** A post could withdraw an alert before it heard that the graver one was acknowledged elsewhere, and no other post might have it. The post now keeps what it
+withdraws, and brings it back if the acknowledgement is the earlier. See `an_alert_comes_back_if_…` and `after_an_acknowledgement_no_alert_…`.
+
+**Limits.** The two moments are compared by ages, which can be a few seconds out. A fire that grows
 from 61 to 340 at one post still has one alert. A post of 0.6.0 goes on withdrawing by id. On real processes, it withdrew its own alert at 340 before the upgraded post had heard of that. An upgraded post that has the alert keeps it.

@@ -1,13 +1,13 @@
-# A reading for two posts was kept twice
+# A reading for two posts is kept twice
 
-**Found by** a tester, a model, once. A script now shows it each time: three readings left six rows.
+**Found by** a tester, a model, once. Three readings that a program sent to each of two posts left six rows.
 
-**Cause.** Each post's copy has its own id. A post kept its own, and the other post's as hearsay.
+**Cause.** They are six messages. Only an alert can go to all posts in one call. A post keeps its own message, and the other post's as hearsay.
 
-**Fix.** The row of hearsay says what post the reading was for. A reading for another post with the same figures within 10 s is taken for a copy, in
-either order of arrival. The post's own readings never count as copies of each other.
+**Tried, and taken out.** 64c8bdd1 took a reading for another post for a copy if it had the same figures within 10 s. A second tester, a model, sent a steady
+value to two posts by turns, every 5 s, and the history kept 6 readings of 12. The post's own reading could also take the other's time, up to 10 s earlier.
 
-**Test.** `a_reading_that_went_to_several_posts_counts_once_and_its_repeat_counts_again`, and the script of this name.
+**Why no rule tells them apart.** A program that sends each reading twice, and one that takes turns at twice the pace, give the same ids, numbers and bodies.
+A shorter window, or the sealed date, only moves the pace at which readings are lost. A row too many loses nothing, so the history has one for each message.
 
-**Cost and limits.** A reading that names its post takes a second look-up. If a sensor sends the same figures to two posts by turns within 10 s, each keeps only its own.
-A copy for `any_post` is not matched with one for a number. Rows that are already double stay so.
+**Tests.** `equal_readings_that_go_to_two_posts_by_turns_have_a_row_each_however_often_they_come`, and `equal-readings-by-turns-are-dropped.py`.

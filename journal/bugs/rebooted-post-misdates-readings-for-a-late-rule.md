@@ -8,8 +8,10 @@ So a reading that was half a minute old seemed 8 s old.
 
 **Wrong guess.** That the post did not yet know its time off, and should wait. It knew within a second.
 
-**Fix.** The post saves where its inbox ended and when. If the rule was added after that, it goes back only that far.
+**Fix.** The node no longer cuts the bound on an age down to the lifetime, unless it is over a year and so says nothing. A first fix had the post save where its
+inbox ended, which left the age wrong for every other reader.
 
-**Test.** The script of this name, for a reading from before the rule and for one from after it.
+**Tests.** `a_message_that_outlived_its_lifetime_while_the_post_was_off_is_shown_at_its_whole_age`, and the script of this name, for a reading from before the rule
+and for one from after it.
 
-**Limits.** A post that cannot tell its time off, or that was running apart from the others when the rule was added, still goes by the ages. It may then raise an alert too many.
+**Limits.** A post that cannot tell its time off at all still gives the lifetime as the age, and may raise an alert too many.

@@ -87,7 +87,7 @@ fn time_intake(database: &mut Database, folder: &Path) -> Result<Moment> {
 }
 
 fn reading(message: &Delivery, at: Moment) -> Reading {
-    Reading { id: message.id, at, fields: fields_in(message.body.as_deref().unwrap_or_default()), is_hearsay: false }
+    Reading { id: message.id, at, fields: fields_in(message.body.as_deref().unwrap_or_default()) }
 }
 
 fn message(sensor: u64, at_ms: u64) -> Delivery {

@@ -83,7 +83,6 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
                 let (messages, now): (Vec<_>, _) = (messages.collect(), post.now());
                 post.with(|picture, _| {
                     messages.iter().for_each(|&(message, in_doubt)| picture.hear(message, in_doubt, now));
-                    (!messages.is_empty()).then(|| picture.rules.last_arrival.insert((), (view.next, now)));
                 });
                 for &(reading, in_doubt) in messages.iter().filter(|(it, _)| it.id.flow.class == Class::Reading) {
                     if reading.body.is_none() {

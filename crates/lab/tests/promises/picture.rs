@@ -1,6 +1,6 @@
 //! Posts share one picture: what that costs, what goes first, and what stands.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::{Delivery, PortMessage};
@@ -15,6 +15,7 @@ use embermesh_post::picture::alerts::Acknowledger;
 use embermesh_post::share::{Drawing, Exchange};
 use embermesh_post::shelf::Which;
 use embermesh_workload::{Contact, Radio};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -248,6 +249,50 @@ fn an_edit_that_loses_is_kept_although_its_author_has_burnt() {
     for post in [1, 3] {
         assert_eq!(groups(&mut posts, post), r#"{"north": {(1)}, "north (post 2)": {(2)}}"#, "it was dropped");
         assert_eq!(at(&mut posts, post, |it, _| Vec::from_iter(it.layers.keys().cloned())), ["edge", "edge (post 2)"]);
+    }
+}
+
+/// Each of `editors` sets a layer in turn, while all six posts are apart. They then meet in the order of `meetings`.
+fn play_clashing_layers(editors: &[u32], bytes: usize, meetings: &[(u32, u32)], apart_s: f64) -> u64 {
+    let (mut posts, mut copies) = (fleet(6, 0, 1_000_000), BTreeMap::new());
+    for &post in editors {
+        let mut content = vec![0; bytes];
+        ChaCha8Rng::seed_from_u64(post.into()).fill(&mut content[..]);
+        let drawing = Drawing::of(&content);
+        copies.insert(format!("edge (post {post})"), drawing.digest.clone());
+        at(&mut posts, post, |picture, now| picture.set_layer("edge".into(), Some(drawing), now));
+        posts.run_for(20.0);
+    }
+    for &(a, b) in meetings {
+        trunk(&mut posts, a, b, 9999.0);
+        posts.run_for(apart_s);
+    }
+    posts.run_for(90.0);
+    let last = copies.remove(&format!("edge (post {})", editors[editors.len() - 1]));
+    copies.insert("edge".into(), last.unwrap());
+    for post in 1..=6 {
+        assert_eq!(at(&mut posts, post, |picture, _| picture.layers.clone()), copies, "{editors:?} {meetings:?}");
+    }
+    (1..=6).map(|post| sent_bytes(&mut posts, post)).sum()
+}
+
+#[test]
+fn every_layer_that_clashes_is_kept_under_its_authors_name_though_one_clock_is_ahead() {
+    for seed in 0..12 {
+        let (mut dice, mut order) = (ChaCha8Rng::seed_from_u64(seed), Vec::from_iter(1..=6));
+        order.shuffle(&mut dice);
+        let mut meetings = Vec::from_iter((2..=6).map(|post| (dice.random_range(1..post), post)));
+        meetings.shuffle(&mut dice);
+        play_clashing_layers(&order, 20, &meetings, [0.0, 15.0][seed as usize % 2]);
+    }
+}
+
+#[test]
+fn large_layers_that_clash_among_many_posts_cross_at_most_once_for_each_post() {
+    let all = Vec::from_iter((1..=6).flat_map(|a| (a + 1..=6).map(move |b| (a, b))));
+    for editors in [&[2, 3][..], &[1, 2, 3, 4, 5, 6]] {
+        let times = play_clashing_layers(editors, 300_000, &all, 0.0) / (5 * 300_000 * editors.len() as u64);
+        assert!(times <= 6, "each layer went to each post {times} times");
     }
 }
 

@@ -3,7 +3,6 @@
 //! Both tables are ordered by time before node, so new rows fall on few pages, and the oldest can go in one stroke.
 //! journal/post-history.md compares the layouts.
 
-mod copies;
 mod series;
 
 use std::collections::{BTreeMap, HashMap};
@@ -13,7 +12,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use embermesh_api::Vantage;
 use embermesh_bundle::{MessageId, Wire};
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Row};
 
 pub use self::series::{Part, Point, Question};
 use super::figures::{Figure, Summary};
@@ -60,8 +59,6 @@ pub struct Reading {
     pub id: MessageId,
     pub at: Moment,
     pub fields: Fields,
-    /// Another post has told of it, perhaps only of its beginning.
-    pub is_hearsay: bool,
 }
 
 /// By the numbers of their fields.
@@ -163,7 +160,15 @@ impl Database {
             figures.push((self.number_for(name)?, Figure(*value)));
         }
         let (at, node) = (reading.at.0.cast_signed(), reading.id.flow.source.0);
-        let (id, seen) = self.row_for(reading, &figures)?;
+        let [a, b, c, d, e, ..] = *blake3::hash(&reading.id.to_bytes()).as_bytes();
+        let id = i64::from_le_bytes([a, b, c, d, e, 0, 0, 0]);
+        // A reading can come both in the inbox and from another post, with ages that differ a little. That post tells only
+        // its beginning, so the second copy may add fields. Only the id shows a copy, since a steady sensor repeats its figures.
+        let seen = "SELECT minute * ?4 + ms, figures FROM readings
+            WHERE minute IN (?1 - 1, ?1, ?1 + 1) AND node = ?2 AND id = ?3";
+        let read = |row: &Row| Ok(<(i64, Vec<u8>)>::try_from(row).unwrap_or_default());
+        let seen =
+            self.connection.prepare_cached(seen)?.query_row((at / MINUTE_MS, node, id, MINUTE_MS), read).optional()?;
         let (at, kept, former_sum) = match seen {
             Some((at, bytes)) => (at, Vec::<(u32, Figure)>::from_bytes(&bytes).ok(), checksum(at, node, &bytes)),
             None => (at, Some(Vec::new()), 0),
@@ -340,7 +345,6 @@ mod tests {
             id,
             at: Moment(minute * 60_000),
             fields: vec![("t".into(), (minute % 60) as f64), ("rh".into(), 0.5)],
-            is_hearsay: false,
         }
     }
 
@@ -365,6 +369,19 @@ mod tests {
         assert_eq!(Vec::from_iter(series.keys()), ["t"]);
         let figures = |Point { at, summary: it }: &Point| (at.0 / 60_000, it.count, it.least.0, it.mean(), it.most.0);
         series["t"].iter().map(figures).collect()
+    }
+
+    #[test]
+    fn equal_readings_that_go_to_two_posts_by_turns_have_a_row_each_however_often_they_come() {
+        let reading = |count: u64| Reading {
+            id: format!("9-{}-reading-00c0ffee1234-{}", 1 + count % 2, count % 12 / 2).parse().unwrap(),
+            at: Moment(600_000 + 5000 * (count % 12) + 100 * (count / 12)),
+            fields: vec![("t".into(), 20.0)],
+        };
+        let mut database = Database::open(Path::new(":memory:")).unwrap();
+        database.write(&Vec::from_iter((0..36).map(reading)), None, u64::MAX, Moment(700_000)).unwrap();
+        let question = Question { node: NodeId(9), field: None, span: Moment(0)..Moment(1 << 40), step_ms: 0 };
+        assert_eq!(database.series(&question, None).unwrap().fields["t"].len(), 12);
     }
 
     #[test]

@@ -104,10 +104,13 @@ impl Archive {
 
     fn write(&self, mut database: Database, batch: Batch, now: Moment) -> Result<Database> {
         let own = batch.own.into_iter().map(|(taken, body)| (taken, fields_in(&body))).chain(batch.large);
-        let told = batch.hearsay.iter().map(|heard| ((heard.taken(), heard.body.fields()), true));
-        let readings = Vec::from_iter(own.map(|own| (own, false)).chain(told).map(|((taken, fields), is_hearsay)| {
-            Reading { id: taken.id, at: taken.at, fields: self.note_latest(taken, fields), is_hearsay }
-        }));
+        let told = batch.hearsay.iter().map(|heard| (heard.taken(), heard.body.fields()));
+        let reading = |(taken, fields): (Taken, _)| Reading {
+            id: taken.id,
+            at: taken.at,
+            fields: self.note_latest(taken, fields),
+        };
+        let readings = Vec::from_iter(own.chain(told).map(reading));
         let space = rustix::fs::statvfs(&self.path)?;
         let at_hand =
             fs::metadata(&self.path)?.len() + (space.f_bavail * space.f_frsize).saturating_sub(LEFT_FREE_BYTES);

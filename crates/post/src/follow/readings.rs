@@ -45,10 +45,7 @@ pub async fn judge_arrears(post: Post) -> Result<()> {
 
 /// Returns whether it got to the end of the inbox.
 async fn judge_since(post: &Post, rule: &str, added: Moment) -> Result<bool> {
-    // After a reboot, a reading that has outlived its lifetime can seem younger than it is. So the post's own clock goes first.
-    let earlier = post.with(|picture, _| picture.rules.last_arrival_before_start);
-    let earlier = earlier.filter(|&(_, at)| at < added && post.clock.unsure_before() < Some(at));
-    let mut from = earlier.map_or(oldest(), |(vantage, _)| vantage);
+    let mut from = oldest();
     loop {
         let watch = Watch { from: Some(from), max_entries: PAGE_ITEMS, wait: Duration::ZERO };
         let Ok(Reply::InboxView(view)) = post.node.call(Request::WatchInbox(watch)).await else { return Ok(false) };

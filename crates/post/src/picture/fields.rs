@@ -42,15 +42,22 @@ impl Contents {
         beyond_doubt(self.fields)
     }
 
+    /// Capitals count only in a reading that has the field's own spelling, where `T` may be another thing than `t`.
+    fn stands_for(&self, field: &str) -> impl Fn(&str) -> bool {
+        let is_exact = self.fields.iter().any(|(name, _)| name == field);
+        move |name| if is_exact { name == field } else { name.eq_ignore_ascii_case(field) }
+    }
+
     /// Each value that could be read for the field.
     pub fn meanings_of(&self, field: &str) -> Vec<Meanings> {
-        self.fields.iter().filter(|(name, _)| name == field).filter_map(|&(_, meanings)| meanings).collect()
+        let is_it = self.stands_for(field);
+        self.fields.iter().filter(|(name, _)| is_it(name)).filter_map(|&(_, meanings)| meanings).collect()
     }
 
     /// An error says why the reading may give a value for the field that could not be read.
     pub fn check_all_read(&self, field: &str) -> Result<(), &'static str> {
         let leaf = field.rsplit('.').next().unwrap_or(field);
-        let word = leaf.to_ascii_lowercase();
+        let (word, is_it) = (leaf.to_ascii_lowercase(), self.stands_for(field));
         let has_more = if self.meanings_of(field).is_empty() {
             let numbers = self.fields.iter().filter(|(_, number)| number.is_some());
             mentions(&self.text, &word).count()
@@ -65,16 +72,13 @@ impl Contents {
                 let parts = name.len().checked_sub(word.len()).and_then(|at| name.split_at_checked(at));
                 parts.is_some_and(|(rest, end)| end.eq_ignore_ascii_case(&word) && !rest.ends_with(is_in_a_word))
             };
-            let explained = self.fields.iter().filter(|(name, number)| number.is_some() || name != field);
+            let explained = self.fields.iter().filter(|(name, number)| number.is_some() || !is_it(name));
             mentions(&self.text, &word).filter(|&is_a_name| is_a_name).count()
                 > explained.filter(|(name, _)| ends_in_it(name)).count()
         };
-        let is_unread = self.fields.iter().any(|(name, number)| name == field && number.is_none());
-        let mut namesakes = self.fields.iter().filter(|(name, _)| name.eq_ignore_ascii_case(field)).peekable();
-        let has_other_capitals = namesakes.peek().is_some() && namesakes.all(|(name, _)| name != field);
+        let is_unread = self.fields.iter().any(|(name, number)| is_it(name) && number.is_none());
         match (self.is_cut, has_more || is_unread) {
             (true, _) => Err("the post could read only its beginning"),
-            (_, true) if has_other_capitals => Err("it writes the field's name with other capitals than the rule does"),
             (_, true) => Err("it names the field, but not with a number in a form that the post reads"),
             _ => Ok(()),
         }
@@ -303,6 +307,35 @@ mod tests {
                 fields.retain(|(name, _)| ["a", "in.b", "t"].contains(&name.as_str()));
                 fields.sort_by(|one, other| one.0.cmp(&other.0));
                 assert_eq!(shown(fields), "a:1 in.b:2 t:95.5", "{}", body.escape_ascii());
+            }
+        }
+    }
+
+    #[test]
+    fn nor_does_a_string_that_is_left_open() {
+        for body in [
+            r#"{"s": "abc, "t": 95}"#,
+            r#"{"s": ", "t": 95, "u": "x"}"#,
+            r#"{"s": "c:\","t":95}"#,
+            r#"{"in": {"s": "abc, "x": 1}, "t": 95}"#,
+            "{\"s\": \"a\"\n\"t\": 95}",
+            "{\"t\": 20, \"s\": \"ab\n{\"t\": 95}",
+        ] {
+            let values = Contents::of(body.as_bytes(), body.len() as u64).meanings_of("t");
+            assert_eq!(values.last(), Some(&[95.0; 2]), "{body}");
+        }
+    }
+
+    #[test]
+    fn well_formed_json_is_read_as_a_parser_reads_it() {
+        for seed in 0..2000 {
+            let mut dice = Dice::new(seed);
+            let marks = ["\"", "\\", ",", ":", "{", "}", "[", "]", " ", "\n", "t", "°"];
+            let mut word = || String::from_iter((0..dice.below(6)).map(|_| dice.pick(&marks))) + "x";
+            let object =
+                serde_json::json!({"a": word(), word(): [word(), {word(): 1}], "b": {word(): word(), "c": 2}, "t": 95});
+            for body in [object.to_string(), format!("{object:#}")] {
+                assert_eq!(shown(fields_in(body.as_bytes())), "b.c:2 t:95", "{body}");
             }
         }
     }

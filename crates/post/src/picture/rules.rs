@@ -12,14 +12,15 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_api::Vantage;
 use embermesh_bundle::{MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::judging::Evidence;
 pub(super) use self::judging::{BETWEEN_RULES, words_of};
+use self::spares::GivenWay;
 use self::spells::{CLEAR_FOR, Joining, Spells};
+use super::alerts::Print;
 use super::fields::{Contents, is_name};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
@@ -106,10 +107,7 @@ pub struct Rules {
     /// The rules that came from other posts, with when they were added, until the readings since then are judged.
     pub arrears: Table<String, Moment>,
     pub unread: Table<String, Unread>,
-    /// How far the inbox went when the post last saw something arrive, and when that was.
-    pub last_arrival: Table<(), (Vantage, Moment)>,
-    /// The same, as this start found it.
-    pub last_arrival_before_start: Option<(Vantage, Moment)>,
+    given_way: Table<Print, GivenWay>,
 }
 
 /// The readings that a rule could not judge.
@@ -147,9 +145,8 @@ impl Rules {
             }
         }
         let (arrears, unread) = (Table::load("arrears", saved)?, Table::load("unread", saved)?);
-        let last_arrival = Table::load("last_arrival", saved)?;
-        let last_arrival_before_start = last_arrival.get(&()).copied();
-        Ok(Self { texts, parsed, spells, former, arrears, unread, last_arrival, last_arrival_before_start })
+        let given_way = Table::load("given_way", saved)?;
+        Ok(Self { texts, parsed, spells, former, arrears, unread, given_way })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -158,7 +155,7 @@ impl Rules {
         self.former.take_rows(which, out);
         self.arrears.take_rows(which, out);
         self.unread.take_rows(which, out);
-        self.last_arrival.take_rows(which, out);
+        self.given_way.take_rows(which, out);
     }
 
     pub fn changed(&self) -> Vec<String> {

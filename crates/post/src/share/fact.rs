@@ -189,6 +189,8 @@ pub struct Fact {
     pub replaces: Vec<(NodeId, u64)>,
     /// That of its message. See [`Taken`].
     pub prior_age_s: Option<u64>,
+    /// The post at which the edit was made, if this one only gives it a higher rank.
+    pub author: Option<NodeId>,
 }
 
 impl Wire for Fact {
@@ -198,15 +200,15 @@ impl Wire for Fact {
         ((self.writer, self.number), (self.rank, self.at)).encode(out);
         self.dated.encode(out);
         self.replaces.encode(out);
-        self.prior_age_s.encode(out);
+        (self.prior_age_s, self.author).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let ((key, value), ((writer, number), (rank, at)), (dated, replaces)) =
             (input.get()?, input.get()?, input.get()?);
         // Releases before 0.7.0 saved no more.
-        let prior_age_s = if input.is_empty() { None } else { input.get()? };
-        Ok(Self { key, value, writer, number, rank, at, dated, replaces, prior_age_s })
+        let (prior_age_s, author) = if input.is_empty() { (None, None) } else { input.get()? };
+        Ok(Self { key, value, writer, number, rank, at, dated, replaces, prior_age_s, author })
     }
 }
 
@@ -224,6 +226,10 @@ impl Fact {
     /// Every post orders the versions of a fact alike, and so all end with the same one.
     pub fn outranks(&self, other: &Self) -> bool {
         (self.rank, self.writer, self.number) > (other.rank, other.writer, other.number)
+    }
+
+    pub fn author(&self) -> NodeId {
+        self.author.unwrap_or(self.writer.post)
     }
 
     pub fn has_replaced(&self, other: &Self) -> bool {
@@ -302,7 +308,7 @@ mod tests {
         let former = Former { key, value, writer, number: 5, rank: 6, at: Moment(7), dated: Some(Moment(8)), replaces };
         let bytes = former.to_bytes();
         let Former { key, value, writer, number, rank, at, dated, replaces } = former;
-        let expected = Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None };
+        let expected = Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None, author: None };
         assert_eq!(Fact::from_bytes(&bytes), Ok(expected));
     }
 }

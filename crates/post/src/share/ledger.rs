@@ -207,7 +207,7 @@ impl Ledger {
         if key.is_edited() || key.topic() == Topic::Alerts {
             self.last_pressing = number;
         }
-        self.insert(Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None });
+        self.insert(Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None, author: None });
         self.claim(writer, number);
     }
 
@@ -221,10 +221,12 @@ impl Ledger {
         let (winner, loser) = if wins { (&new, old) } else { (old, &new) };
         let are_ages_sure = self.is_sure_of(winner) && self.is_sure_of(loser);
         let (correction, prior_age_s) = (winner.corrected_by(loser, are_ages_sure, now), loser.prior_age_s);
+        let author = key.is_edited().then(|| loser.author());
         let has_changed = wins || correction.is_some();
         wins.then(|| self.insert(new));
         if let Some((value, at)) = correction {
-            self.write_taken(key, value, at, prior_age_s, are_ages_sure.then_some(now));
+            self.write_taken(key.clone(), value, at, prior_age_s, are_ages_sure.then_some(now));
+            self.facts.get_mut(&key).into_iter().for_each(|(_, fact)| fact.author = author);
         }
         has_changed
     }

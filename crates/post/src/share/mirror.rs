@@ -233,7 +233,7 @@ impl Picture {
 
     /// Keeps what an edit had set, since the edit that stands was made without knowing of it.
     fn keep(&mut self, loser: Fact, now: Moment) {
-        let renamed = |name: &str| format!("{name:.RENAMED_CHARACTERS$} (post {})", loser.writer.post);
+        let renamed = |name: &str| format!("{name:.RENAMED_CHARACTERS$} (post {})", loser.author());
         let key = match (&loser.key, &loser.value) {
             _ if loser.is_a_copy() && !matches!(loser.key, Key::Rule(_)) => return,
             (Key::Group(name), Value::Members(_)) => Key::Group(renamed(name)),
@@ -281,6 +281,7 @@ impl Picture {
             (&Key::Acknowledgement(print), Value::Acknowledgement(by)) => {
                 self.alerts.adopt_acknowledgement(print, by.clone());
                 self.alerts.note_seen_by(print, at);
+                self.undo_withdrawals(print, at, now);
             }
             (&Key::Task(id), Value::Task(told)) => self.tasks.adopt(id, |task| {
                 (task.state, task.result, task.cancelled) = (told.state, told.result.clone(), told.cancelled);
@@ -345,7 +346,7 @@ mod tests {
             other.tell(self, now);
         }
 
-        fn tell(&mut self, other: &mut Self, now: Moment) {
+        pub(crate) fn tell(&mut self, other: &mut Self, now: Moment) {
             self.publish(now);
             other.publish(now);
             let facts = Topic::ALL.into_iter().flat_map(|topic| self.ledger.since(topic, 0));

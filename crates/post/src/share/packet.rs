@@ -71,7 +71,7 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
     let [writers, keys, numbers, ages, ranks, rest, values, shapes] = &mut fixed;
     let unsure_before = ledger.unsure_before.filter(|&before| facts.iter().any(|fact| fact.at < before));
     unsure_before.map(|before| now.since(before).as_millis() as u64).encode(rest);
-    let prior_ages_s = Vec::from_iter(facts.iter().map(|fact| fact.prior_age_s));
+    let origins = Vec::from_iter(facts.iter().map(|fact| (fact.prior_age_s, fact.author)));
     for mut fact in facts {
         let index = lasts.iter().position(|last| last.writer == fact.writer).unwrap_or(lasts.len());
         index.encode(writers);
@@ -92,7 +92,7 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
         fact.value.encode(values);
     }
     // They come last, where a release before 0.7.0 passes over them.
-    prior_ages_s.iter().for_each(|prior_age_s| prior_age_s.encode(rest));
+    origins.iter().for_each(|origin| origin.encode(rest));
     compress(&Vec::from_iter(fixed.into_iter().chain(figures)).to_bytes())
 }
 
@@ -133,10 +133,11 @@ pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<(Vec<Fact
             dated,
             replaces,
             prior_age_s: None,
+            author: None,
         });
     }
     if !rest.is_empty() {
-        facts.iter_mut().try_for_each(|fact| rest.get().map(|prior_age_s| fact.prior_age_s = prior_age_s))?;
+        facts.iter_mut().try_for_each(|fact| rest.get().map(|origin| (fact.prior_age_s, fact.author) = origin))?;
     }
     Ok((facts, unsure_before))
 }

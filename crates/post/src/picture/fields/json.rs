@@ -56,10 +56,18 @@ fn token_len(text: &str, is_value: bool) -> usize {
     let is_within_a_value = |at: usize| is_value && matches!(text.as_bytes()[at..], [b',' | b':', b'0'..=b'9', ..]);
     let mut marks = text.match_indices(|c: char| c.is_whitespace() || "{}[]:,\"".contains(c)).map(|(at, _)| at);
     match marks.find(|&at| at == 0 || !is_within_a_value(at)) {
+        Some(0) if text.starts_with('"') && is_value => value_len(text),
         Some(0) if text.starts_with('"') => string_len(text),
         Some(at) => at.max(1),
         None => text.len(),
     }
+}
+
+/// No value is followed by a colon. One that seems to be was left open, and has run on to the end of the next name.
+fn value_len(text: &str) -> usize {
+    let len = string_len(text);
+    let has_run_on = text[len..].trim_start().starts_with(':');
+    has_run_on.then(|| text[..len - 1].rfind('"')).flatten().filter(|&at| at > 0).unwrap_or(len)
 }
 
 /// A quote ends a string only where JSON could go on, since one that stands for inches may lack its backslash.

@@ -1,18 +1,30 @@
 //! Withdraws a rule's alert that another has made needless.
 //!
 //! An alert gives way only to one that is at least as far beyond the rule, and that still waits for an operator. So whoever
-//! acknowledges that one has been shown the worst.
+//! acknowledges that one has been shown the worst. If another post had acknowledged it already, the alert comes back.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, MessageId, NodeId};
+use serde::{Deserialize, Serialize};
 
-use super::Rule;
-use super::judging::verdicts_in;
+use super::judging::{Evidence, verdicts_in};
+use super::{Rule, Rules};
 use crate::clock::Moment;
 use crate::picture::Picture;
-use crate::picture::alerts::Alert;
+use crate::picture::alerts::{Alert, MOST_ALERTS, Print};
+use crate::picture::nodes::Heard;
+
+/// An alert that this post has withdrawn. No other post may have it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GivenWay {
+    heard: Heard,
+    possible_repeat: bool,
+    is_hearsay: bool,
+    at: Moment,
+    heirs: Vec<Print>,
+}
 
 /// Every post orders alerts alike, so they never withdraw all those of one fire between them.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -32,6 +44,16 @@ fn gravities(alert: &Alert) -> Vec<(&str, Gravity)> {
     verdicts.and_then(|all| all.into_iter().map(gravity).collect()).unwrap_or_default()
 }
 
+impl Rules {
+    fn note_given_way(&mut self, print: Print, spare: GivenWay) {
+        self.given_way.insert(print, spare);
+        if self.given_way.len() > MOST_ALERTS {
+            let oldest = self.given_way.iter().min_by_key(|(_, spare)| spare.at).map(|(&print, _)| print);
+            oldest.and_then(|print| self.given_way.remove(&print));
+        }
+    }
+}
+
 impl Picture {
     pub(super) fn withdraw_spares(&mut self, node: NodeId, now: Moment) {
         let spell_of = |rule: &str, alert: &Alert| {
@@ -41,20 +63,40 @@ impl Picture {
         for alert in self.alerts.of_node(node) {
             for (rule, gravity) in gravities(alert) {
                 let Some(spell) = spell_of(rule, alert) else { continue };
-                let best = gravest.entry(spell).or_insert((gravity, alert.heard.at));
+                let best = gravest.entry(spell).or_insert((gravity, alert.heard.at, alert.print));
                 if gravity > best.0 {
-                    *best = (gravity, alert.heard.at);
+                    *best = (gravity, alert.heard.at, alert.print);
                 }
             }
         }
-        let is_spare = |alert: &&Alert| {
-            let (own, heir_for) = (gravities(alert), |rule| gravest.get(&spell_of(rule, alert)?));
-            !own.is_empty() && own.iter().all(|(rule, gravity)| heir_for(rule).is_some_and(|heir| heir.0 > *gravity))
+        let as_spare = |alert: &Alert| {
+            let heir_for = |(rule, own)| Some(gravest.get(&spell_of(rule, alert)?).filter(|heir| heir.0 > own)?.2);
+            let heirs = gravities(alert).into_iter().map(heir_for).collect::<Option<Vec<_>>>()?;
+            let (heard, &Alert { possible_repeat, is_hearsay, .. }) = (alert.heard.clone(), alert);
+            (!heirs.is_empty())
+                .then_some((alert.print, GivenWay { heard, possible_repeat, is_hearsay, at: now, heirs }))
         };
-        let spares = Vec::from_iter(self.alerts.of_node(node).filter(is_spare).map(|alert| alert.print));
-        spares.into_iter().for_each(|print| self.withdraw_alert(print, now));
-        for ((rule, _), (Gravity { earliness: Reverse(id), .. }, at)) in gravest {
+        for (print, spare) in Vec::from_iter(self.alerts.of_node(node).filter_map(as_spare)) {
+            self.withdraw_alert(print, now);
+            self.rules.note_given_way(print, spare);
+        }
+        for ((rule, _), (Gravity { earliness: Reverse(id), .. }, at, _)) in gravest {
             self.rules.spells.edit(&(rule, node)).into_iter().for_each(|spells| spells.give_alert(id, at));
+        }
+    }
+
+    /// Brings back the alerts that gave way to `heir` after another post had acknowledged it.
+    pub(crate) fn undo_withdrawals(&mut self, heir: Print, acknowledged: Moment, now: Moment) {
+        let its_spares = self.rules.given_way.iter().filter(|(_, spare)| spare.heirs.contains(&heir));
+        let too_late = its_spares.filter(|(_, spare)| acknowledged <= spare.at);
+        for print in Vec::from_iter(too_late.map(|(&print, _)| print)) {
+            let Some(spare) = self.rules.given_way.remove(&print) else { continue };
+            if spare.is_hearsay {
+                self.alerts.adopt(print, spare.heard.clone(), now);
+            } else {
+                self.alerts.raise(spare.heard.clone(), None, spare.possible_repeat, now);
+            }
+            self.judge(&spare.heard, Evidence::Alert, None, now);
         }
     }
 

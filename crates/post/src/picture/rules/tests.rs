@@ -194,6 +194,79 @@ fn an_alert_that_waits_does_not_give_way_to_one_that_was_acknowledged_elsewhere(
 }
 
 #[test]
+fn an_alert_comes_back_if_the_one_that_it_gave_way_to_had_been_acknowledged_by_then() {
+    let later = |seconds| NOW.plus(Duration::from_secs(seconds));
+    for (second, acknowledged_s, comes_back) in [(95, 10, true), (61, 10, true), (61, 30, false)] {
+        let [mut one, mut other, mut courier] = [1, 3, 4].map(|number| post_with("t>60", &[1, 3, 4], number, &[]));
+        hear(&mut one, 0, 1, "t=95");
+        one.exchange_with(&mut courier, NOW);
+        hear(&mut other, 1, 2, &format!("t={second}"));
+        courier.tell(&mut other, later(20));
+        assert_eq!(shown(&other), [(1, 95, false)]);
+        other = post_among(&[1, 3, 4], 3, &other.take_rows(Which::All));
+        acknowledge_all(&mut one);
+        one.publish(later(acknowledged_s));
+        (0..2).for_each(|_| one.exchange_with(&mut other, later(40)));
+        let expected = &[(1, 95, true), (2, second, false)][..=usize::from(comes_back)];
+        assert_eq!([&one, &other].map(shown), [expected; 2]);
+    }
+}
+
+#[test]
+fn after_an_acknowledgement_no_alert_that_was_waiting_elsewhere_vanishes_in_its_favour() {
+    for seed in 0..1500 {
+        let (mut dice, mut posts) = (Dice::new(seed), [1, 3, 4].map(|it| post_with("t>60", &[1, 3, 4], it, &[])));
+        let (mut unanswered, mut now) = (BTreeSet::new(), NOW);
+        for seq in 0..30 {
+            let (index, step) = (dice.below(3), 1 + dice.below(2));
+            let [here, there] = posts.get_disjoint_mut([index, (index + step) % 3]).unwrap();
+            now = now.plus(Duration::from_secs(1));
+            match dice.below(5) {
+                0 if shown(here).iter().any(|it| !it.2) => {
+                    acknowledge_all(here);
+                    here.publish(now);
+                    unanswered = posts.iter().flat_map(shown).filter(|it| !it.2).collect();
+                }
+                0..=2 => here.tell(there, now),
+                _ => hear_for(NodeId::ANY_POST, here, seq, seq as u64 / 4, &format!("t={}", dice.pick(&[61, 95, 340]))),
+            }
+        }
+        for index in 0..12 {
+            let [here, there] = posts.get_disjoint_mut([index % 3, (index + 1) % 3]).unwrap();
+            here.exchange_with(there, now);
+        }
+        let at_the_end = shown(&posts[0]);
+        assert!(posts.iter().all(|post| shown(post) == at_the_end), "seed {seed}");
+        for (minute, value, _) in unanswered {
+            let answers = |it: &(u64, u32, bool)| (it.0, it.1) == (minute, value) || (!it.2 && it.1 >= value);
+            assert!(at_the_end.iter().any(answers), "seed {seed}");
+        }
+    }
+}
+
+/// Post 1 gets two hot readings within the rule's gap, and post 3 the clear one between them.
+fn minutes_of_alerts_under_a_gap(are_joined: bool) -> [Vec<u64>; 2] {
+    let [mut one, mut other] = [1, 3].map(|number| post_with("t>60 gap 45m", &[1, 3], number, &[]));
+    for (seq, minute, body) in [(0, 0, "t=90"), (1, 15, "t=20"), (2, 30, "t=70")] {
+        hear_for(NodeId::ANY_POST, if seq == 1 { &mut other } else { &mut one }, seq, minute, body);
+        are_joined.then(|| one.exchange_with(&mut other, NOW));
+    }
+    (0..2).for_each(|_| one.exchange_with(&mut other, NOW));
+    [&one, &other].map(minutes_of_alerts)
+}
+
+#[test]
+fn a_clear_reading_at_another_post_parts_two_fires_within_a_gap() {
+    assert_eq!(minutes_of_alerts_under_a_gap(true), [[0, 30]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a fire is hidden")]
+fn a_clear_reading_at_a_post_that_was_apart_parts_two_fires_within_a_gap() {
+    assert_eq!(minutes_of_alerts_under_a_gap(false), [[0, 30]; 2], "a fire is hidden");
+}
+
+#[test]
 fn nor_does_one_about_another_rule_that_the_same_reading_met() {
     for rules in [["t > 60", "co > 5"], ["co > 5", "t > 60"], ["t > 60", "t > 69"]] {
         let [mut one, mut other] = [0, 1].map(|index| post_with(rules[index], &[1, 3], [1, 3][index], &[]));
@@ -306,7 +379,7 @@ fn a_reading_that_a_rule_cannot_read_is_counted() {
     let unreadable = [
         "t=95C",
         "t: 95",
-        "T=95",
+        "T=95C",
         "{'t': 95}",
         r#"{"t": NaN}"#,
         r#"{"t": [95]}"#,
@@ -320,11 +393,14 @@ fn a_reading_that_a_rule_cannot_read_is_counted() {
 }
 
 #[test]
-fn a_name_in_other_capitals_is_given_as_the_cause() {
-    let rule: Rule = "temp_c > 60".parse().unwrap();
-    let cause = |body: &str| rule.value_in(&Contents::of(body.as_bytes(), body.len() as u64)).unwrap_err();
-    assert!(cause(r#"{"Temp_C": 99}"#).contains("capitals") && cause("TEMP_C=99").contains("capitals"));
-    assert!(!cause("temp_c=99C Temp_C=1").contains("capitals"));
+fn a_rule_reads_a_name_in_other_capitals_unless_the_reading_has_its_own_spelling_too() {
+    let rule: Rule = "in.temp_c > 60".parse().unwrap();
+    let value = |body: &[u8]| rule.value_in(&Contents::of(body, body.len() as u64));
+    for body in [&br#"{"In": {"Temp_C": 99}}"#[..], b"IN.TEMP_C=20 In.Temp_C=99", b"\xa1\x62in\xa1\x66Temp_C\x18\x63"] {
+        assert_eq!(value(body), Ok(Some(99.0)));
+    }
+    assert_eq!([&b"in.Temp_C=20"[..], b"in.Temp_C=99 in.temp_c=20"].map(value), [Ok(Some(20.0)); 2]);
+    assert!(value(b"in.Temp_C=99C").is_err() && value(b"in.Temp_C=20 in.Temp_C=99C").is_err());
 }
 
 #[test]
