@@ -14,7 +14,8 @@ use crate::timing::steps_in;
 const LOAD_SPAN: Duration = Duration::from_secs(16);
 /// In thousandths.
 const LEAST_OPEN: u32 = 40;
-const BURST: Duration = Duration::from_millis(300);
+const BURST: Duration = Duration::from_millis(200);
+const LONGEST_REST: Duration = Duration::from_secs(2);
 const CONTENDED: Duration = Duration::from_secs(4);
 
 /// A reading of the clock of open time.
@@ -28,7 +29,7 @@ pub struct Floor {
     open_from: Instant,
     /// When a call is expected. A datagram that was handed over then would follow it, and spoil its first turn.
     shut: Range<Instant>,
-    /// When what has been heard in open time will have taken no more than two thirds of the time.
+    /// When all that has been sent and heard will have had its rest.
     eased_at: Instant,
     /// The time for which it has lately been taken, as of `counted_at`.
     taken: Duration,
@@ -96,9 +97,15 @@ impl Floor {
     pub fn hear(&mut self, now: Instant, airtime: Duration) {
         let unreserved = airtime.min(now - self.open_from);
         self.count(now, unreserved);
-        // Modems that hear each other would fill every moment of open time.
-        self.eased_at =
-            self.eased_at.max(Instant::ZERO + (now - Instant::ZERO).saturating_sub(unreserved)) + unreserved * 3 / 2;
+        let began = Instant::ZERO + (now - Instant::ZERO).saturating_sub(airtime);
+        // What comes in open time stands for more that has collided, and has not been heard.
+        self.rest(now, began, airtime * 8 / 7 + unreserved / 2);
+    }
+
+    /// Modems that hear each other would fill every moment, so each datagram is to have a `span` to itself in the long run.
+    pub fn rest(&mut self, now: Instant, began: Instant, span: Duration) {
+        // Datagrams that were held up arrive in a bunch, and must not run up a long rest.
+        self.eased_at = self.eased_at.clamp(began, now + LONGEST_REST) + span;
         self.reserve(now, now + (self.eased_at - now).saturating_sub(BURST));
     }
 

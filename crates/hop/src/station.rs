@@ -12,6 +12,7 @@ use crate::seal::CallSeal;
 use crate::timing::{Timing, steps_in};
 use crate::wire::{CALL, Handle, Hold, JOIN};
 
+const RIVALS_REMEMBERED: Duration = Duration::from_secs(20);
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
 
@@ -27,6 +28,8 @@ pub struct Station {
     pub now: Instant,
     /// The least window, in slots, of whatever it begins by itself. See [`Self::handle_outcome`].
     pub strain: u32,
+    /// When it last heard a cell in which it has no part.
+    pub rival_heard_at: Option<Instant>,
     /// For waits, and nothing secret.
     pub dice: ChaCha8Rng,
 }
@@ -43,6 +46,7 @@ impl Station {
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
             strain: 0,
+            rival_heard_at: None,
             dice: ChaCha8Rng::from_rng(&mut own.dice),
             own,
         }
@@ -61,7 +65,8 @@ impl Station {
     /// Says whether a try or a round has succeeded. Neighbouring cells cannot hear all of each other's reservations, so on a
     /// busy channel each failure slows all that a node begins, until fewer than a quarter fail.
     pub fn handle_outcome(&mut self, has_succeeded: bool) {
-        self.strain = match has_succeeded || !self.floor.is_contended(self.now) {
+        let has_rivals = self.rival_heard_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED);
+        self.strain = match has_succeeded || !has_rivals || !self.floor.is_contended(self.now) {
             true => self.strain * 4 / 5,
             false => (2 * self.strain).clamp(LEAST_STRAIN, MOST_STRAIN),
         };
@@ -69,7 +74,9 @@ impl Station {
 
     /// Keeps the floor for a datagram that is being handed over, and for what `follows` it.
     pub fn send(&mut self, bytes: usize, follows: Duration) {
-        self.floor.reserve(self.now, self.now + self.timing.airtime(bytes) + follows);
+        let airtime = self.timing.airtime(bytes);
+        self.floor.reserve(self.now, self.now + airtime + follows);
+        self.floor.rest(self.now, self.now, airtime * 8 / 7);
     }
 
     pub fn hold_for(&self, span: Duration) -> Hold {

@@ -4,7 +4,9 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 
+use super::speak::RECEIPT_BYTES;
 use super::{Asking, Child, Event, Turn};
+use crate::lane::Lane;
 use crate::station::Station;
 use crate::wire::{Answer, Call, Entry, Rank, Welcome};
 
@@ -20,8 +22,11 @@ impl Child {
         if call.from != self.parent {
             // All of its children will join at once, and it has yet to count them.
             self.asking = Asking::new(self.terms);
-            (self.parent, self.seat) = (call.from, None);
             self.rejoin();
+            // The call of another start may have been a replay.
+            (self.parent, self.seat) =
+                (call.from, self.met.filter(|(party, _)| *party == call.from).map(|(_, seat)| seat));
+            self.joining.take_if(|_| self.seat.is_some());
         }
         (self.terms, self.parents_role, self.turn) = (call.terms, call.role, None);
         self.vigil.hear(now);
@@ -40,7 +45,11 @@ impl Child {
             let round_ends = now + call.round(&station.timing);
             self.turn = Some(Turn { at: now + turn.start, bytes: size.bytes(), is_begun: false, round_ends });
         }
-        if call.disowned.contains(&self.sent_name) && self.joining.is_none() {
+        let is_unanswered = self.asking.is_waiting() || self.asking.has_failed();
+        if is_unanswered
+            && self.joining.is_none()
+            && self.sent_name.take_if(|name| call.disowned.contains(name)).is_some()
+        {
             self.disowned += 1;
             if self.disowned >= MOST_DISOWNED {
                 self.rejoin();
@@ -58,6 +67,7 @@ impl Child {
         {
             events.push(Event::Up { certificate: core::mem::take(certificate), dialect: agreement.dialect });
             (self.meeting, self.joining) = (Some(Box::new(agreement.meeting)), None);
+            self.met = Some((self.parent, welcome.seat));
             self.vigil.handle_answer(station.now);
         }
     }
@@ -76,6 +86,8 @@ impl Child {
         };
         match opened {
             Some(Ok(opened)) => {
+                self.owes_receipt |=
+                    opened.records.iter().any(|(lane, bytes)| *lane == Lane::Urgent && bytes.len() >= RECEIPT_BYTES);
                 events.extend(opened.records.into_iter().map(|(lane, bytes)| Event::Record(lane, bytes)));
                 events.extend(opened.note.leaves.then_some(Event::Over));
                 self.vigil.handle_answer(now);

@@ -64,6 +64,8 @@ pub struct Child {
     terms: Terms,
     seat: Option<Seat>,
     meeting: Option<Box<Meeting>>,
+    /// The start of the parent with which that is held, and its seat there.
+    met: Option<(Party, Seat)>,
     /// While it lasts, any meeting is in doubt and says nothing.
     joining: Option<Joining>,
     turn: Option<Turn>,
@@ -72,13 +74,15 @@ pub struct Child {
     asking: Asking,
     /// Its last frame.
     sent_at: Instant,
-    sent_name: ShortTag,
+    sent_name: Option<ShortTag>,
     /// Its last data went without a turn.
     was_bold: bool,
     /// How many frames in a row the parent has disowned.
     disowned: u8,
     /// Until then it takes no short entry.
     wary_until: Instant,
+    /// A task has come since its last frame.
+    owes_receipt: bool,
     forecast: Forecast,
     pub vigil: Vigil,
 }
@@ -109,16 +113,18 @@ impl Child {
             terms,
             seat: None,
             meeting: None,
+            met: None,
             joining: Some(Joining { offer: None, parent_knows: None }),
             turn: None,
             promised: None,
             asking: Asking::new(terms),
 
             sent_at: station.now,
-            sent_name: ShortTag::default(),
+            sent_name: None,
             was_bold: false,
             disowned: 0,
             wary_until: Instant::ZERO,
+            owes_receipt: false,
             forecast: Forecast::default(),
             vigil: Vigil::new(station.now),
         }
@@ -128,22 +134,17 @@ impl Child {
         self.meeting.is_some()
     }
 
-    pub fn is_joining(&self) -> bool {
-        self.joining.is_some()
-    }
-
     /// Whether the parent has heard it.
     pub fn has_seat(&self) -> bool {
         self.seat.is_some()
     }
 
-    pub fn terms(&self) -> Terms {
-        self.terms
+    pub fn parents_handle(&self) -> Handle {
+        self.parents_handle
     }
 
-    /// The bytes that have been pulled for the parent, and wait for a turn.
-    pub fn backlog(&self) -> usize {
-        self.meeting.as_ref().map_or(0, |meeting| meeting.waiting(Lane::Normal))
+    pub fn terms(&self) -> Terms {
+        self.terms
     }
 
     /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.

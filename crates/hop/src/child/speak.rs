@@ -20,6 +20,9 @@ const LATEST: Duration = Duration::from_millis(20);
 /// A child with no beat books at least this far ahead while knocks are likely to fail, and no further than that.
 const SHORTEST_LULL: Duration = Duration::from_secs(6);
 const LONGEST_LULL: Duration = Duration::from_secs(60);
+/// An urgent record that is this long is likely to be a task. Its receipt is about as long, and follows about so soon.
+pub const RECEIPT_BYTES: usize = 126;
+const RECEIPT_WITHIN: Duration = Duration::from_millis(250);
 /// The most that a frame's note takes, if its booking is within an hour.
 const NOTE_BYTES: usize = 3;
 
@@ -106,7 +109,12 @@ impl Child {
         self.was_bold = if cut.is_empty() { self.was_bold } else { opening.round_ends.is_none() };
 
         let sent = overhead + cut.bytes(Lane::Urgent) + cut.bytes(Lane::Normal);
-        let need = if left == [0; 2] { booking } else { Some(need_for(left, offsets + growth, sent, station, host)) };
+        let booking = booking.filter(|need| left == [0; 2] || left[0] == 0 && need.rank == Rank::Urgent);
+        let need = if left == [0; 2] || booking.is_some() {
+            booking
+        } else {
+            Some(need_for(left, offsets + growth, sent, station, host))
+        };
         let goes_on = left != [0; 2] && opening.later_bytes > KNOCK_BYTES + PLACING_BYTES && !cut.is_empty();
         let goes_on = goes_on && need.is_some_and(|need| need.after.is_zero()) || awaits_answer;
         let (hold, note) =
@@ -120,12 +128,15 @@ impl Child {
     }
 
     /// The turn that it will need next, if nothing waits now.
-    fn booking(&self, station: &Station, host: &mut impl Host) -> Option<Need> {
+    fn booking(&mut self, station: &Station, host: &mut impl Host) -> Option<Need> {
         let now = station.now;
         let need = |after, bytes: usize| {
             let need = Need { rank: Rank::Normal, size: Size::at_least(0), after };
             Need { size: Size::at_least((FRAME_OVERHEAD + need.bytes() + bytes).max(KNOCK_BYTES)), ..need }
         };
+        if core::mem::take(&mut self.owes_receipt) && self.terms.books {
+            return Some(Need { rank: Rank::Urgent, ..need(RECEIPT_WITHIN, RECEIPT_BYTES) });
+        }
         let on_beat = self
             .forecast
             .next_beat(now)
@@ -184,10 +195,9 @@ impl Child {
     }
 
     fn note_sent(&mut self, datagram: &[u8], hold: Hold, station: &mut Station) {
-        (self.sent_at, self.sent_name) = (station.now, FrameHead::name(datagram));
-        if station.floor.free_at() <= station.now {
-            station.send(datagram.len(), if hold > 0 { LAG + station.timing.answer() } else { Duration::ZERO });
-        }
+        (self.sent_at, self.sent_name) = (station.now, Some(FrameHead::name(datagram)));
+        let awaits_answer = hold > 0 && station.floor.free_at() <= station.now;
+        station.send(datagram.len(), if awaits_answer { LAG + station.timing.answer() } else { Duration::ZERO });
     }
 }
 

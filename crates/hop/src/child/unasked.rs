@@ -16,8 +16,10 @@ use crate::wire::{Call, KNOCK_BYTES, Rank, Terms};
 
 /// A record waits this long for a turn that is booked, rather than ask for another.
 const BOOKED_WITHIN: Duration = Duration::from_secs(8);
+/// In real time, the least windows last no longer than the first, a first try than the second, and any than the third.
+const SOON: Duration = Duration::from_millis(1500);
 const FIRST_WITHIN: Duration = Duration::from_secs(12);
-const ANY_WITHIN: Duration = Duration::from_secs(60);
+const ANY_WITHIN: Duration = Duration::from_secs(30);
 /// These are in slots. A joiner does not know how many others are knocking, so its window may grow much further.
 const LEAST_WINDOW: u32 = 4;
 const WIDEST_FOR_EACH: u32 = 4;
@@ -146,11 +148,13 @@ impl Child {
             _ => (if self.terms.books && rank != Rank::Urgent { crowd } else { 0 }, NARROW + WIDEST_FOR_EACH * crowd),
         };
         // All who have waited for the floor would otherwise go as it opens.
-        let waited = if now < station.floor.free_at() { LEAST_WINDOW } else { 0 };
+        let soon = station.floor.slots_within(SOON, now).max(2);
+        let waited = if now < station.floor.free_at() { LEAST_WINDOW.min(soon) } else { 0 };
         // No answer comes sooner than the parent's pace allows.
         let unhurried = if rank == Rank::Urgent { 0 } else { steps_in(self.terms.pace() / 4, station.timing.slot()) };
-        let grown =
-            self.asking.failed.map_or(0, |last| (last * if last < NARROW { 3 } else { 2 }).max(2 * LEAST_WINDOW));
+        let grown = self.asking.failed.map_or(0, |last| {
+            (last * if last < NARROW && soon > LEAST_WINDOW { 3 } else { 2 }).max(soon.min(2 * LEAST_WINDOW))
+        });
         // Where rounds leave little open time, few need it, and a window as wide as the crowd would last for minutes.
         let [first, longest] = [FIRST_WITHIN, ANY_WITHIN].map(|span| station.floor.slots_within(span, now));
         let strain = if rank == Rank::Urgent { station.strain / 4 } else { station.strain };

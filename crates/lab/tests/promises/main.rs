@@ -49,6 +49,7 @@ mod readers;
 mod records;
 mod reports;
 mod restores;
+mod rounds;
 mod saving_power;
 mod served;
 mod shuffled_retries;

@@ -68,9 +68,9 @@ impl ModemEngine for Cell {
     }
 
     fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
-        let now = self.station.now;
-        self.children.get_mut(&peer).into_iter().for_each(|child| child.wake(lane, by.max(now)));
-        self.parent.wake(peer, lane, by.max(now));
+        let by = by.max(self.station.now + if lane == Lane::Normal { self.yields_for(peer) } else { Duration::ZERO });
+        self.children.get_mut(&peer).into_iter().for_each(|child| child.wake(lane, by));
+        self.parent.wake(peer, lane, by);
     }
 
     fn watch(&mut self, peer: NodeId, watched: bool) {

@@ -47,6 +47,9 @@ impl Cell {
     /// Keeps out of the round that a datagram for another parent is in, or leaves room for its answer.
     fn overhear(&mut self, to: Handle, hold: Hold) {
         let now = self.station.now;
+        if !self.children.values().any(|child| child.parents_handle() == to) {
+            self.station.rival_heard_at = Some(now);
+        }
         if self.overheard.is_none_or(|(caller, until)| caller != to || until <= now) {
             self.station.floor.reserve(now, self.station.end_of(hold));
         }
@@ -81,6 +84,9 @@ impl Cell {
         self.speaker = Some(node);
         call.certificate.iter().for_each(|bytes| self.neighbours.hear_certificate(node, bytes, &self.identity));
         self.keep_out_of_round(call);
+        if !call.entries.is_empty() && !self.children.contains_key(&node) {
+            self.station.rival_heard_at = Some(now);
+        }
         self.parent.vigil_mut(node).into_iter().for_each(|vigil| vigil.hear(now));
         call.beacon.is_some().then(|| self.hear_beacon(call));
         self.follow_price(node);

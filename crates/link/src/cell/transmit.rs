@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_hop::child::{Host, Step};
+use embermesh_hop::child::{Child, Host, Step};
 use embermesh_hop::handshake::{Known, Party};
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, Level};
@@ -11,7 +11,7 @@ use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, Level};
 use super::Cell;
 use super::neighbours::price::clean_cost;
 use super::neighbours::{Neighbours, known};
-use super::parent::Heading;
+use super::parent::{Heading, ROUND};
 use crate::duty::Duty;
 use crate::handshake::Identity;
 use crate::ip::FEW;
@@ -19,6 +19,7 @@ use crate::{Lane, MAX_BANNER_BYTES, Outbound};
 
 /// A beacon or a farewell draws among so many slots.
 const WINDOW: u32 = 4;
+const LONGEST_YIELD: Duration = Duration::from_secs(60);
 
 /// The node, as one of its children sees it.
 struct Around<'a> {
@@ -91,6 +92,16 @@ impl Cell {
     pub(super) fn is_joining(&self) -> bool {
         let has_route = |node| self.neighbours.all.get(node).is_some_and(|neighbour| neighbour.depth != CUT_OFF);
         self.depth == CUT_OFF && self.children.keys().any(has_route)
+    }
+
+    /// How long the normal lane to a peer waits for a ride. While the way to a post has a queue, what goes sideways or
+    /// back is mostly second copies of what is in that queue, and would only lengthen it.
+    pub(super) fn yields_for(&self, peer: NodeId) -> Duration {
+        let is_nearer = |node: &NodeId| self.neighbours.all.get(node).is_some_and(|it| it.depth < self.depth);
+        let is_alive = |child: &Child| self.station.now < child.vigil.heard_at + 2 * child.terms().pace() + ROUND;
+        let uplinks =
+            self.children.iter().filter(|(node, child)| is_nearer(node) && is_alive(child) && !is_nearer(&peer));
+        uplinks.map(|(_, child)| (2 * child.terms().wait()).min(LONGEST_YIELD)).min().unwrap_or_default()
     }
 
     fn call(&mut self, is_beacon_due: bool, duty: &Duty, source: &mut dyn Outbound) -> Step {

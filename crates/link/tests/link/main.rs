@@ -12,6 +12,7 @@ mod modems;
 mod radios;
 mod real;
 mod rides;
+mod rounds;
 mod security;
 mod strangers;
 mod unheard;

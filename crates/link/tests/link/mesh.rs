@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_link::{Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
+use embermesh_link::{Engine, Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
 use embermesh_radio::{Air, Contact, Profile, RadioId, Usage};
 use embermesh_trust::{Authority, Credentials, Roster};
 
@@ -153,6 +153,9 @@ pub struct Mesh {
     pub air: Air,
     pub nodes: Vec<Node>,
     pub now: Instant,
+    /// Of the nodes that are added from now on.
+    pub engine: Engine,
+    pub duty_cycle: f64,
     pub sent_bytes: usize,
     pub sent_datagrams: usize,
     /// Keeps every datagram, once set.
@@ -175,6 +178,8 @@ impl Mesh {
             air: Air::new(seed),
             nodes: Vec::new(),
             now: Instant::ZERO,
+            engine: Engine::Contention,
+            duty_cycle: 1.0,
             sent_bytes: 0,
             sent_datagrams: 0,
             tape: None,
@@ -209,7 +214,8 @@ impl Mesh {
 
     pub fn add_enrolled(&mut self, credentials: Credentials, profiles: &[Profile]) -> usize {
         let node = self.nodes.len();
-        let specs: Vec<_> = profiles.iter().map(data_sheet).collect();
+        let spec = |profile| RadioSpec { duty_cycle: self.duty_cycle, ..data_sheet(profile).with_engine(self.engine) };
+        let specs: Vec<_> = profiles.iter().map(spec).collect();
         self.owners.extend((0..profiles.len()).map(|radio| (node, radio)));
         let link = Link::new(credentials.clone(), &specs, self.now, self.fresh_seed());
         self.nodes.push(Node {

@@ -8,6 +8,7 @@ use embermesh_hop::vigil::{Patience, Vigil};
 
 use crate::Oddity;
 use crate::cell::Cell;
+use crate::cell::parent::ROUND;
 
 /// A peer is probed after so many of its beacons' intervals, or so many if it is watched or either end can move.
 const MISSED: f32 = 4.2;
@@ -85,11 +86,11 @@ impl Cell {
         let can_move = self.station.role.is_carrier() || neighbour.is_some_and(|it| it.role.is_carrier());
         let terms = self.children.get(&node).map(|child| child.terms()).unwrap_or_default();
         let is_challenged = self.meetings.get(&node).is_some_and(|met| met.is_challenged);
+        // A peer may be waiting out the rounds of cells that this node cannot hear.
+        let least = if can_move { LEAST_SILENCE } else { 3 * ROUND };
         // A peer under the same duty cycle may be saving up for its answer.
-        let silence = (frame * SILENT_FRAMES).max(LEAST_SILENCE)
-            + 5 * terms.pace()
-            + terms.wait()
-            + self.channel.time_to_earn(frame);
+        let silence =
+            (frame * SILENT_FRAMES).max(least) + 5 * terms.pace() + terms.wait() + self.channel.time_to_earn(frame);
         Patience { tries: if can_move || terms.books || is_challenged { FEW_TRIES } else { TRIES }, silence }
     }
 }

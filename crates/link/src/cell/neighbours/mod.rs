@@ -27,14 +27,12 @@ use crate::handshake::Identity;
 use crate::strangers::Strangers;
 use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 
-/// A call that is no newer than the last is a repeat for this long. Any holder of the fleet key can forge a count.
-const REPEATS_WITHIN: Duration = Duration::from_secs(10);
-/// A start that another has followed is not believed to be back for this long.
-const FORMER_SHUT_OUT: Duration = Duration::from_secs(60);
+/// One of the last few calls is a repeat for this long. A count may be forged or replayed, so it shuts out no more.
+const REPEATS_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct Neighbour {
     pub party: Party,
-    former: Option<(Party, Instant)>,
+    former: Option<Party>,
     pub role: Role,
     pub depth: Depth,
     pub terms: Terms,
@@ -116,12 +114,12 @@ impl Neighbours {
             shunned_until: now,
             setbacks: 0,
         });
-        if neighbour.former.is_some_and(|(former, since)| former == party && now < since + FORMER_SHUT_OUT) {
+        if neighbour.former == Some(party) {
+            // After a true restart the former start is silent.
             self.strangers.note(now, address, Oddity::Clone { node: party.node });
-            return None;
         }
         if neighbour.party != party {
-            (neighbour.former, neighbour.counter) = (Some((neighbour.party, now)), None);
+            (neighbour.former, neighbour.counter) = (Some(neighbour.party), None);
             (neighbour.depth, neighbour.shunned_until, neighbour.setbacks) = (CUT_OFF, now, 0);
         }
         if !neighbour.is_fresh(now) {
@@ -137,7 +135,7 @@ impl Neighbours {
         let Some(neighbour) = self.all.get_mut(&call.from.node) else { return false };
         if let Some((counter, at)) = neighbour.counter {
             match call.counter.wrapping_sub(counter) as i8 {
-                ..=0 if now < at + REPEATS_WITHIN => return false,
+                -7..=0 if now < at + REPEATS_WITHIN => return false,
                 ..=0 => {}
                 step => neighbour.reception.count(step as u32 - 1, bytes),
             }

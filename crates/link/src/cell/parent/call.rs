@@ -59,10 +59,8 @@ impl Parent {
         let window = match station.role {
             _ if !is_for_work => window.max(station.strain),
             // An answer at once has had room left for it.
-            Role::Sensor if has_waited || !self.pace.is_answering(now) => {
-                station.strain.max(WINDOW * u32::from(has_waited))
-            }
-            Role::Sensor => 0,
+            _ if !has_waited && self.pace.is_answering(now) => 0,
+            Role::Sensor => station.strain.max(WINDOW * u32::from(has_waited)),
             _ => station.strain / 4,
         };
         let mut ticket = self.ticket.filter(|(_, was_for_work)| *was_for_work == is_for_work).map(|(ticket, _)| ticket);
@@ -109,8 +107,10 @@ impl Parent {
         for ((&seat, &claim), grant) in seats.iter().zip(&claims).zip(schedule(&claims, room, &timing)) {
             let is_served =
                 grant.map_or(!claim.is_owed && claim.turn_bytes == 0, |it| it.turn.is_some() || claim.turn_bytes == 0);
-            (oldest, is_full) =
-                (if is_served { oldest } else { oldest.min(claim.due) }, is_full || !is_served && grant.is_none());
+            (oldest, is_full) = (
+                if is_served { oldest } else { oldest.min(claim.due) },
+                is_full || !is_served || grant.unwrap_or_default().data_bytes < claim.data_bytes,
+            );
             call.terms.is_behind |= claim.is_owed && grant.is_none();
             if let Some(grant) = grant {
                 let (entry, welcome) = self.members[usize::from(seat)].serve(seat, claim, grant, lanes, now);

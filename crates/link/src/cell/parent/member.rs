@@ -168,7 +168,7 @@ impl Member {
             entry_bytes,
             turn_entry_bytes: 1,
             is_owed: self.owed.is_some(),
-            asks_again: self.owed.is_some(),
+
             data_bytes: 0,
             data_entry_bytes: 0,
             turn_bytes: asked.map_or(0, |asked| asked.bytes),
@@ -187,7 +187,10 @@ impl Member {
             };
             let is_ditto = self.short_answer().flatten().is_some_and(|ditto| claim.data_bytes == ditto.lane_bytes());
             (claim.entry_bytes, claim.data_entry_bytes) = (entry_bytes + answer, long - answer);
-            claim.data_bytes = if is_ditto { 0 } else { claim.data_bytes };
+            // Short datagrams pass where long ones are lost, so one that is failing is only polled.
+            let is_failing = self.vigil.failures > EAGER_TRIES;
+            claim.data_bytes = if is_ditto || is_failing { 0 } else { claim.data_bytes };
+            claim.turn_bytes = if is_failing { KNOCK_BYTES } else { claim.turn_bytes };
             claim.turn_bytes = claim.turn_bytes.max(if self.probe_at() <= now { KNOCK_BYTES } else { 0 });
         } else {
             claim.entry_bytes += 1 + self.farewell.as_ref().map_or(0, Vec::len);

@@ -13,6 +13,7 @@ const DATA_YIELDS: Duration = Duration::from_secs(40);
 /// Data rides on an answer ahead of others' turns if it is no longer than this. A longer record is not cut below the second.
 const RIDER_BYTES: usize = 8;
 const LEAST_PART: usize = 48;
+const ANSWERS_BEFORE_TASKS: usize = 6;
 /// A turn that only acknowledges data has room for a custody signal.
 const ACKNOWLEDGING_TURN: usize = KNOCK_BYTES + 8;
 /// No turn is longer than either, so that its guard comes soon enough to keep the radios under 90% of any 10 s.
@@ -32,10 +33,9 @@ pub struct Claim {
     /// What any entry for it takes in the call, and what a turn adds to that.
     pub entry_bytes: usize,
     pub turn_entry_bytes: usize,
-    /// It has spoken, and is owed an entry whatever else it gets.
+    /// It has spoken, and is owed an entry. It will ask again if that is lost, so data that rides there needs no turn
+    /// for its acknowledgement.
     pub is_owed: bool,
-    /// It will ask again if that entry is lost, so data that rides there needs no turn for its acknowledgement.
-    pub asks_again: bool,
     /// The lane bytes that wait for it, and what carrying any adds to its entry.
     pub data_bytes: usize,
     pub data_entry_bytes: usize,
@@ -74,11 +74,13 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         bytes if bytes <= timing.frame_bytes * 3 / 2 => bytes,
         _ => timing.frame_bytes,
     };
-    urgent.iter().all(|&index| raise(index, usize::MAX, first_frame(index)));
-    for &index in order.iter().filter(|&&index| claims[index].is_owed) {
-        let rides = claims[index].asks_again && claims[index].data_bytes <= RIDER_BYTES;
-        raise(index, if rides { RIDER_BYTES } else { 0 }, 0);
-    }
+    let rider = |index: usize| if claims[index].data_bytes <= RIDER_BYTES { RIDER_BYTES } else { 0 };
+    let owed = || order.iter().copied().filter(|&index| claims[index].is_owed);
+    urgent.iter().filter(|&&index| claims[index].turn_bytes > 0).all(|&index| raise(index, 0, first_frame(index)));
+    // Those who hear no answer knock again, so a run of tasks leaves room for a few.
+    owed().take(ANSWERS_BEFORE_TASKS).for_each(|index| _ = raise(index, 0, 0));
+    urgent.iter().all(|&index| raise(index, usize::MAX, 0) || claims[index].data_bytes == 0);
+    owed().for_each(|index| _ = raise(index, rider(index), 0));
     // Nobody passes one who has to wait, or short claims would starve a long one.
     let turns = others.iter().map(|&index| (claims[index].place(), index, 0, first_frame(index)));
     let data = others.iter().map(|&index| (claims[index].data_due + DATA_YIELDS, index, claims[index].data_bytes, 0));
@@ -122,7 +124,7 @@ impl Room {
         let round = self.round + self.time_for(former, timing);
         let all_data = claim.data_bytes.min(most_data).max(former.data_bytes);
         let with = |data_bytes| {
-            let is_sure = claim.asks_again && claim.rank != Rank::Urgent && data_bytes == claim.data_bytes;
+            let is_sure = claim.is_owed && claim.rank != Rank::Urgent && data_bytes == claim.data_bytes;
             let bytes = if data_bytes == 0 || is_sure { turn_bytes } else { turn_bytes.max(ACKNOWLEDGING_TURN) };
             let size = if bytes % timing.frame_bytes == 0 { Size::at_most(bytes) } else { Size::at_least(bytes) };
             Grant { data_bytes, turn: (bytes > 0).then_some(size).max(former.turn) }
@@ -184,7 +186,7 @@ mod tests {
             entry_bytes: 2,
             turn_entry_bytes: 1,
             is_owed: false,
-            asks_again: false,
+
             data_bytes: 0,
             data_entry_bytes: 12,
             turn_bytes,
@@ -207,10 +209,10 @@ mod tests {
     }
 
     #[test]
-    fn backlogs_share_a_round_evenly() {
+    fn backlogs_share_a_round_to_within_a_frame() {
         assert_eq!(
             turns(&[claim(Rank::Normal, 1, 4000), claim(Rank::Normal, 2, 4000), claim(Rank::Normal, 3, 56)]),
-            [704, 704, 56]
+            [960, 704, 56]
         );
     }
 
@@ -221,7 +223,7 @@ mod tests {
         ) {
             let claims = Vec::from_iter(drawn.into_iter().map(|(rank, due_s, is_owed, data_bytes, turn_bytes)| Claim {
                 is_owed,
-                asks_again: is_owed,
+
                 data_bytes,
                 ..claim([Rank::Urgent, Rank::OnlyCopy, Rank::Normal][rank], due_s, turn_bytes)
             }));

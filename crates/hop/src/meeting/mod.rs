@@ -9,6 +9,9 @@
 //! Numbers are cut to six bits, and a parcel omits its offsets while nothing is in flight. The tag covers all of those in
 //! full, so two ends that disagree about one reject the parcel, and never misplace a byte.
 
+#[cfg(test)]
+pub(crate) mod tests;
+
 use alloc::vec::Vec;
 use core::ops::Range;
 

@@ -1,0 +1,118 @@
+//! A parent and one child.
+
+use embermesh_link::Oddity;
+
+use super::*;
+
+const MODEMS: [Profile; 4] = [modem(3000, 40_000), LORA, SUB_GHZ, modem(250_000, 500)];
+
+fn met_pair(profile: Profile, loss: f64) -> Mesh {
+    let mut mesh = star(profile, 1.0, 1, loss);
+    run_until_met(&mut mesh);
+    mesh.run_until(mesh.seconds() + 60.0);
+    mesh
+}
+
+#[test]
+fn a_reading_takes_one_frame_and_one_call_at_once() {
+    let mut mesh = met_pair(with_jitter(LORA, 5), 0.0);
+    mesh.tape = Some(Vec::new());
+    mesh.send(1, 0, Lane::Normal, READING_BYTES, 1);
+    mesh.run_until(mesh.seconds() + 1.0);
+    let lengths = Vec::from_iter(mesh.tape.take().unwrap().iter().map(|datagram| datagram.bytes.len()));
+    assert_eq!(lengths, [READING_BYTES + 15, 15]);
+    within("the wait", mesh.nodes[0].waits(Lane::Normal)[0], ..0.16);
+}
+
+#[test]
+fn both_lanes_cross_both_ways_under_loss_and_any_jitter() {
+    for (profile, jitter_ms) in MODEMS.into_iter().flat_map(|profile| [0, 20, 400].map(|ms| (profile, ms))) {
+        let mut mesh = met_pair(with_jitter(profile, jitter_ms), 0.3);
+        for (from, lane) in [0, 1].into_iter().flat_map(|from| Lane::ALL.map(|lane| (from, lane))) {
+            [(13, 20), (500, 4), (5000, 1)]
+                .into_iter()
+                .for_each(|(bytes, count)| mesh.send(from, 1 - from, lane, bytes, count));
+        }
+        mesh.run_until(mesh.seconds() + 900.0);
+        assert_eq!(crate::security::events(&mesh), [[1, 0, 50]; 2], "{profile:?}");
+    }
+}
+
+#[test]
+fn a_backlog_takes_much_of_the_channel_and_under_nine_tenths() {
+    for (profile, from, least) in [(LORA, 1, 0.55), (SUB_GHZ, 1, 0.48), (LORA, 0, 0.4), (SUB_GHZ, 0, 0.25)] {
+        let mut mesh = met_pair(with_jitter(profile, 5), 0.0);
+        let began = mesh.seconds();
+        mesh.flood(from, 1 - from, Lane::Normal);
+        mesh.run_until(began + 200.0);
+        let bits = 8.0 * mesh.nodes[1 - from].bytes_from(from, began..FOREVER) as f64;
+        within("the share of the rate", bits / 200.0 / profile.rate_bps as f64, least..);
+        within("the busiest window", busiest_window_s(&mut mesh), ..9.0);
+    }
+}
+
+#[test]
+fn either_end_notices_that_the_other_is_dead_and_meets_it_again() {
+    for (dead, alive) in [(0, 1), (1, 0)] {
+        let mut mesh = met_pair(with_jitter(LORA, 5), 0.05);
+        let began = mesh.seconds();
+        mesh.pause(dead);
+        mesh.send(alive, dead, Lane::Normal, READING_BYTES, 1);
+        mesh.run_until(began + 120.0);
+        within("the time to notice", mesh.nodes[alive].downs[0].0 - began, 10.0..45.0);
+        mesh.nodes[alive].link.want(id(dead), true);
+        mesh.restart(dead);
+        within("the time to meet again", run_until_met(&mut mesh), ..30.0);
+    }
+}
+
+#[test]
+fn an_end_that_closes_tells_the_other() {
+    for closer in [0, 1] {
+        let mut mesh = met_pair(SUB_GHZ, 0.0);
+        mesh.nodes[closer].link.close(id(1 - closer));
+        mesh.serve(closer);
+        mesh.run_until(mesh.seconds() + 1.0);
+        assert!(mesh.nodes.iter().all(|node| node.met.is_empty()));
+    }
+}
+
+#[test]
+fn a_child_that_its_parent_has_dropped_finds_out_and_joins_again() {
+    let mut mesh = met_pair(SUB_GHZ, 0.0);
+    mesh.nodes[0].link.abandon(id(1));
+    mesh.serve(0);
+    mesh.send(1, 0, Lane::Normal, READING_BYTES, 1);
+    mesh.run_until(mesh.seconds() + 5.0);
+    assert!(mesh.nodes.iter().all(|node| node.ups.len() == 2 && node.met.len() == 1));
+}
+
+#[test]
+fn two_that_want_each_other_at_once_hold_one_meeting() {
+    for seed in 0..20 {
+        let mut mesh = Mesh::new(seed);
+        mesh.engine = Engine::Rounds;
+        let [a, b] = [Role::Sensor; 2].map(|role| mesh.add(role, &[SUB_GHZ]));
+        mesh.connect(a, b, 0.0..FOREVER, 0.0);
+        mesh.run_until(30.0);
+        for (node, other) in [(a, b), (b, a)] {
+            mesh.nodes[node].link.want(id(other), true);
+            mesh.send(node, other, Lane::Normal, READING_BYTES, 1);
+        }
+        mesh.run_until(40.0);
+        assert_eq!(crate::security::events(&mesh), [[1, 0, 1]; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn nodes_with_different_engines_report_each_other_and_never_meet() {
+    let mut mesh = star(SUB_GHZ, 1.0, 0, 0.0);
+    mesh.engine = Engine::Contention;
+    let other = mesh.add(Role::Truck, &[SUB_GHZ]);
+    mesh.connect(0, other, 0.0..FOREVER, 0.0);
+    mesh.run_until(60.0);
+    for node in &mesh.nodes {
+        assert!(node.ups.is_empty());
+        assert!(matches!(node.link.strangers(mesh.now).next().unwrap().oddity, Oddity::OtherVersion { .. }));
+    }
+}
