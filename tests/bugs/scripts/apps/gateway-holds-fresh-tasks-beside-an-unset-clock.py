@@ -9,7 +9,7 @@ SETTINGS = 'battery_clock = false\n[faults]\nclock_offset_file = "clock"\n'
 FAR = '[[peers]]\nid = "ipn:8000.0"\naccept_from = ["127.0.0.1"]\nplaintext = true'
 post, node, sensor = fleet("post", "truck", "sensor", settings={2: SETTINGS, 3: SETTINGS})
 post.start(), reboot(sensor, 0), reboot(node, 0).start(), sensor.start(), node.has_met(2)
-gateway = Gateway(node, top=f'clock_offset_file = "{node.folder}/clock"', more=FAR)
+gateway = Gateway(node, top=f'clock_offset_file = "{node.folder}/clock"', peer="one_disk = true", more=FAR)
 time.sleep(3)
 CONTROL or need(Peer().send(bundle((8000, 1), b"old", 1, 3600, created=0, blocks=[(7, 0)])) == "ack", "it was refused")
 stop(gateway.process), node.kill(), post.kill(), sensor.kill()

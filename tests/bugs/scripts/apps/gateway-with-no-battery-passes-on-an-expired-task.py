@@ -18,7 +18,7 @@ FAR_PEER = '[[peers]]\nid = "ipn:8000.0"\naccept_from = ["127.0.0.1"]\nplaintext
 
 post, node = fleet("post", "truck", settings={2: SETTINGS})
 post.start(), reboot(node, 0).start().has_met()
-gateway = Gateway(node, top=f'clock_offset_file = "{node.folder}/clock"', more=FAR_PEER)
+gateway = Gateway(node, top=f'clock_offset_file = "{node.folder}/clock"', peer="one_disk = true", more=FAR_PEER)
 need(Peer().send(bundle((8000, 1), b"land", 1, 20, created=0, blocks=[(7, 0)])) == "ack", "it was refused")
 stop(gateway.process), node.kill(), post.kill()
 time.sleep(OFF_S)

@@ -21,7 +21,7 @@ nodes = post, node = fleet("post", "truck", settings={1: FAULTS, 2: FAULTS})
 for each in nodes:
     reboot(each, 0 if CONTROL else 7200).start()
 node.has_met()
-gateway = Gateway(node, top=f'clock_offset_file = "{node.folder}/clock"', more=FAR_PEER)
+gateway = Gateway(node, top=f'clock_offset_file = "{node.folder}/clock"', peer="one_disk = true", more=FAR_PEER)
 peer = Peer()
 for number, (text, lifetime_s) in enumerate([(b"brief", 8), (b"land", 600)]):
     task = bundle((8000, 1), text, number, lifetime_s, created=0, blocks=[(7, 0)])

@@ -22,9 +22,11 @@ import time
 from kit import CONTROL, Gateway, Peer, background, bundle, finish, fleet, need, until
 
 HOW = "soon" if CONTROL else os.environ.get("HOW", "fragments")
+# Its peer sends a fragment only once the one before is acknowledged.
+PEER = 'classes = ["task", "reading"]\none_disk = true'
 device, edge = fleet("sensor", "post", settings={2: ""})
 device.start().follow("inbox"), edge.start().has_met()
-gateway = Gateway(edge, top="spool_bytes = 2000000\nmax_bundle_bytes = 100000", peer='classes = ["task", "reading"]')
+gateway = Gateway(edge, top="spool_bytes = 2000000\nmax_bundle_bytes = 100000", peer=PEER)
 peer, created = Peer(), int((time.time() - 946_684_800) * 1000)
 parts = [(b"op", (0, 4)), (b"en", (2, 4))] if HOW == "fragments" else [(b"open", ())]
 first = [bundle((1, 1), part, 1, created=created, fragment=span) for part, span in parts]
