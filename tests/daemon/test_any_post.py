@@ -8,7 +8,7 @@ import pytest
 from rig import BINARY, eventually
 from test_mixed_fleet import POST, SENSOR, TRUCK, Line
 
-from embermesh import Alert, Outgoing, Refused
+from embermesh import Alert, Node, Outgoing, Refused
 
 # The rig's hub is node 1, so it relays between the sensor and the posts.
 MEMBERS = "1,sensor,,\n2,post,,\n3,post,,\n4,sensor,,\n"
@@ -111,7 +111,8 @@ def test_a_sensor_that_had_the_joint_key_from_a_decree_answers_a_retry_after_it_
     (rig.home(2) / "data").mkdir()
     (rig.home(2) / "data/lost").touch()
     for _ in range(3):
-        rig.restart(2).send_batch([booked])
+        rig.restart(2)
+        Node(rig.home(2) / "api.sock", patience_s=0).send_batch([booked])
         assert rig.nodes[2].poll() is None
         rig.kill(2)
     post, sensor = rig.restart(1), rig.restart(2)
