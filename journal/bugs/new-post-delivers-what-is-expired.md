@@ -37,3 +37,8 @@ report. The console shows tasks and groups' files, which cannot go to any post, 
 
 **Cost.** Such a report takes a few more bytes for each post. A neighbour of 0.6.0 cannot read a lodging that has one, so
 those unread reports stay on one disk until the source has an upgraded neighbour.
+
+**The mend lost reports during an upgrade,** as a tester, a model, found. Lodged reports named their posts under a new tag.
+A neighbour on 0.6.0 could not decode that, and dropped the whole lodging, so no later final report had a second disk either.
+A lodging now keeps its old layout, with the posts in an entry that stands for no report. Lodging such reports apart would
+have saved only the others. The test is `groups/expiry-keeps-reports-from-an-older-neighbour.py`.

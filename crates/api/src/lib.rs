@@ -778,14 +778,14 @@ wire_enum!(Outcome {
 const EXPIRED_AT_POSTS: u8 = 6;
 
 impl Outcome {
-    pub fn encode_with_posts(&self, posts: &[NodeId], out: &mut Vec<u8>) {
+    fn encode_with_posts(&self, posts: &[NodeId], out: &mut Vec<u8>) {
         match self {
             Self::Expired if !posts.is_empty() => (EXPIRED_AT_POSTS, posts.to_vec()).encode(out),
             outcome => outcome.encode(out),
         }
     }
 
-    pub fn decode_with_posts(input: &mut embermesh_bundle::Reader) -> Result<(Self, Vec<NodeId>), Malformed> {
+    fn decode_with_posts(input: &mut embermesh_bundle::Reader) -> Result<(Self, Vec<NodeId>), Malformed> {
         if input.clone().get() != Ok(EXPIRED_AT_POSTS) {
             return Ok((input.get()?, Vec::new()));
         }
