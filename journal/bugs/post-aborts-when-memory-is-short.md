@@ -30,4 +30,9 @@ reach about 173 MB of 256, or 88 MB of 128.
 `the_tasks_that_it_keeps_and_shares_stay_within_its_share`.
 
 **Cost and limits.** A node with a console and under 3 GB holds half as many messages, and its post keeps fewer tasks. A
-task is charged 2 KiB, as measured with short texts. Alerts, groups and the MQTT bridge's backlog keep their fixed bounds.
+task is charged 2 KiB, as measured with short texts. Groups and the MQTT bridge's backlog keep their fixed bounds.
+
+**Long alerts did the same,** as a second tester, a model, found. Alerts were bounded only by their number. With 10,000 of
+2 kB, a post with 128 MiB used 78 MB, and aborted at its next start or when readings filled its node. Their words now have
+4% of the post's half, and they give way by the same rule as at 10,000: the acknowledged first, and then the noisiest
+node's. The test is `season/long-alerts-abort-a-small-post.py`.

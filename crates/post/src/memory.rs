@@ -11,6 +11,9 @@ const TASK_BYTES: u64 = 2048;
 /// The rest is for alerts, nodes, the history's buffers and the replies that are being written.
 const PERCENT_FOR_TASKS: u64 = 80;
 const LEAST_TASKS: usize = 2000;
+/// An alert's words take about six times their length while the post starts, with its fact and the rows of both.
+const PERCENT_FOR_ALERTS_WORDS: u64 = 4;
+const LEAST_FOR_ALERTS_WORDS_BYTES: u64 = 500_000;
 
 /// What the node must leave to the post: half, or all that the post can use.
 pub fn share_bytes() -> u64 {
@@ -20,12 +23,14 @@ pub fn share_bytes() -> u64 {
 }
 
 impl Picture {
-    /// Has it forget tasks, and refuse orders, before it outgrows a share of so many bytes.
+    /// Has it forget tasks and alerts, and refuse orders, before it outgrows a share of so many bytes.
     pub(crate) fn fit_in(&mut self, share_bytes: u64) {
         let all = ((share_bytes * PERCENT_FOR_TASKS / 100 / TASK_BYTES) as usize).max(LEAST_TASKS);
         let loose = (all / 2).min(MOST_TASKS);
         (self.tasks.most_loose, self.ledger.most_tasks) = (loose, Some(loose));
         self.groups.most_in_orders = (all - loose).min(MOST_IN_ORDERS);
+        self.alerts.most_text_bytes =
+            (share_bytes * PERCENT_FOR_ALERTS_WORDS / 100).max(LEAST_FOR_ALERTS_WORDS_BYTES) as usize;
     }
 }
 

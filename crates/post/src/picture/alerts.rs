@@ -37,6 +37,9 @@ pub struct Alerts {
     pub forgotten: Vec<Print>,
     /// The numbers of the latest that this start has withdrawn.
     withdrawn: BTreeSet<u64>,
+    text_bytes: usize,
+    /// Where memory is short, long alerts fill the table before [`MOST_ALERTS`] do.
+    pub most_text_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +72,10 @@ impl Alert {
         Self { heard, acknowledged, possible_repeat, arrived: Some(now), acknowledged_by, print, is_hearsay, other_ids }
     }
 
+    fn text_bytes(&self) -> usize {
+        self.heard.body.text.as_ref().map_or(0, String::len)
+    }
+
     fn ids(&self) -> impl Iterator<Item = MessageId> {
         self.other_ids.iter().copied().chain([self.heard.id])
     }
@@ -87,7 +94,9 @@ impl Alerts {
         let mut by_node: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         numbers.iter().for_each(|(id, &number)| _ = by_node.entry(id.flow.source).or_default().insert(number));
         let last_number = table.last_key_value().map_or(0, |(&last, _)| last);
-        Ok(Self { table, last_number, numbers, prints, by_node, forgotten: Vec::new(), withdrawn: BTreeSet::new() })
+        let (text_bytes, most_text_bytes) = (table.values().map(Alert::text_bytes).sum(), usize::MAX);
+        let (forgotten, withdrawn) = Default::default();
+        Ok(Self { table, last_number, numbers, prints, by_node, forgotten, withdrawn, text_bytes, most_text_bytes })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -136,13 +145,18 @@ impl Alerts {
         let heard = &alert.heard;
         let number = number_after(self.last_number, heard.id);
         self.last_number = number;
-        if self.table.len() >= MOST_ALERTS {
+        while self.is_full() {
             self.forget_one();
         }
+        self.text_bytes += alert.text_bytes();
         self.numbers.insert(heard.id, number);
         self.by_node.entry(heard.id.flow.source).or_default().insert(number);
         self.prints.insert(alert.print, number);
         self.table.insert(number, alert);
+    }
+
+    fn is_full(&self) -> bool {
+        self.table.len() >= MOST_ALERTS || self.text_bytes > self.most_text_bytes
     }
 
     /// An alert overtakes readings, so the fix from just before it can come afterwards.
@@ -193,6 +207,7 @@ impl Alerts {
     fn remove(&mut self, number: u64) -> Option<Print> {
         let alert = self.table.remove(&number)?;
         let node = alert.heard.id.flow.source;
+        self.text_bytes -= alert.text_bytes();
         alert.ids().for_each(|id| _ = self.numbers.remove(&id));
         self.prints.remove(&alert.print);
         if self.by_node.get_mut(&node).is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty()) {
@@ -249,6 +264,18 @@ mod tests {
         let alerts = after([&fire].into_iter().chain(&flood));
         assert_eq!((alerts.table.len(), alerts.numbers.len()), (MOST_ALERTS, MOST_ALERTS));
         assert_eq!(alerts.table.values().next().unwrap().heard.id, fire.id);
+    }
+
+    #[test]
+    fn long_alerts_stay_within_a_small_posts_memory_and_push_out_only_their_own() {
+        let (share_bytes, mut picture) = (16 << 20, Picture::load([].into_iter(), &[], &[]).unwrap());
+        picture.fit_in(share_bytes);
+        let fire = message(2, "alert", 0, 0, "fire");
+        let flood = (0..2000).map(|seq| message(3, "alert", seq, 0, &format!("{seq:x>2000}")));
+        [fire.clone()].into_iter().chain(flood).for_each(|alert| picture.hear(&alert, false, Moment(1_000_000)));
+        let kept_bytes: usize = picture.alerts.table.values().map(Alert::text_bytes).sum();
+        assert!((share_bytes / 40..share_bytes / 10).contains(&(kept_bytes as u64)), "{kept_bytes}");
+        assert!(picture.alerts.number_of(&fire.id).is_some());
     }
 
     #[test]

@@ -76,7 +76,7 @@ impl Alerts {
 
     /// A full table may have forgotten it on purpose.
     pub fn has_or_is_full(&self, print: Print) -> bool {
-        self.prints.contains_key(&print) || self.table.len() >= MOST_ALERTS
+        self.prints.contains_key(&print) || self.is_full()
     }
 
     /// A reading has one alert. If `heard` names a rule that the known one does not, that gives up its place and its words.
