@@ -29,6 +29,9 @@ fn describe(trace: &Trace) -> String {
         State::Arrived => "arrived: at its destination, where the application has not acknowledged it",
         State::Delivered => "delivered",
         State::Overdue => "overdue: its lifetime is over, and no receipt has come",
+        State::Expired if trace.id.flow.is_for_any_post() => {
+            "expired: not delivered, and never will be, at any post that its source knew of"
+        }
         State::Expired => "expired: not delivered, and never will be",
         State::InDoubt => "in doubt: its destination lost a disk, and may have delivered it",
         State::Unknown => "unknown: this node never held it, or no longer remembers",

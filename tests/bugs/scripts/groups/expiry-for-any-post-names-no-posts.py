@@ -1,6 +1,6 @@
 """A drone takes a reading for any post to a new post that nobody has announced. The source then meets only the old post.
 
-It cannot know of the new one, so its `expired` must say that it speaks only for the old, in the reply and in the command.
+It cannot know of the new one, so its `expired` must say that it speaks only for the old, in the reply and in the commands.
 """
 
 import sys
@@ -27,4 +27,6 @@ wires.join(1, 3)
 expiry = until(lambda: [it for it in sensor.call("/v1/reports")["reports"] if it["outcome"] == "expired"], 60)
 posts = need(expiry, "it did not expire")[0].get("posts")
 printed = sensor.command("reports").stdout.strip().rpartition("\n")[2]
-finish(int(posts != [1] or not printed.endswith("the posts that answered: 1")), f"posts: {posts}; {printed}")
+traced = sensor.command("trace", reading).stdout.partition("\n")[0]
+is_true = posts == [1] and printed.endswith("the posts that answered: 1") and traced.endswith("that its source knew of")
+finish(int(not is_true), f"posts: {posts}; {printed}; {traced}")
