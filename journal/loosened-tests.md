@@ -697,3 +697,20 @@ The second reader was a tester, a model. It read the diffs, and ran the tests.
 
 That tester changed three tests itself, which no second reader has checked yet. The two tests that a reading for several posts has one row now demand one row for each
 [message](bugs/reading-for-two-posts-is-kept-twice.md). `T=95` became `T=95C` among the readings that a rule cannot read, and the test of the cause for other capitals became one that such a field is read.
+
+## Reports, memory and the console (520eb250, 37fe902e, 3cea149e, aa1303de)
+
+The second reader was a tester, a model. `lost_tasks.rs` fails with the issuer's question taken out, and both new scripts
+fail on 34784444.
+
+| change | verdict |
+| --- | --- |
+| `added_posts_do_not_deliver_…` in `any_post.rs` becomes `an_expiry_does_not_speak_for_added_posts_…`. | **It demands less,** since the promise is smaller: the added post may deliver. The old test was an expected failure, so nothing that held is let go. The new one plays the same case, and is exact about the report, its posts and both inboxes. |
+| `expiry-for-any-post-names-no-posts.py` replaces `new-post-delivers-what-is-expired.py`. | **It demands less** in the same way, and the old script would still fail. The new one needs both the delivery and the expiry, and the exact list. It left out `trace`, which still said "never will be". That is mended, and the script checks it. |
+| The tall alert in `test_console_guard.py` is scrolled through in steps, and not to its end at once. | It is as strict. The jump is now refused, which `test_console_reading.py` demands, and the assertion is the same. |
+| Two tests in `test_console.py` expect "cut off: no neighbour is in touch", and not "live". | It is as strict. The text is exact, true of a lone post, and shown only once the post answers again. `test_console_headlines.py` has "live". |
+| The drill's `Ok(())` becomes `Ok(_)`. | It is as strict, since only the type changed. The drill does not check the new `is_repeat`. |
+
+That reader changed one script itself. `tasks-that-outlive-their-issuers-disk-get-no-report.py` waited 12 s for a copy that
+comes after 12.0 s, and gave no verdict in two of four runs. It now waits 19 s, and its short task lives for 20 s and not 15.
+Its verdict is the same, and it still fails on 34784444.

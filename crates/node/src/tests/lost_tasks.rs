@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Envelope, Outcome};
+use embermesh_api::{Entry, Envelope, Outcome, Refusal, Report, Request};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
 
@@ -16,6 +16,10 @@ enum Disk {
 }
 
 fn task(mesh: &mut Mesh, lifetime_s: u64, bytes: usize) -> MessageId {
+    try_task(mesh, lifetime_s, bytes).unwrap()
+}
+
+fn try_task(mesh: &mut Mesh, lifetime_s: u64, bytes: usize) -> Result<MessageId, Refusal> {
     let envelope = Envelope {
         to: NodeId(3).into(),
         class: Class::Task,
@@ -28,7 +32,7 @@ fn task(mesh: &mut Mesh, lifetime_s: u64, bytes: usize) -> MessageId {
     };
     let mut body = vec![0; bytes];
     blake3::Hasher::new().finalize_xof().fill(&mut body);
-    mesh.submit(1, envelope, &body).unwrap()
+    mesh.submit(1, envelope, &body)
 }
 
 /// Truck 2 takes a short and two long tasks from post 1 to sensor 3, and the post restarts meanwhile. The truck is back at
@@ -107,4 +111,76 @@ fn an_issuer_that_has_lost_nothing_repeats_no_report_of_a_start_that_it_has_forg
     mesh.core(1).source().conclude_from_tally(ids[0].flow, &notice.0.tally).unwrap();
     mesh.run_for(60);
     assert_eq!(mesh.outcomes(ids[0]), [Outcome::Delivered]);
+}
+
+/// Sends, cancels, carries, restarts and loses disks at random. Returns what was done, and each report that is not true.
+fn untrue_reports(seed: u64) -> (Vec<String>, Vec<String>) {
+    let mut dice = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
+    let mut roll = |sides: u8| {
+        let mut byte = [0];
+        dice.fill(&mut byte);
+        usize::from(byte[0] % sides)
+    };
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2), (2, 3)]);
+    mesh.run_for(10);
+    mesh.cut(2, 3);
+    let mut copies = [1, 3].map(|node| mesh.hosts[&node].disk.snapshot());
+    let (mut steps, mut sent, mut entries, mut reports) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for _ in 0..30 {
+        let (step, end) = (roll(16), roll(2));
+        let node = [1, 3][end];
+        steps.push(format!("{step}/{node}"));
+        match step {
+            0..5 => sent.extend(try_task(&mut mesh, [15, 60, 3600][roll(3)], [2, 5000][roll(2)]).ok()),
+            5 if !sent.is_empty() => {
+                _ = mesh.call(1, Request::Cancel(sent[sent.len() - 1 - roll(sent.len() as u8).min(2)]))
+            }
+            6..10 => {
+                mesh.cut(2, 4 - node);
+                mesh.connect(2, node);
+            }
+            10 => [1, 3].into_iter().for_each(|node| mesh.connect(2, node)),
+            11 => copies[end] = mesh.hosts[&node].disk.snapshot(),
+            12 => mesh.start([1, 2, 3][roll(3)]),
+            13 => {
+                mesh.hosts.get_mut(&node).unwrap().disk = copies[end].snapshot();
+                mesh.start(node);
+            }
+            14 => {
+                let host = mesh.hosts.get_mut(&node).unwrap();
+                entries.append(&mut host.inbox);
+                reports.append(&mut host.reports);
+                mesh.burn(node);
+                mesh.start(node);
+            }
+            _ if end == 0 => mesh.set_application_stuck(3, true),
+            _ => mesh.start(3),
+        }
+        mesh.run_for([0, 3, 10, 40][roll(4)]);
+    }
+    mesh.start(3);
+    [1, 3].into_iter().for_each(|node| mesh.connect(2, node));
+    mesh.run_for(200);
+    entries.extend(mesh.hosts[&3].inbox.clone());
+    reports.extend(mesh.hosts[&1].reports.clone());
+    let has_run = |id| entries.iter().any(|entry| matches!(entry, Entry::Message(task) if task.id == id));
+    let is_true = |report: &&Report| match report.outcome {
+        _ if !sent.contains(&report.id) => false,
+        Outcome::Delivered => has_run(report.id),
+        Outcome::Expired => !has_run(report.id),
+        _ => true,
+    };
+    let untrue = reports.iter().filter(|report| !is_true(report));
+    (
+        steps,
+        untrue.map(|report| format!("{} {:?} sent={}", report.id, report.outcome, sent.contains(&report.id))).collect(),
+    )
+}
+
+#[test]
+fn no_report_is_untrue_or_invented_whoever_loses_a_disk() {
+    for seed in 0..20 {
+        let (steps, untrue) = untrue_reports(seed);
+        assert_eq!(untrue, [""; 0], "seed {seed}: {steps:?}");
+    }
 }
