@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from rig import BINARY, Rig, eventually, free_port
 
-from embermesh import Node, Outgoing, Result
+from embermesh import Message, Node, Outgoing, Result
 
 POST, RELAY, SENSOR, TRUCK, OTHER_SENSOR = NODES = range(1, 6)
 
@@ -41,7 +41,7 @@ class Star:
         def read() -> list[tuple[str, bytes | None]]:
             page = self.clients[node].read_inbox(self.positions[node], most=1, wait_s=1)
             self.positions[node] = page.next
-            return [(message.id, message.body) for message in page.items]
+            return [(it.id, it.body if isinstance(it, Message) else None) for it in page.items]
 
         [message] = eventually(read)
         self.clients[node].read_inbox(self.positions[node], most=1)
