@@ -265,12 +265,15 @@ def best_post_is_in_reach(history: History) -> Findings:
 
 
 def _was_retried_too_late(history: History, story: Story) -> bool:
-    """After its issuer's lost disk, a later task of its flow was retried first."""
+    """After its issuer's lost disk, a later task of its flow was retried first, and ran as this one ended."""
+    ended = min(story.skipped, story.reported("expired"))
     flow, _, number = story.id.rpartition("-")
     for loss in history.source_forgot(story) if story.is_task and number.isdecimal() else ():
         since = (each["id"].rpartition("-") for each in history.of("accepted") if loss.end < each["t"] < story.skipped)
         numbers = [int(other) for its_flow, _, other in since if its_flow == flow]
-        if int(number) in numbers and max(numbers[: numbers.index(int(number))], default=0) > int(number):
+        before = numbers[: numbers.index(int(number))] if int(number) in numbers else []
+        later = (history.by_id[f"{flow}-{other}"] for other in before if other > int(number))
+        if any(each.delivered <= ended + SLACK_S for each in later):
             return True
     return False
 

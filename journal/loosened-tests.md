@@ -714,3 +714,25 @@ fail on 34784444.
 That reader changed one script itself. `tasks-that-outlive-their-issuers-disk-get-no-report.py` waited 12 s for a copy that
 comes after 12.0 s, and gave no verdict in two of four runs. It now waits 19 s, and its short task lives for 20 s and not 15.
 Its verdict is the same, and it still fails on 34784444.
+
+## Preludes, retries and three limits (481438ea, ca579f53, 3e71bde0, 31d64d6b, 8e3a24a6, 18946e68)
+
+The second reader was a tester, a model. It switched off the preludes, the retry's place and `unavailable` in turn with the tests unchanged, and saw the directed tests of each fail.
+
+| change | verdict |
+| --- | --- |
+| The simulator excuses a doubt after a crash that follows a prelude. | **Looser, and narrowed.** It took the first empty page of a start for a prelude, and every empty page after it, so it trusted the mark of nearly any idle node. Now entries must be unread. What is left is a real [cost of the design](position-before-serving.md#what-it-costs). |
+| `echoes.rs` accepts `unavailable`. | **Looser, and put back** for every disk that has not been damaged. A planted node that put off each repeat now fails 11 of the cases in `found`. |
+| The audit excuses a task that is given up behind a later retry. | **Looser, and narrowed.** It asked only that a later task was retried first. That task must now also have run, and a planted history checks both sides. The rest is a limit in the guarantees. |
+| A test in `bookings` and one in `records` expect a retry to be skipped. | They are as exact, but **demand less**: after a plain crash an overtaken retry no longer runs. That is [the decision](place-of-a-retry.md#always-the-place-of-the-booking-070). The one in `records` no longer has a retry that runs before the old task comes. |
+| The held task that a power cut has outlasted holds up a later one. | It is as exact, and ends as before once the task is cancelled. It demands the wait in place of the guess. |
+| `nor_if_the_application_keeps_no_record` restores an image, and the test of a later task does too. | The first is stricter in its 30 cases and in the copy that leaves no trace. It no longer demands a `skipped` entry, only that the message is not served again and ends `in_doubt`. The second has other times and the same demands, and fails without preludes. |
+| `a_restore_costs_no_expiry_…` expects `expired` with no record too. | It is stricter. |
+| Two expected failures about hidden ages are plain tests. | They are stricter than an expected panic, since the message must be listed, and delivered once it is settled. They no longer demand delivery unaided, which the guarantees now name as a limit. |
+| Seeds 1999500320 and 1999504264 moved from the open list to a test. | It allows the same one symptom, but would not notice if the symptom went away. A directed test shows that the cancellation was never shown as final. |
+| Seeds 1999504657 and 1999821939 left the list. | **Looser,** since no test played them any more. They are a plain test now. |
+| Three tests in `site.rs` went with `holds_a_copy`. | Their cases are played. Scripts on real processes restore a folder by copy, by `rsync` and on a new machine, and `chown` or move one after a stop or a kill. All pass. |
+| `served-tasks-vanish-after-a-restore.py` reads past the prelude. | It is as strict. Only its set-up differs. |
+| The drill's device owns to its files, and the drill fails if a file comes twice. | It is stricter. A planted node that serves each file twice shows "a file came twice". One that takes "had" for "lacks" shows "a file's state is false" at seed 1999821939, but at none of the first 400 drills, so that seed must stay a test. |
+
+The tester changed one expectation itself. An owner that stores no empty page's position now gets one prelude before each later page, and not none. Nobody else has read that yet.

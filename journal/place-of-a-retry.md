@@ -86,6 +86,9 @@ The issuer now vouches if its disk shows no newer task for that device since the
 
 **Cost.** The fault in the table is now accepted: after a power cut, one thread's new task ends another's retry, which is truly reported `expired`.
 
+A tester had four clients task one device on real processes, and killed the issuer 20 times. Of about 2,400 tasks none expired on 0.6.0, and 2 did now. With a device of 0.6.0 it was 6 of 2,700, and with an issuer of 0.6.0 it was 5.
+Each of those was reported `expired` and never ran, and no task ran twice or out of turn.
+
 **What stayed, by reading.** `Unbroken` also tells a device which tasks are over and which starts are later, and without it more tasks would wait. Without `Guessed`, every retry after a reboot would be of any age,
 and so in doubt at any destination that has ever lost a disk. `Moved` is no longer written, but a stored one is honoured until its task has been read.
 

@@ -14,11 +14,17 @@ A copy from before that commit does not know the position, and one from after it
 | --- | --- | --- |
 | May a prelude stand for entries that have yet to come? | No. It covers those of its own commit. | A copy would have the position and the mark, but not the entry, and would call the message expired when it came again too late. |
 | Do new entries join a prelude that is under way? | Only within its commit. | Each would need a new revision, so a steady stream would bring nothing but preludes. |
-| Must the next read present the new position? | Yes, but the fourth read from one position is served anyway, and that owner gets no more preludes in this start. | The first attempt served any read after a prelude, so a lost reply opened the hole again. With no bound, a program that ignores empty pages would spin for ever, and with three for every page, one that sleeps after an empty page would take hours over a backlog. |
+| Must the next read present the new position? | Yes, but the fourth read from one position is served anyway, and that owner gets one prelude for each later page until it stores one. | The first attempt served any read after a prelude, so a lost reply opened the hole again. With no bound, a program that ignores empty pages would spin for ever, and with three for every page, one that sleeps after an empty page would take hours over a backlog. |
 | Must that be the read which gets the entries? | No, any read of this start will do. | A program that reads with no position, and presents one only to acknowledge, was never served. Two tests of groups showed that. |
 | Does a reader that does not wait get preludes? | Yes, and its prelude covers the whole backlog. | With a prelude for each page, a program that polls until a page is empty would get one page for each poll, and fall ever further behind. |
 | Does a read with no position get one? | Only before tasks. | With none, a device's first task would have lost the protection of 0.6.0. With one before readings too, every look with `curl` would begin with empty pages. The manual now has a program begin with `max=0`. |
 | Is the mark lowered if the owner does not come back? | No. | A program that reads once in each start, or once an hour, would never be served. |
+
+A tester then found two ways in which an owner that follows the manual was served with no prelude, and its task was called `expired` after a restore:
+
+- The third prelude for one position ended preludes for the whole start, even if the owner then stored it. So two lost replies took the protection away for as long as the node ran.
+- A new owner whose read was the first of a start was taken to have the former owner's record. That is still so if the node restarts after the takeover, since the note does not name the owner.
+  Erasing the note at a takeover would only move the error, to a renamed program whose record the restored node then does not wait for.
 
 ## What it costs
 
@@ -36,6 +42,11 @@ So such a program takes up to twice as long over a backlog. A prelude for the wh
 
 A node that dies between a prelude and the next read cannot tell that from a restore which took the page. If the lifetime then ends unread, the message is `in_doubt`.
 The case 71223288 showed this, with an application that works for 3 s after every page, even an empty one. The checker now excuses it, for the entries that the disk has marked.
+
+A tester measured that window in `sim`. A device was killed or lost power 1,000 times, each 4 to 16 ms after a task of 5 s was accepted, and stayed off for 8 s. Release 0.6.0 left 36 tasks in doubt, and this design 56.
+So the window has grown from about 0.4 to 0.7 ms, and on a real machine it also includes the time that the application takes to store a position.
+An owner that returns with the position from before the prelude cannot have had the entries, which could make the window shorter than it was. That was not tried, since the disk would also have to say when it has served without one.
+In 18 other workloads, of 10,000 messages and up to 120 crashes each, the two expired 3,292 and 3,322 messages, and the median waits were within 1 ms in the eight that were compared. One reading ended in doubt with preludes, and none without.
 
 A restore from before a prelude now shows as a lost disk, so live messages from before it are in doubt until they are settled. They used to be served a second time.
 

@@ -6,4 +6,5 @@
 
 **Fix.** A temporary refusal of a message whose key is known is `unavailable`, which says that it may have taken effect (`refusal_of`). The clients treat it like a call with no reply.
 
-**Tests.** `a_full_source_does_not_tell_such_a_retry_that_it_was_never_accepted`, and the seed. The simulated application now takes `unavailable` as a true answer to a repeat, and still fails on any other refusal.
+**Tests.** `a_full_source_does_not_tell_such_a_retry_that_it_was_never_accepted`, and the seed. A message for a group was left out at first, and has `nor_the_retry_of_a_message_for_a_group`.
+The simulator allows `unavailable` only from a node whose disk it has damaged, and still fails on any other refusal of a repeat.

@@ -236,7 +236,8 @@ impl<B: Batch> Log<B> {
         self.marks.acknowledged
     }
 
-    pub fn admit(&mut self, reader: &Reader, read: &Read, now: Instant, vault: &mut Vault) -> Result<(), Refusal> {
+    /// Returns whether `reader` has just become the owner.
+    pub fn admit(&mut self, reader: &Reader, read: &Read, now: Instant, vault: &mut Vault) -> Result<bool, Refusal> {
         let origin = read.from.and_then(|position| position.origin);
         if origin.is_some_and(|origin| (origin.log, origin.node) != (B::KIND, self.node)) {
             return Err(Refusal::WrongPosition);
@@ -244,7 +245,7 @@ impl<B: Batch> Log<B> {
         let gets_entries = read.max_entries > 0 && self.unacknowledged().next().is_some();
         let new_owner = self.ownership.handle_read(B::KIND, reader, read, gets_entries, now, vault)?;
         self.ready = new_owner.unwrap_or(self.ready);
-        Ok(())
+        Ok(new_owner.is_some())
     }
 
     /// A new watcher begins with what is unacknowledged, or at an `earlier` index.

@@ -488,6 +488,14 @@ fn nor_is_anything_false_shown_in_the_drills_that_found_that() {
     }
 }
 
+/// In the first a restored post retries a task, and in the second a member loses its disk just after a file.
+#[test]
+fn nor_in_those_that_showed_a_retry_out_of_turn_and_a_false_state_of_a_file() {
+    for seed in [FIRST_ROLLOUT + 504_657, FIRST_ROLLOUT + 821_939] {
+        assert_eq!(Case::from_seed(seed, Default::default()).symptoms(), [], "{seed}");
+    }
+}
+
 #[test]
 fn it_does_not_run_again_if_a_restored_post_is_given_the_order_after_its_lifetime() {
     let mut rollout = Rollout::with_file_delivered(0);

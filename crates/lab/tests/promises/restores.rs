@@ -3,7 +3,7 @@
 mod search;
 
 use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};
-use embermesh_api::{Page, Position, Read, Reader, Record, TaskResult};
+use embermesh_api::{Claim, Outcome, Page, Position, Read, Reader, Record, TaskResult};
 use embermesh_bundle::FlowId;
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
 
@@ -237,16 +237,102 @@ fn nor_if_the_first_prelude_was_lost_on_its_way() {
     assert_eq!(device.mesh.outcomes(task), [Overdue, InDoubt]);
 }
 
+/// Goes back to copy 0 once a message of 10 s has been served, and returns the last that its source hears.
+fn last_report_after_a_restore(mut device: Device, id: MessageId, name: &str) -> Outcome {
+    device.mesh.act(2, [Kill, Restore(0)]);
+    device.mesh.run_for(20.0);
+    device.mesh.act(2, [Start]);
+    for _ in 0..40 {
+        device.position = Some(read_as(&mut device, name, 10).next);
+    }
+    device.mesh.run_for(120.0);
+    device.mesh.outcomes(id).pop().unwrap()
+}
+
+/// The unnamed reader is the owner at first, and any other takes over.
+fn read_as(device: &mut Device, name: &str, max_entries: usize) -> Page<Entry> {
+    let reader = Reader { name: name.into(), claim: if name.is_empty() { Claim::Own } else { Claim::TakeOver } };
+    let read = Read { from: device.position, max_entries, wait: Duration::from_secs(1) };
+    let Reply::Inbox(page) = device.mesh.call(2, Request::ReadInboxAs(reader, read)) else { panic!() };
+    page
+}
+
+/// The copy is from just before a task, which is served to an owner that stores the position of every empty page.
+fn last_report_of_a_served_task(mut device: Device, name: &str) -> Outcome {
+    device.mesh.run_for(1.0);
+    device.mesh.act(2, [Snapshot(0)]);
+    let [task] = device.send(Class::Task, [10.0]);
+    while let Some(empty) = Some(read_as(&mut device, name, 10)).filter(|page| page.items.is_empty()) {
+        device.position = Some(empty.next);
+    }
+    last_report_after_a_restore(device, task, name)
+}
+
+#[test]
+fn nor_if_the_preludes_of_an_earlier_task_were_lost() {
+    for lost in 1..=3 {
+        let mut device = Device::new(None);
+        device.send(Class::Task, [DAY_S]);
+        (0..lost).for_each(|_| assert_eq!(device.read_once(10, 1).items, []));
+        assert_eq!(device.work().len(), 1);
+        assert_eq!(last_report_of_a_served_task(device, ""), InDoubt, "{lost}");
+    }
+}
+
+#[test]
+fn nor_if_a_program_with_no_record_takes_over_from_one_with_a_record() {
+    for restarts in [false, true] {
+        let mut device = Device::new(Some(Record::default()));
+        device.mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        device.mesh.run_for(10.0);
+        assert_eq!(last_report_of_a_served_task(device, "heir"), InDoubt, "{restarts}");
+    }
+}
+
+/// An open bug: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "left: Expired")]
+fn nor_if_the_node_restarts_between_that_takeover_and_the_next_read() {
+    let mut device = Device::new(Some(Record::default()));
+    device.position = Some(read_as(&mut device, "heir", 0).next);
+    device.mesh.act(2, POWER_CUT);
+    device.mesh.run_for(10.0);
+    assert_eq!(last_report_of_a_served_task(device, "heir"), InDoubt);
+}
+
+/// A limit: see docs/guarantees.md.
+#[test]
+#[should_panic(expected = "left: Expired")]
+fn nor_if_three_preludes_in_a_row_are_lost() {
+    let mut device = Device::new(None);
+    device.mesh.act(2, [Snapshot(0)]);
+    let [task] = device.send(Class::Task, [10.0]);
+    assert_eq!([(); 4].map(|()| device.read_once(10, 1).items.len()), [0, 0, 0, 1]);
+    assert_eq!(last_report_after_a_restore(device, task, ""), InDoubt);
+}
+
+/// The same limit.
+#[test]
+#[should_panic(expected = "left: Expired")]
+fn nor_is_a_reading_that_is_served_to_a_read_with_no_position() {
+    let mut device = Device::new(None);
+    device.position = None;
+    device.mesh.act(2, [Snapshot(0)]);
+    let [reading] = device.send(Class::Reading, [10.0]);
+    assert_eq!(device.read_once(10, 1).items.len(), 1);
+    assert_eq!(last_report_after_a_restore(device, reading, ""), InDoubt);
+}
+
 #[test]
 fn an_application_that_stores_no_position_of_an_empty_page_is_served() {
     let mut device = Device::new(None);
     device.send(Class::Task, [DAY_S; 3]);
-    let pages = [(); 6].map(|()| {
+    let pages = [(); 8].map(|()| {
         let page = device.read_once(1, 1);
         device.position = page.items.last().map(|&(_, next)| next).or(device.position);
         page.items.len()
     });
-    assert_eq!(pages, [0, 0, 0, 1, 1, 1]);
+    assert_eq!(pages, [0, 0, 0, 1, 0, 1, 0, 1]);
 }
 
 #[test]

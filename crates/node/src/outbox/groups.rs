@@ -60,7 +60,8 @@ pub fn book(
 
 pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8]) -> Result<Option<Reply>, Refusal> {
     let mut written = Vec::new();
-    let results = accept_all(source, group, body, &BTreeMap::new(), &mut written)?;
+    let results = accept_all(source, group, body, &BTreeMap::new(), &mut written)
+        .map_err(|refusal| group.envelopes().iter().fold(refusal, |refusal, one| source.refusal_of(one, refusal)))?;
     Ok(source.confirm(request, results, written))
 }
 

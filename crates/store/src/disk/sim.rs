@@ -58,6 +58,7 @@ struct State {
     unsynced: Unsynced,
     faults: Faults,
     stats: DiskStats,
+    is_scrambled: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -173,7 +174,12 @@ impl SimDisk {
 
     /// Spoils `length` bytes, or up to the end of their file.
     pub fn scramble_at(&self, position: u64, length: usize) {
+        self.state().is_scrambled = true;
         self.state().files.written_from(position).iter_mut().take(length).for_each(|byte| *byte = !*byte);
+    }
+
+    pub fn is_scrambled(&self) -> bool {
+        self.state().is_scrambled
     }
 
     /// Spoils `length` bytes, in as many files as that takes.

@@ -2,7 +2,7 @@
 """A stopped device's folder is given to its user with `chown -R`. A task that was never served must be `expired`.
 
 The application keeps a position and no record. The control leaves out the `chown`.
-With HOW=kill the device is killed, and so leaves no note of its last commit. That is an open bug.
+With HOW=kill the device is killed, and not stopped.
 """
 
 from kit import *

@@ -77,6 +77,30 @@ fn a_full_source_does_not_tell_such_a_retry_that_it_was_never_accepted() {
 }
 
 #[test]
+fn nor_the_retry_of_a_message_for_a_group() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[1]);
+    let group = Group::new([2, 3].map(NodeId), Class::Bulk, Duration::from_secs(3600));
+    let submit = |key: &str| Request::SubmitGroup {
+        group: Group { key: Some(key.into()), ..group.clone() },
+        body: vec![7; 3000],
+    };
+    let id = accepted(mesh.call(1, submit("key")));
+    mesh.run_for(1.0);
+    spoil_bytes(&mesh, 1, id, 100);
+    mesh.act(1, [Kill, Start]);
+    mesh.run_for(1.0);
+    mesh.disk(1).set_size_limit(Some(mesh.disk(1).size_bytes()));
+    mesh.fill(1, 2);
+    let [Reply::Refused(old), Reply::Refused(new)] = ["key", "another"].map(|key| mesh.call(1, submit(key))) else {
+        panic!("there was room")
+    };
+    assert!(old == Refusal::Unavailable && new != old, "{old:?} {new:?}");
+    mesh.disk(1).set_size_limit(None);
+    mesh.meet(1, 2, 120.0);
+    assert_eq!(accepted(mesh.call(1, submit("key"))), id);
+}
+
+#[test]
 fn another_body_under_the_same_key_mends_nothing() {
     let mut mesh = Harness::unpacked(&[Post, Post]);
     let (message, id) = first_try(&mut mesh, Class::Bulk, 100_000, false);

@@ -15,8 +15,8 @@ use crate::log::MARKS_BYTES;
 
 /// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
 const READS_TO_ANSWER: u8 = 3;
-/// A prelude can be lost on its way. An owner that comes back with the same position this often stores no empty page's,
-/// and is not held up again in this start.
+/// A prelude can be lost on its way. An owner that comes back with the same position this often may store no empty page's,
+/// and is served. It still gets one prelude for each later page, so that it is safe again as soon as it stores one.
 const PRELUDES_TO_IGNORE: u8 = 3;
 
 /// The inbox's owner keeps a record, and presents it when it is asked.
@@ -70,8 +70,8 @@ pub struct Recall {
     reader_follows_on: bool,
     last_position: Option<Position>,
     reads: u8,
-    /// Another owner has read in this start, and the record that the node expects may be that one's.
-    follows_another: bool,
+    /// The owner has changed in this start, and the record that the node expects may be the former one's.
+    pub follows_another: bool,
     /// The latest revision among the positions of this disk that the owner has presented.
     pub revision: Option<u64>,
     /// How many preludes have been given since `last_position` was first presented.
@@ -91,8 +91,9 @@ impl Recall {
         // Only another position can acknowledge more. That matters for a lost disk's, whose index means nothing here.
         let is_repeat = from.is_some() && from == self.last_position;
         self.reader_follows_on = follows_on || (is_repeat && self.reader_follows_on);
-        if from != self.last_position && !(self.ignores_preludes() && self.has_a_position()) {
-            self.preludes = 0;
+        if from != self.last_position {
+            let has_read_on = from.zip(self.last_position).is_some_and(|(new, old)| new.place.index > old.place.index);
+            self.preludes = if self.ignores_preludes() && has_read_on { PRELUDES_TO_IGNORE - 1 } else { 0 };
         }
         self.last_position = from;
         self.reads = if has_had_a_page && self.reads > 0 { READS_TO_ANSWER } else { self.reads.saturating_add(1) };

@@ -36,7 +36,7 @@ impl Desk {
         read: &Read,
     ) -> Result<(), Refusal> {
         let now = clerk.io.now();
-        clerk.books.log.admit(reader, read, now, clerk.io.vault)?;
+        let is_new_owner = clerk.books.log.admit(reader, read, now, clerk.io.vault)?;
         let permit = clerk.io.vault.permit_to_free(0)?;
         let was_open = clerk.books.log.is_open();
         if read.from.is_some_and(|position| clerk.books.log.is_foreign(position)) {
@@ -55,6 +55,7 @@ impl Desk {
         // A read that this one displaces is told of itself, and not of this one.
         let continuity = clerk.continuity();
         let read = &clerk.note_read(reader, read);
+        clerk.books.recall.follows_another |= is_new_owner;
         let index = clerk.books.log.present(read, &permit, clerk.io.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         clerk.books.served.is_disowned = is_late;
