@@ -8,4 +8,4 @@
 
 **Cost.** Each order stores and spreads its own copy. A charter still shows the exact length. Hiding that needs padding, which members of 0.6.0 would hand to their applications.
 
-**Left.** An order that 0.6.0 accepted, and that is retried on an empty disk under 0.7.0 before any stub has come back, becomes a second object. A member that has the old stub waits for the old object, and the file expires there if no other node has that. Nothing in a booking says which release made it.
+**A regression, and its mend.** An order that 0.6.0 accepted, and that was retried on an empty disk under 0.7.0 before any stub had come back, became a second object. A member that had the old stub would wait for the old object. Nothing in a booking said which release made it. A stub's booking now names its own start, in the list that only tasks used, and one that names none gets 0.6.0's key. `a_retry_on_an_empty_disk_of_an_order_that_0_6_0_booked_is_the_object_that_it_began` failed before. It makes such bookings by hand, and does not run 0.6.0.

@@ -58,6 +58,7 @@ pub struct Booking {
     /// no disk knows their starts by name.
     pub booked_s: u32,
     /// For a task, the starts that came before the one that booked it. A lost disk cannot take its place from it.
+    /// For a member's share in a group's file, the start that booked it.
     follows: [Epoch; STARTS_NAMED],
     named: u8,
     /// It is left out of the text form, since what has been stored may have been tried.

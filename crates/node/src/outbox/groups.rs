@@ -47,12 +47,13 @@ pub fn book(
     if let Some(&member) = new.iter().find(|to| lens[to] < len) {
         object::admit(source, member, len, len)?;
     }
-    let results = source.book_each(&intents);
+    let mut results = source.book_each(&intents);
     if let Err(refusal) = blame(group.members.iter().zip(results.iter().map(|result| result.clone().err()))) {
         results.iter().flatten().for_each(|one| source.outbox.numbers.of(one.id.flow).note_refused(one.pieces()));
         return Err(refusal);
     }
-    for stub in results.iter().flatten().filter(|booking| booking.len < len) {
+    for stub in results.iter_mut().flatten().filter(|booking| booking.len < len) {
+        object::mark_booking(stub);
         object::skip_numbers(source, stub.id, len);
     }
     Ok(source.reply_booked(request, results))

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use embermesh_api::{Group, Refusal};
+use embermesh_api::{Booking, Group, Refusal};
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Wire, pieces_in};
 use embermesh_keyring::plain_body;
 use embermesh_spread::Sealed;
@@ -43,6 +43,13 @@ pub enum Keying {
     /// The key in a stub of an earlier try. It may have followed from other bookings, keys or rules.
     Begun(FlowKey),
     Named(Vec<u8>),
+    /// Release 0.6.0 booked the order, and may have begun it. Its keys followed from the file alone.
+    FileAlone,
+}
+
+/// A stub's booking names its own start, and those of 0.6.0 name none. So even an empty disk can tell which [`Keying`] a try had.
+pub fn mark_booking(booking: &mut Booking) {
+    *booking = Booking::new(booking.id, booking.len, booking.body, booking.booked_s, &[booking.id.flow.epoch]);
 }
 
 impl Keying {
@@ -54,6 +61,9 @@ impl Keying {
         };
         if let Some(key) = tried.find_map(key_in) {
             return Self::Begun(key);
+        }
+        if group.bookings.iter().any(|booking| booking.len == STUB_BYTES && booking.follows().is_empty()) {
+            return Self::FileAlone;
         }
         // An order with neither a key nor bookings has no retry. Its first id is still unused, and names no other.
         let flows = group.members.iter().map(|&member| flow_to(source, member));
@@ -69,6 +79,9 @@ pub fn store(source: &mut Source, keying: &Keying, member: NodeId, file: &[u8]) 
     let key = match keying {
         Keying::Begun(key) => *key,
         Keying::Named(name) => source.io.keyring.object_key(name, file),
+        Keying::FileAlone => {
+            FlowKey::from_bytes(&source.io.keyring.object_secret(file)).expect("any 16 bytes are a key")
+        }
     };
     let sealed = Sealed::new(file, &key);
     let content = sealed.layout.content;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use embermesh_api::Outcome::Delivered;
-use embermesh_api::{Group, Quarantined, Reply, Request};
+use embermesh_api::{Booking, Group, Quarantined, Reply, Request};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_bundle::{Class, MessageId, NodeId, pieces_in};
-use embermesh_trust::{Authority, Ruling};
+use embermesh_bundle::{Class, MessageId, NodeId, Wire, pieces_in};
+use embermesh_trust::{Authority, FlowKey, Ruling};
 
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
@@ -318,6 +318,20 @@ fn a_retry_of_an_order_is_the_same_object_even_after_a_lost_disk() {
         tries.dedup();
         assert_eq!(tries.len(), 1, "{key:?}, booked: {is_booked}");
     }
+}
+
+#[test]
+fn a_retry_on_an_empty_disk_of_an_order_that_0_6_0_booked_is_the_object_that_it_began() {
+    let mut mesh = five(&[], &[]);
+    let Request::SubmitGroup { mut group, body } = order(&mut mesh, Some("a"), true) else { panic!("no order") };
+    group.bookings.iter_mut().for_each(|one| *one = Booking::new(one.id, one.len, one.body, one.booked_s, &[]));
+    let key = FlowKey::from_bytes(&mesh.core(1).common().keyring.object_secret(&body)).unwrap();
+    let begun = embermesh_spread::Sealed::new(&body, &key).layout.content;
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.call(1, Request::SubmitGroup { group, body });
+    let named = Vec::from_iter(mesh.core(1).common().vault.objects.stubs().map(|stub| stub.content));
+    assert_eq!(named, [begun; MEMBERS.len()]);
 }
 
 #[test]
