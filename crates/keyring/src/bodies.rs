@@ -162,6 +162,10 @@ impl Keyring {
     }
 
     fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
+        if *seal != SealKind::Tag && self.encrypts_by_number() && !self.has_valid_keys(flow.destination) {
+            // A certificate that is revoked would give its captor the key.
+            return self.key_by_number(flow);
+        }
         self.derive_keys(Pairing::with(flow.destination));
         let Some(all) = self.pair_keys.get(&Pairing::with(flow.destination)) else { return self.key_by_number(flow) };
         let index = self.choose_key(flow.destination, seal);

@@ -7,11 +7,13 @@ use embermesh_api::{Delivery, Entry, Group, PortRequest, PortSubmission, Refusal
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{MessageId, NodeId, Port, Role};
+use embermesh_keyring::Keyring;
 use embermesh_trust::{Authority, Ruling};
 
 use super::coding::stores;
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
+use crate::RadioSpec;
 use crate::introductions::keep_announced_key;
 
 const SECRET: &str = "the gate code is 4711. ";
@@ -160,18 +162,18 @@ fn with_identity_keys_a_first_message_needs_no_word_from_anyone_and_outlives_its
 fn a_message_by_number_comes_whichever_end_gets_new_keys_and_a_revoked_key_reads_no_later_one() {
     for (node, is_revoked) in [(1, false), (1, true), (3, false), (3, true)] {
         let mut mesh = Fleet::WithIdentityKeys.of(&[Sensor, Sensor, Sensor], &[(1, 2)], 4_000_000);
-        let mut captor = embermesh_keyring::Keyring::new(mesh.credentials(node));
+        let mut captor = Keyring::new(mesh.credentials(node));
         let first = try_secret(&mut mesh, 1, 3).unwrap();
         mesh.run_for(60);
         rotate(&mut mesh, node);
         is_revoked.then(|| mesh.publish(2, revocation(node)));
         mesh.run_for(60);
         let later = try_secret(&mut mesh, 1, 3).unwrap();
-        let source = mesh.core(1).common_mut();
-        let mut piece = source.vault.get_piece(source.flows[&later.flow].get(later.seq).unwrap().record).unwrap().piece;
-        piece.coding.key = None;
-        captor.find_key(&later.flow, &mut piece);
-        assert_eq!(piece.coding.key.is_some(), (node, is_revoked) == (3, false), "node {node}, {is_revoked}");
+        assert_eq!(
+            can_read(&mut captor, &mut mesh, later),
+            (node, is_revoked) == (3, false),
+            "node {node}, {is_revoked}"
+        );
         mesh.connect(2, 3);
         mesh.run_for(300);
         assert_eq!([first, later].map(|id| mesh.outcomes(id)), [[Delivered], [Delivered]], "node {node}, {is_revoked}");
@@ -259,4 +261,117 @@ fn an_issuer_with_a_small_store_tasks_announced_devices_after_a_restart_out_of_r
         mesh.start(1);
         (10..70).for_each(|device| assert!(mesh.try_send(1, device, Task, b"go").is_ok(), "{fleet:?}: {device}"));
     }
+}
+
+/// Whether `captor` can decrypt a message that waits at node 1.
+fn can_read(captor: &mut Keyring, mesh: &mut Mesh, id: MessageId) -> bool {
+    let source = mesh.core(1).common_mut();
+    let mut piece = source.vault.get_piece(source.flows[&id.flow].get(id.seq).unwrap().record).unwrap().piece;
+    piece.coding.key = None;
+    captor.find_key(&id.flow, &mut piece);
+    piece.coding.key.is_some()
+}
+
+#[test]
+fn a_source_that_has_only_a_devices_revoked_certificate_encrypts_for_its_successor() {
+    for from in [Truck, Sensor] {
+        let mut mesh = Fleet::WithIdentityKeys.of(&[from, Sensor, Sensor], &[(1, 2)], 4_000_000);
+        let mut captor = Keyring::new(mesh.credentials(3));
+        mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(3), Sensor, false, 0)));
+        mesh.publish(1, revocation(3));
+        let id = try_secret(&mut mesh, 1, 3).unwrap();
+        assert!(!can_read(&mut captor, &mut mesh, id), "{from}");
+        rotate(&mut mesh, 3);
+        mesh.connect(2, 3);
+        mesh.run_for(300);
+        assert_eq!(mesh.bodies(3), [SECRET], "{from}");
+    }
+}
+
+/// The source has room for only some of the announcements, and none of its later neighbours has the rest.
+#[test]
+fn a_source_with_new_keys_seals_again_what_it_encrypted_by_an_announcement_that_it_has_forgotten() {
+    for fleet in Fleet::BOTH {
+        let mut mesh = fleet.of(&[Sensor, Post], &[(1, 2)], 128_000);
+        let devices = Vec::from_iter((10..50).map(|device| mesh.authority.certify(NodeId(device), Sensor, false, 0)));
+        devices.iter().for_each(|device| mesh.publish(2, Ruling::Announce(device.clone())));
+        mesh.run_for(120);
+        mesh.cut(1, 2);
+        let ids = Vec::from_iter((10..50).map(|device| try_secret(&mut mesh, 1, device).unwrap()));
+        rotate(&mut mesh, 1);
+        let has_forgotten = (10..50).any(|device| !mesh.core(1).common().keyring.knows(NodeId(device)));
+        assert_eq!(has_forgotten, fleet == Fleet::WithIdentityKeys);
+        for (device, id) in devices.into_iter().zip(ids) {
+            let node = device.node.0;
+            mesh.roster.insert(device);
+            mesh.start(node);
+            mesh.publish(node, revocation(1));
+            mesh.connect(1, node);
+            mesh.run_for(90);
+            mesh.cut(1, node);
+            assert_eq!(mesh.outcomes(id), [Delivered], "{fleet:?}: {node}");
+        }
+    }
+}
+
+#[test]
+fn a_message_between_devices_outlives_the_disks_of_both() {
+    for fleet in Fleet::BOTH {
+        let mut mesh = fleet.of(&[Sensor, Truck, Sensor], &[(1, 2)], 4_000_000);
+        _ = mesh.try_send(1, 3, Reading, b"first");
+        mesh.run_for(60);
+        let id = try_secret(&mut mesh, 1, 3).unwrap();
+        mesh.run_for(60);
+        for node in [1, 3] {
+            mesh.burn(node);
+            mesh.start(node);
+        }
+        mesh.run_for(60);
+        mesh.connect(2, 3);
+        mesh.run_for(300);
+        let held = &mesh.core(3).common().flows;
+        let is_in_doubt = held.get(&id.flow).is_some_and(|flow| flow.get(id.seq).is_some());
+        assert!(is_in_doubt || mesh.bodies(3).contains(&SECRET), "{fleet:?}");
+        assert_eq!(mesh.status(3).counters.rejected, 0, "{fleet:?}");
+    }
+}
+
+#[test]
+fn an_announcement_that_is_published_at_a_source_gives_it_a_key_with_no_path_back() {
+    let mut mesh = older(&[Sensor, Drone, Sensor], &[]);
+    assert_eq!(try_secret(&mut mesh, 1, 3), Err(Refusal::AwaitingKey));
+    mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(3), Sensor, false, 0)));
+    mesh.start(1);
+    try_secret(&mut mesh, 1, 3).unwrap();
+    for sensor in [1, 3] {
+        mesh.connect(2, sensor);
+        mesh.run_for(60);
+        mesh.cut(2, sensor);
+    }
+    assert_eq!(mesh.bodies(3), [SECRET]);
+}
+
+#[test]
+fn a_key_comes_over_three_hops_of_slow_modems_within_a_minute() {
+    let mut mesh = older(&[Sensor, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)]);
+    mesh.refit(RadioSpec::modem(5_470, 240, Duration::from_millis(2)));
+    mesh.run_for(300);
+    assert_eq!(try_secret(&mut mesh, 1, 4), Err(Refusal::AwaitingKey));
+    mesh.run_for(60);
+    try_secret(&mut mesh, 1, 4).unwrap();
+}
+
+#[test]
+fn questions_for_hundreds_of_mistyped_numbers_leave_a_small_sensor_room_for_its_readings() {
+    let mut mesh = Fleet::FoundedEarlier.of(&[Sensor, Sensor, Post, Sensor], &[(1, 2), (2, 3), (3, 4)], 128_000);
+    mesh.run_for(60);
+    for number in 1000..1600 {
+        assert_eq!(try_secret(&mut mesh, 1, number), Err(Refusal::AwaitingKey));
+        mesh.run_for(1);
+    }
+    mesh.run_for(300);
+    assert!(try_secret(&mut mesh, 1, 3).is_ok(), "a reading for the post is refused");
+    _ = try_secret(&mut mesh, 1, 4);
+    mesh.run_for(60);
+    assert!(try_secret(&mut mesh, 1, 4).is_ok(), "a real device's key does not come");
 }
