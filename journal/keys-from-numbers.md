@@ -21,19 +21,21 @@ The plan was that asking would do, since a first message may wait. It was writte
 
 ## Identity keys
 
-The scheme is Sakai, Ohgishi and Kasahara's, on BLS12-381, with the library `blst`. An identity is a node and a generation, so a revoked key reads nothing that its successor sends, and nothing from a source that knows of the revocation. The authority could already derive every key, so the scheme's escrow costs nothing. It only encrypts: such a piece is signed as ever.
+The scheme is Sakai, Ohgishi and Kasahara's, on BLS12-381, with the library `blst`. An identity is a node and a generation, so a revoked key reads nothing that its successor sends, and nothing that a source encrypts by number once it knows of the revocation. The authority could already derive every key, so the scheme's escrow costs nothing. It only encrypts: such a piece is signed as ever.
 
 - Credentials grow by 144 bytes for each generation.
 - A piece grows by the cipher's tag, 16 bytes. A file of 4 MB between two sensors took 0.8% more air than in 0.6.0, and one for a post took the same. Nothing else on the air changes, and the checker asks of such a fleet what it always did.
 - Each end computes one pairing for a peer after each start, and keeps 256. A node that has the certificate computes none.
 - The keys are computed on first use, so a simulated fleet's enrolment is still only hashing.
+- Two hashes and a pairing took 1.5 ms of a loaded server's core. Enrolling 4,162 nodes took 5.2 s of user time against 0.6.0's 2.0 s, in one run of a less optimised build, and 16 s by the clock for both.
+- The library picks its instructions as it starts. The test of a known key passed on an emulated processor with no ADX. Its C source, built alone for arm64 and armhf, gave the same pairing under an emulator.
 - The library is C and assembly, so the build for a microcontroller leaves it out. A leaf talks only to posts.
 
 A sensor now accepts a message for a mistyped number, which then expires. A post still refuses it.
 
 ## Older fleets ask
 
-A source cannot tell whether its destination has been given identity keys, so a fleet has them from its founding or not at all. Giving them to an older fleet would take two rounds of new credentials, and was not built. There the message is refused until the key comes.
+A source cannot tell whether its destination has been given identity keys, so a fleet has them from its founding or not at all. Giving them to an older fleet would take two rounds of new credentials, and was not built. There the message is refused until the key comes. Where no answer can come, 0.6.0 accepted what is now refused, and a fleet's first nodes had no announcement that an operator could bring. `embermesh announce` writes one.
 
 The question goes to the destination under a retired tag, so 0.6.0 signs for it, and its receipt has the certificate. Any relay that has the key answers too, so the first truck that calls is enough. The first version stopped there, and its test failed: with no route to the destination, the question never reached a post three hops away. So the nearest post is asked as well. The answer is a message and not only a receipt, since a carrier that flies back may never have had the question.
 

@@ -71,6 +71,8 @@ enum Command {
     Init(init::Args),
     /// Make credentials and a data folder for one node, or for a list
     Enrol(enrol::Args),
+    /// Sign the decree that tells other nodes a node's key
+    Announce(rekey::AnnounceArgs),
     /// Give a node new keys
     Rotate(rekey::Args),
     /// Sign the decree that shuts a lost or captured node out
@@ -131,6 +133,7 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Init(args) => init::run(args),
         Command::Enrol(args) => enrol::run(args),
+        Command::Announce(args) => rekey::announce(args),
         Command::Rotate(args) => rekey::rotate(args),
         Command::Revoke(args) => rekey::revoke(args),
         Command::Publish(args) => publish::run(args),

@@ -1,4 +1,4 @@
-//! `embermesh rotate` and `embermesh revoke`
+//! `embermesh announce`, `embermesh rotate` and `embermesh revoke`
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -35,6 +35,21 @@ pub struct RevokeArgs {
     /// Revoke at least up to this generation of keys, if the fleet's folder is from an old backup
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
     generation: u16,
+}
+
+#[derive(clap::Args)]
+pub struct AnnounceArgs {
+    /// The folder made by `embermesh init`
+    fleet: PathBuf,
+    /// The node's number
+    node: u32,
+}
+
+pub fn announce(AnnounceArgs { fleet, node }: AnnounceArgs) -> Result<ExitCode> {
+    let announcement = Fleet::open(&fleet)?.announce(NodeId(node))?;
+    println!("run this at a node that awaits node {node}'s key:");
+    println!("  embermesh publish {}", announcement.display());
+    Ok(ExitCode::SUCCESS)
 }
 
 pub fn rotate(args: Args) -> Result<ExitCode> {

@@ -105,15 +105,36 @@ async fn a_sensor_enrolled_later_is_heard_by_a_running_post_once_it_is_announced
     assert_eq!(run(&rig.path(1, ""), "recv --wait 2m"), format!("{reading} \"smoke=41\""));
 }
 
+fn as_an_earlier_release_founded_it(rig: &Rig) {
+    let path = rig.root().join("authority");
+    let founded_earlier = Authority::load(&path).unwrap().without_identity_keys();
+    fs::remove_file(&path).unwrap();
+    founded_earlier.save(&path).unwrap();
+}
+
+#[tokio::test]
+async fn an_operator_gives_a_lone_sensor_of_an_older_fleet_the_key_of_a_device() {
+    let rig = Rig::new(&[Post, Sensor]);
+    as_an_earlier_release_founded_it(&rig);
+    run(rig.root(), "enrol . --node 3 --role sensor");
+    let source = rig.start(3, &rig.radio(3, RATE_BPS, &[1])).await;
+    let refusal = async || source.client.submit_batch(vec![reading(2, b"41")]).await.unwrap().remove(0).err();
+    assert_eq!(refusal().await, Some(Refusal::AwaitingKey));
+    assert!(run(rig.root(), "announce . 2").contains("embermesh publish ./decrees/announce-2-0"));
+    run(&rig.path(3, ""), "publish ../../decrees/announce-2-0");
+    assert_eq!(refusal().await, None);
+
+    run(rig.root(), "revoke . 2");
+    fails(rig.root(), "announce . 2", "is revoked");
+    fails(rig.root(), "announce . 9", "is not enrolled");
+}
+
 #[tokio::test]
 async fn a_sensors_first_reading_for_another_is_taken_and_read_whichever_release_founded_the_fleet() {
     for has_identity_keys in [true, false] {
         let rig = Rig::new(&[Post]);
         if !has_identity_keys {
-            let path = rig.root().join("authority");
-            let founded_earlier = Authority::load(&path).unwrap().without_identity_keys();
-            std::fs::remove_file(&path).unwrap();
-            founded_earlier.save(&path).unwrap();
+            as_an_earlier_release_founded_it(&rig);
         }
         (2..=4).for_each(|node| _ = run(rig.root(), &format!("enrol . --node {node} --role sensor")));
         let source = rig.start(2, &rig.radio(2, RATE_BPS, &[3])).await;

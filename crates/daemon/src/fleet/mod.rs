@@ -153,6 +153,13 @@ impl Fleet {
         Ok(Changes { enrolled: vec![node], ..changes })
     }
 
+    /// Writes the announcement of a node's present keys. Enrolment writes none for a fleet's first nodes.
+    pub fn announce(&self, node: NodeId) -> Result<PathBuf> {
+        let member = self.member(node)?;
+        ensure!(!member.is_vacant(), "node {node} is revoked, so it has no keys to announce");
+        self.write_decree(Ruling::Announce(self.certify(&member, member.generation)))
+    }
+
     /// Gives a node the next generation of keys. Its data folder stays as it is.
     pub fn rotate_keys(&mut self, node: NodeId) -> Result<NewKeys> {
         let member = self.member(node)?;
