@@ -330,15 +330,19 @@ pub(crate) fn had_a_path(script: &Script, from: NodeId, to: NodeId, during: Span
 pub(super) fn key_due_s(case: &Case, story: &Story) -> f64 {
     let (from, to, script) = (story.sent.from, story.sent.to, case.script);
     let has_roster = script.node(from).is_some_and(|node| Roster::is_given_to(node.role, script.is_issuer(from)));
-    if !case.inside.lacks_identity_keys || has_roster || script.posts().contains(&to) {
+    if !case.inside.lacks_identity_keys || has_roster || to == NodeId::ANY_POST || script.posts().contains(&to) {
         return 0.0;
     }
     let losses = case.troubles.disk_losses.iter().filter(|&&(at_s, node)| node == from && at_s < story.life.accepted_s);
-    let since_s = losses.map(|&(at_s, _)| at_s).fold(story.sent.at_s, f64::max);
+    let lost_s = losses.map(|&(at_s, _)| at_s).fold(f64::NEG_INFINITY, f64::max);
+    let since_s = lost_s.max(story.sent.at_s);
+    // A disk that has taken one secret for that destination has its key.
+    let secrets = case.accepted().filter(|it| (it.sent.from, it.sent.to) == (from, to) && it.sent.kind != Class::Alert);
+    let had_key_s = secrets.map(|it| it.life.accepted_s).filter(|&at_s| at_s > lost_s).fold(f64::INFINITY, f64::min);
     let routes = script.posts().iter().chain([&to]).map(|&node| (Some(from), node, 0));
     let paths = lasting_paths(script, &case.troubles, routes, 0).into_values().flatten();
     let due_s = |path: Span| Some(since_s.max(path.start + PATH_AGE_S) + WITHIN_S).filter(|&due_s| due_s <= path.end);
-    paths.filter_map(due_s).fold(f64::INFINITY, f64::min)
+    paths.filter_map(due_s).fold(had_key_s, f64::min)
 }
 
 /// For each route, the spans in which it was connected, with its applications up, for long enough to matter.
