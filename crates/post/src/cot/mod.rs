@@ -400,6 +400,16 @@ mod tests {
     }
 
     #[test]
+    fn a_reading_that_may_be_older_says_so() {
+        for may_be_older in [false, true] {
+            let (mut picture, mut schedule) = fleet();
+            let wind = crate::picture::testing::reading(NodeId(99), 1, Duration::ZERO, "wind");
+            picture.hear(&Delivery { may_be_older, ..wind }, false, at(0));
+            assert_eq!(schedule.next(&picture, at(0)).unwrap().contains("wind (may be older"), may_be_older);
+        }
+    }
+
+    #[test]
     fn an_alert_passes_the_nodes_that_wait() {
         let (mut picture, mut schedule) = fleet();
         (1..=9).for_each(|node| hear(&mut picture, node, "reading", 0, 0, ""));

@@ -191,6 +191,8 @@ pub struct Fact {
     pub prior_age_s: Option<u64>,
     /// The post at which the edit was made, if this one only gives it a higher rank.
     pub author: Option<NodeId>,
+    /// Its message may be older than `at` says.
+    pub may_be_older: bool,
 }
 
 impl Wire for Fact {
@@ -200,15 +202,15 @@ impl Wire for Fact {
         ((self.writer, self.number), (self.rank, self.at)).encode(out);
         self.dated.encode(out);
         self.replaces.encode(out);
-        (self.prior_age_s, self.author).encode(out);
+        ((self.prior_age_s, self.may_be_older), self.author).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let ((key, value), ((writer, number), (rank, at)), (dated, replaces)) =
             (input.get()?, input.get()?, input.get()?);
         // Releases before 0.7.0 saved no more.
-        let (prior_age_s, author) = if input.is_empty() { (None, None) } else { input.get()? };
-        Ok(Self { key, value, writer, number, rank, at, dated, replaces, prior_age_s, author })
+        let ((prior_age_s, may_be_older), author) = if input.is_empty() { Default::default() } else { input.get()? };
+        Ok(Self { key, value, writer, number, rank, at, dated, replaces, prior_age_s, author, may_be_older })
     }
 }
 
@@ -308,7 +310,19 @@ mod tests {
         let former = Former { key, value, writer, number: 5, rank: 6, at: Moment(7), dated: Some(Moment(8)), replaces };
         let bytes = former.to_bytes();
         let Former { key, value, writer, number, rank, at, dated, replaces } = former;
-        let expected = Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None, author: None };
+        let expected = Fact {
+            key,
+            value,
+            writer,
+            number,
+            rank,
+            at,
+            dated,
+            replaces,
+            prior_age_s: None,
+            author: None,
+            may_be_older: false,
+        };
         assert_eq!(Fact::from_bytes(&bytes), Ok(expected));
     }
 }

@@ -175,11 +175,11 @@ impl Ledger {
         key: Key,
         value: Value,
         at: Moment,
-        prior_age_s: Option<u64>,
+        prior_age: (Option<u64>, bool),
         dated: Option<Moment>,
     ) {
         self.write(key.clone(), value, at, dated);
-        self.facts.get_mut(&key).into_iter().for_each(|(_, fact)| fact.prior_age_s = prior_age_s);
+        self.facts.get_mut(&key).into_iter().for_each(|(_, fact)| (fact.prior_age_s, fact.may_be_older) = prior_age);
     }
 
     /// Writes an edit from before posts shared any. Nobody knows when it was made, so every other outranks it.
@@ -207,7 +207,19 @@ impl Ledger {
         if key.is_edited() || key.topic() == Topic::Alerts {
             self.last_pressing = number;
         }
-        self.insert(Fact { key, value, writer, number, rank, at, dated, replaces, prior_age_s: None, author: None });
+        self.insert(Fact {
+            key,
+            value,
+            writer,
+            number,
+            rank,
+            at,
+            dated,
+            replaces,
+            prior_age_s: None,
+            author: None,
+            may_be_older: false,
+        });
         self.claim(writer, number);
     }
 
@@ -220,12 +232,13 @@ impl Ledger {
         let (key, wins) = (new.key.clone(), new.outranks(old));
         let (winner, loser) = if wins { (&new, old) } else { (old, &new) };
         let are_ages_sure = self.is_sure_of(winner) && self.is_sure_of(loser);
-        let (correction, prior_age_s) = (winner.corrected_by(loser, are_ages_sure, now), loser.prior_age_s);
+        let (correction, prior_age) =
+            (winner.corrected_by(loser, are_ages_sure, now), (loser.prior_age_s, loser.may_be_older));
         let author = key.is_edited().then(|| loser.author());
         let has_changed = wins || correction.is_some();
         wins.then(|| self.insert(new));
         if let Some((value, at)) = correction {
-            self.write_taken(key.clone(), value, at, prior_age_s, are_ages_sure.then_some(now));
+            self.write_taken(key.clone(), value, at, prior_age, are_ages_sure.then_some(now));
             self.facts.get_mut(&key).into_iter().for_each(|(_, fact)| fact.author = author);
         }
         has_changed

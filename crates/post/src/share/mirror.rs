@@ -99,7 +99,7 @@ impl Picture {
                 Key::Reading(node),
                 Value::Reading(Said::of(reading)),
                 reading.at,
-                reading.prior_age_s,
+                (reading.prior_age_s, reading.may_be_older),
                 dated,
             );
         }
@@ -117,7 +117,7 @@ impl Picture {
                 is_recent && matches!(&old.value, Value::Place(told) if told.degrees == fix.degrees)
             };
             if !ledger.get(&Key::Place(node)).is_some_and(is_told) {
-                ledger.write_taken(Key::Place(node), Value::Place(fix), at, place.prior_age_s, dated);
+                ledger.write_taken(Key::Place(node), Value::Place(fix), at, (place.prior_age_s, false), dated);
             }
         }
         let told = [Key::Reading, Key::Health, Key::Alive].map(|key| ledger.get(&key(node)).map(|fact| fact.at));
@@ -143,7 +143,7 @@ impl Picture {
                 key,
                 Value::Alert { said: Said::of(heard), fix },
                 heard.at,
-                heard.prior_age_s,
+                (heard.prior_age_s, heard.may_be_older),
                 None,
             );
         }
@@ -302,17 +302,12 @@ impl Picture {
 }
 
 impl Said {
-    /// It is a bit of the hops, since a post of 0.6.0 reads no fact that has another field.
-    const MAY_BE_OLDER: u8 = 1 << 7;
-
     fn of(heard: &Heard) -> Self {
-        let hops = heard.hops.min(!Self::MAY_BE_OLDER) | if heard.may_be_older { Self::MAY_BE_OLDER } else { 0 };
-        Self { id: heard.id, hops, body: heard.body.clone() }
+        Self { id: heard.id, hops: heard.hops, body: heard.body.clone() }
     }
 
-    fn heard(&self, &Fact { at, prior_age_s, .. }: &Fact, place: Option<Place>) -> Heard {
-        let (hops, may_be_older) = (self.hops & !Self::MAY_BE_OLDER, self.hops & Self::MAY_BE_OLDER != 0);
-        Heard { id: self.id, at, prior_age_s, may_be_older, hops, body: self.body.clone(), place }
+    fn heard(&self, &Fact { at, prior_age_s, may_be_older, .. }: &Fact, place: Option<Place>) -> Heard {
+        Heard { id: self.id, at, prior_age_s, may_be_older, hops: self.hops, body: self.body.clone(), place }
     }
 }
 
@@ -352,6 +347,22 @@ mod tests {
             let facts = Topic::ALL.into_iter().flat_map(|topic| self.ledger.since(topic, 0));
             other.merge_all(facts.map(|(_, fact)| fact.clone()).collect(), now);
         }
+    }
+
+    #[test]
+    fn a_reading_that_may_be_older_is_shared_with_its_true_hops() {
+        let [mut one, mut other] = [1, 2].map(|post| {
+            let mut picture = Picture::load(std::iter::empty(), &[], &[]).unwrap();
+            picture.begin_sharing(NodeId(post), [0; 4], Moment(0));
+            picture
+        });
+        let wind = crate::picture::testing::reading(NodeId(1), 1, std::time::Duration::ZERO, "wind");
+        one.hear(&embermesh_api::Delivery { may_be_older: true, hops: 3, ..wind }, false, Moment(1));
+        one.tell(&mut other, Moment(2));
+        // A post of 0.6.0 shows these as they are.
+        let told = other.ledger.value(&Key::Reading(NodeId(2)));
+        assert!(matches!(told, Some(Value::Reading(Said { hops: 3, .. }))), "{told:?}");
+        assert!(other.nodes.get(NodeId(2)).unwrap().reading.unwrap().may_be_older);
     }
 
     #[test]

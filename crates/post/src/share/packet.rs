@@ -71,7 +71,7 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
     let [writers, keys, numbers, ages, ranks, rest, values, shapes] = &mut fixed;
     let unsure_before = ledger.unsure_before.filter(|&before| facts.iter().any(|fact| fact.at < before));
     unsure_before.map(|before| now.since(before).as_millis() as u64).encode(rest);
-    let origins = Vec::from_iter(facts.iter().map(|fact| (fact.prior_age_s, fact.author)));
+    let origins = Vec::from_iter(facts.iter().map(|fact| ((fact.prior_age_s, fact.may_be_older), fact.author)));
     for mut fact in facts {
         let index = lasts.iter().position(|last| last.writer == fact.writer).unwrap_or(lasts.len());
         index.encode(writers);
@@ -134,10 +134,13 @@ pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<(Vec<Fact
             replaces,
             prior_age_s: None,
             author: None,
+            may_be_older: false,
         });
     }
     if !rest.is_empty() {
-        facts.iter_mut().try_for_each(|fact| rest.get().map(|origin| (fact.prior_age_s, fact.author) = origin))?;
+        facts.iter_mut().try_for_each(|fact| {
+            rest.get().map(|origin| ((fact.prior_age_s, fact.may_be_older), fact.author) = origin)
+        })?;
     }
     Ok((facts, unsure_before))
 }
