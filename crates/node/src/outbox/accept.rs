@@ -258,9 +258,9 @@ impl Source<'_> {
     pub(super) fn extensions_for(&self, id: MessageId, envelope: &Envelope) -> Vec<Extension> {
         let first = envelope.booking.and_then(|booking| booking.errand()).filter(|_| id.flow.class == Class::Task);
         let errand = first.map(|first| Extension::naming_booking(id, first, self.has_lost_start_of(first)));
-        // A device of 0.6.0 reads only this, and has room for few. A later one goes by the first of the two.
-        let again = first.filter(|&first| first != id || id.flow.epoch != self.io.epoch);
-        let digest = again.map(|first| Extension::naming_key(errand_of_booking(first)));
+        // A device of 0.6.0 reads only this, and must know a first try that goes out again under a new id. A later one
+        // goes by the first of the two.
+        let digest = first.map(|first| Extension::naming_key(errand_of_booking(first)));
         prior_age_extensions(envelope.age, envelope.may_be_older).chain(errand).chain(digest).collect()
     }
 
