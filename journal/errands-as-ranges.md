@@ -30,9 +30,22 @@ The issuer keeps a task's errand in the note that replaces it, and names it in i
 a cancellation, a lifetime that ends on the way, and a task that a later one has passed, because an issuer settles an awaited task by nothing but an answer.
 An errand that may be a repeat is no longer `expired` at its issuer, even if it never left.
 
+An issuer that has lost its disk cannot name an errand, and a device never saw the errand of a task that did not come. So when it is asked to name such tasks, it
+turns `expired` into `in_doubt` if it remembers any errand of that issuer. That also doubts some tasks that were no repeats.
+
+## An upgrade with the post first
+
+A first try had no digest at first. A tester, a model, then had a device of 0.6.0 run a task twice, when a new post's node lost its disk and gave that task a new id.
+
+| option | outcome |
+| --- | --- |
+| Give a new id only if the device is known to be upgraded | Not built. A post learns a release only from readings, so a silent device would keep the old bug. |
+| Mark the new id with an odd extension | Not built. An old device would hold up later tasks, and then call a task `expired` whose first had run. |
+| **Put the digest on every try** | Chosen. An old device keeps at least one batch's digests. Its cache now wraps sooner, which matters only to a post that is restored from the middle of an overtaken batch. |
+
 ## Costs
 
-- A first try has 2 or 3 more bytes on air. A task that goes again has about 11 more than in 0.6.0, since it keeps the digest for devices of that release.
+- A first try has about 15 more bytes on air than in 0.6.0, and a task that goes again about 11. Each keeps the digest, of 12 bytes, for devices of that release.
 - A device rewrites one small note for each MQTT task.
 - During an upgrade, the digests of a post of 0.6.0 are kept for their tasks' lifetimes with no bound, so over a thousand live ones fill the smallest store until they end.
 

@@ -88,7 +88,7 @@ pub enum Control {
     /// From an issuer that has a notice of these pieces, and has lost their tasks: which of them begin one?
     NameTasks { flow: FlowId, pieces: Ranges },
     /// Their device's answer, with only the first piece of each task.
-    TasksNamed { flow: FlowId, delivered: Ranges, expired: Ranges },
+    TasksNamed { flow: FlowId, delivered: Ranges, expired: Ranges, in_doubt: Ranges },
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -111,7 +111,7 @@ wire_enum!(Control {
     151 => CalledOff { errand, task, is_sure },
     152 => HasFile { errand },
     160 => NameTasks { flow, pieces },
-    161 => TasksNamed { flow, delivered, expired },
+    161 => TasksNamed { flow, delivered, expired, in_doubt },
     225 => Leftovers { flow, pieces },
     226 => OutcomesAtPost { notice, posts },
     227 => Parts { flow, run },

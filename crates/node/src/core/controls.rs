@@ -120,8 +120,10 @@ impl Core {
             Ok(Control::NameTasks { flow, pieces }) if between(&flow, sender, self.common.me) => {
                 self.destination().name_tasks(flow, &pieces).is_ok()
             }
-            Ok(Control::TasksNamed { flow, delivered, expired }) if between(&flow, self.common.me, sender) => {
-                self.source().reporter().report_lost_tasks(flow, &delivered, &expired).is_ok()
+            Ok(Control::TasksNamed { flow, delivered, expired, in_doubt })
+                if between(&flow, self.common.me, sender) =>
+            {
+                self.source().reporter().report_lost_tasks(flow, &delivered, &expired, &in_doubt).is_ok()
             }
             Ok(Control::AskTime) => {
                 let runs = self.common.clock.all_runs();

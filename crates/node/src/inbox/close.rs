@@ -115,7 +115,12 @@ impl Destination<'_> {
 
     /// Answers an issuer that has lost these tasks with its disk.
     pub fn name_tasks(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
-        self.clerk.name_tasks(id, pieces)
+        // Their errands went with that disk, so any of them may have been a repeat.
+        if self.clerk.books.ledgers.get(&id).is_none() || !self.turns.errands.has_any_of(id) {
+            return self.clerk.name_tasks(id, pieces, &Ranges::default());
+        }
+        self.clerk.name_tasks(id, pieces, pieces)?;
+        self.doubt_expired(id, pieces).or(Err(Deferred::ForRoom))
     }
 
     /// `expired` would tell an issuer that the errands of these tasks have not run. Only their source knows the errands of

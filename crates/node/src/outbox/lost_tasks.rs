@@ -32,15 +32,27 @@ impl Reporter<'_> {
     }
 
     /// Takes in the device's answer. A task that has been retried or has come back meanwhile is reported like any other.
-    pub fn report_lost_tasks(&mut self, id: FlowId, delivered: &Ranges, expired: &Ranges) -> Result<(), NoRoom> {
+    pub fn report_lost_tasks(
+        &mut self,
+        id: FlowId,
+        delivered: &Ranges,
+        expired: &Ranges,
+        in_doubt: &Ranges,
+    ) -> Result<(), NoRoom> {
         if !self.may_have_lost_tasks_of(id) {
             return Ok(());
         }
         let report = |seq| {
-            let outcome = if delivered.contains(seq) { Outcome::Delivered } else { Outcome::Expired };
+            let outcome = if delivered.contains(seq) {
+                Outcome::Delivered
+            } else if expired.contains(seq) {
+                Outcome::Expired
+            } else {
+                Outcome::InDoubt
+            };
             Report::new(MessageId { flow: id, seq }, outcome)
         };
-        let lost = self.lost_among(id, &delivered.union(expired));
+        let lost = self.lost_among(id, &delivered.union(expired).union(in_doubt));
         let reports: Vec<Report> = lost.iter().flatten().take(MOST_NAMED).map(report).collect();
         reports.chunks(PER_BATCH).try_for_each(|batch| self.report(batch.to_vec()))
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_api::{Booking, Envelope, Outcome, Refusal, Reply, Request, Submission};
-use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_trust::Ruling;
 
@@ -196,4 +196,72 @@ fn a_device_that_has_had_too_many_starts_bars_an_old_ones_task_and_runs_a_new_on
     let again = send(&mut mesh, &mut old);
     mesh.run_for(120);
     assert_eq!((ran(&mesh).len(), mesh.outcomes(again)), (41, vec![Outcome::InDoubt]));
+}
+
+/// Its device sees only that a later task has passed it, and its issuer has forgotten its errand.
+#[test]
+fn a_repeat_that_outlives_its_issuers_disk_is_not_expired() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2), (2, 3)]);
+    let mut task = book(&mut mesh, "drop");
+    send(&mut mesh, &mut task);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    let Submission { envelope, body } = submission("drop", Some(book(&mut mesh, "drop").booking.on_errand(task.first)));
+    let again = mesh.submit(1, Envelope { lifetime: Duration::from_secs(20), ..envelope }, &body).unwrap();
+    mesh.send(1, 3, Class::Task, b"turn");
+    mesh.run_for(10);
+    mesh.cut(1, 2);
+    lose_the_disk(&mut mesh, 1);
+    mesh.run_for(30);
+    mesh.connect(2, 3);
+    mesh.run_for(60);
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    mesh.start(1);
+    mesh.send(1, 3, Class::Task, b"land");
+    mesh.run_for(120);
+    let outcomes = Vec::from_iter(mesh.outcomes(again).into_iter().filter(|it| *it != Outcome::Overdue));
+    assert_eq!((ran(&mesh), outcomes), (vec!["drop", "turn", "land"], vec![Outcome::InDoubt]));
+}
+
+#[test]
+fn a_task_that_was_overtaken_since_a_copy_of_the_nodes_disk_is_truly_expired() {
+    let mut mesh = small_mesh();
+    mesh.run_for(30);
+    let mut task = book(&mut mesh, "drop");
+    let copy = mesh.hosts[&1].disk.snapshot();
+    mesh.send(1, 3, Class::Task, b"turn");
+    mesh.run_for(60);
+    mesh.start_on(1, copy);
+    let id = send(&mut mesh, &mut task);
+    mesh.send(1, 3, Class::Task, b"land");
+    mesh.run_for(120);
+    assert_eq!((ran(&mesh), mesh.outcomes(id)), (vec!["turn", "land"], vec![Outcome::Expired]));
+}
+
+#[test]
+fn a_small_device_runs_thousands_of_tasks_from_posts_that_restart() {
+    let links = [(1, 3), (2, 3), (4, 3)];
+    let mut mesh = Mesh::with_caps(&[Post, Post, Sensor, Post], &links, &[(3, 128 * 1024)]);
+    for round in 0..40 {
+        for post in [1, 2, 4] {
+            let tasks = Vec::from_iter((0..20).map(|it| submission(&format!("{post}.{round}.{it}"), None)));
+            let Reply::Booked(bookings) = mesh.call(post, Request::Book(tasks.iter().map(|it| it.intent()).collect()))
+            else {
+                panic!()
+            };
+            for (Submission { envelope, body }, booking) in tasks.into_iter().zip(bookings.into_iter().flatten()) {
+                let booking = Some(booking.on_errand(booking.id()));
+                mesh.submit(post, Envelope { booking, ..envelope }, &body).unwrap();
+            }
+        }
+        mesh.run_for(15);
+        [1, 2, 4].into_iter().chain((round % 8 == 7).then_some(3)).for_each(|node| mesh.start(node));
+    }
+    mesh.run_for(120);
+    for post in [1, 2, 4] {
+        let its = Vec::from_iter(ran(&mesh).into_iter().filter(|it| it.starts_with(&format!("{post}."))));
+        assert_eq!(its, Vec::from_iter((0..800).map(|at| format!("{post}.{}.{}", at / 20, at % 20))));
+    }
+    assert!(mesh.try_send(3, 1, Class::Reading, &[0; 300]).is_ok());
 }

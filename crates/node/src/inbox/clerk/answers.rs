@@ -40,14 +40,17 @@ impl Clerk<'_> {
     }
 
     /// Tells an issuer that has lost some tasks their ids and outcomes. It asks only once, so this waits for what is unread.
-    pub fn name_tasks(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
+    /// None that may be among the `repeats` is called expired.
+    pub fn name_tasks(&mut self, id: FlowId, pieces: &Ranges, repeats: &Ranges) -> Result<(), Deferred> {
         let Some(ledger) = self.books.ledgers.get(&id) else { return Ok(()) };
         let tasks = ledger.task_ids.intersection(pieces);
-        let [delivered, expired] = [&ledger.tally.delivered, &ledger.tally.expired].map(|set| set.intersection(&tasks));
+        let [delivered, mut expired] =
+            [&ledger.tally.delivered, &ledger.tally.expired].map(|set| set.intersection(&tasks));
         if !self.unacknowledged_in(id).intersection(&expired).is_empty() {
             return Err(Deferred::ForOwner);
         }
-        let answer = Control::TasksNamed { flow: id, delivered, expired };
+        let in_doubt = expired.extract(repeats);
+        let answer = Control::TasksNamed { flow: id, delivered, expired, in_doubt };
         self.send_control(id.source, &answer).map(drop).or(Err(Deferred::ForRoom))
     }
 

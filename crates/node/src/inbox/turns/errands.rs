@@ -89,6 +89,11 @@ impl Errands {
         self.spent.by_others(flow).union(&repeats.collect())
     }
 
+    /// Whether the issuer of `flow` has had any errand's turn here.
+    pub fn has_any_of(&self, flow: FlowId) -> bool {
+        self.spent.has_any_of(flow) || self.of_keys.keys().any(|&(issuer, _)| issuer == flow.source)
+    }
+
     fn is_repeat(
         &self,
         clerk: &Clerk,

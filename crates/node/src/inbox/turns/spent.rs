@@ -107,6 +107,10 @@ impl Spent {
         }
     }
 
+    pub fn has_any_of(&self, flow: FlowId) -> bool {
+        self.0.range(every_epoch_of(flow)).next().is_some()
+    }
+
     fn is_twin(&self, task: MessageId) -> bool {
         self.of(task.flow).is_some_and(|note| note.twins.latest.contains(task.seq))
     }
