@@ -736,3 +736,21 @@ The second reader was a tester, a model. It switched off the preludes, the retry
 | The drill's device owns to its files, and the drill fails if a file comes twice. | It is stricter. A planted node that serves each file twice shows "a file came twice". One that takes "had" for "lacks" shows "a file's state is false" at seed 1999821939, but at none of the first 400 drills, so that seed must stay a test. |
 
 The tester changed one expectation itself. An owner that stores no empty page's position now gets one prelude before each later page, and not none. Nobody else has read that yet.
+
+## The bridges' mends (51c79ee5, de415071, 8069be98), and the picture's second mends (917a3eb5, 74f4e229)
+
+The second reader was a tester, a model. By its reading, `one_disk` changes only a gateway's answers and custody signals, and not what it keeps or sends on.
+
+| change | verdict |
+| --- | --- |
+| `sessions.rs` sets `one_disk` for its plain and TLS peers. | Each is as strict, but **covers the default no longer**. On sockets, only `by_default_a_bundle_for_another_peer_…` plays it, with neither TLS nor custody. Its loop has no deadline. |
+| Two tests in `answers.rs` set it. | They are as strict. The first is stricter about the mesh, where the setting must change nothing. The three new tests play the default for bundles between peers and for fragments. |
+| Two tests in `custody.rs` set it. | They are as strict. By default only one claim is played, so not the layout of a signal for many, nor the refusal of a full spool. |
+| `custody_of_a_bundle_in_fragments_…` sets it. | It is as strict, but left fragments under custody with no test of the default. `by_default_fragments_under_custody_…` now plays that. |
+| Five scripts set it. | Their verdicts are unchanged. They are about ages and order, and need an acknowledgement only to go on. **None plays the default**, in which a peer also offers its task again. |
+| `second_gateway.rs` expects five blocks. | It is as strict. The count is exact, and a new assertion names the fifth. |
+| `a_bundle_with_no_age_block_keeps_its_age`, an expected failure, became `…_is_at_least_as_old_as_the_gateway_has_timed`. | **It demands less**, as was decided: 1 s and the mark, and not the two hours. Both are exact, and a bundle with an age block must have its whole age and no mark. |
+| 917a3eb5 | It adds a test, and changes none. |
+| `equal_readings_…_have_a_row_each_…` and `equal-readings-by-turns-are-dropped.py` replace the tests that a reading for several posts has one row. | **They reverse the demand**: the old script's six messages must now leave six rows, and not three. Both counts are exact, and a message that comes again must still add none. The unit test has one order of arrival, where the old one had 200. |
+| `T=95C` replaces `T=95` among the unreadable readings. | It is as strict. `T=95` is now read, and the new one still needs a field in other capitals to be noticed. |
+| `a_rule_reads_a_name_in_other_capitals_…` replaces the test of the cause. | It is stricter, since it demands the value in three encodings. It accepts any cause for a unit after the number. It also pins that `in.Temp_C=99 in.temp_c=20` reads as 20. |

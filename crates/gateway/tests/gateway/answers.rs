@@ -145,3 +145,22 @@ fn a_file_passes_between_two_gateways_in_fragments_though_the_second_loses_its_s
         assert!(bodies == [payload(55_000)] && transfers < 120, "{lost_after}: {transfers}");
     }
 }
+
+/// A gateway of 0.6.0 is such a peer, once a file has more fragments than it sends at a time.
+#[test]
+#[should_panic(expected = "the bundle is never whole")]
+fn a_peer_that_sends_no_fragment_past_a_refused_one_gets_its_bundle_through() {
+    let mut rig = Rig::new("", "", "");
+    let mut fragments = bundle("ipn:100.1", "ipn:41.4", 1, &payload(3000)).encode_fragments(2000).unwrap();
+    let mut bodies = Vec::new();
+    for _ in 0..600 {
+        let Some(next) = fragments.first() else { break };
+        let taken = offer(&mut rig, &Bundle::decode(next).unwrap());
+        bodies.extend(rig.bodies_sent_to_mesh());
+        if rig.agent.may_acknowledge(taken) == Some(true) {
+            fragments.remove(0);
+        }
+        rig.wait(5 * SECOND);
+    }
+    assert!(bodies == [payload(3000)], "the bundle is never whole");
+}

@@ -145,6 +145,24 @@ fn custody_of_a_bundle_in_fragments_moves_once_all_of_them_have_come() {
 }
 
 #[test]
+fn by_default_fragments_under_custody_are_sent_once_and_signalled_for_when_the_next_peer_has_them() {
+    let mut near = Rig::new("", "custody = true", "");
+    let text = settings_text("", "", "").replace("ipn:200.0", "ipn:9.0");
+    let mut far = Rig::at(embermesh_bundle::NodeId(8), load(&text, &[]).unwrap());
+    export_file(&mut near, 9000);
+    for fragment in near.sent_within(0, 2000) {
+        let taken = far.agent.receive(embermesh_gateway::agent::Sender::Peer(1), &fragment.encode()).unwrap();
+        far.wait(std::time::Duration::ZERO);
+        assert_eq!(far.agent.may_acknowledge(taken), Some(true));
+    }
+    assert_eq!(far.sent_to(1), []);
+    assert_eq!(far.sent_to(0)[0].payload.data, payload(9000));
+    far.sent_to(1).iter().for_each(|signal| near.receive(0, signal).unwrap());
+    near.wait(60 * SECOND);
+    assert_eq!(near.sent_to(0), []);
+}
+
+#[test]
 fn an_alert_passes_between_the_fragments_of_a_file() {
     let mut rig = Rig::new("", "", "");
     export_file(&mut rig, 9000);
