@@ -754,3 +754,20 @@ The second reader was a tester, a model. By its reading, `one_disk` changes only
 | `equal_readings_…_have_a_row_each_…` and `equal-readings-by-turns-are-dropped.py` replace the tests that a reading for several posts has one row. | **They reverse the demand**: the old script's six messages must now leave six rows, and not three. Both counts are exact, and a message that comes again must still add none. The unit test has one order of arrival, where the old one had 200. |
 | `T=95C` replaces `T=95` among the unreadable readings. | It is as strict. `T=95` is now read, and the new one still needs a field in other capitals to be noticed. |
 | `a_rule_reads_a_name_in_other_capitals_…` replaces the test of the cause. | It is stricter, since it demands the value in three encodings. It accepts any cause for a unit after the number. It also pins that `in.Temp_C=99 in.temp_c=20` reads as 20. |
+
+## Encrypting between devices (f2a15b74)
+
+The second reader was a tester, a model. It read the diffs, and ran the node's tests and the seeds with packed bodies.
+
+| change | verdict |
+| --- | --- |
+| `key_due_s` lets a source of an older fleet refuse until it has had a lasting path. | **Looser,** as the decision that a first message may wait demands. It was also looser than its journal entry said: it excused every message between two devices, even after the source had the key, and those for any post. It now ends once that disk has accepted one secret for the destination. No second reader has checked that tightening. |
+| Five tests of `awaiting_key` run on an older fleet. | They are as strict there. But they **covered less**, since none showed that a post of a new fleet refuses an unknown number. A new test does. |
+| `a_reading_for_an_unannounced_posts_number_…` expects encryption, and no refusal. | It is as strict about plain text. `with_identity_keys_a_first_message_…` shows that such a post can read the reading. |
+| `a_small_sensor_takes_readings_for_every_announced_device_after_a_restart` first sends to each, in an older fleet. | **Looser** there. After a restart out of reach, such a sensor now refuses announced devices to which it has never written, unless it stored their announcements. 0.6.0 sent those plain text. A new fleet is held to the old demand. |
+| `a_sensor_that_an_earlier_release_enrolled_awaits_…` must pass, on a mesh. | It is stricter. |
+| The command line's test of `devices` sends between two sensors, in both kinds of fleet. | It is stricter about delivery. A new fleet now takes a mistyped number, which is a change of behaviour, and the test demands it. |
+| The count of one plain piece left the gateway's test in `coding.rs`. | It is stricter, since that alert must now be refused. |
+| The count of no plain pieces left `a_post_enrolled_later_…`, and covered only the truck in `a_post_or_issuer_takes_no_secret_…`. | **Looser.** Both now check the stored pieces. |
+| `procedures.rs` expects no file `devices`. | It is as exact. |
+| `audit/secrecy.py` and `explore/keys.rs` look for plain text between devices too. | They are stricter. |

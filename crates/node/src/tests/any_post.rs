@@ -345,10 +345,7 @@ fn a_post_with_a_doubt_takes_what_waits_at_a_post_whose_application_is_down() {
 fn a_reading_for_an_unannounced_posts_number_is_encrypted() {
     let mut mesh = with_added_posts();
     let id = mesh.send(2, 4, Reading, b"41");
-    let source = mesh.core(2).common_mut();
-    assert!(
-        source.vault.get_piece(source.flows[&id.flow].get(id.seq).unwrap().record).unwrap().piece.coding.is_encrypted
-    );
+    assert!(super::coding::is_encrypted(&mut mesh, id));
 }
 
 #[test]

@@ -51,6 +51,12 @@ pub(super) fn stores(mesh: &Mesh, node: u32, text: &str) -> bool {
     records(mesh, node).concat().windows(text.len()).any(|window| window == text.as_bytes())
 }
 
+/// Whether the message's source has stored its first piece encrypted.
+pub(super) fn is_encrypted(mesh: &mut Mesh, id: embermesh_bundle::MessageId) -> bool {
+    let source = mesh.core(id.flow.source.0).common_mut();
+    source.vault.get_piece(source.flows[&id.flow].get(id.seq).unwrap().record).unwrap().piece.coding.is_encrypted
+}
+
 /// Whether the node has some pieces of its own, and all of them are encrypted.
 fn holds_only_encrypted(mesh: &mut Mesh, node: u32) -> bool {
     let common = mesh.core(node).common_mut();

@@ -247,6 +247,7 @@ fn a_post_enrolled_later_works_with_old_sensors_once_it_is_announced() {
     mesh.publish(3, Ruling::Announce(post));
     mesh.run_for(90);
     ids.push(mesh.send(2, 3, Reading, b"reading"));
+    assert!(super::coding::is_encrypted(&mut mesh, ids[2]));
     mesh.run_for(300);
     assert_eq!((mesh.bodies(3), mesh.bodies(2)), (vec!["alert", "reading"], vec!["task"]));
     assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));

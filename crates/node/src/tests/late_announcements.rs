@@ -11,7 +11,7 @@ use embermesh_keyring::Keyring;
 use embermesh_trust::{Authority, Certificate, Ruling};
 use embermesh_wire::object::{Charter, Content};
 
-use super::coding::stores;
+use super::coding::{is_encrypted, stores};
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 use crate::flight_plan::Itinerary;
@@ -131,7 +131,8 @@ fn a_post_or_issuer_takes_no_secret_for_a_device_whose_key_it_lacks() {
     }
     mesh.send(1, 3, Alert, b"never a secret");
     [1, 2].into_iter().for_each(|node| mesh.publish(node, announcement.clone()));
-    let [.., task] = secrets.map(|(from, class)| mesh.send(from, 3, class, b"secret"));
+    let ids @ [.., task] = secrets.map(|(from, class)| mesh.send(from, 3, class, b"secret"));
+    assert!(ids.into_iter().all(|id| is_encrypted(&mut mesh, id)));
     assert!(!stores(&mesh, 2, "secret"));
 
     // A truck need not store the announcement, and may seal the task again after a restart.

@@ -375,3 +375,24 @@ fn questions_for_hundreds_of_mistyped_numbers_leave_a_small_sensor_room_for_its_
     mesh.run_for(60);
     assert!(try_secret(&mut mesh, 1, 4).is_ok(), "a real device's key does not come");
 }
+
+#[test]
+fn a_post_refuses_a_number_that_it_has_not_heard_of_in_any_fleet() {
+    for fleet in Fleet::BOTH {
+        let mut mesh = fleet.of(&[Post], &[], 4_000_000);
+        assert_eq!(try_secret(&mut mesh, 1, 77), Err(Refusal::AwaitingKey), "{fleet:?}");
+    }
+}
+
+/// A known failure: journal/bugs/source-encrypts-for-a-revoked-device.md.
+#[test]
+#[should_panic(expected = "its captor can read it")]
+fn a_post_encrypts_nothing_for_keys_that_it_knows_to_be_revoked() {
+    let mut mesh = Fleet::WithIdentityKeys.of(&[Post, Sensor], &[], 4_000_000);
+    let mut captor = Keyring::new(mesh.credentials(2));
+    mesh.publish(1, revocation(2));
+    assert!(
+        !try_secret(&mut mesh, 1, 2).is_ok_and(|id| can_read(&mut captor, &mut mesh, id)),
+        "its captor can read it"
+    );
+}
