@@ -14,6 +14,7 @@ use crate::timing::steps_in;
 const LOAD_SPAN: Duration = Duration::from_secs(16);
 /// In thousandths.
 const LEAST_OPEN: u32 = 40;
+const CONTENTION_REMEMBERED: Duration = Duration::from_secs(60);
 const BURST: Duration = Duration::from_millis(200);
 const LONGEST_REST: Duration = Duration::from_secs(2);
 const CONTENDED: Duration = Duration::from_secs(4);
@@ -34,6 +35,7 @@ pub struct Floor {
     /// The time for which it has lately been taken, as of `counted_at`.
     taken: Duration,
     counted_at: Instant,
+    contended_until: Instant,
 }
 
 impl Floor {
@@ -46,6 +48,7 @@ impl Floor {
             eased_at: now,
             taken: Duration::ZERO,
             counted_at: now,
+            contended_until: now,
         }
     }
 
@@ -123,6 +126,11 @@ impl Floor {
         self.taken_at(now) > CONTENDED
     }
 
+    /// The same, or it has been of late. A channel that is full has lulls, in which many have backed off.
+    pub fn was_contended(&self, now: Instant) -> bool {
+        now < self.contended_until
+    }
+
     fn reading(&self, now: Instant) -> Duration {
         let shut = now.min(self.shut.end) - self.open_from.max(self.shut.start);
         self.clock + (now - self.open_from).saturating_sub(shut)
@@ -134,6 +142,7 @@ impl Floor {
 
     fn count(&mut self, now: Instant, span: Duration) {
         (self.taken, self.counted_at) = (self.taken_at(now) + span, now.max(self.counted_at));
+        self.contended_until = if self.is_contended(now) { now + CONTENTION_REMEMBERED } else { self.contended_until };
     }
 
     /// It fades about as an exponential does.

@@ -12,7 +12,7 @@ pub const LAG: Duration = Duration::from_millis(50);
 /// A parent waits this long for its disk before it answers, so that its custody signal can ride on the answer.
 pub const SYNC: Duration = Duration::from_millis(5);
 /// A modem pauses for up to this long after each datagram of its own.
-const PAUSE: Duration = Duration::from_millis(16);
+pub const PAUSE: Duration = Duration::from_millis(16);
 /// For the drift of two clocks within a round, and for a timer that is late.
 const SLACK: Duration = Duration::from_millis(1);
 
@@ -49,6 +49,14 @@ impl Timing {
     /// The same with its pauses, but without its guard.
     pub fn turn(&self, bytes: usize) -> Duration {
         self.airtime_of_turn(bytes) + PAUSE * (self.frames_in(bytes) - 1)
+    }
+
+    /// The longest turn that takes no more than a span.
+    pub fn bytes_of_turn(&self, span: Duration) -> usize {
+        let (full, span) = (self.frame() + PAUSE, span + PAUSE);
+        let frames = steps_in(span, full);
+        let last = steps_in((span - full * frames).saturating_sub(self.empty + PAUSE), self.byte);
+        frames as usize * self.frame_bytes + last as usize
     }
 
     /// Open time is counted in slots, each of which holds one knock.

@@ -4,7 +4,7 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use super::speak::RECEIPT_BYTES;
+use super::need::RECEIPT_BYTES;
 use super::{Asking, Child, Event, Turn};
 use crate::lane::Lane;
 use crate::station::Station;
@@ -43,7 +43,8 @@ impl Child {
         }
         if let Some((_, size, turn)) = call.turns(&station.timing).find(|(seat, ..)| Some(*seat) == self.seat) {
             let round_ends = now + call.round(&station.timing);
-            self.turn = Some(Turn { at: now + turn.start, bytes: size.bytes(), is_begun: false, round_ends });
+            self.turn =
+                Some(Turn { at: now + turn.start, bytes: size.bytes(), is_begun: false, is_lent: false, round_ends });
         }
         let is_unanswered = self.asking.is_waiting() || self.asking.has_failed();
         if is_unanswered

@@ -4,11 +4,15 @@
 //! | --- | --- |
 //! | `hear` | what a call means for it |
 //! | `unasked` | when it speaks without a turn, and how it backs off |
-//! | `speak` | what it says in a turn, or without one |
-//! | `forecast` | what it books |
+//! | `join`, `speak` | what it says before it has a meeting, and in one |
+//! | `need`, `forecast` | the turn that it asks for, and what it expects to have by then |
+//! | `borrow` | holding a relay's rounds inside its turns |
 
+mod borrow;
 mod forecast;
 mod hear;
+mod join;
+mod need;
 mod speak;
 mod unasked;
 
@@ -18,6 +22,7 @@ use core::time::Duration;
 
 use embermesh_bundle::{Instant, Role};
 
+pub use self::borrow::{GATHERING, Wish};
 use self::forecast::Forecast;
 use self::unasked::Asking;
 use crate::handshake::{Dialect, Known, Offer, Party};
@@ -83,6 +88,7 @@ pub struct Child {
     wary_until: Instant,
     /// A task has come since its last frame.
     owes_receipt: bool,
+    wish: Option<Wish>,
     forecast: Forecast,
     pub vigil: Vigil,
 }
@@ -100,6 +106,8 @@ struct Turn {
     at: Instant,
     bytes: usize,
     is_begun: bool,
+    /// The relay has had its chance to hold a round in it.
+    is_lent: bool,
     round_ends: Instant,
 }
 
@@ -125,6 +133,7 @@ impl Child {
             disowned: 0,
             wary_until: Instant::ZERO,
             owes_receipt: false,
+            wish: None,
             forecast: Forecast::default(),
             vigil: Vigil::new(station.now),
         }
@@ -175,7 +184,10 @@ impl Child {
                 meeting.fill(lane, station.timing.frame_bytes, now, |out| host.pull(lane, out));
             }
         }
-        self.forecast.handle_pulled(meeting.waiting(Lane::Normal) - before, now);
+        // What its own round brings is part of its wish.
+        if !self.turn.is_some_and(|turn| turn.is_lent && self.wish.is_some()) {
+            self.forecast.handle_pulled(meeting.waiting(Lane::Normal) - before, now);
+        }
     }
 
     /// Starts a new handshake. The meeting stands until that has succeeded, since what led to it may be forged.

@@ -87,7 +87,9 @@ impl Child {
             return Step::WaitUntil(at);
         }
         // A knock is cheaper to lose.
-        let is_bold = self.asking.failed.is_none() && (rank == Rank::Urgent || !station.floor.is_contended(now));
+        let is_bold = self.asking.failed.is_none()
+            && self.wish.is_none()
+            && (rank == Rank::Urgent || !station.floor.is_contended(now));
         let Some((datagram, need)) = self.speak_unasked(is_bold, station, host) else {
             return Step::WaitUntil(NEVER);
         };
@@ -125,7 +127,8 @@ impl Child {
             return [(self.promised.map_or(Instant::ZERO, |(from, _)| overdue_at(from)), Rank::Normal); 3];
         };
         let [urgent, normal] = [Rank::Urgent, Rank::Normal].map(|rank| {
-            let due = meeting.due(rank.lane());
+            let wished = self.wish.filter(|wish| wish.rank.lane() == rank.lane()).map_or(NEVER, |wish| wish.at);
+            let due = meeting.due(rank.lane()).min(wished);
             let covers = |&(from, promised): &(Instant, Rank)| match rank {
                 Rank::Urgent => promised == Rank::Urgent,
                 _ => from <= due.max(self.sent_at) + BOOKED_WITHIN,

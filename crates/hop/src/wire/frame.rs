@@ -15,8 +15,9 @@ pub const FRAME_OVERHEAD: usize = PARCEL_OVERHEAD + FrameHead::ADDRESS_BYTES;
 pub const KNOCK_BYTES: usize = FRAME_OVERHEAD + 4;
 const IS_FRAME: u8 = 0x80;
 const IS_IN_TURN: u8 = 0x40;
-/// A booking is told in steps of this.
+/// A booking is told in steps of this. So many take two bytes, and last for over an hour.
 const BOOKING_STEP_MS: u32 = 250;
+const MOST_STEPS: u32 = 0x3fff;
 
 /// What anybody can read of a frame. Only its parent can check that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +96,8 @@ pub struct Need {
     pub size: Size,
     /// With a delay it is a *booking*. That is rounded up on air.
     pub after: Duration,
+    /// A relay will hold its own round in it.
+    pub is_lent: bool,
 }
 
 impl Need {
@@ -103,7 +106,8 @@ impl Need {
     }
 
     fn steps(self) -> u32 {
-        u32::try_from(self.after.as_micros().div_ceil((1000 * BOOKING_STEP_MS).into())).unwrap_or(u32::MAX)
+        u32::try_from(self.after.as_micros().div_ceil((1000 * BOOKING_STEP_MS).into()))
+            .map_or(MOST_STEPS, |steps| steps.min(MOST_STEPS))
     }
 }
 
@@ -123,7 +127,8 @@ impl Note {
     /// They take the low six bits.
     pub(crate) fn flags(self) -> u8 {
         let is_booking = self.need.is_some_and(|need| !need.after.is_zero());
-        self.need.map_or(0, |need| 1 + need.rank as u8) | pack(2, [is_booking, self.goes_on, self.is_wary, self.leaves])
+        self.need.map_or(0, |need| 1 + need.rank as u8)
+            | pack(2, [is_booking, self.goes_on, self.is_wary, self.need.map_or(self.leaves, |need| need.is_lent)])
     }
 
     pub(crate) fn encode(self, out: &mut Vec<u8>) {
@@ -136,11 +141,17 @@ impl Note {
     }
 
     pub(crate) fn decode(flags: u8, input: &mut Reader) -> Result<Self, Malformed> {
-        let [is_booking, goes_on, is_wary, leaves] = unpack(2, flags);
+        // A child that leaves needs no turn, so one bit serves for both.
+        let [is_booking, goes_on, is_wary, last] = unpack(2, flags);
         let need = usize::from(flags & 3).checked_sub(1).map(|rank| {
             let (size, steps) = (input.get()?, if is_booking { input.get()? } else { 0 });
-            Ok(Need { rank: Rank::ALL[rank], size, after: Duration::from_millis(BOOKING_STEP_MS.into()) * steps })
+            Ok(Need {
+                rank: Rank::ALL[rank],
+                size,
+                after: Duration::from_millis(BOOKING_STEP_MS.into()) * steps,
+                is_lent: last,
+            })
         });
-        Ok(Self { need: need.transpose()?, goes_on, is_wary, leaves })
+        Ok(Self { leaves: last && need.is_none(), need: need.transpose()?, goes_on, is_wary })
     }
 }

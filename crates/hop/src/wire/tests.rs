@@ -84,7 +84,7 @@ fn a_join() {
 fn a_frame_that_books_and_its_short_answer() {
     let ([mut child, mut parent], now) = (pair(), Instant::ZERO);
     let head = FrameHead { is_in_turn: true, hold: 20, to: 0xb1, from: 0xc1 };
-    let need = Need { rank: Rank::OnlyCopy, size: Size::at_least(56), after: Duration::from_secs(28) };
+    let need = Need { rank: Rank::OnlyCopy, size: Size::at_least(56), after: Duration::from_secs(28), is_lent: false };
     let note = Note { need: Some(need), ..Note::default() };
     queue(&mut child, Lane::Normal, b"reading");
     let cut = child.cut(100, &Lane::ALL, now);

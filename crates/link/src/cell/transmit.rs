@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_hop::child::{Child, Host, Step};
+use embermesh_hop::child::{Child, GATHERING, Host, Step};
 use embermesh_hop::handshake::{Known, Party};
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, Level};
@@ -11,7 +11,7 @@ use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, Level};
 use super::Cell;
 use super::neighbours::price::clean_cost;
 use super::neighbours::{Neighbours, known};
-use super::parent::{Heading, ROUND};
+use super::parent::{Heading, Lent, ROUND};
 use crate::duty::Duty;
 use crate::handshake::Identity;
 use crate::ip::FEW;
@@ -54,7 +54,16 @@ impl Cell {
         self.follow_distance(source.distance(), duty);
         self.review_joins();
         let (now, mut deadline) = (self.station.now, self.joins_reviewed_at);
+        // It would tell others that it has no route just as it gets one.
+        let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
+        let lender = self.lender();
+        if let Some(call) = lender.and_then(|lender| self.call_in_turn(lender, beacon_at, duty, source)) {
+            return Some(call);
+        }
         for (&parent, child) in &mut self.children {
+            if lender != Some(parent) {
+                child.set_wish(None);
+            }
             let host = &mut Around { parent, source, duty, neighbours: &self.neighbours, identity: &self.identity };
             match child.poll(&mut self.station, host) {
                 Step::Sent(datagram) => return Some(datagram),
@@ -62,15 +71,15 @@ impl Cell {
             }
         }
         loop {
-            // It would tell others that it has no route just as it gets one.
-            let beacon_at =
-                if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
-            let at = self.parent.call_at((beacon_at, WINDOW), duty, &mut self.station);
+            let at = match lender {
+                Some(_) => self.parent.close_round(&mut self.station).unwrap_or(now + GATHERING),
+                None => self.parent.call_at((beacon_at, WINDOW), duty, &mut self.station),
+            };
             if now < at {
                 deadline = deadline.min(at);
                 break;
             }
-            if let Step::Sent(call) = self.call(beacon_at <= now, duty, source) {
+            if let Step::Sent(call) = self.call(beacon_at <= now, None, duty, source) {
                 return Some(call);
             }
         }
@@ -98,19 +107,59 @@ impl Cell {
     /// back is mostly second copies of what is in that queue, and would only lengthen it.
     pub(super) fn yields_for(&self, peer: NodeId) -> Duration {
         let is_nearer = |node: &NodeId| self.neighbours.all.get(node).is_some_and(|it| it.depth < self.depth);
-        let is_alive = |child: &Child| self.station.now < child.vigil.heard_at + 2 * child.terms().pace() + ROUND;
+
         let uplinks =
-            self.children.iter().filter(|(node, child)| is_nearer(node) && is_alive(child) && !is_nearer(&peer));
-        uplinks.map(|(_, child)| (2 * child.terms().wait()).min(LONGEST_YIELD)).min().unwrap_or_default()
+            self.children.iter().filter(|(node, child)| is_nearer(node) && self.is_calling(child) && !is_nearer(&peer));
+        let gathering = if self.lender().is_some() { GATHERING } else { Duration::ZERO };
+        uplinks.map(|(_, child)| (2 * child.terms().wait()).min(LONGEST_YIELD) + gathering).min().unwrap_or_default()
     }
 
-    fn call(&mut self, is_beacon_due: bool, duty: &Duty, source: &mut dyn Outbound) -> Step {
+    fn is_calling(&self, child: &Child) -> bool {
+        self.station.now < child.vigil.heard_at + 2 * (child.terms().pace() + ROUND)
+    }
+
+    /// The hub in whose turns this relay holds its rounds, while their channel is too busy for it to find open time.
+    fn lender(&self) -> Option<NodeId> {
+        let is_hub = |node| self.neighbours.all.get(node).is_some_and(|it| it.role != Role::Sensor);
+        let mut lenders = self
+            .children
+            .iter()
+            .filter(|(node, child)| child.terms().books && child.is_met() && self.is_calling(child) && is_hub(*node));
+        let borrows = self.station.role == Role::Sensor
+            && self.station.floor.was_contended(self.station.now)
+            && self.parent.crowd() > 0;
+        borrows.then(|| lenders.next())?.map(|(node, _)| *node)
+    }
+
+    /// Holds its round if its turn has just come, and otherwise tells the child in it what to ask for.
+    fn call_in_turn(
+        &mut self,
+        lender: NodeId,
+        beacon_at: Instant,
+        duty: &Duty,
+        source: &mut dyn Outbound,
+    ) -> Option<Vec<u8>> {
+        let (round_ends, child) = (self.parent.close_round(&mut self.station), self.children.get_mut(&lender)?);
+        let (late, time) = (child.terms().wait() + child.terms().pace(), child.lend(&self.station));
+        if let Some(at) = round_ends {
+            child.resume_at(at, &self.station);
+            return None;
+        }
+        self.parent.pull(&self.station, source);
+        child.set_wish(self.parent.wish(beacon_at, late / 2, &self.station));
+        let lent = Lent { time: time?, pace: GATHERING + late };
+        let Step::Sent(call) = self.call(beacon_at <= self.station.now, Some(lent), duty, source) else { return None };
+        self.children.get_mut(&lender)?.resume_at(self.parent.close_round(&mut self.station)?, &self.station);
+        Some(call)
+    }
+
+    fn call(&mut self, is_beacon_due: bool, lent: Option<Lent>, duty: &Duty, source: &mut dyn Outbound) -> Step {
         let pause = is_beacon_due.then(|| self.beacons.pause(self.depth, self.crowd(), duty, &self.station));
         let beacon = pause.map(|pause| Beacon {
             interval: Level::tenths(pause),
             banner: Some(source.banner()).filter(|banner| banner.len() <= MAX_BANNER_BYTES).unwrap_or_default(),
         });
-        let heading = Heading { depth: self.depth, beacon };
+        let heading = Heading { depth: self.depth, beacon, lent };
         let step = self.parent.call(heading, duty, &mut self.station, source);
         if let (Step::Sent(_), Some(pause)) = (&step, pause) {
             self.beacons.handle_sent(pause, &mut self.station);

@@ -29,7 +29,7 @@ impl Cell {
         }
         let met = self.meetings.keys().filter_map(|node| self.neighbours.all.get(node));
         let depth = met.map(Neighbour::depth_offered).fold(self.depth, Depth::min);
-        let is_contended = self.station.floor.is_contended(now);
+        let is_contended = self.station.floor.was_contended(now);
         let of_use = || self.neighbours.all.values().filter(|it| it.is_fresh(now) && self.has_use_for(it, depth));
         // On a busy channel, a meeting that brings no better route would hold up those that do.
         let can_wait = |it: &Neighbour| is_contended && it.depth_offered() >= depth && it.role == Role::Sensor;

@@ -44,7 +44,8 @@ impl Parent {
             is_repeat |= member.last_name == name;
             let Some(arrival) = member.open(frame, head.is_in_turn, station) else { continue };
             member.last_name = name;
-            let given = member.given.filter(|given| head.is_in_turn && given.frames(station) == 1);
+            let given =
+                member.given.filter(|given| head.is_in_turn && given.frames(station) == 1 && !given.asked.is_lent);
             self.pace.slack +=
                 station.timing.byte * given.map_or(0, |it| it.asked.bytes.saturating_sub(frame.len())) as u32;
             arrival.ends.then(|| member.unseat());
@@ -86,8 +87,12 @@ impl Parent {
         let held_until =
             member.met.map_or(now, |(at, _)| at + earn.max(LEAST_WAIT) * (2 << repeats.min(MOST_DOUBLINGS)));
         let due = member.asked.filter(|_| !join.is_in_turn).map_or(now, |asked| asked.due.min(now));
-        member.asked =
-            Some(Asked { due: if repeats > 0 { due.max(held_until) } else { due }, rank: Rank::Normal, bytes });
+        member.asked = Some(Asked {
+            due: if repeats > 0 { due.max(held_until) } else { due },
+            rank: Rank::Normal,
+            bytes,
+            is_lent: false,
+        });
         member.owed = (!join.is_in_turn).then_some(Owed { since: now, rank: Rank::Normal, reply: Reply::Heard });
         (member.jitter, member.given, member.rests_until) =
             (Duration::from_millis(join.jitter.get().into()), None, now);
@@ -104,8 +109,12 @@ impl Parent {
     pub fn invite(&mut self, node: NodeId, certificate: Option<&[u8]>, station: &Station) {
         if let Some(member) = self.begin_join(node, station) {
             member.joining.get_or_insert_default().knows = certificate.map_or(0, certificate_name);
-            member.asked =
-                Some(Asked { due: station.now, rank: Rank::Normal, bytes: offer_bytes(certificate.is_none()) });
+            member.asked = Some(Asked {
+                due: station.now,
+                rank: Rank::Normal,
+                bytes: offer_bytes(certificate.is_none()),
+                is_lent: false,
+            });
         }
     }
 
@@ -129,7 +138,9 @@ impl Parent {
                 _ if std::mem::replace(&mut round.is_timed, true) => round.ends_at.min(told),
                 _ => told,
             };
-            station.floor.amend(station.now, round.ends_at);
+            if !round.is_lent {
+                station.floor.amend(station.now, round.ends_at);
+            }
         }
     }
 }
@@ -173,12 +184,17 @@ impl Member {
             due: if need.after.is_zero() { was_due } else { now + need.after },
             rank: need.rank,
             bytes: need.size.bytes(),
+            is_lent: need.is_lent,
         });
         if is_in_turn && let Some(given) = &mut self.given {
             // Frames that are missing from this turn will have to come again.
             let missing = meeting.missed().min(given.frames(station) - 1) as usize * station.timing.frame_bytes;
-            let asked =
-                self.asked.filter(|asked| asked.due <= now).unwrap_or(Asked { due: now, rank: Rank::Normal, bytes: 0 });
+            let asked = self.asked.filter(|asked| asked.due <= now).unwrap_or(Asked {
+                due: now,
+                rank: Rank::Normal,
+                bytes: 0,
+                is_lent: false,
+            });
             self.asked = if missing > 0 { Some(Asked { bytes: asked.bytes + missing, ..asked }) } else { self.asked };
             given.is_heard = true;
         }

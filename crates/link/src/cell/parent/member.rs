@@ -81,6 +81,7 @@ pub struct Asked {
     pub due: Instant,
     pub rank: Rank,
     pub bytes: usize,
+    pub is_lent: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -172,6 +173,7 @@ impl Member {
             data_bytes: 0,
             data_entry_bytes: 0,
             turn_bytes: asked.map_or(0, |asked| asked.bytes),
+            is_lent: asked.is_some_and(|asked| asked.is_lent),
         };
         if let Some(joining) = &self.joining {
             claim.entry_bytes += WELCOME_BYTES;
@@ -220,7 +222,7 @@ impl Member {
             _ => Answer::None,
         };
         if let Some(size) = grant.turn {
-            let asked = Asked { due: claim.due, rank: claim.rank, bytes: size.bytes() };
+            let asked = Asked { due: claim.due, rank: claim.rank, bytes: size.bytes(), is_lent: claim.is_lent };
             self.given = Some(Given { asked, at: now, was_answered: answer != Answer::None, is_heard: false });
         }
         let welcome = self.joining.as_ref().map(|joining| {
@@ -234,7 +236,8 @@ impl Member {
     /// Returns whether something came.
     pub fn close_round(&mut self, station: &mut Station) -> bool {
         let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return true };
-        let bytes = (given.asked.bytes + PLACING_BYTES / 2).min(station.timing.frame_bytes);
+        let bytes = given.asked.bytes + PLACING_BYTES / 2;
+        let bytes = if given.asked.is_lent { bytes } else { bytes.min(station.timing.frame_bytes) };
         self.asked = Some(Asked { bytes, ..given.asked });
         self.vigil.handle_failure(given.at);
         self.back_off(station);
@@ -249,6 +252,11 @@ impl Member {
             let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(MOST_DOUBLINGS));
             self.rests_until = station.now + longest.mul_f32(station.dice.random());
         }
+    }
+
+    /// The lane bytes that have been pulled for it.
+    pub fn data_bytes(&self) -> usize {
+        self.sound_meeting().map_or(0, |meeting| Lane::ALL.into_iter().map(|lane| meeting.waiting(lane)).sum())
     }
 
     fn sound_meeting(&self) -> Option<&Meeting> {

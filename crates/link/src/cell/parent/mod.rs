@@ -4,11 +4,12 @@
 //! | --- | --- |
 //! | `member` | one child, and what it has coming |
 //! | `hear` | frames and joins |
-//! | `pace` | when it calls, and the gaps that it leaves |
+//! | `due`, `pace` | when it calls, and the gaps that it leaves |
 //! | `schedule` | who gets what |
 //! | `call` | writing that down |
 
 mod call;
+mod due;
 mod hear;
 mod member;
 mod pace;
@@ -23,7 +24,7 @@ use embermesh_hop::station::Station;
 use embermesh_hop::vigil::Vigil;
 use embermesh_hop::wire::{Handle, Note, Rank, Seat, ShortTag};
 
-pub use self::call::Heading;
+pub use self::call::{Heading, Lent};
 use self::member::{Member, Owed, Reply};
 use self::pace::Pace;
 pub use self::pace::ROUND;
@@ -53,6 +54,8 @@ struct Round {
     ends_at: Instant,
     /// A frame has shown when the call went, which the modem may have held back.
     is_timed: bool,
+    /// It is held inside a turn.
+    is_lent: bool,
     seats: Vec<Seat>,
 }
 

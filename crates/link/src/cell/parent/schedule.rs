@@ -18,6 +18,8 @@ const ANSWERS_BEFORE_TASKS: usize = 6;
 const ACKNOWLEDGING_TURN: usize = KNOCK_BYTES + 8;
 /// No turn is longer than either, so that its guard comes soon enough to keep the radios under 90% of any 10 s.
 const LONGEST_TURN: Duration = Duration::from_millis(1600);
+/// A round that is held in a turn has silences of its own.
+const LONGEST_LENT: Duration = Duration::from_millis(2600);
 const MOST_FRAMES: usize = 12;
 /// No radio is busy for more than this share of a round and its gap. Knocks may fill this share of the gap.
 const MOST_BUSY: f64 = 0.87;
@@ -41,6 +43,8 @@ pub struct Claim {
     pub data_entry_bytes: usize,
     /// The length of the frames that it has asked to send.
     pub turn_bytes: usize,
+    /// That turn is for a round of its own, and so is given whole.
+    pub is_lent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,6 +76,7 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
     let first_frame = |index: usize| match claims[index].turn_bytes {
         // A few bytes that are left over would need a turn of their own.
         bytes if bytes <= timing.frame_bytes * 3 / 2 => bytes,
+        bytes if claims[index].is_lent => bytes.min(timing.bytes_of_turn(LONGEST_LENT)),
         _ => timing.frame_bytes,
     };
     let rider = |index: usize| if claims[index].data_bytes <= RIDER_BYTES { RIDER_BYTES } else { 0 };
@@ -148,6 +153,12 @@ impl Room {
 }
 
 impl Claim {
+    /// What it would take in a call if it got all that it has coming.
+    pub fn call_bytes(&self) -> usize {
+        let has_turn = self.turn_bytes + self.data_bytes > 0;
+        self.bytes_for(Grant { data_bytes: self.data_bytes, turn: has_turn.then_some(Size::at_least(0)) })
+    }
+
     fn place(&self) -> Instant {
         if self.rank == Rank::Normal { self.due + HEAD_START } else { self.due }
     }
@@ -159,8 +170,10 @@ impl Claim {
 }
 
 /// The silence that a call, its turns and their gap need in all, so that no radio is saturated.
-pub fn rest(call: Duration, turns: &[Size], gap: Duration, timing: &Timing) -> Duration {
-    let airtime: Duration = turns.iter().map(|size| timing.airtime_of_turn(size.bytes())).sum();
+/// A turn that is lent has silences enough of its own.
+pub fn rest(call: Duration, turns: &[(Size, bool)], gap: Duration, timing: &Timing) -> Duration {
+    let airtime: Duration =
+        turns.iter().filter(|(_, is_lent)| !is_lent).map(|(size, _)| timing.airtime_of_turn(size.bytes())).sum();
     (call + airtime + gap.mul_f64(GAP_BUSY)).div_f64(MOST_BUSY).saturating_sub(call + airtime + gap)
 }
 
@@ -183,6 +196,7 @@ mod tests {
             rank,
             due: Instant::ZERO + Duration::from_secs(due_s),
             data_due: Instant::ZERO,
+            is_lent: false,
             entry_bytes: 2,
             turn_entry_bytes: 1,
             is_owed: false,
