@@ -65,11 +65,15 @@ impl Station {
     /// Says whether a try or a round has succeeded. Neighbouring cells cannot hear all of each other's reservations, so on a
     /// busy channel each failure slows all that a node begins, until fewer than a quarter fail.
     pub fn handle_outcome(&mut self, has_succeeded: bool) {
-        let has_rivals = self.rival_heard_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED);
-        self.strain = match has_succeeded || !has_rivals || !self.floor.is_contended(self.now) {
+        self.strain = match has_succeeded || !self.is_amid_rivals() {
             true => self.strain * 4 / 5,
             false => (2 * self.strain).clamp(LEAST_STRAIN, MOST_STRAIN),
         };
+    }
+
+    /// Whether other cells keep the channel so busy that losses are likely to be collisions.
+    pub fn is_amid_rivals(&self) -> bool {
+        self.rival_heard_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED) && self.floor.is_contended(self.now)
     }
 
     /// Keeps the floor for a datagram that is being handed over, and for what `follows` it.

@@ -36,6 +36,11 @@ impl Forecast {
         }
     }
 
+    /// Whether it has seen too few wakes to have found a beat.
+    pub fn is_new(&self) -> bool {
+        self.wakes.len() <= 3
+    }
+
     /// Enough for most. A turn that is too short needs another, and one that is too long wastes only the difference.
     pub fn bytes(&self) -> usize {
         let mut sizes = Vec::from_iter(self.sizes.iter().copied());

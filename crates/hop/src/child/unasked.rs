@@ -86,10 +86,11 @@ impl Child {
         if now < at {
             return Step::WaitUntil(at);
         }
-        // A knock is cheaper to lose.
+        // A knock is cheaper to lose. Until it has a beat to book, all of its crowd may read in the same second.
+        let may_be_in_step = self.terms.books && self.forecast.is_new();
         let is_bold = self.asking.failed.is_none()
             && self.wish.is_none()
-            && (rank == Rank::Urgent || !station.floor.is_contended(now));
+            && (rank == Rank::Urgent || !station.floor.is_contended(now) && !may_be_in_step);
         let Some((datagram, need)) = self.speak_unasked(is_bold, station, host) else {
             return Step::WaitUntil(NEVER);
         };
@@ -160,6 +161,11 @@ impl Child {
         });
         // Where rounds leave little open time, few need it, and a window as wide as the crowd would last for minutes.
         let [first, longest] = [FIRST_WITHIN, ANY_WITHIN].map(|span| station.floor.slots_within(span, now));
+        if rank == Rank::Urgent && self.terms.books && self.terms.gap.get() > 0 && self.asking.has_failed() {
+            // Each gap that it skips costs it a round. One failure is likely a loss, and two are likely a crowd.
+            let doublings = 2 * u32::from(self.vigil.failures.saturating_sub(1).min(8));
+            return (soon.min(self.terms.gap.get()) << doublings).min(NARROW + crowd / 3).max(station.strain / 4);
+        }
         let strain = if rank == Rank::Urgent { station.strain / 4 } else { station.strain };
         grown.min(widest).max(strain).min(longest.max(NARROW)).max(least.min(first)).max(waited).max(unhurried)
     }

@@ -81,6 +81,8 @@ pub struct Opened {
     pub note: Note,
     /// It held bytes of a lane.
     pub has_data: bool,
+    /// How many just before it were lost.
+    pub skipped: u32,
     pub records: Vec<(Lane, Vec<u8>)>,
 }
 
@@ -219,6 +221,7 @@ impl Meeting {
         let offsets = is_settled.then(|| self.receiving.each_ref().map(ReceiveLane::next_offset));
         let mut body = body.to_vec();
         self.keys[1].open(0, number, &covered(header, acknowledged, offsets), &mut body, *tag).then(|| {
+            let skipped = (number - self.heard - 1) as u32;
             self.note_heard(number, is_settled);
             let mut input = Reader::new(&body);
             let flags: u8 = input.get()?;
@@ -226,7 +229,7 @@ impl Meeting {
             self.acknowledge(acknowledged, missed, now);
             let has = HAS_SEGMENT.map(|bit| flags & bit != 0);
             let note = Note::decode(flags, &mut input)?;
-            let mut opened = Opened { note, has_data: has.contains(&true), records: Vec::new() };
+            let mut opened = Opened { note, has_data: has.contains(&true), skipped, records: Vec::new() };
             for lane in Lane::ALL.into_iter().filter(|lane| has[*lane as usize]) {
                 let next = self.receiving[lane as usize].next_offset();
                 let ahead = if is_settled { 0 } else { u16::from_le_bytes(input.get()?).wrapping_sub(next as u16) };
@@ -268,7 +271,8 @@ impl Meeting {
         (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, ditto)).then(|| {
             self.note_heard(number, true);
             self.acknowledge(acknowledged, 0, now);
-            let mut opened = Opened { note: Note::default(), has_data: ditto.is_some(), records: Vec::new() };
+            let mut opened =
+                Opened { note: Note::default(), has_data: ditto.is_some(), skipped: 0, records: Vec::new() };
             again.map(|bytes| self.receive(Lane::Normal, offset, &bytes, &mut opened.records)).transpose()?;
             Ok(opened)
         })

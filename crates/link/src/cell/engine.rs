@@ -21,6 +21,8 @@ use crate::{CastingTurns, Dialect, Event, Heard, Lane, LinkReport, Outbound, Rad
 const MEETING_FRAMES: u32 = 3;
 /// The checks on one peer take one part in this many of a duty cycle, at most.
 const CHECKS_PART: u32 = 16;
+/// Where other cells drown a peer, its silence means less, and must last so many times as long.
+const CHECKS_AMID_RIVALS: u32 = 4;
 /// With no other radio, a peer that is faint or deaf is tried for longer.
 const MOST_TRIES_BESIDE_ANOTHER: u8 = 6;
 const MOST_FAREWELLS: usize = 8;
@@ -80,6 +82,7 @@ impl ModemEngine for Cell {
 
     fn check(&mut self, peer: NodeId, silence: Duration) {
         let affordable = self.channel.time_to_earn(self.station.timing.airtime(KNOCK_BYTES)) * CHECKS_PART;
+        let silence = if self.station.is_amid_rivals() { silence * CHECKS_AMID_RIVALS } else { silence };
         self.vigil_mut(peer).into_iter().for_each(|vigil| vigil.check(silence.max(affordable)));
     }
 

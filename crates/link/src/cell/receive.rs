@@ -50,9 +50,16 @@ impl Cell {
         if !self.children.values().any(|child| child.parents_handle() == to) {
             self.station.rival_heard_at = Some(now);
         }
-        if self.overheard.is_none_or(|(caller, until)| caller != to || until <= now) {
+        if self.overheard.is_none_or(|(caller, until)| caller != to || until <= now) && !self.is_above(to) {
             self.station.floor.reserve(now, self.station.end_of(hold));
         }
+    }
+
+    /// A hub does not wait for the rounds of its own relays while it lends them turns. Only its calls can drain them.
+    fn is_above(&self, caller: Handle) -> bool {
+        self.station.role != Role::Sensor
+            && self.station.floor.was_contended(self.station.now)
+            && self.parent.books_for(caller)
     }
 
     fn hear_join(&mut self, from: SocketAddr, join: &Join) -> Option<()> {
@@ -80,10 +87,12 @@ impl Cell {
     fn hear_call(&mut self, from: SocketAddr, call: &Call, bytes: usize) -> Option<()> {
         let (now, me, node) = (self.station.now, self.station.own.party, call.from.node);
         self.neighbours.admit(me, (call.from, call.role), from, self.assumed_interval(), now)?;
-        self.neighbours.hear_call(call, bytes, now).then_some(())?;
+        self.neighbours.hear_call(call, bytes, &self.station).then_some(())?;
         self.speaker = Some(node);
         call.certificate.iter().for_each(|bytes| self.neighbours.hear_certificate(node, bytes, &self.identity));
-        self.keep_out_of_round(call);
+        if !self.is_above(self.station.handle_of(node)) {
+            self.keep_out_of_round(call);
+        }
         if !call.entries.is_empty() && !self.children.contains_key(&node) {
             self.station.rival_heard_at = Some(now);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_hop::child::{Child, GATHERING, Host, Step};
+use embermesh_hop::child::{Child, GATHERING, Host, Step, Wish};
 use embermesh_hop::handshake::{Known, Party};
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, Level};
@@ -19,6 +19,8 @@ use crate::{Lane, MAX_BANNER_BYTES, Outbound};
 
 /// A beacon or a farewell draws among so many slots.
 const WINDOW: u32 = 4;
+/// Under a smaller duty cycle the channel has room, and it is the calls that lend turns which are dear.
+const BORROWS_FROM: f64 = 0.1;
 const LONGEST_YIELD: Duration = Duration::from_secs(60);
 
 /// The node, as one of its children sees it.
@@ -52,7 +54,7 @@ impl Cell {
     /// Returns a datagram, or else sets the deadline.
     pub(super) fn transmit(&mut self, duty: &Duty, source: &mut dyn Outbound) -> Option<Vec<u8>> {
         self.follow_distance(source.distance(), duty);
-        self.review_joins();
+        self.review_joins(source);
         let (now, mut deadline) = (self.station.now, self.joins_reviewed_at);
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
@@ -111,11 +113,14 @@ impl Cell {
         let uplinks =
             self.children.iter().filter(|(node, child)| is_nearer(node) && self.is_calling(child) && !is_nearer(&peer));
         let gathering = if self.lender().is_some() { GATHERING } else { Duration::ZERO };
-        uplinks.map(|(_, child)| (2 * child.terms().wait()).min(LONGEST_YIELD) + gathering).min().unwrap_or_default()
+        uplinks
+            .map(|(_, child)| (2 * (child.terms().wait() + child.terms().pace())).min(LONGEST_YIELD) + gathering)
+            .min()
+            .unwrap_or_default()
     }
 
     fn is_calling(&self, child: &Child) -> bool {
-        self.station.now < child.vigil.heard_at + 2 * (child.terms().pace() + ROUND)
+        self.station.now < child.vigil.heard_at + 2 * (child.terms().pace() + 2 * ROUND)
     }
 
     /// The hub in whose turns this relay holds its rounds, while their channel is too busy for it to find open time.
@@ -126,6 +131,7 @@ impl Cell {
             .iter()
             .filter(|(node, child)| child.terms().books && child.is_met() && self.is_calling(child) && is_hub(*node));
         let borrows = self.station.role == Role::Sensor
+            && self.spec.duty_cycle >= BORROWS_FROM
             && self.station.floor.was_contended(self.station.now)
             && self.parent.crowd() > 0;
         borrows.then(|| lenders.next())?.map(|(node, _)| *node)
@@ -146,7 +152,9 @@ impl Cell {
             return None;
         }
         self.parent.pull(&self.station, source);
-        child.set_wish(self.parent.wish(beacon_at, late / 2, &self.station));
+        let affords_at = duty.allowed(self.station.timing.frame());
+        let wish = self.parent.wish(beacon_at, late / 2, &self.station);
+        child.set_wish(wish.map(|wish| Wish { at: wish.at.max(affords_at[wish.rank.lane() as usize]), ..wish }));
         let lent = Lent { time: time?, pace: GATHERING + late };
         let Step::Sent(call) = self.call(beacon_at <= self.station.now, Some(lent), duty, source) else { return None };
         self.children.get_mut(&lender)?.resume_at(self.parent.close_round(&mut self.station)?, &self.station);

@@ -11,8 +11,10 @@ use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::{CUT_OFF, Depth};
 
 use super::Neighbour;
+use crate::Outbound;
 use crate::cell::Cell;
 use crate::engine::Elsewhere;
+use crate::ip::FEW;
 
 /// A neighbour that has been given up is left alone for so many frames, which doubles so often at most.
 const SHUNNED_FRAMES: u32 = 16;
@@ -22,7 +24,7 @@ const REVIEW: Duration = Duration::from_secs(10);
 
 impl Cell {
     /// Begins the join that is of most use, if any is.
-    pub(in crate::cell) fn review_joins(&mut self) {
+    pub(in crate::cell) fn review_joins(&mut self, source: &mut dyn Outbound) {
         let now = self.station.now;
         if !std::mem::take(&mut self.neighbours.has_changed) && now < self.joins_reviewed_at {
             return;
@@ -32,7 +34,12 @@ impl Cell {
         let is_contended = self.station.floor.was_contended(now);
         let of_use = || self.neighbours.all.values().filter(|it| it.is_fresh(now) && self.has_use_for(it, depth));
         // On a busy channel, a meeting that brings no better route would hold up those that do.
-        let can_wait = |it: &Neighbour| is_contended && it.depth_offered() >= depth && it.role == Role::Sensor;
+        // In a crowd, the caller's wish for a second disk outlasts the need. Such a meeting would cost air for ever after.
+        let banner = (depth != CUT_OFF && self.crowd() > FEW && !source.lacks_second_disk()).then(|| source.banner());
+        let is_needless = |it: &Neighbour| banner.as_ref().is_some_and(|own| it.depth == CUT_OFF || it.banner == *own);
+        let can_wait = |it: &Neighbour| {
+            (is_contended || is_needless(it)) && it.depth_offered() >= depth && it.role == Role::Sensor
+        };
         let ready_at = |it: &Neighbour| it.shunned_until.max(if can_wait(it) { now + REVIEW } else { now });
         // A relay's calls cost much the same for more children, unless its duty cycle has to pay for their readings.
         let sign = if self.spec.duty_cycle < 1.0 { 1 } else { -1 };

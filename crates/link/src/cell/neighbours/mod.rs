@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::handshake::{Known, Party};
+use embermesh_hop::station::Station;
 use embermesh_hop::wire::{CUT_OFF, Call, Depth, Terms};
 use embermesh_trust::Certificate;
 
@@ -131,12 +132,15 @@ impl Neighbours {
     }
 
     /// Takes a call of a neighbour that has been admitted. Returns whether it is fresh.
-    pub fn hear_call(&mut self, call: &Call, bytes: usize, now: Instant) -> bool {
+    pub fn hear_call(&mut self, call: &Call, bytes: usize, station: &Station) -> bool {
+        let now = station.now;
         let Some(neighbour) = self.all.get_mut(&call.from.node) else { return false };
         if let Some((counter, at)) = neighbour.counter {
             match call.counter.wrapping_sub(counter) as i8 {
                 -7..=0 if now < at + REPEATS_WITHIN => return false,
                 ..=0 => {}
+                // Collisions would pass for a faint link, and move routes onto a channel that is full already.
+                _ if station.is_amid_rivals() => {}
                 step => neighbour.reception.count(step as u32 - 1, bytes),
             }
         }

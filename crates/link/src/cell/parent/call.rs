@@ -69,8 +69,11 @@ impl Parent {
         let jitters = seats.iter().map(|seat| self.members[usize::from(*seat)].jitter);
         let guard = timing.guard() - timing.jitter + jitters.max().unwrap_or_default();
         let pause = Pace::pause(crowd, duty, now, &timing).max(if is_relay_in_rush { ROUND } else { Duration::ZERO });
-        let mut room =
-            Room { call_bytes: call_bytes.unwrap_or(0), round: Pace::longest_round(pause, guard, &timing), guard };
+        let mut room = Room {
+            call_bytes: call_bytes.unwrap_or(0),
+            round: self.pace.longest_round(is_urgent, pause, guard, &timing),
+            guard,
+        };
         if let Some(lent) = heading.lent {
             let time = lent.time.checked_sub(timing.airtime(fixed) + timing.guard() + PAUSE);
             let Some(time) = time else { return Step::WaitUntil(now) };
@@ -102,6 +105,11 @@ impl Parent {
                 if claims.is_empty() && call_bytes.is_some() { now } else { now + pause.max(timing.frame()) };
             self.pace.free_at = self.pace.free_at.map(|at| at.max(retry_at));
             return Step::WaitUntil(retry_at);
+        }
+        if lanes.len() == 1 {
+            // The normal lane waits for the duty cycle, and its children must not take that for loss.
+            oldest = oldest.min(self.due()[Lane::Normal as usize]);
+            call.terms.is_behind = true;
         }
         // A call that is full costs as little for each child as any can.
         let can_go_on = is_full && affordable[Lane::Normal as usize] >= 2 * timing.frame_bytes;

@@ -58,7 +58,7 @@ impl Parent {
             // An answer at once has had room left for it.
             _ if !has_waited && self.pace.is_answering(now) => 0,
             Role::Sensor => station.strain.max(WINDOW * u32::from(has_waited)),
-            _ => station.strain / 4,
+            _ => station.strain / 16,
         };
         let mut ticket = self.ticket.filter(|(_, was_for_work)| *was_for_work == is_for_work).map(|(ticket, _)| ticket);
         let at = station.contend(&mut ticket, window);

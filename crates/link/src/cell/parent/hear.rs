@@ -32,6 +32,8 @@ pub struct Arrival {
     pub records: Vec<(Lane, Vec<u8>)>,
     /// The child has left, or has broken the rules.
     pub ends: bool,
+    /// How many of its frames were lost just before this one.
+    skipped: u32,
 }
 
 impl Parent {
@@ -49,6 +51,9 @@ impl Parent {
             self.pace.slack +=
                 station.timing.byte * given.map_or(0, |it| it.asked.bytes.saturating_sub(frame.len())) as u32;
             arrival.ends.then(|| member.unseat());
+            if !head.is_in_turn {
+                self.pace.heard_repeat(arrival.skipped);
+            }
             self.follow_hold(head.is_in_turn, head.hold, station);
             return Some(arrival);
         }
@@ -167,10 +172,16 @@ impl Member {
         };
         self.joining = None;
         let Ok(opened) = opened else {
-            return Some(Arrival { from: self.node, begins, records: Vec::new(), ends: true });
+            return Some(Arrival { from: self.node, begins, records: Vec::new(), ends: true, skipped: 0 });
         };
         self.follow(&opened, is_in_turn, station);
-        Some(Arrival { from: self.node, begins, ends: opened.note.leaves, records: opened.records })
+        Some(Arrival {
+            from: self.node,
+            begins,
+            ends: opened.note.leaves,
+            skipped: opened.skipped,
+            records: opened.records,
+        })
     }
 
     fn follow(&mut self, opened: &Opened, is_in_turn: bool, station: &Station) {

@@ -78,6 +78,11 @@ impl Parent {
         self.pace.longest_wait(now)
     }
 
+    /// Whether it takes bookings, and has given a seat to a node with this handle.
+    pub fn books_for(&self, handle: Handle) -> bool {
+        self.handles.range((handle, 0)..=(handle, Seat::MAX)).next().is_some() && self.crowd() >= pace::CROWD
+    }
+
     pub fn is_joining(&self, node: NodeId) -> bool {
         self.member(node).is_some_and(|member| member.joining.is_some())
     }

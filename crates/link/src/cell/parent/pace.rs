@@ -47,6 +47,11 @@ impl Pace {
         (self.unasked, self.synced_at) = (self.unasked + u32::from(!is_in_turn), synced_at);
     }
 
+    /// A knock has come after so many tries, which stand for others that are still colliding.
+    pub fn heard_repeat(&mut self, lost: u32) {
+        self.unasked += lost.saturating_sub(1).min(3);
+    }
+
     pub fn is_answering(&self, now: Instant) -> bool {
         self.unasked > 0 && now <= self.synced_at + SYNC
     }
@@ -72,15 +77,18 @@ impl Pace {
         for_crowd.max(longest.mul_f32(duty.spent_share(now).powi(2)))
     }
 
-    pub fn longest_round(pause: Duration, guard: Duration, timing: &Timing) -> Duration {
-        pause.max(12 * guard).clamp(ROUND, LONGEST_ROUND).max(timing.frame() + guard)
+    /// While something is urgent and many are knocking, they may be doing so for the same reason, and gaps come oftener.
+    pub fn longest_round(&self, is_urgent: bool, pause: Duration, guard: Duration, timing: &Timing) -> Duration {
+        let parts = if is_urgent && (self.unasked > 1 || self.gap > 4 * LEAST_GAP) { 3 } else { 1 };
+        (pause.max(12 * guard).clamp(ROUND, LONGEST_ROUND) / parts)
+            .max(timing.turn(timing.frame_bytes * 3 / 2 + 32) + guard)
     }
 
     /// The least gap after the round that is being laid out. It widens while knocks come, since more will have collided.
     pub fn take_gap(&mut self, has_crowd: bool, timing: &Timing) -> Duration {
         let unasked = std::mem::take(&mut self.unasked).saturating_sub((!has_crowd).into());
         let wanted = LEAST_GAP + unasked * (unasked + 1);
-        self.gap = wanted.max(self.gap / 2).min(steps_in(LONGEST_GAP * 7 / 8, timing.slot())).max(LEAST_GAP);
+        self.gap = wanted.max(self.gap * 3 / 4).min(steps_in(LONGEST_GAP * 7 / 8, timing.slot())).max(LEAST_GAP);
         timing.slot() * self.gap
     }
 

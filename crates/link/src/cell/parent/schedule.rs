@@ -24,6 +24,8 @@ const MOST_FRAMES: usize = 12;
 /// No radio is busy for more than this share of a round and its gap. Knocks may fill this share of the gap.
 const MOST_BUSY: f64 = 0.87;
 const GAP_BUSY: f64 = 0.5;
+/// A turn that is lent has some silences of its own.
+const LENT_BUSY: f64 = 0.94;
 
 /// All that one child has coming.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +70,8 @@ pub struct Room {
 pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option<Grant>> {
     let mut order = Vec::from_iter(0..claims.len());
     order.sort_by_key(|&index| (claims[index].rank != Rank::Urgent, claims[index].place()));
+    let longest_lent =
+        Size::at_most(timing.bytes_of_turn(LONGEST_LENT.min(room.round.saturating_sub(room.guard)))).bytes();
     let mut grants = vec![None; claims.len()];
     let mut raise = |index: usize, most_data: usize, turn_bytes: usize| {
         room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
@@ -76,7 +80,7 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
     let first_frame = |index: usize| match claims[index].turn_bytes {
         // A few bytes that are left over would need a turn of their own.
         bytes if bytes <= timing.frame_bytes * 3 / 2 => bytes,
-        bytes if claims[index].is_lent => bytes.min(timing.bytes_of_turn(LONGEST_LENT)),
+        bytes if claims[index].is_lent => bytes.min(longest_lent),
         _ => timing.frame_bytes,
     };
     let rider = |index: usize| if claims[index].data_bytes <= RIDER_BYTES { RIDER_BYTES } else { 0 };
@@ -170,10 +174,11 @@ impl Claim {
 }
 
 /// The silence that a call, its turns and their gap need in all, so that no radio is saturated.
-/// A turn that is lent has silences enough of its own.
 pub fn rest(call: Duration, turns: &[(Size, bool)], gap: Duration, timing: &Timing) -> Duration {
-    let airtime: Duration =
-        turns.iter().filter(|(_, is_lent)| !is_lent).map(|(size, _)| timing.airtime_of_turn(size.bytes())).sum();
+    let airtime: Duration = turns
+        .iter()
+        .map(|&(size, is_lent)| timing.airtime_of_turn(size.bytes()).mul_f64(if is_lent { LENT_BUSY } else { 1.0 }))
+        .sum();
     (call + airtime + gap.mul_f64(GAP_BUSY)).div_f64(MOST_BUSY).saturating_sub(call + airtime + gap)
 }
 

@@ -53,6 +53,19 @@ fn alerts_and_tasks_pass_an_endless_backlog_and_no_sensor_starves() {
 }
 
 #[test]
+fn alerts_from_everybody_at_once_pass_an_endless_backlog() {
+    let mut mesh = settled(with_jitter(LORA, 5), 40);
+    (1..=40).for_each(|node| mesh.flood(node, 0, Lane::Normal));
+    mesh.run_until(mesh.seconds() + 100.0);
+    (1..=40).for_each(|node| mesh.send(node, 0, Lane::Urgent, 100, 1));
+    mesh.run_until(mesh.seconds() + 100.0);
+    let alerts = mesh.nodes[0].waits(Lane::Urgent);
+    assert_eq!(alerts.len(), 40);
+    // They take 9 s of airtime. The rest goes to knocks that collide before the post has heard any.
+    within("the slowest alert", quantile(&alerts, 1.0), ..60.0);
+}
+
+#[test]
 fn a_crowd_joins_in_little_more_than_its_handshakes_take_and_again_after_the_posts_restart() {
     let mut mesh = star(with_jitter(LORA, 5), 1.0, 100, 0.05);
     // A handshake with its certificate and first frame takes 0.65 s.
