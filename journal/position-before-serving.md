@@ -45,9 +45,30 @@ The case 71223288 showed this, with an application that works for 3 s after ever
 
 A tester measured that window in `sim`. A device was killed or lost power 1,000 times, each 4 to 16 ms after a task of 5 s was accepted, and stayed off for 8 s. Release 0.6.0 left 36 tasks in doubt, and this design 56.
 So the window has grown from about 0.4 to 0.7 ms, and on a real machine it also includes the time that the application takes to store a position.
-An owner that returns with the position from before the prelude cannot have had the entries, which could make the window shorter than it was. That was not tried, since the disk would also have to say when it has served without one.
 In 18 other workloads, of 10,000 messages and up to 120 crashes each, the two expired 3,292 and 3,322 messages, and the median waits were within 1 ms in the eight that were compared. One reading ended in doubt with preludes, and none without.
 
 A restore from before a prelude now shows as a lost disk, so live messages from before it are in doubt until they are settled. They used to be served a second time.
 
-**Tests.** In `restores`: `nor_if_the_application_keeps_no_record`, which has the cases of the former expected failure, and the six after it.
+## Why no design closes that window
+
+The search of every pair of upsets found the window too. A device crashes with no commit under way, and a freeze then outlasts its task. The search demands `expired`, and gets `in_doubt`.
+
+| crash before step | the disk | the application's position | fails with a freeze before step |
+| --- | --- | --- | --- |
+| 21 | has the mark | none, since the crash takes the prelude | 21 to 28 |
+| 22 | has the mark | the prelude's | 22 to 29 |
+
+At step 22 the application holds the last position that it stores before it gets the task, and has yet to read again. Every design has such a moment, and the node may be idle in it.
+Crash then, and the task was never served. Copy the disk then, serve the task and restore the copy, and it may have run. The disk and the position are the same, so both get the same report.
+Release 0.6.0 said `expired`, which is false after the restore. `in_doubt` is needless after the crash, but does not invite a second run. Only a record tells the two apart.
+
+These ways out were thought through, and none was built:
+
+| way | fault |
+| --- | --- |
+| Lower the mark if the owner returns with a position from before the prelude. | It does nothing at step 22, nor at 21, where the owner has no position. A program may also read on from a prelude that it has not stored, so a plain power cut would call a task that ran `expired`. |
+| The same, with a second commit that says "served" before the page leaves. | It costs a sync for each page, and that sync joins the window in place of the application's. Step 22 stays. |
+| Write the mark only in a second commit. | A copy from between the two commits calls a served task `expired`. |
+| List the ended task as in doubt, and let `lacks` make it `expired`. | An application that can say so has a record, and can present it. An outlived doubt must also never end as `expired`. |
+
+**Tests.** In `restores`: `nor_if_the_application_keeps_no_record`, which has the cases of the former expected failure, and those after it.

@@ -237,6 +237,39 @@ fn nor_if_the_first_prelude_was_lost_on_its_way() {
     assert_eq!(device.mesh.outcomes(task), [Overdue, InDoubt]);
 }
 
+/// So a position from before a prelude does not show that the entries were never served.
+#[test]
+fn nor_after_a_power_cut_if_the_application_read_on_from_a_prelude_that_it_had_not_stored() {
+    let mut device = Device::new(None);
+    let stored = device.position;
+    let [task] = device.send(Class::Task, [10.0]);
+    assert_eq!(device.read(10).items.len(), 1);
+    assert_ne!(std::mem::replace(&mut device.position, stored), stored);
+    device.mesh.act(2, POWER_CUT);
+    device.mesh.run_for(20.0);
+    assert_eq!(device.work(), [(task, false)]);
+    assert_eq!(device.mesh.outcomes(task), [Overdue, InDoubt]);
+}
+
+#[test]
+fn a_crash_after_a_prelude_leaves_the_same_doubt_as_a_restore_that_took_the_next_page() {
+    for is_served in [false, true] {
+        let mut device = Device::new(None);
+        let [task] = device.send(Class::Task, [10.0]);
+        let prelude = device.read_once(10, 1);
+        assert_eq!(prelude.items, []);
+        device.position = Some(prelude.next);
+        if is_served {
+            device.mesh.act(2, [Snapshot(0)]);
+            assert_eq!(device.read_once(10, 1).items.len(), 1);
+        }
+        device.mesh.act(2, [Kill].into_iter().chain(is_served.then_some(Restore(0))).chain([Start]));
+        device.mesh.run_for(20.0);
+        assert_eq!(device.work(), [(task, false)], "{is_served}");
+        assert_eq!(device.mesh.outcomes(task), [Overdue, InDoubt], "{is_served}");
+    }
+}
+
 /// Goes back to copy 0 once a message of 10 s has been served, and returns the last that its source hears.
 fn last_report_after_a_restore(mut device: Device, id: MessageId, name: &str) -> Outcome {
     device.mesh.act(2, [Kill, Restore(0)]);
