@@ -74,7 +74,8 @@ impl Vigil {
     }
 
     pub fn probe_at(&self) -> Instant {
-        self.check_at.min(self.heard_at + self.usual_silence)
+        // A peer that is heard may have given up the meeting.
+        self.check_at.min(self.heard_at + self.usual_silence).min(self.proven_at + self.usual_silence.saturating_mul(2))
     }
 
     pub fn give_up_at(&self, patience: Patience) -> Instant {

@@ -33,14 +33,15 @@ impl Child {
         self.wish = wish.filter(|_| self.joining.is_none());
     }
 
-    /// Once in each turn, as it begins: how much of it the relay's own round may take. What waits here comes first, so a
+    /// As a turn begins, and after each round in it: how much of it the relay's next round may take. What waits here comes first, so a
     /// relay takes in no more than it can pass on.
     pub fn lend(&mut self, station: &Station) -> Option<Duration> {
         let (timing, meeting) = (&station.timing, self.meeting.as_ref().filter(|_| self.joining.is_none())?);
-        let turn = self.turn.as_mut().filter(|turn| turn.at <= station.now && !turn.is_begun && !turn.is_lent)?;
-        turn.is_lent = true;
+        let turn = self.turn.as_mut().filter(|turn| turn.at <= station.now && !turn.is_begun && turn.may_lend)?;
+        let most = if core::mem::replace(&mut turn.is_lent, true) { turn.bytes } else { turn.bytes * 2 / 3 };
+        turn.may_lend = false;
         let waiting: usize = Lane::ALL.into_iter().map(|lane| meeting.waiting(lane) + meeting.in_flight(lane)).sum();
-        let own = KNOCK_BYTES + PLACING_BYTES / 2 + waiting.min(turn.bytes * 2 / 3);
+        let own = KNOCK_BYTES + PLACING_BYTES / 2 + waiting.min(most);
         (turn.at + timing.turn(turn.bytes) - station.now).checked_sub(timing.turn(own))
     }
 
@@ -48,6 +49,7 @@ impl Child {
     pub fn resume_at(&mut self, at: Instant, station: &Station) {
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.is_lent && !turn.is_begun) {
             let left = turn.at + station.timing.turn(turn.bytes) - at;
+            turn.may_lend = true;
             (turn.at, turn.bytes) = (at, station.timing.bytes_of_turn(left).max(KNOCK_BYTES));
         }
     }

@@ -43,8 +43,14 @@ impl Child {
         }
         if let Some((_, size, turn)) = call.turns(&station.timing).find(|(seat, ..)| Some(*seat) == self.seat) {
             let round_ends = now + call.round(&station.timing);
-            self.turn =
-                Some(Turn { at: now + turn.start, bytes: size.bytes(), is_begun: false, is_lent: false, round_ends });
+            self.turn = Some(Turn {
+                at: now + turn.start,
+                bytes: size.bytes(),
+                is_begun: false,
+                is_lent: false,
+                may_lend: true,
+                round_ends,
+            });
         }
         let is_unanswered = self.asking.is_waiting() || self.asking.has_failed();
         if is_unanswered
@@ -92,7 +98,7 @@ impl Child {
                 events.extend(opened.records.into_iter().map(|(lane, bytes)| Event::Record(lane, bytes)));
                 events.extend(opened.note.leaves.then_some(Event::Over));
                 self.vigil.handle_answer(now);
-                self.promised = self.asking.handle_answer().or(self.promised);
+                self.promised = self.asking.handle_answer().unwrap_or(self.promised);
                 (self.joining, self.disowned) = (None, 0);
             }
             Some(Err(_)) => events.push(Event::Over),
@@ -102,7 +108,7 @@ impl Child {
 
     /// The parent has heard it, and will give it a turn.
     fn await_turn(&mut self, station: &Station) {
-        self.vigil.failures = 0;
-        self.promised = self.asking.handle_answer().or(self.promised).or(Some((station.now, Rank::Normal)));
+        self.vigil.handle_answer(station.now);
+        self.promised = self.asking.handle_answer().flatten().or(self.promised).or(Some((station.now, Rank::Normal)));
     }
 }

@@ -106,8 +106,9 @@ struct Turn {
     at: Instant,
     bytes: usize,
     is_begun: bool,
-    /// The relay has had its chance to hold a round in it.
+    /// The relay has had a chance to hold a round in it, and is to have another.
     is_lent: bool,
+    may_lend: bool,
     round_ends: Instant,
 }
 

@@ -51,10 +51,10 @@ impl Asking {
         self.failed.is_some()
     }
 
-    /// Returns the turn that was asked for.
-    pub fn handle_answer(&mut self) -> Option<(Instant, Rank)> {
+    /// If a datagram awaited that, returns the turn that it asked for, which replaces any other.
+    pub fn handle_answer(&mut self) -> Option<Option<(Instant, Rank)>> {
         (self.ticket, self.failed) = (None, None);
-        self.asked.take()?.1
+        self.asked.take().map(|(_, turn)| turn)
     }
 }
 
@@ -139,7 +139,10 @@ impl Child {
         let doubt = match self.asking.failed {
             Some(_) => Instant::ZERO,
             None if meeting.has_flights() => overdue_at(self.sent_at),
-            None => self.vigil.probe_at().max(self.sent_at + patience),
+            None => {
+                let probe_at = self.vigil.probe_at().max(self.sent_at + patience);
+                self.promised.map_or(probe_at, |(from, _)| probe_at.min(overdue_at(from) + BOOKED_WITHIN))
+            }
         };
         let is_urgent = meeting.in_flight(Lane::Urgent) > 0;
         [urgent, normal, (doubt, if is_urgent { Rank::Urgent } else { Rank::Normal })]

@@ -146,11 +146,11 @@ impl Cell {
         source: &mut dyn Outbound,
     ) -> Option<Vec<u8>> {
         let (round_ends, child) = (self.parent.close_round(&mut self.station), self.children.get_mut(&lender)?);
-        let (late, time) = (child.terms().wait() + child.terms().pace(), child.lend(&self.station));
         if let Some(at) = round_ends {
             child.resume_at(at, &self.station);
             return None;
         }
+        let (late, time) = (child.terms().wait() + child.terms().pace(), child.lend(&self.station));
         self.parent.pull(&self.station, source);
         let affords_at = duty.allowed(self.station.timing.frame());
         let wish = self.parent.wish(beacon_at, late / 2, &self.station);

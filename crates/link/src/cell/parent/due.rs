@@ -103,7 +103,10 @@ impl Parent {
             call_bytes += ENTRY_BYTES + if member.joining.is_some() { HANDSHAKE_BYTES + 2 * ENTRY_BYTES } else { 0 };
             call_bytes += if data > ENTRY_BYTES { PARCEL_OVERHEAD + 2 + data } else { 0 };
         }
-        Some(Wish { time: wish.time + timing.airtime(call_bytes.min(timing.frame_bytes)), ..wish })
+        let further_calls = (call_bytes / timing.frame_bytes) as u32;
+        let calls = timing.airtime(call_bytes)
+            + (timing.airtime(PLAIN_CALL_BYTES + Terms::BYTES) + LAG + timing.guard()) * further_calls;
+        Some(Wish { time: wish.time + calls, ..wish })
     }
 
     /// Pulls what is due, so that its wish can allow for that.

@@ -143,7 +143,9 @@ impl Parent {
                 _ if std::mem::replace(&mut round.is_timed, true) => round.ends_at.min(told),
                 _ => told,
             };
-            if !round.is_lent {
+            if round.is_lent {
+                round.ends_at = round.ends_at.max(self.pace.synced_at);
+            } else {
                 station.floor.amend(station.now, round.ends_at);
             }
         }

@@ -88,6 +88,15 @@ fn a_child_that_its_parent_has_dropped_finds_out_and_joins_again() {
 }
 
 #[test]
+fn so_does_one_that_has_nothing_to_say_and_goes_on_hearing_its_parent() {
+    let mut mesh = met_pair(SUB_GHZ, 0.0);
+    mesh.nodes[0].link.abandon(id(1));
+    mesh.serve(0);
+    mesh.run_until(mesh.seconds() + 900.0);
+    assert!(mesh.nodes.iter().all(|node| node.ups.len() == 2 && node.met.len() == 1));
+}
+
+#[test]
 fn two_that_want_each_other_at_once_hold_one_meeting() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
