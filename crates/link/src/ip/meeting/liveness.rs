@@ -50,6 +50,8 @@ pub struct Liveness {
     /// A frame that asked for a prompt answer. Later frames do not put off the probe for it.
     awaited: Option<u64>,
     give_up_at: Option<Instant>,
+    /// For a peer that has most likely moved away, no slowness of its earlier answers puts that off beyond this.
+    give_up_by: Option<Instant>,
     /// When the silence will have lasted too long to be chance loss.
     stalls_at: Option<Instant>,
     /// How long to go on for, once probing starts.
@@ -72,7 +74,7 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn deadline(&self) -> Option<Instant> {
-        [self.probe_at, self.stalls_at, self.give_up_at].into_iter().flatten().min()
+        [self.probe_at, self.stalls_at, self.give_up_at, self.give_up_by].into_iter().flatten().min()
     }
 
     pub fn is_calm(&self) -> bool {
@@ -116,7 +118,7 @@ impl Liveness {
 
     /// The peer has answered on another radio, so it is there, but this radio may be cut.
     pub fn reprieve(&mut self) {
-        (self.stalls_at, self.give_up_at) = (None, None);
+        (self.stalls_at, self.give_up_at, self.give_up_by) = (None, None, None);
     }
 
     /// Probes at once, and gives up after `patience`.
@@ -152,7 +154,7 @@ impl Liveness {
 
     /// Puts off giving up. Probes go on thinning out.
     pub fn hold_on(&mut self, now: Instant) {
-        self.give_up_at = Some(now + PATIENCE);
+        (self.give_up_at, self.give_up_by) = (Some(now + PATIENCE), None);
     }
 
     /// The peer was heard. If it was being probed, the cut may be over.
@@ -193,6 +195,9 @@ impl Liveness {
             let patience = self.patience.unwrap_or(PATIENCE);
             let probes = FEWEST_PROBES << u8::from(pace.lossy || pace.untimed);
             self.give_up_at = Some(now + patience.max(pace.timeout + probes * spacing).max(3 * pace.timeout));
+            // Queues make the timeout seconds long, and a task would wait out six of those for a peer that has gone.
+            let longest = LONGEST_DEAFNESS.max(3 * pace.round_trip + probes * pace.spacing);
+            self.give_up_by = pace.thrifty.then_some(now + longest);
         }
         // One of the first two is nearly always answered, so no third goes before that could have happened.
         let overlap = if pace.backlog || self.probes > 1 { Duration::ZERO } else { pace.round_trip * 9 / 16 };
@@ -219,6 +224,38 @@ impl Liveness {
     /// Returns whether to give up.
     pub fn tick(&mut self, now: Instant) -> bool {
         self.probe_due |= self.probe_at.take_if(|at| *at <= now).is_some();
-        self.give_up_at.is_some_and(|at| at <= now)
+        [self.give_up_at, self.give_up_by].into_iter().flatten().any(|at| at <= now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long a peer is probed whose answers have taken 5 s, and from which one late frame still comes.
+    fn patience_after_queues(thrifty: bool) -> Duration {
+        let [timeout, round_trip, spacing] = [5000, 20, 90].map(Duration::from_millis);
+        let pace = Pace { timeout, round_trip, spacing, backlog: false, lossy: false, thrifty, untimed: false };
+        let (mut liveness, mut now) = (Liveness::default(), Instant::ZERO);
+        liveness.probed(now, pace);
+        liveness.heard(now, false);
+        while !liveness.tick(now) {
+            if liveness.probe_due {
+                liveness.probed(now, pace);
+            }
+            liveness.take_stall(now);
+            now = liveness.deadline().unwrap();
+        }
+        now - Instant::ZERO
+    }
+
+    #[test]
+    fn queues_do_not_make_a_carrier_wait_half_a_minute_for_a_peer_that_it_has_left() {
+        assert_eq!(patience_after_queues(true), LONGEST_DEAFNESS);
+    }
+
+    #[test]
+    fn a_slow_peer_that_cannot_have_left_gets_its_time() {
+        assert_eq!(patience_after_queues(false), Duration::from_secs(30));
     }
 }
