@@ -28,7 +28,9 @@ const LATE_AFTER: Duration = Duration::from_secs(20);
 const MEASURED_AFTER: Duration = Duration::from_secs(2);
 /// In a crowd, each moment before that adds the readings of all.
 const MEASURED_IN_A_CROWD_AFTER: Duration = Duration::from_millis(900);
-/// Or after this many round trips, since on a far link a few repeats hold it up though the air is idle.
+/// Unless its channel is known to be full, that takes so many that have yet to be sent. Others may only await their receipt.
+const UNSENT_IN_A_CROWD: u64 = 4;
+/// The rate is also known after this many round trips, since on a far link a few repeats hold it up though the air is idle.
 const MEASURED_AFTER_TRIPS: u32 = 10;
 /// A link is near if its round trip is no longer than this.
 const NEAR_ROUND_TRIP: Duration = Duration::from_millis(400);
@@ -217,7 +219,9 @@ impl Exposures {
         let is_near = takers(id, io).map(distance).min().unwrap_or_default() <= NEAR_ROUND_TRIP;
         // With no route, each reading waits for its mirror on purpose.
         let pause = if io.mesh.router().route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
-        let is_in_a_crowd = takers(id, io).any(|one| one.crowd > 0);
+        let unsent = || Some(io.flows.get(&id)?.active().intersection(&self.flows.get(&id)?.waiting).count());
+        let is_held_up_by_a_crowd = takers(id, io).any(|one| one.crowd > 0)
+            && (takers(id, io).all(|one| one.contenders > 0) || unsent() >= Some(UNSENT_IN_A_CROWD));
         let part =
             if takers(id, io).all(|one| one.crowd > 0 && one.contenders > 0) { PART_IN_A_FULL_CROWD } else { 1.0 };
         let Some(exposure) = self.flows.get_mut(&id) else { return false };
@@ -228,7 +232,7 @@ impl Exposures {
         if !(is_air_full || is_slow) {
             return false;
         }
-        let measured_after = if is_in_a_crowd {
+        let measured_after = if is_held_up_by_a_crowd {
             MEASURED_IN_A_CROWD_AFTER
         } else if is_air_full || is_near {
             MEASURED_AFTER

@@ -373,6 +373,16 @@ fn one_of_those_thirty_gets_most_of_the_channel_while_the_others_are_silent() {
     assert!(accepted > 3000, "{accepted}");
 }
 
+/// Its first receipt takes over a second, which must not pass for a queue.
+#[test]
+fn and_is_refused_nothing_at_a_tenth_of_it() {
+    let mut mesh = channel(250_000, 30);
+    for _ in 0..200 {
+        mesh.reading(2, 1, DAY_S);
+        mesh.run_for(0.1);
+    }
+}
+
 /// Each is on air for under a quarter of the time, which must not pass for idle air.
 #[test]
 fn none_of_those_five_takes_its_applications_whole_queue() {
