@@ -771,3 +771,22 @@ The second reader was a tester, a model. It read the diffs, and ran the node's t
 | The count of no plain pieces left `a_post_enrolled_later_…`, and covered only the truck in `a_post_or_issuer_takes_no_secret_…`. | **Looser.** Both now check the stored pieces. |
 | `procedures.rs` expects no file `devices`. | It is as exact. |
 | `audit/secrecy.py` and `explore/keys.rs` look for plain text between devices too. | They are stricter. |
+
+## The end of old releases (290d3070, 230525c8, 11261dac)
+
+The second reader was a tester, a model. It read the diffs, and tried the refusals and upgrades on real processes of 0.4.0 and 0.6.0.
+
+| change | verdict |
+| --- | --- |
+| The tests of going back are gone. | Their case has ended, and `test_releases.py` is exact about the refusal of a data folder and a post's folder. No test has an old gateway refuse a spool. By hand, 0.6.0 refused one and changed no byte. |
+| The tests of a recall and of a file that was written out for a member went with their mechanisms. | **They cover less.** A store of 0.6.0 can still hold either, and no fixture has one. That a recall cancels nothing now rests on the general test of an odd extension. |
+| The two tests of a history that went back run 0.6.0 in between. | They are as strict, and one was an expected failure. |
+| The mixed fleets run 0.6.0 in a fleet with the authority of 0.4.0. | The assertions are the same. **They cover less** where a relay of 0.4.0 stored the only copies in their long form and was then upgraded. A scripted relay plays that form, but no fixture has it. By hand, such a relay delivered all 40 readings after its upgrade. |
+| The tests and scripts of relays, members and issuers that run 0.4.0 or 0.3.0 are gone. | Their case has ended, and the test of the refusal is exact. It plays only a neighbour. By hand, a device of 0.4.0 behind a relay of 0.6.0 delivered its readings, and got its tasks only once it was upgraded. |
+| One test of a burnt issuer in an old fleet replaces two with an old relay. | It demands the same file within 120 s, where those allowed 110, and over fewer hops. Their detours are gone. |
+| The retry of a wiped sensor moved from a script to `test_any_post.py`. | It makes the same three retries and demands the same arrival. It looks for a crash at once and not after a second, but the answer must come first. |
+| `ports.rs` runs no old binary. | It is as strict about a service that starts late. It no longer crosses a relay of another release. |
+| The upgrade of copies for MQTT starts from a fixture, with lifetimes of 30 days. | It demands the same counts, order and removal, and the short task must still be dropped. **It demands less** of the lifetimes, since one that the upgrade shortened by minutes would now pass. |
+| The test of two posts of 0.4.0 starts from a fixture. | Its assertions are the same. Both posts now start upgraded, where they went one after the other. |
+| `upgrade-turns-expiry-into-doubt.py` became a test that asserts `in_doubt`. | **It demands less,** since the wish for `expired` is given up, and nothing was mended. That release noted too little for any other true answer, and the guarantees say so. The test cancels its task, so the expiry itself is no longer played. |
+| Two globs name `v1-*.log`, so as to leave out the bolt. | They are as strict, since they match what they did before. Two others had become **looser** unseen: `ls *.log` passed on the bolt alone, in `cards.rs` and `procedures.rs`. The tester narrowed those, which no second reader has checked. |

@@ -110,6 +110,6 @@ async fn a_running_nodes_store_is_not_adopted() {
     let _node = rig.start(1, "").await;
     on_a_machine(
         rig.root(),
-        "embermesh-adopt nodes/1 2>&1 | grep 'stop it'; ls nodes/1/data/*.log; [ ! -e /var/lib/embermesh ]",
+        "embermesh-adopt nodes/1 2>&1 | grep 'stop it'; ls nodes/1/data/v1-*.log; [ ! -e /var/lib/embermesh ]",
     );
 }

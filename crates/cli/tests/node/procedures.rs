@@ -211,7 +211,7 @@ async fn adopting_the_wrong_folder_leaves_the_credentials_alone() {
     // A node answers `status` before the commit that makes the store its own is synced.
     rig.start(1, "").await.client.submit(reading(2, b"kept")).await.unwrap();
     let script = "sed -i 's,/var/lib/embermesh/data,/var/lib/card,' /etc/embermesh/node.toml
-        cp nodes/1/credentials own; embermesh-adopt nodes/1; ls /var/lib/card/*.log
+        cp nodes/1/credentials own; embermesh-adopt nodes/1; ls /var/lib/card/v1-*.log
         rm -r nodes/2/data
         for folder in /etc/embermesh nodes/2; do
             embermesh-adopt $folder && exit 1
