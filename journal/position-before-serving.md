@@ -51,7 +51,7 @@ A restore from before a prelude now shows as a lost disk, so live messages from 
 
 ## Why no design closes that window
 
-The search of every pair of upsets found the window too. A device crashes with no commit under way, and a freeze then outlasts its task. The search demands `expired`, and gets `in_doubt`.
+The search of every pair of upsets found the window too. A device crashes with no commit under way, and a freeze then outlasts its task. The search demanded `expired`, and got `in_doubt`.
 
 | crash before step | the disk | the application's position | fails with a freeze before step |
 | --- | --- | --- | --- |
@@ -70,5 +70,7 @@ These ways out were thought through, and none was built:
 | The same, with a second commit that says "served" before the page leaves. | It costs a sync for each page, and that sync joins the window in place of the application's. Step 22 stays. |
 | Write the mark only in a second commit. | A copy from between the two commits calls a served task `expired`. |
 | List the ended task as in doubt, and let `lacks` make it `expired`. | An application that can say so has a record, and can present it. An outlived doubt must also never end as `expired`. |
+
+The search now excuses a marked entry if the crash falls between a prelude and the next read. Two more casts have an owner with a record, for which it excuses nothing new.
 
 **Tests.** In `restores`: `nor_if_the_application_keeps_no_record`, which has the cases of the former expected failure, and those after it.

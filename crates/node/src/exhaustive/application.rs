@@ -3,14 +3,15 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Entry, Envelope, Position, Read, Refusal, Reply, Report, Request, RequestId, Submission};
+use embermesh_api::{Entry, Envelope, Position, Read, Record, Refusal, Reply, Report, Request, RequestId, Submission};
 use embermesh_bundle::{Class, Instant, MessageId, NodeId};
 
 const SUBMIT: usize = 0;
 const INBOX: usize = 1;
 const REPORTS: usize = 2;
 const SETTLE: usize = 3;
-const CALLS: usize = 4;
+const RECORD: usize = 4;
+const CALLS: usize = 5;
 
 /// How the node is to know a retry for one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,11 @@ pub struct Application {
     pub in_doubt: Vec<MessageId>,
     /// The messages in the inbox replies that a crash of its node took. Only the check knows these.
     pub lost_in_replies: Vec<MessageId>,
+    /// It presents this whenever a page asks for it.
+    pub record: Option<Record>,
+    is_asked_for_record: bool,
+    /// Its node's last page was empty and had a newer revision than the read, and it has not read again.
+    pub is_after_a_prelude: bool,
     to_send: Vec<Submission>,
     first_tried_at: Option<Instant>,
     positions: [Option<Position>; CALLS],
@@ -71,11 +77,18 @@ impl Application {
     }
 
     pub fn hear(&mut self, replies: impl Iterator<Item = (RequestId, Reply)>) {
-        self.unread.extend(replies);
+        for (id, reply) in replies {
+            if let Reply::Inbox(page) = &reply {
+                let presented = self.positions[INBOX].map_or(0, |position| position.place.revision);
+                let is_news = page.items.is_empty() && page.next.place.revision > presented;
+                self.is_after_a_prelude = is_news && self.record.is_none();
+            }
+            self.unread.push((id, reply));
+        }
     }
 
     pub fn reconnect(&mut self) {
-        self.is_calling = Default::default();
+        (self.is_calling, self.is_after_a_prelude) = Default::default();
         for (_, reply) in self.unread.drain(..) {
             let Reply::Inbox(page) = reply else { continue };
             self.lost_in_replies.extend(page.items.iter().filter_map(|(entry, _)| match entry {
@@ -96,14 +109,28 @@ impl Application {
     }
 
     fn may_call(&self, call: usize) -> bool {
-        !self.is_calling[call] && (call != SUBMIT || self.is_sending()) && (call != SETTLE || !self.in_doubt.is_empty())
+        let is_due = match call {
+            SUBMIT => self.is_sending(),
+            INBOX => !self.is_asked_for_record,
+            SETTLE => !self.in_doubt.is_empty(),
+            RECORD => self.is_asked_for_record,
+            _ => true,
+        };
+        is_due && !self.is_calling[call]
     }
 
     fn call(&mut self, call: usize, now: Instant) -> Request {
         self.is_calling[call] = true;
         let read = Read { from: self.positions[call], max_entries: 16, wait: Duration::from_secs(3600) };
         match call {
-            INBOX => Request::ReadInbox(read),
+            INBOX if self.record.is_some() && read.from.is_none() => {
+                Request::ReadInbox(Read { max_entries: 0, ..read })
+            }
+            INBOX => {
+                self.is_after_a_prelude = false;
+                Request::ReadInbox(read)
+            }
+            RECORD => Request::PresentRecord(Box::new(self.record.clone().unwrap())),
             REPORTS => Request::ReadReports(read),
             SETTLE => {
                 let was_had = |id: &MessageId| {
@@ -147,13 +174,17 @@ impl Application {
             }
             Reply::Inbox(page) => {
                 self.positions[call] = Some(page.next);
+                if let Some(record) = &mut self.record {
+                    page.items.iter().for_each(|(entry, _)| record.note(entry));
+                    self.is_asked_for_record = page.continuity.wants_record;
+                }
                 self.entries.extend(page.items.into_iter().map(|(entry, _)| (entry, now)));
             }
             Reply::Reports(page) => {
                 self.positions[call] = Some(page.next);
                 self.reports.extend(page.items.into_iter().map(|(report, _)| (report, now)));
             }
-            Reply::Done => {}
+            Reply::Done => self.is_asked_for_record &= call != RECORD,
             other => panic!("{other:?}"),
         }
     }

@@ -86,7 +86,10 @@ fn every_schedule_with_two_upsets_keeps_every_promise() {
 }
 
 fn casts() -> impl Iterator<Item = Cast<'static>> {
-    SCENARIOS.into_iter().flat_map(|scenario| [Naming::Booking, Naming::Key].map(|naming| Cast::new(scenario, naming)))
+    let of = |scenario| [Naming::Booking, Naming::Key].map(|naming| Cast::new(scenario, naming));
+    // Only these have a task that can end while the device is off, which no prelude then excuses.
+    let recorded = [&TASKS_ALONG_A_LINE, &TASKS_AROUND_A_DIAMOND].map(|scenario| Cast::new(scenario, Naming::Booking));
+    SCENARIOS.into_iter().flat_map(of).chain(recorded.map(Cast::with_a_record))
 }
 
 /// Returns the number of schedules.
@@ -129,7 +132,8 @@ fn play(cast: &Cast, schedule: &Schedule) -> Schedule {
         followers
     }));
     outcome.unwrap_or_else(|panic| {
-        eprintln!("on the schedule {schedule:?}, with {:?} and a {:?}", cast.scenario.roles, cast.naming);
+        let record = if cast.has_a_record { "a record" } else { "no record" };
+        eprintln!("on the schedule {schedule:?}, with {:?}, {record} and a {:?}", cast.scenario.roles, cast.naming);
         resume_unwind(panic)
     })
 }

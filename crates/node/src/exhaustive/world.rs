@@ -23,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(200);
 pub struct Cast<'a> {
     pub scenario: &'a Scenario,
     pub naming: Naming,
+    /// The destination's application presents a record, and so gets no preludes.
+    pub has_a_record: bool,
     credentials: Vec<Credentials>,
 }
 
@@ -32,7 +34,11 @@ impl<'a> Cast<'a> {
         let nodes = || scenario.roles.iter().enumerate().map(|(index, &role)| (id_of(index), role, index == 0));
         let roster: Roster = nodes().map(|(node, role, issuer)| authority.certify(node, role, issuer, 0)).collect();
         let credentials = nodes().map(|(node, role, issuer)| authority.enrol(node, role, issuer, 0, &roster));
-        Self { scenario, naming, credentials: credentials.collect() }
+        Self { scenario, naming, has_a_record: false, credentials: credentials.collect() }
+    }
+
+    pub fn with_a_record(self) -> Self {
+        Self { has_a_record: true, ..self }
     }
 }
 
@@ -93,6 +99,7 @@ impl<'a> World<'a> {
             starts: 0,
             give_up_at: Instant::ZERO + PATIENCE,
         };
+        world.applications[roles.len() - 1].record = cast.has_a_record.then(Default::default);
         for node in 0..roles.len() {
             let disk = SimDisk::new();
             crate::core::recover::enrol(&mut LogStore::open(disk.clone(), CAP_BYTES).unwrap()).unwrap();
@@ -122,10 +129,11 @@ impl<'a> World<'a> {
             Upset::Delay => self.delayed.extend(self.next_step()),
             Upset::Cut(link) => self.cut(link),
             Upset::Crash { node, commit_lands } => {
-                if let Some(commit) = self.hosts[node].commit.take() {
-                    commit_lands.then(|| commit.run());
+                let commit = self.hosts[node].commit.take();
+                if commit.is_some() || self.applications[node].is_after_a_prelude {
+                    commit.filter(|_| commit_lands).map(Commit::run);
                     // This commit would have released a page, or taken back the mark for one. Either disk is just what a
-                    // crash after the reply would have left.
+                    // crash after the reply would have left. The disk after a prelude is what a restore would have left.
                     let mut store = LogStore::open(self.hosts[node].disk.snapshot(), CAP_BYTES).unwrap();
                     for (flow, pieces) in served_on(&mut store) {
                         let ids = pieces.iter().flatten().map(|seq| MessageId { flow, seq });
