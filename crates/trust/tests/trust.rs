@@ -117,7 +117,7 @@ fn a_file_survives_an_editor_and_says_what_else_is_wrong() {
         Credentials::load(&path).map_err(|error| error.problem)
     };
     assert!(load(format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))).is_ok());
-    assert!(matches!(load(text.replace("credentials 4", "credentials 5")), Err(FileProblem::UnknownVersion(5))));
+    assert!(matches!(load(text.replace("credentials 5", "credentials 6")), Err(FileProblem::UnknownVersion(6))));
     assert!(matches!(load(text.replace("credentials", "roster")), Err(FileProblem::WrongKind(_))));
     assert!(matches!(load(text[..text.len() - 9].to_owned()), Err(FileProblem::Damaged)));
 }
@@ -133,9 +133,11 @@ fn debug_output_shows_no_secret() {
 fn only_a_fleet_that_an_old_release_founded_has_files_that_one_can_read() {
     let folder = tempfile::tempdir().unwrap();
     let (new, old) = (Authority::from_seed([1; 32]), Authority::from_seed([1; 32]).admitting_old_releases());
-    for (authority, is_old, first_lines) in
-        [(new, false, ["authority 2", "credentials 4"]), (old, true, ["authority 1", "credentials 1"])]
-    {
+    for (authority, is_old, first_lines) in [
+        (new, false, ["authority 3", "credentials 5"]),
+        (Authority::from_seed([1; 32]).without_identity_keys(), false, ["authority 2", "credentials 4"]),
+        (old, true, ["authority 1", "credentials 1"]),
+    ] {
         let paths = first_lines.map(|name| folder.path().join(name));
         authority.save(&paths[0]).unwrap();
         let enrolled = Authority::load(&paths[0]).unwrap().enrol(NodeId(2), Role::Sensor, false, 0, &Roster::default());
