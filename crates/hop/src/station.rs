@@ -9,10 +9,12 @@ use rand_chacha::ChaCha8Rng;
 use crate::floor::{Floor, Ticket};
 use crate::handshake::Own;
 use crate::seal::CallSeal;
-use crate::timing::{Timing, steps_in};
+use crate::timing::{LAG, Timing, steps_in};
 use crate::wire::{CALL, Handle, Hold, JOIN};
 
 const RIVALS_REMEMBERED: Duration = Duration::from_secs(20);
+const LONGEST_LAG: Duration = Duration::from_secs(2);
+const LAG_REMEMBERED: Duration = Duration::from_secs(120);
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
 
@@ -30,6 +32,9 @@ pub struct Station {
     pub strain: u32,
     /// When it last heard a cell in which it has no part.
     pub rival_heard_at: Option<Instant>,
+    /// When its last datagram will have left.
+    pub sending_until: Instant,
+    lag_changed_at: Instant,
     /// For waits, and nothing secret.
     pub dice: ChaCha8Rng,
 }
@@ -46,6 +51,8 @@ impl Station {
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
             strain: 0,
+            sending_until: now,
+            lag_changed_at: now,
             rival_heard_at: None,
             dice: ChaCha8Rng::from_rng(&mut own.dice),
             own,
@@ -71,6 +78,16 @@ impl Station {
         };
     }
 
+    /// Says whether an answer has come after it was given up. No data sheet gives the modems' delay, so that is how it shows.
+    pub fn handle_answer(&mut self, is_late: bool) {
+        let (lag, since) = (self.timing.lag, self.now - self.lag_changed_at);
+        if is_late && since > lag && !self.is_amid_rivals() {
+            (self.timing.lag, self.lag_changed_at) = ((lag * 3 / 2).min(LONGEST_LAG), self.now);
+        } else if !is_late && since > LAG_REMEMBERED {
+            (self.timing.lag, self.lag_changed_at) = ((lag * 3 / 4).max(LAG), self.now);
+        }
+    }
+
     /// Whether other cells keep the channel so busy that losses are likely to be collisions.
     pub fn is_amid_rivals(&self) -> bool {
         self.rival_heard_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED) && self.floor.is_contended(self.now)
@@ -79,6 +96,7 @@ impl Station {
     /// Keeps the floor for a datagram that is being handed over, and for what `follows` it.
     pub fn send(&mut self, bytes: usize, follows: Duration) {
         let airtime = self.timing.airtime(bytes);
+        self.sending_until = self.now + airtime;
         self.floor.reserve(self.now, self.now + airtime + follows);
         self.floor.rest(self.now, self.now, airtime * 8 / 7);
     }

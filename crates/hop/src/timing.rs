@@ -1,4 +1,4 @@
-//! The times that follow from a modem's data sheet.
+//! The times that follow from a modem's data sheet, and from its delay.
 
 use core::time::Duration;
 
@@ -7,7 +7,7 @@ use embermesh_bundle::Instant;
 use crate::wire::{KNOCK_BYTES, PLAIN_CALL_BYTES};
 
 pub const NEVER: Instant = Instant::from_micros(u64::MAX);
-/// The longest that two modems together take to hand over a datagram each. Any more must be counted as jitter.
+/// The longest that two modems together usually take to hand over a datagram each.
 pub const LAG: Duration = Duration::from_millis(50);
 /// A parent waits this long for its disk before it answers, so that its custody signal can ride on the answer.
 pub const SYNC: Duration = Duration::from_millis(5);
@@ -25,6 +25,8 @@ pub struct Timing {
     pub frame_bytes: usize,
     /// Each datagram reaches the modem up to this much later than the earliest that one can.
     pub jitter: Duration,
+    /// What is allowed in place of [`LAG`], which is more once answers have come late.
+    pub lag: Duration,
 }
 
 impl Timing {
@@ -71,7 +73,7 @@ impl Timing {
 
     /// The longest from when a call is due until it has arrived.
     pub fn longest_call(&self) -> Duration {
-        LAG + PAUSE + self.guard() + self.frame()
+        self.lag + PAUSE + self.guard() + self.frame()
     }
 
     /// The step in which a frame says how long its round goes on.

@@ -32,7 +32,7 @@ impl Child {
         self.vigil.hear(now);
         let welcome = call.welcomes.iter().find(|welcome| welcome.node == station.own.party.node);
         welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));
-        let was_waiting = self.asking.is_waiting();
+        let (was_waiting, had_failed) = (self.asking.is_waiting(), self.asking.has_failed());
         match call.entries.iter().find(|entry| Some(entry.seat) == self.seat) {
             Some(entry) => self.hear_entry(entry, station, &mut events),
             None if welcome.is_some() => self.await_turn(station),
@@ -40,6 +40,9 @@ impl Child {
         }
         if was_waiting && !self.asking.is_waiting() && !self.asking.has_failed() {
             station.handle_outcome(true);
+        }
+        if (was_waiting || had_failed) && !self.asking.is_waiting() && !self.asking.has_failed() && !call.terms.books {
+            station.handle_answer(!was_waiting);
         }
         if let Some((_, size, turn)) = call.turns(&station.timing).find(|(seat, ..)| Some(*seat) == self.seat) {
             let round_ends = now + call.round(&station.timing);

@@ -10,7 +10,6 @@ use super::{Child, Host, Turn};
 use crate::lane::Lane;
 use crate::meeting::PLACING_BYTES;
 use crate::station::Station;
-use crate::timing::LAG;
 use crate::wire::{FRAME_OVERHEAD, FrameHead, Hold, KNOCK_BYTES, Need, Note, Rank};
 
 /// A turn whose time is further past, as after a pause, would spoil the next.
@@ -32,7 +31,9 @@ impl Child {
     pub(super) fn use_turn(&mut self, turn: Turn, station: &mut Station, host: &mut impl Host) -> Option<Vec<u8>> {
         let (now, timing) = (station.now, station.timing);
         self.turn = None;
-        if now > turn.at + LATEST || now < host.affords_at(Lane::Urgent, timing.airtime(KNOCK_BYTES)) {
+        // Two parents that cannot hear each other may have given it the same time.
+        let is_sending = !turn.is_begun && now < station.sending_until;
+        if is_sending || now > turn.at + LATEST || now < host.affords_at(Lane::Urgent, timing.airtime(KNOCK_BYTES)) {
             return None;
         }
         let bytes = turn.bytes.min(timing.frame_bytes);
@@ -90,7 +91,11 @@ impl Child {
         let meeting = self.meeting.as_mut()?;
         let waiting = Lane::ALL.map(|lane| meeting.waiting(lane));
         let bytes = opening.bytes.min(overhead + PLACING_BYTES + waiting.iter().sum::<usize>());
-        let lanes = Lane::ALL.iter().take_while(|lane| host.affords_at(**lane, timing.airtime(bytes)) <= now).count();
+        // It sends what it can pay for, or its earnings could all go to saying that it cannot yet pay for a whole frame.
+        let lane = if waiting[Lane::Urgent as usize] > 0 { Lane::Urgent } else { Lane::Normal };
+        let affords = |lane, bytes| host.affords_at(lane, timing.airtime(bytes)) <= now;
+        let bytes = (1..=4).rev().map(|quarters| bytes * quarters / 4).find(|bytes| affords(lane, *bytes)).unwrap_or(0);
+        let lanes = if affords(Lane::Normal, bytes) { 2 } else { 1 };
         let cut = meeting.cut(bytes.saturating_sub(overhead), &Lane::ALL[..lanes], now);
         let awaits_answer = opening.bytes == 0 && meeting.has_flights();
         // A parent knows that a turn has failed, but not that a frame has which it did not ask for.
@@ -132,6 +137,9 @@ impl Child {
     pub(super) fn note_sent(&mut self, datagram: &[u8], hold: Hold, station: &mut Station) {
         (self.sent_at, self.sent_name) = (station.now, Some(FrameHead::name(datagram)));
         let awaits_answer = hold > 0 && station.floor.free_at() <= station.now;
-        station.send(datagram.len(), if awaits_answer { LAG + station.timing.answer() } else { Duration::ZERO });
+        station.send(
+            datagram.len(),
+            if awaits_answer { station.timing.lag + station.timing.answer() } else { Duration::ZERO },
+        );
     }
 }

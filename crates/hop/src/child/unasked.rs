@@ -11,7 +11,7 @@ use super::{Child, Host, Step};
 use crate::floor::Ticket;
 use crate::lane::Lane;
 use crate::station::Station;
-use crate::timing::{LAG, NEVER, SYNC, steps_in};
+use crate::timing::{NEVER, SYNC, steps_in};
 use crate::wire::{Call, KNOCK_BYTES, Rank, Terms};
 
 /// A record waits this long for a turn that is booked, rather than ask for another.
@@ -69,7 +69,16 @@ impl Child {
             self.fail(station);
         }
 
-        let affords_at = |rank: Rank| host.affords_at(rank.lane(), timing.airtime(KNOCK_BYTES));
+        // A knock is of no use until it can pay for the frame too.
+        let waiting = |lane| {
+            self.meeting
+                .as_ref()
+                .filter(|_| self.joining.is_none() && !self.asking.has_failed())
+                .map_or(0, |it| it.waiting(lane))
+        };
+        let affords_at = |rank: Rank| {
+            host.affords_at(rank.lane(), timing.airtime((KNOCK_BYTES + waiting(rank.lane())).min(timing.frame_bytes)))
+        };
         let reasons = self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(now), rank));
         let (at, rank) = reasons.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
         if now < at {
@@ -100,7 +109,7 @@ impl Child {
 
     /// A call has no word for it, though the parent would have had its datagram by then.
     pub(super) fn hear_no_answer(&mut self, call: &Call, bytes: usize, station: &mut Station) {
-        let crossing = station.timing.airtime(bytes) + station.timing.guard() + LAG + 4 * SYNC;
+        let crossing = station.timing.airtime(bytes) + station.timing.guard() + station.timing.lag + 4 * SYNC;
         if !call.terms.is_behind && self.asking.asked.is_some_and(|(left_at, _)| left_at + crossing < station.now) {
             self.fail(station);
         }

@@ -90,7 +90,7 @@ impl Cell {
         let (channel, identity) = (Channel::new(spec), identity.twin(ChaCha20Rng::from_rng(&mut dice)));
         let empty = Duration::from_nanos(channel.airtime(0));
         let byte = (Duration::from_nanos(channel.airtime(1000)) - empty) / 1000;
-        let timing = Timing { empty, byte, frame_bytes: channel.frame_bytes, jitter };
+        let timing = Timing { empty, byte, frame_bytes: channel.frame_bytes, jitter, lag: LAG };
         let role = identity.credentials.certificate().role;
         let mut station = Station::new(identity.own(dice), role, timing, now);
         Self {
@@ -152,7 +152,7 @@ impl Cell {
     }
 
     fn round_trip(&self) -> Duration {
-        LAG + self.station.timing.slot() + self.station.timing.answer()
+        self.station.timing.lag + self.station.timing.slot() + self.station.timing.answer()
     }
 
     /// The most that this radio or any of its parents has around it.

@@ -171,7 +171,7 @@ impl Parent {
         let follows = if seats.is_empty() {
             if is_lent { timing.guard() + PAUSE } else { Duration::ZERO }
         } else {
-            timing.guard() + LAG + call.round(&timing)
+            timing.guard() + if is_lent { LAG } else { timing.lag } + call.round(&timing)
         };
         station.send(datagram.len(), follows);
         self.round =

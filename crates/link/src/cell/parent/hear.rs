@@ -46,6 +46,9 @@ impl Parent {
             is_repeat |= member.last_name == name;
             let Some(arrival) = member.open(frame, head.is_in_turn, station) else { continue };
             member.last_name = name;
+            if head.is_in_turn {
+                station.handle_answer(member.given.is_none_or(|given| given.is_heard && given.frames(station) == 1));
+            }
             let given =
                 member.given.filter(|given| head.is_in_turn && given.frames(station) == 1 && !given.asked.is_lent);
             self.pace.slack +=
@@ -98,6 +101,9 @@ impl Parent {
             bytes,
             is_lent: false,
         });
+        if join.is_in_turn {
+            station.handle_answer(member.given.is_none());
+        }
         member.owed = (!join.is_in_turn).then_some(Owed { since: now, rank: Rank::Normal, reply: Reply::Heard });
         (member.jitter, member.given, member.rests_until) =
             (Duration::from_millis(join.jitter.get().into()), None, now);

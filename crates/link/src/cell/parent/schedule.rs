@@ -193,6 +193,7 @@ mod tests {
         byte: Duration::from_nanos(1_462_500),
         frame_bytes: 240,
         jitter: Duration::from_millis(5),
+        lag: Duration::from_millis(50),
     };
     const ROOM: Room = Room { call_bytes: 220, round: Duration::from_secs(3), guard: Duration::from_millis(6) };
 

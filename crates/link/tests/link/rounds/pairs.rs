@@ -97,6 +97,25 @@ fn so_does_one_that_has_nothing_to_say_and_goes_on_hearing_its_parent() {
 }
 
 #[test]
+fn modems_with_a_long_delay_carry_a_backlog_and_then_fall_quiet() {
+    let mut mesh = met_pair(Profile { delay: Duration::from_millis(150), ..modem(250_000, 500) }, 0.05);
+    [0, 1].into_iter().for_each(|from| mesh.send(from, 1 - from, Lane::Normal, 500, 20));
+    mesh.run_until(mesh.seconds() + 120.0);
+    assert_eq!(crate::security::events(&mesh), [[1, 0, 20]; 2]);
+    within("the bytes on air", mesh.sent_bytes as f64, ..40_000.0);
+}
+
+#[test]
+fn a_child_with_no_savings_spends_its_earnings_on_its_records() {
+    let mut mesh = star(LORA, 0.01, 1, 0.0);
+    run_until_met(&mut mesh);
+    mesh.send(1, 0, Lane::Normal, 200, 30);
+    // They take 11 s of airtime, which it earns in 1,500 s.
+    mesh.run_until(mesh.seconds() + 2400.0);
+    assert_eq!(mesh.nodes[0].received.len(), 30);
+}
+
+#[test]
 fn two_that_want_each_other_at_once_hold_one_meeting() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
