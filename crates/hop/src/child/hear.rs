@@ -55,7 +55,8 @@ impl Child {
                 round_ends,
             });
         }
-        let is_unanswered = self.asking.is_waiting() || self.asking.has_failed();
+        // A parent that invites a child which it has met has forgotten that.
+        let is_unanswered = self.asking.is_waiting() || self.asking.has_failed() || welcome.is_some();
         if is_unanswered
             && self.joining.is_none()
             && self.sent_name.take_if(|name| call.disowned.contains(name)).is_some()

@@ -41,7 +41,7 @@ impl Child {
 }
 
 /// The turn for what is `left` in each lane after a frame of so many bytes. It asks only for what it can pay for.
-pub fn need_for(left: [usize; 2], extra: usize, sent: usize, station: &Station, host: &mut impl Host) -> Need {
+pub fn need_for(left: [usize; 2], extra: usize, sent: usize, station: &Station, host: &mut impl Host) -> Option<Need> {
     let (now, timing) = (station.now, station.timing);
     let rank = match left {
         [0, _] if host.has_only_copy() => Rank::OnlyCopy,
@@ -57,6 +57,9 @@ pub fn need_for(left: [usize; 2], extra: usize, sent: usize, station: &Station, 
         bytes = data + (overhead + 2) * data.div_ceil(timing.frame_bytes - overhead - 2);
     }
     let affords_at = |bytes| host.affords_at(rank.lane(), timing.airtime(sent) + timing.airtime_of_turn(bytes));
-    let bytes = if affords_at(bytes) <= now { bytes } else { bytes.min(timing.frame_bytes) };
-    Need { rank, size: Size::at_least(bytes), after: (affords_at(bytes) - now).min(LONGEST_LULL), is_lent: false }
+    let parts = [bytes, timing.frame_bytes, timing.frame_bytes / 2].map(|most| most.min(bytes));
+    let bytes = parts.into_iter().find(|bytes| affords_at(*bytes) <= now).unwrap_or(parts[2]);
+    // It would have to use a turn that came too soon to say so, and could spend all that it earns on that.
+    let after = Some(affords_at(bytes) - now).filter(|after| *after <= SHORTEST_LULL)?;
+    Some(Need { rank, size: Size::at_least(bytes), after, is_lent: false })
 }

@@ -110,7 +110,7 @@ impl Child {
         let need = if left == [0; 2] || booking.is_some() {
             booking
         } else {
-            Some(need_for(left, offsets + growth, sent, station, host))
+            need_for(left, offsets + growth, sent, station, host)
         };
         let is_ready = need.is_some_and(|need| need.after.is_zero());
         let need = self.with_wish(need, station);

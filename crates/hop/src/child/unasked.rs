@@ -77,7 +77,10 @@ impl Child {
                 .map_or(0, |it| it.waiting(lane))
         };
         let affords_at = |rank: Rank| {
-            host.affords_at(rank.lane(), timing.airtime((KNOCK_BYTES + waiting(rank.lane())).min(timing.frame_bytes)))
+            let frame = Some(waiting(rank.lane()))
+                .filter(|bytes| *bytes > 0)
+                .map(|bytes| timing.airtime(2 * KNOCK_BYTES + bytes));
+            host.affords_at(rank.lane(), (timing.airtime(KNOCK_BYTES) + frame.unwrap_or_default()).min(timing.frame()))
         };
         let reasons = self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(now), rank));
         let (at, rank) = reasons.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);

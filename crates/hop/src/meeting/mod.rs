@@ -243,7 +243,7 @@ impl Meeting {
 
     /// Whether a short entry could say all that a long one would, and if so with which ditto.
     pub fn fits_short_entry(&self) -> Option<Option<Ditto>> {
-        let is_plain = self.missed == 0 && self.acknowledged == self.sent && self.waiting(Lane::Urgent) == 0;
+        let is_plain = self.missed == 0 && self.acknowledged == self.sent;
         (is_plain && self.is_settled()).then(|| self.signals.repeat_at(self.sending[NORMAL].base()))
     }
 
@@ -299,6 +299,7 @@ impl Meeting {
                 self.sending[lane as usize].acknowledge(range);
             } else {
                 self.sending[lane as usize].lose(range);
+                self.due[lane as usize] = self.due[lane as usize].min(now);
                 self.review_due(lane, now);
             }
         }
@@ -323,13 +324,14 @@ impl Meeting {
         })
     }
 
-    /// Bytes that have been pulled wait for no ride.
+    /// Bytes that were pulled for a ride keep their time if they miss it.
     fn review_due(&mut self, lane: Lane, now: Instant) {
         let (sending, due) = (&self.sending[lane as usize], &mut self.due[lane as usize]);
         *due = match sending.waiting() {
             0 if sending.awake => *due,
             0 => NEVER,
-            _ => now.min(*due),
+            _ if *due == NEVER => now,
+            _ => *due,
         };
     }
 }

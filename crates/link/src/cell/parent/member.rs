@@ -180,7 +180,7 @@ impl Member {
             claim.turn_entry_bytes += joining.pending.as_ref().map_or(0, |pending| pending.answer.len());
         } else if let Some(meeting) = &self.meeting {
             let long = 2 + PARCEL_OVERHEAD + meeting.placing_bytes(lanes);
-            claim.data_due = meeting.due(Lane::Normal);
+            claim.data_due = meeting.due(Lane::Normal).min(meeting.due(Lane::Urgent)).min(now);
             claim.data_bytes = lanes.iter().map(|lane| meeting.waiting(*lane)).sum();
             let answer = match (self.short_answer(), self.owed.map(|owed| owed.reply)) {
                 (Some(ditto), _) => size_of::<ShortTag>() + usize::from(ditto.is_some_and(|it| it != Ditto::USUAL)),
