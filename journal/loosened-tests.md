@@ -735,7 +735,7 @@ The second reader was a tester, a model. It switched off the preludes, the retry
 | `served-tasks-vanish-after-a-restore.py` reads past the prelude. | It is as strict. Only its set-up differs. |
 | The drill's device owns to its files, and the drill fails if a file comes twice. | It is stricter. A planted node that serves each file twice shows "a file came twice". One that takes "had" for "lacks" shows "a file's state is false" at seed 1999821939, but at none of the first 400 drills, so that seed must stay a test. |
 
-The tester changed one expectation itself. An owner that stores no empty page's position now gets one prelude before each later page, and not none. Nobody else has read that yet.
+The tester changed one expectation itself. An owner that stores no empty page's position now gets one prelude before each later page, and not none. Its second reading is [below](#the-last-changes-to-the-checks-of-070).
 
 ## The bridges' mends (51c79ee5, de415071, 8069be98), and the picture's second mends (917a3eb5, 74f4e229)
 
@@ -761,7 +761,7 @@ The second reader was a tester, a model. It read the diffs, and ran the node's t
 
 | change | verdict |
 | --- | --- |
-| `key_due_s` lets a source of an older fleet refuse until it has had a lasting path. | **Looser,** as the decision that a first message may wait demands. It was also looser than its journal entry said: it excused every message between two devices, even after the source had the key, and those for any post. It now ends once that disk has accepted one secret for the destination. No second reader has checked that tightening. |
+| `key_due_s` lets a source of an older fleet refuse until it has had a lasting path. | **Looser,** as the decision that a first message may wait demands. It was also looser than its journal entry said: it excused every message between two devices, even after the source had the key, and those for any post. It now ends once that disk has accepted one secret for the destination. That tightening has its second reading [below](#the-last-changes-to-the-checks-of-070). |
 | Five tests of `awaiting_key` run on an older fleet. | They are as strict there. But they **covered less**, since none showed that a post of a new fleet refuses an unknown number. A new test does. |
 | `a_reading_for_an_unannounced_posts_number_…` expects encryption, and no refusal. | It is as strict about plain text. `with_identity_keys_a_first_message_…` shows that such a post can read the reading. |
 | `a_small_sensor_takes_readings_for_every_announced_device_after_a_restart` first sends to each, in an older fleet. | **Looser** there. After a restart out of reach, such a sensor now refuses announced devices to which it has never written, unless it stored their announcements. 0.6.0 sent those plain text. A new fleet is held to the old demand. |
@@ -790,3 +790,41 @@ The second reader was a tester, a model. It read the diffs, and tried the refusa
 | The test of two posts of 0.4.0 starts from a fixture. | Its assertions are the same. Both posts now start upgraded, where they went one after the other. |
 | `upgrade-turns-expiry-into-doubt.py` became a test that asserts `in_doubt`. | **It demands less,** since the wish for `expired` is given up, and nothing was mended. That release noted too little for any other true answer, and the guarantees say so. The test cancels its task, so the expiry itself is no longer played. |
 | Two globs name `v1-*.log`, so as to leave out the bolt. | They are as strict, since they match what they did before. Two others had become **looser** unseen: `ls *.log` passed on the bolt alone, in `cards.rs` and `procedures.rs`. The tester narrowed those, which no second reader has checked. |
+
+## The last changes to the checks of 0.7.0
+
+The second reader was a model that wrote none of these. It read the diffs and the code around them, and ran no test and planted no fault.
+
+### The search of every schedule (5191908c)
+
+**It is looser for an owner with no record, and has to be.** [The argument](position-before-serving.md#why-no-design-closes-that-window) holds.
+`nor_if_the_application_keeps_no_record` copies the disk after a stored prelude, serves the task, restores the copy and demands `in_doubt`. A crash at step 22 leaves that disk and that position, and the old search demanded `expired`.
+The crash at step 21 leaves the mark and an older position, as does `nor_after_a_power_cut_if_the_application_read_on_…`. So no node could pass both the old search and those tests.
+
+The excuse still needs a task that the disk has marked, and that was skipped after its lifetime. It covers only a crash before the next read is made. A false `expired`, a repeat and a wrong order fail as before.
+
+`is_after_a_prelude` is a little wider than the argument needs:
+
+- It holds after any empty page with a newer revision, and the node also revises its log for other reasons. Unlike the simulator, it does not ask that entries are unread. That matters only if the disk also has a mark on a task that was never served.
+- It trusts the disk's mark, as the excuse for a commit under way does. A node that marked too much in that window would pass.
+
+The two casts with a record get no such excuse, so the old demand is still played. They use bookings only. The old demand is therefore no longer played with keys, which concern the source and not the inbox.
+They also keep the old excuse for any doubt at a wiped device, although a record should leave none.
+
+### The others
+
+| change | verdict |
+| --- | --- |
+| 16fe1ef9: the test of an unknown version changes 5 to 6. | It is as strict. The number is exact, and is again the first that no release writes. |
+| 16fe1ef9: the test of first lines expects `authority 3` and `credentials 5` of a new fleet. | It is stricter. Both old cases stay, one under `without_identity_keys`, and the third is new. |
+| 32fa53f0: the simulator trusts the mark after an empty page only if entries are unread. | It is stricter, since it only adds a condition. It still does not ask whether the owner has a record, and it lasts until the next page, not the next read. |
+| 32fa53f0: `unavailable` fails a case unless the disk has been damaged. | It is stricter. Any damage excuses that disk and its copies for good, whichever message it took. A group's refusal is not looked at. |
+| 32fa53f0: the audit asks that the later retry has run. | It is stricter. The later task must have run within 2 s after the earlier one's end, or before it, and every caller has such an end. The new test plays both sides. |
+| 32fa53f0: `an_application_that_stores_no_position_of_an_empty_page_is_served` expects eight reads, and not six. | It is as exact, and all three tasks must still come. **It demands less speed**: two reads for each later page, where it was one. The manual says so, and `nor_if_the_preludes_of_an_earlier_task_were_lost` needs those preludes. |
+| e33776f9: `key_due_s` | It is stricter. The new time is never later than the old, and is zero for any post. A first message's own acceptance does not excuse it, since the time that its path allows still counts. |
+| 27e855c4: a script waits 19 s for a copy, and its short task lives for 20 s. | It is as strict. That wait only decides whether there is a verdict. The task still ends before the truck meets the sensor, and the reports that it demands are the same. |
+| db2acff6: the search uses all cores, and the scripted meshes use mimalloc. | It is as strict. The schedules do not depend on the threads, and those meshes had no allocator that counted memory. |
+| e80566b0: CI's steps run side by side, with other priorities and numbers of threads. | It is as strict. No seed, limit or assertion changed, and debug assertions stay on. The two filters of open bugs are complements, and the four steps run every test of `cargo test --workspace`. The examples are no longer linked, though clippy checks them. |
+| The commits on rounds add a field to `Air` and `Need`, and change the calls that set up tests of `Session`, the handshake and `Forecast`. | They are as strict. No expected value or test vector changed. |
+| 3e9dba0a: the link's test mesh gets an engine and a duty cycle. | It is as strict. The defaults are what the old tests had. |
+| 3e9dba0a: the test of a lying peer also plays rounds, and one kind of step now calls `want`. | It is as strict, with the same seeds and bound. That step used to pass 5 ms, so **the old engines play other conversations** from those seeds. No fuzzer's target plays rounds. |
