@@ -50,6 +50,8 @@ impl Cell {
         let reviewed_at = of_use().map(ready_at).filter(|at| *at > now).min().unwrap_or(NEVER);
         let attempt = self.children.iter().find(|(_, child)| !child.is_met());
         let attempt = attempt.and_then(|(node, child)| Some((self.neighbours.all.get(node)?, child.has_seat())));
+        // One that has a seat is seen through, unless the link has turned out to be faint.
+        let attempt = attempt.map(|(it, has_seat)| (it, has_seat && it.reception.hops() == 1));
         let (best, attempt) = match (best, attempt) {
             (Some(best), Some((present, false))) if best.depth_offered() < present.depth_offered() => {
                 (Some(best), Some(present))

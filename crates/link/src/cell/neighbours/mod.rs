@@ -135,17 +135,19 @@ impl Neighbours {
     pub fn hear_call(&mut self, call: &Call, bytes: usize, station: &Station) -> bool {
         let now = station.now;
         let Some(neighbour) = self.all.get_mut(&call.from.node) else { return false };
+        let offered = neighbour.depth_offered();
         if let Some((counter, at)) = neighbour.counter {
             match call.counter.wrapping_sub(counter) as i8 {
                 -7..=0 if now < at + REPEATS_WITHIN => return false,
                 ..=0 => {}
-                // Collisions would pass for a faint link, and move routes onto a channel that is full already.
-                _ if station.is_amid_rivals() => {}
+                // Collisions would pass for a faint link, and move routes on a channel that is full already. But they seldom
+                // take several calls in a row.
+                ..=3 if station.is_amid_rivals() => neighbour.reception.count(0, bytes),
                 step => neighbour.reception.count(step as u32 - 1, bytes),
             }
         }
-        self.has_changed |= neighbour.depth != call.depth;
         (neighbour.counter, neighbour.depth, neighbour.terms) = (Some((call.counter, now)), call.depth, call.terms);
+        self.has_changed |= neighbour.depth_offered() != offered;
         if let Some(beacon) = call.beacon.as_ref().filter(|beacon| beacon.banner.len() <= MAX_BANNER_BYTES) {
             self.has_news |= neighbour.beaconed_at.replace(now).is_none() || neighbour.banner != beacon.banner;
             neighbour.interval = Duration::from_millis(100) * beacon.interval.get();
