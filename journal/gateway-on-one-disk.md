@@ -15,5 +15,9 @@ a peer that has no session. Under custody the transfer is acknowledged at once, 
 A sender must get past a refused fragment. Our own offered it again after 5 s, ahead of the rest, so a file of more than a few windows never became whole. Putting a refused
 fragment behind those that had never been refused was not enough: after a lost spool, the first five took turns for ever. All refused fragments now take turns.
 
-**Cost.** Without custody or `one_disk`, all fragments but the last cross twice, and our sender rests a second after each refusal. A bundle for a peer that is away crosses
+At first our sender also rested a second after a fragment's first refusal, which is now the normal answer. That cost a second for each fragment on any link: in
+`export-deleted-when-peer-refuses.py` a file of 20 MB took 22 s where 0.6.0 took 3.7 s, and on a loaded machine it missed the script's 40 s. Never resting for fragments was not
+built, since a full peer would get the whole file every 5 s.
+
+**Cost.** Without custody or `one_disk`, all fragments but the last cross twice, and our sender rests a second whenever one is refused again. A bundle for a peer that is away crosses
 again at each of its sender's retries. Status reports stay on one disk, and are off by default.

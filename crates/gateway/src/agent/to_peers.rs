@@ -124,7 +124,10 @@ impl Agent {
             Transferred::RefusedForNow => {
                 // The peer may be refusing it until the rest have come, so it must not keep those back.
                 if self.load(ticket).is_some_and(|(_, bundle)| bundle.primary.flags.is_fragment) {
-                    self.queues.put_last(ticket, self.clock_ms + REFUSED_RETRY_MS);
+                    // Nor does its first refusal show that the peer needs a rest.
+                    if self.queues.put_last(ticket, self.clock_ms + REFUSED_RETRY_MS) {
+                        return;
+                    }
                 } else {
                     self.queues.release_at(ticket, self.clock_ms + REFUSED_RETRY_MS);
                 }

@@ -1,6 +1,6 @@
 //! When each spooled bundle goes next. None of this is on disk: after a start, everything is ready.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Bound;
 
 use embermesh_bundle::{Class, NodeId};
@@ -52,6 +52,7 @@ pub struct Queues {
     expiring: BTreeSet<(u64, Ticket)>,
     lines: BTreeSet<(Digest, Ticket)>,
     paused_until_ms: HashMap<Lane, u64>,
+    put_last: HashSet<Ticket>,
 }
 
 impl Queues {
@@ -87,9 +88,11 @@ impl Queues {
     }
 
     /// The same, and it also goes after those whose waits end sooner, so that they all take turns.
-    pub fn put_last(&mut self, ticket: Ticket, until_ms: u64) {
+    /// Returns whether this is its first time.
+    pub fn put_last(&mut self, ticket: Ticket, until_ms: u64) -> bool {
         self.release_at(ticket, until_ms);
         self.slots.entry(ticket).and_modify(|(slot, _)| slot.rank = PUT_BACK | until_ms);
+        self.put_last.insert(ticket)
     }
 
     /// Ends the waits of the lane's bundles that were put back.
@@ -137,6 +140,7 @@ impl Queues {
         self.set_stage(ticket, Stage::Busy);
         self.leave_line(ticket);
         self.slots.remove(&ticket);
+        self.put_last.remove(&ticket);
     }
 
     /// The lane's next bundle, which is busy until it is released or removed.

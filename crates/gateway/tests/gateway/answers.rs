@@ -164,3 +164,17 @@ fn a_peer_that_sends_no_fragment_past_a_refused_one_gets_its_bundle_through() {
     }
     assert!(bodies == [payload(3000)], "the bundle is never whole");
 }
+
+/// A peer that is not content with one disk refuses every fragment but the last once, however much room it has.
+#[test]
+fn a_peer_is_given_a_rest_only_when_it_refuses_a_fragment_again() {
+    let mut rig = Rig::new("", "one_disk = true", "");
+    rig.receive(0, &bundle("ipn:100.1", "ipn:200.4", 1, &payload(55_000))).unwrap();
+    let refuse_all = |rig: &mut Rig| {
+        let refused = std::iter::from_fn(|| rig.offer(1, 2000, Transferred::RefusedForNow));
+        refused.map(|fragment| fragment.payload.data.len()).collect::<Vec<_>>()
+    };
+    assert_eq!(refuse_all(&mut rig).iter().sum::<usize>(), 55_000);
+    rig.wait(10 * SECOND);
+    assert_eq!(refuse_all(&mut rig).len(), 1);
+}
