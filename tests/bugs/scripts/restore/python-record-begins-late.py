@@ -17,7 +17,9 @@ ran = []
 
 
 def follow():
-    for entry in embermesh.Node(sensor.socket, patience_s=600).follow_inbox(embermesh.FileBookmark(f"{FOLDER}/position")):
+    for entry in embermesh.Node(sensor.socket, patience_s=600).follow_inbox(
+        embermesh.FileBookmark(f"{FOLDER}/position")
+    ):
         ran.append(entry.id)
 
 
@@ -33,4 +35,7 @@ until(lambda: ran == [old, new], 90)
 named = post.call("/v1/status")["blocking_tasks"]
 # The client may still be storing its position when the kit deletes the folder, after the verdict.
 threading.excepthook = lambda _: None
-finish(int(ran != [old, new]), f"{len(ran)} of 2 tasks ran; of the first its issuer heard {post.outcomes(old)}, and it names {len(named)} to cancel")
+finish(
+    int(ran != [old, new]),
+    f"{len(ran)} of 2 tasks ran; of the first its issuer heard {post.outcomes(old)}, and it names {len(named)} to cancel",
+)
