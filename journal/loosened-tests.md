@@ -828,3 +828,13 @@ They also keep the old excuse for any doubt at a wiped device, although a record
 | The commits on rounds add a field to `Air` and `Need`, and change the calls that set up tests of `Session`, the handshake and `Forecast`. | They are as strict. No expected value or test vector changed. |
 | 3e9dba0a: the link's test mesh gets an engine and a duty cycle. | It is as strict. The defaults are what the old tests had. |
 | 3e9dba0a: the test of a lying peer also plays rounds, and one kind of step now calls `want`. | It is as strict, with the same seeds and bound. That step used to pass 5 ms, so **the old engines play other conversations** from those seeds. No fuzzer's target plays rounds. |
+
+## A group waits for every member's key
+
+Seed 7000000195 failed as "kept waiting by a source with room". A sensor of an older fleet, with no neighbour yet, sent one file to a post and to another sensor. It lacked the sensor's key, so it refused the group, and accepted it within 4 s of its first contact.
+
+The checker excused the wait of the message to the sensor, but not of the one to the post. Yet it also demands that a group be accepted whole, so only plain text could have passed, which is what 0.6.0 sent.
+
+| change | verdict |
+| --- | --- |
+| `keys_due_s` starts the 30 s of a group's messages when the last member's key is due. | **Looser** for the other members of such a group, in an older fleet alone. The group as a whole has the limit that its slowest member had. `a_group_may_wait_only_until_every_members_key_is_due` pins that limit, and that a single message or a new fleet gets no excuse. No second reader has checked it. |

@@ -10,7 +10,7 @@ use embermesh_workload::Message;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::prompt::key_due_s;
+use super::prompt::keys_due_s;
 use super::{Case, Findings, Promise, SLACK_S};
 use crate::Msg;
 
@@ -61,7 +61,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
         let source = case.script.index_of(story.sent.from);
         let half_the_store = workload.nodes[source].storage_bytes / 2;
         let had_room = case.peak_disk_bytes[source].is_some_and(|peak| peak + largest[source] < half_the_store);
-        let since_s = story.sent.at_s.max(case.inside.keys_known_s).max(key_due_s(case, &story));
+        let since_s = story.sent.at_s.max(case.inside.keys_known_s).max(keys_due_s(case, &story));
         let limit_s = case.troubles.after_peace(story.sent.from, since_s, PATIENCE_S);
         let is_late = story.life.accepted_s.min(workload.duration_s) > limit_s;
         if had_room && must_be_taken(&story.sent) && is_late && !waited_for_air(case, &readings, &busy, &story, limit_s)

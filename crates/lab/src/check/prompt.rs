@@ -326,8 +326,14 @@ pub(crate) fn had_a_path(script: &Script, from: NodeId, to: NodeId, during: Span
     paths[&route].iter().any(|path| path.start.max(during.start) + WITHIN_S <= path.end.min(during.end))
 }
 
+/// When a source must have the keys that it needs to accept a message. A group is accepted whole, so it needs every member's.
+pub(super) fn keys_due_s(case: &Case, story: &Story) -> f64 {
+    let members = case.script.group_of(story.msg).iter().map(|&msg| key_due_s(case, &case.story(msg)));
+    members.reduce(f64::max).unwrap_or_else(|| key_due_s(case, story))
+}
+
 /// When a source must have its destination's key. If it has to ask, that takes a lasting path to that destination or to a post.
-pub(super) fn key_due_s(case: &Case, story: &Story) -> f64 {
+fn key_due_s(case: &Case, story: &Story) -> f64 {
     let (from, to, script) = (story.sent.from, story.sent.to, case.script);
     let has_roster = script.node(from).is_some_and(|node| Roster::is_given_to(node.role, script.is_issuer(from)));
     if !case.inside.lacks_identity_keys || has_roster || to == NodeId::ANY_POST || script.posts().contains(&to) {

@@ -314,6 +314,24 @@ fn a_source_with_room_must_accept_unless_it_is_down() {
     assert_eq!(slow().fault(9.0, SENSOR, FaultKind::Pause, 40.0).broken(), NOTHING);
 }
 
+/// A group is accepted whole, so the message to the post waits too. The sensor must have the relay's key at 90 s.
+#[test]
+fn a_group_may_wait_only_until_every_members_key_is_due() {
+    let is_blamed = |accepted_s, group, lacks_identity_keys| {
+        let run = faultless().with(|run| {
+            let file = Traffic { kind: Class::Bulk, group, ..run.workload.traffic[READING as usize] };
+            run.workload.traffic.extend([file, Traffic { to: RELAY, ..file }]);
+            run.inside.lacks_identity_keys = lacks_identity_keys;
+        });
+        let broken = run.add(accepted_s, Accepted, 4).add(accepted_s, Accepted, 5).broken();
+        broken.contains(&"kept waiting by a source with room")
+    };
+    assert!(!is_blamed(119.0, Some(0), true));
+    assert!(is_blamed(121.0, Some(0), true));
+    assert!(is_blamed(41.0, Some(0), false));
+    assert!(is_blamed(41.0, None, true));
+}
+
 #[test]
 fn untrue_reports_are_caught() {
     assert_eq!(faultless().moved(20.0, ReportOverdue, SHORT_TASK).broken(), ["expired early"]);
