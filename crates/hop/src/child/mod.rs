@@ -76,6 +76,8 @@ pub struct Child {
     turn: Option<Turn>,
     /// The turn that the parent owes it: from when, and for what.
     promised: Option<(Instant, Rank)>,
+    /// How long it waited for its last turn.
+    waited: Duration,
     asking: Asking,
     /// Its last frame.
     sent_at: Instant,
@@ -126,6 +128,7 @@ impl Child {
             joining: Some(Joining { offer: None, parent_knows: None }),
             turn: None,
             promised: None,
+            waited: Duration::ZERO,
             asking: Asking::new(terms),
 
             sent_at: station.now,

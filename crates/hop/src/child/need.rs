@@ -16,6 +16,11 @@ const RECEIPT_WITHIN: Duration = Duration::from_millis(250);
 pub const NOTE_BYTES: usize = 3;
 
 impl Child {
+    /// The parent tells only its longest wait. If all booked for that, one claim that is stuck would fill the rounds with slack.
+    pub(super) fn expected_wait(&self) -> Duration {
+        self.terms.wait().min(self.waited * 5 / 4)
+    }
+
     /// The turn that it will need next, if nothing waits now.
     pub(super) fn booking(&mut self, station: &Station, host: &mut impl Host) -> Option<Need> {
         let now = station.now;
@@ -29,7 +34,7 @@ impl Child {
         let on_beat = self
             .forecast
             .next_beat(now)
-            .map(|at| need(at - now, self.forecast.bytes_within(now, at - now + self.terms.wait())));
+            .map(|at| need(at - now, self.forecast.bytes_within(now, at - now + self.expected_wait())));
         let lull = Some(self.forecast.lull(now)).filter(|lull| *lull < LONGEST_LULL && station.floor.is_contended(now));
         // What wakes it that often will have something by then.
         let guess = lull

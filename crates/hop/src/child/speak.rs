@@ -36,6 +36,9 @@ impl Child {
         if is_sending || now > turn.at + LATEST || now < host.affords_at(Lane::Urgent, timing.airtime(KNOCK_BYTES)) {
             return None;
         }
+        if !turn.is_begun {
+            self.waited = self.promised.map_or(Duration::ZERO, |(from, _)| now - from);
+        }
         let bytes = turn.bytes.min(timing.frame_bytes);
         let opening = Opening { bytes, later_bytes: turn.bytes - bytes, round_ends: Some(turn.round_ends) };
         let (datagram, need) = if self.joining.is_some() {
@@ -87,7 +90,7 @@ impl Child {
         let overhead =
             FRAME_OVERHEAD + if is_full { NOTE_BYTES } else { self.with_wish(booking, station).map_or(1, Need::bytes) };
         // What comes while it waits for its turn should go in that too.
-        let growth = self.forecast.bytes_within(now, self.terms.wait());
+        let growth = self.forecast.bytes_within(now, self.expected_wait());
         let meeting = self.meeting.as_mut()?;
         let waiting = Lane::ALL.map(|lane| meeting.waiting(lane));
         let bytes = opening.bytes.min(overhead + PLACING_BYTES + waiting.iter().sum::<usize>());

@@ -97,7 +97,8 @@ impl Parent {
         let due = member.asked.filter(|_| !join.is_in_turn).map_or(now, |asked| asked.due.min(now));
         member.asked = Some(Asked {
             due: if repeats > 0 { due.max(held_until) } else { due },
-            rank: Rank::Normal,
+            // Whatever a node with no meeting has to send is on no other disk.
+            rank: Rank::OnlyCopy,
             bytes,
             is_lent: false,
         });
