@@ -837,4 +837,8 @@ The checker excused the wait of the message to the sensor, but not of the one to
 
 | change | verdict |
 | --- | --- |
-| `keys_due_s` starts the 30 s of a group's messages when the last member's key is due. | **Looser** for the other members of such a group, in an older fleet alone. The group as a whole has the limit that its slowest member had. `a_group_may_wait_only_until_every_members_key_is_due` pins that limit, and that a single message or a new fleet gets no excuse. No second reader has checked it. |
+| `keys_due_s` starts the 30 s of a group's messages when the last member's key is due. | **Looser** for the other members of such a group, in an older fleet alone. The group as a whole has the limit that its slowest member had. `a_group_may_wait_only_until_every_members_key_is_due` pins that limit, and that a single message or a new fleet gets no excuse. A second reader agreed, from the code: the excuse needs a fleet with no identity keys and a member that is no post, and no node could meet both of the old demands. |
+
+## A script's follower after its verdict
+
+The local copy of `restore/python-record-begins-late.py` ignores a thread's exception once the verdict is in. A second reader compared the two files, and found it as strict: that one line is the only difference.
