@@ -180,6 +180,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Spending what the law allows, and accepting only what can be copied](spending-and-admission.md)
 - [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
+- [Rounds on modems](rounds-on-modems.md)
 - [Metered radios](metered-radios.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
 
