@@ -92,7 +92,7 @@ These are from seeds that were not used for tuning.
 | | 50 | 0 of 3 | 93% in 30 s | |
 | star at 50 kbit/s and 1% | 60 | 2 of 2 | p99 4.4 s | 28 |
 
-The next figures are from a few commits earlier. A star of 900 at 50 kbit/s held on both seeds that were tried, with a p99 of up to 27 s. A grid of 180 held
+The next figures are from a few commits earlier. A star of 900 at 50 kbit/s held on both seeds that were tried, with a p99 of up to 27 s, but had 98.6% in 30 s on a third with the final code. A grid of 180 held
 there, and one of 250 had 88% in 30 s. The LoRa star of 5 at 1% missed on one seed of six, with 97%. Of 60 lightly loaded meshes drawn at random,
 42 kept every promise, 15 were late and 3 collapsed, all of those with fading links and four hops or more. Fully loaded meshes of several hops
 still collapse often, most of all at 1%.
