@@ -842,3 +842,8 @@ The checker excused the wait of the message to the sensor, but not of the one to
 ## A script's follower after its verdict
 
 The local copy of `restore/python-record-begins-late.py` ignores a thread's exception once the verdict is in. A second reader compared the two files, and found it as strict: that one line is the only difference.
+
+## A test of an upgrade acknowledged the task that it counts
+
+`test_an_overtaken_task_runs_once_though_a_copy_sends_it_again` hung once under load. If the last task came after the first read, the second read presented a position, which acknowledged `climb`.
+The test then waited for `climb` again. Delaying that task by a second gave the same hang. The test now presents no position, so it counts every task that the device was ever given, and it passes with that delay too.

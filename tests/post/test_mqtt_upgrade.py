@@ -14,7 +14,7 @@ from test_mqtt import lose_the_nodes_disk, task
 from test_mqtt_faults import Link
 from test_mqtt_rollback import crash_while_it_waits_for_the_broker, run_until
 
-from embermesh import Outgoing
+from embermesh import Outgoing, Skipped
 
 broker = test_mqtt.broker
 NEW = rigs.BINARY
@@ -43,6 +43,16 @@ def restore_the_post(rig):
     shutil.copytree(rig.folder / "backup", rig.home(1))
 
 
+def tasks_once_it_has(device, last):
+    """Presents no position, since that would acknowledge the earlier tasks and hide them from the next call."""
+
+    def read():
+        bodies = [entry.body.decode() for entry in device.read_inbox(None).items if not isinstance(entry, Skipped)]
+        return last in bodies and bodies
+
+    return rigs.eventually(read)
+
+
 @pytest.mark.parametrize("order", ["DP-", "D-P", "-DP", "P-D", "-P", "P-"])
 def test_an_overtaken_task_runs_once_though_a_copy_sends_it_again(rig, broker, old, order):
     """`order` says whether the device and the post are upgraded before the restore or after it."""
@@ -52,13 +62,13 @@ def test_an_overtaken_task_runs_once_though_a_copy_sends_it_again(rig, broker, o
             rig.kill(3)
             rig.restart(3, binary=NEW)
         post = rig.restart(1, binary=NEW if "P" in upgraded else old)
-        run_until(drone, "climb")
+        tasks_once_it_has(drone, "climb")
         post.send(Outgoing(3, last, "task"))
-        return run_until(drone, last)
+        return tasks_once_it_has(drone, last)
 
     def overtake_it(post):
         post.send(Outgoing(3, "local", "task"))
-        run_until(drone, "local")
+        tasks_once_it_has(drone, "local")
 
     drone = rig.start(3)
     crash_while_it_waits_for_the_broker(rig, broker, task("climb"), first=task("first", to=2), meanwhile=overtake_it)
