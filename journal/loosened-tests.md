@@ -847,3 +847,11 @@ The local copy of `restore/python-record-begins-late.py` ignores a thread's exce
 
 `test_an_overtaken_task_runs_once_though_a_copy_sends_it_again` hung once under load. If the last task came after the first read, the second read presented a position, which acknowledged `climb`.
 The test then waited for `climb` again. Delaying that task by a second gave the same hang. The test now presents no position, so it counts every task that the device was ever given, and it passes with that delay too.
+A second reader found it as strict.
+
+## Two more changes
+
+| change | verdict |
+| --- | --- |
+| `backlogs_share_a_round_evenly` expected turns of 704, 704 and 56 bytes, and became `backlogs_share_a_round_to_within_a_frame`, with 960, 704 and 56. | **Looser** about evenness, a second reader found. It is still exact, and every claim is served. |
+| `test_a_command_that_is_slow_to_switch_the_radio_on_is_left_to_finish` has its two marker files outside the rig's folder. The next sleep's command once wrote there while the folder was being deleted. | Its waits and demands are the same. |

@@ -107,9 +107,10 @@ def test_an_application_wakes_its_sensor_and_keeps_it_awake_but_status_does_not(
     eventually(lambda: b"now asleep" in rig.run("status", "--socket", rig.home(2) / "api.sock"))
 
 
-def test_a_command_that_is_slow_to_switch_the_radio_on_is_left_to_finish(rig):
-    script = "trap 'sleep 3; touch on; exit' TERM; touch off; sleep 60 & wait"
+def test_a_command_that_is_slow_to_switch_the_radio_on_is_left_to_finish(rig, tmp_path):
+    # The next sleep's command can outlive the node, so it writes outside the folder that the rig then deletes.
+    script = f"cd {tmp_path}; trap 'sleep 3; touch on; exit' TERM; touch off; sleep 60 & wait"
     sensor = rig.enrol().start(2, power(10, "sh", "-c", script, "{milliseconds}"))
-    eventually((rig.home(2) / "off").exists)
+    eventually((tmp_path / "off").exists)
     sensor.read_inbox(None)
-    eventually((rig.home(2) / "on").exists)
+    eventually((tmp_path / "on").exists)
