@@ -6,6 +6,7 @@ mod links;
 mod mobility;
 mod placement;
 mod plans;
+mod radio;
 mod samples;
 mod spec;
 mod targets;
@@ -85,38 +86,8 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let wake_every_s = source.wake_every_s(spec.wake_every_s.as_ref())?;
     let mut allowance = limits::RADIOS;
     let radios = spec.radios.iter().map(|(name, entry)| {
-        let &spec::RadioSpec {
-            rate_bps,
-            delay_ms,
-            mtu,
-            shared,
-            overhead_us,
-            loss_by_length,
-            queue_ms,
-            told_bps,
-            collisions,
-            duty_cycle,
-            metered,
-            jitter_ms,
-            ..
-        } = entry.get_ref();
-        let radio = Radio {
-            name: name.clone(),
-            rate_bps,
-            delay_ms,
-            mtu,
-            shared,
-            overhead_us,
-            loss_by_length,
-            queue_ms,
-            told_bps,
-            collisions,
-            duty_cycle,
-            metered,
-            jitter_ms,
-        };
-        radio.check().and_then(|()| allowance.spend(1)).map_err(|cause| source.error_at(entry.span().start, cause))?;
-        Ok(radio)
+        let radio = entry.get_ref().named(name).and_then(|radio| allowance.spend(1).map(|()| radio));
+        radio.map_err(|cause| source.error_at(entry.span().start, cause))
     });
     let radios = radios.collect::<Result<_, Error>>()?;
     let scenario = Scenario { source, seed: seed.unwrap_or(spec.seed), duration_s: spec.duration_s.0, spec, radios };

@@ -7,8 +7,9 @@ use embermesh_bundle::{Class, Role};
 use serde::Deserialize;
 use toml::Spanned;
 
+use super::radio::RadioSpec;
 use super::values::{Area, Coordinates, Length, Line, Loss, Named, Place, Positive, Selector, Spread, Time};
-use crate::{FaultKind, Radio};
+use crate::FaultKind;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,34 +41,6 @@ pub struct Spec {
     pub plans: Vec<Spanned<PlanSpec>>,
     #[serde(default)]
     pub targets: Vec<Spanned<TargetSpec>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RadioSpec {
-    pub rate_bps: u64,
-    pub delay_ms: f64,
-    pub mtu: usize,
-    #[serde(default)]
-    pub shared: bool,
-    #[serde(default)]
-    pub overhead_us: f64,
-    #[serde(default)]
-    pub loss_by_length: bool,
-    #[serde(default = "Radio::usual_queue_ms")]
-    pub queue_ms: f64,
-    pub told_bps: Option<u64>,
-    #[serde(default)]
-    pub collisions: bool,
-    #[serde(default = "Radio::no_duty_cycle")]
-    pub duty_cycle: f64,
-    #[serde(default)]
-    pub metered: bool,
-    #[serde(default)]
-    pub jitter_ms: f64,
-    pub range_m: Option<Length>,
-    #[serde(default)]
-    pub loss: Loss,
 }
 
 #[derive(Deserialize)]

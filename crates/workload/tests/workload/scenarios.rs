@@ -207,3 +207,25 @@ fn a_target_that_could_only_mislead_is_refused() {
         assert!(error.to_string().contains(":22: ") && error.to_string().contains(cause), "{error}");
     }
 }
+
+#[test]
+fn a_preset_gives_a_modem_its_figures_and_an_unlawful_one_is_refused() {
+    let with = |keys: &str| compile(&format!("{NEIGHBOURS}[radios.lora]\ndriver = 'rnode'\nrange_m = 100\n{keys}"));
+    let workload = with("preset = 'lora-sf7-125'\nregion = 'EU868'\nfrequency = 869.525").unwrap();
+    let radio = &workload.radios[1];
+    assert_eq!((radio.rate_bps, radio.mtu, radio.duty_cycle, radio.jitter_ms), (5468, 240, 0.1, 385.0));
+    assert!(radio.collisions && (20e3..25e3).contains(&radio.overhead_us), "{radio:?}");
+    for (keys, words) in [
+        ("preset = 'lora-sf7-125'\nregion = 'US915'\nfrequency = 915", "lora-sf9-500"),
+        ("preset = 'lora-sf7-125'\nregion = 'EU868'\nfrequency = 868.1\nduty_cycle = 0.1", "at most 0.01"),
+        ("preset = 'lora-sf7-125'\nregion = 'EU868'", "go together"),
+        ("preset = 'lora-sf7-125'\nrate_bps = 9600", "leave those out"),
+        ("preset = 'lora-sf7-125'\nmtu = 255", "at most 254"),
+        ("preset = 'fsk-50'", "only LoRa"),
+        ("preset = 'long-fast'", "the presets are"),
+        ("", "go together"),
+    ] {
+        let refusal = with(keys).unwrap_err().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}
