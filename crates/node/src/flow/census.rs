@@ -12,6 +12,8 @@ pub struct Census {
     pub urgent_bytes: u64,
     /// Of what is bound for other nodes.
     pub urgent_spare_bytes: u64,
+    /// Of other nodes' pieces that are kept here and may make no mirror: those that are not urgent, and those that are.
+    pub last_kept_bytes: [u64; 2],
     /// The pieces of a file count as one.
     pub own_messages: u64,
     /// The flows to other nodes that have pieces which are not owed.
@@ -121,6 +123,7 @@ impl Census {
             count.list(&mut self.stalled, id);
         }
         if !is_own {
+            count.sum(&mut self.last_kept_bytes[usize::from(id.class.is_urgent())], flow.last_kept_bytes());
             return;
         }
         let messages = match id.class {

@@ -61,6 +61,8 @@ pub struct Holdings {
     /// In order of sequence number.
     pieces: VecDeque<Held>,
     bytes: u64,
+    /// Of the pieces that are kept, and may make no mirror.
+    last_kept_bytes: u64,
     held: Ranges,
     custody: Ranges,
     kept: Ranges,
@@ -79,6 +81,7 @@ impl Holdings {
         let still_owed = self.still_owed(&removed, proof);
         debug_assert!(still_owed.is_empty(), "{still_owed:?} are owed, and the proof does not cover them");
         removed.subtract(&still_owed);
+        self.last_kept_bytes -= self.last_kept_bytes_of(&removed);
 
         for range in removed.iter() {
             for held in self.pieces.range(self.indexes_of(range)) {
@@ -163,6 +166,7 @@ impl Holdings {
         for set in [&mut self.custody, &mut self.kept, &mut self.embargoed] {
             set.insert_one(held.seq);
         }
+        self.last_kept_bytes += bytes_if_last(&held);
     }
 
     /// These are the start of an upload that a crash cut short.
@@ -179,6 +183,7 @@ impl Holdings {
     }
 
     pub fn keep(&mut self, pieces: &Ranges) {
+        self.last_kept_bytes += self.among(&pieces.without(&self.kept)).map(bytes_if_last).sum::<u64>();
         self.kept.add(pieces);
     }
 
@@ -189,7 +194,11 @@ impl Holdings {
     /// Puts a new copy in the place of the one that is here, if one is, and returns the old record.
     pub fn replace(&mut self, new: Held) -> Option<RecordId> {
         let place = self.get_mut(new.seq)?;
-        let old = std::mem::replace(place, Held { depth: place.depth, mirrors: place.mirrors, ..new });
+        let new = Held { depth: place.depth, mirrors: place.mirrors, ..new };
+        let old = std::mem::replace(place, new);
+        if self.kept.contains(new.seq) {
+            self.last_kept_bytes = self.last_kept_bytes + bytes_if_last(&new) - bytes_if_last(&old);
+        }
         self.bytes = self.bytes + u64::from(new.bytes) - u64::from(old.bytes);
         self.damaged.remove(new.seq..new.seq + 1);
         Some(old.record)
@@ -207,6 +216,7 @@ impl Holdings {
     /// Changes how many more mirrors each of `pieces` may make, and returns those that may still make one.
     pub fn set_mirrors(&mut self, pieces: &Ranges, change: impl Fn(u8) -> u8) -> Ranges {
         let mut may_make_more = Ranges::default();
+        self.last_kept_bytes -= self.last_kept_bytes_of(pieces);
         for range in pieces.iter() {
             for held in self.pieces.range_mut(self.indexes_of(range)) {
                 held.mirrors = change(held.mirrors);
@@ -215,6 +225,7 @@ impl Holdings {
                 }
             }
         }
+        self.last_kept_bytes += self.last_kept_bytes_of(pieces);
         may_make_more
     }
 }
@@ -247,6 +258,11 @@ impl Holdings {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// The bytes of the pieces that are kept, and may make no mirror.
+    pub fn last_kept_bytes(&self) -> u64 {
+        self.last_kept_bytes
     }
 
     /// An estimate that takes no scan, since the pieces of a flow are mostly alike.
@@ -286,12 +302,17 @@ impl Holdings {
     pub(super) fn check(&self, is_destination: bool) -> Result<(), Broken> {
         require(self.all().map(|held| held.seq).eq(self.held.iter().flatten()), "`held` lists the pieces, in order")?;
         require(self.all().map(|held| u64::from(held.bytes)).sum::<u64>() == self.bytes, "`bytes` is their sum")?;
+        require(self.last_kept_bytes_of(&self.held) == self.last_kept_bytes, "`last_kept_bytes` is a sum of theirs")?;
         require_within(("custody", &self.custody), ("held", &self.held))?;
         require_within(("kept", &self.kept), ("held", &self.held))?;
         require_within(("embargoed", &self.embargoed), ("kept", &self.kept))?;
         require(!is_destination || self.kept.is_empty(), "a destination is no keeper")?;
         let replaceable = if is_destination { ("held", &self.held) } else { ("kept", &self.kept) };
         require_within(("damaged", &self.damaged), replaceable)
+    }
+
+    fn last_kept_bytes_of(&self, pieces: &Ranges) -> u64 {
+        self.among(&pieces.intersection(&self.kept)).map(bytes_if_last).sum()
     }
 
     fn get_mut(&mut self, seq: Seq) -> Option<&mut Held> {
@@ -312,4 +333,8 @@ impl Holdings {
     fn indexes_of(&self, range: Range<Seq>) -> Range<usize> {
         self.index_of(range.start)..self.index_of(range.end)
     }
+}
+
+fn bytes_if_last(held: &Held) -> u64 {
+    if held.mirrors == 0 { held.bytes.into() } else { 0 }
 }

@@ -116,10 +116,8 @@ impl Holder<'_> {
         let is_alike =
             |other: &FlowId| other.source != self.common.me && other.class.is_urgent() == id.class.is_urgent();
         let (share, kept_bytes): (u64, u64) = if self.common.role.is_carrier() {
-            let alike = self.common.flows.iter().filter(|(other, _)| is_alike(other));
             // Those that a source has asked for may make more, and have their own room.
-            let last = alike.flat_map(|(_, flow)| flow.among(flow.kept())).filter(|held| held.mirrors == 0);
-            (CARRIERS_SHARE, last.map(|held| u64::from(held.bytes)).sum())
+            (CARRIERS_SHARE, self.common.flows.census().last_kept_bytes[usize::from(id.class.is_urgent())])
         } else {
             let alike = self.common.flows.range(flows_to(id.destination)).filter(|(other, _)| is_alike(other));
             (UNANSWERED_SHARE, alike.map(|(_, flow)| flow.bytes_of(flow.kept())).sum())

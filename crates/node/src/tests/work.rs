@@ -144,3 +144,23 @@ fn sending_on_a_port_reads_no_other_flows() {
     let work = mesh.core(POST).common().flows.work();
     assert!(work < 100 * 500, "{work} visits");
 }
+
+#[test]
+fn a_carrier_answers_a_posts_offers_without_reading_its_load() {
+    let work_with = |senders: &[u32]| {
+        let mut mesh = post_of(3000, 100_000_000);
+        mesh.connect(POST, 5);
+        order(&mut mesh, FIRST_ABSENT..FIRST_ABSENT + 3000);
+        mesh.set_application_stuck(POST, true);
+        (2..=4).for_each(|sensor| mesh.connect(POST, sensor));
+        mesh.run_for(60);
+        senders.iter().for_each(|sensor| _ = mesh.send(*sensor, POST, Class::Reading, b"dry"));
+        mesh.run_for(2);
+        (2..=4).for_each(|sensor| mesh.cut(POST, sensor));
+        mesh.run_for(200);
+        assert_eq!(mesh.core(5).holdings().len(), 3000 + senders.len());
+        mesh.core(5).common().flows.work()
+    };
+    let (idle, asked) = (work_with(&[]), work_with(&[2, 3, 4]));
+    assert!(asked < idle + 3000, "{asked} visits, against {idle}");
+}
