@@ -73,3 +73,20 @@ Charging acknowledgements to the governor, spacing probes by the number of meeti
 
 On `satellite` each small request for credit booked 1.3 s of the truck's radio, which then stood idle. Credit there is now earned, and the drain went from 2.5 to about 2.
 Readings, notices and framing need 78 s of a link whose floor is 57 s, so 1.6 is the best possible at 86%. A larger allowance made it worse, and letting grants wait for a ride changed nothing.
+
+## A receiver that had timed only a handshake
+
+A script on real processes failed once in CI: a sensor had 208 kB of a 300 kB file after a minute, on a wire of 200 kbit/s.
+The first guess was that the governor took the slow wire for a queue. In virtual time, a path slower than its radio kept over 70% of its
+rate at every rate and jitter that we tried, so that was wrong.
+
+Stalling the script's wire at random for 12 to 30 ms brought the failure back. The sensor had timed one handshake, late, and so took its
+radio for 19 to 49 kbit/s and granted credit at that pace. The post owed six samples to new peers, but another neighbour's reports paid them.
+It then sent one mark in each second of airtime at the 2 Mbit/s that it believed in, which was one in 40 s.
+
+| who gets further marks | runs of 120 that took 60 s or more | the slowest | the link's other tests |
+| --- | --- | --- | --- |
+| nobody | 11 | over 70 s | pass |
+| each peer of a backlog, until it has timed six | not run | | a hub of 200 strangers is 90.01% busy |
+| the same, counting its crowd's handshakes | 0 | 51 s | a relay passes on 98.7% in place of 99.3% |
+| only a peer whose grants come far later than its crowd explains (chosen) | 0 | 54 s | pass |

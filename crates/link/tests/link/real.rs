@@ -196,6 +196,28 @@ fn a_repeated_or_late_handshake_does_not_make_a_fast_radio_seem_slow() {
     }
 }
 
+#[test]
+fn a_receiver_that_has_timed_only_a_late_handshake_is_put_right_by_a_backlog() {
+    for seed in 0..10 {
+        let mut mesh = Mesh::new(seed);
+        (0..3).for_each(|_| _ = mesh.add(Role::Truck, &[profile(2_000_000, 5, 1200)]));
+        (1..3).for_each(|peer| mesh.connect(0, peer, 0.0..FOREVER, 0.0));
+        // The host of the last is busy while they meet.
+        let busy = mesh.nodes[2].radios[0];
+        mesh.detour = Some(Box::new(move |to, bytes| {
+            Some(Duration::from_millis(if to == busy && bytes >= 64 { 40 } else { 0 }))
+        }));
+        mesh.run_until(5.0);
+        mesh.detour = None;
+        // The other neighbour's timings make the sender sure of its own radio.
+        mesh.send(0, 1, Lane::Normal, 1000, 100);
+        mesh.run_until(10.0);
+        mesh.send(0, 2, Lane::Normal, 1000, 300);
+        mesh.run_until(20.0);
+        assert_eq!(mesh.nodes[2].received.len(), 300, "seed {seed}");
+    }
+}
+
 /// As on an interface that reaches one peer nearby, and another by satellite.
 #[test]
 fn a_far_peer_is_not_taken_for_a_queue_on_a_radio_that_has_a_near_one() {

@@ -169,6 +169,7 @@ impl Meeting {
         }
         if let Some(pair) = ack.detail.as_ref().and_then(|detail| detail.pair) {
             radios[radio].measure(now, pair);
+            self.timed_by_peer = self.timed_by_peer.saturating_add(1);
         }
         let channel = radios[radio].channel;
         let progress = largest > self.recovery.largest_acked;

@@ -99,6 +99,9 @@ impl Meeting {
         let wants = self.ask(now, number, index, &channel);
         if has_data && credited && wants.is_some() {
             radio.airtime.sent_backlog(now);
+            if self.credit.comes_slowly(&channel) {
+                radio.gauge.handle_underrated(self.timed_by_peer);
+            }
         }
         let has_urgent = has_segment[Lane::Urgent as usize];
         // A radio that has not been timed sends so slowly that a grant could last for half a minute, all of it lost.

@@ -25,6 +25,8 @@ const SHORT_RUN: u64 = 2;
 const HUB_BATCHES: u32 = 16;
 /// With so many senders, the others fill the time for which one waits for its next grant.
 const TURNS_FROM_SENDERS: u32 = 3;
+/// A receiver that is right about the radio's rate gives each sender a turn well within so many rounds of its crowd.
+const SLOW_TURNS: u32 = 8;
 /// With this much in each round trip, the longest task is in time across the longest delay.
 const LEAST_URGENT_BYTES: u64 = 8 << 10;
 /// About how many frames an estimate of loss spans.
@@ -142,6 +144,11 @@ impl Credit {
         if ack.open || first {
             self.spare = self.allowance.saturating_sub(bytes_in_flight);
         }
+    }
+
+    /// Whether the wait for a grant is far longer than a batch for each of the receiver's crowd would take.
+    pub fn comes_slowly(&self, channel: &Channel) -> bool {
+        self.wait > Duration::from_nanos(channel.batch_airtime()) * self.crowd * SLOW_TURNS
     }
 
     /// Credit is good for one radio only.

@@ -64,6 +64,8 @@ pub struct Meeting {
     heard_bare: bool,
     /// Whether the radio wants to know if full frames cross this link.
     surveys: bool,
+    /// How many of this end's marked frames the peer has timed.
+    timed_by_peer: u8,
     receipts: Receipts,
     recovery: Recovery,
     credit: Credit,
@@ -98,6 +100,7 @@ impl Meeting {
             rides_until: [None; 2],
             heard_bare: false,
             surveys: false,
+            timed_by_peer: 0,
             receipts: Receipts::default(),
             recovery,
             credit: Credit::new(peer_crowd),

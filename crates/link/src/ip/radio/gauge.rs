@@ -138,6 +138,11 @@ impl Gauge {
         self.long.owed = SAMPLES_OWED;
     }
 
+    /// A peer that has timed so many frames seems to take the radio for far slower. Other peers' samples cannot help it.
+    pub fn handle_underrated(&mut self, peers_samples: u8) {
+        self.long.owed = self.long.owed.max((peers_samples < SAMPLES_OWED).into());
+    }
+
     /// Whether to time the datagram that is about to go. Short ones say little until the rate is known.
     pub fn wants_mark(&mut self, bytes: usize, channel: &Channel) -> bool {
         if self.knows_rate() { self.samples(bytes).wants(bytes, channel) } else { bytes >= LONG_BYTES }

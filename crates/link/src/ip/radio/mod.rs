@@ -90,7 +90,7 @@ impl Turn {
 pub struct Radio {
     /// As measured.
     pub channel: Channel,
-    gauge: Gauge,
+    pub gauge: Gauge,
     /// The last datagram heard, if it was as long as a mark.
     mark: Option<Mark>,
     pub links: Links,
