@@ -34,6 +34,8 @@ pub struct Arrival {
     pub ends: bool,
     /// How many of its frames were lost just before this one.
     skipped: u32,
+    /// If it was sent in a turn, that was one before the present.
+    is_late: bool,
 }
 
 impl Parent {
@@ -47,7 +49,7 @@ impl Parent {
             let Some(arrival) = member.open(frame, head.is_in_turn, station) else { continue };
             member.last_name = name;
             if head.is_in_turn {
-                station.handle_answer(member.given.is_none_or(|given| given.is_heard && given.frames(station) == 1));
+                station.handle_answer(arrival.is_late);
             }
             let given =
                 member.given.filter(|given| head.is_in_turn && given.frames(station) == 1 && !given.asked.is_lent);
@@ -181,14 +183,24 @@ impl Member {
         };
         self.joining = None;
         let Ok(opened) = opened else {
-            return Some(Arrival { from: self.node, begins, records: Vec::new(), ends: true, skipped: 0 });
+            return Some(Arrival {
+                from: self.node,
+                begins,
+                records: Vec::new(),
+                ends: true,
+                skipped: 0,
+                is_late: false,
+            });
         };
+        let has_flights = self.meeting.as_ref().is_some_and(|meeting| meeting.has_flights());
+        let is_late = self.given.is_none_or(|given| given.is_overtaken(has_flights, station));
         self.follow(&opened, is_in_turn, station);
         Some(Arrival {
             from: self.node,
             begins,
             ends: opened.note.leaves,
             skipped: opened.skipped,
+            is_late,
             records: opened.records,
         })
     }

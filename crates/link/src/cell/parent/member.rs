@@ -94,6 +94,11 @@ pub struct Given {
 }
 
 impl Given {
+    /// Whether a frame cannot be from this turn: that has had its one frame, or this leaves its call's data `unacknowledged`.
+    pub fn is_overtaken(self, unacknowledged: bool, station: &Station) -> bool {
+        self.is_heard && self.frames(station) == 1 || self.was_answered && unacknowledged
+    }
+
     pub fn frames(self, station: &Station) -> u32 {
         self.asked.bytes.div_ceil(station.timing.frame_bytes).max(1) as u32
     }

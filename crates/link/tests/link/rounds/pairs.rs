@@ -144,3 +144,13 @@ fn nodes_with_different_engines_report_each_other_and_never_meet() {
         assert!(matches!(node.link.strangers(mesh.now).next().unwrap().oddity, Oddity::OtherVersion { .. }));
     }
 }
+
+#[test]
+fn answers_that_come_in_time_leave_repeats_prompt() {
+    let mut mesh = met_pair(SUB_GHZ, 0.1);
+    for _ in 0..200 {
+        mesh.send(0, 1, Lane::Urgent, 170, 1);
+        mesh.run_until(mesh.seconds() + 5.0);
+    }
+    within("the slowest", quantile(&mesh.nodes[1].waits(Lane::Urgent), 1.0), ..1.0);
+}
